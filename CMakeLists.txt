@@ -1,0 +1,23 @@
+cmake_minimum_required(VERSION 3.25)
+project(aheadfs VERSION 0.1.0 LANGUAGES C CXX ASM)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers)
+include_directories(src)
+include(cmake/parts.cmake)
+
+# Each folder depends only on those before it.
+set(folders
+    base files protocol content net
+    store log server cluster
+    cache client mount
+    speculation job runtime supervisor
+    admin cli lab)
+foreach(folder ${folders})
+  if(EXISTS ${CMAKE_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
+    add_subdirectory(src/${folder})
+  endif()
+endforeach()

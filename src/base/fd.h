@@ -1,0 +1,44 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/result.h"
+
+namespace ahead {
+
+// Owns a file descriptor.
+class Fd {
+ public:
+  Fd() = default;
+  explicit Fd(int number) : number_(number) {}
+  Fd(Fd&& other) noexcept : number_(other.release()) {}
+  Fd& operator=(Fd other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Fd() {
+    if (number_ >= 0) ::close(number_);
+  }
+
+  explicit operator bool() const { return number_ >= 0; }
+  int get() const { return number_; }
+  int release() { return std::exchange(number_, -1); }
+
+ private:
+  int number_ = -1;
+};
+
+// Adds O_CLOEXEC.
+Result<Fd> open_file(const std::string& path, int flags, mode_t mode = 0600);
+Result<std::string> read_file(const std::string& path);
+
+// These carry on after interruptions and short transfers, and wait on a non-blocking descriptor.
+Status write_all(int fd, std::string_view bytes);
+Status read_exactly(int fd, std::span<char> bytes);
+
+}  // namespace ahead

@@ -1,0 +1,24 @@
+// Every limit in one place. Freestanding.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace ahead {
+
+inline constexpr uint64_t kKiB = 1024, kMiB = 1024 * kKiB, kGiB = 1024 * kMiB;
+
+// Files.
+inline constexpr size_t kMaxName = 255;
+inline constexpr size_t kMaxPath = 4096;  // with its terminating zero
+inline constexpr size_t kMaxGroups = 32;
+inline constexpr int kMaxSymlinks = 40;
+inline constexpr uint32_t kMaxLinks = 65000;
+inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 48;
+inline constexpr size_t kMaxXattrBytes = 64 * kKiB;  // all of one file's together
+
+// Protocol.
+inline constexpr size_t kBatchTargetBytes = 1 * kMiB;  // a batch is closed once it is this large
+inline constexpr size_t kMaxMessageBytes = 32 * kMiB;
+
+}  // namespace ahead

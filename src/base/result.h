@@ -1,0 +1,61 @@
+// Errors as values.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <variant>
+
+namespace ahead {
+
+struct Error {
+  int code = 0;         // the closest errno
+  std::string message;  // for a person: what failed and why
+};
+
+// The error in errno, as "`what`: reason".
+Error system_error(std::string_view what);
+
+template <class T>
+class [[nodiscard]] Result {
+ public:
+  Result(T value) : state_(std::move(value)) {}
+  Result(Error error) : state_(std::move(error)) {}
+
+  explicit operator bool() const { return state_.index() == 0; }
+  T& operator*() { return std::get<0>(state_); }
+  const T& operator*() const { return std::get<0>(state_); }
+  T* operator->() { return &**this; }
+  const T* operator->() const { return &**this; }
+  const Error& error() const { return std::get<1>(state_); }
+
+ private:
+  std::variant<T, Error> state_;
+};
+
+class [[nodiscard]] Status {
+ public:
+  Status() = default;
+  Status(Error error) : error_(std::move(error)) {}
+
+  explicit operator bool() const { return !error_; }
+  const Error& error() const { return *error_; }
+
+ private:
+  std::optional<Error> error_;
+};
+
+[[noreturn]] void check_failed(const char* condition, const char* file, int line);
+
+}  // namespace ahead
+
+// Returns from the calling function if a Status or Result holds an error.
+#define AHEAD_TRY(outcome)                                      \
+  do {                                                          \
+    if (auto&& tried = (outcome); !tried) return tried.error(); \
+  } while (false)
+
+// An assertion that stays on in production.
+#define AHEAD_CHECK(condition) \
+  ((condition) ? void() : ::ahead::check_failed(#condition, __FILE__, __LINE__))
