@@ -21,4 +21,9 @@ inline constexpr size_t kMaxXattrBytes = 64 * kKiB;  // all of one file's togeth
 inline constexpr size_t kBatchTargetBytes = 1 * kMiB;  // a batch is closed once it is this large
 inline constexpr size_t kMaxMessageBytes = 32 * kMiB;
 
+// Connections.
+inline constexpr size_t kSendBacklogBytes = 4 * kMiB;  // senders of much data wait above this
+inline constexpr int kUnsentSocketBytes = 64 * kKiB;   // what an urgent message cannot overtake
+inline constexpr int kHandshakeSeconds = 60;           // three round trips of 10 s, with slack
+
 }  // namespace ahead

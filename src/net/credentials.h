@@ -1,0 +1,48 @@
+// Who is at the other end. A cluster has two authorities, one for its servers and one for its
+// users, so that etcd, which trusts only the first, admits no user.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/result.h"
+#include "files/inode.h"
+
+namespace ahead {
+
+// Names one certificate, for revocation. Random, and never 0.
+enum class Serial : uint64_t {};
+
+// What a verified certificate says of its holder.
+struct Principal {
+  enum class Role : uint8_t { user, server };
+
+  Role role{};
+  std::string name;
+  Identity user;  // a server is root
+  Serial serial{};
+
+  bool is_server() const { return role == Role::server; }
+};
+
+// What one user or server needs to connect, as PEM. On disk it is a folder with these four files.
+struct Credentials {
+  static constexpr char kServersAuthorityFile[] = "servers-ca.pem";  // etcd's trusted CA
+  static constexpr char kUsersAuthorityFile[] = "users-ca.pem";
+  static constexpr char kCertificateFile[] = "cert.pem";
+  static constexpr char kKeyFile[] = "key.pem";
+
+  std::string servers_authority;
+  std::string users_authority;
+  std::string certificate;
+  std::string key;
+
+  static Result<Credentials> load(const std::string& folder);
+  // Creates `folder`, closed to other users.
+  Status save(const std::string& folder) const;
+
+  // Fails unless one of the authorities signed the certificate and it is valid now.
+  Result<Principal> holder() const;
+};
+
+}  // namespace ahead
