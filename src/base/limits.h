@@ -17,6 +17,11 @@ inline constexpr uint32_t kMaxLinks = 65000;
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 48;
 inline constexpr size_t kMaxXattrBytes = 64 * kKiB;  // all of one file's together
 
+// The log.
+inline constexpr size_t kMaxEntryBytes = 64 * kMiB;
+inline constexpr uint64_t kLogSegmentBytes =
+    32 * kMiB;  // a local log's file is closed at this size
+
 // Protocol.
 inline constexpr size_t kBatchTargetBytes = 1 * kMiB;  // a batch is closed once it is this large
 inline constexpr size_t kMaxMessageBytes = 32 * kMiB;

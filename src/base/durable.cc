@@ -1,0 +1,73 @@
+#include "base/durable.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "base/fd.h"
+
+namespace ahead {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string parent_of(const std::string& path) {
+  const std::string parent = fs::path(path).parent_path();
+  return parent.empty() ? "." : parent;
+}
+
+Error failure(const std::string& path, std::error_code why) {
+  return {why.value(), path + ": " + why.message()};
+}
+
+}  // namespace
+
+Status sync_path(const std::string& path) {
+  const auto file = open_file(path, O_RDONLY);
+  AHEAD_TRY(file);
+  if (::fsync(file->get()) != 0) return system_error("fsync of " + path);
+  return {};
+}
+
+Status make_folder(const std::string& path) {
+  if (::access(path.c_str(), F_OK) == 0) return {};
+  if (errno == ENOENT) AHEAD_TRY(make_folder(parent_of(path)));
+  if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return system_error(path);
+  return sync_path(parent_of(path));
+}
+
+Status replace_file(const std::string& path, std::string_view bytes) {
+  const std::string draft = path + ".new";
+  const auto file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+  AHEAD_TRY(file);
+  Status written = write_all(file->get(), bytes);
+  if (written && ::fdatasync(file->get()) != 0) written = system_error("fsync");
+  if (written) return rename_path(draft, path);
+  ::unlink(draft.c_str());
+  return Error{written.error().code, path + ": " + written.error().message};
+}
+
+Status rename_path(const std::string& from, const std::string& to) {
+  if (::rename(from.c_str(), to.c_str()) != 0) return system_error(to);
+  return sync_path(parent_of(to));
+}
+
+Status remove_tree(const std::string& path) {
+  std::error_code why;
+  const auto removed = fs::remove_all(path, why);
+  if (why) return failure(path, why);
+  return removed ? sync_path(parent_of(path)) : Status{};
+}
+
+Result<std::vector<std::string>> list_folder(const std::string& path) {
+  std::vector<std::string> names;
+  std::error_code why;
+  for (fs::directory_iterator at(path, why); !why && at != end(at); at.increment(why)) {
+    names.push_back(at->path().filename());
+  }
+  if (why) return failure(path, why);
+  return names;
+}
+
+}  // namespace ahead

@@ -1,0 +1,28 @@
+// Changes to local files that survive a power loss once they return.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace ahead {
+
+// Makes a file's bytes, or a folder's names, durable.
+Status sync_path(const std::string& path);
+
+// With any missing parents. Closed to other users.
+Status make_folder(const std::string& path);
+
+// A crash leaves the old bytes or the new, and perhaps a stray "`path`.new".
+Status replace_file(const std::string& path, std::string_view bytes);
+
+Status rename_path(const std::string& from, const std::string& to);
+
+// Succeeds if there is nothing to remove. A crash may leave part of a tree.
+Status remove_tree(const std::string& path);
+
+Result<std::vector<std::string>> list_folder(const std::string& path);
+
+}  // namespace ahead

@@ -1,0 +1,1 @@
+ahead_part(log ahead_base xxhash)
