@@ -22,6 +22,10 @@ inline constexpr size_t kMaxEntryBytes = 64 * kMiB;
 inline constexpr uint64_t kLogSegmentBytes =
     32 * kMiB;  // a local log's file is closed at this size
 
+// The client's cache.
+inline constexpr uint64_t kMaxIndexLiveBytes = 256 * kMiB;  // about a million files
+inline constexpr uint32_t kMaxSegments = 512;
+
 // Protocol.
 inline constexpr size_t kBatchTargetBytes = 1 * kMiB;  // a batch is closed once it is this large
 inline constexpr size_t kMaxMessageBytes = 32 * kMiB;

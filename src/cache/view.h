@@ -46,7 +46,8 @@ class CacheView {
   std::optional<Ino> find_name(Ino folder, std::string_view name) const;
   // Fills `buffer`, which is aligned to 8, with ListedNames. Empty unless all names are cached.
   std::optional<Listing> list(Ino folder, std::span<char> buffer) const;
-  std::optional<ChunkPlace> find_chunk(const Hash& hash) const;
+  // Naming the `file` whose root it may be saves touching a far part of the index.
+  std::optional<ChunkPlace> find_chunk(const Hash& hash, Ino file = Ino::none) const;
 
  private:
   const char* index_ = nullptr;

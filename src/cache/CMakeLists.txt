@@ -1,0 +1,1 @@
+ahead_part(cache ahead_base ahead_files)
