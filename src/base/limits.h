@@ -29,6 +29,9 @@ inline constexpr uint32_t kMaxSegments = 512;
 // Protocol.
 inline constexpr size_t kBatchTargetBytes = 1 * kMiB;  // a batch is closed once it is this large
 inline constexpr size_t kMaxMessageBytes = 32 * kMiB;
+inline constexpr size_t kReplyTargetBytes = 256 * kKiB;
+inline constexpr uint64_t kLeaseInos = uint64_t{1} << 24;
+inline constexpr uint64_t kSmallContentBytes = 64 * kKiB;  // sent unasked with a changed inode
 
 // Connections.
 inline constexpr size_t kSendBacklogBytes = 4 * kMiB;  // senders of much data wait above this

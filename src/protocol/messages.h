@@ -1,0 +1,270 @@
+// What a client and a server say to each other: each frame is one encoded ToServer or ToClient.
+// docs/protocol.md explains the rules.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/batch.h"
+#include "protocol/facts.h"
+
+namespace ahead {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+
+// Random, and new each time a client starts.
+enum class SessionId : uint64_t {};
+// Random, and new for each cluster, a restored one too. Drop a cache that came from another.
+enum class ClusterId : uint64_t {};
+
+// A session has a connection for each lane, so that bulk data never delays a verdict. Any Request
+// may use either. Batches, EndStream and Changes use the control lane.
+enum class Lane : uint8_t { control, bulk };
+
+// The first message. Send nothing more until the Welcome.
+struct Hello {
+  uint32_t version = kProtocolVersion;
+  SessionId session{};
+  Lane lane{};
+  // Rises with each attempt on the lane. It closes the earlier ones, whose late batches so never
+  // apply.
+  uint64_t connection = 0;
+
+  AHEAD_FIELDS(version, session, lane, connection)
+};
+
+// Only the sequencer welcomes, and it closes its connections when it ceases to be one. What a
+// session was watching is forgotten when its control lane closes.
+struct Welcome {
+  ClusterId cluster{};
+  Identity user;
+  Time now = 0;
+  Inode root;
+  std::vector<std::string> servers;  // "host:port" of each member
+  Time lock_lease = 0;               // a session that is silent for this long loses its locks
+  Time orphan_grace = 0;             // a removed inode lasts this long after the latest KeepOpen
+
+  AHEAD_FIELDS(cluster, user, now, root, servers, lock_lease, orphan_grace)
+};
+
+// The last message of a connection, in place of a Welcome or later.
+struct Refusal {
+  bool final = false;     // trying again will not help, as with another protocol version
+  std::string reason;     // for a person
+  std::string sequencer;  // "host:port" to try next; empty if unknown
+
+  AHEAD_FIELDS(final, reason, sequencer)
+};
+
+// Answered at once, ahead of what waits for the log. Send one every few seconds on both lanes.
+struct Ping {
+  Time sent = 0;
+
+  AHEAD_FIELDS(sent)
+};
+
+struct Pong {
+  Time sent = 0;  // the Ping's
+  Time now = 0;
+
+  AHEAD_FIELDS(sent, now)
+};
+
+// Each Batch gets one Judgement, in the order sent. Whenever it sends a batch, for the first time
+// or again, the client must
+//  - set `after` to 0 if it has heard that that batch passed (a pass without mutations is
+//    remembered only by the connection), and
+//  - not send it at all if it has heard that that batch failed or was skipped.
+// Only one batch of a stream with `after` 0 may be awaiting a verdict that could be a pass.
+struct Judgement {
+  Verdict verdict;
+  // Failed: the truth about each objection, small contents included.
+  // Passed: the Names::Kind::changes of each folder; Kind::some if it had been applied before.
+  Facts facts;
+  // The stream lost its locks while it was cut off. This batch and all later ones fail, ENOLCK.
+  bool fenced = false;
+
+  AHEAD_FIELDS(verdict, facts, fenced)
+};
+
+// Frees the stream's locks and its exactly-once record. None of its batches may be sent after it.
+// Unanswered; a later Judgement or Reply on the lane shows that it has taken effect.
+struct EndStream {
+  StreamId stream{};
+
+  AHEAD_FIELDS(stream)
+};
+
+// Inodes that the client has open, in case they have been removed. Unanswered.
+struct KeepOpen {
+  std::vector<Ino> inos;
+
+  AHEAD_FIELDS(inos)
+};
+
+// Below, `content_up_to` asks for the whole content of each readable file that is no larger.
+// A symlink's target always comes with its inode.
+
+// Those that are missing or out of reach come back as `gone`. If that is all of them, the Reply
+// has the error ESTALE or EACCES.
+struct FetchInodes {
+  std::vector<Ino> inos;
+  uint64_t content_up_to = 0;
+
+  AHEAD_FIELDS(inos, content_up_to)
+};
+
+// Follows `names` (not "." or "..") from `folder`, and tells each name and inode on the way. It
+// stops without an error after an absent name or something that is no folder, and with EACCES at a
+// folder that may not be searched.
+struct FetchPath {
+  Ino folder{};
+  std::vector<std::string> names;
+  uint64_t content_up_to = 0;  // for where it ends
+
+  AHEAD_FIELDS(folder, names, content_up_to)
+};
+
+// The folder's inode, all its names and, if it may be searched, their inodes.
+struct FetchListing {
+  Ino folder{};
+  uint64_t content_up_to = 0;
+
+  AHEAD_FIELDS(folder, content_up_to)
+};
+
+// As FetchListing for `folders` and all below them, breadth first, passing over what the user may
+// not read. No folder is begun once `budget` is spent, and no content sent: the last Reply has the
+// folders that are left, with which to resume.
+struct FetchTree {
+  std::vector<Ino> folders;
+  uint64_t content_up_to = 0;
+  uint64_t budget = 0;    // bytes before compression
+  std::vector<Ino> have;  // folders to descend through without sending anything
+  std::vector<Ino> skip;  // folders to leave out, with all below them
+
+  AHEAD_FIELDS(folders, content_up_to, budget, have, skip)
+};
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+
+  AHEAD_FIELDS(offset, length)
+};
+
+// The chunks on the way to these bytes, parents first. Knowing a root grants nothing: if it is no
+// longer the file's, the answer is the new inode and the same ranges of its new content.
+struct FetchContent {
+  enum class Parts : uint8_t { all, index, leaves };
+
+  Ino ino{};
+  Hash root;
+  std::vector<ByteRange> ranges;
+  Parts parts{};  // the index tells which leaves the client already has
+
+  AHEAD_FIELDS(ino, root, ranges, parts)
+};
+
+// Answered with the inode and Reply::xattrs.
+struct FetchXattrs {
+  Ino ino{};
+
+  AHEAD_FIELDS(ino)
+};
+
+struct Lock {
+  StreamId stream{};
+  uint64_t owner = 0;
+  bool flock = false;
+  bool exclusive = false;
+  uint64_t offset = 0;
+  uint64_t length = 0;  // 0: to the end
+
+  AHEAD_FIELDS(stream, owner, flock, exclusive, offset, length)
+};
+
+// Answered with Reply::conflict, if a lock stands in the way of `wanted`.
+struct TestLock {
+  Ino ino{};
+  Lock wanted;
+
+  AHEAD_FIELDS(ino, wanted)
+};
+
+// Answered with Reply::space.
+struct FetchSpace {
+  AHEAD_FIELDS()
+};
+
+struct Space {
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t inodes = 0;  // an estimate
+
+  AHEAD_FIELDS(total_bytes, free_bytes, inodes)
+};
+
+// Answered with Reply::lease: kLeaseInos numbers for inodes and streams, this user's for ever.
+struct LeaseInos {
+  AHEAD_FIELDS()
+};
+
+// The answer shows everything that was saved before the request arrived. Requests are answered in
+// any order, and may see batches that were sent after them. The session then watches what it was
+// told about.
+struct Request {
+  using Question = std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent,
+                                FetchXattrs, TestLock, FetchSpace, LeaseInos>;
+
+  uint64_t id = 0;
+  Question question;
+
+  AHEAD_FIELDS(id, question)
+};
+
+// A long answer comes as several, each of about kReplyTargetBytes.
+struct Reply {
+  uint64_t id = 0;
+  bool more = false;  // another Reply to this request follows
+  int32_t error = 0;  // ESTALE, EACCES, ENOTDIR, EINVAL or EIO; the facts hold all the same
+  Facts facts;
+  std::vector<Ino> unvisited;
+  std::string xattrs;
+  std::optional<Lock> conflict;
+  std::optional<Space> space;
+  std::optional<Ino> lease;  // its first number
+
+  AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease)
+};
+
+// Ends a long answer early. Its last Reply still comes, with ECANCELED if it was cut short.
+struct Cancel {
+  uint64_t id = 0;
+
+  AHEAD_FIELDS(id)
+};
+
+// Watches folders that the client has cached from earlier. Unanswered.
+struct Watch {
+  std::vector<Ino> folders;
+
+  AHEAD_FIELDS(folders)
+};
+
+// What other sessions did to the watched folders and to the files in them, small contents
+// included. Only a hint: no writer waits for it.
+struct Changes {
+  Facts facts;
+  bool missed = false;  // the client was too slow, and some before this were dropped
+
+  AHEAD_FIELDS(facts, missed)
+};
+
+// Hello and Refusal keep their places and first fields in every version.
+using ToServer = std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Cancel, Watch>;
+using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes>;
+
+}  // namespace ahead
