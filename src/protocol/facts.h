@@ -1,6 +1,6 @@
 // Committed state, as a server tells it to a client. Replies, verdicts and the change stream all
-// carry Facts, so a cache takes them in one way. Facts can overtake each other between two
-// connections: the one with the higher version is the newer.
+// carry Facts, so a cache takes them in one way. Facts can overtake each other: the one with the
+// higher version is the newer.
 #pragma once
 
 #include <string>

@@ -19,46 +19,41 @@ enum class SessionId : uint64_t {};
 // Random, and new for each cluster, a restored one too. Drop a cache that came from another.
 enum class ClusterId : uint64_t {};
 
-// A session has a connection for each lane, so that bulk data never delays a verdict. Any Request
-// may use either. Batches, EndStream and Changes use the control lane.
-enum class Lane : uint8_t { control, bulk };
-
-// The first message. Send nothing more until the Welcome.
+// The first message but for Pings, which any server answers. Send no others until the Welcome.
 struct Hello {
   uint32_t version = kProtocolVersion;
   SessionId session{};
-  Lane lane{};
-  // Rises with each attempt on the lane. It closes the earlier ones, whose late batches so never
-  // apply.
+  // Rises with each attempt. It closes the earlier ones, whose late batches so never apply.
   uint64_t connection = 0;
 
-  AHEAD_FIELDS(version, session, lane, connection)
+  AHEAD_FIELDS(version, session, connection)
 };
 
 // Only the sequencer welcomes, and it closes its connections when it ceases to be one. What a
-// session was watching is forgotten when its control lane closes.
+// session was watching is forgotten when its connection closes.
 struct Welcome {
   ClusterId cluster{};
+  uint64_t epoch = 0;  // a later sequencer has a higher one
   Identity user;
   Time now = 0;
   Inode root;
-  std::vector<std::string> servers;  // "host:port" of each member
-  Time lock_lease = 0;               // a session that is silent for this long loses its locks
-  Time orphan_grace = 0;             // a removed inode lasts this long after the latest KeepOpen
+  Time lock_lease = 0;    // a session that is silent for this long loses its locks
+  Time orphan_grace = 0;  // a removed inode lasts this long after the latest KeepOpen
 
-  AHEAD_FIELDS(cluster, user, now, root, servers, lock_lease, orphan_grace)
+  AHEAD_FIELDS(cluster, epoch, user, now, root, lock_lease, orphan_grace)
 };
 
 // The last message of a connection, in place of a Welcome or later.
 struct Refusal {
-  bool final = false;     // trying again will not help, as with another protocol version
-  std::string reason;     // for a person
-  std::string sequencer;  // "host:port" to try next; empty if unknown
+  bool final = false;                // trying again will not help, as with another protocol version
+  std::string reason;                // for a person
+  std::string sequencer;             // "host:port" as the servers know it; empty if there is none
+  std::vector<std::string> servers;  // every server's
 
-  AHEAD_FIELDS(final, reason, sequencer)
+  AHEAD_FIELDS(final, reason, sequencer, servers)
 };
 
-// Answered at once, ahead of what waits for the log. Send one every few seconds on both lanes.
+// Answered at once, ahead of what waits for the log. Send one every few seconds.
 struct Ping {
   Time sent = 0;
 
@@ -90,7 +85,7 @@ struct Judgement {
 };
 
 // Frees the stream's locks and its exactly-once record. None of its batches may be sent after it.
-// Unanswered; a later Judgement or Reply on the lane shows that it has taken effect.
+// Unanswered; a later Judgement shows that it has taken effect.
 struct EndStream {
   StreamId stream{};
 
@@ -221,8 +216,9 @@ struct Request {
 
   uint64_t id = 0;
   Question question;
+  bool bulk = false;  // verdicts and other answers may overtake this one, even when it is half sent
 
-  AHEAD_FIELDS(id, question)
+  AHEAD_FIELDS(id, question, bulk)
 };
 
 // A long answer comes as several, each of about kReplyTargetBytes.
