@@ -4,6 +4,8 @@
 #include <memory>
 #include <string>
 
+#include "base/result.h"
+
 namespace ahead {
 
 // Messages keep their order within a lane. An urgent one overtakes bulk ones, even one that is
@@ -24,5 +26,8 @@ class Message {
   std::shared_ptr<const std::string> payload_;
   bool compressed_ = false;
 };
+
+// The bytes of a compressed payload, which may come from anybody.
+Result<std::string> decompress_payload(std::string_view payload);
 
 }  // namespace ahead

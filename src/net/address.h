@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/result.h"
+
+namespace ahead {
+
+struct Address {
+  std::string host;
+  uint16_t port = 0;
+
+  // "host:port", or "[v6 address]:port".
+  static Result<Address> parse(std::string_view text);
+  std::string text() const;
+};
+
+}  // namespace ahead
