@@ -28,15 +28,16 @@ struct Accepting : std::enable_shared_from_this<Accepting> {
   void accept_next() {
     if (stopped) return;
     asio::io_context& home = options.place ? options.place() : io;
-    acceptor.async_accept(home, [self = shared_from_this(), &home](auto error, auto socket) {
-      if (self->stopped) return;
-      if (error) return self->rest(error);
-      asio::post(home, [self, &home, socket = std::move(socket)]() mutable {
-        std::make_shared<TlsConnection>(home, self->tls, TlsSession::Side::accepting)
-            ->accept(std::move(socket), [self](auto opened) { return self->admit(opened); });
-      });
-      self->accept_next();
-    });
+    acceptor.async_accept(
+        home, [self = shared_from_this(), &home](std::error_code error, tcp::socket socket) {
+          if (self->stopped) return;
+          if (error) return self->rest(error);
+          asio::post(home, [self, &home, socket = std::move(socket)]() mutable {
+            std::make_shared<TlsConnection>(home, self->tls, TlsSession::Side::accepting)
+                ->accept(std::move(socket), [self](auto opened) { return self->admit(opened); });
+          });
+          self->accept_next();
+        });
   }
 
   Connection::Handlers admit(const std::shared_ptr<Connection>& connection) const {
