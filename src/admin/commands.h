@@ -1,0 +1,10 @@
+// Each family of commands, from the file of the same name.
+#pragma once
+
+#include "config/command_line.h"
+
+namespace ahead {
+
+std::vector<Command> delegated_commands();
+
+}  // namespace ahead

@@ -1,0 +1,23 @@
+// `ahead` never hands these to ahead-admin. They are listed for the help, manual and completion.
+#include "admin/commands.h"
+
+namespace ahead {
+
+std::vector<Command> delegated_commands() {
+  const std::vector<Parameter> job = {
+      {"--wait", "Turn speculation off: every call waits for the server"},
+      {"--max-undo SIZE", "Cap the job's unconfirmed state"},
+      {"--stats FILE", "Write the job's figures as JSON when it ends"},
+  };
+  std::vector<Parameter> run = job;
+  run.push_back({"COMMAND...", "The program and its arguments, after --"});
+  const Parameter config = {"--config FILE", "Its TOML file"};
+  return {
+      {"run", "Run a command ahead of the server, from a folder on the share", run},
+      {"shell", "Start your shell that way", job},
+      {"client", "Run your client daemon, and mount the share", {config}},
+      {"server", "Run a server", {config}},
+  };
+}
+
+}  // namespace ahead

@@ -1,0 +1,13 @@
+// `ahead-admin`: the commands of `ahead` that may take their time to start.
+#include "admin/commands.h"
+
+int main(int argc, char** argv) {
+  using namespace ahead;
+  Program program{"ahead", "AheadFS: a network file system whose programs run ahead of the server"};
+  for (const auto& family : {
+           delegated_commands(),
+       }) {
+    program.commands.insert(program.commands.end(), family.begin(), family.end());
+  }
+  return program.main(argc, argv);
+}

@@ -1,0 +1,29 @@
+// `ahead`. It holds only the commands that must start at once, and hands the others, and the help
+// that lists them all, to the programs beside it.
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "base/program.h"
+#include "base/result.h"
+
+namespace ahead {
+namespace {
+
+int become(std::string_view program, char** argv) {
+  std::string path = sibling_program(program);
+  argv[0] = path.data();
+  ::execv(argv[0], argv);
+  std::fprintf(stderr, "ahead: %s\n", system_error(path).message.c_str());
+  return 127;
+}
+
+}  // namespace
+}  // namespace ahead
+
+int main(int argc, char** argv) {
+  const std::string_view command = argc > 1 ? argv[1] : "";
+  if (command == "server") return ahead::become("ahead-server", argv + 1);
+  if (command == "client") return ahead::become("ahead-client", argv + 1);
+  return ahead::become("ahead-admin", argv);
+}
