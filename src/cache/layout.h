@@ -65,6 +65,8 @@ struct Names {
   std::atomic<uint64_t> exact;
   // A name that is not here is best guessed absent. This outlasts `exact`.
   std::atomic<uint64_t> whole;
+  uint64_t listed;  // as `exact`, but also while the folder is known to have changed since
+  Version latest;   // the newest content_version that any of the names comes from
   Table table;
 };
 inline constexpr Ref kNamesTable = offsetof(Names, table) / 8;

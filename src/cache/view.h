@@ -12,7 +12,8 @@
 namespace ahead {
 
 // Segments only grow and are then deleted whole, so an open or mapped one stays right.
-// A leaf of a file of several blocks starts on a page, and is followed by zeros to a page's end.
+// A chunk that starts on a page is followed by zeros to a page's end, so it can be mapped. All
+// chunks of 16 KiB or more do, and blocks that arrive together lie one after another.
 struct ChunkPlace {
   uint32_t segment = 0;
   uint32_t length = 0;
