@@ -14,6 +14,7 @@
 #include "client/config.h"
 #include "files/mutation.h"
 #include "protocol/local.h"
+#include "protocol/messages.h"
 
 namespace ahead {
 
@@ -21,11 +22,6 @@ struct HeldLock {
   uint32_t type = 0;  // F_RDLCK or F_WRLCK
   uint64_t offset = 0;
   uint64_t length = 0;
-};
-
-struct Space {
-  uint64_t total_bytes = 0;
-  uint64_t free_bytes = 0;
 };
 
 class Client {

@@ -73,8 +73,9 @@ struct Want {
   uint64_t size = 0;  // of the file with that root
   uint64_t offset = 0;
   uint64_t length = 0;
+  std::string rest;  // what follows `name` in the path, as "b/c", to be fetched in the same trip
 
-  AHEAD_FIELDS(id, kind, fresh, ino, name, version, root, size, offset, length)
+  AHEAD_FIELDS(id, kind, fresh, ino, name, version, root, size, offset, length, rest)
 };
 
 struct Supplied {

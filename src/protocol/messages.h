@@ -63,8 +63,12 @@ struct Ping {
 struct Pong {
   Time sent = 0;  // the Ping's
   Time now = 0;
+  // Clients find the sequencer by pinging every server, and say Hello only to one that claims it.
+  uint64_t epoch = 0;     // as in its Welcome, which is never 0; 0 if it is not the sequencer
+  std::string sequencer;  // otherwise, these two are as in a Refusal
+  std::string reason;
 
-  AHEAD_FIELDS(sent, now)
+  AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
 };
 
 // Each Batch gets one Judgement, in the order sent. Whenever it sends a batch, for the first time
