@@ -12,7 +12,7 @@ include(cmake/parts.cmake)
 # Each folder depends only on those before it.
 set(folders
     base config files protocol content net
-    store log server cluster
+    log store server cluster
     cache client mount
     speculation job runtime supervisor
     admin cli lab)

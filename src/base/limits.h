@@ -33,6 +33,29 @@ inline constexpr size_t kReplyTargetBytes = 256 * kKiB;
 inline constexpr uint64_t kLeaseInos = uint64_t{1} << 24;
 inline constexpr uint64_t kSmallContentBytes = 64 * kKiB;  // sent unasked with a changed inode
 
+// Servers.
+inline constexpr uint32_t kMaxBatchSteps = 1 << 19;
+inline constexpr size_t kMaxBatchChunkBytes = 1 * kGiB;  // a write of one byte rewrites its block
+inline constexpr size_t kMaxFactsPerVerdict = 50'000;
+inline constexpr size_t kEntryTargetBytes = 256 * kKiB;  // an entry is closed once it is this large
+inline constexpr size_t kSplitEntryBytes = 16 * kMiB;    // one batch's chunks are split at this
+inline constexpr size_t kMaxUncommittedBytes = 64 * kMiB;
+inline constexpr size_t kMaxLocksPerFile = 10'000;
+inline constexpr uint64_t kDiskReserveBytes =
+    1 * kGiB;  // writes get ENOSPC with less than this free
+inline constexpr size_t kMaxStreamsPerSession = 100'000;
+inline constexpr int64_t kStreamLifetimeNanoseconds = 30 * 86'400 * 1'000'000'000L;  // if silent
+inline constexpr size_t kOrphansPerTick = 2'000;
+inline constexpr size_t kMaxUnansweredBytes = 8 * kMiB;  // of one client, which then has to wait
+inline constexpr size_t kMaxUnansweredBytesInAll = 256 * kMiB;
+inline constexpr size_t kMaxFetchesAtOnce = 8;    // long answers to one client
+inline constexpr size_t kMaxUnvisited = 1 << 20;  // folders that a FetchTree remembers
+inline constexpr size_t kMaxWatches = 100'000;    // of one client
+inline constexpr size_t kMaxRanges = 64 * 1024;   // in one FetchContent
+inline constexpr size_t kMaxQueuedChanges = 200'000;
+inline constexpr uint64_t kChangeBytesPerSecond = 32 * kMiB;  // to all clients together
+inline constexpr uint64_t kFlushAfterBytes = 64 * kMiB;  // bounds the log that a restart replays
+
 // Connections.
 inline constexpr size_t kSendBacklogBytes = 4 * kMiB;  // senders of much data wait above this
 inline constexpr int kUnsentSocketBytes = 64 * kKiB;   // what an urgent message cannot overtake

@@ -1,0 +1,276 @@
+#include "server/attendant.h"
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+
+#include "base/log.h"
+
+namespace ahead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMessageOverheadBytes = 2 * kKiB;
+// Bulk answers stop at kSendBacklogBytes, so only a client that does not read gets this far.
+constexpr size_t kNotReadingBytes = 8 * kSendBacklogBytes;
+
+std::vector<Ino> folders_named(const Facts& facts) {
+  std::vector<Ino> folders;
+  for (const Names& names : facts.names) folders.push_back(names.folder);
+  return folders;
+}
+
+std::string why_not(const Guidance& guidance) {
+  return guidance.trouble.empty() ? "this server is not the sequencer" : guidance.trouble;
+}
+
+}  // namespace
+
+Attendant::Attendant(Services& services, std::shared_ptr<Connection> connection)
+    : services_(services), connection_(std::move(connection)) {
+  caller_->user = connection_->peer().user;
+  services_.counters.connections++;
+}
+
+Attendant::~Attendant() {
+  services_.counters.connections--;
+  services_.counters.unanswered_bytes -= unanswered_bytes_;
+}
+
+Connection::Handlers Attendant::handlers(std::function<void()> on_close) {
+  const auto self = shared_from_this();
+  return {.on_message = [self](std::string bytes) { self->receive(std::move(bytes)); },
+          .on_drained = [self] { self->regulate(), self->run_fetches(); },
+          .on_close = [self, on_close](const Error&) { self->closed(), on_close(); }};
+}
+
+void Attendant::later(const std::weak_ptr<Attendant>& weak, std::function<void(Attendant&)> call) {
+  auto self = weak.lock();
+  if (!self) return;
+  asio::io_context& io = self->connection_->io();
+  asio::post(io, [self = std::move(self), call = std::move(call)] {
+    if (!self->closed_) call(*self);
+  });
+}
+
+void Attendant::receive(std::string bytes) {
+  // A Hello of another version may not decode, so its version is looked at first.
+  uint32_t kind = 0, version = 0;
+  Decoder{bytes}(kind, version);
+  if (kind == 0 && version != kProtocolVersion) {
+    return refuse(
+        concat("the client speaks protocol ", version, " and the server ", kProtocolVersion), true);
+  }
+  auto message = decode<ToServer>(bytes);
+  if (!message) return refuse("a message is malformed");
+  Ticket ticket = issue_ticket(bytes.size());
+
+  if (const auto* ping = std::get_if<Ping>(&*message)) {
+    pong(*ping);
+  } else if (const auto* hello = std::get_if<Hello>(&*message)) {
+    return greet(*hello, std::move(ticket));
+  } else if (!welcomed_) {
+    return refuse("a message came before the welcome");
+  } else if (const auto* cancelled = std::get_if<Cancel>(&*message)) {
+    cancel(cancelled->id);
+  } else if (const auto* watched = std::get_if<Watch>(&*message)) {
+    watch(watched->folders);
+  } else if (auto* request = std::get_if<Request>(&*message);
+             request && !Sequencer::answers(*request)) {
+    queue_fetch(std::move(*request), std::move(ticket));
+  } else {
+    return to_sequencer(std::move(*message), std::move(ticket));
+  }
+  // The sequencer sees none of those, but must know that the session lives.
+  if (const auto now = connection_->last_heard(); welcomed_ && now > vouched_ + 250ms) {
+    vouched_ = now;
+    term_->submit(caller_, Ping{}, {});
+  }
+}
+
+void Attendant::greet(const Hello& hello, Ticket ticket) {
+  if (term_) return refuse("a second hello");
+  const Standing standing = services_.standing();
+  term_ = standing.term;
+  if (!term_) return refuse(why_not(standing.guidance));
+  watcher_.reset(new ChangeStream::Watcher{connection_, hello.session});
+  to_sequencer(hello, std::move(ticket));
+}
+
+void Attendant::pong(const Ping& ping) {
+  const Standing standing = services_.standing();
+  Pong pong{.sent = ping.sent, .now = wall_clock()};
+  if (standing.term) {
+    pong.epoch = static_cast<uint64_t>(standing.term->epoch());
+  } else {
+    pong.sequencer = standing.guidance.sequencer;
+    pong.reason = why_not(standing.guidance);
+  }
+  connection_->send(encode(ToClient{pong}));
+}
+
+void Attendant::to_sequencer(ToServer message, Ticket ticket) {
+  if (std::holds_alternative<Hello>(message)) ticket.reset();  // its Respond is kept for good
+  Respond respond = [self = weak_from_this(), ticket](ToClient answer) {
+    later(self, [answer = std::move(answer), ticket](Attendant& attendant) mutable {
+      attendant.deliver(std::move(answer));
+    });
+  };
+  services_.log.confirm(term_->epoch(),
+                        [term = term_, caller = caller_, message = std::move(message),
+                         respond = std::move(respond)]() mutable {
+                          term->submit(std::move(caller), std::move(message), std::move(respond));
+                        });
+}
+
+void Attendant::deliver(ToClient message) {
+  if (const auto* refusal = std::get_if<Refusal>(&message)) return refuse(refusal->reason);
+  if (auto* welcome = std::get_if<Welcome>(&message)) {
+    welcome->now = wall_clock();
+    welcomed_ = true;
+    watch({Ino::root});
+  }
+  if (const auto* judgement = std::get_if<Judgement>(&message)) {
+    std::vector<Ino> folders = folders_named(judgement->facts);
+    for (const Inode& inode : judgement->verdict.inodes) {
+      if (inode.is_folder()) folders.push_back(inode.ino);
+    }
+    watch(folders);
+  }
+  std::string bytes = encode(message);
+  if (bytes.size() > kMaxMessageBytes) return refuse("a batch was too large to answer");
+  connection_->send(std::move(bytes));
+}
+
+void Attendant::refuse(const std::string& reason, bool final) {
+  const Guidance guidance = services_.standing().guidance;
+  if (final) log_warning("refused ", connection_->peer_address(), ": ", reason);
+  connection_->send(encode(ToClient{Refusal{final, reason, guidance.sequencer, guidance.servers}}));
+  connection_->finish();
+}
+
+void Attendant::end_term(const Term* term) {
+  later(weak_from_this(), [term](Attendant& self) {
+    if (self.term_.get() == term) self.refuse(why_not(self.services_.standing().guidance));
+  });
+}
+
+void Attendant::closed() {
+  closed_ = true;
+  if (!term_) return;
+  services_.changes.forget(std::move(watcher_));
+  // This goes the way of its messages, so as to come after them.
+  services_.log.confirm(term_->epoch(),
+                        [term = term_, caller = caller_] { term->submit(caller, {}, {}); });
+}
+
+void Attendant::queue_fetch(Request request, Ticket ticket) {
+  services_.counters.requests++;
+  std::list<Job>& jobs = jobs_[request.bulk].all;
+  const JobRef job = jobs.insert(jobs.end(), {std::move(request), std::move(ticket)});
+  services_.log.confirm(term_->epoch(), [self = weak_from_this(), job] {
+    later(self, [job](Attendant& attendant) {
+      job->ready = true;
+      attendant.run_fetches();
+    });
+  });
+}
+
+void Attendant::cancel(uint64_t id) {
+  for (Jobs& jobs : jobs_) {
+    for (Job& job : jobs.all) job.cancelled |= job.request.id == id;
+  }
+}
+
+void Attendant::run_fetches() {
+  for (const bool bulk : {false, true}) {
+    Jobs& jobs = jobs_[bulk];
+    if (connection_->queued_bytes() >= (bulk ? 1 : 4) * kSendBacklogBytes) return;
+    for (JobRef job = jobs.all.begin(); job != jobs.all.end(); ++job) {
+      if (jobs.running == kMaxFetchesAtOnce) break;
+      if (!std::exchange(job->ready, false)) continue;
+      jobs.running++;
+      asio::post(services_.readers, [self = shared_from_this(), job, cancelled = job->cancelled] {
+        self->read_reply(job, cancelled);
+      });
+    }
+  }
+}
+
+// On a reader's thread.
+void Attendant::read_reply(JobRef job, bool cancelled) {
+  const Request& request = job->request;
+  Reply reply;
+  if (cancelled) {
+    reply.error = ECANCELED;
+  } else if (std::holds_alternative<FetchSpace>(request.question)) {
+    reply.space = services_.store.space();
+  } else {
+    if (!job->fetch) {
+      job->snapshot = services_.store.snapshot();
+      job->fetch =
+          std::make_unique<Fetch>(*job->snapshot, connection_->peer().user, request.question);
+    }
+    reply = job->fetch->next();
+  }
+  if (!services_.store.latest().sound()) return close();
+  reply.id = request.id;
+  const bool more = reply.more, bulk = request.bulk;
+  std::vector<Ino> folders = folders_named(reply.facts);
+  std::string bytes = encode(ToClient{std::move(reply)});
+  services_.counters.reply_bytes += bytes.size();
+  connection_->send(std::move(bytes), bulk ? Lane::bulk : Lane::urgent);
+
+  later(weak_from_this(), [=, folders = std::move(folders)](Attendant& self) {
+    self.watch(folders);
+    self.jobs_[bulk].running--;
+    more ? void(job->ready = true) : void(self.jobs_[bulk].all.erase(job));
+    self.run_fetches();
+  });
+}
+
+void Attendant::watch(const std::vector<Ino>& folders) {
+  std::vector<Ino> added;
+  for (const Ino folder : folders) {
+    if (watched_.contains(folder)) continue;
+    // At the limit it starts afresh, and the folders in use are soon watched again.
+    if (watched_.size() == kMaxWatches) {
+      services_.changes.forget(watcher_);
+      watched_.clear();
+      added.clear();
+    }
+    watched_.insert(folder);
+    added.push_back(folder);
+  }
+  if (!added.empty()) services_.changes.watch(watcher_, std::move(added));
+}
+
+Attendant::Ticket Attendant::issue_ticket(size_t bytes) {
+  bytes += kMessageOverheadBytes;
+  unanswered_bytes_ += bytes;
+  services_.counters.unanswered_bytes += bytes;
+  regulate();
+  return {nullptr, [weak = weak_from_this(), bytes](void*) {
+            const auto self = weak.lock();
+            if (!self) return;
+            self->unanswered_bytes_ -= bytes;
+            self->services_.counters.unanswered_bytes -= bytes;
+            if (self->paused_) later(weak, &Attendant::regulate);
+          }};
+}
+
+void Attendant::regulate() {
+  // When the server as a whole is full, each client may still have one message in hand.
+  const auto must_wait = [this] {
+    const bool crowded = services_.counters.unanswered_bytes > kMaxUnansweredBytesInAll;
+    return unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes) ||
+           connection_->queued_bytes() > kNotReadingBytes;
+  };
+  if (!paused_ && !must_wait()) return;
+  paused_ = true;  // before looking again, so that no ticket's end goes unnoticed
+  if (must_wait()) return connection_->pause_reading();
+  paused_ = false;
+  connection_->resume_reading();
+}
+
+}  // namespace ahead

@@ -1,0 +1,169 @@
+#include "server/change_stream.h"
+
+#include <algorithm>
+
+#include "server/bulletin.h"
+
+namespace ahead {
+namespace {
+
+using namespace std::chrono_literals;
+
+// What a message costs the budget, whatever it holds, and for each inode or name in it.
+constexpr uint64_t kMessageCost = 1024, kItemCost = 100;
+constexpr size_t kMostItems = 20'000;  // in one message
+
+}  // namespace
+
+ChangeStream::ChangeStream(Store& store, Counters& counters)
+    : store_(store), counters_(counters), thread_([this] { run(); }) {}
+
+void ChangeStream::publish(Change change) {
+  std::lock_guard lock(mutex_);
+  inbox_.weight += change.inodes.size();
+  // Dropping all that follows keeps the versions of a folder's changes contiguous within a round.
+  inbox_.overflowed = inbox_.weight > kMaxQueuedChanges;
+  if (!inbox_.overflowed) inbox_.changes.push_back(std::move(change));
+  changed_.notify_one();
+}
+
+void ChangeStream::watch(std::shared_ptr<Watcher> watcher, std::vector<Ino> folders) {
+  std::lock_guard lock(mutex_);
+  if (!stopping_) inbox_.watches.emplace_back(std::move(watcher), std::move(folders));
+  changed_.notify_one();
+}
+
+void ChangeStream::stop() {
+  {
+    std::lock_guard lock(mutex_);
+    stopping_ = true;
+    inbox_ = {};
+  }
+  changed_.notify_one();
+  if (thread_.joinable()) thread_.join();
+  watchers_.clear();
+}
+
+void ChangeStream::run() {
+  pthread_setname_np(pthread_self(), "changes");
+  for (Clock::time_point last = Clock::now(), told_missed = last;;) {
+    Inbox inbox;
+    {
+      std::unique_lock lock(mutex_);
+      changed_.wait_for(lock, 1s,
+                        [&] { return stopping_ || inbox_.weight > 0 || !inbox_.watches.empty(); });
+      if (stopping_) return;
+      std::swap(inbox, inbox_);
+    }
+    const Clock::time_point start = Clock::now();
+    const std::chrono::duration<double> passed = start - std::exchange(last, start);
+    credit_ =
+        std::min<double>(credit_ + passed.count() * kChangeBytesPerSecond, kChangeBytesPerSecond);
+
+    for (const auto& [watcher, folders] : inbox.watches) update_watches(watcher, folders);
+    Round round;
+    for (Change& change : inbox.changes) merge(change, round);
+    if (!round.empty()) announce(round);
+    if (inbox.overflowed) {
+      for (const auto& watcher : watchers_) note_missed(watcher.get());
+    }
+    if (start > told_missed + 1s) told_missed = start, tell_missed();
+    // The busier it is, the more each round merges.
+    std::this_thread::sleep_for(std::clamp<Clock::duration>(Clock::now() - start, 1ms, 100ms));
+  }
+}
+
+void ChangeStream::update_watches(const std::shared_ptr<Watcher>& watcher,
+                                  const std::vector<Ino>& folders) {
+  if (!folders.empty()) {
+    watchers_.insert(watcher);
+    for (const Ino folder : folders) {
+      if (audiences_[folder].insert(watcher.get()).second) watcher->folders.push_back(folder);
+    }
+    return;
+  }
+  for (const Ino folder : std::exchange(watcher->folders, {})) {
+    const auto audience = audiences_.find(folder);
+    audience->second.erase(watcher.get());
+    if (audience->second.empty()) audiences_.erase(audience);
+  }
+  missed_.erase(watcher.get());
+  watchers_.erase(watcher);
+}
+
+void ChangeStream::merge(Change& change, Round& round) {
+  const auto news_of = [&](Ino folder) -> News* {
+    if (!audiences_.contains(folder)) return nullptr;
+    const auto [at, added] = round.try_emplace(folder, News{change.author});
+    if (at->second.sole_author != change.author) at->second.sole_author.reset();
+    return &at->second;
+  };
+  for (Names& names : change.names) {
+    News* const news = news_of(names.folder);
+    if (!news) continue;
+    if (news->names.names.empty()) {
+      news->names = std::move(names);
+    } else {
+      news->names.version = names.version;
+      std::ranges::move(names.names, std::back_inserter(news->names.names));
+    }
+  }
+  for (const Change::Touched& touched : change.inodes) {
+    if (News* const news = news_of(touched.folder)) news->inodes[touched.ino] |= touched.content;
+  }
+}
+
+void ChangeStream::announce(Round& round) {
+  // The cheapest go first, so that a hot folder cannot use up the others' share of the budget.
+  std::vector<std::pair<size_t, Ino>> order;
+  for (const auto& [folder, news] : round) {
+    order.emplace_back(news.inodes.size() * audiences_.at(folder).size(), folder);
+  }
+  std::ranges::sort(order);
+  const auto state = store_.snapshot();
+  for (const auto& [cost, folder] : order) announce(*state, folder, round.at(folder));
+}
+
+void ChangeStream::announce(const State& state, Ino folder, News& news) {
+  std::vector<Watcher*> audience;
+  for (Watcher* const watcher : audiences_.at(folder)) {
+    if (watcher->session != news.sole_author) audience.push_back(watcher);
+  }
+  if (audience.empty()) return;
+
+  const size_t items = news.inodes.size() + news.names.names.size();
+  const double spare = credit_ / audience.size() - (kMessageCost + items * kItemCost);
+  if (spare < 0 || items > kMostItems) {
+    for (Watcher* const watcher : audience) note_missed(watcher);
+    return;
+  }
+  Bulletin bulletin(state, folder, std::move(news.names), news.inodes,
+                    std::min<uint64_t>(spare, kReplyTargetBytes));
+  for (Watcher* const watcher : audience) {
+    const Message* const message = bulletin.for_user(watcher->connection->peer().user);
+    if (!message) continue;
+    if (watcher->connection->queued_bytes() >= 2 * kSendBacklogBytes) {
+      note_missed(watcher);
+      continue;
+    }
+    watcher->connection->send(*message);
+    credit_ -= kMessageCost + message->payload().size();
+    counters_.changes_sent++;
+  }
+}
+
+void ChangeStream::note_missed(Watcher* watcher) {
+  missed_.insert(watcher);
+  counters_.changes_dropped++;
+}
+
+void ChangeStream::tell_missed() {
+  const Message notice(encode(ToClient{Changes{.missed = true}}));
+  absl::erase_if(missed_, [&](Watcher* watcher) {
+    if (watcher->connection->backlogged()) return false;
+    watcher->connection->send(notice);
+    return true;
+  });
+}
+
+}  // namespace ahead

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "net/connection.h"
+#include "server/change.h"
+#include "server/counters.h"
+#include "store/store.h"
+
+namespace ahead {
+
+// Tells those who watch a folder what changed in it. It works in rounds, on a thread of its own:
+// a round merges each folder's changes into one message, which its watchers share. Nobody waits for
+// it, and what does not fit a watcher's backlog or the common budget is dropped.
+class ChangeStream {
+ public:
+  struct Watcher {
+    std::shared_ptr<Connection> connection;
+    SessionId session{};
+    // The stream's own.
+    std::vector<Ino> folders;
+  };
+
+  ChangeStream(Store& store, Counters& counters);
+  ~ChangeStream() { stop(); }
+
+  // Safe on any thread, and quick.
+  void publish(Change change);
+  void watch(std::shared_ptr<Watcher> watcher, std::vector<Ino> folders);
+  void forget(std::shared_ptr<Watcher> watcher) { watch(std::move(watcher), {}); }
+  void stop();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Inbox {
+    std::vector<std::pair<std::shared_ptr<Watcher>, std::vector<Ino>>> watches;
+    std::vector<Change> changes;
+    size_t weight = 0;
+    bool overflowed = false;
+  };
+  // One folder's changes in one round.
+  struct News {
+    std::optional<SessionId> sole_author;
+    Names names;                        // in order, so the last of a name holds
+    absl::btree_map<Ino, bool> inodes;  // and whether the content changed
+  };
+  using Round = absl::flat_hash_map<Ino, News>;
+
+  void run();
+  void update_watches(const std::shared_ptr<Watcher>& watcher, const std::vector<Ino>& folders);
+  void merge(Change& change, Round& round);
+  void announce(Round& round);
+  void announce(const State& state, Ino folder, News& news);
+  void note_missed(Watcher* watcher);
+  void tell_missed();
+
+  Store& store_;
+  Counters& counters_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Inbox inbox_;
+  bool stopping_ = false;
+
+  // The thread's.
+  absl::flat_hash_set<std::shared_ptr<Watcher>> watchers_;
+  absl::flat_hash_map<Ino, absl::flat_hash_set<Watcher*>> audiences_;
+  absl::flat_hash_set<Watcher*> missed_;
+  double credit_ = kChangeBytesPerSecond;
+  std::thread thread_;
+};
+
+}  // namespace ahead

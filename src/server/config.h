@@ -1,0 +1,36 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+#include <thread>
+
+#include "base/limits.h"
+#include "config/config.h"
+
+namespace ahead {
+
+// See docs/server.md.
+struct ServerConfig {
+  std::string listen;
+  std::string data;
+  std::string credentials;
+  std::string metrics;  // "host:port"; empty for none
+  uint64_t cache_size = 1 * kGiB;
+  unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1u, 8u);
+  std::chrono::nanoseconds lock_lease = std::chrono::seconds(60);
+  std::chrono::nanoseconds orphan_grace = std::chrono::minutes(10);
+  std::chrono::nanoseconds sweep_every = std::chrono::minutes(10);
+  uint32_t root_owner = ::geteuid();
+  uint32_t root_group = ::getegid();
+
+  // Leaves finish() to the caller, who may read more.
+  void read(ConfigFile& file);
+
+  // The cache is shared equally by the store's blocks and the sequencer's rows.
+  uint64_t store_cache_bytes() const { return cache_size / 2; }
+};
+
+}  // namespace ahead

@@ -1,0 +1,101 @@
+#include "server/ledger.h"
+
+namespace ahead {
+namespace {
+
+// What an inode and a name take in memory together, measured.
+constexpr size_t kBytesPerFile = 450;
+
+}  // namespace
+
+Ledger::Ledger(const State& store, Log& log, Epoch epoch, Position last, uint64_t cache_bytes)
+    : store_(store),
+      log_(log),
+      epoch_(epoch),
+      rows_per_cache_(cache_bytes / kBytesPerFile),
+      sealed_(last),
+      committed_(last) {}
+
+Result<std::string> Ledger::chunk(const Hash& hash) const {
+  const auto pending = pending_chunks_.find(hash);
+  return pending == pending_chunks_.end() ? store_.chunk(hash) : pending->second.bytes;
+}
+
+void Ledger::add_chunk(const Hash& hash, std::string bytes) {
+  tentative_bytes_ += bytes.size();
+  if (tentative_bytes_ <= kMaxBatchChunkBytes) {
+    tentative_chunks_.emplace_back(hash, std::move(bytes));
+  }
+}
+
+bool Ledger::keep() {
+  EntryWriter rows;
+  each_cache([&](auto& cache) { cache.write_changes(rows); });
+  if (rows.size() > kMaxEntryBytes || tentative_bytes_ > kMaxBatchChunkBytes) {
+    undo();
+    return false;
+  }
+  for (auto& [hash, bytes] : tentative_chunks_) {
+    make_room(bytes.size());
+    PendingChunk& pending = pending_chunks_[hash];
+    if (pending.written == open_position()) continue;
+    open_.add({chunk_key(hash), bytes});
+    pending = {std::move(bytes), open_position()};
+    pending_order_.emplace_back(open_position(), hash);
+  }
+  tentative_chunks_.clear();
+  tentative_bytes_ = 0;
+
+  // The rows share an entry, so the changes commit whole or not at all.
+  make_room(rows.size());
+  open_.add(rows);
+  if (rows.empty()) return undo(), true;
+  each_cache([&](auto& cache) { cache.keep(open_position()); });
+  seen_ = open_position();
+  return true;
+}
+
+void Ledger::undo() {
+  each_cache([](auto& cache) { cache.undo(); });
+  tentative_chunks_.clear();
+  tentative_bytes_ = 0;
+}
+
+void Ledger::make_room(size_t bytes) {
+  if (open_.size() + bytes > kSplitEntryBytes) append(true);
+}
+
+void Ledger::append(bool continued) {
+  if (open_.empty() || !store_.sound()) return;
+  uncommitted_bytes_ += uncommitted_.emplace_back(open_.size());
+  log_.append(epoch_, open_.finish(continued));
+  sealed_++;
+}
+
+void Ledger::committed(Position position) {
+  for (; committed_ < position; committed_++) {
+    AHEAD_CHECK(!uncommitted_.empty());
+    uncommitted_bytes_ -= uncommitted_.front();
+    uncommitted_.pop_front();
+  }
+  for (; !pending_order_.empty() && pending_order_.front().first <= position;
+       pending_order_.pop_front()) {
+    const auto [written, hash] = pending_order_.front();
+    if (pending_chunks_.at(hash).written == written) pending_chunks_.erase(hash);
+  }
+}
+
+void Ledger::seal() {
+  append(false);
+  // The other tables are read seldom, and their rows can be large.
+  constexpr size_t kFewRows = 16 * 1024;
+  cache<InodeRow>().trim(rows_per_cache_, committed_);
+  cache<NameRow>().trim(rows_per_cache_, committed_);
+  cache<XattrsRow>().trim(0, committed_);
+  cache<OrphanRow>().trim(0, committed_);
+  cache<LocksRow>().trim(kFewRows, committed_);
+  cache<LeaseRow>().trim(kFewRows, committed_);
+  cache<StreamRow>().trim(kFewRows, committed_);
+}
+
+}  // namespace ahead

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <tuple>
+#include <unordered_map>
+
+#include "server/row_cache.h"
+
+namespace ahead {
+
+// The state as the sequencer sees it: the store, then the entries that have yet to commit, then
+// changes that are still tentative. Pointers to rows hold until seal().
+class Ledger {
+ public:
+  Ledger(const State& store, Log& log, Epoch epoch, Position last, uint64_t cache_bytes);
+
+  template <class Row>
+  const Row* find(const Key<Row>& key) {
+    const auto& slot = cache<Row>().find(key, store_);
+    seen_ = std::max(seen_, slot.written);
+    return slot.row ? &*slot.row : nullptr;
+  }
+  const InodeRow* find(Ino ino) { return find(inode_key(ino)); }
+  Result<std::string> chunk(const Hash& hash) const;
+
+  // Tentative changes.
+  template <class Row>
+  std::optional<Row>& change(const Key<Row>& key) {
+    auto& slot = cache<Row>().change(key, store_);
+    seen_ = std::max(seen_, slot.written);
+    return slot.row;
+  }
+  void add_chunk(const Hash& hash, std::string bytes);
+
+  // Puts the tentative changes in the open entry. If they are too many, undoes them instead.
+  bool keep();
+  void undo();
+
+  // Appends the open entry to the log, if it holds anything, and trims the caches.
+  void seal();
+  // The store has the entries up to `position`.
+  void committed(Position position);
+
+  Position open_position() const { return sealed_ + 1; }
+  size_t open_bytes() const { return open_.size(); }
+  size_t uncommitted_bytes() const { return uncommitted_bytes_; }
+  Position last_committed() const { return committed_; }
+  // The last entry that anything found or kept since the previous call depends on.
+  Position take_seen() { return std::exchange(seen_, 0); }
+  const State& store() const { return store_; }
+
+ private:
+  struct PendingChunk {
+    std::string bytes;
+    Position written = 0;
+  };
+
+  template <class Row>
+  RowCache<Row>& cache() {
+    return std::get<RowCache<Row>>(caches_);
+  }
+  void each_cache(const auto& visit) {
+    std::apply([&](auto&... cache) { (visit(cache), ...); }, caches_);
+  }
+  void make_room(size_t bytes);
+  void append(bool continued);
+
+  const State& store_;
+  Log& log_;
+  const Epoch epoch_;
+  const size_t rows_per_cache_;
+  Position sealed_;
+  Position committed_;
+  Position seen_ = 0;
+  EntryWriter open_;
+  std::deque<size_t> uncommitted_;  // the size of each entry after `committed_`
+  size_t uncommitted_bytes_ = 0;
+
+  std::tuple<RowCache<InodeRow>, RowCache<NameRow>, RowCache<XattrsRow>, RowCache<LocksRow>,
+             RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>>
+      caches_;
+  std::vector<std::pair<Hash, std::string>> tentative_chunks_;
+  size_t tentative_bytes_ = 0;
+  std::unordered_map<Hash, PendingChunk> pending_chunks_;
+  std::deque<std::pair<Position, Hash>> pending_order_;
+};
+
+}  // namespace ahead

@@ -1,0 +1,189 @@
+#include "server/sequencer.h"
+
+#include "server/locks.h"
+#include "server/trial.h"
+#include "server/truth.h"
+
+namespace ahead {
+
+using Outcome = Verdict::Outcome;
+
+Sequencer::Sequencer(const Options& options, const State& store, Log& log, Counters& counters,
+                     Publish publish)
+    : options_(options),
+      counters_(counters),
+      publish_(std::move(publish)),
+      ledger_(store, log, options.epoch, options.last, options.cache_bytes),
+      sessions_(ledger_, options.lock_lease),
+      orphans_(ledger_, options.orphan_grace) {
+  if (!ledger_.find(share_key())) found_share();
+}
+
+void Sequencer::found_share() {
+  ledger_.change(share_key()) = ShareRow{options_.cluster};
+  ledger_.change(inode_key(Ino::root)) = InodeRow{options_.root};
+  ledger_.keep();
+}
+
+bool Sequencer::answers(const Request& request) {
+  return std::holds_alternative<TestLock>(request.question) ||
+         std::holds_alternative<LeaseInos>(request.question);
+}
+
+void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
+                       Respond respond) {
+  ledger_.take_seen();
+  if (const auto* hello = std::get_if<Hello>(&message)) {
+    caller->dismiss = respond;
+    return answer(*caller, std::move(respond), greet(caller, *hello));
+  }
+  if (!caller->current) return;
+  sessions_.heard(*caller, now_);
+  if (const auto* batch = std::get_if<Batch>(&message)) {
+    answer(*caller, std::move(respond), judge(*caller, *batch));
+  } else if (const auto* request = std::get_if<Request>(&message)) {
+    const auto* test = std::get_if<TestLock>(&request->question);
+    answer(*caller, std::move(respond),
+           test ? test_lock(*caller, request->id, *test) : lease(*caller, request->id));
+  } else if (const auto* end = std::get_if<EndStream>(&message)) {
+    caller->passed.erase(end->stream);
+    sessions_.end_stream(*caller, end->stream);
+    caller->waits_for = std::max(caller->waits_for, ledger_.take_seen());
+  } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
+    orphans_.keep(caller->user, open->inos);
+  }
+  if (ledger_.open_bytes() >= kEntryTargetBytes) seal();
+}
+
+ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& hello) {
+  caller->session = hello.session;
+  caller->connection = hello.connection;
+  const ShareRow* const share = ledger_.find(share_key());
+  const InodeRow* const root = ledger_.find(Ino::root);
+  if (!share || !root) return Refusal{.reason = "the server's store is damaged"};
+  if (!sessions_.connect(caller, now_)) {
+    return Refusal{.reason = "this client has made a newer connection"};
+  }
+  return Welcome{.cluster = share->cluster,
+                 .epoch = static_cast<uint64_t>(options_.epoch),
+                 .user = caller->user,
+                 .root = root->inode,
+                 .lock_lease = options_.lock_lease,
+                 .orphan_grace = options_.orphan_grace};
+}
+
+ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
+  const auto refuse = [&](const std::string& why) {
+    ledger_.undo();
+    sessions_.disconnect(caller);
+    return Refusal{.reason = why};
+  };
+  const LeaseRow* const lease = ledger_.find(lease_key(static_cast<uint64_t>(batch.stream)));
+  if (!lease || lease->uid != caller.user.uid) return refuse("that stream is not this user's");
+  if (caller.passed.size() > kMaxStreamsPerSession) return refuse("too many streams");
+
+  const StreamRow* const stream = ledger_.find(stream_key(batch.stream));
+  const uint64_t applied = stream ? stream->applied : 0;
+  Judgement judgement{{batch.stream, batch.id, Outcome::passed}};
+  if (batch.id <= applied) {
+    explain_repeat(ledger_, caller.user, batch, judgement);
+    counters_.batches_repeated++;
+  } else if (stream && stream->fenced) {
+    judgement.fenced = true;
+    judgement.verdict.outcome = Outcome::failed;
+    judgement.verdict.objections = {{0, ENOLCK}};
+  } else if (batch.after != 0 && batch.after != std::max(applied, caller.passed[batch.stream])) {
+    judgement.verdict.outcome = Outcome::skipped;
+    counters_.batches_skipped++;
+  } else if (const Status tried = try_batch(caller, batch, judgement); !tried) {
+    return refuse(tried.error().message);
+  }
+  return judgement;
+}
+
+Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement) {
+  Trial trial(ledger_, caller.user, batch, disk_full_);
+  if (!trial.run()) return Error{EPROTO, "a batch is malformed"};
+  std::vector<Objection>& objections = judgement.verdict.objections;
+  objections = std::move(trial.objections());
+
+  if (objections.empty() && trial.mutations() > 0) {
+    AHEAD_TRY(trial.finish());
+    record(caller, batch, trial);
+    if (ledger_.keep()) {
+      const StreamRow& stream = *ledger_.find(stream_key(batch.stream));
+      if (stream.session == caller.session) sessions_.add_stream(caller, batch.stream);
+      Change& change = held_[ledger_.open_position()].changes.emplace_back();
+      change = trial.describe(judgement);
+      change.author = caller.session;
+    } else {
+      objections = {{trial.last_mutation(), E2BIG}};
+    }
+  }
+  if (objections.empty()) {
+    caller.passed[batch.stream] = batch.id;
+    counters_.batches_passed++;
+    counters_.guesses_confirmed += trial.guesses();
+    counters_.mutations_confirmed += trial.mutations();
+    return {};
+  }
+  ledger_.undo();
+  judgement.verdict.outcome = Outcome::failed;
+  explain_objections(ledger_, caller.user, batch, judgement);
+  counters_.batches_failed++;
+  counters_.objections += objections.size();
+  return {};
+}
+
+void Sequencer::record(const Caller& caller, const Batch& batch, const Trial& trial) {
+  auto& stream = ledger_.change(stream_key(batch.stream));
+  if (!stream) stream = StreamRow{caller.user.uid, caller.session};
+  stream->applied = batch.id;
+  if (trial.locked().empty()) return;
+  std::erase_if(stream->locked, [&](Ino ino) { return trial.locked().contains(ino); });
+  for (const auto& [ino, held] : trial.locked()) {
+    if (held) stream->locked.push_back(ino);
+  }
+}
+
+Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& test) {
+  const InodeRow* const row = ledger_.find(test.ino);
+  if (!row) return {.id = id, .error = ESTALE};
+  if (!Reach(caller.user, [this](Ino ino) { return ledger_.find(ino); }).reaches(*row)) {
+    return {.id = id, .error = EACCES};
+  }
+  const LocksRow* const held = ledger_.find(locks_key(test.ino));
+  return {.id = id, .conflict = held ? find_conflict(held->locks, test.wanted) : std::nullopt};
+}
+
+Reply Sequencer::lease(const Caller& caller, uint64_t id) {
+  // The first range is nobody's: it holds the root.
+  const uint64_t first = ++ledger_.change(share_key())->leases * kLeaseInos;
+  ledger_.change(lease_key(first)) = LeaseRow{caller.user.uid};
+  ledger_.keep();
+  return {.id = id, .lease = Ino{first}};
+}
+
+void Sequencer::answer(Caller& caller, Respond respond, ToClient message) {
+  if (!ledger_.store().sound()) return;
+  caller.waits_for = std::max(caller.waits_for, ledger_.take_seen());
+  if (caller.waits_for <= ledger_.last_committed()) return respond(std::move(message));
+  held_[caller.waits_for].answers.push_back({std::move(respond), std::move(message)});
+}
+
+void Sequencer::committed(Position position) {
+  ledger_.committed(position);
+  for (auto at = held_.begin(); at != held_.end() && at->first <= position; at = held_.erase(at)) {
+    for (Answer& answer : at->second.answers) answer.respond(std::move(answer.message));
+    for (Change& change : at->second.changes) publish_(std::move(change));
+  }
+}
+
+void Sequencer::tick(Time elapsed, bool disk_full) {
+  now_ += elapsed;
+  disk_full_ = disk_full;
+  sessions_.expire(now_);
+  orphans_.collect(now_);
+}
+
+}  // namespace ahead

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "server/change.h"
+#include "server/counters.h"
+#include "server/orphans.h"
+#include "server/sessions.h"
+#include "server/trial.h"
+
+namespace ahead {
+
+// One term of office: judges batches in one order, and appends what passes to the log. It has no
+// thread, socket or clock. Its driver must have the log confirm the epoch after a message arrived
+// and before handle(); no answer then leaves until the entries that it depends on have committed.
+class Sequencer {
+ public:
+  struct Options {
+    Epoch epoch{};
+    Position last = 0;  // the store has every entry up to here
+    uint64_t cache_bytes = 64 * kMiB;
+    Time lock_lease = 0;
+    Time orphan_grace = 0;
+    // For a share that is new.
+    ClusterId cluster{};
+    Inode root;
+  };
+  // Hears of each batch that changed something, in order, once it has committed.
+  using Publish = std::function<void(Change)>;
+
+  Sequencer(const Options& options, const State& store, Log& log, Counters& counters,
+            Publish publish);
+
+  // Takes Hello, Batch, EndStream, KeepOpen, a Request for which answers(), and Ping as a sign of
+  // life. `respond` is called at most once, except that a Hello's may be given a Refusal later.
+  // A Welcome's `now` is left to it.
+  void handle(const std::shared_ptr<Caller>& caller, const ToServer& message, Respond respond);
+  static bool answers(const Request& request);
+  void disconnect(Caller& caller) { sessions_.disconnect(caller); }
+
+  // Sends what has been handled to the log. The fewer the calls, the larger the groups.
+  void seal() { ledger_.seal(); }
+  // The log is behind: handle nothing more for now.
+  bool congested() const { return ledger_.uncommitted_bytes() >= kMaxUncommittedBytes; }
+  // The store has the entries up to `position`.
+  void committed(Position position);
+  // `elapsed` should leave out any time for which the server itself was paused.
+  void tick(Time elapsed, bool disk_full);
+
+ private:
+  struct Answer {
+    Respond respond;
+    ToClient message;
+  };
+  struct Held {
+    std::vector<Answer> answers;
+    std::vector<Change> changes;
+  };
+
+  void found_share();
+  ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
+  ToClient judge(Caller& caller, const Batch& batch);
+  Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement);
+  void record(const Caller& caller, const Batch& batch, const Trial& trial);
+  Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
+  Reply lease(const Caller& caller, uint64_t id);
+  void answer(Caller& caller, Respond respond, ToClient message);
+
+  const Options options_;
+  Counters& counters_;
+  const Publish publish_;
+  Ledger ledger_;
+  Sessions sessions_;
+  Orphans orphans_;
+  Time now_ = 0;  // since this term began
+  bool disk_full_ = false;
+  std::map<Position, Held> held_;
+};
+
+}  // namespace ahead

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <asio/thread_pool.hpp>
+
+#include "server/change_stream.h"
+#include "server/term.h"
+
+namespace ahead {
+
+// Whether this server is the sequencer.
+struct Standing {
+  std::shared_ptr<Term> term;  // null if it is not
+  Guidance guidance;
+};
+
+// What a server's connections share.
+struct Services {
+  Store& store;
+  Log& log;
+  Counters& counters;
+  ChangeStream& changes;
+  asio::thread_pool& readers;
+  std::function<Standing()> standing;
+};
+
+inline Time wall_clock() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+}  // namespace ahead

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "server/ledger.h"
+
+namespace ahead {
+
+using Respond = std::function<void(ToClient)>;
+
+// One connection, as the sequencer knows it. Its owner sets `user`, and touches nothing else.
+struct Caller {
+  Identity user;
+  SessionId session{};
+  uint64_t connection = 0;
+  bool current = false;  // it has been welcomed, and has been neither replaced nor refused
+  Respond dismiss;
+  absl::flat_hash_map<StreamId, uint64_t> passed;  // each stream's last batch to pass here
+  Position waits_for = 0;                          // the entry that its latest answer depends on
+};
+
+// Which connection speaks for each session, and what becomes of a silent session's streams.
+class Sessions {
+ public:
+  Sessions(Ledger& ledger, Time lock_lease);
+
+  // False if the session has a later connection.
+  bool connect(const std::shared_ptr<Caller>& caller, Time now);
+  void disconnect(Caller& caller);
+  void heard(const Caller& caller, Time now);
+
+  // Notes that the stream has a row.
+  void add_stream(const Caller& caller, StreamId stream);
+  void end_stream(const Caller& caller, StreamId stream);
+  void expire(Time now);
+
+ private:
+  using Id = std::pair<uint32_t, SessionId>;  // with the uid, so that nobody can take another's
+
+  struct Session {
+    std::shared_ptr<Caller> caller;
+    Time heard = 0;
+    bool lapsed = false;
+    std::set<StreamId> streams;
+  };
+
+  static Id id_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
+  void release_locks(StreamId stream, StreamRow& row);
+  void fence(StreamId stream);
+  void erase(StreamId stream);
+
+  Ledger& ledger_;
+  const Time lock_lease_;
+  std::map<Id, Session> sessions_;
+};
+
+}  // namespace ahead

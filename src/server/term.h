@@ -1,0 +1,55 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <unordered_map>
+
+#include "server/sequencer.h"
+#include "store/store.h"
+
+namespace ahead {
+
+// Runs a Sequencer on a thread of its own. Callers take turns, so one with a long queue delays
+// only itself. Safe on any thread.
+class Term {
+ public:
+  Term(Sequencer::Options options, Store& store, Log& log, Counters& counters,
+       Sequencer::Publish publish);
+  ~Term() { stop(); }
+
+  Epoch epoch() const { return epoch_; }
+  // As Sequencer::handle(). An empty `message` disconnects the caller.
+  void submit(std::shared_ptr<Caller> caller, std::optional<ToServer> message, Respond respond);
+  void committed(Position position);
+  // Drops whatever is unanswered, and whatever comes later.
+  void stop();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Work {
+    std::shared_ptr<Caller> caller;
+    std::optional<ToServer> message;
+    Respond respond;
+  };
+
+  void run(Sequencer& sequencer, Store& store, Counters& counters);
+  void take_turn(Sequencer& sequencer);
+
+  const Epoch epoch_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<Work> inbox_;
+  Position committed_;
+  bool stopping_ = false;
+
+  // The thread's.
+  std::unordered_map<Caller*, std::deque<Work>> queues_;
+  std::deque<Caller*> turns_;
+  std::thread thread_;
+};
+
+}  // namespace ahead

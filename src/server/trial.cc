@@ -1,0 +1,192 @@
+#include "server/trial.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "protocol/steps.h"
+#include "server/locks.h"
+
+namespace ahead {
+
+void begin_grace(Ledger& ledger, InodeRow& row) {
+  row.kept_since = ledger.open_position();
+  ledger.change(orphan_key(row.kept_since, row.inode.ino)) = OrphanRow{row.inode.ino};
+}
+
+Trial::Trial(Ledger& ledger, const Identity& user, const Batch& batch, bool disk_full)
+    : ledger_(ledger),
+      user_(user),
+      batch_(batch),
+      disk_full_(disk_full),
+      reach_(user, [&ledger](Ino ino) { return ledger.find(ino); }) {}
+
+bool Trial::run() {
+  StepReader reader(batch_.steps);
+  for (uint32_t index = 0; const auto step = reader.next(); index++) {
+    if (index == kMaxBatchSteps) return false;
+    if (const auto* guess = std::get_if<Guess>(&*step)) {
+      guesses_++;
+      if (!holds(*guess)) objections_.push_back({index});
+      continue;
+    }
+    last_mutation_ = index;
+    if (const int error = make(std::get<Mutation>(*step))) {
+      objections_.push_back({index, error});
+      break;
+    }
+  }
+  return !reader.malformed();
+}
+
+bool Trial::holds(const Guess& guess) {
+  const InodeRow* const row = ledger_.find(guess.ino);
+  if (!row) return false;
+  if (guess.aspect != Aspect::name) {
+    return version_of(row->inode, guess.aspect) == guess.value && reach_.reaches(*row);
+  }
+  if (!reach_.searches(*row)) return false;
+  Ino found = row->inode.parent;
+  if (guess.name != "..") find(guess.ino, guess.name, found);
+  return found == Ino{guess.value};
+}
+
+int Trial::get(Ino ino, Aspect, Inode& inode) {
+  const InodeRow* const row = ledger_.find(ino);
+  if (!row) return ESTALE;
+  if (!reach_.reaches(*row)) return EACCES;
+  inode = row->inode;
+  return 0;
+}
+
+int Trial::find(Ino folder, std::string_view name, Ino& found) {
+  const NameRow* const row =
+      name.size() > kMaxName ? nullptr : ledger_.find(name_key(folder, name));
+  found = row ? row->ino : Ino::none;
+  return 0;
+}
+
+int Trial::parent_of(Ino folder, Ino& parent) {
+  const InodeRow* const row = ledger_.find(folder);
+  if (!row) return ESTALE;
+  parent = row->inode.parent;
+  return 0;
+}
+
+int Trial::make(const Mutation& mutation) {
+  mutations_++;
+  Plan planned;
+  if (const int error = plan(*this, user_, mutation, planned)) return error;
+  if (mutation.verb == Verb::lock) return lock(mutation);
+  if (disk_full_ && (mutation.verb == Verb::create || mutation.verb == Verb::write)) return ENOSPC;
+  if (mutation.verb == Verb::create) {
+    if (const int error = check_new_ino(mutation.ino)) return error;
+  }
+
+  for (int i = 0; i < planned.touch_count; i++) touch(planned.touches[i], mutation);
+  if (mutation.verb == Verb::set_xattrs) {
+    auto& xattrs = ledger_.change(xattrs_key(mutation.ino));
+    xattrs.reset();
+    if (!mutation.data.empty()) xattrs = XattrsRow{std::string(mutation.data)};
+  }
+  // New homes come first, since an inode never gives up its last.
+  if (planned.sets_name) add_home(planned.name_leads_to, mutation.folder);
+  if (planned.sets_to_name) add_home(planned.to_name_leads_to, mutation.to_folder);
+  if (planned.sets_name) set_name(mutation.folder, mutation.name, planned.name_leads_to);
+  if (planned.sets_to_name) {
+    set_name(mutation.to_folder, mutation.to_name, planned.to_name_leads_to);
+  }
+  return 0;
+}
+
+int Trial::check_new_ino(Ino ino) {
+  const LeaseRow* const lease = ledger_.find(lease_key(static_cast<uint64_t>(ino)));
+  return lease && lease->uid == user_.uid && !ledger_.find(ino) ? 0 : EINVAL;
+}
+
+int Trial::lock(const Mutation& mutation) {
+  const Lock wanted = lock_of(batch_.stream, mutation);
+  auto& row = ledger_.change(locks_key(mutation.ino));
+  std::vector<Lock>& locks = row ? row->locks : row.emplace().locks;
+  if (mutation.mode == F_UNLCK) {
+    unlock(locks, wanted);
+  } else if (find_conflict(locks, wanted)) {
+    return EAGAIN;
+  } else {
+    add_lock(locks, wanted);
+  }
+  if (locks.size() > kMaxLocksPerFile) return ENOLCK;
+  locked_[mutation.ino] = std::ranges::count(locks, batch_.stream, &Lock::stream) > 0;
+  if (locks.empty()) row.reset();
+  return 0;
+}
+
+void Trial::touch(const Touch& touch, const Mutation& mutation) {
+  const bool created = touch.role == Touch::Role::created;
+  auto& slot = ledger_.change(inode_key(touch.ino));
+  InodeRow& row = created ? slot.emplace() : *slot;
+  Inode& inode = row.inode;
+  touched_.try_emplace(touch.ino, inode.content_version);
+  if (created ? !mutation.data.empty() : mutation.changes_bytes()) {
+    drafts_.try_emplace(touch.ino, inode.content, inode.size).first->second.apply(mutation);
+  }
+  if (inode.links == 0 && touch.links > 0) row.homes.clear();
+  edit(inode, touch, mutation);
+  row.changed_by = user_.uid;
+  if (inode.links > 0) return;
+  if (created) row.homes = {mutation.folder};
+  if (created || touch.links < 0) begin_grace(ledger_, row);
+}
+
+void Trial::add_home(Ino ino, Ino folder) {
+  if (ino != Ino::none) ledger_.change(inode_key(ino))->homes.push_back(folder);
+}
+
+void Trial::set_name(Ino folder, std::string_view name, Ino ino) {
+  auto& row = ledger_.change(name_key(folder, name));
+  if (row) {
+    std::vector<Ino>& homes = ledger_.change(inode_key(row->ino))->homes;
+    if (homes.size() > 1) homes.erase(std::ranges::find(homes, folder));
+  }
+  row.reset();
+  if (ino != Ino::none) row = {ino, static_cast<uint8_t>(IFTODT(ledger_.find(ino)->inode.mode))};
+  names_[{folder, name}] = row.value_or(NameRow{});
+}
+
+Status Trial::finish() {
+  const ChunkSource source = [this](const Hash& hash) { return ledger_.chunk(hash); };
+  const ChunkSink sink = [this](const Hash& hash, Chunk chunk) {
+    ledger_.add_chunk(hash, std::move(chunk.bytes));
+  };
+  for (const auto& [ino, draft] : drafts_) {
+    const auto root = draft.finish(source, sink);
+    AHEAD_TRY(root);
+    ledger_.change(inode_key(ino))->inode.content = *root;
+  }
+  return {};
+}
+
+Change Trial::describe(Judgement& judgement) {
+  Change change;
+  for (const auto& [ino, previous] : touched_) {
+    const InodeRow& row = *ledger_.find(ino);
+    judgement.verdict.inodes.push_back(shown_to(user_, row.inode));
+    for (const Ino home : row.homes) change.inodes.push_back({home, ino, drafts_.contains(ino)});
+    if (row.inode.is_folder()) change.inodes.push_back({ino, ino});
+  }
+  for (const auto& [place, row] : names_) {
+    const auto& [folder, name] = place;
+    if (change.names.empty() || change.names.back().folder != folder) {
+      change.names.push_back({.folder = folder,
+                              .kind = Names::Kind::changes,
+                              .version = ledger_.find(folder)->inode.content_version,
+                              .previous = touched_.at(folder)});
+    }
+    change.names.back().names.push_back({std::string(name), row.ino, row.type});
+  }
+  judgement.facts.names = change.names;
+  return change;
+}
+
+}  // namespace ahead

@@ -1,0 +1,61 @@
+#include "server/upkeep.h"
+
+#include "base/log.h"
+#include "base/units.h"
+#include "store/sweep.h"
+
+namespace ahead {
+
+using namespace std::chrono_literals;
+
+Upkeep::Upkeep(Store& store, Log& log, std::chrono::nanoseconds sweep_every)
+    : flusher_([this, &store, &log] { keep_flushing(store, log); }),
+      sweeper_([this, &store, sweep_every] { keep_sweeping(store, sweep_every); }) {}
+
+Upkeep::~Upkeep() {
+  std::lock_guard lock(mutex_);
+  stopping_ = true;
+  changed_.notify_all();
+}
+
+bool Upkeep::rest(std::chrono::nanoseconds time) {
+  std::unique_lock lock(mutex_);
+  return !changed_.wait_for(lock, time, [this] { return stopping_.load(); });
+}
+
+void Upkeep::keep_flushing(Store& store, Log& log) {
+  uint64_t flushed_bytes = 0;
+  for (Clock::time_point flushed = Clock::now(); rest(100ms);) {
+    const uint64_t waiting = store.bytes_applied() - flushed_bytes;
+    if (waiting == 0 || (waiting < kFlushAfterBytes && Clock::now() < flushed + 10s)) continue;
+    flushed_bytes += waiting;
+    flushed = Clock::now();
+    const auto durable = store.flush();
+    if (!durable) return;
+    log.release(*durable);
+  }
+}
+
+void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
+  // A sweep reads everything, so it waits until enough has been written to pay for that, or until
+  // a long while has passed, or the disk is filling.
+  constexpr int kMostSkipped = 144;
+  uint64_t swept_bytes = 0;
+  for (int skipped = 0; rest(every); skipped++) {
+    const uint64_t written = store.bytes_applied() - swept_bytes;
+    const uint64_t held = store.chunk_bytes();
+    const bool pays = written > held / 4 || (written > 0 && held < kGiB);
+    const bool filling = store.space().free_bytes < held / 4 + kDiskReserveBytes;
+    if (!pays && !filling && skipped < kMostSkipped) continue;
+
+    auto swept = sweep(store, stopping_);
+    while (!swept && swept.error().code == EAGAIN && rest(10ms)) swept = sweep(store, stopping_);
+    if (!swept) return;
+    log_info("swept ", format_size(swept->dead_bytes), " of dead chunks, and checked ",
+             format_size(swept->live_bytes));
+    swept_bytes += written;
+    skipped = 0;
+  }
+}
+
+}  // namespace ahead

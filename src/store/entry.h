@@ -1,0 +1,45 @@
+// A log entry is a list of rows to put or erase, so applying one decides nothing, and every server
+// ends up the same.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/schema.h"
+
+namespace ahead {
+
+struct Row {
+  std::string_view key;
+  std::optional<std::string_view> value;  // empty: erase it
+
+  AHEAD_FIELDS(key, value)
+};
+
+// It borrows from the entry's bytes.
+struct Entry {
+  bool continued = false;  // it has chunks that only a later entry will refer to
+  std::vector<Row> rows;
+
+  static Result<Entry> parse(std::string_view bytes);
+};
+
+class EntryWriter {
+ public:
+  void add(const Row& row) { Encoder{bytes_}(row); }
+  void add(const EntryWriter& other) { bytes_.append(other.bytes_, kHeadBytes); }
+
+  bool empty() const { return bytes_.size() == kHeadBytes; }
+  size_t size() const { return bytes_.size(); }
+  // Leaves the writer empty.
+  std::string finish(bool continued = false);
+
+  static constexpr size_t kHeadBytes = 2;  // the format, and `continued`
+
+ private:
+  std::string bytes_ = std::string(kHeadBytes, '\0');
+};
+
+}  // namespace ahead

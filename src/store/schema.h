@@ -1,0 +1,150 @@
+// The rows that make up a server's state. See docs/server.md.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "content/chunk.h"
+#include "log/log.h"
+#include "protocol/messages.h"
+
+namespace ahead {
+
+inline constexpr uint8_t kStoreFormat = 1;
+
+// A key's first byte.
+enum class Table : char {
+  chunks = 'c',
+  inodes = 'i',
+  locks = 'l',
+  share = 'm',
+  names = 'n',
+  orphans = 'o',
+  progress = 'p',
+  leases = 'r',
+  streams = 's',
+  xattrs = 'x',
+};
+
+struct ShareRow {
+  ClusterId cluster{};
+  uint64_t leases = 0;  // how many have been given
+
+  AHEAD_FIELDS(cluster, leases)
+};
+
+struct InodeRow {
+  Inode inode;
+  uint32_t changed_by = 0;
+  std::vector<Ino> homes;   // the folder of each of its names; once removed, of the last
+  Position kept_since = 0;  // once removed, when its grace period began
+
+  AHEAD_FIELDS(inode, changed_by, homes, kept_since)
+};
+
+struct NameRow {
+  Ino ino{};
+  uint8_t type = 0;
+
+  AHEAD_FIELDS(ino, type)
+};
+
+struct XattrsRow {
+  std::string bytes;
+
+  AHEAD_FIELDS(bytes)
+};
+
+struct LocksRow {
+  std::vector<Lock> locks;
+
+  AHEAD_FIELDS(locks)
+};
+
+// These form a queue, in the order in which grace periods began.
+struct OrphanRow {
+  Ino ino{};
+
+  AHEAD_FIELDS(ino)
+};
+
+struct LeaseRow {
+  uint32_t uid = 0;
+
+  AHEAD_FIELDS(uid)
+};
+
+struct StreamRow {
+  uint32_t uid = 0;
+  SessionId session{};
+  uint64_t applied = 0;  // the id of its last batch that changed anything
+  bool fenced = false;
+  std::vector<Ino> locked;
+
+  AHEAD_FIELDS(uid, session, applied, fenced, locked)
+};
+
+// The store's own row, which no entry holds.
+struct ProgressRow {
+  uint8_t format = kStoreFormat;
+  Position applied = 0;
+  bool continued = false;  // see Entry
+
+  AHEAD_FIELDS(format, applied, continued)
+};
+
+// A table's byte, a big-endian number, then perhaps more. Making one allocates nothing.
+class KeyBytes {
+ public:
+  static constexpr size_t kHeadBytes = 9;
+
+  KeyBytes(Table table, uint64_t number, std::string_view rest = {})
+      : size_(kHeadBytes + rest.size()) {
+    AHEAD_CHECK(rest.size() <= kMaxName);
+    bytes_[0] = static_cast<char>(table);
+    number = __builtin_bswap64(number);
+    std::memcpy(bytes_ + 1, &number, sizeof number);
+    rest.copy(bytes_ + kHeadBytes, rest.size());
+  }
+
+  operator std::string_view() const { return {bytes_, size_}; }
+
+ private:
+  size_t size_;
+  char bytes_[kHeadBytes + kMaxName];
+};
+
+template <class Row>
+struct Key : KeyBytes {
+  using KeyBytes::KeyBytes;
+};
+
+inline Table table_of(std::string_view key) { return Table{key.front()}; }
+inline std::string prefix_of(Table table) { return {static_cast<char>(table)}; }
+inline std::string_view rest_of(std::string_view key) { return key.substr(KeyBytes::kHeadBytes); }
+inline uint64_t number_of(std::string_view key) {
+  uint64_t number = 0;
+  key.copy(reinterpret_cast<char*>(&number), sizeof number, 1);
+  return __builtin_bswap64(number);
+}
+
+inline Key<ShareRow> share_key() { return {Table::share, 0}; }
+inline Key<ProgressRow> progress_key() { return {Table::progress, 0}; }
+inline Key<InodeRow> inode_key(Ino ino) { return {Table::inodes, uint64_t(ino)}; }
+inline Key<XattrsRow> xattrs_key(Ino ino) { return {Table::xattrs, uint64_t(ino)}; }
+inline Key<LocksRow> locks_key(Ino ino) { return {Table::locks, uint64_t(ino)}; }
+inline Key<StreamRow> stream_key(StreamId id) { return {Table::streams, uint64_t(id)}; }
+// Of the lease that holds this inode or stream number.
+inline Key<LeaseRow> lease_key(uint64_t number) { return {Table::leases, number / kLeaseInos}; }
+inline Key<NameRow> name_key(Ino folder, std::string_view name) {
+  return {Table::names, uint64_t(folder), name};
+}
+inline Key<OrphanRow> orphan_key(Position since, Ino ino) {
+  return {Table::orphans, since, encode(ino)};
+}
+inline std::string chunk_key(const Hash& hash) {
+  return prefix_of(Table::chunks).append(bytes_of(hash));
+}
+inline Hash hash_of(std::string_view chunk_key) { return child_of(chunk_key.substr(1), 0); }
+
+}  // namespace ahead

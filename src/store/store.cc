@@ -1,0 +1,133 @@
+#include "store/store.h"
+
+#include <rocksdb/utilities/checkpoint.h>
+#include <sys/statvfs.h>
+
+#include "base/durable.h"
+#include "base/log.h"
+#include "store/database.h"
+#include "store/entry.h"
+
+namespace ahead {
+
+using Property = rocksdb::DB::Properties;
+
+Store::Store(std::unique_ptr<Database> database)
+    : database_(std::move(database)), latest_(database_->state(false)) {}
+
+Store::~Store() = default;
+
+Result<std::unique_ptr<Store>> Store::open(const std::string& folder, uint64_t cache_bytes) {
+  AHEAD_TRY(make_folder(folder));
+  auto database = Database::open(folder, cache_bytes);
+  AHEAD_TRY(database);
+  std::unique_ptr<Store> store(new Store(std::move(*database)));
+  const std::string value = store->latest().read(progress_key()).value_or(encode(ProgressRow{}));
+  if (!value.starts_with(kStoreFormat)) {
+    return Error{EPROTO, concat(folder, " has format ", +value[0], ", and this program reads only ",
+                                +kStoreFormat)};
+  }
+  const auto progress = store->latest().parse<ProgressRow>(value);
+  if (!store->latest().sound()) return Error{EIO, folder + " is damaged"};
+  store->applied_ = progress->applied;
+  store->continued_ = progress->continued;
+  return store;
+}
+
+void Store::on_damage(std::function<void(Error)> hook) { database_->on_damage = std::move(hook); }
+
+Status Store::apply(Position first, std::span<const std::string> entries) {
+  std::lock_guard lock(writing_);
+  if (!database_->sound()) return Error{EIO, "the store is damaged"};
+  AHEAD_CHECK(first == applied_ + 1);
+  size_t bytes = 0;
+  for (const std::string& entry : entries) bytes += entry.size();
+
+  rocksdb::WriteBatch batch(bytes + bytes / 8 + kKiB);
+  ProgressRow progress{.applied = applied_ + entries.size(), .continued = continued_};
+  for (const std::string& encoded : entries) {
+    const auto entry = Entry::parse(encoded);
+    if (!entry) database_->report_damage(entry.error());
+    AHEAD_TRY(entry);
+    progress.continued = entry->continued;
+    for (const Row& row : entry->rows) {
+      auto* const family = database_->family_of(row.key);
+      row.value ? batch.Put(family, row.key, *row.value) : batch.Delete(family, row.key);
+      if (spared_ && table_of(row.key) == Table::chunks) spared_->insert(hash_of(row.key));
+    }
+  }
+  batch.Put(database_->rows(), std::string_view(progress_key()), encode(progress));
+  AHEAD_TRY(database_->write(batch));
+  applied_ = progress.applied;
+  continued_ = progress.continued;
+  bytes_ += bytes;
+  return {};
+}
+
+Result<Position> Store::flush() {
+  const Position position = applied_;
+  rocksdb::FlushOptions options;
+  options.allow_write_stall = true;
+  AHEAD_TRY(
+      database_->check(database_->db().Flush(options, {database_->rows(), database_->chunks()})));
+  return position;
+}
+
+Status Store::checkpoint(const std::string& folder) {
+  rocksdb::Checkpoint* made = nullptr;
+  rocksdb::Status status = rocksdb::Checkpoint::Create(&database_->db(), &made);
+  const std::unique_ptr<rocksdb::Checkpoint> checkpoint(made);
+  if (status.ok()) status = checkpoint->CreateCheckpoint(folder);
+  if (!status.ok()) return Error{EIO, "making " + folder + ": " + status.ToString()};
+  return {};
+}
+
+std::unique_ptr<State> Store::snapshot() const { return database_->state(true); }
+
+Space Store::space() const {
+  struct statvfs disk {};
+  ::statvfs(database_->db().GetName().c_str(), &disk);
+  // A file is two rows: its inode and its name.
+  return {.total_bytes = disk.f_blocks * disk.f_frsize,
+          .free_bytes = disk.f_bavail * disk.f_frsize,
+          .inodes = database_->property(database_->rows(), Property::kEstimateNumKeys) / 2};
+}
+
+uint64_t Store::chunk_bytes() const {
+  return database_->property(database_->chunks(), Property::kTotalBlobFileSize) +
+         database_->property(database_->chunks(), Property::kLiveSstFilesSize);
+}
+
+std::unique_ptr<State> Store::begin_sweep() {
+  std::lock_guard lock(writing_);
+  if (continued_) return nullptr;
+  spared_.emplace();
+  return snapshot();
+}
+
+Status Store::erase_chunks(std::span<const Hash> hashes) {
+  std::lock_guard lock(writing_);
+  rocksdb::WriteBatch batch;
+  for (const Hash& hash : hashes) {
+    if (!spared_->contains(hash)) batch.Delete(database_->chunks(), chunk_key(hash));
+  }
+  return database_->write(batch);
+}
+
+void Store::end_sweep() {
+  std::lock_guard lock(writing_);
+  spared_.reset();
+}
+
+void Store::reclaim(std::atomic<bool>& stop) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
+  options.blob_garbage_collection_age_cutoff = 1;
+  options.canceled = &stop;
+  const auto status = database_->db().CompactRange(options, database_->chunks(), nullptr, nullptr);
+  if (!status.IsIncomplete()) (void)database_->check(status);
+}
+
+}  // namespace ahead
