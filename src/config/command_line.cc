@@ -26,6 +26,7 @@ void add_parameter(CLI::App& parser, const Parameter& parameter) {
   const std::string preset = parameter.preset.empty() ? "" : " (default " + parameter.preset + ")";
   CLI::Option* option = parser.add_option(name)->description(parameter.help + preset);
   if (parameter.is_option()) option->type_name(parameter.usage.substr(name.size() + 1));
+  option->take_all();
   option->required(!parameter.is_option() && !parameter.usage.starts_with('['));
   if (parameter.usage.find("...") != std::string::npos) option->expected(1, -1)->allow_extra_args();
 }

@@ -9,6 +9,7 @@
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
+#include "net/identity.h"
 #include "net/x509.h"
 
 namespace ahead {
@@ -165,7 +166,7 @@ Result<Credentials> Authority::issue_user(const std::string& name, const Identit
                                           days lifetime) const {
   return issue({servers_.certificate, users_.certificate}, users_,
                {.name = name,
-                .description = describe(user),
+                .description = format_identity(user),
                 .lifetime = lifetime,
                 .extensions = {{NID_ext_key_usage, "clientAuth"}}});
 }

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/log.h"
+#include "net/identity.h"
 
 namespace ahead {
 namespace {
@@ -29,16 +30,6 @@ std::string field(const X509_NAME* name, int id) {
   if (index < 0) return "";
   const ASN1_STRING* text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(name, index));
   return {reinterpret_cast<const char*>(text->data), static_cast<size_t>(text->length)};
-}
-
-std::optional<Identity> parse_identity(const std::string& description) {
-  std::istringstream numbers(description);
-  Identity user;
-  if (!(numbers >> user.uid >> user.gid)) return std::nullopt;
-  for (uint32_t group = 0; user.group_count < kMaxGroups && numbers >> group;) {
-    user.groups[user.group_count++] = group;
-  }
-  return numbers.eof() ? std::optional(user) : std::nullopt;
 }
 
 }  // namespace
@@ -75,12 +66,6 @@ Result<TrustStore> trust_store(const Credentials& credentials) {
   }
   X509_STORE_set_depth(store.get(), 0);  // no intermediates, so the issuer's name gives the role
   return store;
-}
-
-std::string describe(const Identity& user) {
-  std::string text = concat(user.uid, " ", user.gid);
-  for (uint32_t i = 0; i < user.group_count; i++) text += concat(" ", user.groups[i]);
-  return text;
 }
 
 Result<Principal> principal_of(const X509* certificate) {

@@ -33,9 +33,7 @@ Result<TrustStore> trust_store(const Credentials& credentials);
 inline constexpr char kServersAuthorityName[] = "AheadFS servers";
 inline constexpr char kUsersAuthorityName[] = "AheadFS users";
 
-// A user's certificate has this as its subject's description: "uid gid group group...".
-std::string describe(const Identity& user);
-// `certificate` has been verified.
+// `certificate` has been verified. A user's has their identity as its subject's description.
 Result<Principal> principal_of(const X509* certificate);
 
 // The oldest of this thread's OpenSSL errors, as "`what`: reason". Clears them all.

@@ -1,0 +1,125 @@
+#include "lab/clients.h"
+
+#include <mntent.h>
+#include <spawn.h>
+#include <sys/mount.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/durable.h"
+#include "base/log.h"
+#include "net/authority.h"
+
+namespace ahead::lab {
+namespace {
+
+constexpr char kFakeClock[] = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1";
+
+// Touching the mount point itself could hang.
+bool is_mounted(const std::string& path) {
+  const std::unique_ptr<FILE, decltype(&::endmntent)> table(::setmntent("/proc/self/mounts", "r"),
+                                                            ::endmntent);
+  while (const mntent* entry = ::getmntent(table.get())) {
+    if (entry->mnt_dir == path) return true;
+  }
+  return false;
+}
+
+bool unmount_as_user(const std::string& path) {
+  const char* argv[] = {"fusermount3", "-uzq", path.c_str(), nullptr};
+  pid_t child = 0;
+  int status = 0;
+  return ::posix_spawnp(&child, argv[0], nullptr, nullptr, const_cast<char**>(argv), environ) ==
+             0 &&
+         ::waitpid(child, &status, 0) == child && status == 0;
+}
+
+Status unmount(const std::string& path) {
+  while (is_mounted(path)) {
+    if (::umount2(path.c_str(), MNT_DETACH) == 0 || unmount_as_user(path)) continue;
+    if (is_mounted(path)) return Error{EBUSY, "cannot unmount " + path};
+  }
+  return {};
+}
+
+Status check_new_name(const Lab& lab, const std::string& name) {
+  auto plain = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '_'; };
+  if (name.empty() || !std::ranges::all_of(name, plain)) {
+    return Error{EINVAL, "a client's name has only letters, digits, - and _"};
+  }
+  if (::access(lab.path(name).c_str(), F_OK) == 0) return Error{EEXIST, lab.path(name) + " exists"};
+  return {};
+}
+
+Status save_environment(const std::string& folder, std::chrono::seconds skew) {
+  if (skew.count() == 0) return {};
+  if (::access(kFakeClock, F_OK) != 0) return Error{ENOENT, "--skew needs the package libfaketime"};
+  return replace_file(folder + "/environment", concat("LD_PRELOAD=", kFakeClock,
+                                                      "\nFAKETIME_DONT_FAKE_MONOTONIC=1\nFAKETIME=",
+                                                      std::showpos, skew.count(), "\n"));
+}
+
+Status start(const Lab& lab, const std::string& name) {
+  const Part part = lab.client(name);
+  if (part.is_running()) return {};
+  const auto link = change_link(lab, {.name = name});
+  AHEAD_TRY(link);
+  const std::string folder = lab.path(name), mount = folder + "/mnt";
+  AHEAD_TRY(unmount(mount));
+
+  std::vector<std::string> environment;
+  std::ifstream saved(folder + "/environment");
+  for (std::string line; std::getline(saved, line);) environment.push_back(line);
+  AHEAD_TRY(part.start({"ahead-client", "--config", folder + "/client.toml"}, environment));
+  const auto patience = std::chrono::seconds(40) + 6 * std::chrono::nanoseconds(link->round_trip);
+  return part.await("connect and mount", patience, [&] { return is_mounted(mount); });
+}
+
+}  // namespace
+
+Status add_client(const Lab& lab, const NewClient& client) {
+  const std::string &name = client.link.name, folder = lab.path(name);
+  AHEAD_TRY(check_new_name(lab, name));
+  const auto link = change_link(lab, client.link);
+  AHEAD_TRY(link);
+  const auto authority = Authority::load(lab.path("authority"));
+  AHEAD_TRY(authority);
+  const auto credentials = authority->issue_user(name, client.user);
+  AHEAD_TRY(credentials);
+  AHEAD_TRY(credentials->save(folder + "/credentials"));
+  AHEAD_TRY(make_folder(folder + "/mnt"));
+  AHEAD_TRY(save_environment(folder, client.skew));
+
+  std::vector<std::string> lines = {
+      "servers = " + toml_list(link->entrances),
+      "credentials = 'credentials'",
+      "folder = 'state'",
+      "mount = 'mnt'",
+  };
+  lines.insert(lines.end(), client.settings.begin(), client.settings.end());
+  AHEAD_TRY(write_toml(folder + "/client.toml", lines));
+  return start(lab, name);
+}
+
+Status act_on_client(const Lab& lab, const std::string& name, const std::string& action) {
+  AHEAD_TRY(check_client_exists(lab, name));
+  return action == "start" ? start(lab, name) : lab.client(name).act(action);
+}
+
+Status check_client_exists(const Lab& lab, const std::string& name) {
+  if (std::ranges::count(lab.clients(), name) > 0) return {};
+  return Error{ENOENT, "the lab has no client named " + name};
+}
+
+Status kill_clients(const Lab& lab) {
+  Status outcome;
+  for (const std::string& name : lab.clients()) {
+    lab.client(name).kill();
+    if (Status unmounted = unmount(lab.path(name + "/mnt")); !unmounted) outcome = unmounted;
+  }
+  return outcome;
+}
+
+}  // namespace ahead::lab

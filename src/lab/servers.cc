@@ -1,0 +1,113 @@
+#include "lab/servers.h"
+
+#include <algorithm>
+
+#include "base/durable.h"
+#include "base/log.h"
+
+namespace ahead::lab {
+namespace {
+
+constexpr std::chrono::seconds kStartPatience(100);
+
+Status create_server(const Lab& lab, int server, const Authority& authority,
+                     const std::vector<std::string>& settings) {
+  const std::string folder = lab.server_folder(server);
+  const auto credentials =
+      authority.issue_server(concat("server-", server), {lab.host(server), lab.peer_host(server)});
+  AHEAD_TRY(credentials);
+  AHEAD_TRY(credentials->save(folder + "/credentials"));
+  AHEAD_TRY(make_folder(folder + "/data"));
+
+  std::vector<std::string> lines = {
+      concat("listen = '", lab.host(server), ":", kClientPort, "'"),
+      concat("metrics = '", lab.host(server), ":", kMetricsPort, "'"),
+      "data = 'data'",
+      "credentials = 'credentials'",
+  };
+  lines.insert(lines.end(), settings.begin(), settings.end());
+  if (lab.servers > 1) {
+    std::vector<std::string> peers;
+    for (int peer = 1; peer <= lab.servers; peer++) {
+      peers.push_back(concat(lab.peer_host(peer), ":", kPeerPort));
+    }
+    lines.push_back(concat("cluster.id = ", server));
+    lines.push_back("cluster.servers = " + toml_list(peers));
+    if (lab.peers_relayed) lines.push_back("cluster.bind = '" + lab.host(server) + "'");
+    AHEAD_TRY(replace_file(folder + "/data/found", ""));
+  }
+  return write_toml(folder + "/server.toml", lines);
+}
+
+Status await_ready(const Lab& lab, int server) {
+  const Part part = lab.server(server);
+  return part.await("become ready", kStartPatience,
+                    [&] { return part.log_since_start().find("ready") != std::string::npos; });
+}
+
+Result<int> find_leader(const Lab& lab) {
+  if (lab.servers == 1) return 1;
+  return Error{ENOSYS, "no server leads"};
+}
+
+Status start(const Lab& lab, const std::vector<int>& servers) {
+  for (const int server : servers) {
+    if (lab.server(server).is_running()) continue;
+    const std::string config = lab.server_folder(server) + "/server.toml";
+    AHEAD_TRY(lab.server(server).start({"ahead-server", "--config", config}));
+  }
+  for (const int server : servers) {
+    if (!lab.server(server).is_paused()) AHEAD_TRY(await_ready(lab, server));
+  }
+  return {};
+}
+
+Status wipe(const Lab& lab, int server) {
+  lab.server(server).kill();
+  const std::string data = lab.server_folder(server) + "/data/";
+  const auto names = list_folder(data);  // the folder itself may be a test's mount point
+  AHEAD_TRY(names);
+  for (const std::string& name : *names) AHEAD_TRY(remove_tree(data + name));
+  return {};
+}
+
+}  // namespace
+
+Status create_servers(const Lab& lab, const Authority& authority,
+                      const std::vector<std::string>& settings) {
+  for (int server = 1; server <= lab.servers; server++) {
+    AHEAD_TRY(create_server(lab, server, authority, settings));
+  }
+  return {};
+}
+
+Result<std::vector<int>> choose_servers(const Lab& lab, const std::string& which) {
+  if (which == "leader") {
+    const auto leader = find_leader(lab);
+    AHEAD_TRY(leader);
+    return std::vector{*leader};
+  }
+  std::vector<int> chosen;
+  size_t named = 0;
+  for (int server = 1; server <= lab.servers; server++) {
+    const bool listed = ("," + which + ",").find(concat(",", server, ",")) != std::string::npos;
+    named += listed;
+    if (listed || which == "all") chosen.push_back(server);
+  }
+  if (which == "all" || named == 1U + std::ranges::count(which, ',')) return chosen;
+  return Error{EINVAL, concat("'", which, "' is not all, leader, or from 1 to ", lab.servers)};
+}
+
+Status act_on_servers(const Lab& lab, const std::vector<int>& servers, const std::string& action) {
+  if (action == "start") return start(lab, servers);
+  for (const int server : servers) {
+    AHEAD_TRY(action == "wipe" ? wipe(lab, server) : lab.server(server).act(action));
+  }
+  return {};
+}
+
+void kill_servers(const Lab& lab) {
+  for (int server = 1; server <= lab.servers; server++) lab.server(server).kill();
+}
+
+}  // namespace ahead::lab
