@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <memory>
 
 #include "base/durable.h"
 #include "base/log.h"

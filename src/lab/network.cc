@@ -1,5 +1,6 @@
 #include "lab/network.h"
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <filesystem>
 #include <fstream>

@@ -1,0 +1,43 @@
+import re
+import threading
+
+import pytest
+from harness import Lab
+
+DEFECT = re.compile(r"internal error at|terminate called|Sanitizer|runtime error:")
+
+
+@pytest.fixture
+def lab(request):
+    """One server, unless the test is marked as in @pytest.mark.lab(servers=3)."""
+    marker = request.node.get_closest_marker("lab")
+    options = dict(marker.kwargs) if marker else {}
+    seconds = options.pop("seconds", 240)
+    with Lab(**options) as started:
+        # Nothing else frees a test that hangs inside a call on the mount.
+        watchdog = threading.Timer(seconds, started.down)
+        watchdog.start()
+        yield started
+        hung = not watchdog.is_alive()
+        watchdog.cancel()
+        logs = started.logs()
+    assert not hung, f"the lab was taken down after {seconds} s"
+    for part, log in logs.items():
+        defect = DEFECT.search(log)
+        assert not defect, f"{part}: {log[max(0, defect.start() - 200):][:8000]}"
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    if report.when == "call" and report.failed and "lab" in item.funcargs:
+        report.sections += [(f"log of {part}", log[-3000:]) for part, log in item.funcargs["lab"].logs().items()]
+
+
+def pytest_unconfigure(config):
+    reporter = config.pluginmanager.get_plugin("terminalreporter")
+    if reporter and not hasattr(config, "workerinput"):
+        def tests(*outcomes):
+            return {report.nodeid for outcome in outcomes for report in reporter.stats.get(outcome, [])}
+        failed = tests("failed", "error")
+        print(f"{len(tests('passed') - failed)} passed, {len(failed)} failed")

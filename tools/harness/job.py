@@ -1,0 +1,67 @@
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+
+
+class Job:
+    """A bash script, started at once. finish() sets `output`, `errors`, `status` and `seconds`."""
+
+    def __init__(self, script, cwd, launcher=(), stats_file=None, env=None, stdin=subprocess.DEVNULL):
+        self.script, self.stats_file = script, stats_file
+        self._errors = tempfile.TemporaryFile("w+", errors="replace")
+        self._started = time.monotonic()
+        self.process = subprocess.Popen(
+            [*launcher, "bash", "-eo", "pipefail", "-c", script], cwd=cwd, env={**os.environ, **(env or {})},
+            stdin=stdin, stdout=subprocess.PIPE, stderr=self._errors, errors="replace", start_new_session=True)
+
+    def read_line(self):
+        """Waits for the next line, which `output` will then lack. Empty at the end."""
+        line = b""
+        while not line.endswith(b"\n") and (byte := os.read(self.process.stdout.fileno(), 1)):
+            line += byte
+        return line.decode()
+
+    def finish(self, status=0, timeout=200):
+        """Fails unless the script exits with `status`; None accepts any."""
+        try:
+            self.output = self.process.communicate(timeout=timeout)[0]
+        except subprocess.TimeoutExpired:
+            self.kill()
+            raise AssertionError(f"still running after {timeout} s: {self._describe()}") from None
+        self.seconds, self.status = time.monotonic() - self._started, self.process.returncode
+        assert status in (None, self.status), f"exit status {self.status}: {self._describe()}"
+        return self
+
+    def kill(self):
+        if self.process.poll() is None:
+            os.killpg(self.process.pid, signal.SIGKILL)
+
+    @property
+    def errors(self):
+        descriptor = self._errors.fileno()
+        return os.pread(descriptor, os.fstat(descriptor).st_size, 0).decode(errors="replace")
+
+    @property
+    def stats(self):
+        """What `ahead run --stats` wrote."""
+        return json.loads(self.stats_file.read_text())
+
+    def _describe(self):
+        return f"{self.script[:500]}\n{self.errors[-3000:]}"
+
+
+def local(script, cwd=".", status=0, timeout=200, **options):
+    """Runs a script without `ahead run`."""
+    return Job(script, cwd, **options).finish(status, timeout)
+
+
+def eventually(condition, seconds=60):
+    """Returns the first true value of condition()."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"it did not happen within {seconds} s"
+        time.sleep(0.02)
+    return value

@@ -1,0 +1,127 @@
+"""Drives ahead-lab. AHEAD_BIN names the folder of the programs to use."""
+import os
+import shutil
+import subprocess
+import tempfile
+import tomllib
+from pathlib import Path
+
+from .job import Job
+
+ROOT = Path(__file__).resolve().parents[2]
+BIN = Path(os.environ.get("AHEAD_BIN", ROOT / "build/bin")).resolve()
+
+
+def _options(**values):
+    """--name=value for each that is given, and for each item of a list."""
+    return [f"--{name.replace('_', '-')}={item}" for name, value in values.items() if value is not None
+            for item in (value if isinstance(value, (list, tuple)) else [value])]
+
+
+class Client:
+    """The `options` of each method are those of Job: env and stdin."""
+
+    def __init__(self, lab, name):
+        self.lab, self.name = lab, name
+        self.folder = lab.folder / name
+        self.mount = self.folder / "mnt"
+
+    def start(self, script, *flags, cwd=".", **options):
+        """Starts a script under `ahead run FLAGS`, in that folder of the share."""
+        stats = Path(tempfile.mkdtemp(dir=self.lab.scratch)) / "stats.json"
+        launcher = [BIN / "ahead", "run", "--stats", stats, *flags, "--"]
+        return self.lab.adopt(Job(script, self.mount / cwd, launcher, stats, **options))
+
+    def run(self, script, *flags, status=0, timeout=200, **options):
+        return self.start(script, *flags, **options).finish(status, timeout)
+
+    def start_plain(self, script, cwd=".", **options):
+        """Starts a script on the plain mount."""
+        return self.lab.adopt(Job(script, self.mount / cwd, **options))
+
+    def plain(self, script, status=0, timeout=200, **options):
+        return self.start_plain(script, **options).finish(status, timeout)
+
+    def link(self, *flags):
+        """As in link("--rtt", "1s"), link("--cut") or link("--heal")."""
+        self.lab.command("link", self.name, *flags)
+
+    def wire_bytes(self):
+        """How many its link has carried so far: up, and down."""
+        return tuple(map(int, self.lab.command("link", self.name, "--bytes").split()))
+
+    def daemon(self, action):
+        """kill, stop, pause, resume or start."""
+        self.lab.command("daemon", self.name, action)
+
+    @property
+    def pid(self):
+        return self.lab.pid(self.name)
+
+
+class Lab:
+    """A cluster, for a `with` block. `scratch` is an empty local folder that goes with it."""
+
+    def __init__(self, servers=1, peer_rtt=None, settings=()):
+        self.servers, self._jobs = servers, []
+        self._up = _options(servers=servers, peer_rtt=peer_rtt, set=settings, owner=os.getpid())
+
+    def __enter__(self):
+        self._top = Path(tempfile.mkdtemp(prefix="ahead-"))
+        self.folder, self.scratch = self._top / "lab", self._top / "scratch"
+        self.scratch.mkdir()
+        try:
+            self.command("up", *self._up)
+        except BaseException:
+            shutil.rmtree(self._top)
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.down()
+        shutil.rmtree(self._top, ignore_errors=True)
+
+    def down(self):
+        for job in self._jobs:
+            job.kill()
+        self.command("down")
+
+    def command(self, verb, *words):
+        done = subprocess.run([BIN / "ahead-lab", verb, self.folder, *map(str, words)],
+                              stdin=subprocess.DEVNULL, capture_output=True, errors="replace")
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def client(self, name, rtt="0ms", mbit=1000, office=None, user=None, skew=None, settings=()):
+        """`user` is "UID:GID[:GROUP...]"; `settings` are lines such as 'cache_size = "8MiB"'."""
+        self.command("client", name, *_options(rtt=rtt, mbit=mbit, office=office, user=user, skew=skew, set=settings))
+        return Client(self, name)
+
+    def server(self, which, action):
+        """kill, stop, pause, resume, wipe or start; `which` is a number, "1,3", "all" or "leader"."""
+        self.command("server", which, action)
+
+    def leader(self):
+        return int(self.command("server", "leader", "number"))
+
+    def partition(self, which, *flags):
+        """Needs peer_rtt. The flags are --mute and --deaf; "all" heals."""
+        self.command("partition", which, *flags)
+
+    def server_config(self, number):
+        return tomllib.loads((self.folder / f"server-{number}/server.toml").read_text())
+
+    def pid(self, part):
+        """Of a client by its name, or of "server-1"."""
+        return int((self.folder / part / "pid").read_text().split()[0])
+
+    def logs(self):
+        return {path.parent.name: path.read_text(errors="replace") for path in sorted(self.folder.glob("*/log"))}
+
+    def on_server_disk(self, text):
+        return subprocess.run(["grep", "-rqsF", text, *self.folder.glob("server-*/data")]).returncode == 0
+
+    def adopt(self, job):
+        """The job is killed when the lab goes down."""
+        self._jobs = [other for other in self._jobs if other.process.returncode is None] + [job]
+        return job
