@@ -88,13 +88,13 @@ Result<std::vector<int>> choose_servers(const Lab& lab, const std::string& which
     return std::vector{*leader};
   }
   std::vector<int> chosen;
-  size_t named = 0;
+  ptrdiff_t named = 0;
   for (int server = 1; server <= lab.servers; server++) {
     const bool listed = ("," + which + ",").find(concat(",", server, ",")) != std::string::npos;
     named += listed;
     if (listed || which == "all") chosen.push_back(server);
   }
-  if (which == "all" || named == 1U + std::ranges::count(which, ',')) return chosen;
+  if (which == "all" || named == 1 + std::ranges::count(which, ',')) return chosen;
   return Error{EINVAL, concat("'", which, "' is not all, leader, or from 1 to ", lab.servers)};
 }
 
