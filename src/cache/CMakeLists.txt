@@ -1,1 +1,2 @@
-ahead_part(cache ahead_base ahead_files)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+ahead_part(cache ahead_content PkgConfig::xxhash)

@@ -23,7 +23,7 @@ class Index::Compaction {
     index_.begin_space();
     for (const Record& record : records_) {
       if (record.kind == Kind::node) copy_node(index_.at<Node>(record.ref));
-      if (record.kind == Kind::chunk) copy_chunk(index_.at<Chunk>(record.ref));
+      if (record.kind == Kind::chunk) copy_chunk(index_.at<PlacedChunk>(record.ref));
     }
     index_.header().generation = index_.generation_;
     AHEAD_CHECK(fallocate(index_.file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, old_start,
@@ -58,8 +58,8 @@ class Index::Compaction {
       }
     });
     for_each(index_.base_, index_.roots().chunks, [&](Ref ref) {
-      if (!index_.header().has_segment(index_.at<Chunk>(ref).place.segment)) return;
-      records_.push_back({ref, sizeof(Chunk) + 32, Kind::chunk, false});
+      if (!index_.header().has_segment(index_.at<PlacedChunk>(ref).place.segment)) return;
+      records_.push_back({ref, sizeof(PlacedChunk) + 32, Kind::chunk, false});
     });
     std::ranges::sort(records_, {}, &Record::ref);
   }
@@ -77,14 +77,14 @@ class Index::Compaction {
     }
   }
 
-  Ref copy_chunk(const Chunk& chunk) {
+  Ref copy_chunk(const PlacedChunk& chunk) {
     if (!index_.header().has_segment(chunk.place.segment)) return 0;
     const Ref copied = probe_chunk(index_.base_, index_.roots(), chunk.hash).record;
     return copied ? copied : index_.add_chunk(chunk);
   }
 
   Ref copy_names(Ref old) {
-    const Names& names = index_.at<Names>(old);
+    const NameTable& names = index_.at<NameTable>(old);
     std::vector<NameFact> kept;
     for_each(index_.base_, old + kNamesTable, [&](Ref ref) {
       const ListedName& entry = index_.at<ListedName>(ref);
@@ -101,9 +101,12 @@ class Index::Compaction {
   void copy_node(const Node& node) {
     Ref below = node.below;
     if (below) {
-      below = node.inode.is_folder() ? copy_names(below) : copy_chunk(index_.at<Chunk>(below));
+      below =
+          node.inode.is_folder() ? copy_names(below) : copy_chunk(index_.at<PlacedChunk>(below));
     }
-    index_.add_node(node.inode, below).wrong = node.wrong.load();
+    Node& copy = index_.add_node(node.inode, below);
+    copy.wrong = node.wrong.load();
+    copy.home = node.home;
   }
 
   Index& index_;

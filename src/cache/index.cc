@@ -109,6 +109,7 @@ Node& Index::add_node(const Inode& inode, Ref below) {
   Node& added = at<Node>(ref);
   added.inode = inode;
   added.below.store(below, std::memory_order_relaxed);
+  added.home = member ? at<Node>(member).home : Ino::none;
   added.used = member && at<Node>(member).used;
   inode_count_ += !member;
   member.store(ref, std::memory_order_release);
@@ -120,14 +121,14 @@ void Index::put_inode(const Inode& inode) {
   Node* old = node(inode.ino);
   if (old && old->inode.version >= inode.version) {
     if (old->inode.version == inode.version) old->wrong = false;
-    return;
+    return link_root(inode.ino);
   }
   Node& added = add_node(inode, old ? old->below.load() : 0);
   if (!inode.is_folder()) return link_root(inode.ino);
   if (inode.size == 0) {
     put_listing(inode.ino, inode.content_version, {});
-  } else if (added.below && at<Names>(added.below).exact <= inode.content_version) {
-    at<Names>(added.below).exact = 0;
+  } else if (added.below && at<NameTable>(added.below).exact <= inode.content_version) {
+    at<NameTable>(added.below).exact = 0;
   }
 }
 
@@ -145,9 +146,9 @@ std::optional<Inode> Index::last_known(Ino ino) const {
   return found ? std::optional(found->inode) : std::nullopt;
 }
 
-Ref Index::add_chunk(const Chunk& chunk) {
+Ref Index::add_chunk(const PlacedChunk& chunk) {
   const Ref ref = allocate(sizeof chunk);
-  at<Chunk>(ref) = chunk;
+  at<PlacedChunk>(ref) = chunk;
   insert(roots().chunks, probe_chunk(base_, roots(), chunk.hash), tag_of(chunk.hash), ref);
   return ref;
 }
@@ -159,7 +160,8 @@ void Index::put_chunk(const Hash& hash, const ChunkPlace& place) {
 
 // Only before there are readers.
 void Index::forget_chunk(const Hash& hash) {
-  if (const Ref ref = probe_chunk(base_, roots(), hash).record) at<Chunk>(ref).place.segment = 0;
+  if (const Ref ref = probe_chunk(base_, roots(), hash).record)
+    at<PlacedChunk>(ref).place.segment = 0;
 }
 
 void Index::link_root(Ino file) {

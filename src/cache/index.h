@@ -32,16 +32,20 @@ class Index {
   void mark_used(Ino ino);
   // The last version known, even if it has since been forgotten.
   std::optional<Inode> last_known(Ino ino) const;
+  Ino home_of(Ino ino) const;  // a folder that it was in, or Ino::none
 
   // Each of these does nothing unless the folder's inode has been put. A version is the folder's
   // content_version. put_listing() is false if the listing is too large to keep.
   bool put_listing(Ino folder, Version version, std::span<const NameFact> names);
   void put_name(Ino folder, Version version, const NameFact& name);
-  // `changes`, in order, are all that took the folder from one version to the other.
+  // `changes` has every name that was touched between the two versions, as it was at `to`.
   void change_names(Ino folder, Version from, Version to, std::span<const NameFact> changes);
   void forget_name(Ino folder, std::string_view name);
   void forget_listing(Ino folder);
   std::optional<Version> listed_version(Ino folder) const;
+  // Whether all its names were fetched, even if some changes have been missed since.
+  bool was_listed(Ino folder) const;
+  std::vector<Ino> folders_with_names() const;
   // Visits the present names that are known. `visit` must not change the index.
   void for_each_name(Ino folder, auto visit) const;
 
@@ -87,10 +91,11 @@ class Index {
   void place(Ref table, uint32_t tag, Ref record);
   void insert(std::atomic<Ref>& table, layout::Probe probe, uint32_t tag, Ref record);
   layout::Node& add_node(const Inode& inode, Ref below);
-  Ref add_chunk(const layout::Chunk& chunk);
-  Ref new_names(size_t count, const layout::Names* like);
+  Ref add_chunk(const layout::PlacedChunk& chunk);
+  Ref new_names(size_t count, const layout::NameTable* like);
   Ref new_entry(const NameFact& name);
   void set_name(layout::Node& folder, const NameFact& name);
+  void set_home(Ino ino, Ino folder);
   void set_listed(layout::Node& folder, std::optional<Version> version);
 
   Fd file_;
@@ -114,7 +119,7 @@ void Index::for_each_name(Ino folder, auto visit) const {
 
 void Index::for_each_chunk(auto visit) const {
   layout::for_each(base_, roots().chunks, [&](Ref ref) {
-    const auto& chunk = at<layout::Chunk>(ref);
+    const auto& chunk = at<layout::PlacedChunk>(ref);
     if (header().has_segment(chunk.place.segment)) visit(chunk.hash, chunk.place);
   });
 }

@@ -38,14 +38,16 @@ struct Table {
 };
 using Slot = std::atomic<uint64_t>;
 
-struct Chunk {
+struct PlacedChunk {
   Hash hash;
   ChunkPlace place;
 };
 
 struct Node {
   Inode inode;
-  std::atomic<Ref> below;  // a folder's Names, or a hint: the Chunk that was a file's root
+  Ino home;  // a folder in which it was last seen, if any
+  std::atomic<Ref>
+      below;  // a folder's NameTable, or a hint: the PlacedChunk that was a file's root
   std::atomic<bool> wrong;  // the inode has changed, and is kept only for its version and names
   bool used;                // by a job, since the last compaction
 };
@@ -59,7 +61,7 @@ struct Group {
 };
 
 // A folder's names. Its table follows it, and each slot leads to a ListedName.
-struct Names {
+struct NameTable {
   // 1 + the content_version at which the folder held exactly these names. 0 if there is none, and
   // while they are being changed.
   std::atomic<uint64_t> exact;
@@ -69,7 +71,7 @@ struct Names {
   Version latest;   // the newest content_version that any of the names comes from
   Table table;
 };
-inline constexpr Ref kNamesTable = offsetof(Names, table) / 8;
+inline constexpr Ref kNamesTable = offsetof(NameTable, table) / 8;
 // In a ListedName: an exception to `whole`.
 inline constexpr Ino kUnknown{~uint64_t{0}};
 
@@ -131,7 +133,7 @@ inline Probe probe_group(const char* index, const Roots& roots, Ino ino) {
 
 inline Probe probe_chunk(const char* index, const Roots& roots, const Hash& hash) {
   return probe(index, roots.chunks.load(std::memory_order_acquire), tag_of(hash),
-               [&](Ref ref) { return at<Chunk>(index, ref).hash == hash; });
+               [&](Ref ref) { return at<PlacedChunk>(index, ref).hash == hash; });
 }
 
 inline Probe probe_name(const char* index, Ref names, std::string_view name) {

@@ -18,10 +18,10 @@ Ref Index::names_of(Ino folder) const {
   return found && found->inode.is_folder() ? found->below.load() : 0;
 }
 
-Ref Index::new_names(size_t count, const Names* like) {
-  const Ref ref = new_table(offsetof(Names, table), count);
+Ref Index::new_names(size_t count, const NameTable* like) {
+  const Ref ref = new_table(offsetof(NameTable, table), count);
   if (!like) return ref;
-  Names& names = at<Names>(ref);
+  NameTable& names = at<NameTable>(ref);
   names.exact = like->exact.load();
   names.whole = like->whole.load();
   names.listed = like->listed;
@@ -38,27 +38,37 @@ Ref Index::new_entry(const NameFact& name) {
   return ref;
 }
 
+void Index::set_home(Ino ino, Ino folder) {
+  if (Node* found = node(ino)) found->home = folder;
+}
+
+Ino Index::home_of(Ino ino) const {
+  const Node* found = node(ino);
+  return !found ? Ino::none : found->inode.is_folder() ? found->inode.parent : found->home;
+}
+
 // The caller has made the listing inexact.
 void Index::set_name(Node& folder, const NameFact& name) {
+  set_home(name.ino, folder.inode.ino);
   const Ref names = folder.below;
   const Probe found = probe_name(base_, names, name.name);
   const uint64_t held = uint64_t{tag_of(name.name)} << 32 | new_entry(name);
   at<Slot>(found.slot).store(held, std::memory_order_release);
-  Table& table = at<Names>(names).table;
+  Table& table = at<NameTable>(names).table;
   if (found.record || ++table.count < table.capacity - table.capacity / 4 - 1) return;
 
   std::vector<Ref> kept;
   for_each(base_, names + kNamesTable, [&](Ref ref) {
-    if (at<ListedName>(ref).ino != Ino::none || !at<Names>(names).whole) kept.push_back(ref);
+    if (at<ListedName>(ref).ino != Ino::none || !at<NameTable>(names).whole) kept.push_back(ref);
   });
-  const Ref larger = new_names(kept.size() * 3 / 2 + 4, &at<Names>(names));
+  const Ref larger = new_names(kept.size() * 3 / 2 + 4, &at<NameTable>(names));
   for (const Ref ref : kept) place(larger + kNamesTable, tag_of(at<ListedName>(ref).name()), ref);
   folder.below.store(larger, std::memory_order_release);
 }
 
 // Readers are not shown a listing that is known to be out of date.
 void Index::set_listed(Node& folder, std::optional<Version> version) {
-  Names& names = at<Names>(folder.below);
+  NameTable& names = at<NameTable>(folder.below);
   names.listed = version ? *version + 1 : 0;
   names.exact = names.listed > folder.inode.content_version ? names.listed : 0;
   std::atomic_thread_fence(std::memory_order_release);
@@ -69,13 +79,15 @@ bool Index::put_listing(Ino folder, Version version, std::span<const NameFact> l
   make_room();
   Node* found = node(folder);
   if (!found || !found->inode.is_folder()) return true;
+  for (const NameFact& name : listing) set_home(name.ino, folder);
   const Ref old = found->below;
-  if (old && at<Names>(old).listed > version) return true;
+  if (old && at<NameTable>(old).listed > version) return true;
   // Changes made since this listing was read may have overtaken it.
-  const bool overtaken = old && at<Names>(old).latest > version;
-  if (overtaken && at<Names>(old).whole) return true;
+  const bool overtaken = old && at<NameTable>(old).latest > version;
+  if (overtaken && at<NameTable>(old).whole) return true;
 
-  const Ref ref = new_names(listing.size() + (overtaken ? at<Names>(old).table.count : 0) + 1, {});
+  const Ref ref =
+      new_names(listing.size() + (overtaken ? at<NameTable>(old).table.count : 0) + 1, {});
   const auto add = [&](const NameFact& name) {
     if (probe_name(base_, ref, name.name).record) return;
     place(ref + kNamesTable, tag_of(name.name), new_entry(name));
@@ -87,8 +99,8 @@ bool Index::put_listing(Ino folder, Version version, std::span<const NameFact> l
     });
   }
   std::ranges::for_each(listing, add);
-  at<Names>(ref).whole = true;
-  at<Names>(ref).latest = overtaken ? at<Names>(old).latest : version;
+  at<NameTable>(ref).whole = true;
+  at<NameTable>(ref).latest = overtaken ? at<NameTable>(old).latest : version;
   found->below.store(ref, std::memory_order_release);
   if (!overtaken) set_listed(*found, version);
   return true;
@@ -99,7 +111,7 @@ void Index::put_name(Ino folder, Version version, const NameFact& name) {
   Node* found = node(folder);
   if (!found || !found->inode.is_folder()) return;
   if (!found->below) found->below = new_names(4, {});
-  Names& names = at<Names>(found->below);
+  NameTable& names = at<NameTable>(found->below);
   if (names.listed > version) return;
   const Ref entry = probe_name(base_, found->below, name.name).record;
   const Ino known = entry ? at<ListedName>(entry).ino : names.whole ? Ino::none : kUnknown;
@@ -113,12 +125,13 @@ void Index::put_name(Ino folder, Version version, const NameFact& name) {
 void Index::change_names(Ino folder, Version from, Version to, std::span<const NameFact> changes) {
   make_room();
   const Ref names = names_of(folder);
-  if (!names || at<Names>(names).listed != from + 1) {
+  const uint64_t listed = names ? at<NameTable>(names).listed : 0;
+  if (listed <= from || listed > to) {
     for (const NameFact& change : changes) put_name(folder, to, change);
     return;
   }
   Node& found = *node(folder);
-  at<Names>(names).latest = to;
+  at<NameTable>(names).latest = to;
   set_listed(found, std::nullopt);
   for (const NameFact& change : changes) set_name(found, change);
   set_listed(found, to);
@@ -137,8 +150,26 @@ void Index::forget_listing(Ino folder) {
 
 std::optional<Version> Index::listed_version(Ino folder) const {
   const Ref names = names_of(folder);
-  const uint64_t exact = names ? at<Names>(names).exact.load() : 0;
+  const uint64_t exact = names ? at<NameTable>(names).exact.load() : 0;
   return exact ? std::optional(exact - 1) : std::nullopt;
+}
+
+bool Index::was_listed(Ino folder) const {
+  const Ref names = names_of(folder);
+  return names && at<NameTable>(names).whole;
+}
+
+std::vector<Ino> Index::folders_with_names() const {
+  std::vector<Ino> folders;
+  for_each(base_, roots().groups, [&](Ref group) {
+    for (const Ref ref : at<Group>(group).nodes) {
+      const Inode& inode = at<Node>(ref).inode;
+      if (ref && inode.is_folder() && inode.links > 0 && at<Node>(ref).below) {
+        folders.push_back(inode.ino);
+      }
+    }
+  });
+  return folders;
 }
 
 }  // namespace ahead

@@ -3,12 +3,12 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <filesystem>
+
+#include "base/durable.h"
 
 namespace ahead {
 namespace {
 
-constexpr uint64_t kPageBytes = 4 * kKiB;
 constexpr uint64_t kPagedFromBytes = 16 * kKiB;  // padding a smaller chunk would waste too much
 constexpr uint64_t kWriteBytes = 1 * kMiB;
 
@@ -26,30 +26,30 @@ std::string Segments::path_of(uint32_t number) const {
   return folder_ + "/" + std::to_string(number);
 }
 
-std::vector<uint32_t> Segments::numbers() const {
-  std::vector<uint32_t> numbers;
-  for (const auto& [number, segment] : segments_) numbers.push_back(number);
-  return numbers;
+std::vector<SegmentSize> Segments::sizes() const {
+  std::vector<SegmentSize> sizes;
+  for (const auto& [number, segment] : segments_) sizes.push_back({number, segment.size});
+  return sizes;
 }
 
-void Segments::adopt(std::span<const uint32_t> numbers) {
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(folder_, ignored)) {
-    const uint32_t number = std::strtoul(entry.path().filename().c_str(), nullptr, 10);
-    auto file = open_file(entry.path(), O_RDONLY);
-    if (!file || std::ranges::count(numbers, number) == 0 || entry.path() != path_of(number)) {
-      std::filesystem::remove(entry.path(), ignored);
-      continue;
-    }
-    const uint64_t size = lseek(file->get(), 0, SEEK_END);
+void Segments::adopt(std::span<const SegmentSize> saved) {
+  for (const auto [number, saved_size] : saved) {
+    last_number_ = std::max(last_number_, number);
+    auto file = open_file(path_of(number), O_RDONLY);
+    const uint64_t size = file ? lseek(file->get(), 0, SEEK_END) : 0;
+    if (!file || size < saved_size) continue;
     segments_[number] = {std::make_shared<Fd>(std::move(*file)), size};
     bytes_ += size;
     index_.set_segment(number, true);
   }
+  if (const auto names = list_folder(folder_)) {
+    for (const std::string& name : *names) {
+      const uint32_t number = std::strtoul(name.c_str(), nullptr, 10);
+      if (!segments_.contains(number)) unlink(path_of(number).c_str());
+    }
+  }
   while (bytes_ > capacity_) evict_least_used();
-  // The index still names chunks in segments that are gone, so no number is used twice.
-  index_.compact();
-  if (!numbers.empty()) last_number_ = std::ranges::max(numbers);
+  index_.compact();  // forgets the chunks of segments whose numbers may now be used again
 }
 
 Status Segments::start_segment() {
@@ -75,7 +75,7 @@ Status Segments::start_segment() {
 Status Segments::append(std::span<const ChunkBytes>& chunks) {
   if (!head_ || segments_.at(head_).size >= segment_bytes_) AHEAD_TRY(start_segment());
   Segment& head = segments_.at(head_);
-  std::vector<layout::Chunk> placed;
+  std::vector<layout::PlacedChunk> placed;
   buffer_.clear();
   size_t taken = 0;
   const auto end = [&] { return head.size + buffer_.size(); };

@@ -8,8 +8,18 @@
 #include <vector>
 
 #include "cache/index.h"
+#include "protocol/codec.h"
 
 namespace ahead {
+
+inline constexpr uint64_t kPageBytes = 4 * kKiB;
+
+struct SegmentSize {
+  uint32_t number = 0;
+  uint64_t size = 0;
+
+  AHEAD_FIELDS(number, size)
+};
 
 struct ChunkBytes {
   Hash hash;
@@ -21,8 +31,8 @@ class Segments {
  public:
   Segments(std::string folder, uint64_t capacity, Index& index);
 
-  // Takes up those of an earlier run's files that are named, and deletes the others.
-  void adopt(std::span<const uint32_t> numbers);
+  // Takes up those of an earlier run's files that are whole, and deletes the others.
+  void adopt(std::span<const SegmentSize> saved);
 
   // Writes those that are not cached yet, in order, and enters them in the index.
   Status store(std::span<const ChunkBytes> chunks);
@@ -36,7 +46,7 @@ class Segments {
   const std::string& folder() const { return folder_; }
   uint64_t bytes() const { return bytes_; }
   uint64_t capacity() const { return capacity_; }
-  std::vector<uint32_t> numbers() const;
+  std::vector<SegmentSize> sizes() const;
 
  private:
   struct Segment {

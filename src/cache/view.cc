@@ -38,7 +38,7 @@ std::optional<Ino> CacheView::find_name(Ino folder, std::string_view name) const
   return consistently(index_, [&](const Roots& roots) -> std::optional<Ino> {
     const Ref names = names_of(index_, roots, folder);
     if (!names) return std::nullopt;
-    const bool whole = at<Names>(index_, names).whole.load(std::memory_order_acquire);
+    const bool whole = at<NameTable>(index_, names).whole.load(std::memory_order_acquire);
     const Ref entry = probe_name(index_, names, name).record;
     const Ino ino = entry ? at<ListedName>(index_, entry).ino : whole ? Ino::none : kUnknown;
     if (ino == kUnknown) return std::nullopt;
@@ -50,7 +50,7 @@ std::optional<Listing> CacheView::list(Ino folder, std::span<char> buffer) const
   return consistently(index_, [&](const Roots& roots) -> std::optional<Listing> {
     const Ref names = names_of(index_, roots, folder);
     if (!names) return std::nullopt;
-    const auto& exact = at<Names>(index_, names).exact;
+    const auto& exact = at<NameTable>(index_, names).exact;
     const uint64_t before = exact.load(std::memory_order_acquire);
     if (before == 0) return std::nullopt;
     Listing listing{.version = before - 1};
@@ -72,14 +72,14 @@ std::optional<Listing> CacheView::list(Ino folder, std::span<char> buffer) const
 std::optional<ChunkPlace> CacheView::find_chunk(const Hash& hash, Ino file) const {
   return consistently(index_, [&](const Roots& roots) -> std::optional<ChunkPlace> {
     const auto holds_it = [&](Ref ref) {
-      const Chunk& chunk = at<Chunk>(index_, ref);
+      const PlacedChunk& chunk = at<PlacedChunk>(index_, ref);
       return ref && chunk.hash == hash && at<Header>(index_, 0).has_segment(chunk.place.segment);
     };
     const Node* node = file == Ino::none ? nullptr : find_node(index_, roots, file);
     Ref ref = node && !node->inode.is_folder() ? node->below.load(std::memory_order_acquire) : 0;
     if (!holds_it(ref)) ref = probe_chunk(index_, roots, hash).record;
     if (!holds_it(ref)) return std::nullopt;
-    return at<Chunk>(index_, ref).place;
+    return at<PlacedChunk>(index_, ref).place;
   });
 }
 

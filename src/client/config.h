@@ -9,11 +9,11 @@
 namespace ahead {
 
 struct ClientConfig {
-  std::string folder;                // holds the socket, and the cache in its subfolder "cache"
-  std::vector<std::string> servers;  // each "host:port"
-  std::string credentials;           // the user's certificate and key, and the authority's
-  std::string office_cache;          // "host:port", or empty
-  uint64_t cache_bytes = 10 * kGiB;  // of disk, for content
+  std::string folder;                  // holds the socket, and the cache in its subfolder "cache"
+  std::vector<std::string> servers;    // each "host:port"
+  std::string credentials;             // the user's certificate and key, and the authority's
+  std::string office_cache;            // "host:port", or empty
+  uint64_t cache_bytes = 10 * kGiB;    // of disk, for content
   std::chrono::seconds patience{300};  // how long work waits for a server before it fails
 };
 

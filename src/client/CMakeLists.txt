@@ -1,0 +1,1 @@
+ahead_part(client ahead_cache ahead_net)

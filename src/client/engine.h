@@ -1,0 +1,74 @@
+// The client's parts, put together. Everything here runs on the io_context's thread; the mount and
+// the jobs' socket are its two callers.
+#pragma once
+
+#include "client/config.h"
+#include "client/link.h"
+#include "client/supplier.h"
+
+namespace ahead {
+
+class Engine {
+ public:
+  // user() and the cache are ready once any request has been answered.
+  Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls, Cache& cache,
+         std::function<void()> on_trouble);
+
+  void submit(Batch batch, std::function<void(Result<Verdict>)> done);
+  void want(Want want, Supplier::Done done) { supplier_.want(std::move(want), std::move(done)); }
+  // Numbers for inodes and streams. `count` is far below kLeaseInos.
+  void take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done);
+  void hold(Ino ino);
+  void release(Ino ino);
+  // Fails all work, and saves the cache.
+  void stop();
+
+  Error explain(int error) const;
+  const Identity& user() const { return user_; }
+  Link& link() { return link_; }
+  const Link& link() const { return link_; }
+  Cache& cache() { return cache_; }
+  Fetcher& fetcher() { return fetcher_; }
+
+ private:
+  struct Taker {
+    uint64_t count;
+    std::function<void(Result<InoRange>)> done;
+  };
+
+  Status on_welcome(const Welcome& welcome);
+  void on_changes(Changes changes);
+  void note_uses(const Batch& batch);
+  void note_wrong(const Batch& batch, const Verdict& verdict);
+  void serve_takers();
+  void keep_open();
+  void keep_open_later();
+  void save_later();
+  void save_when_idle();
+  void save(bool final);
+
+  Cache& cache_;
+  Identity user_;
+  std::string owner_;  // of the cache; empty until the first Welcome
+  Link link_;
+  Intake intake_;
+  Fetcher fetcher_;
+  Prefetcher prefetcher_;
+  Supplier supplier_;
+
+  std::deque<InoRange> leases_;
+  std::deque<Taker> takers_;
+  bool leasing_ = false;
+
+  std::unordered_map<Ino, uint32_t> held_;
+  Link::Clock::duration keep_open_every_{};
+  asio::steady_timer keep_open_timer_;
+  bool keeping_open_ = false;
+
+  asio::steady_timer save_timer_;
+  std::optional<Link::Clock::time_point> unsaved_since_;
+  Link::Clock::time_point last_change_;
+  bool stopped_ = false;
+};
+
+}  // namespace ahead

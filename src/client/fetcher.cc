@@ -1,0 +1,55 @@
+#include "client/fetcher.h"
+
+namespace ahead {
+namespace {
+
+constexpr uint64_t kBytesPerInode = 100;  // with its name
+
+}  // namespace
+
+void Fetcher::fetch(Order order, Done done) {
+  struct Progress {
+    std::vector<Hash> chunks;
+    std::vector<Ino> trees;
+    Done done;
+    Intake::Pages pages;
+    Outcome outcome;
+  };
+  const auto progress = std::make_shared<Progress>(std::move(order.chunks));
+  progress->done = std::move(done);
+  if (const auto* tree = std::get_if<FetchTree>(&order.question)) progress->trees = tree->folders;
+  chunks_.insert(progress->chunks.begin(), progress->chunks.end());
+  trees_.insert(progress->trees.begin(), progress->trees.end());
+
+  ask_(std::move(order.question), order.lane, [this, progress](Reply reply) {
+    Outcome& outcome = progress->outcome;
+    const uint64_t before = intake_.content_bytes();
+    const Status taken = intake_.take(reply.facts, progress->pages);
+    if (!taken) outcome.error = taken.error().code;
+    if (reply.error) outcome.error = reply.error;
+    const uint64_t content = intake_.content_bytes() - before;
+    outcome.content_bytes += content;
+    outcome.bytes += content + reply.facts.inodes.size() * kBytesPerInode;
+    if (!reply.more) {
+      for (const Hash& hash : progress->chunks) chunks_.erase(chunks_.find(hash));
+      for (const Ino folder : progress->trees) trees_.erase(trees_.find(folder));
+      reply.facts = {};
+      outcome.last = std::move(reply);
+      if (progress->done) progress->done(outcome);
+    }
+    on_arrival_();
+  });
+}
+
+bool Fetcher::lacks(const Hash& chunk) const {
+  return !chunk.empty() && chunk != kHiddenContent && !is_coming(chunk) &&
+         !cache_.view().find_chunk(chunk);
+}
+
+bool Fetcher::is_coming(Ino folder) const {
+  bool coming = trees_.contains(folder);
+  climb(cache_.index(), folder, [&](Ino parent, Ino) { coming |= trees_.contains(parent); });
+  return coming;
+}
+
+}  // namespace ahead

@@ -1,0 +1,119 @@
+#include "client/job_server.h"
+
+#include <fcntl.h>
+
+#include "base/log.h"
+
+namespace ahead {
+namespace {
+
+constexpr uint64_t kJobInos = 16 * 1024;
+
+bool is_same_user(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == geteuid();
+}
+
+}  // namespace
+
+Status JobServer::listen(const Fd& folder) {
+  // The folder's own path may be longer than a socket's address.
+  const std::string path = concat("/proc/self/fd/", folder.get(), "/", kSocketName);
+  unlink(path.c_str());
+  std::error_code error;
+  acceptor_.open({}, error);
+  if (!error) fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  if (!error) acceptor_.bind(path, error);
+  if (!error && chmod(path.c_str(), 0600) < 0) return system_error("the client's socket");
+  if (!error) acceptor_.listen(SOMAXCONN, error);
+  if (error) return Error{error.value(), "the client's socket: " + error.message()};
+  accept();
+  return {};
+}
+
+void JobServer::accept() {
+  acceptor_.async_accept([this](std::error_code error, LocalSocket::Socket socket) {
+    if (error) {
+      log_warning("cannot accept a job: ", error.message());
+      retry_.expires_after(std::chrono::seconds(1));
+      return retry_.async_wait([this](std::error_code) { accept(); });
+    }
+    if (is_same_user(socket.native_handle())) serve(std::move(socket));
+    accept();
+  });
+}
+
+void JobServer::serve(LocalSocket::Socket socket) {
+  const auto job = std::make_shared<Job>(std::make_shared<LocalSocket>(std::move(socket)));
+  const auto place = jobs_.insert(jobs_.end(), job);
+  const auto on_message = [this, place](ToDaemon message) {
+    std::visit([&](auto& body) { handle(*place, std::move(body)); }, message);
+  };
+  // The batches that it sent still go to the server: whole ones in order, so a consistent prefix.
+  job->socket->start(on_message, [this, place] {
+    if ((*place)->stream) engine_.link().end_stream(*(*place)->stream);
+    jobs_.erase(place);
+  });
+}
+
+void JobServer::handle(const JobPtr& job, JobHello hello) {
+  if (hello.version != kLocalProtocolVersion || std::exchange(job->greeted, true)) {
+    return job->socket->send(JobRefused{"the client is of another version: restart it"});
+  }
+  job->hello = std::move(hello);
+  Link& link = engine_.link();
+  job->sent_before = link.bytes_sent();
+  job->received_before = link.bytes_received();
+  engine_.take_numbers(kJobInos, [this, job, &link](Result<InoRange> numbers) {
+    if (!numbers) return job->socket->send(JobRefused{numbers.error().message});
+    job->stream = StreamId{numbers->first};
+    job->socket->send(JobWelcome{.stream = *job->stream,
+                                 .user = engine_.user(),
+                                 .index_path = engine_.cache().index().path(),
+                                 .segments_folder = engine_.cache().segments().folder(),
+                                 .clock_offset = link.timing().clock_offset(),
+                                 .round_trip = link.timing().round_trip()});
+    job->socket->send(InoRange{numbers->first + 1, numbers->count - 1});
+    if (!link.trouble().empty()) handle(job, AskLink{});
+  });
+  link.measure_round_trip();
+}
+
+void JobServer::handle(const JobPtr& job, Batch batch) {
+  if (batch.stream != job->stream) return job->socket->send(JobRefused{"not the job's stream"});
+  engine_.submit(std::move(batch), [job](Result<Verdict> verdict) {
+    if (!verdict) return job->socket->send(JobRefused{verdict.error().message});
+    job->socket->send(std::move(*verdict));
+  });
+}
+
+void JobServer::handle(const JobPtr& job, Want want) {
+  const uint64_t id = want.id;
+  engine_.want(std::move(want), [this, job, id](int error) {
+    if (error == EIO) return job->socket->send(JobRefused{engine_.explain(error).message});
+    job->socket->send(Supplied{id, error});
+  });
+}
+
+void JobServer::handle(const JobPtr& job, MoreInos) {
+  engine_.take_numbers(kJobInos, [job](Result<InoRange> numbers) {
+    job->socket->send(numbers ? ToJob(*numbers) : JobRefused{numbers.error().message});
+  });
+}
+
+void JobServer::handle(const JobPtr& job, AskLink) {
+  const Link& link = engine_.link();
+  job->socket->send(LinkReport{.round_trip = link.timing().round_trip(),
+                               .bytes_sent = link.bytes_sent() - job->sent_before,
+                               .bytes_received = link.bytes_received() - job->received_before,
+                               .trouble = link.trouble()});
+}
+
+void JobServer::report_trouble() {
+  for (const JobPtr& job : jobs_) {
+    if (job->stream) handle(job, AskLink{});
+  }
+}
+
+}  // namespace ahead

@@ -1,0 +1,41 @@
+// Serves `ahead run` and the other commands on the Unix socket in the client's folder.
+#pragma once
+
+#include "client/engine.h"
+#include "client/local_socket.h"
+
+namespace ahead {
+
+class JobServer {
+ public:
+  JobServer(asio::io_context& io, Engine& engine) : engine_(engine), acceptor_(io), retry_(io) {}
+
+  // `folder` is the client's, which the caller has locked.
+  Status listen(const Fd& folder);
+  void report_trouble();
+
+ private:
+  struct Job {
+    std::shared_ptr<LocalSocket> socket;
+    JobHello hello;
+    bool greeted = false;
+    std::optional<StreamId> stream;
+    uint64_t sent_before = 0, received_before = 0;
+  };
+  using JobPtr = std::shared_ptr<Job>;
+
+  void accept();
+  void serve(LocalSocket::Socket socket);
+  void handle(const JobPtr& job, JobHello hello);
+  void handle(const JobPtr& job, Batch batch);
+  void handle(const JobPtr& job, Want want);
+  void handle(const JobPtr& job, MoreInos);
+  void handle(const JobPtr& job, AskLink);
+
+  Engine& engine_;
+  asio::local::stream_protocol::acceptor acceptor_;
+  asio::steady_timer retry_;
+  std::list<JobPtr> jobs_;
+};
+
+}  // namespace ahead

@@ -1,0 +1,107 @@
+#include "client/prefetcher.h"
+
+#include <algorithm>
+
+namespace ahead {
+namespace {
+
+constexpr auto kEpisodeEndsAfter = std::chrono::seconds(20);
+constexpr uint64_t kGrantStep = 128 * kKiB;  // the nth miss earns n of these
+constexpr uint64_t kMaxGrant = 4 * kMiB;
+constexpr uint64_t kGrantPerUsedByte = 8;
+constexpr size_t kEnteredToWiden = 3;
+constexpr uint64_t kNamesPerMiss = 3000;  // a larger folder is listed only after several misses
+constexpr uint64_t kMaxUnusedContent = 96 * kMiB;
+
+}  // namespace
+
+Prefetcher::Prefetcher(Fetcher& fetcher, const Identity& user)
+    : fetcher_(fetcher),
+      index_(fetcher.cache().index()),
+      sweep_(fetcher, user,
+             {.wants_content = [this] { return wants_content(); },
+              .expects_new_content = [this] { return expects_new_content(); }}) {}
+
+// A job that only looks at names and attributes soon stops getting content.
+bool Prefetcher::wants_content() const {
+  const uint64_t fetched = sweep_.content_bytes(), used = episode_.used_bytes;
+  return fetched < kMaxUnusedContent + kGrantPerUsedByte * used &&
+         fetched < fetcher_.cache().segments().capacity() / 3 + used;
+}
+
+// Not so in a second copy of a tree that is cached.
+bool Prefetcher::expects_new_content() const {
+  const uint64_t all = fetcher_.intake().content_bytes() - episode_.content_before;
+  return fetcher_.intake().duplicate_bytes() - episode_.duplicates_before <= all / 4 + 256 * kKiB;
+}
+
+void Prefetcher::keep_episode() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now - episode_.last_event > kEpisodeEndsAfter) {
+    sweep_.reset();
+    episode_ = {.content_before = fetcher_.intake().content_bytes(),
+                .duplicates_before = fetcher_.intake().duplicate_bytes()};
+  }
+  episode_.last_event = now;
+}
+
+// Returns what the miss has earned.
+uint64_t Prefetcher::count_miss(Ino folder) {
+  keep_episode();
+  episode_.trails[folder].misses++;
+  std::vector<Ino> near;
+  climb(index_, folder, [&](Ino parent, Ino child) {
+    std::vector<Ino>& entered = episode_.trails[parent].entered;
+    if (entered.size() < kEnteredToWiden && !std::ranges::count(entered, child)) {
+      entered.push_back(child);
+      if (entered.size() == kEnteredToWiden) sweep_.add_last(parent);
+    }
+    if (entered.size() == kEnteredToWiden) near.push_back(child);
+  });
+  if (!near.empty()) sweep_.add_first(near.front());
+  const uint64_t grant = std::min(++episode_.misses * kGrantStep, kMaxGrant);
+  sweep_.grant(grant);
+  return grant;
+}
+
+void Prefetcher::missed_names(Ino folder) {
+  const auto inode = index_.last_known(folder);
+  if (!inode || !inode->is_folder() || index_.was_listed(folder) || fetcher_.is_coming(folder)) {
+    return;
+  }
+  const uint64_t grant = count_miss(folder);
+  if (sweep_.may_list(*inode) && inode->size <= kNamesPerMiss * episode_.trails[folder].misses) {
+    sweep_.fetch_now(folder, std::clamp(2 * grant, 512 * kKiB, 2 * kMiB));
+  }
+  sweep_.pump();
+}
+
+void Prefetcher::missed_content(Ino file) {
+  const Ino folder = index_.home_of(file);
+  if (folder == Ino::none || fetcher_.is_coming(folder)) return;
+  if (!index_.was_listed(folder)) return missed_names(folder);
+  count_miss(folder);
+  sweep_.add_neighbours(folder, file);
+  sweep_.pump();
+}
+
+void Prefetcher::used(std::span<const Inode> files) {
+  if (episode_.misses == 0 || files.empty()) return;
+  keep_episode();
+  for (const Inode& file : files) {
+    if (file.size > kPrefetchedFileBytes || !episode_.used.insert(file.ino).second) continue;
+    episode_.used_bytes += file.size;
+    sweep_.grant(kGrantPerUsedByte * file.size);
+  }
+  sweep_.pump();
+}
+
+void Prefetcher::missed_changes() { refreshed_.emplace(); }
+
+void Prefetcher::guessed_wrong(Ino folder) {
+  const auto inode = index_.last_known(folder);
+  if (!refreshed_ || !inode || inode->size > kNamesPerMiss || !index_.was_listed(folder)) return;
+  if (refreshed_->insert(folder).second) fetcher_.fetch({FetchListing{folder}, Lane::bulk});
+}
+
+}  // namespace ahead

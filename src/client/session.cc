@@ -1,0 +1,145 @@
+#include "client/session.h"
+
+#include <algorithm>
+
+namespace ahead {
+namespace {
+
+// A larger batch lets other streams' validation overtake it.
+constexpr size_t kUrgentBatchBytes = 128 * kKiB;
+
+// Encodes `message` as a ToServer without copying it into one.
+template <class T>
+std::string to_server(const T& message) {
+  std::string bytes;
+  Encoder{bytes}(ToServer(std::in_place_type<T>).index(), message);
+  return bytes;
+}
+
+}  // namespace
+
+void Session::submit(Batch batch, OnJudgement done) {
+  const StreamId id = batch.stream;
+  streams_[id].open.push_back({std::move(batch), std::move(done)});
+  open_batches_++;
+  advance(id);
+}
+
+void Session::end_stream(StreamId id) {
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return;  // the server never heard of it
+  found->second.ended = true;
+  advance(id);
+}
+
+void Session::finish_first(Stream& stream, Result<Judgement> outcome) {
+  const OpenBatch first = std::move(stream.open.front());
+  stream.open.pop_front();
+  stream.sent -= stream.sent > 0;
+  open_batches_--;
+  first.done(first.batch, std::move(outcome));
+}
+
+void Session::advance(StreamId id) {
+  // Found again each time, since a handler may have ended it.
+  for (auto found = streams_.find(id); found != streams_.end(); found = streams_.find(id)) {
+    Stream& stream = found->second;
+    if (stream.open.empty()) {
+      if (!stream.ended) return;
+      streams_.erase(found);
+      return send_ending(endings_.emplace_back(Ending{id}));
+    }
+    Batch& first = stream.open.front().batch;
+    if (first.after == stream.last_passed) first.after = 0;
+    if (stream.broken) {
+      finish_first(stream, *stream.broken);
+    } else if (first.after != 0) {
+      finish_first(stream, Judgement{{id, first.id, Verdict::Outcome::skipped}});
+    } else {
+      // One that does not follow from the one before waits until it is the first.
+      for (; connected_ && stream.sent < stream.open.size(); stream.sent++) {
+        const Batch& next = stream.open[stream.sent].batch;
+        if (stream.sent > 0 && next.after != stream.open[stream.sent - 1].batch.id) break;
+        send_batch(stream, next);
+      }
+      return;
+    }
+  }
+}
+
+void Session::send_batch(Stream& stream, const Batch& batch) {
+  const bool bulk = batch.steps.size() > kUrgentBatchBytes || stream.last_bulk != 0;
+  if (bulk) stream.last_bulk = batch.id;
+  for (auto it = endings_.rbegin(); it != endings_.rend() && !it->witness; ++it) {
+    it->witness = {batch.stream, batch.id};
+  }
+  send_(to_server(batch), bulk ? Lane::bulk : Lane::urgent);
+}
+
+void Session::send_ending(Ending& ending) {
+  ending.witness.reset();
+  if (connected_) send_(to_server(EndStream{ending.stream}), Lane::urgent);
+}
+
+void Session::receive(Judgement judgement) {
+  const StreamId id = judgement.verdict.stream;
+  const uint64_t batch = judgement.verdict.id;
+  std::erase_if(endings_,
+                [&](const Ending& ending) { return ending.witness == std::pair(id, batch); });
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return;
+  Stream& stream = found->second;
+  if (stream.last_bulk == batch) stream.last_bulk = 0;
+  // Those behind a failed one have been answered already.
+  if (stream.sent == 0 || stream.open.front().batch.id != batch) return;
+  if (judgement.fenced) {
+    stream.broken = Error{ENOLCK, "its locks were lost while the servers could not be reached"};
+  } else {
+    if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;
+    finish_first(stream, std::move(judgement));
+  }
+  advance(id);
+}
+
+void Session::ask(Request::Question question, Lane lane, OnReply on_reply) {
+  const uint64_t id = ++last_request_;
+  OpenRequest& open = requests_[id];
+  open = {{id, std::move(question), lane == Lane::bulk}, std::move(on_reply)};
+  if (connected_) send_(to_server(open.request), Lane::urgent);
+}
+
+void Session::receive(Reply reply) {
+  const auto found = requests_.find(reply.id);
+  if (found == requests_.end()) return;
+  if (reply.more) return found->second.on_reply(std::move(reply));
+  requests_.extract(found).mapped().on_reply(std::move(reply));
+}
+
+void Session::connected() {
+  disconnected();
+  connected_ = true;
+  for (Ending& ending : endings_) send_ending(ending);
+  for (const auto& [id, open] : requests_) send_(to_server(open.request), Lane::urgent);
+  for (const StreamId id : stream_ids()) advance(id);
+}
+
+void Session::disconnected() {
+  connected_ = false;
+  for (auto& [id, stream] : streams_) stream.sent = stream.last_bulk = 0;
+}
+
+void Session::give_up(const Error& why) {
+  for (auto& [id, stream] : streams_) {
+    if (!stream.open.empty()) stream.broken = why;
+  }
+  for (const StreamId id : stream_ids()) advance(id);
+  for (auto& [id, open] : std::exchange(requests_, {})) open.on_reply({.id = id, .error = EIO});
+}
+
+std::vector<StreamId> Session::stream_ids() const {
+  std::vector<StreamId> ids;
+  for (const auto& [id, stream] : streams_) ids.push_back(id);
+  return ids;
+}
+
+}  // namespace ahead

@@ -1,0 +1,86 @@
+// What a client has asked of the servers and not yet heard back. It sends each stream's batches in
+// order, sends them again on a new connection so that each applies once, and hands back verdicts
+// in order. No sockets, clocks or cache: a simulator or a load generator can hold thousands.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "base/result.h"
+#include "net/message.h"
+#include "protocol/messages.h"
+
+namespace ahead {
+
+// A handler may call the session, and may be called before the call that took it returns.
+class Session {
+ public:
+  // Takes an encoded ToServer. Called only between connected() and disconnected().
+  using Send = std::function<void(std::string message, Lane lane)>;
+  using OnJudgement = std::function<void(const Batch&, Result<Judgement>)>;
+  // Called until a Reply has no `more`. After a reconnect a long answer starts again.
+  using OnReply = std::function<void(Reply)>;
+
+  explicit Session(Send send) : send_(std::move(send)) {}
+
+  void submit(Batch batch, OnJudgement done);
+  // Takes effect once the stream's batches have been judged.
+  void end_stream(StreamId id);
+  void ask(Request::Question question, Lane lane, OnReply on_reply);
+
+  // A server has sent a Welcome. Nothing more may be passed on from earlier connections.
+  void connected();
+  void disconnected();
+  void receive(Judgement judgement);
+  void receive(Reply reply);
+
+  // Fails all that is unanswered; requests with EIO. Only while disconnected.
+  void give_up(const Error& why);
+
+  size_t open_batches() const { return open_batches_; }
+  size_t open_requests() const { return requests_.size(); }
+  bool waiting() const { return open_batches_ > 0 || !requests_.empty(); }
+
+ private:
+  struct OpenBatch {
+    Batch batch;
+    OnJudgement done;
+  };
+
+  struct Stream {
+    std::deque<OpenBatch> open;
+    size_t sent = 0;           // how many of them, on this connection
+    uint64_t last_passed = 0;  // the id of the latest batch known to have passed
+    uint64_t last_bulk = 0;    // and of the latest in the bulk lane, which none may overtake
+    std::optional<Error> broken;
+    bool ended = false;
+  };
+
+  struct OpenRequest {
+    Request request;
+    OnReply on_reply;
+  };
+
+  // Kept until a batch sent after it has been judged, in case the connection loses it.
+  struct Ending {
+    StreamId stream{};
+    std::optional<std::pair<StreamId, uint64_t>> witness;
+  };
+
+  std::vector<StreamId> stream_ids() const;
+  void advance(StreamId id);
+  void send_batch(Stream& stream, const Batch& batch);
+  void finish_first(Stream& stream, Result<Judgement> outcome);
+  void send_ending(Ending& ending);
+
+  Send send_;
+  bool connected_ = false;
+  std::map<StreamId, Stream> streams_;
+  size_t open_batches_ = 0;
+  std::vector<Ending> endings_;
+  std::map<uint64_t, OpenRequest> requests_;
+  uint64_t last_request_ = 0;
+};
+
+}  // namespace ahead

@@ -1,0 +1,154 @@
+#include "client/sweep.h"
+
+#include <dirent.h>
+
+#include <algorithm>
+
+namespace ahead {
+namespace {
+
+constexpr size_t kMaxInFlight = 48;
+constexpr int64_t kRequestBytes = 2 * kMiB;
+constexpr size_t kRequestFiles = 1000;
+constexpr uint64_t kBytesPerName = 100;
+
+}  // namespace
+
+// The names last until the index changes.
+std::vector<Sweep::Entry> Sweep::entries_of(Ino folder) const {
+  std::vector<Entry> entries;
+  index_.for_each_name(folder, [&](const NameFact& name) {
+    entries.push_back({name.name, name.ino, name.type == DT_DIR});
+  });
+  std::ranges::sort(entries, {}, &Entry::name);
+  return entries;
+}
+
+std::optional<Inode> Sweep::lacking_content(Ino file) const {
+  const auto inode = index_.last_known(file);
+  const bool lacking =
+      inode && inode->size <= kPrefetchedFileBytes && fetcher_.lacks(inode->content);
+  return lacking ? inode : std::nullopt;
+}
+
+void Sweep::add_neighbours(Ino folder, Ino file) {
+  if (!neighbours_.empty() && index_.home_of(neighbours_.front()) == folder) return;
+  std::vector<Entry> entries = entries_of(folder);
+  std::ranges::rotate(entries, std::ranges::find(entries, file, &Entry::ino));
+  if (neighbours_.size() > 100 * kRequestFiles) neighbours_.clear();
+  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+    if (lacking_content(entry->ino)) neighbours_.push_front(entry->ino);
+  }
+}
+
+void Sweep::fetch_now(Ino folder, uint64_t budget) {
+  grant(budget);
+  fetch_trees({folder}, budget, false);
+}
+
+void Sweep::reset() {
+  credit_ = content_bytes_ = 0;
+  folders_ = neighbours_ = files_ = {};
+  parked_ = {};
+  seen_ = {};
+}
+
+void Sweep::pump() {
+  while (credit_ > 0 && in_flight_ < kMaxInFlight) {
+    if (fetch_files(neighbours_)) continue;
+    if (policy_.wants_content() && fetch_files(files_)) continue;
+    if (!fetch_folders()) return;
+  }
+}
+
+void Sweep::visit(Ino folder) {
+  const std::vector<Entry> entries = entries_of(folder);
+  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+    if (entry->is_folder) folders_.push_front(entry->ino);
+  }
+  for (const Entry& entry : entries) {
+    const auto inode = entry.is_folder ? std::nullopt : index_.last_known(entry.ino);
+    if (inode) policy_.on_file(*inode);
+    if (lacking_content(entry.ino)) files_.push_back(entry.ino);
+  }
+}
+
+// False if there is nothing to do.
+bool Sweep::fetch_folders() {
+  if (folders_.empty()) return false;
+  std::vector<Ino> roots;
+  while (!folders_.empty() && roots.size() < 3 + folders_.size() / 16 && roots.size() < 64) {
+    const Ino folder = folders_.front();
+    folders_.pop_front();
+    if (seen_.contains(folder) || std::ranges::count(roots, folder)) continue;
+    const auto inode = index_.last_known(folder);
+    if (fetcher_.is_coming(folder)) {
+      parked_.push_back(folder);
+    } else if (index_.was_listed(folder)) {
+      seen_.insert(folder);
+      visit(folder);
+    } else if (!inode || (may_list(*inode) &&
+                          inode->size * kBytesPerName <= uint64_t(credit_ + kRequestBytes))) {
+      roots.push_back(folder);
+    }
+  }
+  if (!roots.empty())
+    fetch_trees(std::move(roots), std::min(credit_ + 128 * int64_t{kKiB}, kRequestBytes), true);
+  return true;
+}
+
+void Sweep::fetch_trees(std::vector<Ino> folders, uint64_t budget, bool planned) {
+  const bool with_content = policy_.wants_content() && policy_.expects_new_content();
+  const uint64_t content_reserved = with_content ? budget : 0;
+  // Names and inodes are small, and cost the server more for their size.
+  const FetchTree question{folders, with_content ? kPrefetchedFileBytes : 0,
+                           with_content ? budget : std::min(budget, 512 * kKiB)};
+  in_flight_++;
+  credit_ -= question.budget;
+  content_bytes_ += content_reserved;
+  fetcher_.fetch({question, Lane::bulk}, [=, this, reserved = question.budget](auto& outcome) {
+    folders_.insert(folders_.begin(), parked_.begin(), parked_.end());
+    parked_.clear();
+    for (auto folder = folders.rbegin(); planned && folder != folders.rend(); ++folder) {
+      const bool put_off = std::ranges::count(outcome.last.unvisited, *folder);
+      if (put_off || index_.was_listed(*folder)) folders_.push_front(*folder);
+    }
+    settle(reserved, content_reserved, outcome);
+  });
+}
+
+// False if there is nothing to do.
+bool Sweep::fetch_files(std::deque<Ino>& files) {
+  Fetcher::Order order{.lane = Lane::bulk};
+  FetchInodes question{.content_up_to = kPrefetchedFileBytes};
+  std::unordered_set<Hash> asked;
+  int64_t bytes = 0;
+  for (; !files.empty() && bytes < std::min(credit_, kRequestBytes) && asked.size() < kRequestFiles;
+       files.pop_front()) {
+    const auto inode = lacking_content(files.front());
+    if (!inode || !asked.insert(inode->content).second) continue;
+    question.inos.push_back(inode->ino);
+    order.chunks.push_back(inode->content);
+    bytes += inode->size;
+  }
+  if (asked.empty()) return false;
+  in_flight_++;
+  credit_ -= bytes;
+  content_bytes_ += bytes;
+  order.question = std::move(question);
+  fetcher_.fetch(std::move(order), [this, bytes](auto& outcome) { settle(bytes, bytes, outcome); });
+  return true;
+}
+
+void Sweep::settle(uint64_t reserved, uint64_t content_reserved, const Fetcher::Outcome& outcome) {
+  in_flight_--;
+  credit_ += reserved - outcome.bytes;
+  content_bytes_ = std::max<int64_t>(0, content_bytes_ + outcome.content_bytes - content_reserved);
+  // A file or folder that has gone or closed meanwhile is simply left out.
+  const int error = outcome.error == ESTALE || outcome.error == EACCES ? 0 : outcome.error;
+  if (error) reset();
+  pump();
+  policy_.on_progress(error);
+}
+
+}  // namespace ahead
