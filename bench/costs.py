@@ -1,0 +1,52 @@
+"""Bandwidth, and what a client costs whatever it does."""
+import re
+import statistics
+import time
+from pathlib import Path
+
+from builds import workspace
+from measure import PATIENCE, RTT, Figure, benchmark, milliseconds
+
+from harness import local
+from harness.workspace import FULL_SIZE
+
+
+@benchmark
+def big_file(lab, options):
+    """Writing 2 GB that do not compress, and reading them into an empty cache"""
+    size, source = 2 * 10**9 * options.size // FULL_SIZE, lab.scratch / "big"
+    writer, seconds = lab.client("writer", milliseconds(RTT)), {"Writing": [], "Reading": []}
+    for turn in range(options.runs):
+        checksum = local(f"head -c {size} /dev/urandom | tee {source} | cksum").output
+        seconds["Writing"].append(writer.run(f"cp {source} big", timeout=PATIENCE).seconds)
+        reader = lab.client(f"reader{turn}", milliseconds(RTT))
+        read = reader.run("cksum <big", timeout=PATIENCE)
+        assert read.output == checksum, "the file came back changed"
+        seconds["Reading"].append(read.seconds)
+        reader.daemon("stop")
+        local(f"rm -rf {reader.folder}/state")
+    for verb, samples in seconds.items():
+        share = 100 * size * 8 / 1e9 / statistics.median(samples)
+        yield Figure(f"{verb} a {size / 1e9:g} GB file", share, "% of the link", "85", share >= 85)
+
+
+def processor_seconds(pid):
+    return sum(int(task.read_text().split()[0]) for task in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+
+
+@benchmark
+def fixed_costs(lab, options):
+    """Starting a job; a client's memory, and its processor time when idle"""
+    twin, office = workspace(lab, options.size), lab.client("office", milliseconds(RTT))
+    added = 1000 * statistics.median(office.run("true").seconds - local("true").seconds for _ in range(50))
+    yield Figure("What `ahead run` adds to an empty script", added, "ms", "20", added < 20)
+
+    everything = "find . -type f | LC_ALL=C sort | xargs cat | cksum"
+    assert office.run(everything, cwd=twin.name, timeout=PATIENCE).output == local(everything, twin.folder).output
+    time.sleep(5)
+    memory = int(re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{office.pid}/status").read_text())[1]) * 1024 / 1e6
+    yield Figure("Resident memory of a client that holds the workspace", memory, "MB", "200", memory < 200)
+    before = processor_seconds(office.pid)
+    time.sleep(10)
+    idle = (processor_seconds(office.pid) - before) / 10 * 100
+    yield Figure("Its processor time when idle", idle, "% of a core", "0.1", idle < 0.1)

@@ -1,0 +1,75 @@
+"""The main job in a minute: a build on local disk, waiting, running ahead, and guessing wrong."""
+import sys
+import time
+
+from builds import workspace
+from measure import CORES, RTT, Times, milliseconds
+
+from harness import Lab, eventually, local
+from harness.workspace import DIGEST, STIMULUS, edit
+
+MAKE = f"make -s -j{min(CORES, 4)}"
+
+
+def say(text=""):
+    print(text, flush=True)
+
+
+def show(label, seconds, local_seconds):
+    say(f"  {label:44}{seconds:6.2f} s {seconds / local_seconds:8.2f} x local")
+
+
+def build(twin, office, label, *flags):
+    row = Times(label)
+    twin.both("rm -rf out")
+    twin.time(row, office, MAKE, *flags, check=DIGEST)
+    return label, row.share[0], row.local[0]
+
+
+def guess_wrong(twin, office, build_seconds):
+    twin.both("rm -rf out")
+    job = office.start(MAKE, cwd=twin.name)
+    eventually((twin.centre.mount / twin.name / "out").exists)
+    # News of a change usually arrives within 30 ms. Holding it back makes the wrong guess certain.
+    office.link("--cut")
+    twin.both(edit(STIMULUS, 2027))
+    say(f"  The link stalls. The colleague saves {STIMULUS}; the build runs on with its stale copy.")
+    time.sleep(1.5 * build_seconds)
+    office.link("--heal")
+    stats = job.finish().stats
+    say(f"  The link is back: {stats['wrong_guesses']:,} of {stats['guesses']:,} guesses were wrong, "
+        f"and {stats['processes_rolled_back']:,} processes rolled back.")
+
+    expected = local(MAKE, twin.folder).output
+    say(f"  It printed:                             {' '.join(job.output.split()[2:4])}")
+    say(f"  A local build with the new header says: {' '.join(expected.split()[2:4])}")
+    assert job.output == expected, "the outputs differ"
+    twin.both(DIGEST)
+
+
+def main():
+    say("Starting three servers, and a client 60 ms away.")
+    with Lab(servers=3) as lab:
+        office = lab.client("office", milliseconds(RTT))
+        say("\nOne model of a chip, waiting for the server as other network file systems do:")
+        label, seconds, local_seconds = build(workspace(lab, 1, "part", models=1, modules=5), office, "ahead run --wait", "--wait")
+        show("local disk", local_seconds, local_seconds)
+        show(label, seconds, local_seconds)
+
+        say("\nA workspace of 200 models and 6,000 files, running ahead:")
+        twin = workspace(lab, 10)
+        show(*build(twin, office, "ahead run, with an empty cache"))
+        label, seconds, local_seconds = build(twin, office, "ahead run")
+        show(label, seconds, local_seconds)
+        show("local disk", local_seconds, local_seconds)
+
+        say("\nThe same build, while a colleague changes a header:")
+        guess_wrong(twin, office, seconds)
+    say("\nIn every build, the output and all saved files were identical to local disk's.")
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except AssertionError as why:
+        sys.exit(f"The demo failed: {why}")

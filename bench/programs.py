@@ -1,0 +1,52 @@
+"""What engineers run besides make."""
+import shutil
+from pathlib import Path
+
+from measure import RTT, Times, Twin, benchmark, milliseconds
+
+from harness import local
+
+FLOWS = Path(__file__).with_name("flows")
+
+
+def warm_runs(lab, runs, name, create, script, reset="true", check=None):
+    twin, office, row = Twin(lab, "flow", create), lab.client("office", milliseconds(RTT)), Times(name, 1.3)
+    for counted in [Times("first")] + [row] * runs:
+        twin.both(reset)
+        twin.time(counted, office, script, check=check)
+    yield row
+
+
+@benchmark
+def configure(lab, options):
+    """An autoconf script with 60 checks"""
+    def create(folder):
+        local(f"cp {FLOWS}/configure.ac .; autoheader; autoconf", folder)
+
+    return warm_runs(lab, options.runs, "A configure script", create, "./configure", "rm -f config.h", "cat config.h")
+
+
+@benchmark
+def verilator(lab, options):
+    """Six simulations, verilated, compiled and run"""
+    return warm_runs(lab, options.runs, "A Verilator regression", lambda folder: shutil.copytree(FLOWS, folder, dirs_exist_ok=True),
+                     f"{options.make} -f regression.mk", "rm -rf out", "cat out/*.log")
+
+
+@benchmark
+def python(lab, options):
+    """The interpreter and its library on the share"""
+    def create(folder):
+        local("mkdir bin lib; cp -L /usr/bin/python3 bin; cp -a /usr/lib/python3.* lib", folder)
+
+    script = """PYTHONHOME=$PWD bin/python3 -c 'if True:
+        import argparse, asyncio, decimal, email.message, json, logging, os, sqlite3, unittest, xml.dom.minidom
+        print(os.path.relpath(json.__file__), json.dumps(str(decimal.Decimal(2).sqrt())))'"""
+    return warm_runs(lab, 5 * options.runs, "Python started from the share", create, script)
+
+
+@benchmark
+def serial(lab, options):
+    """A script of 500 dependent steps that prints after every write"""
+    script = "echo 1 >n; for i in $(seq 500); do expr $(cat n) + $i >n.new; mv n.new n; cat n | tee -a log; done"
+    return warm_runs(lab, options.runs, "A serial script that prints after every write", lambda _: None, script, "rm -f log", "cat log")
