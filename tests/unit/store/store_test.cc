@@ -1,0 +1,78 @@
+#include "store/store.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <random>
+
+#include "base/durable.h"
+#include "store/entry.h"
+#include "store/sweep.h"
+
+namespace ahead {
+namespace {
+
+struct StoreTest : testing::Test {
+  ~StoreTest() override {
+    store.reset();
+    (void)remove_tree(folder);
+  }
+
+  // A file of one block, in place of whatever that inode held.
+  Hash put_file(Ino ino) {
+    std::string bytes(60'000, '\0');
+    for (char& byte : bytes) byte = random() | 1;
+    const InodeRow row{{.ino = ino, .size = bytes.size(), .content = hash_chunk(bytes)}};
+    EntryWriter entry;
+    entry.add({chunk_key(row.inode.content), bytes});
+    entry.add({inode_key(ino), encode(row)});
+    EXPECT_TRUE(store->apply(store->applied() + 1, std::array{entry.finish()}));
+    return row.inode.content;
+  }
+
+  std::mt19937 random;
+  std::string folder = mkdtemp((testing::TempDir() + "store-XXXXXX").data());
+  std::unique_ptr<Store> store = std::move(*Store::open(folder + "/store"));
+};
+
+TEST_F(StoreTest, ACheckpointHoldsUnflushedEntries) {
+  const Hash hash = put_file(Ino{2});
+  ASSERT_TRUE(store->checkpoint(folder + "/copy"));
+  put_file(Ino{3});
+  store = std::move(*Store::open(folder + "/copy"));
+  EXPECT_EQ(store->applied(), 1u);
+  EXPECT_TRUE(store->latest().chunk(hash));
+}
+
+TEST_F(StoreTest, AFlippedBitIsNeverServed) {
+  const Hash hash = put_file(Ino{2});
+  store.reset();
+  for (const auto& file : std::filesystem::directory_iterator(folder + "/store")) {
+    if (file.path().extension() != ".blob") continue;
+    std::fstream blob(file.path(), std::ios::in | std::ios::out | std::ios::binary);
+    const char byte = blob.seekg(30'000).get();
+    blob.seekp(30'000).put(byte ^ 4);
+  }
+  store = std::move(*Store::open(folder + "/store"));
+  int alarms = 0;
+  store->on_damage([&](Error) { alarms++; });
+  EXPECT_FALSE(store->latest().read_many({chunk_key(hash)}).at(0));
+  EXPECT_EQ(store->latest().chunk(hash).error().code, EIO);
+  EXPECT_EQ(alarms, 1);
+  EXPECT_FALSE(store->apply(2, std::array{EntryWriter().finish()}));
+}
+
+TEST_F(StoreTest, SweepingGivesTheRoomBack) {
+  Hash last;
+  for (int i = 0; i < 100; i++) last = put_file(Ino{2});
+  ASSERT_TRUE(store->flush());
+  ASSERT_GT(store->chunk_bytes(), 6'000'000u);
+  std::atomic<bool> stop = false;
+  EXPECT_EQ(sweep(*store, stop)->dead_bytes, 99 * 60'000u);
+  EXPECT_LT(store->chunk_bytes(), 100'000u);
+  EXPECT_TRUE(store->latest().chunk(last));
+}
+
+}  // namespace
+}  // namespace ahead
