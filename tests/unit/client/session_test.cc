@@ -1,0 +1,122 @@
+#include "client/session.h"
+
+#include <gmock/gmock.h>
+
+#include "client/timing.h"
+
+namespace ahead {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using enum Verdict::Outcome;
+
+constexpr StreamId kStream{5};
+
+class SessionTest : public testing::Test {
+ protected:
+  SessionTest() { session.connected(); }
+
+  void submit(uint64_t id, uint64_t after, size_t bytes = 0, StreamId stream = kStream) {
+    session.submit({stream, id, after, std::string(bytes, 'x')},
+                   [this](const Batch& batch, Result<Judgement> judgement) {
+                     const char* names[] = {" passed", " failed", " skipped"};
+                     heard.push_back(std::to_string(batch.id) +
+                                     (judgement ? names[int(judgement->verdict.outcome)] : " error"));
+                   });
+  }
+  void judge(uint64_t id, Verdict::Outcome outcome, StreamId stream = kStream) {
+    session.receive(Judgement{{stream, id, outcome}});
+  }
+  std::vector<std::string> take_sent() { return std::exchange(sent, {}); }
+
+  std::vector<std::string> sent, heard;
+  Session session{[this](std::string bytes, Lane lane) {
+    const ToServer message = *decode<ToServer>(bytes);
+    std::string text = std::holds_alternative<EndStream>(message) ? "end" : "request";
+    if (const auto* batch = std::get_if<Batch>(&message)) {
+      text = std::to_string(batch->id) + " after " + std::to_string(batch->after);
+    }
+    sent.push_back(lane == Lane::bulk ? text + " bulk" : text);
+  }};
+};
+
+TEST_F(SessionTest, ResendsWhatIsOpenWithWhatItHasHeard) {
+  submit(1, 0), submit(2, 1), submit(3, 2);
+  EXPECT_THAT(take_sent(), ElementsAre("1 after 0", "2 after 1", "3 after 2"));
+  judge(1, passed);
+  session.disconnected();
+  submit(4, 3);
+  session.connected();
+  EXPECT_THAT(take_sent(), ElementsAre("2 after 0", "3 after 2", "4 after 3"));
+  EXPECT_THAT(heard, ElementsAre("1 passed"));
+}
+
+TEST_F(SessionTest, NeverResendsWhatFollowsAFailure) {
+  submit(1, 0), submit(2, 1);
+  take_sent();
+  judge(1, failed);
+  submit(3, 2), submit(4, 0);
+  judge(2, skipped);
+  session.connected();
+  EXPECT_THAT(take_sent(), ElementsAre("4 after 0", "4 after 0"));
+  EXPECT_THAT(heard, ElementsAre("1 failed", "2 skipped", "3 skipped"));
+}
+
+TEST_F(SessionTest, HoldsAnUnchainedBatchUntilItIsFirst) {
+  submit(1, 0), submit(2, 0);
+  EXPECT_THAT(take_sent(), ElementsAre("1 after 0"));
+  judge(1, passed);
+  EXPECT_THAT(take_sent(), ElementsAre("2 after 0"));
+}
+
+TEST_F(SessionTest, OnlyOtherStreamsOvertakeALargeBatch) {
+  submit(1, 0, kMiB), submit(2, 1), submit(9, 0, 0, StreamId{6});
+  EXPECT_THAT(take_sent(), ElementsAre("1 after 0 bulk", "2 after 1 bulk", "9 after 0"));
+  judge(1, passed), judge(2, passed), submit(3, 2);
+  EXPECT_THAT(take_sent(), ElementsAre("3 after 0"));
+}
+
+TEST_F(SessionTest, EndsAStreamAfterItsBatchesAndUntilThatIsKnownToHaveArrived) {
+  submit(1, 0);
+  session.end_stream(kStream);
+  EXPECT_THAT(take_sent(), ElementsAre("1 after 0"));
+  judge(1, passed);
+  session.connected();
+  EXPECT_THAT(take_sent(), ElementsAre("end", "end"));
+  submit(9, 0, 0, StreamId{6}), judge(9, passed, StreamId{6});
+  take_sent();
+  session.connected();
+  EXPECT_THAT(take_sent(), IsEmpty());
+}
+
+TEST_F(SessionTest, AStreamThatWasGivenUpStaysBroken) {
+  int error = 0;
+  submit(1, 0);
+  session.ask(FetchSpace{}, Lane::urgent, [&](Reply reply) { error = reply.error; });
+  session.disconnected();
+  session.give_up({EIO, "no server"});
+  take_sent();
+  session.connected();
+  submit(2, 0);
+  EXPECT_THAT(take_sent(), IsEmpty());
+  EXPECT_THAT(heard, ElementsAre("1 error", "2 error"));
+  EXPECT_EQ(error, EIO);
+  EXPECT_FALSE(session.waiting());
+}
+
+TEST(Timing, CorrectsOnlyACertainSkew) {
+  constexpr Time kSecond = 1'000'000'000;
+  Timing timing;
+  timing.add_sample(8 * kSecond, 100 * kSecond, 93 * kSecond);
+  EXPECT_EQ(timing.clock_offset(), 0);
+  timing.add_sample(2 * kSecond, 100 * kSecond, 399 * kSecond);
+  EXPECT_EQ(timing.clock_offset(), 300 * kSecond);
+  timing.add_sample(8 * kSecond, 200 * kSecond, 499 * kSecond);
+  EXPECT_EQ(timing.clock_offset(), 300 * kSecond);
+  timing.add_sample(2 * kSecond, 600 * kSecond, 599 * kSecond);
+  EXPECT_EQ(timing.clock_offset(), 0);
+}
+
+}  // namespace
+}  // namespace ahead
