@@ -99,6 +99,9 @@ void ConfigFile::read_path(const std::string& key, std::string& path) {
   read(key, path);
   if (!has(key)) return;
   if (path.empty()) return reject(key, "must not be empty");
+  if (const char* home = std::getenv("HOME"); home && path.starts_with("~/")) {
+    path.replace(0, 1, home);
+  }
   path = (fs::absolute(state_->path).parent_path() / path).lexically_normal();
 }
 

@@ -38,7 +38,7 @@ class ConfigFile {
     if (auto time = duration(key)) value = duration_cast<std::chrono::duration<Rep, Period>>(*time);
   }
   void read_size(const std::string& key, uint64_t& bytes);  // "32MiB"
-  // A relative path starts at the file's own folder.
+  // A relative path starts at the file's own folder, and "~/" at the user's home.
   void read_path(const std::string& key, std::string& path);
 
   void require(const std::string& key, auto& value) {

@@ -211,12 +211,20 @@ struct LeaseInos {
   AHEAD_FIELDS()
 };
 
+// Only with a server's credentials, or else EACCES. Once answered it is in the log, from which
+// every server learns to refuse the certificate with this serial number, for good.
+struct Revoke {
+  uint64_t serial = 0;
+
+  AHEAD_FIELDS(serial)
+};
+
 // The answer shows everything that was saved before the request arrived. Requests are answered in
 // any order, and may see batches that were sent after them. The session then watches what it was
 // told about.
 struct Request {
   using Question = std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent,
-                                FetchXattrs, TestLock, FetchSpace, LeaseInos>;
+                                FetchXattrs, TestLock, FetchSpace, LeaseInos, Revoke>;
 
   uint64_t id = 0;
   Question question;

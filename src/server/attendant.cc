@@ -29,6 +29,7 @@ std::string why_not(const Guidance& guidance) {
 Attendant::Attendant(Services& services, std::shared_ptr<Connection> connection)
     : services_(services), connection_(std::move(connection)) {
   caller_->user = connection_->peer().user;
+  caller_->is_server = connection_->peer().is_server();
   services_.counters.connections++;
 }
 

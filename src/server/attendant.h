@@ -18,6 +18,7 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
 
   // Safe on any thread.
   void end_term(const Term* term);
+  Serial serial() const { return connection_->peer().serial; }
   void close() { connection_->close(); }
 
  private:

@@ -77,7 +77,8 @@ class Ledger {
   size_t uncommitted_bytes_ = 0;
 
   std::tuple<RowCache<InodeRow>, RowCache<NameRow>, RowCache<XattrsRow>, RowCache<LocksRow>,
-             RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>>
+             RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>,
+             RowCache<RevokedRow>>
       caches_;
   std::vector<std::pair<Hash, std::string>> tentative_chunks_;
   size_t tentative_bytes_ = 0;

@@ -27,7 +27,8 @@ void Sequencer::found_share() {
 
 bool Sequencer::answers(const Request& request) {
   return std::holds_alternative<TestLock>(request.question) ||
-         std::holds_alternative<LeaseInos>(request.question);
+         std::holds_alternative<LeaseInos>(request.question) ||
+         std::holds_alternative<Revoke>(request.question);
 }
 
 void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
@@ -42,9 +43,7 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
   if (const auto* batch = std::get_if<Batch>(&message)) {
     answer(*caller, std::move(respond), judge(*caller, *batch));
   } else if (const auto* request = std::get_if<Request>(&message)) {
-    const auto* test = std::get_if<TestLock>(&request->question);
-    answer(*caller, std::move(respond),
-           test ? test_lock(*caller, request->id, *test) : lease(*caller, request->id));
+    answer(*caller, std::move(respond), reply_to(*caller, *request));
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
     caller->passed.erase(end->stream);
     sessions_.end_stream(*caller, end->stream);
@@ -146,6 +145,13 @@ void Sequencer::record(const Caller& caller, const Batch& batch, const Trial& tr
   }
 }
 
+Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
+  const auto& [id, question, bulk] = request;
+  if (const auto* test = std::get_if<TestLock>(&question)) return test_lock(caller, id, *test);
+  if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
+  return lease(caller, id);
+}
+
 Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& test) {
   const InodeRow* const row = ledger_.find(test.ino);
   if (!row) return {.id = id, .error = ESTALE};
@@ -162,6 +168,13 @@ Reply Sequencer::lease(const Caller& caller, uint64_t id) {
   ledger_.change(lease_key(first)) = LeaseRow{caller.user.uid};
   ledger_.keep();
   return {.id = id, .lease = Ino{first}};
+}
+
+Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) {
+  if (!caller.is_server) return {.id = id, .error = EACCES};
+  ledger_.change(revoked_key(order.serial)) = RevokedRow{};
+  ledger_.keep();
+  return {.id = id};
 }
 
 void Sequencer::answer(Caller& caller, Respond respond, ToClient message) {

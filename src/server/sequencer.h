@@ -62,8 +62,10 @@ class Sequencer {
   ToClient judge(Caller& caller, const Batch& batch);
   Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement);
   void record(const Caller& caller, const Batch& batch, const Trial& trial);
+  Reply reply_to(const Caller& caller, const Request& request);
   Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
   Reply lease(const Caller& caller, uint64_t id);
+  Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
   void answer(Caller& caller, Respond respond, ToClient message);
 
   const Options options_;

@@ -78,8 +78,10 @@ class RunningServer final : public Server, private LogListener {
   }
 
   Status open(std::shared_ptr<Tls> tls) {
+    tls_ = std::move(tls);
+    shut_out_revoked();
     auto listener = Listener::open(
-        loops_[0].io, std::move(tls),
+        loops_[0].io, tls_,
         {.address = config_.listen,
          .on_accept = [this](auto connection) { return attend(std::move(connection)); },
          .place = [this]() -> asio::io_context& { return loops_[placed_++ % loops_.size()].io; }});
@@ -125,9 +127,22 @@ class RunningServer final : public Server, private LogListener {
     ended->stop();
   }
 
+  void shut_out_revoked() {
+    revocations_seen_ = store_.revocations_applied();
+    store_.latest().scan(prefix_of(Table::revoked), {}, [&](std::string_view key, auto) {
+      tls_->revoke(Serial{number_of(key)});
+      return true;
+    });
+    std::lock_guard lock(mutex_);
+    for (const auto& attendant : attendants_) {
+      if (tls_->is_revoked(attendant->serial())) attendant->close();
+    }
+  }
+
   void committed(Position first, std::vector<std::string> entries) override {
     const auto start = std::chrono::steady_clock::now();
     if (!store_.apply(first, entries)) return step_down({.trouble = "its store is damaged"});
+    if (store_.revocations_applied() != revocations_seen_) shut_out_revoked();
     if (const auto term = standing().term) term->committed(store_.applied());
     counters_.apply_nanoseconds += (std::chrono::steady_clock::now() - start).count();
   }
@@ -161,6 +176,8 @@ class RunningServer final : public Server, private LogListener {
   Store& store_;
   Log& log_;
   const Alarms alarms_;
+  std::shared_ptr<Tls> tls_;
+  uint64_t revocations_seen_ = 0;
   Counters counters_;
   ChangeStream changes_{store_, counters_};
   Services services_{store_, log_, counters_, changes_, readers_, [this] { return standing(); }};

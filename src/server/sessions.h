@@ -13,9 +13,11 @@ namespace ahead {
 
 using Respond = std::function<void(ToClient)>;
 
-// One connection, as the sequencer knows it. Its owner sets `user`, and touches nothing else.
+// One connection, as the sequencer knows it. Its owner sets the first two, and touches nothing
+// else.
 struct Caller {
   Identity user;
+  bool is_server = false;
   SessionId session{};
   uint64_t connection = 0;
   bool current = false;  // it has been welcomed, and has been neither replaced nor refused

@@ -23,6 +23,7 @@ enum class Table : char {
   progress = 'p',
   leases = 'r',
   streams = 's',
+  revoked = 'v',
   xattrs = 'x',
 };
 
@@ -72,6 +73,11 @@ struct LeaseRow {
   uint32_t uid = 0;
 
   AHEAD_FIELDS(uid)
+};
+
+// Its key has the certificate's serial number.
+struct RevokedRow {
+  AHEAD_FIELDS()
 };
 
 struct StreamRow {
@@ -134,6 +140,7 @@ inline Key<InodeRow> inode_key(Ino ino) { return {Table::inodes, uint64_t(ino)};
 inline Key<XattrsRow> xattrs_key(Ino ino) { return {Table::xattrs, uint64_t(ino)}; }
 inline Key<LocksRow> locks_key(Ino ino) { return {Table::locks, uint64_t(ino)}; }
 inline Key<StreamRow> stream_key(StreamId id) { return {Table::streams, uint64_t(id)}; }
+inline Key<RevokedRow> revoked_key(uint64_t serial) { return {Table::revoked, serial}; }
 // Of the lease that holds this inode or stream number.
 inline Key<LeaseRow> lease_key(uint64_t number) { return {Table::leases, number / kLeaseInos}; }
 inline Key<NameRow> name_key(Ino folder, std::string_view name) {

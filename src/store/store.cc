@@ -54,6 +54,7 @@ Status Store::apply(Position first, std::span<const std::string> entries) {
       auto* const family = database_->family_of(row.key);
       row.value ? batch.Put(family, row.key, *row.value) : batch.Delete(family, row.key);
       if (spared_ && table_of(row.key) == Table::chunks) spared_->insert(hash_of(row.key));
+      if (table_of(row.key) == Table::revoked) revocations_++;
     }
   }
   batch.Put(database_->rows(), std::string_view(progress_key()), encode(progress));

@@ -36,6 +36,9 @@ class Store {
   const State& latest() const { return *latest_; }
   std::unique_ptr<State> snapshot() const;
 
+  // Grows whenever a certificate is revoked.
+  uint64_t revocations_applied() const { return revocations_; }
+
   Space space() const;
   uint64_t chunk_bytes() const;                      // on disk, garbage included
   uint64_t bytes_applied() const { return bytes_; }  // since it was opened
@@ -55,6 +58,7 @@ class Store {
   std::unique_ptr<State> latest_;
   std::atomic<Position> applied_ = 0;
   std::atomic<uint64_t> bytes_ = 0;
+  std::atomic<uint64_t> revocations_ = 0;
 
   std::mutex writing_;
   bool continued_ = false;
