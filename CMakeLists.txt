@@ -11,7 +11,7 @@ include(cmake/parts.cmake)
 
 # Each folder depends only on those before it.
 set(folders
-    base config files protocol content net
+    base config files protocol local content net
     log store server cluster
     cache client mount
     speculation job runtime supervisor

@@ -1,0 +1,1 @@
+ahead_part(local ahead_base ahead_protocol)

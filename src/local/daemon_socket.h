@@ -1,0 +1,23 @@
+// A blocking connection to a client's daemon: protocol/local.h from the job's side.
+#pragma once
+
+#include "base/fd.h"
+#include "protocol/local.h"
+
+namespace ahead {
+
+class DaemonSocket {
+ public:
+  static Result<DaemonSocket> connect(const std::string& client_folder);
+
+  Status send(const ToDaemon& message);
+  // A JobRefused comes as an error.
+  Result<ToJob> receive();
+
+ private:
+  explicit DaemonSocket(Fd socket) : socket_(std::move(socket)) {}
+
+  Fd socket_;
+};
+
+}  // namespace ahead

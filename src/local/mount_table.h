@@ -1,0 +1,29 @@
+// Finds mounts without touching them, so that it costs no round trip and cannot hang.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace ahead {
+
+struct MountEntry {
+  std::string point;
+  std::string client_folder;
+  dev_t device = 0;
+};
+
+// Every AheadFS mount that this process sees, oldest first.
+Result<std::vector<MountEntry>> list_mounts();
+
+// `path` is absolute and has no symlinks.
+Result<MountEntry> find_mount(const std::string& path);
+
+// Whether `path` is `folder` or lies below it, going by their text alone.
+bool is_within(std::string_view path, std::string_view folder);
+
+}  // namespace ahead
