@@ -26,6 +26,12 @@ inline constexpr uint64_t kLogSegmentBytes =
 inline constexpr uint64_t kMaxIndexLiveBytes = 256 * kMiB;  // about a million files
 inline constexpr uint32_t kMaxSegments = 512;
 
+// The mount.
+inline constexpr size_t kMaxUnsavedMountBytes = 64 * kMiB;  // writers wait above this
+inline constexpr int kOpenFileRefreshSeconds = 1;    // a file in use is checked at least this often
+inline constexpr unsigned kMaxMountThreads = 10000;  // one for each call that waits
+inline constexpr unsigned kIdleMountThreads = 64;
+
 // Protocol.
 inline constexpr size_t kBatchTargetBytes = 1 * kMiB;  // a batch is closed once it is this large
 inline constexpr size_t kMaxMessageBytes = 32 * kMiB;

@@ -1,0 +1,161 @@
+#include <fcntl.h>
+
+#include "mount/operations.h"
+
+namespace ahead::mount {
+namespace {
+
+constexpr int kOpenedToExecute = 040;  // the kernel's FMODE_EXEC
+
+int access_for(int flags) {
+  if (flags & kOpenedToExecute) return X_OK;
+  const int mode = flags & O_ACCMODE;
+  return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY || (flags & O_TRUNC) ? W_OK : 0);
+}
+
+// Checks the right to open, and truncates if asked to.
+Result<Inode> admit(Request& request, Ino ino, int flags) {
+  AHEAD_TRY(presume_access(request, ino, access_for(flags)));
+  AHEAD_TRY(flags & O_TRUNC ? change_bytes(request, ino, {{.verb = Verb::resize, .ino = ino}})
+                            : request.walk().settle());
+  return request.mount.share.inode(ino);
+}
+
+HandleId open_handle(Request& request, const Inode& inode, fuse_file_info& file) {
+  Handles& handles = request.mount.handles;
+  const HandleId id = handles.open(inode.ino, (file.flags & O_ACCMODE) != O_RDONLY)->id;
+  file.fh = static_cast<uint64_t>(id);
+  file.keep_cache = handles.pages_are_current(inode);
+  return id;
+}
+
+Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
+  const Result<Inode> inode = admit(request, ino_of(node), file->flags);
+  AHEAD_TRY(inode);
+  const HandleId id = open_handle(request, *inode, *file);
+  if (!request.reply(fuse_reply_open, file)) request.mount.handles.close(id);
+  return {};
+}
+
+// Another client may make the file between the kernel's look-up and its request to create.
+Result<Inode> create_or_admit(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
+                              int flags) {
+  for (;;) {
+    Result<Inode> created = create_inode(request, folder, name, mode);
+    if (created || created.error().code != EEXIST || (flags & O_EXCL)) return created;
+    const Result<Inode> found = request.mount.share.fresh_name(ino_of(folder), name);
+    AHEAD_TRY(found);
+    if (found->is_file()) return admit(request, found->ino, flags);
+    if (found->ino != Ino::none) return Error{ESTALE};
+  }
+}
+
+Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
+                   fuse_file_info* file) {
+  const Result<Inode> inode = create_or_admit(request, folder, name, mode, file->flags);
+  AHEAD_TRY(inode);
+  const auto entry = entry_of(request, folder, *inode);
+  AHEAD_TRY(entry);
+  const HandleId id = open_handle(request, *inode, *file);
+  if (!request.reply(fuse_reply_create, &*entry, file)) request.mount.handles.close(id);
+  return {};
+}
+
+Status read_bytes(Request& request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* file) {
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  const auto buffer = std::make_unique_for_overwrite<char[]>(size);
+  const Result<size_t> length = (*handle)->inode->read(offset, {buffer.get(), size});
+  AHEAD_TRY(length);
+  request.reply(fuse_reply_buf, buffer.get(), *length);
+  return {};
+}
+
+Status save(Handle& handle) {
+  handle.inode->drain();
+  return handle.inode->report_loss(handle.losses_seen);
+}
+
+Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
+                   fuse_file_info* file) {
+  const auto found = request.mount.handles.find(file->fh);
+  AHEAD_TRY(found);
+  Handle& handle = **found;
+  std::atomic seen = handle.losses_seen.load();  // a copy, so that close reports the loss too
+  AHEAD_TRY(handle.inode->report_loss(seen));
+  AHEAD_TRY(handle.inode->write({.offset = static_cast<uint64_t>(offset),
+                                 .append = (file->flags & O_APPEND) && !file->writepage,
+                                 .data = {bytes, size}}));
+  // A mapping can outlast its descriptor, so no close need follow the writing of its pages.
+  if (file->writepage) AHEAD_TRY(save(handle));
+  request.reply(fuse_reply_write, size);
+  return {};
+}
+
+// Comes with each close.
+Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  const Status saved = (*handle)->writes ? save(**handle) : Status{};
+  const Status unlocked = (*handle)->inode->release_locks(LockOwner{file->lock_owner});
+  return saved ? unlocked : saved;
+}
+
+Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  return save(**handle);
+}
+
+// Comes after the last close, and nobody waits for it.
+Status release(Request& request, fuse_ino_t, fuse_file_info* file) {
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  request.reply(fuse_reply_err, 0);
+  (*handle)->inode->release_locks((*handle)->id);
+  if ((*handle)->writes) (*handle)->inode->drain();
+  request.mount.handles.close((*handle)->id);
+  return {};
+}
+
+// Holes are free and nothing is ever reserved, so to allocate is only to make the file long enough.
+Status allocate(Request& request, fuse_ino_t node, int mode, off_t offset, off_t length,
+                fuse_file_info*) {
+  constexpr int kZeroes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if (mode & ~(kZeroes | FALLOC_FL_KEEP_SIZE)) return Error{EOPNOTSUPP};
+  const Ino ino = ino_of(node);
+  const uint64_t start = offset, count = length;
+  std::vector<Mutation> changes;
+  if (mode & kZeroes) {
+    changes.push_back({.verb = Verb::zero, .ino = ino, .offset = start, .length = count});
+  }
+  if (!(mode & FALLOC_FL_KEEP_SIZE)) {
+    changes.push_back({.verb = Verb::write, .ino = ino, .offset = start + count});
+  }
+  return changes.empty() ? Status{} : change_bytes(request, ino, std::move(changes));
+}
+
+}  // namespace
+
+Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) {
+  const auto open = request.mount.handles.open_inode(ino);
+  if (open && open->has_locks()) {
+    AHEAD_TRY(request.walk().settle());
+    return open->change(std::move(mutations));
+  }
+  if (open) open->drain();
+  return request.walk().change(std::move(mutations));
+}
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = serve<open_existing>;
+  operations.create = serve<create_file>;
+  operations.read = serve<read_bytes>;
+  operations.write = serve<write_bytes>;
+  operations.flush = serve<flush>;
+  operations.fsync = serve<synchronise>;
+  operations.release = serve<release>;
+  operations.fallocate = serve<allocate>;
+}
+
+}  // namespace ahead::mount

@@ -1,0 +1,30 @@
+// Whether the kernel is sure to ask again, in the same system call, after a look-up. If it is, the
+// answer can come from the cache, and be confirmed with that later request.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "files/inode.h"
+#include "mount/system_call.h"
+
+namespace ahead::mount {
+
+struct Lookup {
+  std::string_view name;
+  Inode found;     // its `ino` is Ino::none if the name is absent
+  Inode previous;  // what the look-up before it found
+  // The folder that holds the name, and as many of those above it as are known.
+  std::span<const Ino> lineage;
+};
+
+// FUSE does not say where in the paths a name stands, so this must hold for each place it could.
+bool call_goes_on(std::span<const CallPath> paths, const Lookup& lookup);
+
+// The names that follow `name`, as "b/c", up to any "..".
+std::string names_after(std::span<const CallPath> paths, std::string_view name);
+
+// What a symlink called `name` passes on to the last name of its target.
+Goal goal_behind_symlink(std::span<const CallPath> paths, std::string_view name);
+
+}  // namespace ahead::mount

@@ -1,0 +1,56 @@
+#include "mount/handles.h"
+
+namespace ahead::mount {
+
+std::shared_ptr<Handle> Handles::open(Ino ino, bool writes) {
+  auto handle = std::make_shared<Handle>();
+  const std::lock_guard lock(mutex_);
+  handle->id = HandleId{++last_id_};
+  handle->writes = writes;
+  handle->inode = inodes_[ino].lock();
+  if (!handle->inode)
+    inodes_[ino] = handle->inode = std::make_shared<OpenInode>(share_, budget_, ino);
+  handle->inode->mark_fresh();
+  handle->losses_seen = handle->inode->losses();
+  return handles_[handle->id] = handle;
+}
+
+void Handles::close(HandleId id) {
+  const std::lock_guard lock(mutex_);
+  handles_.erase(id);
+  // An inode can outlive its last handle by a request or a verdict, so sweep for the dead.
+  if (inodes_.size() < 2 * handles_.size() + 64) return;
+  std::erase_if(inodes_, [](const auto& entry) { return entry.second.expired(); });
+}
+
+Result<std::shared_ptr<Handle>> Handles::find(uint64_t id) {
+  const std::lock_guard lock(mutex_);
+  const auto found = handles_.find(HandleId{id});
+  if (found == handles_.end()) return Error{EBADF};
+  return found->second;
+}
+
+std::shared_ptr<OpenInode> Handles::open_inode(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  const auto found = inodes_.find(ino);
+  return found == inodes_.end() ? nullptr : found->second.lock();
+}
+
+void Handles::drain(Ino ino) {
+  if (const auto open = open_inode(ino)) open->drain();
+}
+
+void Handles::drain_all(std::chrono::seconds at_most) { budget_.wait_for_verdicts(at_most); }
+
+bool Handles::pages_are_current(const Inode& file) {
+  const std::lock_guard lock(mutex_);
+  const auto [known, added] = page_versions_.try_emplace(file.ino);
+  return std::exchange(known->second, file.content_version) == file.content_version && !added;
+}
+
+void Handles::forget_pages(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  page_versions_.erase(ino);
+}
+
+}  // namespace ahead::mount

@@ -1,0 +1,54 @@
+// Everything that is open on the mount.
+#pragma once
+
+#include <unordered_map>
+
+#include "mount/open_inode.h"
+
+namespace ahead::mount {
+
+// A folder's names, as one reader goes through them.
+struct Snapshot {
+  Ino parent{};
+  std::vector<char> names;  // ListedNames
+};
+
+struct Handle {
+  HandleId id{};
+  std::shared_ptr<OpenInode> inode;
+  bool writes = false;
+  std::atomic<uint64_t> losses_seen = 0;
+  std::mutex mutex;
+  std::optional<Snapshot> snapshot;
+};
+
+class Handles {
+ public:
+  explicit Handles(Share& share) : share_(share) {}
+
+  std::shared_ptr<Handle> open(Ino ino, bool writes);
+  void close(HandleId id);
+  // EBADF if it has been closed, which an interrupted request may find.
+  Result<std::shared_ptr<Handle>> find(uint64_t id);
+  // Null unless the inode is open.
+  std::shared_ptr<OpenInode> open_inode(Ino ino);
+  // Waits for the inode's unsaved writes, if it has any.
+  void drain(Ino ino);
+  void drain_all(std::chrono::seconds at_most);
+
+  // Notes that the kernel's pages of the file will now be as new as `file`. False if those that it
+  // has may be older.
+  bool pages_are_current(const Inode& file);
+  void forget_pages(Ino ino);
+
+ private:
+  Share& share_;
+  WriteBudget budget_;
+  std::mutex mutex_;
+  uint64_t last_id_ = 0;
+  std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
+  std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
+  std::unordered_map<Ino, Version> page_versions_;
+};
+
+}  // namespace ahead::mount

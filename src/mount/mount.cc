@@ -1,0 +1,121 @@
+#include "mount/mount.h"
+
+#include <signal.h>
+#include <spawn.h>
+#include <sys/vfs.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+
+#include "base/log.h"
+#include "mount/operations.h"
+
+namespace ahead::mount {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kWakeSignal = SIGUSR2;
+
+void negotiate(void*, fuse_conn_info* connection) {
+  // With AUTO_INVAL_DATA, each read first compares the file's time with that of its cached pages.
+  connection->want =
+      connection->capable &
+      (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_ATOMIC_O_TRUNC |
+       FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV);
+  connection->max_background = 256;
+  connection->congestion_threshold = 192;
+}
+
+fuse_lowlevel_ops all_operations() {
+  fuse_lowlevel_ops operations = {.init = negotiate};
+  add_name_operations(operations);
+  add_attribute_operations(operations);
+  add_file_operations(operations);
+  add_folder_operations(operations);
+  add_lock_operations(operations);
+  add_xattr_operations(operations);
+  return operations;
+}
+
+fuse_session* new_session(MountState& state, const std::string& source) {
+  const std::string_view type = kMountType;
+  std::string options = concat("-onoatime,subtype=", type.substr(type.find('.') + 1), ",fsname=");
+  for (const char c : source)
+    options += c == ',' || c == '\\' ? std::string{'\\', c} : std::string{c};
+  char program[] = "ahead-client";
+  char* words[] = {program, options.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(2, words);
+  const fuse_lowlevel_ops operations = all_operations();
+  fuse_session* session = fuse_session_new(&arguments, &operations, sizeof operations, &state);
+  fuse_opt_free_args(&arguments);
+  return session;
+}
+
+// Each request that waits has a thread.
+void serve_requests(fuse_session* session) {
+  fuse_loop_config* threads = fuse_loop_cfg_create();
+  fuse_loop_cfg_set_max_threads(threads, kMaxMountThreads);
+  fuse_loop_cfg_set_idle_threads(threads, kIdleMountThreads);
+  fuse_session_loop_mt(session, threads);
+  fuse_loop_cfg_destroy(threads);
+}
+
+Status detach(const std::string& path) {
+  const char* words[] = {"fusermount3", "-u", "-z", "--", path.c_str(), nullptr};
+  pid_t child = 0;
+  int status = -1;
+  if (posix_spawnp(&child, words[0], nullptr, nullptr, const_cast<char**>(words), environ) == 0) {
+    waitpid(child, &status, 0);
+  }
+  if (status == 0) return {};
+  return Error{EBUSY, "cannot clear the dead mount: try `fusermount3 -uz " + path + "`"};
+}
+
+}  // namespace
+
+Status prepare_mount_point(const std::string& path) {
+  for (struct statfs found; statfs(path.c_str(), &found) != 0 && errno == ENOTCONN;) {
+    log_info("clearing the dead mount at ", path);
+    AHEAD_TRY(detach(path));
+  }
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) return Error{error.value(), "cannot mount on " + path + ": " + error.message()};
+  return {};
+}
+
+Result<std::unique_ptr<Mount>> Mount::start(Client& client, const std::string& path,
+                                            const std::string& source,
+                                            std::function<void()> on_unmount) {
+  std::unique_ptr<Mount> mount(new Mount(client));
+  fuse_session* session = mount->state_.session = new_session(mount->state_, source);
+  if (!session || fuse_session_mount(session, path.c_str()) != 0) {
+    return Error{EIO, "cannot mount on " + path + ": is fuse3 installed, and /dev/fuse writable?"};
+  }
+  const struct sigaction wake = {{[](int) {}}};
+  sigaction(kWakeSignal, &wake, nullptr);
+  mount->serving_ = true;
+  mount->loop_ = std::thread([&serving = mount->serving_, session, on_unmount] {
+    serve_requests(session);
+    serving = false;
+    on_unmount();
+  });
+  return mount;
+}
+
+Mount::~Mount() {
+  if (!state_.session) return;
+  state_.handles.drain_all(5s);
+  state_.share.client().stop();
+  // libfuse's loop looks at this flag only when a signal wakes it.
+  for (; serving_; std::this_thread::sleep_for(1ms)) {
+    fuse_session_exit(state_.session);
+    pthread_kill(loop_.native_handle(), kWakeSignal);
+  }
+  if (loop_.joinable()) loop_.join();
+  fuse_session_unmount(state_.session);
+  fuse_session_destroy(state_.session);
+}
+
+}  // namespace ahead::mount

@@ -1,0 +1,81 @@
+// One FUSE request, which is answered exactly once: by its handler, or early if it is interrupted.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+#include <chrono>
+#include <condition_variable>
+#include <set>
+#include <thread>
+
+#include "mount/handles.h"
+#include "mount/walk.h"
+
+namespace ahead::mount {
+
+class Request;
+
+// The kernel reports every signal, and programs do not expect EINTR from a disk. So a wait ends
+// early only if its thread is being killed, or is told to stop while the servers do not answer.
+// The handler carries on, and its answer is dropped.
+class Interrupts {
+ public:
+  explicit Interrupts(const Client& client);
+
+  void add(Request& request);
+  void remove(Request& request);
+
+ private:
+  void watch(std::stop_token stop);
+
+  const Client& client_;
+  std::mutex mutex_;
+  std::condition_variable_any added_;
+  std::set<Request*> requests_;
+  std::jthread watcher_;
+};
+
+// What all requests share.
+struct MountState {
+  explicit MountState(Client& client) : share(client), interrupts(client) {}
+
+  Share share;
+  Walks walks{share};
+  Handles handles{share};
+  Interrupts interrupts;
+  fuse_session* session = nullptr;
+};
+
+class Request {
+ public:
+  explicit Request(fuse_req_t request);
+  Request(const Request&) = delete;
+  ~Request();
+
+  MountState& mount;
+  const pid_t thread;
+  const std::chrono::steady_clock::time_point started = std::chrono::steady_clock::now();
+
+  Walk& walk();
+  bool interrupted() const { return interrupted_; }
+
+  // Calls one of the fuse_reply functions. False if the answer reached nobody.
+  bool reply(auto function, auto... arguments) {
+    const fuse_req_t request = unanswered_.exchange(nullptr);
+    if (!request) return false;
+    fuse_req_interrupt_func(request, nullptr, nullptr);
+    // The thread's next request may come at once.
+    if (walk_) mount.walks.keep(thread, std::move(walk_));
+    return function(request, arguments...) == 0;
+  }
+  // From any thread.
+  void abandon();
+
+ private:
+  std::atomic<fuse_req_t> unanswered_;
+  std::atomic<bool> interrupted_ = false;
+  std::unique_ptr<Walk> walk_;
+};
+
+}  // namespace ahead::mount

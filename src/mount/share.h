@@ -1,0 +1,67 @@
+// The share as the mount asks for it: through the client's cache, and on streams that are reused.
+#pragma once
+
+#include <functional>
+#include <future>
+#include <mutex>
+#include <vector>
+
+#include "client/client.h"
+#include "protocol/steps.h"
+
+namespace ahead::mount {
+
+struct Stream {
+  StreamId id{};
+  uint64_t last_batch = 0;
+
+  // `pipelined`: the batch before it still awaits its verdict.
+  Batch next(StepWriter steps, bool pipelined = false) {
+    const uint64_t after = pipelined ? last_batch : 0;
+    return {.stream = id, .id = ++last_batch, .after = after, .steps = std::move(steps).finish()};
+  }
+};
+
+inline Guess guess_about(const Inode& inode, Aspect aspect) {
+  return {.aspect = aspect, .ino = inode.ino, .value = version_of(inode, aspect)};
+}
+
+inline bool passed(const Verdict& verdict) { return verdict.outcome == Verdict::Outcome::passed; }
+
+// Of a batch that did not pass: 0 for a wrong guess, else the errno of the refused mutation.
+inline int first_error(const Verdict& verdict) {
+  return verdict.objections.empty() ? EIO : verdict.objections.front().error;
+}
+
+class Share {
+ public:
+  explicit Share(Client& client) : client_(client), cache_(client.cache()), user_(client.user()) {}
+
+  Client& client() const { return client_; }
+  const CacheView& cache() const { return cache_; }
+  const Identity& user() const { return user_; }
+
+  // Perhaps stale; fetched if the cache lacks it. With `fresh`, the server's, as of this call.
+  Result<Inode> inode(Ino ino, bool fresh = false);
+  // What the name leads to, as of this call. An Inode without a number if it is absent.
+  // The `rest` of the path comes into the cache with it.
+  Result<Inode> fresh_name(Ino folder, std::string_view name, const std::string& rest = {});
+  // ListedNames, as of `folder` or later.
+  Result<std::vector<char>> listing(const Inode& folder);
+
+  // Sends one batch, in no order with any other.
+  std::future<Result<Verdict>> submit(StepWriter steps);
+
+  Result<Stream> take_stream();
+  // It must hold no lock, await no verdict and have met no error.
+  void give_back(Stream stream);
+
+ private:
+  Client& client_;
+  const CacheView cache_;
+  const Identity user_;
+  std::mutex mutex_;
+  std::vector<Stream> idle_streams_;
+};
+
+}  // namespace ahead::mount

@@ -1,0 +1,186 @@
+#include "mount/walk.h"
+
+#include <signal.h>
+
+#include <algorithm>
+
+#include "mount/foresight.h"
+
+namespace ahead::mount {
+
+void Walk::resume() {
+  std::optional<SystemCall> call = caller_.system_call();
+  if (call && call == call_) return;
+  // Guesses that are open stay so if we merely failed to look.
+  if (call) open_.clear(), careful_ = false;
+  call_ = std::move(call);
+  paths_ = call_ ? call_->paths : std::vector<CallPath>{};
+  found_ = {};
+  answer_ = Answer::none;
+}
+
+Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
+  // When a name that the kernel knows fails, it asks once more before it believes the error.
+  if (std::exchange(answer_, Answer::none) == Answer::stale && folder == folder_ && name == name_) {
+    return Error{ESTALE};
+  }
+  folder_ = folder;
+  name_ = name;
+  Result<Inode> found = answer(folder, name);
+  found_ = found ? *found : Inode{};
+  if (!found) answer_ = found.error().code == ESTALE ? Answer::stale : Answer::none;
+  return found;
+}
+
+Result<Inode> Walk::look_up(Ino ino) {
+  answer_ = Answer::none;
+  Result<Inode> found = confirmed(ino);
+  if (found) found_ = *found, answer_ = Answer::confirmed;
+  return found;
+}
+
+Result<Inode> Walk::answer(Ino ino, std::string_view name) {
+  answer_ = Answer::confirmed;
+  Inode folder;
+  if (!share_.cache().find_inode(ino, folder)) return fetch(ino, name);
+  const std::optional<Inode> found = cached_name(folder, name);
+  if (!found) return fetch(ino, name);
+
+  const bool more_follows = goes_on(folder, name, *found);
+  const bool defers = more_follows && !careful_;
+  std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
+                                {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
+  if (found->ino != Ino::none && !(defers && found->is_folder())) {
+    guesses.push_back(guess_about(*found, defers ? Aspect::access : Aspect::attributes));
+  }
+  if (defers) {
+    for (const Guess& guess : guesses) open_.push_back({guess, std::string(guess.name)});
+    answer_ = Answer::guessed;
+    return *found;
+  }
+  const Result<bool> held = settle_with(guesses);
+  AHEAD_TRY(held);
+  if (!*held) return fetch(ino, name);
+  if (!more_follows && !found->is_folder() && !found->is_symlink()) careful_ = false;
+  return *found;
+}
+
+std::optional<Inode> Walk::cached_name(const Inode& folder, std::string_view name) const {
+  if (!share_.user().may(X_OK, folder)) return std::nullopt;
+  const std::optional<Ino> ino = share_.cache().find_name(folder.ino, name);
+  Inode found;
+  if (!ino || (*ino != Ino::none && !share_.cache().find_inode(*ino, found))) return std::nullopt;
+  return found;
+}
+
+bool Walk::goes_on(const Inode& folder, std::string_view name, const Inode& found) const {
+  std::vector<Ino> lineage = {folder.ino};
+  for (Inode at = folder; at.parent != at.ino && lineage.size() < kMaxPath &&
+                          share_.cache().find_inode(at.parent, at);) {
+    lineage.push_back(at.ino);
+  }
+  return call_goes_on(paths_,
+                      {.name = name, .found = found, .previous = found_, .lineage = lineage});
+}
+
+// A fresh answer cannot be wrong, so a name that keeps changing starves nobody.
+Result<Inode> Walk::fetch(Ino folder, std::string_view name) {
+  std::future<Result<Verdict>> earlier;
+  if (!open_.empty()) earlier = share_.submit(take_open_guesses());
+  Result<Inode> found = share_.fresh_name(folder, name, names_after(paths_, name));
+  if (earlier.valid()) {
+    const Result<Verdict> verdict = earlier.get();
+    AHEAD_TRY(verdict);
+    if (!passed(*verdict)) return start_again();
+  }
+  if (!found && found.error().code == ESTALE) return Inode{};  // the folder is gone
+  return found;
+}
+
+void Walk::follow(std::string target) {
+  if (answer_ == Answer::none || !found_.is_symlink()) return;
+  CallPath path{std::move(target), goal_behind_symlink(paths_, name_)};
+  // The same call may be made again and again.
+  if (std::ranges::count(paths_, path) == 0) paths_.push_back(std::move(path));
+}
+
+Result<Inode> Walk::confirmed(Ino ino) {
+  if (answer_ == Answer::confirmed && found_.ino == ino) return found_;
+  Inode inode;
+  const bool cached = share_.cache().find_inode(ino, inode);
+  const Guess guess = guess_about(inode, Aspect::attributes);
+  const Result<bool> held = settle_with({&guess, cached});
+  AHEAD_TRY(held);
+  if (cached && *held) return inode;
+  return share_.inode(ino, true);
+}
+
+Result<Inode> Walk::presumed(Ino ino) {
+  if (answer_ == Answer::guessed && found_.ino == ino && !found_.is_folder()) return found_;
+  return confirmed(ino);
+}
+
+Status Walk::settle() {
+  AHEAD_TRY(settle_with({}));
+  return {};
+}
+
+Result<bool> Walk::settle_with(std::span<const Guess> more) {
+  StepWriter steps = take_open_guesses();
+  const uint32_t answered = steps.count();
+  for (const Guess& guess : more) steps.add(guess);
+  if (steps.count() == 0) return true;
+  const Result<Verdict> verdict = share_.submit(std::move(steps)).get();
+  AHEAD_TRY(verdict);
+  for (const Objection& objection : verdict->objections) {
+    if (objection.step < answered) return start_again();
+  }
+  return passed(*verdict);
+}
+
+Status Walk::change(std::vector<Mutation> mutations) {
+  StepWriter steps = take_open_guesses();
+  for (Mutation& mutation : mutations) {
+    mutation.time = share_.client().now();
+    steps.add(mutation);
+  }
+  answer_ = Answer::none;
+  careful_ = false;
+  const Result<Verdict> verdict = share_.submit(std::move(steps)).get();
+  AHEAD_TRY(verdict);
+  if (passed(*verdict)) return {};
+  const int error = first_error(*verdict);
+  return error == 0 ? start_again() : Error{error};
+}
+
+StepWriter Walk::take_open_guesses() {
+  StepWriter steps;
+  for (OpenGuess& open : std::exchange(open_, {})) {
+    open.guess.name = open.name;
+    steps.add(open.guess);
+  }
+  return steps;
+}
+
+Error Walk::start_again() {
+  careful_ = true;
+  answer_ = Answer::none;
+  return {ESTALE};
+}
+
+std::unique_ptr<Walk> Walks::take(pid_t thread) {
+  const std::lock_guard lock(mutex_);
+  auto kept = walks_.extract(thread);
+  return kept ? std::move(kept.mapped()) : std::make_unique<Walk>(share_, thread);
+}
+
+void Walks::keep(pid_t thread, std::unique_ptr<Walk> walk) {
+  const std::lock_guard lock(mutex_);
+  walks_[thread] = std::move(walk);
+  if (walks_.size() < sweep_at_) return;
+  std::erase_if(walks_,
+                [](const auto& kept) { return kill(kept.first, 0) != 0 && errno == ESRCH; });
+  sweep_at_ = 2 * walks_.size() + 32;
+}
+
+}  // namespace ahead::mount

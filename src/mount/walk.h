@@ -1,0 +1,86 @@
+// One system call's way through the mount, which may take several FUSE requests.
+//
+// The kernel caches no name, so it asks for each. While another request is sure to follow
+// (foresight.h) a look-up is answered from the cache, and its guesses stay open. The request that
+// may be the last sends them all in one batch. If one was wrong it fails with ESTALE, on which the
+// kernel walks the path again; that time each answer is confirmed before it is given.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <span>
+#include <unordered_map>
+
+#include "mount/share.h"
+#include "mount/system_call.h"
+
+namespace ahead::mount {
+
+class Walk {
+ public:
+  Walk(Share& share, pid_t thread) : share_(share), caller_(thread) {}
+
+  // Begins each request. Forgets the earlier ones unless they belong to the same system call.
+  void resume();
+  bool on_descriptor() const { return call_ && call_->on_descriptor; }
+
+  // An Inode without a number if the name is absent.
+  Result<Inode> look_up(Ino folder, std::string_view name);
+  Result<Inode> look_up(Ino ino);
+  // The kernel is about to walk the target of the symlink that was looked up last.
+  void follow(std::string target);
+
+  // As the server had it at some moment of this call.
+  Result<Inode> confirmed(Ino ino);
+  // As confirmed(), or else its mode and owner are among the open guesses.
+  Result<Inode> presumed(Ino ino);
+  // Confirms the open guesses.
+  Status settle();
+  // Saves the mutations if the open guesses hold. Gives them their time.
+  Status change(std::vector<Mutation> mutations);
+
+ private:
+  struct OpenGuess {
+    Guess guess;
+    std::string name;
+  };
+
+  std::optional<Inode> cached_name(const Inode& folder, std::string_view name) const;
+  bool goes_on(const Inode& folder, std::string_view name, const Inode& found) const;
+  Result<Inode> answer(Ino folder, std::string_view name);
+  Result<Inode> fetch(Ino folder, std::string_view name);
+  // Whether `more` held too.
+  Result<bool> settle_with(std::span<const Guess> more);
+  StepWriter take_open_guesses();
+  Error start_again();
+
+  Share& share_;
+  Caller caller_;
+  std::optional<SystemCall> call_;
+  std::vector<CallPath> paths_;  // the call's, and the targets of the symlinks on the way
+  std::vector<OpenGuess> open_;
+  bool careful_ = false;  // this is the walk after an ESTALE
+
+  // The latest look-up.
+  Ino folder_{};
+  std::string name_;
+  Inode found_;
+  enum class Answer : uint8_t { none, guessed, confirmed, stale } answer_{};
+};
+
+// Keeps each thread's Walk between its requests.
+class Walks {
+ public:
+  explicit Walks(Share& share) : share_(share) {}
+
+  std::unique_ptr<Walk> take(pid_t thread);
+  void keep(pid_t thread, std::unique_ptr<Walk> walk);
+
+ private:
+  Share& share_;
+  std::mutex mutex_;
+  std::unordered_map<pid_t, std::unique_ptr<Walk>> walks_;
+  size_t sweep_at_ = 0;
+};
+
+}  // namespace ahead::mount
