@@ -12,7 +12,7 @@ include(cmake/parts.cmake)
 # Each folder depends only on those before it.
 set(folders
     base config files protocol local content net
-    log store server cluster
+    log store server peers etcd cluster
     cache client mount
     speculation job runtime supervisor
     admin cli lab)

@@ -19,8 +19,14 @@ inline constexpr size_t kMaxXattrBytes = 64 * kKiB;  // all of one file's togeth
 
 // The log.
 inline constexpr size_t kMaxEntryBytes = 64 * kMiB;
-inline constexpr uint64_t kLogSegmentBytes =
-    32 * kMiB;  // a local log's file is closed at this size
+inline constexpr uint64_t kLogSegmentBytes = 32 * kMiB;  // a local log's files
+
+// The cluster.
+inline constexpr size_t kInlinePieceBytes = 64 * kKiB;  // a larger piece goes beside etcd
+inline constexpr size_t kMaxPieceEntries = 4096;
+inline constexpr size_t kParcelBytes = 2 * kMiB;
+inline constexpr size_t kPeerBacklogBytes = 128 * kMiB;  // sent to one peer and not yet durable
+inline constexpr uint64_t kEtcdQuotaBytes = 8 * kGiB;
 
 // The client's cache.
 inline constexpr uint64_t kMaxIndexLiveBytes = 256 * kMiB;  // about a million files

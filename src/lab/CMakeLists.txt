@@ -1,3 +1,3 @@
-ahead_part(lab ahead_config ahead_net)
+ahead_part(lab ahead_config ahead_net ahead_peers)
 add_executable(ahead-lab main.cc)
 target_link_libraries(ahead-lab ahead_lab)

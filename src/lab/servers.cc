@@ -4,11 +4,15 @@
 
 #include "base/durable.h"
 #include "base/log.h"
+#include "peers/caller.h"
+#include "peers/config.h"
 
 namespace ahead::lab {
 namespace {
 
-constexpr std::chrono::seconds kStartPatience(100);
+using namespace std::chrono_literals;
+
+constexpr auto kStartPatience = 100s, kElectionPatience = 10s;
 
 Status create_server(const Lab& lab, int server, const Authority& authority,
                      const std::vector<std::string>& settings) {
@@ -34,20 +38,72 @@ Status create_server(const Lab& lab, int server, const Authority& authority,
     lines.push_back(concat("cluster.id = ", server));
     lines.push_back("cluster.servers = " + toml_list(peers));
     if (lab.peers_relayed) lines.push_back("cluster.bind = '" + lab.host(server) + "'");
-    AHEAD_TRY(replace_file(folder + "/data/found", ""));
+    AHEAD_TRY(replace_file(folder + "/data/" + cluster::kFoundFile, ""));
   }
   return write_toml(folder + "/server.toml", lines);
 }
 
+// What each server says of itself. Those that are down or paused are not asked.
+Result<std::vector<cluster::Report>> survey(const Lab& lab, cluster::Caller& caller) {
+  std::vector<std::string> addresses;
+  for (int server = 1; server <= lab.servers; server++) {
+    if (lab.server(server).is_running() && !lab.server(server).is_paused()) {
+      addresses.push_back(concat(lab.host(server), ":", kPeerPort));
+    }
+  }
+  std::vector<cluster::Report> reports;
+  for (const auto& report : caller.reports(addresses, 1s)) {
+    AHEAD_TRY(report);
+    reports.push_back(*report);
+  }
+  return reports;
+}
+
+Result<std::shared_ptr<Tls>> peer_tls(const Lab& lab) {
+  return Tls::load(lab.server_folder(1) + "/credentials");
+}
+
+bool is_settled(const std::vector<cluster::Report>& reports, cluster::ServerId server) {
+  const auto own = std::ranges::find(reports, server, &cluster::Report::id);
+  if (own == reports.end()) return false;
+  if (own->votes && own->store_open && own->sequencer) return true;
+  // A server whose disk is in doubt can only be taken in by a majority of the others.
+  const size_t able = std::ranges::count_if(reports, [&](const cluster::Report& report) {
+    return (report.trusted || report.founding) && own->roster.votes(report.id);
+  });
+  return able < own->roster.majority() && !own->trouble.empty();
+}
+
 Status await_ready(const Lab& lab, int server) {
   const Part part = lab.server(server);
-  return part.await("become ready", kStartPatience,
-                    [&] { return part.log_since_start().find("ready") != std::string::npos; });
+  if (lab.servers == 1) {
+    return part.await("become ready", kStartPatience,
+                      [&] { return part.log_since_start().find("ready") != std::string::npos; });
+  }
+  const auto tls = peer_tls(lab);
+  AHEAD_TRY(tls);
+  cluster::Caller caller(*tls);
+  return part.await("get its vote", kStartPatience, [&] {
+    const auto reports = survey(lab, caller);
+    return reports && is_settled(*reports, server);
+  });
 }
 
 Result<int> find_leader(const Lab& lab) {
   if (lab.servers == 1) return 1;
-  return Error{ENOSYS, "no server leads"};
+  const auto tls = peer_tls(lab);
+  AHEAD_TRY(tls);
+  cluster::Caller caller(*tls);
+  const auto deadline = std::chrono::steady_clock::now() + kElectionPatience;
+  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(20ms)) {
+    const auto reports = survey(lab, caller);
+    if (!reports) continue;
+    const auto newest = std::ranges::max_element(*reports, {}, [](const cluster::Report& report) {
+      return std::pair(report.epoch, report.leading);
+    });
+    if (newest != reports->end() && newest->leading) return static_cast<int>(newest->id);
+  }
+  return Error{EAGAIN, "no server leads"};
 }
 
 Status start(const Lab& lab, const std::vector<int>& servers) {

@@ -3,37 +3,29 @@
 #include <sys/resource.h>
 
 #include "base/log.h"
-#include "log/local_log.h"
-#include "server/server.h"
+#include "cluster/node.h"
+#include "cluster/serve.h"
 
 namespace ahead {
 namespace {
 
-constexpr int kAlarmSignal = SIGUSR1;
-
 sigset_t ending_signals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int number : {SIGTERM, SIGINT, kAlarmSignal}) sigaddset(&signals, number);
+  for (const int number : {SIGTERM, SIGINT}) sigaddset(&signals, number);
   return signals;
 }
 
-Status serve_alone(const ServerConfig& config, std::shared_ptr<Tls> tls) {
-  auto store = Store::open(config.data + "/store", config.store_cache_bytes());
-  AHEAD_TRY(store);
-  auto log = LocalLog::open(config.data + "/log");
-  AHEAD_TRY(log);
-  const auto alarm = [](const Error& error) {
-    log_error(error.message);
-    ::kill(::getpid(), kAlarmSignal);
-  };
-  auto server = Server::start(config, std::move(tls), **store, **log, {alarm, alarm});
-  AHEAD_TRY(server);
-  const sigset_t signals = ending_signals();
-  int number = 0;
-  sigwait(&signals, &number);
-  if (number == kAlarmSignal) return Error{EIO, "stopping, since the disk cannot be relied on"};
-  return {};
+// The signals are blocked in every thread, and this one waits for them.
+std::stop_token stop_at_signal() {
+  std::stop_source source;
+  std::thread([source] {
+    const sigset_t signals = ending_signals();
+    int number = 0;
+    sigwait(&signals, &number);
+    source.request_stop();
+  }).detach();
+  return source.get_token();
 }
 
 Status serve(const std::string& path) {
@@ -41,13 +33,17 @@ Status serve(const std::string& path) {
   AHEAD_TRY(file);
   ServerConfig config;
   config.read(*file);
+  std::optional<cluster::ClusterConfig> peers;
+  if (file->has("cluster")) peers.emplace().read(*file);
   AHEAD_TRY(file->finish());
   auto tls = Tls::load(config.credentials);
   AHEAD_TRY(tls);
   if (!(*tls)->self().is_server()) {
     return Error{EINVAL, config.credentials + " holds a user's credentials, not a server's"};
   }
-  return serve_alone(config, std::move(*tls));
+  if (!peers) return cluster::serve_alone(config, *tls, stop_at_signal());
+  cluster::Node::prepare();
+  return cluster::serve_in_cluster(config, *peers, *tls, stop_at_signal());
 }
 
 }  // namespace

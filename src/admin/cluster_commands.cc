@@ -1,0 +1,240 @@
+// `ahead cluster ...`. They work on the folder that `init` makes:
+//
+//   authority/   the keys that issue credentials; no server needs them
+//   server-N/    server.toml, credentials/ and data/, to be copied to that server's machine
+#include <iomanip>
+#include <iostream>
+#include <set>
+
+#include "admin/commands.h"
+#include "base/durable.h"
+#include "base/log.h"
+#include "net/authority.h"
+#include "peers/caller.h"
+#include "peers/config.h"
+
+namespace ahead {
+namespace {
+
+using namespace cluster;
+using namespace std::chrono_literals;
+
+constexpr uint16_t kDefaultClientPort = 7440;
+
+// From "host" or "host:port", with the port for clients. The one for peers comes next.
+Result<std::string> peer_address_for(const std::string& word) {
+  const bool has_port = word.find(':') != word.npos && !word.ends_with(']');
+  auto address = Address::parse(has_port ? word : concat(word, ":", kDefaultClientPort));
+  if (address && address->port++ && is_peer_address(address->text()) &&
+      word.find_first_of("'\"/, \n") == word.npos) {
+    return address->text();
+  }
+  return Error{EINVAL, "'" + word + "' is not HOST or HOST:PORT"};
+}
+
+// With one address, the server stands alone and has no use for etcd.
+Status write_server(const std::string& cluster, const Authority& authority, ServerId id,
+                    const std::vector<std::string>& addresses) {
+  const std::string folder = concat(cluster, "/server-", id);
+  Address address = *Address::parse(addresses[id - 1]);
+  const auto credentials = authority.issue_server(concat("server-", id), {address.host});
+  AHEAD_TRY(credentials);
+  AHEAD_TRY(make_folder(folder + "/data"));
+  AHEAD_TRY(credentials->save(folder + "/credentials"));
+
+  address.port--;
+  std::string text = concat("listen = '", listening(address).text(), "'\n", "data = 'data'\n",
+                            "credentials = 'credentials'\n");
+  if (addresses.size() > 1) {
+    text += concat("\n[cluster]\nid = ", id, "\nservers = [\n");
+    for (const std::string& server : addresses) text += "  '" + server + "',\n";
+    text += "]\n";
+  }
+  AHEAD_TRY(replace_file(folder + "/server.toml", text));
+  std::cout << "Copy " << folder << " to " << address.host
+            << ", and run there: ahead server --config server-" << id << "/server.toml\n";
+  return {};
+}
+
+Status init(const Arguments& arguments) {
+  const std::string folder = arguments.text("DIR");
+  std::vector<std::string> addresses;
+  for (const std::string& word : arguments.list("HOST")) {
+    const auto address = peer_address_for(word);
+    AHEAD_TRY(address);
+    if (std::ranges::count(addresses, *address)) return Error{EINVAL, word + " is given twice"};
+    addresses.push_back(*address);
+  }
+  AHEAD_TRY(make_folder(folder));
+  if (const auto names = list_folder(folder); !names || !names->empty()) {
+    return Error{EEXIST, folder + " is not empty"};
+  }
+  const Authority authority = Authority::create();
+  AHEAD_TRY(authority.save(folder + "/authority"));
+  for (ServerId id = 1; id <= addresses.size(); id++) {
+    AHEAD_TRY(write_server(folder, authority, id, addresses));
+    if (addresses.size() == 1) break;
+    AHEAD_TRY(replace_file(concat(folder, "/server-", id, "/data/", kFoundFile), ""));
+  }
+  std::cout << "Keep " << folder << "/authority safe: it issues every credential.\n";
+  return {};
+}
+
+// The running cluster, as reached with the server.toml files in a folder or its subfolders.
+class Survey {
+ public:
+  static Result<Survey> take(const std::string& folder) {
+    auto names = list_folder(folder);
+    AHEAD_TRY(names);
+    names->push_back(".");
+    Survey survey;
+    std::string credentials;
+    for (const std::string& name : *names) {
+      auto file = ConfigFile::open(folder + "/" + name + "/server.toml");
+      if (!file || !file->has("cluster")) continue;
+      ClusterConfig config;
+      config.read(*file);
+      file->read_path("credentials", credentials);
+      for (const Seat& seat : config.roster().seats) survey.addresses_.insert(seat.address);
+    }
+    if (credentials.empty()) return Error{ENOENT, folder + " has no server.toml of a cluster"};
+    const auto tls = Tls::load(credentials);
+    AHEAD_TRY(tls);
+    survey.caller_ = std::make_unique<Caller>(*tls);
+    AHEAD_TRY(survey.refresh());
+    return survey;
+  }
+
+  const Roster& roster() const { return roster_; }
+  const Report* find(ServerId id) const {
+    return reports_.contains(id) ? &reports_.at(id) : nullptr;
+  }
+
+  // Of any server that votes, but for `shunned`. Tried for a while, since an election may be on.
+  template <class R>
+  Result<Roster> change(const R& request, ServerId shunned = 0) {
+    Error why{EAGAIN, "the cluster has no majority"};
+    for (const auto end = std::chrono::steady_clock::now() + 10s;
+         std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(200ms)) {
+      AHEAD_TRY(refresh());
+      const auto seat = std::ranges::find_if(roster_.seats, [&](const Seat& seat) {
+        return seat.id != shunned && find(seat.id) && find(seat.id)->votes;
+      });
+      if (seat == roster_.seats.end()) continue;
+      auto changed = caller_->ask(seat->address, request).wait(10s);
+      if (changed || changed.error().code == EINVAL) return changed;
+      why = changed.error();
+    }
+    return why;
+  }
+
+ private:
+  Status refresh() {
+    const std::vector<std::string> asked(addresses_.begin(), addresses_.end());
+    std::string errors;
+    reports_.clear();
+    for (const auto& report : caller_->reports(asked, 2s)) {
+      if (!report) errors += "\n  " + report.error().message;
+      if (!report) continue;
+      if (report->roster.version >= roster_.version) roster_ = report->roster;
+      reports_[report->id] = *report;
+    }
+    if (reports_.empty()) return Error{EHOSTDOWN, "no server answers:" + errors};
+    addresses_.clear();
+    for (const Seat& seat : roster_.seats) addresses_.insert(seat.address);
+    return std::ranges::includes(asked, addresses_) ? Status{} : refresh();
+  }
+
+  std::unique_ptr<Caller> caller_;
+  std::set<std::string> addresses_;
+  Roster roster_;
+  std::map<ServerId, Report> reports_;
+};
+
+std::string state_of(const Report* report) {
+  if (!report) return "down";
+  if (!report->trouble.empty()) return "waiting: " + report->trouble;
+  if (!report->store_open) return "copying a store";
+  return report->leading ? "sequencer" : "follower";
+}
+
+Status status(const Arguments& arguments) {
+  const auto survey = Survey::take(arguments.text("DIR"));
+  AHEAD_TRY(survey);
+  const auto row = [](const auto& id, const auto& address, const auto& applied, const auto& state) {
+    std::cout << std::left << std::setw(7) << id << ' ' << std::setw(24) << address << ' '
+              << std::setw(12) << applied << ' ' << state << '\n';
+  };
+  row("server", "address", "applied", "state");
+  size_t voting = 0;
+  bool led = false;
+  for (const Seat& seat : survey->roster().seats) {
+    const Report* report = survey->find(seat.id);
+    Address address = *Address::parse(seat.address);
+    address.port--;
+    row(seat.id, report ? report->client_address : address.text(),
+        report ? concat(report->applied) : "-", state_of(report));
+    voting += report && report->votes;
+    led |= report && report->leading;
+  }
+  const size_t needed = survey->roster().majority();
+  if (voting < needed)
+    return Error{EAGAIN, concat("no majority: ", voting, " of ", needed, " votes")};
+  if (!led) return Error{EAGAIN, "there is no sequencer"};
+  std::cout << "Serving; " << voting - needed << " more may fail.\n";
+  return {};
+}
+
+Status add(const Arguments& arguments) {
+  const std::string folder = arguments.text("DIR");
+  const auto address = peer_address_for(arguments.text("HOST"));
+  AHEAD_TRY(address);
+  const auto authority = Authority::load(folder + "/authority");
+  AHEAD_TRY(authority);
+  auto survey = Survey::take(folder);
+  AHEAD_TRY(survey);
+  const auto roster = survey->change(AddServer{*address});
+  AHEAD_TRY(roster);
+  std::vector<std::string> addresses(roster->next_id - 1);
+  for (const Seat& seat : roster->seats) addresses[seat.id - 1] = seat.address;
+  const ServerId id = std::ranges::find(roster->seats, *address, &Seat::address)->id;
+  AHEAD_TRY(write_server(folder, *authority, id, addresses));
+  std::cout << "It votes once it has caught up. Add it to the clients' list of servers.\n";
+  return {};
+}
+
+Status remove(const Arguments& arguments) {
+  const auto number = arguments.number("SERVER", 1, UINT32_MAX);
+  AHEAD_TRY(number);
+  const auto id = static_cast<ServerId>(*number);
+  auto survey = Survey::take(arguments.text("DIR"));
+  AHEAD_TRY(survey);
+  if (survey->roster().voters() == 1 && survey->roster().votes(id)) {
+    return Error{EINVAL, concat("server ", id, " is the last one")};
+  }
+  AHEAD_TRY(survey->change(RemoveServer{id}, id));
+  std::cout << "Server " << id << " is out of the cluster, and stops by itself.\n";
+  return {};
+}
+
+}  // namespace
+
+std::vector<Command> cluster_commands() {
+  const Parameter folder{"DIR", "the folder that init made, or one server's"};
+  const std::string host = "a server's name or address, and if not 7440, its first of four ports";
+  return {
+      {"cluster", "Set up the servers and change them"},
+      {"cluster init",
+       "Make the authority, and a folder for each server",
+       {{"DIR", "a new folder"}, {"HOST...", host}},
+       init},
+      {"cluster status", "Show how each server is doing", {folder}, status},
+      {"cluster add",
+       "Give a further server a seat and a folder",
+       {{"DIR", "the folder that init made"}, {"HOST", host}},
+       add},
+      {"cluster remove", "Take a server out for good", {folder, {"SERVER", "its number"}}, remove},
+  };
+}
+
+}  // namespace ahead

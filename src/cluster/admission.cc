@@ -1,0 +1,52 @@
+#include "cluster/admission.h"
+
+#include "base/log.h"
+
+namespace ahead::cluster {
+namespace {
+
+using enum Admission::Verdict;
+
+const Report* accuser(const PeerView& view) {
+  const auto peer = std::ranges::find_if(
+      view.heard, [&](const Report& peer) { return peer.mark_of(view.self.id) > view.self.mark; });
+  return peer == view.heard.end() ? nullptr : &*peer;
+}
+
+}  // namespace
+
+bool others_work(const PeerView& view) {
+  return view.majority([&](const Report& voter) { return voter.votes && &voter != &view.self; });
+}
+
+Admission judge_return(const PeerView& view, bool wait_for_all) {
+  if (const Report* peer = accuser(view)) {
+    return {rejoin, concat("its disk is older than server ", peer->id, " has seen it")};
+  }
+  if (!view.settled) return {wait, "it is asking the other servers about its disk"};
+  if (others_work(view)) return {resume};
+
+  size_t seats = 0, witnesses = 0;
+  for (const Seat& seat : view.roster().seats) {
+    if (!seat.votes && seat.id != view.self.id) continue;
+    seats++;
+    witnesses += view.find(seat.id) && view.find(seat.id)->trusted;
+  }
+  const std::string silent = view.silent_servers();
+  if (witnesses > seats / 2 && (!wait_for_all || silent.empty())) return {resume};
+  if (silent.empty()) return {wait, "too few servers have the disk that they had"};
+  return {wait, "it needs server " + silent + " to tell that its disk is not old"};
+}
+
+Admission judge_founding(const PeerView& view) {
+  if (accuser(view) || !view.roster().votes(view.self.id)) {
+    return {rejoin, "its disk is empty, and the cluster exists already"};
+  }
+  const bool all_here = std::ranges::all_of(view.roster().seats, [&](const Seat& seat) {
+    return view.find(seat.id) && view.find(seat.id)->store_open;
+  });
+  if (all_here) return {resume};
+  return {wait, "every server must be up to found the cluster"};
+}
+
+}  // namespace ahead::cluster

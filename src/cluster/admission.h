@@ -1,0 +1,30 @@
+// Whether a server that has just started may take up its vote again. An etcd member that votes
+// after forgetting what it acknowledged loses committed entries, so this is settled before the
+// member starts.
+#pragma once
+
+#include "cluster/peers.h"
+
+namespace ahead::cluster {
+
+struct Admission {
+  enum class Verdict {
+    wait,
+    resume,  // with the disk that it has
+    rejoin,  // as a new member, which only a majority of the others can add
+  };
+
+  Verdict verdict{};
+  std::string reason;  // to wait or to rejoin
+};
+
+// For a server whose disk shows no sign of being old.
+Admission judge_return(const PeerView& view, bool wait_for_all);
+
+// For a server that is told to found a cluster.
+Admission judge_founding(const PeerView& view);
+
+// Whether the others have a working majority without this server.
+bool others_work(const PeerView& view);
+
+}  // namespace ahead::cluster

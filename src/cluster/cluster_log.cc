@@ -1,0 +1,202 @@
+#include "cluster/cluster_log.h"
+
+#include "base/log.h"
+
+namespace ahead::cluster {
+
+using namespace std::chrono_literals;
+
+void ClusterLog::start(Position applied, LogListener& listener) {
+  listener_ = &listener;
+  applied_ = applied;
+  context_.peers.publish([&](Report& self) {
+    self.store_open = true;
+    self.applied = self.released = applied;
+  });
+  thread_ = std::jthread([this](std::stop_token stop) {
+    if (const Status ran = run(stop); !ran) listener_->failed(ran.error());
+  });
+}
+
+void ClusterLog::stop() {
+  thread_.request_stop();
+  if (thread_.joinable()) thread_.join();
+  context_.peers.publish([](Report& self) { self.store_open = self.leading = false; });
+}
+
+void ClusterLog::append(Epoch epoch, std::string entry) {
+  std::lock_guard lock(mutex_);
+  if (term_ && term_->epoch() == epoch) term_->append(std::move(entry));
+}
+
+void ClusterLog::confirm(Epoch epoch, std::function<void()> done) {
+  std::lock_guard lock(mutex_);
+  if (term_ && term_->epoch() == epoch) term_->confirm(std::move(done));
+}
+
+void ClusterLog::release(Position position) {
+  context_.peers.publish([&](Report& self) { self.released = position; });
+}
+
+Status ClusterLog::run(std::stop_token stop) {
+  do {
+    guide();
+    const auto level = catch_up(context_.peers.view().self.head, stop);
+    AHEAD_TRY(level);
+    if (!*level) continue;
+    if (const auto won = try_claim()) AHEAD_TRY(lead(*won, stop));
+  } while (rest(stop, vacant_since_ ? 10ms : context_.config.failure_timeout / 12));
+  return {};
+}
+
+Result<bool> ClusterLog::catch_up(Position goal, std::stop_token stop) {
+  const auto wait_for = [this](const Error& why) -> Result<bool> {
+    if (why.code == ESTALE || why.code == EPROTO) return why;
+    obstacle_ = why.message;
+    return false;
+  };
+  while (applied_ < goal) {
+    const auto pieces = context_.ledger.read(applied_, 2 * context_.config.failure_timeout);
+    if (!pieces) return wait_for(pieces.error());
+    for (const Piece& piece : *pieces) {
+      if (stop.stop_requested()) return false;
+      // Seen first: a peer that had applied the piece, and then lacks it, will never have it.
+      const bool in_a_store =
+          !piece.parcels.empty() &&
+          std::ranges::any_of(context_.peers.view().heard, [&](const Report& peer) {
+            return peer.store_open && peer.released >= piece.end.position;
+          });
+      auto entries = unpack(piece);
+      if (!entries) {
+        const Error& why = entries.error();
+        if (why.code == ENOENT && in_a_store) return Error{ESTALE, why.message};
+        return why.code == ENOENT || why.code == EAGAIN ? wait_for(why) : why;
+      }
+      entries->erase(entries->begin(), entries->begin() + (applied_ + 1 - piece.first));
+      deliver(std::move(*entries));
+    }
+  }
+  obstacle_.clear();
+  return true;
+}
+
+Result<std::vector<std::string>> ClusterLog::unpack(const Piece& piece) {
+  std::string body = piece.body;
+  for (const ParcelName& name : piece.parcels) {
+    const auto bytes = context_.parcels.obtain(name);
+    AHEAD_TRY(bytes);
+    body += *bytes;
+  }
+  auto entries = decode<std::vector<std::string>>(body);
+  AHEAD_CHECK(entries && piece.first + entries->size() == piece.end.position + 1);
+  return std::move(*entries);
+}
+
+void ClusterLog::deliver(std::vector<std::string> entries) {
+  const Position first = applied_ + 1;
+  applied_ += entries.size();
+  listener_->committed(first, std::move(entries));
+  context_.peers.publish([this](Report& self) { self.applied = applied_; });
+}
+
+// Nothing here is needed for safety, which rests on the claim's transaction alone. It only keeps
+// a working sequencer from being deposed.
+bool ClusterLog::should_claim(const PeerView& view) {
+  const auto now = Clock::now();
+  const auto patience = context_.config.failure_timeout;
+  const bool vacant = view.self.sequencer == 0 && view.roster().votes(view.self.id) &&
+                      view.majority([](const Report& voter) { return voter.sequencer == 0; });
+  if (!vacant || std::exchange(watched_epoch_, view.self.epoch) != view.self.epoch) {
+    vacant_since_.reset();
+  }
+  if (!vacant) return false;
+  if (!vacant_since_) vacant_since_ = now;
+  if (now < no_claim_before_) return false;
+  if (!context_.config.runs_member()) return true;
+
+  // Commits are quickest beside etcd's leader, so its server has the first chance.
+  if (view.self.member == 0) return false;
+  if (now - *vacant_since_ > 3 * patience) return true;
+  const auto status = context_.own_member().status(patience);
+  return status && status->leader() == view.self.member;
+}
+
+std::optional<Control> ClusterLog::try_claim() {
+  const PeerView view = context_.peers.view();
+  if (!should_claim(view)) return std::nullopt;
+  const auto patience = context_.config.failure_timeout;
+  const auto waited = duration_cast<etcd::Timeout>(Clock::now() - *vacant_since_);
+  const auto claim = context_.ledger.claim(view.self.epoch, view.self.id,
+                                           std::clamp(waited / 2, patience, 10 * patience));
+  if (!claim) {
+    obstacle_ = claim.error().message;
+    return std::nullopt;
+  }
+  const Control& control = claim->control;
+  context_.peers.learn(control.roster);
+  context_.peers.publish([&](Report& self) {
+    if (control.epoch >= self.epoch) self.epoch = control.epoch, self.leading = claim->won;
+    self.head = std::max(self.head, control.head.position);
+  });
+  if (claim->won) return control;
+  // The holder may have won just now, and not yet have been heard.
+  if (control.holder != 0 && control.holder != view.self.id) {
+    no_claim_before_ = Clock::now() + patience;
+  }
+  return std::nullopt;
+}
+
+Status ClusterLog::lead(const Control& control, std::stop_token stop) {
+  vacant_since_.reset();
+  Term term(context_, control.epoch, control.head);
+  const auto level = catch_up(control.head.position, stop);
+  AHEAD_TRY(level);
+  if (!*level) return {};
+  if (applied_ > control.head.position) {
+    if (context_.peers.view().self.epoch != control.epoch) return {};
+    const auto current = context_.ledger.epoch(10 * context_.config.failure_timeout);
+    if (!current || *current != control.epoch) return {};
+    return Error{EPROTO, concat("the store has ", applied_, " entries but the log only ",
+                                control.head.position, ": they are not of one cluster")};
+  }
+
+  log_info("leading, in epoch ", static_cast<uint64_t>(control.epoch));
+  const std::stop_callback on_stop(stop, [&] { term.end({ECANCELED, "the server is stopping"}); });
+  (std::lock_guard(mutex_), term_ = &term);
+  guidance_.reset();
+  listener_->lead(control.epoch, applied_);
+  auto entries = term.next_committed();
+  for (; entries; entries = term.next_committed()) deliver(std::move(*entries));
+  (std::lock_guard(mutex_), term_ = nullptr);
+
+  log_warning("no longer leading: ", entries.error().message);
+  guide();
+  return entries.error().code == ECANCELED ? Status{} : entries.error();
+}
+
+void ClusterLog::guide() {
+  const PeerView view = context_.peers.view();
+  Guidance guidance;
+  for (const Seat& seat : view.roster().seats) {
+    const Report* server = view.find(seat.id);
+    if (!server) continue;
+    guidance.servers.push_back(server->client_address);
+    if (seat.id == view.self.sequencer && server != &view.self) {
+      guidance.sequencer = server->client_address;
+    }
+  }
+  if (guidance.sequencer.empty()) {
+    guidance.trouble = !view.hears_majority()
+                           ? "no majority: no answer from server " + view.silent_servers()
+                       : !view.self.trouble.empty() ? view.self.trouble
+                       : !obstacle_.empty()         ? obstacle_
+                                                    : "the servers are choosing a sequencer";
+    for (const Report& peer : view.heard) {
+      if (peer.trouble.empty() || view.majority(&Report::votes)) continue;
+      guidance.trouble = concat("no majority: server ", peer.id, ": ", peer.trouble);
+    }
+  }
+  if (std::exchange(guidance_, guidance) != guidance) listener_->follow(guidance);
+}
+
+}  // namespace ahead::cluster

@@ -1,0 +1,55 @@
+// The log of a cluster. One thread follows what has committed, claims the sequencer's office when
+// it falls vacant, and makes every call to the listener.
+//
+// It fails with ESTALE when the log no longer reaches back to this server's store.
+#pragma once
+
+#include "cluster/term.h"
+
+namespace ahead::cluster {
+
+class ClusterLog final : public Log {
+ public:
+  ClusterLog(const Context& context, std::function<void()> on_destroyed)
+      : context_(context), on_destroyed_(std::move(on_destroyed)) {}
+  ~ClusterLog() override {
+    stop();
+    on_destroyed_();
+  }
+
+  void start(Position applied, LogListener& listener) override;
+  void stop() override;
+  void append(Epoch epoch, std::string entry) override;
+  void confirm(Epoch epoch, std::function<void()> done) override;
+  void release(Position position) override;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  Status run(std::stop_token stop);
+  // False if it must wait for something before it can get to `goal`.
+  Result<bool> catch_up(Position goal, std::stop_token stop);
+  Result<std::vector<std::string>> unpack(const Piece& piece);
+  void deliver(std::vector<std::string> entries);
+
+  std::optional<Control> try_claim();
+  bool should_claim(const PeerView& view);
+  Status lead(const Control& control, std::stop_token stop);
+  void guide();
+
+  const Context context_;
+  const std::function<void()> on_destroyed_;
+  LogListener* listener_ = nullptr;
+  Position applied_ = 0;
+  std::string obstacle_;  // why it is behind
+  std::optional<Guidance> guidance_;
+  Epoch watched_epoch_{};
+  std::optional<Clock::time_point> vacant_since_;
+  Clock::time_point no_claim_before_;
+
+  std::mutex mutex_;
+  Term* term_ = nullptr;
+  std::jthread thread_;
+};
+
+}  // namespace ahead::cluster

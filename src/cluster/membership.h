@@ -1,0 +1,51 @@
+// Gets this server its vote and keeps it: founds the cluster, resumes or rejoins; runs and watches
+// the etcd member; and takes the vote only once the server has caught up.
+#pragma once
+
+#include "cluster/admission.h"
+#include "cluster/context.h"
+#include "cluster/memory.h"
+#include "etcd/process.h"
+
+namespace ahead::cluster {
+
+class Membership {
+ public:
+  struct Places {
+    std::string data;  // where the operator leaves kFoundFile or kVouchFile
+    std::string member;
+    std::string credentials;
+  };
+
+  // `doubt` is why the disk is not trusted, if it is not.
+  Membership(const Context& context, Memory& memory, Places places, std::string doubt)
+      : context_(context), memory_(memory), places_(std::move(places)), doubt_(std::move(doubt)) {}
+
+  // Returns when asked to stop, or when the server cannot go on.
+  Status run(std::stop_token stop);
+
+ private:
+  Status admit(std::stop_token stop);
+  Status keep_member(std::stop_token stop);
+  // Swaps this server's member for a learner. Returns etcd's members, as "name=url,...".
+  Result<std::string> rejoin();
+  etcd::Process::Options member_options(std::string members) const;
+  // Returns once the member must be started again.
+  Status watch(etcd::Process& process, std::stop_token stop);
+  void tend(const etcd::api::StatusResponse& status);
+  // `learner` is the member's id if it is one.
+  Status take_seat(uint64_t learner, bool etcd_works);
+  void set_founding(bool founding);
+  void say(const std::string& trouble);
+
+  const Context context_;
+  Memory& memory_;
+  const Places places_;
+  std::string doubt_;
+  bool founding_ = false;
+  int failures_ = 0;  // of the member, in a row
+  std::optional<Position> goal_;
+  std::string said_;
+};
+
+}  // namespace ahead::cluster

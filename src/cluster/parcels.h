@@ -1,0 +1,64 @@
+// The bulk of the log travels beside etcd, as immutable parcels named by their hash. A parcel is
+// durable on a majority before etcd refers to it, and every server keeps its own copy of those
+// that it applies until the log is trimmed past them.
+#pragma once
+
+#include <asio/thread_pool.hpp>
+#include <set>
+
+#include "cluster/peers.h"
+
+namespace ahead::cluster {
+
+// One parcel on its way to a majority.
+class Shipment {
+ public:
+  // `progress` is called, from any thread, whenever arrived() may have changed.
+  Shipment(Position last, std::string bytes, std::function<void()> progress);
+
+  const ParcelName& name() const { return name_; }
+  // Whether this server and a majority hold it. An error is this server's own disk's.
+  Result<bool> arrived(const PeerView& view) const;
+
+ private:
+  friend class Parcels;
+
+  // The servers that neither hold it nor are being sent it. They now count as being sent it.
+  std::vector<ServerId> take_targets(const PeerView& view);
+  void settle(ServerId server, bool holds);
+
+  const std::string bytes_;
+  const ParcelName name_;
+  const std::function<void()> progress_;
+
+  mutable std::mutex mutex_;
+  std::set<ServerId> holders_;
+  std::map<ServerId, std::chrono::steady_clock::time_point> not_before_;
+  Status written_;
+};
+
+class Parcels {
+ public:
+  Parcels(std::string folder, Peers& peers) : folder_(std::move(folder)), peers_(peers) {}
+
+  // On this server's disk. get() never returns damaged bytes.
+  Status put(const ParcelName& name, std::string_view bytes);
+  Result<std::string> get(const ParcelName& name) const;
+  void sweep(Position trimmed);
+
+  // Sends it to every server that is heard and lacks it. Call again until it has arrived.
+  void ship(const std::shared_ptr<Shipment>& shipment, const PeerView& view);
+
+  // From this server's disk, or else from a peer by way of that disk. ENOENT if everyone who is
+  // heard lacks it, EAGAIN if someone did not say.
+  Result<std::string> obtain(const ParcelName& name);
+
+ private:
+  std::string path_of(const ParcelName& name) const;
+
+  const std::string folder_;
+  Peers& peers_;
+  asio::thread_pool workers_{8};
+};
+
+}  // namespace ahead::cluster

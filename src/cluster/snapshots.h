@@ -1,0 +1,40 @@
+// Copies a whole store between servers, file by file, in bounded memory.
+#pragma once
+
+#include "cluster/peers.h"
+#include "store/store.h"
+
+namespace ahead::cluster {
+
+// Safe on any thread.
+class Lender {
+ public:
+  explicit Lender(std::string folder) : folder_(std::move(folder)) {}
+
+  // Null before the store is closed. What is already lent stays readable.
+  void set_store(Store* store);
+
+  Result<Snapshot> lend(ServerId borrower);
+  Result<std::string> read(const ReadSnapshot& request);
+  void take_back(ServerId borrower);
+  void take_back_abandoned();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  std::string folder_of(ServerId borrower) const;
+
+  const std::string folder_;
+
+  std::mutex store_mutex_;  // taken first
+  Store* store_ = nullptr;
+  uint64_t lineage_ = 0;
+
+  std::mutex mutex_;
+  std::map<ServerId, Clock::time_point> loans_;  // when each was last used
+};
+
+// Leaves in `folder` a durable copy of the store that `source` had a few seconds ago.
+Status borrow_store(Peers& peers, ServerId source, const std::string& folder, std::stop_token stop);
+
+}  // namespace ahead::cluster

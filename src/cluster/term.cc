@@ -1,0 +1,190 @@
+#include "cluster/term.h"
+
+#include "base/log.h"
+
+namespace ahead::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kGroupsInFlight = 6;
+constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
+// A store that takes no entries for this long has hung, and another server had better lead.
+constexpr auto kHungStore = 20s;
+
+}  // namespace
+
+Term::Term(const Context& context, Epoch epoch, Head head)
+    : context_(context),
+      epoch_(epoch),
+      head_(head),
+      committer_([this] { commit_loop(); }),
+      confirmer_([this] { confirm_loop(); }) {}
+
+void Term::append(std::string entry) {
+  AHEAD_CHECK(entry.size() <= kMaxEntryBytes);
+  std::lock_guard lock(shared_->mutex);
+  queue_.push_back(std::move(entry));
+  shared_->to_commit.notify_one();
+}
+
+void Term::confirm(std::function<void()> done) {
+  std::lock_guard lock(shared_->mutex);
+  unconfirmed_.push_back(std::move(done));
+  to_confirm_.notify_one();
+}
+
+Result<std::vector<std::string>> Term::next_committed() {
+  std::unique_lock lock(shared_->mutex);
+  undelivered_for_.reset();
+  to_deliver_.wait(lock, [&] { return over_ || !committed_.empty(); });
+  if (committed_.empty()) return *over_;
+  undelivered_for_ = 0ms;
+  return std::exchange(committed_, {});
+}
+
+void Term::end(Error why) {
+  context_.peers.publish([&](Report& self) { self.leading &= self.epoch != epoch_; });
+  std::lock_guard lock(shared_->mutex);
+  if (!over_) over_ = std::move(why);
+  shared_->to_commit.notify_one();
+  to_confirm_.notify_one();
+  to_deliver_.notify_one();
+}
+
+void Term::commit_loop() {
+  std::deque<Group> groups;
+  for (bool idle = true;;) {
+    std::unique_lock lock(shared_->mutex);
+    const auto can_pack = [&] { return !queue_.empty() && groups.size() < kGroupsInFlight; };
+    if (idle) {
+      shared_->to_commit.wait_for(lock, groups.empty() ? 1h : 50ms,
+                                  [&] { return over_ || shared_->stirred || can_pack(); });
+    }
+    if (over_) return;
+    shared_->stirred = false;
+    Entries entries = can_pack() ? take_entries() : Entries{};
+    lock.unlock();
+    if (!entries.empty()) {
+      groups.push_back(pack(std::move(entries), groups.empty() ? head_ : groups.back().piece.end));
+    }
+
+    const auto ready = count_ready(groups);
+    if (!ready) return end(ready.error());
+    if ((idle = *ready == 0)) continue;
+    std::vector<Piece> pieces;
+    for (size_t i = 0; i < *ready; i++) pieces.push_back(std::move(groups[i].piece));
+    const auto commit = [&](auto timeout) {
+      return context_.ledger.append(epoch_, head_, pieces, timeout);
+    };
+    if (!persist(commit)) return;
+    head_ = pieces.back().end;
+
+    lock.lock();
+    for (size_t i = 0; i < *ready; i++, groups.pop_front()) {
+      std::ranges::move(groups.front().entries, std::back_inserter(committed_));
+    }
+    to_deliver_.notify_one();
+    lock.unlock();
+    context_.peers.publish([&](Report& self) { self.head = std::max(self.head, head_.position); });
+  }
+}
+
+Term::Entries Term::take_entries() {
+  Entries entries;
+  uint64_t bytes = 0;
+  while (!queue_.empty() && entries.size() < kMaxPieceEntries && bytes < kGroupTargetBytes) {
+    bytes += entries.emplace_back(std::move(queue_.front())).size();
+    queue_.pop_front();
+  }
+  return entries;
+}
+
+Term::Group Term::pack(Entries entries, Head after) {
+  std::string body = encode(entries);
+  const Head end{after.position + entries.size(), after.offset + body.size()};
+  Group group{.entries = std::move(entries), .piece = {.first = after.position + 1, .end = end}};
+  if (body.size() <= kInlinePieceBytes) {
+    group.piece.body = std::move(body);
+    return group;
+  }
+  const auto stir = [shared = shared_] {
+    std::lock_guard lock(shared->mutex);
+    shared->stirred = true;
+    shared->to_commit.notify_one();
+  };
+  for (size_t at = 0; at < body.size(); at += kParcelBytes) {
+    const auto shipment =
+        std::make_shared<Shipment>(end.position, body.substr(at, kParcelBytes), stir);
+    group.piece.parcels.push_back(shipment->name());
+    group.shipments.push_back(shipment);
+  }
+  return group;
+}
+
+// Also keeps the parcels moving.
+Result<size_t> Term::count_ready(const std::deque<Group>& groups) {
+  std::optional<PeerView> view;
+  size_t ready = groups.size();
+  for (size_t i = 0; i < groups.size(); i++) {
+    for (const auto& shipment : groups[i].shipments) {
+      if (!view) view = context_.peers.view();
+      const auto arrived = shipment->arrived(*view);
+      AHEAD_TRY(arrived);
+      if (*arrived) continue;
+      context_.parcels.ship(shipment, *view);
+      ready = std::min(ready, i);
+    }
+  }
+  return ready;
+}
+
+void Term::confirm_loop() {
+  const auto interval = context_.config.failure_timeout / 2;
+  const auto check = [this](auto timeout) -> Result<bool> {
+    const auto current = context_.ledger.epoch(timeout);
+    AHEAD_TRY(current);
+    if (*current != epoch_) context_.peers.learn(*current);
+    return *current == epoch_;
+  };
+  // With an etcd of its own, the cluster can lose its majority while etcd keeps one.
+  for (auto alone_for = 0ms; alone_for < 4 * context_.config.failure_timeout;) {
+    std::unique_lock lock(shared_->mutex);
+    const bool asked =
+        to_confirm_.wait_for(lock, interval, [&] { return over_ || !unconfirmed_.empty(); });
+    if (over_) return;
+    const auto waiting = std::exchange(unconfirmed_, {});
+    const bool hung = !asked && undelivered_for_ && (*undelivered_for_ += interval) > kHungStore;
+    lock.unlock();
+    if (hung) return end({ECANCELED, "its store has hung"});
+    if (!persist(check)) return;
+    for (const auto& done : waiting) done();
+    if (!asked) alone_for = context_.peers.view().hears_majority() ? 0ms : alone_for + interval;
+  }
+  end({ECANCELED, "it hears no majority"});
+}
+
+bool Term::persist(const std::function<Result<bool>(etcd::Timeout)>& attempt) {
+  const auto patience = context_.config.failure_timeout;
+  for (etcd::Timeout spent = 0ms;;) {
+    // etcd drops requests in an election without a word, so the first tries are short.
+    const etcd::Timeout timeout = std::max(patience * 2 / 3, spent / 2);
+    const auto began = Clock::now();
+    const Result<bool> current = attempt(timeout);
+    if (current && !*current) end({ECANCELED, "another server has taken over"});
+    if (current) return *current;
+
+    std::this_thread::sleep_for(5ms);
+    // Capped, so that a pause of this process is not held against etcd.
+    spent += std::min(timeout, duration_cast<etcd::Timeout>(Clock::now() - began));
+    if (spent > patience && !context_.peers.view().hears_majority()) {
+      end({ECANCELED, "it hears no majority"});
+    }
+    if (spent > 20 * patience) end({ECANCELED, current.error().message});
+    std::lock_guard lock(shared_->mutex);
+    if (over_) return false;
+  }
+}
+
+}  // namespace ahead::cluster

@@ -1,0 +1,65 @@
+// One epoch as sequencer. One thread packs entries into pieces and commits them, with a single
+// transaction in flight, while later pieces' parcels are already on their way. Another confirms
+// the epoch, on request and when idle.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <thread>
+
+#include "cluster/context.h"
+
+namespace ahead::cluster {
+
+class Term {
+ public:
+  Term(const Context& context, Epoch epoch, Head head);
+  ~Term() { end({ECANCELED, "the server is stopping"}); }
+
+  Epoch epoch() const { return epoch_; }
+  void append(std::string entry);
+  void confirm(std::function<void()> done);
+
+  // Waits for the next entries to commit. After the last of them it says why the term is over:
+  // ECANCELED, unless this server cannot go on.
+  Result<std::vector<std::string>> next_committed();
+  void end(Error why);
+
+ private:
+  using Entries = std::vector<std::string>;
+  struct Group {
+    Entries entries;
+    Piece piece;
+    std::vector<std::shared_ptr<Shipment>> shipments;
+  };
+  // Shipments may outlive the term.
+  struct Shared {
+    std::mutex mutex;
+    std::condition_variable to_commit;
+    bool stirred = false;
+  };
+
+  void commit_loop();
+  Entries take_entries();
+  Group pack(Entries entries, Head after);
+  Result<size_t> count_ready(const std::deque<Group>& groups);
+  void confirm_loop();
+  // Tries until etcd says whether the epoch is current, or for too long. False ends the term.
+  bool persist(const std::function<Result<bool>(etcd::Timeout)>& attempt);
+
+  const Context context_;
+  const Epoch epoch_;
+  Head head_;  // the committing thread's
+
+  const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+  std::condition_variable to_confirm_, to_deliver_;
+  std::deque<std::string> queue_;
+  std::vector<std::function<void()>> unconfirmed_;
+  Entries committed_;
+  std::optional<std::chrono::milliseconds> undelivered_for_;
+  std::optional<Error> over_;
+
+  std::jthread committer_, confirmer_;
+};
+
+}  // namespace ahead::cluster

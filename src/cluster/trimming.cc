@@ -1,0 +1,43 @@
+#include "cluster/trimming.h"
+
+namespace ahead::cluster {
+
+using namespace std::chrono_literals;
+
+Position trim_point(const PeerView& view, const std::map<ServerId, Position>& last_released,
+                    uint64_t retained, uint64_t limit) {
+  std::vector<Position> held;
+  Position wanted = UINT64_MAX;
+  for (const Seat& seat : view.roster().seats) {
+    const Report* server = view.find(seat.id);
+    if (server && server->store_open && seat.votes) held.push_back(server->released);
+    if (server && retained <= 4 * limit) wanted = std::min(wanted, server->released);
+    if (!server && retained <= limit) {
+      wanted = std::min(wanted, last_released.contains(seat.id) ? last_released.at(seat.id) : 0);
+    }
+  }
+  if (held.size() < view.roster().majority()) return 0;
+  std::ranges::sort(held, std::greater());
+  return std::min(wanted, held[view.roster().majority() - 1]);
+}
+
+Status Trimmer::turn() {
+  const PeerView view = context_.peers.view();
+  for (const Report& peer : view.heard) last_released_[peer.id] = peer.released;
+  const auto control = context_.ledger.control(500ms);
+  AHEAD_TRY(control);
+  context_.peers.learn(control->roster);
+
+  // Until its own store holds them, this server may need the parcels for a peer's sake.
+  const Position sweepable = std::min(control->trimmed, view.self.released);
+  if (std::exchange(swept_, sweepable) != sweepable) context_.parcels.sweep(sweepable);
+
+  if (!view.self.leading || control->trimmed == control->head.position) return {};
+  const auto retained = context_.ledger.retained_bytes(*control);
+  AHEAD_TRY(retained);
+  const Position point =
+      trim_point(view, last_released_, *retained, context_.config.retained_bytes);
+  return point > control->trimmed ? context_.ledger.trim(view.self.epoch, point) : Status{};
+}
+
+}  // namespace ahead::cluster
