@@ -34,7 +34,7 @@ class Daemon final : public Client {
       : folder_(std::move(folder)),
         cache_(std::move(cache)),
         engine_(io_, config, std::move(tls), *cache_, [this] { jobs_.report_trouble(); }),
-        jobs_(io_, engine_),
+        jobs_(io_, engine_, config.folder + "/habits"),
         thread_([this] {
           pthread_setname_np(pthread_self(), "ahead-engine");
           const auto keep_running = asio::make_work_guard(io_);
@@ -82,13 +82,13 @@ class Daemon final : public Client {
 
   void submit(Batch batch, std::function<void(Result<Verdict>)> done) override {
     asio::post(io_, [this, batch = std::move(batch), done = std::move(done)]() mutable {
-      engine_.submit(std::move(batch), std::move(done));
+      engine_.submit(std::move(batch), nullptr, std::move(done));
     });
   }
 
   Status want(Want want) override {
     return call<Status>([&](auto done) {
-      engine_.want(std::move(want),
+      engine_.supplier().want(std::move(want),
                    [this, done](int error) { done(error ? engine_.explain(error) : Status()); });
     });
   }

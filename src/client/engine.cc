@@ -64,8 +64,7 @@ void Engine::on_changes(Changes changes) {
   save_later();
 }
 
-void Engine::submit(Batch batch, std::function<void(Result<Verdict>)> done) {
-  note_uses(batch);
+void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done) { note_uses(batch, usage);
   link_.submit(std::move(batch), [this, done](const Batch& batch, Result<Judgement> judgement) {
     if (!judgement) return done(judgement.error());
     intake_.take(batch, *judgement);
@@ -76,19 +75,26 @@ void Engine::submit(Batch batch, std::function<void(Result<Verdict>)> done) {
 }
 
 // Processes read the cache without a word to the daemon, but their guesses tell what they used.
-void Engine::note_uses(const Batch& batch) {
+void Engine::note_uses(const Batch& batch, Usage* usage) {
   std::vector<Inode> read;
+  Ino last_folder{};
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
-    const auto* guess = std::get_if<Guess>(&*step);
-    if (!guess) continue;
-    cache_.index().mark_used(guess->ino);
-    Inode file;
-    if (guess->aspect < Aspect::content || !cache_.view().find_inode(guess->ino, file)) continue;
-    const auto root = cache_.view().find_chunk(file.content, file.ino);
-    if (!root) continue;
-    cache_.segments().touch(root->segment);
-    if (guess->aspect == Aspect::content) read.push_back(file);
+    if (const auto* mutation = std::get_if<Mutation>(&*step)) {
+      if (usage && mutation->verb == Verb::create) usage->exclude(mutation->ino);
+      continue;
+    }
+    const Guess& guess = std::get<Guess>(*step);
+    if (guess.aspect == Aspect::name && std::exchange(last_folder, guess.ino) == guess.ino) continue;
+    cache_.index().mark_used(guess.ino);
+    const bool reads = guess.aspect == Aspect::name || guess.aspect == Aspect::content;
+    Inode inode;
+    if (!reads || !cache_.view().find_inode(guess.ino, inode)) continue;
+    if (usage) usage->add(inode);
+    if (const auto root = cache_.view().find_chunk(inode.content, inode.ino)) {
+      cache_.segments().touch(root->segment);
+      read.push_back(inode);
+    }
   }
   prefetcher_.used(read);
 }
@@ -187,6 +193,24 @@ void Engine::stop() {
   if (std::exchange(stopped_, true)) return;
   link_.stop({EIO, "the client is stopping"});
   if (!owner_.empty()) save(true);
+}
+
+ClientStatus Engine::status() const {
+  return {.uid = user_.uid,
+          .sequencer = link_.sequencer(),
+          .trouble = link_.trouble(),
+          .round_trip = link_.timing().round_trip(),
+          .clock_offset = link_.timing().clock_offset(),
+          .bytes_sent = link_.bytes_sent(),
+          .bytes_received = link_.bytes_received(),
+          .open_batches = link_.session().open_batches(),
+          .open_requests = link_.session().open_requests(),
+          .cached_inodes = cache_.index().inode_count(),
+          .index_bytes = cache_.index().bytes(),
+          .content_bytes = cache_.segments().bytes(),
+          .content_capacity = cache_.segments().capacity(),
+          .misses = supplier_.misses(),
+          .open_misses = supplier_.waiting()};
 }
 
 Error Engine::explain(int error) const {

@@ -14,8 +14,8 @@ class Engine {
   Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls, Cache& cache,
          std::function<void()> on_trouble);
 
-  void submit(Batch batch, std::function<void(Result<Verdict>)> done);
-  void want(Want want, Supplier::Done done) { supplier_.want(std::move(want), std::move(done)); }
+  // Adds to `usage`, if there is one.
+void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done);
   // Numbers for inodes and streams. `count` is far below kLeaseInos.
   void take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done);
   void hold(Ino ino);
@@ -23,12 +23,15 @@ class Engine {
   // Fails all work, and saves the cache.
   void stop();
 
-  Error explain(int error) const;
+  ClientStatus status() const;  // without its jobs
+Error explain(int error) const;
   const Identity& user() const { return user_; }
   Link& link() { return link_; }
   const Link& link() const { return link_; }
   Cache& cache() { return cache_; }
   Fetcher& fetcher() { return fetcher_; }
+Prefetcher& prefetcher() { return prefetcher_; }
+Supplier& supplier() { return supplier_; }
 
  private:
   struct Taker {
@@ -38,7 +41,7 @@ class Engine {
 
   Status on_welcome(const Welcome& welcome);
   void on_changes(Changes changes);
-  void note_uses(const Batch& batch);
+  void note_uses(const Batch& batch, Usage* usage);
   void note_wrong(const Batch& batch, const Verdict& verdict);
   void serve_takers();
   void keep_open();

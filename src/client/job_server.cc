@@ -9,10 +9,11 @@ namespace {
 
 constexpr uint64_t kJobInos = 16 * 1024;
 
-bool is_same_user(int socket) {
+std::optional<ucred> peer_of(int socket) {
   ucred peer{};
   socklen_t size = sizeof peer;
-  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == geteuid();
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) < 0) return std::nullopt;
+return peer;
 }
 
 }  // namespace
@@ -39,22 +40,30 @@ void JobServer::accept() {
       retry_.expires_after(std::chrono::seconds(1));
       return retry_.async_wait([this](std::error_code) { accept(); });
     }
-    if (is_same_user(socket.native_handle())) serve(std::move(socket));
+    const auto peer = peer_of(socket.native_handle());
+if (peer && peer->uid == geteuid()) serve(std::move(socket), peer->pid);
     accept();
   });
 }
 
-void JobServer::serve(LocalSocket::Socket socket) {
+void JobServer::serve(LocalSocket::Socket socket, pid_t pid) {
   const auto job = std::make_shared<Job>(std::make_shared<LocalSocket>(std::move(socket)));
-  const auto place = jobs_.insert(jobs_.end(), job);
+  job->status.pid = pid;
+const auto place = jobs_.insert(jobs_.end(), job);
   const auto on_message = [this, place](ToDaemon message) {
     std::visit([&](auto& body) { handle(*place, std::move(body)); }, message);
   };
-  // The batches that it sent still go to the server: whole ones in order, so a consistent prefix.
   job->socket->start(on_message, [this, place] {
-    if ((*place)->stream) engine_.link().end_stream(*(*place)->stream);
-    jobs_.erase(place);
-  });
+    finish(**place); jobs_.erase(place); }); }
+
+// The batches that it sent still go to the server: whole ones in order, so a consistent prefix.
+void JobServer::finish(Job& job) {
+if (job.warmer) std::exchange(job.warmer, {})->stop();
+if (!job.stream) return;
+engine_.link().end_stream(*job.stream);
+if (job.status.misses > 0 || !habits_.knows(job.hello)) {
+habits_.learn(job.hello, std::move(job.usage), engine_.cache().index());
+}
 }
 
 void JobServer::handle(const JobPtr& job, JobHello hello) {
@@ -82,15 +91,18 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
 
 void JobServer::handle(const JobPtr& job, Batch batch) {
   if (batch.stream != job->stream) return job->socket->send(JobRefused{"not the job's stream"});
-  engine_.submit(std::move(batch), [job](Result<Verdict> verdict) {
+  job->status.open_batches++;
+engine_.submit(std::move(batch), &job->usage, [job](Result<Verdict> verdict) {
+job->status.open_batches--;
     if (!verdict) return job->socket->send(JobRefused{verdict.error().message});
     job->socket->send(std::move(*verdict));
   });
 }
 
 void JobServer::handle(const JobPtr& job, Want want) {
-  const uint64_t id = want.id;
-  engine_.want(std::move(want), [this, job, id](int error) {
+  // Not before the first miss, so that a warm cache pays nothing for it.
+if (!want.fresh && job->status.misses++ == 0) engine_.prefetcher().expect(habits_.recall(job->hello));
+const uint64_t id = want.id; engine_.supplier().want(std::move(want), [this, job, id](int error) {
     if (error == EIO) return job->socket->send(JobRefused{engine_.explain(error).message});
     job->socket->send(Supplied{id, error});
   });
@@ -108,6 +120,25 @@ void JobServer::handle(const JobPtr& job, AskLink) {
                                .bytes_sent = link.bytes_sent() - job->sent_before,
                                .bytes_received = link.bytes_received() - job->received_before,
                                .trouble = link.trouble()});
+}
+
+void JobServer::handle(const JobPtr& tool, AskStatus) {
+  ClientStatus status = engine_.status();
+  for (const JobPtr& job : jobs_) {
+    if (!job->greeted) continue;
+    JobStatus& shown = status.jobs.emplace_back(job->status);
+    shown.folder = job->hello.folder;
+    shown.command = job->hello.command;
+    shown.age = (Link::Clock::now() - job->started) / std::chrono::nanoseconds(1);
+  }
+  tool->socket->send(ToTool(std::move(status)));
+}
+
+void JobServer::handle(const JobPtr& tool, Warm warm) {
+  if (tool->warmer) return;
+  tool->warmer = std::make_shared<Warmer>(engine_.fetcher(), engine_.supplier(),
+      [socket = tool->socket](const WarmProgress& progress) { socket->send(ToTool(progress)); });
+  tool->warmer->start(warm.ino);
 }
 
 void JobServer::report_trouble() {

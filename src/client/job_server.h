@@ -3,12 +3,13 @@
 
 #include "client/engine.h"
 #include "client/local_socket.h"
+#include "client/warmer.h"
 
 namespace ahead {
 
 class JobServer {
  public:
-  JobServer(asio::io_context& io, Engine& engine) : engine_(engine), acceptor_(io), retry_(io) {}
+  JobServer(asio::io_context& io, Engine& engine, std::string habits_folder) : engine_(engine), habits_(std::move(habits_folder)), acceptor_(io), retry_(io) {}
 
   // `folder` is the client's, which the caller has locked.
   Status listen(const Fd& folder);
@@ -18,21 +19,30 @@ class JobServer {
   struct Job {
     std::shared_ptr<LocalSocket> socket;
     JobHello hello;
-    bool greeted = false;
+JobStatus status;
+Link::Clock::time_point started = Link::Clock::now();
+Usage usage;
+std::shared_ptr<Warmer> warmer;
+bool greeted = false;
     std::optional<StreamId> stream;
     uint64_t sent_before = 0, received_before = 0;
   };
   using JobPtr = std::shared_ptr<Job>;
 
   void accept();
-  void serve(LocalSocket::Socket socket);
+  void serve(LocalSocket::Socket socket, pid_t pid);
+void finish(Job& job);
   void handle(const JobPtr& job, JobHello hello);
   void handle(const JobPtr& job, Batch batch);
   void handle(const JobPtr& job, Want want);
   void handle(const JobPtr& job, MoreInos);
   void handle(const JobPtr& job, AskLink);
+void handle(const JobPtr& job, JobReport report) { job->status.report = std::move(report); }
+void handle(const JobPtr& tool, AskStatus);
+void handle(const JobPtr& tool, Warm warm);
 
   Engine& engine_;
+Habits habits_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;

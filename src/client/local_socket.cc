@@ -44,9 +44,7 @@ bool LocalSocket::deliver() {
   return true;
 }
 
-void LocalSocket::send(const ToJob& message) {
-  if (!socket_.is_open()) return;
-  const std::string bytes = encode(message);
+void LocalSocket::send_bytes(std::string_view bytes) { if (!socket_.is_open()) return;
   const uint32_t length = bytes.size();
   out_.append(reinterpret_cast<const char*>(&length), sizeof length).append(bytes);
   if (writing_.empty()) write();

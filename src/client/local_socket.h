@@ -16,12 +16,14 @@ class LocalSocket : public std::enable_shared_from_this<LocalSocket> {
 
   // `on_close` is called once, after every whole message that arrived. A malformed one closes it.
   void start(std::function<void(ToDaemon)> on_message, std::function<void()> on_close);
-  void send(const ToJob& message);
+  void send(const ToJob& message) { send_bytes(encode(message)); }
+void send(const ToTool& message) { send_bytes(encode(message)); }
 
  private:
   void read();
   bool deliver();
-  void write();
+  void send_bytes(std::string_view bytes);
+void write();
 
   Socket socket_;
   std::function<void(ToDaemon)> on_message_;

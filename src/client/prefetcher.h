@@ -8,6 +8,7 @@
 
 #include <chrono>
 
+#include "client/replay.h"
 #include "client/sweep.h"
 
 namespace ahead {
@@ -16,7 +17,9 @@ class Prefetcher {
  public:
   Prefetcher(Fetcher& fetcher, const Identity& user);
 
-  void missed_names(Ino folder);
+  // Knowing beats guessing, so misses earn nothing until this has arrived.
+void expect(const Habit& habit) { replay_.start(habit); }
+void missed_names(Ino folder);
   void missed_content(Ino file);
   // A program has read these files.
   void used(std::span<const Inode> files);
@@ -49,6 +52,7 @@ class Prefetcher {
   Fetcher& fetcher_;
   Index& index_;
   Sweep sweep_;
+Replay replay_;
   Episode episode_;
   std::optional<std::unordered_set<Ino>> refreshed_;  // since changes were last missed
 };

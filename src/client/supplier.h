@@ -22,7 +22,8 @@ class Supplier {
   // The cache or what is on its way has changed.
   void look_again();
 
-  size_t waiting() const { return waiters_.size(); }
+  uint64_t misses() const { return misses_; }
+size_t waiting() const { return waiters_.size(); }
 
  private:
   struct Waiter {
@@ -47,6 +48,7 @@ class Supplier {
   Cache& cache_;
   Prefetcher& prefetcher_;
   ReadAhead read_ahead_;
+uint64_t misses_ = 0;
   std::list<std::shared_ptr<Waiter>> waiters_;
   std::set<Question> asked_;  // so that many processes that want one thing ask once
 };

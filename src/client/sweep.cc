@@ -12,7 +12,28 @@ constexpr int64_t kRequestBytes = 2 * kMiB;
 constexpr size_t kRequestFiles = 1000;
 constexpr uint64_t kBytesPerName = 100;
 
+std::optional<Inode> lacking_content(const Fetcher& fetcher, Ino file) {
+  const auto inode = fetcher.cache().index().last_known(file);
+  const bool small = inode && inode->size <= kPrefetchedFileBytes;
+  return small && fetcher.lacks(inode->content) ? inode : std::nullopt;
+}
+
 }  // namespace
+
+SmallFiles take_small_files(const Fetcher& fetcher, std::deque<Ino>& files, uint64_t bytes) {
+  SmallFiles taken{.order = {.lane = Lane::bulk}};
+  FetchInodes question{.content_up_to = kPrefetchedFileBytes};
+  std::unordered_set<Hash> asked;
+  for (; !files.empty() && taken.bytes < bytes && asked.size() < kRequestFiles; files.pop_front()) {
+    const auto inode = lacking_content(fetcher, files.front());
+    if (!inode || !asked.insert(inode->content).second) continue;
+    question.inos.push_back(inode->ino);
+    taken.order.chunks.push_back(inode->content);
+    taken.bytes += inode->size;
+  }
+  taken.order.question = std::move(question);
+  return taken;
+}
 
 // The names last until the index changes.
 std::vector<Sweep::Entry> Sweep::entries_of(Ino folder) const {
@@ -24,20 +45,13 @@ std::vector<Sweep::Entry> Sweep::entries_of(Ino folder) const {
   return entries;
 }
 
-std::optional<Inode> Sweep::lacking_content(Ino file) const {
-  const auto inode = index_.last_known(file);
-  const bool lacking =
-      inode && inode->size <= kPrefetchedFileBytes && fetcher_.lacks(inode->content);
-  return lacking ? inode : std::nullopt;
-}
-
 void Sweep::add_neighbours(Ino folder, Ino file) {
   if (!neighbours_.empty() && index_.home_of(neighbours_.front()) == folder) return;
   std::vector<Entry> entries = entries_of(folder);
   std::ranges::rotate(entries, std::ranges::find(entries, file, &Entry::ino));
   if (neighbours_.size() > 100 * kRequestFiles) neighbours_.clear();
   for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
-    if (lacking_content(entry->ino)) neighbours_.push_front(entry->ino);
+    if (lacking_content(fetcher_, entry->ino)) neighbours_.push_front(entry->ino);
   }
 }
 
@@ -67,9 +81,7 @@ void Sweep::visit(Ino folder) {
     if (entry->is_folder) folders_.push_front(entry->ino);
   }
   for (const Entry& entry : entries) {
-    const auto inode = entry.is_folder ? std::nullopt : index_.last_known(entry.ino);
-    if (inode) policy_.on_file(*inode);
-    if (lacking_content(entry.ino)) files_.push_back(entry.ino);
+    if (lacking_content(fetcher_, entry.ino)) files_.push_back(entry.ino);
   }
 }
 
@@ -119,23 +131,11 @@ void Sweep::fetch_trees(std::vector<Ino> folders, uint64_t budget, bool planned)
 
 // False if there is nothing to do.
 bool Sweep::fetch_files(std::deque<Ino>& files) {
-  Fetcher::Order order{.lane = Lane::bulk};
-  FetchInodes question{.content_up_to = kPrefetchedFileBytes};
-  std::unordered_set<Hash> asked;
-  int64_t bytes = 0;
-  for (; !files.empty() && bytes < std::min(credit_, kRequestBytes) && asked.size() < kRequestFiles;
-       files.pop_front()) {
-    const auto inode = lacking_content(files.front());
-    if (!inode || !asked.insert(inode->content).second) continue;
-    question.inos.push_back(inode->ino);
-    order.chunks.push_back(inode->content);
-    bytes += inode->size;
-  }
-  if (asked.empty()) return false;
+  auto [order, bytes] = take_small_files(fetcher_, files, std::min(credit_, kRequestBytes));
+  if (order.chunks.empty()) return false;
   in_flight_++;
   credit_ -= bytes;
   content_bytes_ += bytes;
-  order.question = std::move(question);
   fetcher_.fetch(std::move(order), [this, bytes](auto& outcome) { settle(bytes, bytes, outcome); });
   return true;
 }
@@ -145,10 +145,8 @@ void Sweep::settle(uint64_t reserved, uint64_t content_reserved, const Fetcher::
   credit_ += reserved - outcome.bytes;
   content_bytes_ = std::max<int64_t>(0, content_bytes_ + outcome.content_bytes - content_reserved);
   // A file or folder that has gone or closed meanwhile is simply left out.
-  const int error = outcome.error == ESTALE || outcome.error == EACCES ? 0 : outcome.error;
-  if (error) reset();
-  pump();
-  policy_.on_progress(error);
+  if (outcome.error && outcome.error != ESTALE && outcome.error != EACCES) reset();
+pump();
 }
 
 }  // namespace ahead

@@ -8,6 +8,13 @@ namespace ahead {
 
 inline constexpr uint64_t kPrefetchedFileBytes = 256 * kKiB;  // larger files are read ahead instead
 
+struct SmallFiles {
+  Fetcher::Order order;  // nothing is lacking if it has no `chunks`
+  uint64_t bytes = 0;
+};
+// Takes files off the front until about `bytes` of lacking content have been found.
+SmallFiles take_small_files(const Fetcher& fetcher, std::deque<Ino>& files, uint64_t bytes);
+
 class Sweep {
  public:
   struct Policy {
@@ -16,11 +23,10 @@ class Sweep {
     // Whether content should come with its folder. If not, it follows a round trip later, but for
     // what the cache turns out to have.
     std::function<bool()> expects_new_content;
-    std::function<void(const Inode&)> on_file = [](const Inode&) {};
-    std::function<void(int error)> on_progress = [](int) {};
+    
   };
 
-  // It must outlive its fetches: see busy().
+  
   Sweep(Fetcher& fetcher, const Identity& user, Policy policy)
       : fetcher_(fetcher), index_(fetcher.cache().index()), user_(user), policy_(policy) {}
 
@@ -36,8 +42,6 @@ class Sweep {
   // Forgets the credit, the plans, and what has been visited.
   void reset();
 
-  bool busy() const { return in_flight_ > 0; }
-  bool finished() const { return !busy() && folders_.empty() && parked_.empty() && files_.empty(); }
   uint64_t content_bytes() const { return content_bytes_; }  // fetched or on their way
   bool may_list(const Inode& folder) const { return user_.may(R_OK | X_OK, folder); }
 
@@ -49,7 +53,7 @@ class Sweep {
   };
 
   std::vector<Entry> entries_of(Ino folder) const;
-  std::optional<Inode> lacking_content(Ino file) const;
+  
   void visit(Ino folder);
   bool fetch_folders();
   bool fetch_files(std::deque<Ino>& files);

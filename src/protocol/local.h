@@ -10,6 +10,7 @@
 #include <variant>
 
 #include "protocol/batch.h"
+#include "protocol/status.h"
 
 namespace ahead {
 
@@ -109,7 +110,7 @@ struct JobRefused {
 // Every Batch gets one Verdict, in order, across reconnects and failovers. By the time the job has
 // it, the cache shows a passed batch's names, inodes and bytes, and no longer shows the facts that
 // a failed batch was wrong about.
-using ToDaemon = std::variant<JobHello, Batch, Want, MoreInos, AskLink>;
+using ToDaemon = std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm>;
 using ToJob = std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused>;
 
 }  // namespace ahead

@@ -13,7 +13,11 @@ using NameMap = std::map<std::string, Ino>;
 constexpr Ino kFolder{7};
 
 Inode folder_at(Version version, uint64_t size = 1, Ino ino = kFolder) {
-  return {.ino = ino, .mode = S_IFDIR | 0755, .links = 2, .size = size, .version = version,
+  return {.ino = ino,
+          .mode = S_IFDIR | 0755,
+          .links = 2,
+          .size = size,
+          .version = version,
           .content_version = version};
 }
 

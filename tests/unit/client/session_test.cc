@@ -18,12 +18,13 @@ class SessionTest : public testing::Test {
   SessionTest() { session.connected(); }
 
   void submit(uint64_t id, uint64_t after, size_t bytes = 0, StreamId stream = kStream) {
-    session.submit({stream, id, after, std::string(bytes, 'x')},
-                   [this](const Batch& batch, Result<Judgement> judgement) {
-                     const char* names[] = {" passed", " failed", " skipped"};
-                     heard.push_back(std::to_string(batch.id) +
-                                     (judgement ? names[int(judgement->verdict.outcome)] : " error"));
-                   });
+    session.submit(
+        {stream, id, after, std::string(bytes, 'x')},
+        [this](const Batch& batch, Result<Judgement> judgement) {
+          const char* names[] = {" passed", " failed", " skipped"};
+          heard.push_back(std::to_string(batch.id) +
+                          (judgement ? names[int(judgement->verdict.outcome)] : " error"));
+        });
   }
   void judge(uint64_t id, Verdict::Outcome outcome, StreamId stream = kStream) {
     session.receive(Judgement{{stream, id, outcome}});

@@ -1,0 +1,51 @@
+// What earlier runs of a command used. They are kept beside the cache, which they outlast.
+#pragma once
+
+#include <string>
+#include <unordered_set>
+#include <vector>
+
+#include "cache/index.h"
+#include "protocol/local.h"
+
+namespace ahead {
+
+// In the order of first use.
+struct Habit {
+  std::vector<Ino> folders;  // in which names were looked up
+  std::vector<Ino> files;    // that were read
+
+  AHEAD_FIELDS(folders, files)
+};
+
+// What one run uses.
+class Usage {
+ public:
+  void add(const Inode& inode);
+  // What a run creates is not there for the next to fetch.
+  void exclude(Ino ino);
+
+  const Habit& habit() const { return habit_; }
+
+ private:
+  Habit habit_;
+  std::unordered_set<Ino> seen_;
+};
+
+class Habits {
+ public:
+  explicit Habits(std::string folder) : folder_(std::move(folder)) {}
+
+  Habit recall(const JobHello& job) const;
+  bool knows(const JobHello& job) const;
+  // Adds what earlier runs used, as far as it still exists.
+  void learn(const JobHello& job, Usage usage, const Index& index);
+
+ private:
+  std::string path_of(const JobHello& job) const;
+  void forget_oldest();
+
+  std::string folder_;
+};
+
+}  // namespace ahead
