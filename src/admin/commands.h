@@ -5,6 +5,7 @@
 
 namespace ahead {
 
+std::vector<Command> client_commands();
 std::vector<Command> cluster_commands();
 std::vector<Command> delegated_commands();
 

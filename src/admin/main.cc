@@ -6,6 +6,7 @@ int main(int argc, char** argv) {
   Program program{"ahead", "AheadFS: a network file system whose programs run ahead of the server"};
   for (const auto& family : {
            delegated_commands(),
+           client_commands(),
            cluster_commands(),
        }) {
     program.commands.insert(program.commands.end(), family.begin(), family.end());

@@ -88,8 +88,9 @@ class Daemon final : public Client {
 
   Status want(Want want) override {
     return call<Status>([&](auto done) {
-      engine_.supplier().want(std::move(want),
-                   [this, done](int error) { done(error ? engine_.explain(error) : Status()); });
+      engine_.supplier().want(std::move(want), [this, done](int error) {
+        done(error ? engine_.explain(error) : Status());
+      });
     });
   }
 

@@ -64,7 +64,8 @@ void Engine::on_changes(Changes changes) {
   save_later();
 }
 
-void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done) { note_uses(batch, usage);
+void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done) {
+  note_uses(batch, usage);
   link_.submit(std::move(batch), [this, done](const Batch& batch, Result<Judgement> judgement) {
     if (!judgement) return done(judgement.error());
     intake_.take(batch, *judgement);
@@ -85,7 +86,8 @@ void Engine::note_uses(const Batch& batch, Usage* usage) {
       continue;
     }
     const Guess& guess = std::get<Guess>(*step);
-    if (guess.aspect == Aspect::name && std::exchange(last_folder, guess.ino) == guess.ino) continue;
+    if (guess.aspect == Aspect::name && std::exchange(last_folder, guess.ino) == guess.ino)
+      continue;
     cache_.index().mark_used(guess.ino);
     const bool reads = guess.aspect == Aspect::name || guess.aspect == Aspect::content;
     Inode inode;

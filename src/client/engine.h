@@ -15,7 +15,7 @@ class Engine {
          std::function<void()> on_trouble);
 
   // Adds to `usage`, if there is one.
-void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done);
+  void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done);
   // Numbers for inodes and streams. `count` is far below kLeaseInos.
   void take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done);
   void hold(Ino ino);
@@ -24,14 +24,14 @@ void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done
   void stop();
 
   ClientStatus status() const;  // without its jobs
-Error explain(int error) const;
+  Error explain(int error) const;
   const Identity& user() const { return user_; }
   Link& link() { return link_; }
   const Link& link() const { return link_; }
   Cache& cache() { return cache_; }
   Fetcher& fetcher() { return fetcher_; }
-Prefetcher& prefetcher() { return prefetcher_; }
-Supplier& supplier() { return supplier_; }
+  Prefetcher& prefetcher() { return prefetcher_; }
+  Supplier& supplier() { return supplier_; }
 
  private:
   struct Taker {

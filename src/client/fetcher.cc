@@ -29,7 +29,7 @@ void Fetcher::fetch(Order order, Done done) {
     if (reply.error) outcome.error = reply.error;
     const uint64_t content = intake_.content_bytes() - before;
     outcome.content_bytes += content;
-outcome.inodes += reply.facts.inodes.size();
+    outcome.inodes += reply.facts.inodes.size();
     outcome.bytes += content + reply.facts.inodes.size() * kBytesPerInode;
     if (!reply.more) {
       for (const Hash& hash : progress->chunks) chunks_.erase(chunks_.find(hash));

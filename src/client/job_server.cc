@@ -13,7 +13,7 @@ std::optional<ucred> peer_of(int socket) {
   ucred peer{};
   socklen_t size = sizeof peer;
   if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) < 0) return std::nullopt;
-return peer;
+  return peer;
 }
 
 }  // namespace
@@ -41,7 +41,7 @@ void JobServer::accept() {
       return retry_.async_wait([this](std::error_code) { accept(); });
     }
     const auto peer = peer_of(socket.native_handle());
-if (peer && peer->uid == geteuid()) serve(std::move(socket), peer->pid);
+    if (peer && peer->uid == geteuid()) serve(std::move(socket), peer->pid);
     accept();
   });
 }
@@ -49,21 +49,24 @@ if (peer && peer->uid == geteuid()) serve(std::move(socket), peer->pid);
 void JobServer::serve(LocalSocket::Socket socket, pid_t pid) {
   const auto job = std::make_shared<Job>(std::make_shared<LocalSocket>(std::move(socket)));
   job->status.pid = pid;
-const auto place = jobs_.insert(jobs_.end(), job);
-  const auto on_message = [this, place](ToDaemon message) {
+  const auto place = jobs_.insert(jobs_.end(), job);
+  const auto on_message = [this, place](ToDaemon& message) {
     std::visit([&](auto& body) { handle(*place, std::move(body)); }, message);
   };
   job->socket->start(on_message, [this, place] {
-    finish(**place); jobs_.erase(place); }); }
+    finish(**place);
+    jobs_.erase(place);
+  });
+}
 
 // The batches that it sent still go to the server: whole ones in order, so a consistent prefix.
 void JobServer::finish(Job& job) {
-if (job.warmer) std::exchange(job.warmer, {})->stop();
-if (!job.stream) return;
-engine_.link().end_stream(*job.stream);
-if (job.status.misses > 0 || !habits_.knows(job.hello)) {
-habits_.learn(job.hello, std::move(job.usage), engine_.cache().index());
-}
+  if (job.warmer) std::exchange(job.warmer, {})->stop();
+  if (!job.stream) return;
+  engine_.link().end_stream(*job.stream);
+  if (job.status.misses > 0 || !habits_.knows(job.hello)) {
+    habits_.learn(job.hello, std::move(job.usage), engine_.cache().index());
+  }
 }
 
 void JobServer::handle(const JobPtr& job, JobHello hello) {
@@ -92,8 +95,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
 void JobServer::handle(const JobPtr& job, Batch batch) {
   if (batch.stream != job->stream) return job->socket->send(JobRefused{"not the job's stream"});
   job->status.open_batches++;
-engine_.submit(std::move(batch), &job->usage, [job](Result<Verdict> verdict) {
-job->status.open_batches--;
+  engine_.submit(std::move(batch), &job->usage, [job](Result<Verdict> verdict) {
+    job->status.open_batches--;
     if (!verdict) return job->socket->send(JobRefused{verdict.error().message});
     job->socket->send(std::move(*verdict));
   });
@@ -101,8 +104,10 @@ job->status.open_batches--;
 
 void JobServer::handle(const JobPtr& job, Want want) {
   // Not before the first miss, so that a warm cache pays nothing for it.
-if (!want.fresh && job->status.misses++ == 0) engine_.prefetcher().expect(habits_.recall(job->hello));
-const uint64_t id = want.id; engine_.supplier().want(std::move(want), [this, job, id](int error) {
+  if (!want.fresh && job->status.misses++ == 0)
+    engine_.prefetcher().expect(habits_.recall(job->hello));
+  const uint64_t id = want.id;
+  engine_.supplier().want(std::move(want), [this, job, id](int error) {
     if (error == EIO) return job->socket->send(JobRefused{engine_.explain(error).message});
     job->socket->send(Supplied{id, error});
   });
@@ -131,13 +136,14 @@ void JobServer::handle(const JobPtr& tool, AskStatus) {
     shown.command = job->hello.command;
     shown.age = (Link::Clock::now() - job->started) / std::chrono::nanoseconds(1);
   }
-  tool->socket->send(ToTool(std::move(status)));
+  tool->socket->send(std::move(status));
 }
 
 void JobServer::handle(const JobPtr& tool, Warm warm) {
   if (tool->warmer) return;
-  tool->warmer = std::make_shared<Warmer>(engine_.fetcher(), engine_.supplier(),
-      [socket = tool->socket](const WarmProgress& progress) { socket->send(ToTool(progress)); });
+  tool->warmer = std::make_shared<Warmer>(
+      engine_.fetcher(), engine_.supplier(),
+      [socket = tool->socket](const WarmProgress& progress) { socket->send(progress); });
   tool->warmer->start(warm.ino);
 }
 

@@ -9,7 +9,8 @@ namespace ahead {
 
 class JobServer {
  public:
-  JobServer(asio::io_context& io, Engine& engine, std::string habits_folder) : engine_(engine), habits_(std::move(habits_folder)), acceptor_(io), retry_(io) {}
+  JobServer(asio::io_context& io, Engine& engine, std::string habits_folder)
+      : engine_(engine), habits_(std::move(habits_folder)), acceptor_(io), retry_(io) {}
 
   // `folder` is the client's, which the caller has locked.
   Status listen(const Fd& folder);
@@ -19,11 +20,11 @@ class JobServer {
   struct Job {
     std::shared_ptr<LocalSocket> socket;
     JobHello hello;
-JobStatus status;
-Link::Clock::time_point started = Link::Clock::now();
-Usage usage;
-std::shared_ptr<Warmer> warmer;
-bool greeted = false;
+    JobStatus status;
+    Link::Clock::time_point started = Link::Clock::now();
+    Usage usage;
+    std::shared_ptr<Warmer> warmer;
+    bool greeted = false;
     std::optional<StreamId> stream;
     uint64_t sent_before = 0, received_before = 0;
   };
@@ -31,18 +32,18 @@ bool greeted = false;
 
   void accept();
   void serve(LocalSocket::Socket socket, pid_t pid);
-void finish(Job& job);
+  void finish(Job& job);
   void handle(const JobPtr& job, JobHello hello);
   void handle(const JobPtr& job, Batch batch);
   void handle(const JobPtr& job, Want want);
   void handle(const JobPtr& job, MoreInos);
   void handle(const JobPtr& job, AskLink);
-void handle(const JobPtr& job, JobReport report) { job->status.report = std::move(report); }
-void handle(const JobPtr& tool, AskStatus);
-void handle(const JobPtr& tool, Warm warm);
+  void handle(const JobPtr& job, JobReport report) { job->status.report = std::move(report); }
+  void handle(const JobPtr& tool, AskStatus);
+  void handle(const JobPtr& tool, Warm warm);
 
   Engine& engine_;
-Habits habits_;
+  Habits habits_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;

@@ -9,7 +9,7 @@ constexpr size_t kReadBytes = 64 * kKiB;
 
 }  // namespace
 
-void LocalSocket::start(std::function<void(ToDaemon)> on_message, std::function<void()> on_close) {
+void LocalSocket::start(std::function<void(ToDaemon&)> on_message, std::function<void()> on_close) {
   on_message_ = std::move(on_message);
   on_close_ = std::move(on_close);
   in_.resize(kReadBytes);
@@ -37,14 +37,16 @@ bool LocalSocket::deliver() {
     auto message = decode<ToDaemon>(rest.substr(sizeof length, length));
     if (!message) return false;
     rest.remove_prefix(sizeof length + length);
-    on_message_(std::move(*message));
+    on_message_(*message);
   }
   if (rest.size() < filled_) std::memmove(in_.data(), rest.data(), filled_ = rest.size());
   in_.resize(std::max(in_.size(), length + kReadBytes));
   return true;
 }
 
-void LocalSocket::send_bytes(std::string_view bytes) { if (!socket_.is_open()) return;
+void LocalSocket::send(const ToJob& message) {
+  if (!socket_.is_open()) return;
+  const std::string bytes = encode(message);
   const uint32_t length = bytes.size();
   out_.append(reinterpret_cast<const char*>(&length), sizeof length).append(bytes);
   if (writing_.empty()) write();

@@ -15,18 +15,16 @@ class LocalSocket : public std::enable_shared_from_this<LocalSocket> {
   explicit LocalSocket(Socket socket) : socket_(std::move(socket)) {}
 
   // `on_close` is called once, after every whole message that arrived. A malformed one closes it.
-  void start(std::function<void(ToDaemon)> on_message, std::function<void()> on_close);
-  void send(const ToJob& message) { send_bytes(encode(message)); }
-void send(const ToTool& message) { send_bytes(encode(message)); }
+  void start(std::function<void(ToDaemon&)> on_message, std::function<void()> on_close);
+  void send(const ToJob& message);
 
  private:
   void read();
   bool deliver();
-  void send_bytes(std::string_view bytes);
-void write();
+  void write();
 
   Socket socket_;
-  std::function<void(ToDaemon)> on_message_;
+  std::function<void(ToDaemon&)> on_message_;
   std::function<void()> on_close_;
   std::string in_;
   size_t filled_ = 0;

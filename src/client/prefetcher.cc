@@ -20,7 +20,8 @@ Prefetcher::Prefetcher(Fetcher& fetcher, const Identity& user)
       index_(fetcher.cache().index()),
       sweep_(fetcher, user,
              {.wants_content = [this] { return wants_content(); },
-              .expects_new_content = [this] { return expects_new_content(); }}), replay_(fetcher) {}
+              .expects_new_content = [this] { return expects_new_content(); }}),
+      replay_(fetcher) {}
 
 // A job that only looks at names and attributes soon stops getting content.
 bool Prefetcher::wants_content() const {
@@ -66,7 +67,8 @@ uint64_t Prefetcher::count_miss(Ino folder) {
 
 void Prefetcher::missed_names(Ino folder) {
   if (replay_.busy()) return;
-const auto inode = index_.last_known(folder); if (!inode || !inode->is_folder() || index_.was_listed(folder) || fetcher_.is_coming(folder)) {
+  const auto inode = index_.last_known(folder);
+  if (!inode || !inode->is_folder() || index_.was_listed(folder) || fetcher_.is_coming(folder)) {
     return;
   }
   const uint64_t grant = count_miss(folder);

@@ -18,8 +18,8 @@ class Prefetcher {
   Prefetcher(Fetcher& fetcher, const Identity& user);
 
   // Knowing beats guessing, so misses earn nothing until this has arrived.
-void expect(const Habit& habit) { replay_.start(habit); }
-void missed_names(Ino folder);
+  void expect(const Habit& habit) { replay_.start(habit); }
+  void missed_names(Ino folder);
   void missed_content(Ino file);
   // A program has read these files.
   void used(std::span<const Inode> files);
@@ -52,7 +52,7 @@ void missed_names(Ino folder);
   Fetcher& fetcher_;
   Index& index_;
   Sweep sweep_;
-Replay replay_;
+  Replay replay_;
   Episode episode_;
   std::optional<std::unordered_set<Ino>> refreshed_;  // since changes were last missed
 };

@@ -34,7 +34,7 @@ void Supplier::want(Want want, Done done) {
   const auto waiter = std::make_shared<Waiter>(std::move(want), std::move(done));
   if (const auto outcome = advance(waiter)) return waiter->done(*outcome);
   waiters_.push_back(waiter);
-misses_ += !waiter->want.fresh;
+  misses_ += !waiter->want.fresh;
 
   const Want& missed = waiter->want;
   if (missed.kind == Want::Kind::content) {

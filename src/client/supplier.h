@@ -23,7 +23,7 @@ class Supplier {
   void look_again();
 
   uint64_t misses() const { return misses_; }
-size_t waiting() const { return waiters_.size(); }
+  size_t waiting() const { return waiters_.size(); }
 
  private:
   struct Waiter {
@@ -48,7 +48,7 @@ size_t waiting() const { return waiters_.size(); }
   Cache& cache_;
   Prefetcher& prefetcher_;
   ReadAhead read_ahead_;
-uint64_t misses_ = 0;
+  uint64_t misses_ = 0;
   std::list<std::shared_ptr<Waiter>> waiters_;
   std::set<Question> asked_;  // so that many processes that want one thing ask once
 };

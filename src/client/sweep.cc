@@ -146,7 +146,7 @@ void Sweep::settle(uint64_t reserved, uint64_t content_reserved, const Fetcher::
   content_bytes_ = std::max<int64_t>(0, content_bytes_ + outcome.content_bytes - content_reserved);
   // A file or folder that has gone or closed meanwhile is simply left out.
   if (outcome.error && outcome.error != ESTALE && outcome.error != EACCES) reset();
-pump();
+  pump();
 }
 
 }  // namespace ahead

@@ -23,10 +23,8 @@ class Sweep {
     // Whether content should come with its folder. If not, it follows a round trip later, but for
     // what the cache turns out to have.
     std::function<bool()> expects_new_content;
-    
   };
 
-  
   Sweep(Fetcher& fetcher, const Identity& user, Policy policy)
       : fetcher_(fetcher), index_(fetcher.cache().index()), user_(user), policy_(policy) {}
 
@@ -53,7 +51,7 @@ class Sweep {
   };
 
   std::vector<Entry> entries_of(Ino folder) const;
-  
+
   void visit(Ino folder);
   bool fetch_folders();
   bool fetch_files(std::deque<Ino>& files);

@@ -71,8 +71,11 @@ void Warmer::survey() {
       small_.push_back(inode->ino);
     } else {
       for (uint64_t at = 0; at < std::min(inode->size, capacity); at += piece) {
-        large_.push_back({.kind = Want::Kind::content, .ino = inode->ino, .root = inode->content,
-                          .size = inode->size, .offset = at,
+        large_.push_back({.kind = Want::Kind::content,
+                          .ino = inode->ino,
+                          .root = inode->content,
+                          .size = inode->size,
+                          .offset = at,
                           .length = std::min(piece, inode->size - at)});
       }
     }

@@ -111,6 +111,7 @@ struct JobRefused {
 // it, the cache shows a passed batch's names, inodes and bytes, and no longer shows the facts that
 // a failed batch was wrong about.
 using ToDaemon = std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm>;
-using ToJob = std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused>;
+using ToJob = std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused,
+                           ClientStatus, WarmProgress>;
 
 }  // namespace ahead

@@ -1,9 +1,8 @@
 // What `ahead status`, `top` and `warm` exchange with the client daemon, on the socket of
-// protocol/local.h. They send no JobHello, and are answered with ToTool.
+// protocol/local.h. They send no JobHello.
 #pragma once
 
 #include <string>
-#include <variant>
 #include <vector>
 
 #include "protocol/codec.h"
@@ -91,7 +90,5 @@ struct WarmProgress {
 
   AHEAD_FIELDS(stage, files, bytes, missing_bytes, failure)
 };
-
-using ToTool = std::variant<ClientStatus, WarmProgress>;
 
 }  // namespace ahead
