@@ -8,4 +8,7 @@ namespace ahead {
 // The path of another of our programs: they are all installed side by side.
 std::string sibling_program(std::string_view name);
 
+// Lets this process open as many descriptors as its hard limit does.
+void allow_many_descriptors();
+
 }  // namespace ahead

@@ -1,8 +1,8 @@
 // `ahead-server --config FILE`, which `ahead server` runs.
 #include <signal.h>
-#include <sys/resource.h>
 
 #include "base/log.h"
+#include "base/program.h"
 #include "cluster/node.h"
 #include "cluster/serve.h"
 
@@ -59,10 +59,7 @@ int main(int argc, char** argv) {
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   ::signal(SIGPIPE, SIG_IGN);
   ::signal(SIGXFSZ, SIG_IGN);
-  rlimit descriptors{};
-  ::getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &descriptors);
+  allow_many_descriptors();
 
   const Status served = serve(argv[2]);
   if (!served) log_error(served.error().message);

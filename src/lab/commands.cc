@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "lab/clients.h"
+#include "lab/load/command.h"
 #include "lab/servers.h"
 #include "net/identity.h"
 
@@ -208,6 +209,7 @@ std::vector<Command> lab_commands() {
         {"--mute", "Stop only what they send"},
         {"--deaf", "Stop only what is sent to them"}},
        in_lab(partition)},
+      load_command(),
       {"down", "Stop and unmount everything, paused parts too", {folder}, in_lab(down)},
   };
 }

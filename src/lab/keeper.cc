@@ -1,7 +1,6 @@
 #include "lab/keeper.h"
 
 #include <poll.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
@@ -9,6 +8,7 @@
 #include <random>
 
 #include "base/log.h"
+#include "base/program.h"
 #include "lab/clients.h"
 #include "lab/network.h"
 #include "lab/servers.h"
@@ -49,10 +49,7 @@ void answer(const Fd& caller, Network& network) {
 }
 
 int keep(const Lab& lab, int control, pid_t owner) {
-  rlimit descriptors{};
-  ::getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &descriptors);
+  allow_many_descriptors();
 
   Network network(lab);
   const Fd owner_end(static_cast<int>(::syscall(SYS_pidfd_open, owner, 0)));

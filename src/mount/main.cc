@@ -1,10 +1,10 @@
 // `ahead client`: the daemon and its mount.
 #include <signal.h>
-#include <sys/resource.h>
 
 #include <filesystem>
 
 #include "base/log.h"
+#include "base/program.h"
 #include "config/command_line.h"
 #include "config/config.h"
 #include "mount/mount.h"
@@ -26,13 +26,6 @@ Status read_config(const std::string& path, ClientConfig& config, std::string& m
   config.folder = std::filesystem::absolute(config.folder).lexically_normal();
   mount_point = std::filesystem::absolute(mount_point).lexically_normal();
   return {};
-}
-
-void allow_many_descriptors() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
 }
 
 Status run(const Arguments& arguments) {
