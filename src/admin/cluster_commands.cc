@@ -1,6 +1,7 @@
 // `ahead cluster ...`. They work on the folder that `init` makes:
 //
 //   authority/   the keys that issue credentials; no server needs them
+//   addresses/N  where clients reach each server, for `ahead user`
 //   server-N/    server.toml, credentials/ and data/, to be copied to that server's machine
 #include <iomanip>
 #include <iostream>
@@ -43,8 +44,10 @@ Status write_server(const std::string& cluster, const Authority& authority, Serv
   AHEAD_TRY(credentials->save(folder + "/credentials"));
 
   address.port--;
+  AHEAD_TRY(make_folder(cluster + "/addresses"));
+  AHEAD_TRY(replace_file(concat(cluster, "/addresses/", id), address.text()));
   std::string text = concat("listen = '", listening(address).text(), "'\n", "data = 'data'\n",
-                            "credentials = 'credentials'\n");
+                            "credentials = 'credentials'\nroot_owner = 0\nroot_group = 0\n");
   if (addresses.size() > 1) {
     text += concat("\n[cluster]\nid = ", id, "\nservers = [\n");
     for (const std::string& server : addresses) text += "  '" + server + "',\n";
@@ -213,6 +216,7 @@ Status remove(const Arguments& arguments) {
     return Error{EINVAL, concat("server ", id, " is the last one")};
   }
   AHEAD_TRY(survey->change(RemoveServer{id}, id));
+  AHEAD_TRY(remove_tree(concat(arguments.text("DIR"), "/addresses/", id)));
   std::cout << "Server " << id << " is out of the cluster, and stops by itself.\n";
   return {};
 }

@@ -1,5 +1,6 @@
 // `ahead` never hands these to ahead-admin. They are listed for the help, manual and completion.
 #include "admin/commands.h"
+#include "client/config.h"
 
 namespace ahead {
 
@@ -11,12 +12,13 @@ std::vector<Command> delegated_commands() {
   };
   std::vector<Parameter> run = job;
   run.push_back({"COMMAND...", "The program and its arguments, after --"});
-  const Parameter config = {"--config FILE", "Its TOML file"};
   return {
       {"run", "Run a command ahead of the server, from a folder on the share", run},
       {"shell", "Start your shell that way", job},
-      {"client", "Run your client daemon, and mount the share", {config}},
-      {"server", "Run a server", {config}},
+      {"client",
+       "Run your client daemon, and mount the share",
+       {{"--config FILE", "Its TOML file", ClientConfig::kUsualFile}}},
+      {"server", "Run a server", {{"--config FILE", "Its TOML file"}}},
   };
 }
 

@@ -1,5 +1,6 @@
 // `ahead-admin`: the commands of `ahead` that may take their time to start.
 #include "admin/commands.h"
+#include "config/manual.h"
 
 int main(int argc, char** argv) {
   using namespace ahead;
@@ -7,7 +8,10 @@ int main(int argc, char** argv) {
   for (const auto& family : {
            delegated_commands(),
            client_commands(),
+           doctor_commands(),
            cluster_commands(),
+           user_commands(),
+           manual_commands(program),
        }) {
     program.commands.insert(program.commands.end(), family.begin(), family.end());
   }

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <cmath>
 #include <cstdio>
+#include <ctime>
 #include <span>
 
 #include "base/limits.h"
@@ -60,6 +61,13 @@ std::string format_size(uint64_t bytes) {
   if (bytes >= kMiB) return format("%.1f MiB", size / kMiB);
   if (bytes >= kKiB) return format("%.1f KiB", size / kKiB);
   return format("%.0f B", size);
+}
+
+std::string format_date(int64_t nanoseconds_since_1970) {
+  const time_t seconds = nanoseconds_since_1970 / 1'000'000'000;
+  tm calendar{};
+  char text[32];
+  return {text, std::strftime(text, sizeof text, "%F", ::gmtime_r(&seconds, &calendar))};
 }
 
 std::string format_duration(std::chrono::nanoseconds duration) {

@@ -16,6 +16,7 @@ Result<uint64_t> parse_size(std::string_view text);
 Result<std::chrono::nanoseconds> parse_duration(std::string_view text);
 
 std::string format_size(uint64_t bytes);
+std::string format_date(int64_t nanoseconds_since_1970);
 std::string format_duration(std::chrono::nanoseconds duration);
 
 }  // namespace ahead

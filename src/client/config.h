@@ -5,16 +5,21 @@
 #include <vector>
 
 #include "base/limits.h"
+#include "base/result.h"
 
 namespace ahead {
 
 struct ClientConfig {
+  static constexpr char kUsualFile[] = "~/.config/ahead/client.toml";
+  static Result<ClientConfig> load(const std::string& path);
+
   std::string folder;                  // holds the socket, and the cache in its subfolder "cache"
   std::vector<std::string> servers;    // each "host:port"
   std::string credentials;             // the user's certificate and key, and the authority's
   std::string office_cache;            // "host:port", or empty
   uint64_t cache_bytes = 10 * kGiB;    // of disk, for content
   std::chrono::seconds patience{300};  // how long work waits for a server before it fails
+  std::string mount;                   // where the share appears
 };
 
 }  // namespace ahead

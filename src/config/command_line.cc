@@ -23,8 +23,7 @@ void add_parameter(CLI::App& parser, const Parameter& parameter) {
     parser.add_flag(name, parameter.help);
     return;
   }
-  const std::string preset = parameter.preset.empty() ? "" : " (default " + parameter.preset + ")";
-  CLI::Option* option = parser.add_option(name)->description(parameter.help + preset);
+  CLI::Option* option = parser.add_option(name)->description(parameter.full_help());
   if (parameter.is_option()) option->type_name(parameter.usage.substr(name.size() + 1));
   option->take_all();
   option->required(!parameter.is_option() && !parameter.usage.starts_with('['));

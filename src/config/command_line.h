@@ -21,6 +21,9 @@ struct Parameter {
   std::string preset;  // its value when it is not given
 
   std::string name() const;  // "DIR" or "--rtt"
+  std::string full_help() const {
+    return preset.empty() ? help : help + " (default " + preset + ")";
+  }
   bool is_option() const { return usage.starts_with("--"); }
   bool is_flag() const { return is_option() && usage == name(); }
 };

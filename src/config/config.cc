@@ -12,6 +12,15 @@
 
 namespace ahead {
 
+namespace {
+
+std::string with_home(const std::string& path) {
+  const char* home = std::getenv("HOME");
+  return home && path.starts_with("~/") ? home + path.substr(1) : path;
+}
+
+}  // namespace
+
 struct ConfigFile::State {
   std::string path;
   toml::table root;
@@ -46,7 +55,8 @@ struct ConfigFile::State {
   }
 };
 
-Result<ConfigFile> ConfigFile::open(const std::string& path) {
+Result<ConfigFile> ConfigFile::open(const std::string& given) {
+  const std::string path = with_home(given);
   auto text = read_file(path);
   AHEAD_TRY(text);
   ConfigFile file;
@@ -99,10 +109,7 @@ void ConfigFile::read_path(const std::string& key, std::string& path) {
   read(key, path);
   if (!has(key)) return;
   if (path.empty()) return reject(key, "must not be empty");
-  if (const char* home = std::getenv("HOME"); home && path.starts_with("~/")) {
-    path.replace(0, 1, home);
-  }
-  path = (fs::absolute(state_->path).parent_path() / path).lexically_normal();
+  path = (fs::absolute(state_->path).parent_path() / with_home(path)).lexically_normal();
 }
 
 void ConfigFile::reject(const std::string& key, const std::string& why) {

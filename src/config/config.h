@@ -22,7 +22,7 @@ namespace ahead {
 
 class ConfigFile {
  public:
-  static Result<ConfigFile> open(const std::string& path);
+  static Result<ConfigFile> open(const std::string& given);
 
   bool has(const std::string& key) const;
 

@@ -11,7 +11,7 @@
 
 #include "base/durable.h"
 #include "base/log.h"
-#include "net/authority.h"
+#include "net/register.h"
 
 namespace ahead::lab {
 namespace {
@@ -85,9 +85,8 @@ Status add_client(const Lab& lab, const NewClient& client) {
   AHEAD_TRY(check_new_name(lab, name));
   const auto link = change_link(lab, client.link);
   AHEAD_TRY(link);
-  const auto authority = Authority::load(lab.path("authority"));
-  AHEAD_TRY(authority);
-  const auto credentials = authority->issue_user(name, client.user);
+  const auto credentials =
+      issue_and_register(lab.path("authority"), name, client.user, std::chrono::days(365));
   AHEAD_TRY(credentials);
   AHEAD_TRY(credentials->save(folder + "/credentials"));
   AHEAD_TRY(make_folder(folder + "/mnt"));

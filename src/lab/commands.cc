@@ -23,7 +23,6 @@ Status down(const Lab& lab, const Arguments&) {
 Status populate(const Lab& lab, const Arguments& arguments) {
   const Authority authority = Authority::create();
   AHEAD_TRY(authority.save(lab.path("authority")));
-  AHEAD_TRY(authority.issue_user("admin", {})->save(lab.path("admin")));
   AHEAD_TRY(create_servers(lab, authority, arguments.list("--set")));
   if (lab.peers_relayed) {
     const auto round_trip = arguments.duration("--peer-rtt");

@@ -1,6 +1,7 @@
 // A lab on disk:
 //
-//   lab.toml  authority/  admin/     what `up` decided; the authorities; root's credentials
+//   lab.toml                         what `up` decided
+//   authority/  addresses/           as from `ahead cluster init`, so `ahead user` works too
 //   keeper/                          the process that emulates the links
 //   server-N/  server.toml credentials/ data/ log pid
 //   NAME/      client.toml credentials/ state/ mnt/ log pid

@@ -22,9 +22,12 @@ Status create_server(const Lab& lab, int server, const Authority& authority,
   AHEAD_TRY(credentials);
   AHEAD_TRY(credentials->save(folder + "/credentials"));
   AHEAD_TRY(make_folder(folder + "/data"));
+  const std::string address = concat(lab.host(server), ":", kClientPort);
+  AHEAD_TRY(make_folder(lab.path("addresses")));
+  AHEAD_TRY(replace_file(lab.path(concat("addresses/", server)), address));
 
   std::vector<std::string> lines = {
-      concat("listen = '", lab.host(server), ":", kClientPort, "'"),
+      concat("listen = '", address, "'"),
       concat("metrics = '", lab.host(server), ":", kMetricsPort, "'"),
       "data = 'data'",
       "credentials = 'credentials'",

@@ -21,6 +21,7 @@ struct Principal {
   std::string name;
   Identity user;  // a server is root
   Serial serial{};
+  Time expires = 0;
 
   bool is_server() const { return role == Role::server; }
 };

@@ -73,7 +73,11 @@ Result<Principal> principal_of(const X509* certificate) {
   const std::string issuer = field(X509_get_issuer_name(certificate), NID_commonName);
   uint64_t serial = 0;
   ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate));
-  Principal principal{.name = field(subject, NID_commonName), .serial = Serial{serial}};
+  tm expires{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expires);
+  Principal principal{.name = field(subject, NID_commonName),
+                      .serial = Serial{serial},
+                      .expires = ::timegm(&expires) * 1'000'000'000};
 
   if (issuer == kServersAuthorityName) {
     principal.role = Principal::Role::server;

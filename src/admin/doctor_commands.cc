@@ -1,0 +1,223 @@
+// `ahead doctor`: everything that a client needs, in the order in which it needs it.
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/utsname.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+#include <future>
+#include <iomanip>
+#include <iostream>
+
+#include "admin/commands.h"
+#include "admin/remote.h"
+#include "base/fd.h"
+#include "base/log.h"
+#include "base/units.h"
+#include "client/config.h"
+#include "local/daemon_socket.h"
+#include "net/identity.h"
+
+namespace ahead {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using std::chrono::nanoseconds;
+
+constexpr std::pair kOldestKernel{6, 1};
+constexpr auto kServerPatience = 5s;
+
+class Findings {
+ public:
+  void fine(const std::string& what, const std::string& found) { print("ok", what, found, ""); }
+  void doubt(const std::string& what, const std::string& found, const std::string& remedy) {
+    print("warning", what, found, remedy);
+  }
+  void fault(const std::string& what, const std::string& found, const std::string& remedy) {
+    faults_++;
+    print("FAULT", what, found, remedy);
+  }
+
+  Status verdict() const {
+    if (faults_ == 0) return {};
+    return Error{EINVAL, concat(faults_, faults_ == 1 ? " fault" : " faults", " to mend")};
+  }
+
+ private:
+  static void print(const char* grade, const std::string& what, const std::string& found,
+                    const std::string& remedy) {
+    std::cout << std::left << std::setw(9) << grade << std::setw(13) << what << found << std::endl;
+    if (!remedy.empty()) std::cout << std::setw(22) << "" << remedy << std::endl;
+  }
+
+  int faults_ = 0;
+};
+
+nanoseconds now() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+bool can_filter_system_calls() {
+  const pid_t child = ::fork();
+  if (child == 0) {
+    sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+    const sock_fprog filter{.len = 1, .filter = &allow};
+    ::_exit(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) ||
+            ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+  }
+  int status = 0;
+  return child > 0 && ::waitpid(child, &status, 0) == child && status == 0;
+}
+
+void check_kernel(Findings& findings) {
+  utsname kernel{};
+  ::uname(&kernel);
+  std::pair version{0, 0};
+  char dot = 0;
+  std::istringstream(kernel.release) >> version.first >> dot >> version.second;
+  const std::string found = concat("Linux ", kernel.release);
+  if (!can_filter_system_calls()) {
+    findings.fault(
+        "kernel", found + " refuses seccomp filters, which `ahead run` needs",
+        "Use a kernel with CONFIG_SECCOMP_FILTER, outside any sandbox that forbids them.");
+  } else if (version < kOldestKernel) {
+    findings.doubt("kernel", found + " is older than Debian 12's", "Upgrade to 6.1 or later.");
+  } else {
+    findings.fine("kernel", found + ", with seccomp filters");
+  }
+}
+
+void check_fuse(Findings& findings) {
+  if (const auto device = open_file("/dev/fuse", O_RDWR); !device) {
+    findings.fault("FUSE", device.error().message,
+                   device.error().code == EACCES
+                       ? "Ask an administrator to give it Debian's usual mode, 0666."
+                       : "As root, run `modprobe fuse`; a container must be given the device.");
+  } else if (::geteuid() != 0 && ::access("/usr/bin/fusermount3", X_OK) != 0) {
+    findings.fault("FUSE", "fusermount3 is missing", "Install the package fuse3.");
+  } else {
+    findings.fine("FUSE", "/dev/fuse opens");
+  }
+}
+
+std::shared_ptr<Tls> check_credentials(Findings& findings, const std::string& folder) {
+  const std::string renew = "Ask an administrator for new ones, from `ahead user add`.";
+  const auto tls = Tls::load(folder);
+  if (!tls) {
+    findings.fault("credentials", tls.error().message, "Check this machine's date. " + renew);
+    return nullptr;
+  }
+  const Principal& self = (*tls)->self();
+  const std::string found =
+      concat(self.name, " (", format_identity(self.user), "), until ", format_date(self.expires));
+  std::error_code error;
+  const std::string key = folder + "/" + Credentials::kKeyFile;
+  const fs::perms shared = fs::perms::group_all | fs::perms::others_all;
+  if ((fs::status(key, error).permissions() & shared) != fs::perms::none) {
+    findings.fault("credentials", "the key is open to other users", "Run: chmod 600 " + key);
+  } else if (nanoseconds(self.expires) - now() < std::chrono::days(30)) {
+    findings.doubt("credentials", found, "They expire soon. " + renew);
+  } else if (self.user.uid != ::geteuid()) {
+    findings.doubt("credentials", concat(found, ", but you are ", ::geteuid(), " here"),
+                   "Your files will seem to be another's, which git and ssh refuse. " + renew);
+  } else {
+    findings.fine("credentials", found);
+  }
+  return *tls;
+}
+
+struct Probe {
+  Pong pong;
+  nanoseconds round_trip;
+  nanoseconds skew;  // how far the server's clock is ahead
+};
+
+Result<Probe> probe(std::shared_ptr<Tls> tls, const std::string& address) {
+  Remote remote(std::move(tls), address, kServerPatience);
+  AHEAD_TRY(remote.ping());  // this one pays for connecting
+  const nanoseconds sent = now();
+  const auto pong = remote.ping();
+  AHEAD_TRY(pong);
+  const nanoseconds round_trip = now() - sent;
+  return Probe{*pong, round_trip, nanoseconds(pong->now) - (sent + round_trip / 2)};
+}
+
+void check_clock(Findings& findings, const Probe& probe) {
+  if (abs(probe.skew) < probe.round_trip + 1s)
+    return findings.fine("clock", "agrees with the sequencer's");
+  findings.doubt("clock",
+                 concat(format_duration(abs(probe.skew)), probe.skew > 0s ? " behind" : " ahead of",
+                        " the sequencer's"),
+                 "Programs that compare file times with it will be misled. Run NTP on both.");
+}
+
+void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
+                   const std::vector<std::string>& servers) {
+  std::vector<std::future<Result<Probe>>> probes;
+  for (const std::string& server : servers) {
+    probes.push_back(std::async(std::launch::async, probe, tls, server));
+  }
+  std::optional<Probe> sequencer;
+  for (size_t i = 0; i < servers.size(); i++) {
+    const Result<Probe> found = probes[i].get();
+    if (!found && found.error().code == EACCES) {
+      return findings.fault("server", found.error().message,
+                            "Ask an administrator for new credentials for this cluster.");
+    }
+    if (!found) {
+      findings.doubt("server", found.error().message,
+                     "Check the address, that the server runs, and any firewall on the way.");
+      continue;
+    }
+    if (found->pong.epoch != 0) sequencer = *found;
+    findings.fine("server",
+                  concat(servers[i], " is ", format_duration(found->round_trip), " away; ",
+                         found->pong.epoch ? "it is the sequencer" : found->pong.reason));
+  }
+  if (sequencer) return check_clock(findings, *sequencer);
+  findings.fault("cluster", "no server that answers is the sequencer",
+                 "Most servers must be up. An administrator can run `ahead cluster status`.");
+}
+
+void check_daemon(Findings& findings, const ClientConfig& config) {
+  if (!DaemonSocket::connect(config.folder)) {
+    return findings.doubt("client", "its daemon is not running",
+                          "Run `systemctl --user enable --now ahead-client`, or `ahead client`.");
+  }
+  findings.fine("client", "its daemon is running, for " + config.mount);
+
+  std::error_code error;
+  if (const auto room = fs::space(config.folder, error).available; room < kGiB) {
+    findings.doubt("cache", concat("only ", format_size(room), " is free in ", config.folder),
+                   "Free some space, or set `folder` to another disk.");
+  }
+}
+
+Status doctor(const Arguments& arguments) {
+  Findings findings;
+  check_kernel(findings);
+  check_fuse(findings);
+  const auto config = ClientConfig::load(arguments.text("--config"));
+  if (!config) {
+    findings.fault("settings", config.error().message,
+                   "An administrator's `ahead user add` makes the folder for ~/.config/ahead.");
+    return findings.verdict();
+  }
+  if (const auto tls = check_credentials(findings, config->credentials)) {
+    check_servers(findings, tls, config->servers);
+  }
+  check_daemon(findings, *config);
+  return findings.verdict();
+}
+
+}  // namespace
+
+std::vector<Command> doctor_commands() {
+  return {{"doctor",
+           "Check the kernel, FUSE, credentials, servers and clock, and say how to mend each",
+           {{"--config FILE", "The client's TOML file", ClientConfig::kUsualFile}},
+           doctor}};
+}
+
+}  // namespace ahead

@@ -1,0 +1,23 @@
+#include "client/config.h"
+
+#include "config/config.h"
+
+namespace ahead {
+
+Result<ClientConfig> ClientConfig::load(const std::string& path) {
+  auto file = ConfigFile::open(path);
+  AHEAD_TRY(file);
+  ClientConfig config;
+  file->require_path("mount", config.mount);
+  file->require_path("folder", config.folder);
+  file->require("servers", config.servers);
+  file->require_path("credentials", config.credentials);
+  file->read("office_cache", config.office_cache);
+  file->read_size("cache_size", config.cache_bytes);
+  file->read("patience", config.patience);
+  if (config.servers.empty()) file->reject("servers", "must name at least one server");
+  AHEAD_TRY(file->finish());
+  return config;
+}
+
+}  // namespace ahead

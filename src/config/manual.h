@@ -1,0 +1,10 @@
+#pragma once
+
+#include "config/command_line.h"
+
+namespace ahead {
+
+// `manual` and `completion`, which describe the program as it is when they run.
+std::vector<Command> manual_commands(const Program& program);
+
+}  // namespace ahead

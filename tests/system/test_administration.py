@@ -1,0 +1,62 @@
+"""The doctor, the manual and the package."""
+import re
+
+import pytest
+from harness import BIN, ROOT, local
+
+
+def doctor(config, status=0, prefix=""):
+    return local(f"{prefix} {BIN}/ahead doctor --config {config}", status=status).output
+
+
+def test_the_doctor_finds_each_fault_and_no_other(lab):
+    client = lab.client("client")
+    config, key = client.folder / "client.toml", client.folder / "credentials/key.pem"
+    healthy = doctor(config)
+    assert re.findall(r"^ok +(\w+)", healthy, re.M) == ["kernel", "FUSE", "credentials", "server", "clock", "client"]
+
+    key.chmod(0o644)
+    assert f"chmod 600 {key}" in doctor(config, status=1)
+    key.chmod(0o600)
+
+    client.daemon("stop")
+    assert "not running" in doctor(config)
+    lab.server(1, "kill")
+    assert re.search("FAULT +cluster", doctor(config, status=1))
+
+    config.write_text(config.read_text() + "cach_size = '1GiB'\n")
+    assert "client.toml:5: unknown key 'cach_size'" in doctor(config, status=1)
+
+
+@pytest.mark.unsanitized
+def test_the_doctor_finds_a_wrong_clock(lab):
+    skewed = "LD_PRELOAD=/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1 FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=-300"
+    assert re.search(r"warning +clock +(299|300)\.\d s behind", doctor(lab.client("client").folder / "client.toml", prefix=skewed))
+
+
+def test_new_credentials_come_with_a_configuration_that_works(lab):
+    local(f"mkdir .config; {BIN}/ahead user add {lab.folder} erin --ids 1005:100:7 --out .config/ahead", lab.scratch)
+    report = local(f"{BIN}/ahead doctor", env={"HOME": str(lab.scratch)}).output
+    assert "erin (1005:100:7)" in report and "it is the sequencer" in report
+    assert "--ids" in local(f"{BIN}/ahead user add {lab.folder} no-such-user", lab.scratch, status=1).errors
+
+
+def test_completion_follows_the_commands():
+    def complete(line):
+        return local(f"""source <({BIN}/ahead completion); COMP_WORDS=(ahead {line}); COMP_CWORD=$((${{#COMP_WORDS[@]}} - 1))
+                         _ahead || true; echo "${{COMPREPLY[*]}}" """).output.split()
+
+    assert complete("cl") == ["client", "cluster"]
+    assert complete("user re") == ["revoke"]
+    assert complete("run --wait --max") == ["--max-undo"]
+    assert "bash" in complete("run -- bas")
+
+
+@pytest.mark.unsanitized
+def test_the_programs_work_as_the_package_lays_them_out(tmp_path):
+    local(f"{ROOT}/packaging/make-deb {BIN} .; dpkg-deb -x *.deb root", tmp_path)
+    assert "librocksdb" in local("dpkg-deb -f *.deb Depends", tmp_path).output
+    assert "ahead user revoke" in local("zcat root/usr/share/man/man1/ahead.1.gz", tmp_path).output
+    session = """PATH=$PWD/root/usr/bin:$PATH; ahead-lab up lab --servers 1 --owner $$; ahead-lab client lab c --rtt 0ms
+                 echo packaged >lab/c/mnt/file; cat lab/c/mnt/file; ahead-lab down lab"""
+    assert local(session, tmp_path).output == "packaged\n"

@@ -1,0 +1,80 @@
+"""The lab does what it says, since every other test believes it."""
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import BIN, eventually, local
+
+
+def is_alive(pid):
+    return local(f"ps -o stat= -p {pid}", status=None).output[:1] not in ("", "Z")
+
+
+def is_mounted(path):
+    return f" {path} " in Path("/proc/self/mounts").read_text()
+
+
+@pytest.mark.lab(servers=3)
+def test_down_leaves_nothing_even_of_paused_parts(lab):
+    client = lab.client("client")
+    groups = ",".join(str(lab.pid(part)) for part in ("keeper", "client", "server-1", "server-2", "server-3"))
+    processes = local(f"pgrep -g {groups}").output.split()
+    assert len(processes) >= 8  # with the etcd members
+    lab.server("all", "pause")
+    client.daemon("pause")
+    lab.down()
+    assert not any(map(is_alive, processes))
+    assert not is_mounted(client.mount)
+
+
+def test_a_lab_ends_with_its_owner(tmp_path):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as owner:
+        local(f"{BIN}/ahead-lab up lab --servers 1 --owner {owner.pid}; {BIN}/ahead-lab client lab c --rtt 0ms", tmp_path)
+        pids = [path.read_text().split()[0] for path in tmp_path.glob("lab/*/pid")]
+    eventually(lambda: not any(map(is_alive, pids)))
+    assert len(pids) == 3 and not is_mounted(tmp_path / "lab/c/mnt")
+
+
+@pytest.mark.lab(servers=3)
+def test_no_server_is_reached_around_the_link(lab):
+    client, witness = lab.client("client"), lab.client("witness")
+    client.link("--cut")
+    job = client.start_plain("mkdir made")
+    lab.server("leader", "kill")
+    witness.plain("mkdir after-failover")
+    time.sleep(3)  # a client follows a redirection to an address that it was not given after a while
+    assert os.listdir(witness.mount) == ["after-failover"]
+    client.link("--heal")
+    job.finish()
+    assert (witness.mount / "made").is_dir()
+
+
+def test_a_one_way_cut_passes_requests_but_no_answers(lab):
+    client, witness = lab.client("client"), lab.client("witness")
+    with open(client.mount / "file", "wb", buffering=0) as file:
+        file.write(b"sent")
+        client.link("--cut-down")
+        before = client.wire_bytes()
+        job = client.start_plain("sync /dev/stdin", stdin=file)
+        eventually(lambda: client.wire_bytes()[0] > before[0])
+        witness.plain("mkdir news")
+        assert client.wire_bytes()[1] == before[1] and job.process.poll() is None
+        client.link("--heal")
+        job.finish()
+
+
+def test_a_killed_client_starts_again(lab):
+    client = lab.client("client")
+    client.plain("echo kept >file")
+    client.daemon("kill")
+    client.daemon("start")
+    assert client.plain("cat file").output == "kept\n"
+
+
+@pytest.mark.parametrize("words, complaint", [
+    ("client {} a --rtt 60", "not a duration"), ("client {} ../a", "only letters"), ("link {} ghost --cut", "no client named"),
+    ("server {} 2 kill", "from 1 to 1"), ("server {} 1 melt", "not an action"), ("up {}", "not empty"), ("down {}/x", "not a lab")])
+def test_mistakes_are_explained(lab, words, complaint):
+    assert complaint in local(f"{BIN}/ahead-lab {words.format(lab.folder)}", status=1).errors

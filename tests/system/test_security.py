@@ -1,0 +1,171 @@
+"""Who is kept out: strangers, revoked users, users without permission, and a machine's other users."""
+import os
+import shutil
+import socket
+import ssl
+import subprocess
+
+import pytest
+from harness import BIN, eventually, local
+
+ALICE, BOB, NOBODY = "1001:1001:500", "1002:1002", 65534
+PATIENCE = ['patience = "3s"']
+
+
+def ahead(arguments, status=0):
+    return local(f"{BIN}/ahead {arguments}", status=status)
+
+
+def address_of(lab, server, offset=0):
+    """The ports after the clients' are for peers and etcd."""
+    host, port = lab.server_config(server)["listen"].rsplit(":", 1)
+    return host, int(port) + offset
+
+
+def connect(address, credentials=None, newest=ssl.TLSVersion.TLSv1_3):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode, context.maximum_version = False, ssl.CERT_NONE, newest
+    if credentials:
+        context.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+    return context.wrap_socket(socket.create_connection(address, timeout=30))
+
+
+def frame(body, flags=2):
+    return len(body).to_bytes(2, "little") + bytes([flags]) + body
+
+
+def answers(address, credentials, question=frame(b"\1\0"), **options):
+    """By default the question is a Ping."""
+    try:
+        with connect(address, credentials, **options) as connection:
+            connection.sendall(question)
+            return connection.recv(100) != b""
+    except (ssl.SSLError, ConnectionError):
+        return False
+
+
+def test_a_stranger_is_kept_out(lab):
+    member = lab.client("member").folder / "credentials"
+    ahead(f"cluster init {lab.scratch}/other localhost")
+    ahead(f"user add {lab.scratch}/other root --ids 0:0 --out {lab.scratch}/stranger")
+    stranger = lab.scratch / "stranger/credentials"
+    server = address_of(lab, 1)
+
+    assert answers(server, member)
+    assert not answers(server, stranger)
+    assert not answers(server, None)
+    assert not answers(server, member, newest=ssl.TLSVersion.TLSv1_2)
+
+    shutil.copy(member / "servers-ca.pem", stranger)
+    config = lab.scratch / "stranger/client.toml"
+    config.write_text("servers = ['%s:%d']\ncredentials = 'credentials'\nmount = 'mnt'\nfolder = 'state'" % server)
+    assert "not issued by this cluster" in ahead(f"client --config {config}", status=1).errors
+
+
+def test_a_user_cannot_certify_another(lab):
+    alice = lab.client("alice", user=ALICE).folder / "credentials"
+    local(f"""openssl req -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -subj /CN=root/description=0:0 |
+              openssl x509 -req -CA {alice}/cert.pem -CAkey {alice}/key.pem -set_serial 7 >cert.pem
+              cat {alice}/cert.pem >>cert.pem""", lab.scratch)
+    assert not answers(address_of(lab, 1), lab.scratch)
+
+
+@pytest.mark.lab(servers=3)
+def test_a_user_cannot_reach_etcd_or_pose_as_a_peer(lab):
+    root, server = lab.client("root", user="0:0").folder / "credentials", lab.folder / "server-2/credentials"
+    for offset in 2, 3:
+        request = b"GET /version HTTP/1.0\r\n\r\n"
+        assert answers(address_of(lab, 1, offset), server, request)
+        assert not answers(address_of(lab, 1, offset), root, request)
+        assert not answers(address_of(lab, 1, offset), None, request)
+    assert not answers(address_of(lab, 1, 1), root, b"")  # closed before it has said anything
+
+
+@pytest.mark.lab(servers=3)
+def test_a_revoked_user_is_kept_out_of_every_server_for_good(lab):
+    keeper, leaver = lab.client("keeper"), lab.client("leaver", settings=PATIENCE)
+    leaver.plain("echo before >file; cat file")
+    idle = [connect(address_of(lab, server), leaver.folder / "credentials") for server in (1, 2, 3)]
+    for connection in idle:
+        connection.sendall(frame(b"\1\0"))
+        assert connection.recv(1000)
+
+    ahead(f"user revoke {lab.folder} leaver")
+    assert [connection.recv(1000) for connection in idle] == [b""] * 3
+    assert leaver.plain("cat file", status=1).output == ""
+    leaver.plain("echo after >file", status=1)
+    assert "revoked" in ahead(f"doctor --config {leaver.folder}/client.toml", status=1).output
+    standing = {line.split()[0]: line.split()[2] for line in ahead(f"user list {lab.folder}").output.splitlines()}
+    assert standing == {"keeper": "until", "leaver": "revoked"}
+
+    for which, action in (("2", "wipe"), ("2", "start"), ("all", "kill"), ("all", "start")):
+        lab.server(which, action)
+    assert keeper.plain("cat file").output == "before\n"
+    sequencer = address_of(lab, lab.leader())
+    assert not answers(sequencer, leaver.folder / "credentials")
+    for server in 1, 2, 3:  # a follower knows once it has caught up, and until then answers only Pings
+        eventually(lambda: answers(address_of(lab, server), keeper.folder / "credentials")
+                   and not answers(address_of(lab, server), leaver.folder / "credentials"))
+
+
+def test_the_certificate_decides_what_a_user_may_do(lab):
+    """Every daemon here runs as the same user of this machine, who may well be root."""
+    lab.client("owner").plain("chmod 1777 .")
+    alice, bob, carol = (lab.client(name, user=ids) for name, ids in (("alice", ALICE), ("bob", BOB), ("carol", "1003:1003:500")))
+    alice.plain("""umask 077; mkdir private; echo tapeout-alpha >private/plan; chmod 644 private/plan; echo tapeout-beta >secret
+                   echo tapeout-gamma >team; chgrp 500 team; chmod 640 team; echo open >public; chmod 644 public""")
+    assert alice.plain("stat -c %u:%g secret").output == "1001:1001\n"
+    assert carol.plain("cat team").output == "tapeout-gamma\n"
+    assert bob.plain("cat public").output == "open\n"
+
+    inode = alice.plain("stat -c %i private/plan").output.strip()
+    for attempt in ("cat secret", "cat team", "ls private", "cat private/plan", f"cat .ahead-inodes/{inode}", "echo x >>public",
+                    "rm -f public", "mv public mine", "chmod 666 secret", "chown 1002 secret", "touch mine; chown 0 mine"):
+        refused = bob.plain(attempt, status=None)
+        assert refused.status != 0 and refused.output == "", attempt
+
+    alice.plain("echo tapeout-delta >>secret; echo changed >>public")
+    assert bob.plain("cat public").output == "open\nchanged\n"
+    in_cache = f"grep -rqaD skip %s {bob.folder}/state"
+    eventually(lambda: local(in_cache % "changed", status=None).status == 0)
+    local(in_cache % "tapeout", status=1)
+
+    alice.plain("chmod 600 public")
+    bob.plain("cat public", status=1)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_a_client_is_closed_to_the_other_users_of_its_machine(lab):
+    client = lab.client("client")
+    client.plain("echo secret >file; cat file")
+    state = client.folder / "state"
+    for folder in lab.folder.parent, lab.folder, client.folder, state:  # as with a careless home
+        folder.chmod(0o755)
+
+    def other_user_can(script):
+        return subprocess.run(["sh", "-c", script], user=NOBODY, group=NOBODY, extra_groups=[], cwd="/").returncode == 0
+
+    assert other_user_can(f"ls {state}")
+    assert not other_user_can(f"cat {client.mount}/file")
+    assert not other_user_can(f"cat {client.folder}/credentials/key.pem")
+    assert not other_user_can(f"ls /proc/{client.pid}/fd/")
+    assert not other_user_can(f"""/usr/bin/python3 -c 'import socket; socket.socket(socket.AF_UNIX).connect("{state}/socket")'""")
+    files = [path for path in state.rglob("*") if path.is_file()]
+    assert files and not any(other_user_can(f"head -c1 {path}") for path in files)
+
+
+@pytest.mark.parametrize("bad", [frame(b"\xff" * 50), frame(b"x", flags=0x80), frame(b"not zstd", flags=6),
+                                 frame(b"x" * 60000, flags=0) * 600], ids=["message", "flags", "compression", "size"])
+def test_bad_input_closes_only_that_connection(lab, bad):
+    client = lab.client("client")
+    bystander = connect(address_of(lab, 1), client.folder / "credentials")
+    with connect(address_of(lab, 1), client.folder / "credentials") as vandal:
+        try:
+            vandal.sendall(bad)
+            while vandal.recv(1000):
+                pass
+        except (ssl.SSLEOFError, ConnectionError):
+            pass
+    bystander.sendall(frame(b"\1\0"))
+    assert bystander.recv(1000)
+    assert client.plain("echo fine | tee file").output == "fine\n"
