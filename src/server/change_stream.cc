@@ -46,7 +46,7 @@ void ChangeStream::stop() {
 
 void ChangeStream::run() {
   pthread_setname_np(pthread_self(), "changes");
-  for (Clock::time_point last = Clock::now(), told_missed = last;;) {
+  for (Clock::time_point second = Clock::now();;) {
     Inbox inbox;
     {
       std::unique_lock lock(mutex_);
@@ -56,10 +56,12 @@ void ChangeStream::run() {
       std::swap(inbox, inbox_);
     }
     const Clock::time_point start = Clock::now();
-    const std::chrono::duration<double> passed = start - std::exchange(last, start);
-    credit_ =
-        std::min<double>(credit_ + passed.count() * kChangeBytesPerSecond, kChangeBytesPerSecond);
-
+    if (start >= second + 1s) {
+      second = start;
+      spent_ = 0;
+      spent_on_.clear();
+      tell_missed();
+    }
     for (const auto& [watcher, folders] : inbox.watches) update_watches(watcher, folders);
     Round round;
     for (Change& change : inbox.changes) merge(change, round);
@@ -67,7 +69,6 @@ void ChangeStream::run() {
     if (inbox.overflowed) {
       for (const auto& watcher : watchers_) note_missed(watcher.get());
     }
-    if (start > told_missed + 1s) told_missed = start, tell_missed();
     // The busier it is, the more each round merges.
     std::this_thread::sleep_for(std::clamp<Clock::duration>(Clock::now() - start, 1ms, 100ms));
   }
@@ -114,14 +115,8 @@ void ChangeStream::merge(Change& change, Round& round) {
 }
 
 void ChangeStream::announce(Round& round) {
-  // The cheapest go first, so that a hot folder cannot use up the others' share of the budget.
-  std::vector<std::pair<size_t, Ino>> order;
-  for (const auto& [folder, news] : round) {
-    order.emplace_back(news.inodes.size() * audiences_.at(folder).size(), folder);
-  }
-  std::ranges::sort(order);
   const auto state = store_.snapshot();
-  for (const auto& [cost, folder] : order) announce(*state, folder, round.at(folder));
+  for (auto& [folder, news] : round) announce(*state, folder, news);
 }
 
 void ChangeStream::announce(const State& state, Ino folder, News& news) {
@@ -132,7 +127,11 @@ void ChangeStream::announce(const State& state, Ino folder, News& news) {
   if (audience.empty()) return;
 
   const size_t items = news.inodes.size() + news.names.names.size();
-  const double spare = credit_ / audience.size() - (kMessageCost + items * kItemCost);
+  // One hot folder may not use up the budget of the others.
+  uint64_t& spent_here = spent_on_[folder];
+  const double credit = std::min(kChangeBytesPerSecond / 4.0 - spent_here,
+                                 static_cast<double>(kChangeBytesPerSecond) - spent_);
+  const double spare = credit / audience.size() - (kMessageCost + items * kItemCost);
   if (spare < 0 || items > kMostItems) {
     for (Watcher* const watcher : audience) note_missed(watcher);
     return;
@@ -147,7 +146,8 @@ void ChangeStream::announce(const State& state, Ino folder, News& news) {
       continue;
     }
     watcher->connection->send(*message);
-    credit_ -= kMessageCost + message->payload().size();
+    const uint64_t cost = kMessageCost + message->payload().size();
+    spent_ += cost, spent_here += cost;
     counters_.changes_sent++;
   }
 }

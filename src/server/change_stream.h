@@ -73,7 +73,9 @@ class ChangeStream {
   absl::flat_hash_set<std::shared_ptr<Watcher>> watchers_;
   absl::flat_hash_map<Ino, absl::flat_hash_set<Watcher*>> audiences_;
   absl::flat_hash_set<Watcher*> missed_;
-  double credit_ = kChangeBytesPerSecond;
+  // What this second has cost so far.
+  uint64_t spent_ = 0;
+  absl::flat_hash_map<Ino, uint64_t> spent_on_;
   std::thread thread_;
 };
 

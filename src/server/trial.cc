@@ -127,7 +127,8 @@ void Trial::touch(const Touch& touch, const Mutation& mutation) {
   auto& slot = ledger_.change(inode_key(touch.ino));
   InodeRow& row = created ? slot.emplace() : *slot;
   Inode& inode = row.inode;
-  touched_.try_emplace(touch.ino, inode.content_version);
+  Touched& touched = touched_.try_emplace(touch.ino, Touched{inode.content_version}).first->second;
+  touched.only_its_names &= touch.role == Touch::Role::folder;
   if (created ? !mutation.data.empty() : mutation.changes_bytes()) {
     drafts_.try_emplace(touch.ino, inode.content, inode.size).first->second.apply(mutation);
   }
@@ -169,11 +170,13 @@ Status Trial::finish() {
 
 Change Trial::describe(Judgement& judgement) {
   Change change;
-  for (const auto& [ino, previous] : touched_) {
+  for (const auto& [ino, touched] : touched_) {
     const InodeRow& row = *ledger_.find(ino);
     judgement.verdict.inodes.push_back(shown_to(user_, row.inode));
-    for (const Ino home : row.homes) change.inodes.push_back({home, ino, drafts_.contains(ino)});
     if (row.inode.is_folder()) change.inodes.push_back({ino, ino});
+    // Or all who watch /home would hear of every file made at the top of anybody's home.
+    if (touched.only_its_names) continue;
+    for (const Ino home : row.homes) change.inodes.push_back({home, ino, drafts_.contains(ino)});
   }
   for (const auto& [place, row] : names_) {
     const auto& [folder, name] = place;
@@ -181,7 +184,7 @@ Change Trial::describe(Judgement& judgement) {
       change.names.push_back({.folder = folder,
                               .kind = Names::Kind::changes,
                               .version = ledger_.find(folder)->inode.content_version,
-                              .previous = touched_.at(folder)});
+                              .previous = touched_.at(folder).content_version});
     }
     change.names.back().names.push_back({std::string(name), row.ino, row.type});
   }

@@ -33,6 +33,11 @@ class Trial final : private View {
   Change describe(Judgement& judgement);
 
  private:
+  struct Touched {
+    Version content_version = 0;  // before the batch
+    bool only_its_names = true;
+  };
+
   int get(Ino ino, Aspect relied_on, Inode& inode) override;
   int find(Ino folder, std::string_view name, Ino& found) override;
   int parent_of(Ino folder, Ino& parent) override;
@@ -55,7 +60,7 @@ class Trial final : private View {
   uint32_t guesses_ = 0;
   uint32_t mutations_ = 0;
   uint32_t last_mutation_ = 0;
-  absl::btree_map<Ino, Version> touched_;  // with the content_version that each had before
+  absl::btree_map<Ino, Touched> touched_;
   absl::flat_hash_map<Ino, Draft> drafts_;
   absl::btree_map<std::pair<Ino, std::string_view>, NameRow> names_;
   absl::btree_map<Ino, bool> locked_;
