@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
            doctor_commands(),
            cluster_commands(),
            user_commands(),
+           share_commands(),
            manual_commands(program),
        }) {
     program.commands.insert(program.commands.end(), family.begin(), family.end());

@@ -1,4 +1,4 @@
-// Talking to the servers from a command, which can afford to block.
+// Talking to one particular server from a command, which can afford to block.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -16,15 +16,7 @@ class Remote {
   // `patience` is for each silence.
   Remote(std::shared_ptr<Tls> tls, const std::string& address, Duration patience);
 
-  // Tries the servers in turn until one welcomes it, or `patience` is spent.
-  static Result<std::unique_ptr<Remote>> find_sequencer(const std::shared_ptr<Tls>& tls,
-                                                        const std::vector<std::string>& servers,
-                                                        Duration patience);
-
   Result<Pong> ping();
-  Result<Welcome> greet();
-  // For a question that has one Reply, whose error is returned as an Error.
-  Result<Reply> ask(Request::Question question);
 
  private:
   template <class Answer>

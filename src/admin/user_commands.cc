@@ -4,8 +4,8 @@
 #include <iomanip>
 #include <iostream>
 
+#include "admin/cluster_folder.h"
 #include "admin/commands.h"
-#include "admin/remote.h"
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
@@ -16,23 +16,6 @@
 
 namespace ahead {
 namespace {
-
-std::string authority_of(const Arguments& arguments) {
-  return arguments.text("DIR") + "/authority";
-}
-
-Result<std::vector<std::string>> client_addresses(const Arguments& arguments) {
-  const std::string folder = arguments.text("DIR") + "/addresses/";
-  auto servers = list_folder(folder);
-  AHEAD_TRY(servers);
-  std::ranges::sort(*servers);
-  for (std::string& server : *servers) {
-    const auto address = read_file(folder + server);
-    AHEAD_TRY(address);
-    server = address->substr(0, address->find('\n'));
-  }
-  return servers;
-}
 
 std::string client_config(const std::vector<std::string>& servers) {
   std::string text = "servers = [\n";
@@ -62,20 +45,6 @@ Status add(const Arguments& arguments) {
   std::cout << "The folder " << out << " lets its holder act as " << name << " ("
             << format_identity(*user) << "). Give it to them alone, as ~/.config/ahead.\n";
   return {};
-}
-
-Result<std::unique_ptr<Remote>> reach_as_administrator(const Arguments& arguments) {
-  const auto servers = client_addresses(arguments);
-  AHEAD_TRY(servers);
-  const auto patience = arguments.duration("--patience");
-  AHEAD_TRY(patience);
-  const auto authority = Authority::load(authority_of(arguments));
-  AHEAD_TRY(authority);
-  const auto credentials = authority->issue_server("administrator", {});
-  AHEAD_TRY(credentials);
-  const auto tls = Tls::create(*credentials);
-  AHEAD_TRY(tls);
-  return Remote::find_sequencer(*tls, *servers, *patience);
 }
 
 Status revoke(const Arguments& arguments) {

@@ -219,12 +219,38 @@ struct Revoke {
   AHEAD_FIELDS(serial)
 };
 
+// Only for root. As a FetchTree of the whole share at one moment, with Reply::all_xattrs.
+struct FetchBackup {
+  AHEAD_FIELDS()
+};
+
+struct XattrsOf {
+  Ino ino{};
+  std::string bytes;
+
+  AHEAD_FIELDS(ino, bytes)
+};
+
+// Only for root. Each Reply has the findings for a further part of the share, all at one moment.
+struct CheckShare {
+  AHEAD_FIELDS()
+};
+
+struct Findings {
+  uint64_t inodes = 0;
+  uint64_t content_bytes = 0;
+  std::vector<std::string> problems;
+
+  AHEAD_FIELDS(inodes, content_bytes, problems)
+};
+
 // The answer shows everything that was saved before the request arrived. Requests are answered in
 // any order, and may see batches that were sent after them. The session then watches what it was
 // told about.
 struct Request {
-  using Question = std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent,
-                                FetchXattrs, TestLock, FetchSpace, LeaseInos, Revoke>;
+  using Question =
+      std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent, FetchXattrs,
+                   TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare>;
 
   uint64_t id = 0;
   Question question;
@@ -244,15 +270,11 @@ struct Reply {
   std::optional<Lock> conflict;
   std::optional<Space> space;
   std::optional<Ino> lease;  // its first number
+  std::vector<XattrsOf> all_xattrs;
+  std::optional<Findings> findings;
 
-  AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease)
-};
-
-// Ends a long answer early. Its last Reply still comes, with ECANCELED if it was cut short.
-struct Cancel {
-  uint64_t id = 0;
-
-  AHEAD_FIELDS(id)
+  AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
+               findings)
 };
 
 // Watches folders that the client has cached from earlier. Unanswered.
@@ -272,7 +294,7 @@ struct Changes {
 };
 
 // Hello and Refusal keep their places and first fields in every version.
-using ToServer = std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Cancel, Watch>;
+using ToServer = std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch>;
 using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes>;
 
 }  // namespace ahead

@@ -72,8 +72,6 @@ void Attendant::receive(std::string bytes) {
     return greet(*hello, std::move(ticket));
   } else if (!welcomed_) {
     return refuse("a message came before the welcome");
-  } else if (const auto* cancelled = std::get_if<Cancel>(&*message)) {
-    cancel(cancelled->id);
   } else if (const auto* watched = std::get_if<Watch>(&*message)) {
     watch(watched->folders);
   } else if (auto* request = std::get_if<Request>(&*message);
@@ -177,12 +175,6 @@ void Attendant::queue_fetch(Request request, Ticket ticket) {
   });
 }
 
-void Attendant::cancel(uint64_t id) {
-  for (Jobs& jobs : jobs_) {
-    for (Job& job : jobs.all) job.cancelled |= job.request.id == id;
-  }
-}
-
 void Attendant::run_fetches() {
   for (const bool bulk : {false, true}) {
     Jobs& jobs = jobs_[bulk];
@@ -191,29 +183,16 @@ void Attendant::run_fetches() {
       if (jobs.running == kMaxFetchesAtOnce) break;
       if (!std::exchange(job->ready, false)) continue;
       jobs.running++;
-      asio::post(services_.readers, [self = shared_from_this(), job, cancelled = job->cancelled] {
-        self->read_reply(job, cancelled);
-      });
+      asio::post(services_.readers, [self = shared_from_this(), job] { self->read_reply(job); });
     }
   }
 }
 
 // On a reader's thread.
-void Attendant::read_reply(JobRef job, bool cancelled) {
+void Attendant::read_reply(JobRef job) {
   const Request& request = job->request;
-  Reply reply;
-  if (cancelled) {
-    reply.error = ECANCELED;
-  } else if (std::holds_alternative<FetchSpace>(request.question)) {
-    reply.space = services_.store.space();
-  } else {
-    if (!job->fetch) {
-      job->snapshot = services_.store.snapshot();
-      job->fetch =
-          std::make_unique<Fetch>(*job->snapshot, connection_->peer().user, request.question);
-    }
-    reply = job->fetch->next();
-  }
+  if (!job->answer) job->answer = begin_answer(services_.store, caller_->user, request.question);
+  Reply reply = job->answer();
   if (!services_.store.latest().sound()) return close();
   reply.id = request.id;
   const bool more = reply.more, bulk = request.bulk;

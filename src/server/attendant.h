@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "server/fetch.h"
+#include "server/answer.h"
 #include "server/services.h"
 
 namespace ahead {
@@ -28,10 +28,8 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   struct Job {
     Request request;
     Ticket ticket;
-    std::unique_ptr<State> snapshot;
-    std::unique_ptr<Fetch> fetch;
+    Answer answer;
     bool ready = false;  // the epoch is confirmed, and no reader has it
-    bool cancelled = false;
   };
   struct Jobs {
     std::list<Job> all;  // oldest first
@@ -48,9 +46,8 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   void closed();
 
   void queue_fetch(Request request, Ticket ticket);
-  void cancel(uint64_t id);
   void run_fetches();
-  void read_reply(JobRef job, bool cancelled);
+  void read_reply(JobRef job);
   void watch(const std::vector<Ino>& folders);
 
   Ticket issue_ticket(size_t bytes);

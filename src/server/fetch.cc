@@ -84,6 +84,12 @@ void Fetch::begin(const FetchXattrs& question) {
   if (auto xattrs = state_.get(xattrs_key(question.ino))) reply_.xattrs = std::move(xattrs->bytes);
 }
 
+void Fetch::begin(const FetchBackup&) {
+  if (!user_.is_root()) return void(reply_.error = EACCES);
+  begin(FetchTree{{Ino::root}, UINT64_MAX, UINT64_MAX});
+  everything_ = true;
+}
+
 Reply Fetch::next() {
   bool more = true;
   while (more && reply_bytes_ < kReplyTargetBytes) more = state_.sound() && step();
@@ -140,7 +146,7 @@ void Fetch::step_listing() {
     listing.silent ? void(reply_bytes_++) : count(name.name.size() + 6);
     if (!listing.searchable) continue;
     children.push_back(name.ino);
-    if (descends_ && name.type == DT_DIR && unvisited_.size() < kMaxUnvisited) {
+    if (descends_ && name.type == DT_DIR && (everything_ || unvisited_.size() < kMaxUnvisited)) {
       unvisited_.push_back(name.ino);
     }
   }
@@ -186,7 +192,7 @@ bool Fetch::step_tree() {
   const bool silent = have_.contains(ino);
   // A listing is sent whole, so a huge folder waits until it is asked for by itself.
   if (readable && !silent && found_any_ &&
-      row->inode.size * kInodeBytes > budget_ - spent_ + kReplyTargetBytes) {
+      row->inode.size * kInodeBytes > std::max(budget_ - spent_, kReplyTargetBytes)) {
     return false;
   }
   unvisited_.pop_front();
@@ -233,6 +239,11 @@ void Fetch::tell(const Inode& inode) {
   reply_.facts.inodes.push_back(shown_to(user_, inode));
   count(kInodeBytes);
   if (inode.is_symlink()) want_chunk(inode);
+  if (!everything_ || !inode.has_xattrs) return;
+  if (auto row = state_.get(xattrs_key(inode.ino))) {
+    count(row->bytes.size());
+    reply_.all_xattrs.push_back({inode.ino, std::move(row->bytes)});
+  }
 }
 
 void Fetch::tell_with_content(const Inode& inode) {

@@ -38,6 +38,7 @@ class Fetch {
   void begin(const FetchTree& question);
   void begin(const FetchContent& question);
   void begin(const FetchXattrs& question);
+  void begin(const FetchBackup& question);
   void begin(const auto&) { reply_.error = EINVAL; }
 
   // Each does a bounded piece of what is left.
@@ -67,6 +68,7 @@ class Fetch {
   uint64_t budget_ = UINT64_MAX;
   uint64_t spent_ = 0;
   bool descends_ = false;
+  bool everything_ = false;
   absl::flat_hash_set<Ino> have_, skip_;
 
   // What is left, in the order in which it is done.

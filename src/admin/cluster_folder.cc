@@ -1,0 +1,42 @@
+#include "admin/cluster_folder.h"
+
+#include <algorithm>
+
+#include "base/durable.h"
+#include "base/fd.h"
+#include "net/authority.h"
+
+namespace ahead {
+
+std::string authority_of(const Arguments& arguments) {
+  return arguments.text("DIR") + "/authority";
+}
+
+Result<std::vector<std::string>> client_addresses(const Arguments& arguments) {
+  const std::string folder = arguments.text("DIR") + "/addresses/";
+  auto servers = list_folder(folder);
+  AHEAD_TRY(servers);
+  std::ranges::sort(*servers);
+  for (std::string& server : *servers) {
+    const auto address = read_file(folder + server);
+    AHEAD_TRY(address);
+    server = address->substr(0, address->find('\n'));
+  }
+  return servers;
+}
+
+Result<std::unique_ptr<DirectLink>> reach_as_administrator(const Arguments& arguments) {
+  const auto servers = client_addresses(arguments);
+  AHEAD_TRY(servers);
+  const auto patience = arguments.duration("--patience");
+  AHEAD_TRY(patience);
+  const auto authority = Authority::load(authority_of(arguments));
+  AHEAD_TRY(authority);
+  const auto credentials = authority->issue_server("administrator", {});
+  AHEAD_TRY(credentials);
+  const auto tls = Tls::create(*credentials);
+  AHEAD_TRY(tls);
+  return DirectLink::connect(*tls, *servers, *patience);
+}
+
+}  // namespace ahead

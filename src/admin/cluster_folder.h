@@ -1,0 +1,15 @@
+// For commands whose DIR is the folder that `ahead cluster init` made.
+#pragma once
+
+#include "client/direct_link.h"
+#include "config/command_line.h"
+
+namespace ahead {
+
+std::string authority_of(const Arguments& arguments);
+Result<std::vector<std::string>> client_addresses(const Arguments& arguments);
+
+// With a server's credentials, and so as root. The command must have --patience.
+Result<std::unique_ptr<DirectLink>> reach_as_administrator(const Arguments& arguments);
+
+}  // namespace ahead

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "admin/backup_file.h"
+#include "client/direct_link.h"
+
+namespace ahead {
+
+// Makes the backup's tree in an empty share, by ordinary mutations. It first reads the whole file,
+// so a damaged one changes nothing. Returns how many names it made.
+Result<uint64_t> restore(const BackupReader& backup, DirectLink& link);
+
+}  // namespace ahead

@@ -1,0 +1,115 @@
+#include "store/audit.h"
+
+#include <dirent.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/log.h"
+#include "content/walk.h"
+
+namespace ahead {
+namespace {
+
+constexpr size_t kRowsAtOnce = 1000;
+constexpr uint64_t kBytesAtOnce = 16 * kMiB;
+
+}  // namespace
+
+Findings Audit::next() {
+  const std::string from = std::exchange(cursor_, {});
+  size_t rows = 0;
+  state_.scan(prefix_of(table_), from, [&](std::string_view key, std::string_view value) {
+    if (rows++ == kRowsAtOnce || findings_.content_bytes > kBytesAtOnce) {
+      return cursor_ = key, false;
+    }
+    if (table_ == Table::names) {
+      check_name(Ino{number_of(key)}, state_.parse<NameRow>(value).value_or(NameRow{}));
+    } else if (const auto row = state_.parse<InodeRow>(value)) {
+      expect(row->inode.ino == Ino{number_of(key)}, row->inode.ino, "is under another's number");
+      check_inode(*row);
+    }
+    return true;
+  });
+  if (cursor_.empty() && std::exchange(table_, Table::names) == Table::names) {
+    done_ = true;
+    expect(state_.get(inode_key(Ino::root)).has_value(), Ino::root, "is missing");
+    if (unmatched_homes_ != 0) findings_.problems.push_back("names and links differ in number");
+  }
+  return std::exchange(findings_, {});
+}
+
+void Audit::check_inode(const InodeRow& row) {
+  const Inode& inode = row.inode;
+  findings_.inodes++;
+  expect(inode.has_xattrs == state_.get(xattrs_key(inode.ino)).has_value(), inode.ino,
+         "is wrong about having extended attributes");
+  if (inode.links == 0) {
+    expect(state_.get(orphan_key(row.kept_since, inode.ino)).has_value(), inode.ino,
+           "is removed, but would never be collected");
+  } else if (inode.ino != Ino::root) {
+    check_homes(row);
+  }
+  inode.is_folder() ? check_folder(inode) : check_content(inode);
+}
+
+void Audit::check_homes(const InodeRow& row) {
+  const Inode& inode = row.inode;
+  unmatched_homes_ += row.homes.size();
+  if (!inode.is_folder()) {
+    return expect(row.homes.size() == inode.links, inode.ino, "has the wrong number of links");
+  }
+  expect(row.homes == std::vector{inode.parent}, inode.ino, "has the wrong parent");
+  std::set<Ino> passed;
+  for (Ino at = inode.parent; at != Ino::root;) {
+    const auto above = state_.get(inode_key(at));
+    if (!above || above->inode.links == 0 || !passed.insert(at).second) {
+      return expect(false, inode.ino, "cannot be reached from the root");
+    }
+    at = above->inode.parent;
+  }
+}
+
+void Audit::check_folder(const Inode& folder) {
+  uint64_t names = 0, folders = 0;
+  state_.scan(name_key(folder.ino, ""), {}, [&](std::string_view, std::string_view value) {
+    names++;
+    folders += state_.parse<NameRow>(value).value_or(NameRow{}).type == DT_DIR;
+    return true;
+  });
+  expect(names == folder.size, folder.ino, "holds the wrong number of names");
+  expect(folder.links == 0 ? names == 0 : folder.links == 2 + folders, folder.ino,
+         "has the wrong number of links");
+}
+
+void Audit::check_content(const Inode& inode) {
+  TreeWalk walk(inode.content, inode.size);
+  while (const auto node = walk.next()) {
+    const auto bytes = state_.read(chunk_key(node->hash));
+    if (!bytes || hash_chunk(*bytes) != node->hash) {
+      return expect(false, inode.ino, concat("has lost its content at byte ", node->offset));
+    }
+    findings_.content_bytes += bytes->size();
+    if (node->height > 0) {
+      walk.enter(*node, *bytes);
+    } else {
+      expect(node->offset + bytes->size() <= inode.size, inode.ino, "has content past its end");
+    }
+  }
+}
+
+void Audit::check_name(Ino folder, const NameRow& name) {
+  unmatched_homes_--;
+  const auto holder = state_.get(inode_key(folder));
+  expect(holder && holder->inode.is_folder(), folder, "holds a name, but is no folder");
+  const auto row = state_.get(inode_key(name.ino));
+  if (!row || row->inode.links == 0) return expect(false, name.ino, "has a name, but is gone");
+  expect(IFTODT(row->inode.mode) == name.type, name.ino, "has a name of another type");
+  expect(std::ranges::count(row->homes, folder) > 0, name.ino, "has a name that it does not know");
+}
+
+void Audit::expect(bool holds, Ino ino, std::string_view otherwise) {
+  if (!holds) findings_.problems.push_back(concat("inode ", uint64_t(ino), " ", otherwise));
+}
+
+}  // namespace ahead

@@ -1,0 +1,81 @@
+#include "store/audit.h"
+
+#include <random>
+
+#include "server/rig.h"
+
+namespace ahead {
+namespace {
+
+struct AuditTest : Rig {
+  std::vector<std::string> problems() {
+    std::vector<std::string> all;
+    for (Audit audit(store->latest()); !audit.done();) {
+      for (const std::string& problem : audit.next().problems) all.push_back(problem);
+    }
+    return all;
+  }
+};
+
+TEST_F(AuditTest, RandomBatchesLeaveASoundShare) {
+  std::mt19937 random(1);
+  std::vector<Ino> folders = {Ino::root}, files = {Ino::none};
+  const auto any = [&](const auto& items) { return items[random() % std::size(items)]; };
+  const std::string_view names[] = {"a", "b", "c", "d", ""};
+  const std::string bytes(70'000, 'x');
+  for (int round = 0; round < 6000; round++) {
+    std::vector<Step> steps;
+    for (int left = 1 + random() % 2; left > 0; left--) {
+      Mutation mutation{.verb = Verb(random() % 9),
+                        .ino = any(files),
+                        .folder = any(folders),
+                        .name = any(names),
+                        .to_folder = any(folders),
+                        .to_name = any(names)};
+      if (mutation.verb == Verb::create) {
+        mutation.ino = ann.new_ino();
+        mutation.mode = (random() % 8 == 0 ? S_IFDIR : S_IFREG) | 0755;
+      } else {
+        mutation.flags = random() % 16 & random();
+        mutation.offset = mutation.length = random() % bytes.size();
+        mutation.data = std::string_view(bytes).substr(0, random() % 3000);
+      }
+      steps.push_back(mutation);
+    }
+    for (const Inode& inode : run(ann, steps).verdict.inodes) {
+      if (inode.version == 0) (inode.is_folder() ? folders : files).push_back(inode.ino);
+    }
+    if (round % 1000 == 999) pass_time(400 * kSecond);
+    if (round % 2500 == 2499) take_over();
+  }
+  EXPECT_GT(counters.batches_passed, 1000u);
+  EXPECT_EQ(problems(), std::vector<std::string>{});
+}
+
+TEST_F(AuditTest, AnyMissingRowIsFound) {
+  const Ino top = ann.new_ino(), file = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "top", top, S_IFDIR | 0755), create(top, "f", file),
+                           append(file, "x"), create(top, "", ann.new_ino()),
+                           Mutation{.verb = Verb::set_xattrs, .ino = file, .data = "y"}}));
+  const auto put = [&](const Row& row) {
+    EntryWriter entry;
+    entry.add(row);
+    ASSERT_TRUE(store->apply(store->applied() + 1, std::array{entry.finish()}));
+  };
+  int tried = 0;
+  for (const Table table :
+       {Table::chunks, Table::inodes, Table::names, Table::orphans, Table::xattrs}) {
+    store->snapshot()->scan(prefix_of(table), {}, [&](auto key, auto value) {
+      if (table == Table::inodes && decode<InodeRow>(value)->inode.links == 0) return true;
+      put({key});
+      EXPECT_FALSE(problems().empty()) << key;
+      put({key, value});
+      return ++tried > 0;
+    });
+  }
+  EXPECT_EQ(tried, 8);
+  EXPECT_TRUE(problems().empty());
+}
+
+}  // namespace
+}  // namespace ahead
