@@ -7,6 +7,7 @@ int main(int argc, char** argv) {
   Program program{"ahead", "AheadFS: a network file system whose programs run ahead of the server"};
   for (const auto& family : {
            delegated_commands(),
+           transfer_commands(),
            client_commands(),
            doctor_commands(),
            cluster_commands(),

@@ -38,6 +38,10 @@ inline constexpr int kOpenFileRefreshSeconds = 1;    // a file in use is checked
 inline constexpr unsigned kMaxMountThreads = 10000;  // one for each call that waits
 inline constexpr unsigned kIdleMountThreads = 64;
 
+// Import and export.
+inline constexpr size_t kTransferWindowBytes = 32 * kMiB;  // on their way at once
+inline constexpr size_t kTransferFoldersAtOnce = 512;
+
 // Protocol.
 inline constexpr size_t kBatchTargetBytes = 1 * kMiB;  // a batch is closed once it is this large
 inline constexpr size_t kMaxMessageBytes = 32 * kMiB;

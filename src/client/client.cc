@@ -103,6 +103,13 @@ class Daemon final : public Client {
     return buffer.size();
   }
 
+  Result<std::string> chunk(const Inode& file, const Hash& hash, uint64_t offset) override {
+    for (char byte;;) {
+      if (auto bytes = cache_->read_chunk(hash)) return bytes;
+      AHEAD_TRY(read_piece(file, offset, {&byte, 1}));
+    }
+  }
+
   Result<std::string> xattrs(Ino ino) override {
     auto reply = ask(FetchXattrs{ino});
     AHEAD_TRY(reply);

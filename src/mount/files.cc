@@ -1,5 +1,7 @@
 #include <fcntl.h>
 
+#include "content/walk.h"
+#include "files/blocks.h"
 #include "mount/operations.h"
 
 namespace ahead::mount {
@@ -135,6 +137,41 @@ Status allocate(Request& request, fuse_ino_t node, int mode, off_t offset, off_t
   return changes.empty() ? Status{} : change_bytes(request, ino, std::move(changes));
 }
 
+// Holes are whole blocks of zeros, however they were written.
+Result<uint64_t> find_edge(Client& client, const Inode& file, uint64_t offset, int whence) {
+  if (offset >= file.size) return Error{ENXIO};
+  TreeWalk walk(file.content, file.size, offset);
+  while (const std::optional<TreeNode> node = walk.next()) {
+    const uint64_t start = std::max(offset, node->offset);
+    if (whence == SEEK_HOLE && start > offset) break;
+    if (node->height > 0) {
+      const Result<std::string> index = client.chunk(file, node->hash, start);
+      AHEAD_TRY(index);
+      walk.enter(*node, *index);
+    } else if (whence == SEEK_DATA) {
+      return start;
+    } else {
+      offset = std::min(file.size, node->offset + kBlockBytes);
+    }
+  }
+  if (whence == SEEK_DATA) return Error{ENXIO};
+  return offset;
+}
+
+Status seek(Request& request, fuse_ino_t node, off_t offset, int whence, fuse_file_info*) {
+  Share& share = request.mount.share;
+  request.mount.handles.drain(ino_of(node));
+  for (;;) {
+    const Result<Inode> file = share.inode(ino_of(node));
+    AHEAD_TRY(file);
+    const Result<uint64_t> edge = find_edge(share.client(), *file, offset, whence);
+    if (!edge && edge.error().code == ESTALE) continue;
+    AHEAD_TRY(edge);
+    request.reply(fuse_reply_lseek, *edge);
+    return {};
+  }
+}
+
 }  // namespace
 
 Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) {
@@ -155,6 +192,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.flush = serve<flush>;
   operations.fsync = serve<synchronise>;
   operations.release = serve<release>;
+  operations.lseek = serve<seek>;
   operations.fallocate = serve<allocate>;
 }
 

@@ -80,7 +80,12 @@ bool goes_on(const Occurrence& place, const Lookup& lookup) {
 }  // namespace
 
 bool call_goes_on(std::span<const CallPath> paths, const Lookup& lookup) {
-  const std::vector<Occurrence> places = occurrences(paths, lookup.name);
+  std::vector<Occurrence> places = occurrences(paths, lookup.name);
+  // In `mv a/x b/x` the source comes first.
+  if (places.size() == 2 && places[1].rest.empty() && lookup.met != Lookup::Met::perhaps &&
+      (places[0].goal == Goal::rename_source || places[0].goal == Goal::link_source)) {
+    places.erase(places.begin() + (lookup.met == Lookup::Met::no));
+  }
   return !places.empty() &&
          std::ranges::all_of(places, [&](const Occurrence& at) { return goes_on(at, lookup); });
 }

@@ -14,6 +14,8 @@ struct Lookup {
   std::string_view name;
   Inode found;     // its `ino` is Ino::none if the name is absent
   Inode previous;  // what the look-up before it found
+  // Whether this call has already looked up a name that is spelt the same.
+  enum class Met : uint8_t { no, perhaps, yes } met{};
   // The folder that holds the name, and as many of those above it as are known.
   std::span<const Ino> lineage;
 };

@@ -12,7 +12,7 @@ void Walk::resume() {
   std::optional<SystemCall> call = caller_.system_call();
   if (call && call == call_) return;
   // Guesses that are open stay so if we merely failed to look.
-  if (call) open_.clear(), careful_ = false;
+  if (call) open_.clear(), met_.clear(), careful_ = false;
   call_ = std::move(call);
   paths_ = call_ ? call_->paths : std::vector<CallPath>{};
   found_ = {};
@@ -28,6 +28,7 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   name_ = name;
   Result<Inode> found = answer(folder, name);
   found_ = found ? *found : Inode{};
+  if (call_ && call_->paths.size() == 2) met_.emplace(name);
   if (!found) answer_ = found.error().code == ESTALE ? Answer::stale : Answer::none;
   return found;
 }
@@ -79,8 +80,10 @@ bool Walk::goes_on(const Inode& folder, std::string_view name, const Inode& foun
                           share_.cache().find_inode(at.parent, at);) {
     lineage.push_back(at.ino);
   }
-  return call_goes_on(paths_,
-                      {.name = name, .found = found, .previous = found_, .lineage = lineage});
+  const auto met = std::ranges::count(open_, name, &OpenGuess::name) > 0 ? Lookup::Met::yes
+                   : met_.contains(name)                                 ? Lookup::Met::perhaps
+                                                                         : Lookup::Met::no;
+  return call_goes_on(paths_, {name, found, found_, met, lineage});
 }
 
 // A fresh answer cannot be wrong, so a name that keeps changing starves nobody.

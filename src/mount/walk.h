@@ -8,6 +8,7 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -59,7 +60,8 @@ class Walk {
   std::optional<SystemCall> call_;
   std::vector<CallPath> paths_;  // the call's, and the targets of the symlinks on the way
   std::vector<OpenGuess> open_;
-  bool careful_ = false;  // this is the walk after an ESTALE
+  std::set<std::string, std::less<>> met_;  // by this call, or by an earlier one just like it
+  bool careful_ = false;                    // this is the walk after an ESTALE
 
   // The latest look-up.
   Ino folder_{};

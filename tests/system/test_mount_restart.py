@@ -1,0 +1,55 @@
+"""The mount when its daemon or its server goes away."""
+import os
+import subprocess
+
+import pytest
+from harness import BIN, eventually
+
+
+def test_a_killed_daemon_frees_its_callers_and_starts_again(lab):
+    client = lab.client("client")
+    client.plain("echo saved > f")
+    writer = client.start_plain("echo started; exec cat /dev/zero > endless")
+    writer.read_line()
+    client.link("--cut")
+    reader = subprocess.Popen(["cat", client.mount / "f"])
+    client.daemon("kill")
+    assert writer.finish(None).status != 0 and reader.wait() != 0
+    client.link("--heal")
+
+    # Not through the lab, which would clear the dead mount itself.
+    with pytest.raises(OSError):
+        os.listdir(client.mount)
+    daemon = subprocess.Popen([BIN / "ahead", "client", "--config", client.folder / "client.toml"])
+    try:
+        assert eventually(lambda: os.path.exists(client.mount / "f"))
+        assert client.plain("cat f").output == "saved\n"
+    finally:
+        daemon.terminate()
+    assert daemon.wait() == 0
+    assert os.listdir(client.mount) == []
+
+
+def test_writes_outlast_a_killed_server_exactly_once(lab):
+    client, stop = lab.client("client", rtt="20ms"), lab.scratch / "stop"
+    job = client.start_plain(f"i=0; until [ -e {stop} ]; do echo $((++i)) >> log; echo $i; done")
+    reported = ""
+    for _ in range(3):
+        reported += "".join(job.read_line() for _ in range(5))
+        lab.server(1, "kill")
+        lab.server(1, "start")
+    stop.touch()
+    assert reported + job.finish().output == lab.client("fresh").plain("cat log").output
+
+
+def test_calls_fail_once_patience_runs_out_and_work_again_afterwards(lab):
+    client = lab.client("client", settings=['patience = "2s"'])
+    fd = os.open(client.mount / "f", os.O_CREAT | os.O_WRONLY)
+    lab.server(1, "kill")
+    os.write(fd, b"unsaved")
+    for call in lambda: os.close(fd), lambda: os.stat(client.mount / "f"):
+        with pytest.raises(OSError, match="Input/output"):
+            call()
+    lab.server(1, "start")
+    eventually(lambda: os.path.exists(client.mount / "f"))
+    assert client.plain("echo again > f; cat f").output == "again\n"

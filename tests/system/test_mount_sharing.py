@@ -1,0 +1,214 @@
+"""What one client has closed, another sees at once. The reader's link is slow, so that its cache
+is still stale when it looks."""
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import struct
+import subprocess
+
+import pytest
+from harness import eventually
+
+SLOW = "200ms"
+
+
+def outcome(function, *arguments):
+    try:
+        return function(*arguments)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+
+
+@pytest.fixture
+def clients(lab):
+    return lab.client("near"), lab.client("far")
+
+
+def read(path):
+    with open(path) as file:
+        return file.read()
+
+
+def create(path):
+    open(path, "w").close()
+
+
+def open_path(path):
+    os.close(os.open(path, os.O_PATH))
+
+
+CHANGES = {
+    "content with the same size and time": ("cp -p a/b/f old; printf new > a/b/f; touch -r old a/b/f", read, "a/b/f", "new"),
+    "a new name": ("printf new > a/b/g", read, "a/b/g", "new"),
+    "a removed name": ("rm a/b/f", read, "a/b/f", "ENOENT"),
+    "a size": ("printf more >> a/b/f", os.path.getsize, "a/b/f", 7),
+    "a listing": ("rm a/b/f", os.listdir, "a/b", []),
+    "a replaced ancestor": ("mkdir -p n/b; printf new > n/b/f; mv a o; mv n a", read, "a/b/f", "new"),
+    "an ancestor that became a symlink": ("mv a o; ln -s o a", read, "a/b/f", "old"),
+    "a path that is only opened": ("mv a o", open_path, "a/b", "ENOENT"),
+    "a lock folder that is free again": ("rmdir a/lock", os.mkdir, "a/lock", None),
+    "a lock folder that is taken": ("mkdir a/taken", os.mkdir, "a/taken", "EEXIST"),
+    "creating in a moved folder": ("mv a o", create, "a/b/g", "ENOENT"),
+    "creating what now exists": ("touch a/b/g", create, "a/b/g", None),
+    "removing from a moved folder": ("mv a o", os.unlink, "a/b/f", "ENOENT"),
+}
+
+
+def test_no_answer_is_stale(lab, clients):
+    near, far = clients
+    for number in range(len(CHANGES)):
+        near.plain(f"mkdir -p {number}/a/{{b,lock}}; printf old > {number}/a/b/f")
+    far.plain("ls -lR; cat */a/b/f")
+    far.link("--rtt", SLOW)
+    for number, (what, (change, function, path, expected)) in enumerate(CHANGES.items()):
+        near.plain(change, cwd=str(number))
+        assert outcome(function, far.mount / str(number) / path) == expected, what
+
+
+def test_a_file_that_keeps_changing_starves_nobody(clients):
+    near, far = clients
+    near.plain("echo 0 > hot")
+    far.link("--rtt", SLOW)
+    near.start_plain("for ((i = 1; i < 20000; i++)); do echo $i > new; mv new hot; sleep 0.005; done")
+    seen = [int(read(far.mount / "hot")) for _ in range(4)]
+    assert seen == sorted(set(seen))
+
+
+def test_open_things_outlive_their_names(clients):
+    near, far = clients
+    near.plain("mkdir -p a/b; echo kept > a/b/f; echo here > a/b/g")
+    folder, file = os.open(far.mount / "a/b", os.O_RDONLY), os.open(far.mount / "a/b/f", os.O_RDWR)
+    near.plain("mv a moved; rm moved/b/f")
+    assert not (far.mount / "a").exists()
+    assert os.stat("g", dir_fd=folder).st_size == 5
+    os.mkdir("made", dir_fd=folder)
+    assert sorted(os.listdir(folder)) == sorted(os.listdir(near.mount / "moved/b")) == ["g", "made"]
+    os.pwrite(file, b"K", 0)
+    os.fsync(file)
+    assert (os.pread(file, 9, 0), os.fstat(file).st_nlink) == (b"Kept\n", 0)
+    os.close(file)
+    os.close(folder)
+
+
+def test_appends_from_two_clients_lose_nothing(clients):
+    jobs = [client.start_plain(f"for i in $(seq 300); do printf '%s %0100d\n' {client.name} $i; done >> log")
+            for client in clients]
+    for job in jobs:
+        job.finish()
+    lines = [line.split() for line in read(clients[0].mount / "log").splitlines()]
+    for client in clients:
+        assert [int(number) for name, number in lines if name == client.name] == list(range(1, 301))
+
+
+def test_a_reader_that_stays_open_sees_new_lines(clients):
+    near, far = clients
+    with open(near.mount / "log", "ab", buffering=0) as writer, open(far.mount / "log") as reader:
+        writer.write(b"news")
+        assert eventually(reader.read) == "news"
+
+
+def test_a_refused_write_is_reported_by_close(lab):
+    owner, other = lab.client("owner"), lab.client("other", user="4242:4242")
+    owner.plain("touch f; chmod 666 f")
+    fd = os.open(other.mount / "f", os.O_WRONLY)
+    owner.plain("chmod 644 f")
+    os.write(fd, b"refused")
+    assert outcome(os.close, fd) == "EACCES"
+    assert read(other.mount / "f") == ""
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_a_lock_guards_a_shared_mapping(clients, lock):
+    clients[0].plain("head -c 1 /dev/zero > count")
+    files = [open(client.mount / "count", "r+b") for client in clients]
+    mappings = [mmap.mmap(file.fileno(), 0) for file in files]
+    for turn in range(6):
+        mine, theirs, mapping = files[turn % 2], files[1 - turn % 2], mappings[turn % 2]
+        lock(mine, fcntl.LOCK_EX)
+        assert outcome(lock, theirs, fcntl.LOCK_SH | fcntl.LOCK_NB) == "EAGAIN"
+        assert mapping[0] == turn
+        mapping[0] += 1
+        mapping.flush()
+        lock(mine, fcntl.LOCK_UN)
+
+
+def test_range_locks(clients):
+    near, far = (os.open(client.mount / "f", os.O_CREAT | os.O_RDWR) for client in clients)
+    fcntl.lockf(near, fcntl.LOCK_EX, 10, 100)
+    fcntl.lockf(far, fcntl.LOCK_EX | fcntl.LOCK_NB, 100, 0)
+    held = fcntl.fcntl(far, fcntl.F_GETLK, struct.pack("hhqqi", fcntl.F_RDLCK, 0, 0, 0, 0))
+    assert struct.unpack("hhqqi", held)[:4] == (fcntl.F_WRLCK, 0, 100, 10)
+    os.close(os.dup(near))
+    fcntl.lockf(far, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    os.close(near)
+    os.close(far)
+
+
+def test_waiting_for_a_lock(clients):
+    near, far = clients
+    near.plain("echo 0 > count")
+    add = "for i in $(seq 15); do flock lock sh -c 'expr 1 + $(cat count) > new; mv new count'; done"
+    for job in [client.start_plain(add) for client in (near, far, far)]:
+        job.finish()
+    assert read(near.mount / "count") == "45\n"
+    with open(near.mount / "lock") as held:
+        fcntl.flock(held, fcntl.LOCK_EX)
+        far.plain("flock --timeout 0.2 lock true", status=1)
+
+
+def test_sqlite_from_two_clients(clients):
+    script = """/usr/bin/python3 -c "
+import sqlite3
+database = sqlite3.connect('db', timeout=200, isolation_level=None)
+database.execute('create table if not exists t (n)')
+for _ in range(20):
+    database.execute('insert into t select count(*) from t')
+print(*database.execute('select count(distinct n) from t').fetchone())" """
+    assert max(int(job.finish().output) for job in [client.start_plain(script) for client in clients]) == 40
+
+
+@pytest.mark.lab(settings=['lock_lease = "3s"'])
+def test_a_holder_that_was_cut_off_is_fenced(clients):
+    near, far = clients
+    holder = far.start_plain("""/usr/bin/python3 -Iuc "
+import fcntl, os
+fd = os.open('f', os.O_CREAT | os.O_RDWR)
+fcntl.flock(fd, fcntl.LOCK_EX)
+input('locked\\n')
+print(os.write(fd, b'from the old holder'))
+for call, *arguments in (os.fsync,), (os.write, b'x'), (os.pread, 1, 0), (os.ftruncate, 0):
+    try:
+        call(fd, *arguments)
+    except OSError as error:
+        print(error.errno)" """, stdin=subprocess.PIPE)
+    holder.read_line()
+    far.link("--cut")
+    print(file=holder.process.stdin, flush=True)
+    holder.read_line()
+    near.plain("flock f sh -c 'printf new > f'")
+    far.link("--heal")
+    assert holder.finish().output == f"{errno.EIO}\n" * 4
+    assert eventually(lambda: outcome(read, far.mount / "f") == "new")
+    assert read(near.mount / "f") == "new"
+
+
+def test_an_outage_can_be_interrupted_or_sat_out(clients):
+    far = clients[1]
+    far.plain("echo safe > f")
+    waiting = "import signal, sys; signal.signal(signal.SIGUSR1, lambda *_: 0); print(flush=True); sys.stdin.read()"
+    doomed, polite, patient = (
+        far.start_plain(f"exec /usr/bin/python3 -Ic '{waiting}; print(open(\"f\").read())'", stdin=subprocess.PIPE) for _ in range(3))
+    for job in doomed, polite, patient:
+        job.read_line()
+    far.link("--cut")
+    for job, number in (doomed, signal.SIGTERM), (polite, signal.SIGINT), (patient, signal.SIGUSR1):
+        job.process.stdin.close()
+        job.process.stdin = None
+        eventually(lambda: "request_wait" in read(f"/proc/{job.process.pid}/wchan"))
+        job.process.send_signal(number)
+    doomed.finish(-signal.SIGTERM)
+    assert "KeyboardInterrupt" in polite.finish(None).errors
+    far.link("--heal")
+    assert patient.finish().output == "safe\n\n"

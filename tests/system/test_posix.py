@@ -1,0 +1,28 @@
+"""Random calls have the same outcomes on the share as on local disk."""
+import os
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import local
+
+PROGRAM = Path(__file__).with_name("programs") / "random_calls.py"
+SEEDS, STEPS = range(int(os.environ.get("AHEAD_SEEDS", 3))), 1000
+
+
+@pytest.mark.parametrize("flags", [None], ids=["mount"])
+def test_random_calls_match_local_disk(lab, flags):
+    client = lab.client("client")
+
+    def transcript(run, seed):
+        # On another file system than either, so that both refuse to rename across.
+        with tempfile.TemporaryDirectory(dir="/dev/shm") as outside:
+            script = f"mkdir {seed}; /usr/bin/python3 {PROGRAM} {seed} {STEPS} {seed} {outside}"
+            return run(script).output.splitlines()
+
+    for seed in SEEDS:
+        expected = transcript(lambda script: local(script, lab.scratch), seed)
+        found = transcript(client.plain if flags is None else lambda script: client.run(script, *flags), seed)
+        assert len(expected) > STEPS
+        for theirs, ours in zip(found, expected, strict=True):
+            assert theirs == ours, f"seed {seed}"

@@ -1,0 +1,68 @@
+"""`ahead import` and `ahead export`."""
+import os
+
+import pytest
+from harness import BIN, eventually, local
+
+SAMPLE = """mkdir -p tree/{a/b,empty,closed}; cd tree
+    seq 100000 > a/b/long; : > nothing; echo 'odd' > $'a/new\nline'; cp /bin/true tool; chmod 4751 tool
+    truncate -s 1T sparse; echo middle | dd of=sparse bs=1M seek=5000 conv=notrunc status=none
+    ln a/b/long a/second; ln -s ../nowhere a/link; mkfifo pipe; echo inside > closed/f
+    /usr/bin/python3 -c 'import os; os.setxattr("a", "user.note", b"1"); os.setxattr("nothing", "user.note", b"2")'
+    [ $(id -u) != 0 ] || chown -h 4242:4343 a/link a/b
+    chmod 555 closed; touch -h -d '2001-02-03 04:05:06.123456789' a/link a/b/long a ."""
+
+DESCRIBE = """find . -printf '%p %y %m %U %G %T@ %l' ! -type d -printf ' %n %s' , -printf '\n' | sort
+    find . -type f ! -name sparse -print0 | sort -z | xargs -0 cksum
+    dd if=sparse bs=1M skip=5000 count=1 status=none | cksum
+    /usr/bin/python3 -c 'import os; print(os.getxattr("a", "user.note"), os.getxattr("nothing", "user.note"))'"""
+
+
+def ahead(lab, words, status=0):
+    return local(f"{BIN}/ahead {words}", lab.scratch, status=status)
+
+
+def test_a_tree_comes_back_as_it_went(lab):
+    first, second = lab.client("first", rtt="10ms"), lab.client("second")
+    local(SAMPLE, lab.scratch)
+    ahead(lab, f"import tree {first.mount}/deep/tree")
+    ahead(lab, f"export {second.mount}/deep/tree back")
+    expected = local(DESCRIBE, lab.scratch / "tree").output
+    assert second.plain(DESCRIBE, cwd="deep/tree").output == expected
+    assert local(DESCRIBE, lab.scratch / "back").output == expected
+    for again in f"import tree {first.mount}/deep/tree", f"export {second.mount}/deep/tree back":
+        assert "copied 0 B" in ahead(lab, again).output
+    local("chmod -R u+w .", lab.scratch)
+
+
+@pytest.mark.parametrize("verb", ["import", "export"])
+def test_an_interrupted_transfer_resumes(lab, verb):
+    size, near, slow = 60_000_000, lab.client("near"), lab.client("slow", mbit=100)
+    source, copy = (lab.scratch, near.mount) if verb == "import" else (near.mount, lab.scratch)
+    checksum = local(f"mkdir from; head -c {size} /dev/urandom | tee from/big | cksum", source).output
+    words = f"import from {slow.mount}/to" if verb == "import" else f"export {slow.mount}/from to"
+    job = near.start_plain(f"cd {lab.scratch}; exec {BIN}/ahead {words}")
+    eventually(lambda: (copy / "to/big").exists() and os.path.getsize(copy / "to/big") > size // 4)
+    slow.daemon("kill")
+    assert "daemon has stopped" in job.finish(1).errors
+    slow.link("--mbit", "0")
+    slow.daemon("start")
+    before = sum(slow.wire_bytes())
+    ahead(lab, words)
+    assert sum(slow.wire_bytes()) - before < size * 0.8
+    assert local("cksum < to/big", copy).output == checksum
+
+
+def test_what_differs_is_reported_and_kept(lab):
+    client = lab.client("client")
+    local("mkdir tree; echo ours > tree/f; echo new > tree/g", lab.scratch)
+    client.plain("echo theirs > f; echo extra > h")
+    assert "f: it exists and differs" in ahead(lab, f"import tree {client.mount}", 1).errors
+    assert client.plain("cat f g h").output == "theirs\nnew\nextra\n"
+    ahead(lab, f"import --overwrite tree {client.mount}")
+    assert client.plain("cat f g h").output == "ours\nnew\nextra\n"
+    client.plain(f"echo Ours > f; touch -r {lab.scratch}/tree/f f")
+    assert "f: it differs" in ahead(lab, f"import --verify-only tree {client.mount}", 1).errors
+    assert "not on an AheadFS mount" in ahead(lab, "import tree elsewhere", 1).errors
+    assert "not a folder" in ahead(lab, f"export {client.mount}/absent out", 1).errors
+    assert not any((lab.scratch / name).exists() for name in ("elsewhere", "out"))
