@@ -3,6 +3,7 @@ import errno
 import os
 import socket
 import stat
+import subprocess
 import urllib.request
 
 import pytest
@@ -34,7 +35,7 @@ def test_a_call_asks_the_server_once_however_deep_its_path(lab):
         lambda: os.rename(deep / "g", deep / "../g"), lambda: os.rmdir(deep / "../g"),
         lambda: os.link(deep / "f", deep / "h"), lambda: os.chmod(deep / "h", 0o600),
         lambda: os.truncate(deep / "h", 0), lambda: os.unlink(deep / "h"),
-        lambda: local("true", deep, env={"PWD": "", "OLDPWD": ""}),  # only its chdir counts
+        lambda: subprocess.run(["/bin/pwd", "-P"], cwd=deep, check=True),
     ]
     for number, call in enumerate(calls):
         before = questions(lab)
