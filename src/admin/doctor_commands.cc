@@ -12,7 +12,7 @@
 #include <iostream>
 
 #include "admin/commands.h"
-#include "admin/remote.h"
+#include "admin/probe.h"
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/units.h"
@@ -28,7 +28,6 @@ using namespace std::chrono_literals;
 using std::chrono::nanoseconds;
 
 constexpr std::pair kOldestKernel{6, 1};
-constexpr auto kServerPatience = 5s;
 
 class Findings {
  public:
@@ -127,22 +126,6 @@ std::shared_ptr<Tls> check_credentials(Findings& findings, const std::string& fo
   return *tls;
 }
 
-struct Probe {
-  Pong pong;
-  nanoseconds round_trip;
-  nanoseconds skew;  // how far the server's clock is ahead
-};
-
-Result<Probe> probe(std::shared_ptr<Tls> tls, const std::string& address) {
-  Remote remote(std::move(tls), address, kServerPatience);
-  AHEAD_TRY(remote.ping());  // this one pays for connecting
-  const nanoseconds sent = now();
-  const auto pong = remote.ping();
-  AHEAD_TRY(pong);
-  const nanoseconds round_trip = now() - sent;
-  return Probe{*pong, round_trip, nanoseconds(pong->now) - (sent + round_trip / 2)};
-}
-
 void check_clock(Findings& findings, const Probe& probe) {
   if (abs(probe.skew) < probe.round_trip + 1s)
     return findings.fine("clock", "agrees with the sequencer's");
@@ -156,7 +139,7 @@ void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
                    const std::vector<std::string>& servers) {
   std::vector<std::future<Result<Probe>>> probes;
   for (const std::string& server : servers) {
-    probes.push_back(std::async(std::launch::async, probe, tls, server));
+    probes.push_back(std::async(std::launch::async, probe_server, tls, server));
   }
   std::optional<Probe> sequencer;
   for (size_t i = 0; i < servers.size(); i++) {

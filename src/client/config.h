@@ -19,7 +19,8 @@ struct ClientConfig {
   std::string office_cache;            // "host:port", or empty
   uint64_t cache_bytes = 10 * kGiB;    // of disk, for content
   std::chrono::seconds patience{300};  // how long work waits for a server before it fails
-  std::string mount;                   // where the share appears
+  bool discover_servers = true;  // off where `servers` are tunnels, which must not be bypassed
+  std::string mount;             // where the share appears
 };
 
 }  // namespace ahead

@@ -177,7 +177,7 @@ void Link::on_close(Line& line, const Error& why) {
 }
 
 void Link::note_hint(const std::string& address) {
-  if (address.empty() || address == hint_) return;
+  if (!options_.discover_servers || address.empty() || address == hint_) return;
   hint_ = address;
   hinted_since_ = Clock::now();
 }

@@ -28,6 +28,7 @@ class Link {
     std::function<Status(const Welcome&)> on_welcome;
     std::function<void(Changes)> on_changes;
     std::function<void()> on_trouble;  // trouble() has changed
+    bool discover_servers = true;      // go to a sequencer that is not among `servers`
   };
 
   Link(asio::io_context& io, Options options);

@@ -67,6 +67,7 @@ Peers::Peers(const ClusterConfig& config, std::shared_ptr<Tls> tls, Report self)
 Status Peers::start(Service service) {
   service_ = std::move(service);
   const auto on_accept = [this](std::shared_ptr<Connection> connection) {
+    if (!connection->peer().is_server()) return connection->close(), Connection::Handlers{};
     return Connection::Handlers{
         .on_message = [=, this](std::string message) { on_call(connection, std::move(message)); },
         .on_drained = [] {},
@@ -158,7 +159,6 @@ void Peers::on_report(ServerId id, const Result<std::string>& body) {
 }
 
 void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string message) {
-  if (!connection->peer().is_server()) return connection->close();
   // The call borrows from these bytes.
   const auto bytes = std::make_shared<const std::string>(std::move(message));
   const auto call = decode<PeerCall>(*bytes);

@@ -94,6 +94,7 @@ Status add_client(const Lab& lab, const NewClient& client) {
 
   std::vector<std::string> lines = {
       "servers = " + toml_list(link->entrances),
+      "discover_servers = false",
       "credentials = 'credentials'",
       "folder = 'state'",
       "mount = 'mnt'",

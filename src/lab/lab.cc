@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/durable.h"
@@ -47,7 +48,12 @@ std::string toml_list(const std::vector<std::string>& items) {
 
 Status write_toml(const std::string& path, const std::vector<std::string>& lines) {
   std::string text;
-  for (const std::string& line : lines) text += line + "\n";
+  const auto key_of = [](const std::string& line) {
+    return line.substr(0, line.find_first_of(" ="));
+  };
+  for (auto line = lines.begin(); line != lines.end(); ++line) {
+    if (std::ranges::count(line + 1, lines.end(), key_of(*line), key_of) == 0) text += *line + "\n";
+  }
   return replace_file(path, text);
 }
 

@@ -43,7 +43,7 @@ struct Lab {
   std::vector<std::string> clients() const;
 };
 
-// For the TOML files that a lab writes.
+// For the TOML files that a lab writes. Of two lines with one key, the later counts.
 std::string toml_list(const std::vector<std::string>& items);
 Status write_toml(const std::string& path, const std::vector<std::string>& lines);
 

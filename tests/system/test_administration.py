@@ -25,7 +25,7 @@ def test_the_doctor_finds_each_fault_and_no_other(lab):
     assert re.search("FAULT +cluster", doctor(config, status=1))
 
     config.write_text(config.read_text() + "cach_size = '1GiB'\n")
-    assert "client.toml:5: unknown key 'cach_size'" in doctor(config, status=1)
+    assert "client.toml:6: unknown key 'cach_size'" in doctor(config, status=1)
 
 
 @pytest.mark.unsanitized

@@ -16,6 +16,15 @@ def is_mounted(path):
     return f" {path} " in Path("/proc/self/mounts").read_text()
 
 
+def start_once_cut(client, cut, script):
+    """Merely entering the share takes a round trip."""
+    job = client.start_plain(f"echo entered; read; {script}", stdin=subprocess.PIPE)
+    job.read_line()
+    client.link(cut)
+    print(file=job.process.stdin, flush=True)
+    return job
+
+
 @pytest.mark.lab(servers=3)
 def test_down_leaves_nothing_even_of_paused_parts(lab):
     client = lab.client("client")
@@ -40,8 +49,7 @@ def test_a_lab_ends_with_its_owner(tmp_path):
 @pytest.mark.lab(servers=3)
 def test_no_server_is_reached_around_the_link(lab):
     client, witness = lab.client("client"), lab.client("witness")
-    client.link("--cut")
-    job = client.start_plain("mkdir made")
+    job = start_once_cut(client, "--cut", "mkdir made")
     lab.server("leader", "kill")
     witness.plain("mkdir after-failover")
     time.sleep(3)  # a client follows a redirection to an address that it was not given after a while
@@ -53,16 +61,13 @@ def test_no_server_is_reached_around_the_link(lab):
 
 def test_a_one_way_cut_passes_requests_but_no_answers(lab):
     client, witness = lab.client("client"), lab.client("witness")
-    with open(client.mount / "file", "wb", buffering=0) as file:
-        file.write(b"sent")
-        client.link("--cut-down")
-        before = client.wire_bytes()
-        job = client.start_plain("sync /dev/stdin", stdin=file)
-        eventually(lambda: client.wire_bytes()[0] > before[0])
-        witness.plain("mkdir news")
-        assert client.wire_bytes()[1] == before[1] and job.process.poll() is None
-        client.link("--heal")
-        job.finish()
+    job = start_once_cut(client, "--cut-down", "mkdir made")
+    up, down = client.wire_bytes()
+    eventually(lambda: client.wire_bytes()[0] > up)
+    witness.plain("mkdir news")
+    assert client.wire_bytes()[1] == down and job.process.poll() is None
+    client.link("--heal")
+    job.finish()
 
 
 def test_a_killed_client_starts_again(lab):

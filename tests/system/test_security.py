@@ -83,7 +83,7 @@ def test_a_user_cannot_reach_etcd_or_pose_as_a_peer(lab):
 
 @pytest.mark.lab(servers=3)
 def test_a_revoked_user_is_kept_out_of_every_server_for_good(lab):
-    keeper, leaver = lab.client("keeper"), lab.client("leaver", settings=PATIENCE)
+    stayer, leaver = lab.client("stayer"), lab.client("leaver", settings=PATIENCE)
     leaver.plain("echo before >file; cat file")
     idle = [connect(address_of(lab, server), leaver.folder / "credentials") for server in (1, 2, 3)]
     for connection in idle:
@@ -92,19 +92,19 @@ def test_a_revoked_user_is_kept_out_of_every_server_for_good(lab):
 
     ahead(f"user revoke {lab.folder} leaver")
     assert [connection.recv(1000) for connection in idle] == [b""] * 3
-    assert leaver.plain("cat file", status=1).output == ""
-    leaver.plain("echo after >file", status=1)
+    assert local(f"cat {leaver.mount}/file", status=1).output == ""
+    local(f"echo after >{leaver.mount}/file", status=1)
     assert "revoked" in ahead(f"doctor --config {leaver.folder}/client.toml", status=1).output
     standing = {line.split()[0]: line.split()[2] for line in ahead(f"user list {lab.folder}").output.splitlines()}
-    assert standing == {"keeper": "until", "leaver": "revoked"}
+    assert standing == {"stayer": "until", "leaver": "revoked"}
 
     for which, action in (("2", "wipe"), ("2", "start"), ("all", "kill"), ("all", "start")):
         lab.server(which, action)
-    assert keeper.plain("cat file").output == "before\n"
+    assert stayer.plain("cat file").output == "before\n"
     sequencer = address_of(lab, lab.leader())
     assert not answers(sequencer, leaver.folder / "credentials")
     for server in 1, 2, 3:  # a follower knows once it has caught up, and until then answers only Pings
-        eventually(lambda: answers(address_of(lab, server), keeper.folder / "credentials")
+        eventually(lambda: answers(address_of(lab, server), stayer.folder / "credentials")
                    and not answers(address_of(lab, server), leaver.folder / "credentials"))
 
 

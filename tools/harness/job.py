@@ -5,6 +5,9 @@ import subprocess
 import tempfile
 import time
 
+# With vfork, a child that waits to enter a folder on the share would stop all our threads.
+subprocess._USE_VFORK = False
+
 
 class Job:
     """A bash script, started at once. finish() sets `output`, `errors`, `status` and `seconds`."""

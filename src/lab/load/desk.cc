@@ -14,7 +14,8 @@ Desk::Desk(Floor& floor, std::vector<std::string> servers)
                            [this](const Changes& changes) {
                              floor_.tally.header_changes_heard += std::ranges::count(
                                  changes.facts.inodes, floor_.sources.header(), &Inode::ino);
-                           }}) {
+                           },
+                       .discover_servers = false}) {
   link_.ask(LeaseInos{}, Lane::urgent, [this](const Reply& reply) {
     if (!reply.lease) return floor_.tally.note_mistake(link_.failure().message);
     last_ino_ = static_cast<uint64_t>(*reply.lease);

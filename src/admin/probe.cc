@@ -1,0 +1,35 @@
+#include "admin/probe.h"
+
+#include <asio/io_context.hpp>
+
+#include "net/connection.h"
+
+namespace ahead {
+
+Result<Probe> probe_server(std::shared_ptr<Tls> tls, const std::string& address) {
+  using std::chrono::nanoseconds;
+  constexpr std::chrono::seconds kPatience(5);
+  const auto now = [] { return nanoseconds(std::chrono::system_clock::now().time_since_epoch()); };
+
+  asio::io_context io(1);
+  Result<Probe> found = Error{ETIMEDOUT, address + ": no answer"};
+  std::shared_ptr<Connection> connection;
+  const auto end_with = [&](Result<Probe> outcome) {
+    found = std::move(outcome);
+    io.stop();
+  };
+  const auto on_open = [&] { connection->send(encode(ToServer{Ping{now().count()}})); };
+  const auto on_message = [&](const std::string& bytes) {
+    const auto message = decode<ToClient>(bytes);
+    const Pong* pong = message ? std::get_if<Pong>(&*message) : nullptr;
+    if (!pong) return end_with(Error{EPROTO, address + ": its answer makes no sense"});
+    const nanoseconds sent(pong->sent), round_trip = now() - sent;
+    end_with(Probe{*pong, round_trip, nanoseconds(pong->now) - (sent + round_trip / 2)});
+  };
+  connection = dial(io, std::move(tls), address,
+                    {.on_open = on_open, .on_message = on_message, .on_close = end_with});
+  io.run_for(kPatience);
+  return found;
+}
+
+}  // namespace ahead
