@@ -38,14 +38,18 @@ Admission judge_return(const PeerView& view, bool wait_for_all) {
   return {wait, "it needs server " + silent + " to tell that its disk is not old"};
 }
 
-Admission judge_founding(const PeerView& view) {
+Admission judge_founding(const PeerView& view, bool runs_member) {
   if (accuser(view) || !view.roster().votes(view.self.id)) {
     return {rejoin, "its disk is empty, and the cluster exists already"};
   }
   const bool all_here = std::ranges::all_of(view.roster().seats, [&](const Seat& seat) {
     return view.find(seat.id) && view.find(seat.id)->store_open;
   });
-  if (all_here) return {resume};
+  // New members that start together each wait a second for every other, so they take turns.
+  const bool my_turn = !runs_member || std::ranges::all_of(view.heard, [&](const Report& peer) {
+    return peer.id > view.self.id || peer.member_made;
+  });
+  if (all_here && my_turn) return {resume};
   return {wait, "every server must be up to found the cluster"};
 }
 

@@ -22,7 +22,7 @@ struct Admission {
 Admission judge_return(const PeerView& view, bool wait_for_all);
 
 // For a server that is told to found a cluster.
-Admission judge_founding(const PeerView& view);
+Admission judge_founding(const PeerView& view, bool runs_member);
 
 // Whether the others have a working majority without this server.
 bool others_work(const PeerView& view);

@@ -58,8 +58,8 @@ Status Membership::admit(std::stop_token stop) {
 
   do {
     const PeerView view = context_.peers.view();
-    const Admission admission =
-        founding_ ? judge_founding(view) : judge_return(view, context_.config.wait_for_all);
+    const Admission admission = founding_ ? judge_founding(view, context_.config.runs_member())
+                                          : judge_return(view, context_.config.wait_for_all);
     if (admission.verdict == Admission::Verdict::rejoin) {
       set_founding(false);
       doubt_ = admission.reason;
@@ -71,7 +71,13 @@ Status Membership::admit(std::stop_token stop) {
       continue;
     }
     doubt_.clear();
-    if (founding_) return {};
+    if (founding_) {
+      // A founder may bring a store, from a backup or a single server. The others will copy it.
+      founding_start_ = view.self.applied;
+      for (const Report& peer : view.heard)
+        founding_start_ = std::max(founding_start_, peer.applied);
+      return {};
+    }
     // Once the others have committed alone, nothing rests on what this member ever acknowledged.
     if (!others_work(view) || context_.ledger.barrier()) return memory_.trust();
   } while (rest(stop, 10ms));
@@ -164,6 +170,8 @@ Status Membership::watch(etcd::Process& process, std::stop_token stop) {
       log_error("its etcd member ", *ending);
       return {};
     }
+    if (founding_ && !etcd::Process::has_state(places_.member)) continue;
+    context_.peers.publish([](Report& self) { self.member_made = true; });
     if (context_.ledger.take_home_damage() && others_work(context_.peers.view())) {
       doubt_ = "its etcd member is damaged";
       return memory_.distrust();
@@ -207,10 +215,8 @@ void Membership::tend(const etcd::api::StatusResponse& status) {
 Status Membership::take_seat(uint64_t learner, bool etcd_works) {
   const PeerView view = context_.peers.view();
   if (founding_) {
-    // A founder may bring a store, from a backup or a single server. The others will copy it.
-    Position start = view.self.applied;
-    for (const Report& peer : view.heard) start = std::max(start, peer.applied);
-    if (const Status made = context_.ledger.found(context_.config.roster(), start); !made) {
+    if (const Status made = context_.ledger.found(context_.config.roster(), founding_start_);
+        !made) {
       say(made.error().message);
       return {};
     }

@@ -43,6 +43,7 @@ class Membership {
   const Places places_;
   std::string doubt_;
   bool founding_ = false;
+  Position founding_start_ = 0;
   int failures_ = 0;  // of the member, in a row
   std::optional<Position> goal_;
   std::string said_;

@@ -31,6 +31,7 @@ struct Report {
   uint64_t mark = 0;
   std::vector<Sighting> sightings;
 
+  bool member_made = false;
   uint64_t member = 0;  // its etcd member's id, while that runs and is not a learner
   bool votes = false;   // it has caught up, and is part of a working majority
 
@@ -50,8 +51,8 @@ struct Report {
     return seen == sightings.end() ? 0 : seen->mark;
   }
 
-  AHEAD_FIELDS(id, client_address, roster, trusted, founding, mark, sightings, member, votes, epoch,
-               leading, sequencer, store_open, head, applied, released, trouble)
+  AHEAD_FIELDS(id, client_address, roster, trusted, founding, mark, sightings, member_made, member,
+               votes, epoch, leading, sequencer, store_open, head, applied, released, trouble)
 };
 
 struct Nothing {

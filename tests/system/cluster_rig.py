@@ -1,0 +1,79 @@
+"""What the tests of the cluster share."""
+import contextlib
+import itertools
+import subprocess
+
+from harness import BIN, eventually
+from harness.writer import Writer
+
+_names = itertools.count()
+
+
+def fresh_client(lab, **options):
+    return lab.client(f"fresh{next(_names)}", **options)
+
+
+class Load:
+    def __init__(self, lab):
+        self.writers = [Writer(fresh_client(lab, rtt="10ms"), ahead, rest=0.04) for ahead in (False,)]
+
+    def goes_on(self):
+        for writer in self.writers:
+            writer.goes_on()
+
+
+@contextlib.contextmanager
+def load(lab):
+    """Clients write throughout. None may see an error, and all that they saved must be there, once."""
+    running = Load(lab)
+    running.goes_on()
+    yield running
+    running.goes_on()
+    reader = fresh_client(lab)
+    for writer in running.writers:
+        writer.finish()
+        writer.check(reader)
+
+
+def ahead(*words, status=0):
+    done = subprocess.run([BIN / "ahead", *map(str, words)], capture_output=True, text=True, timeout=60)
+    assert status in (None, done.returncode), done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+def state(folder, server):
+    """What `ahead cluster status` says of one server."""
+    rows = (line.split(maxsplit=3) for line in ahead("cluster", "status", folder, status=None).splitlines())
+    return next((row[3] for row in rows if row[0] == str(server)), "")
+
+
+def await_spare(folder, count):
+    eventually(lambda: f"{count} more may fail" in ahead("cluster", "status", folder, status=None))
+
+
+def roles(lab):
+    """The sequencer's number, then the others'."""
+    leader = lab.leader()
+    return [leader] + [server for server in range(1, lab.servers + 1) if server != leader]
+
+
+def make_leader(lab, server):
+    """So that what clients read comes from that server's store."""
+    while (leader := lab.leader()) != server:
+        lab.server(leader, "kill")
+        lab.leader()
+        lab.server(leader, "start")
+
+
+def data(lab, server):
+    return lab.folder / f"server-{server}/data"
+
+
+def log(lab, server):
+    return lab.logs()[f"server-{server}"]
+
+
+def members(lab, server):
+    """The process ids of a server's children."""
+    found = subprocess.run(["ps", "-o", "pid=", "--ppid", str(lab.pid(f"server-{server}"))], capture_output=True)
+    return [int(pid) for pid in found.stdout.split()]

@@ -1,0 +1,204 @@
+"""Servers come back with empty, old, damaged and failing disks."""
+import os
+import shutil
+import subprocess
+
+import pytest
+from cluster_rig import ahead, await_spare, data, fresh_client, load, log, make_leader, roles, state
+from harness import eventually, local
+
+SHORT_LOG = ["cluster.retained_log = '1MiB'"]
+
+
+def save_big_file(lab, megabytes):
+    """Returns a function that checks it through a new client."""
+    script = f"head -c {megabytes}M /dev/urandom | tee big | md5sum"
+    digest = fresh_client(lab).plain(script).output
+
+    def check():
+        assert fresh_client(lab).plain("md5sum < big").output == digest
+    return check
+
+
+def flip_bits(path, start=0.5, count=1):
+    with open(path, "r+b") as file:
+        file.seek(int(path.stat().st_size * start))
+        flipped = bytes(byte ^ 0x10 for byte in file.read(count))
+        file.seek(-len(flipped), os.SEEK_CUR)
+        file.write(flipped)
+
+
+def assert_stays_out(lab, server, why):
+    eventually(lambda: why in state(lab.folder, server))
+    assert "no majority" in ahead("cluster", "status", lab.folder, status=1)
+
+
+@pytest.mark.lab(servers=3, settings=SHORT_LOG)
+def test_every_disk_may_be_emptied_in_turn(lab):
+    check = save_big_file(lab, 80)
+    with load(lab) as work:
+        for server in (1, 2, 3):
+            lab.server(server, "wipe")
+            work.goes_on()
+            lab.server(server, "start")
+    assert "copying the store" in log(lab, 3)
+    check()
+
+
+@pytest.mark.lab(servers=3)
+@pytest.mark.parametrize("disk, why", [("empty", "is empty"), ("copy", "is a copy"), ("device", "is older")])
+def test_a_server_that_has_forgotten_stays_out_while_another_is_down(lab, disk, why):
+    """Only 1 and 2 have the last writes. If 1 forgot them and voted with 3, they would be lost."""
+    backup, memory = lab.scratch / "backup", "cluster/memory"
+    with load(lab) as work:
+        lab.server(1, "pause")
+        shutil.copytree(data(lab, 1), backup)
+        if disk == "device":
+            # A rolled back device keeps its inodes, so only a peer can tell.
+            (backup / memory).unlink()
+            os.link(data(lab, 1) / memory, backup / memory)
+            lab.server(1, "kill")
+            lab.server(1, "start")
+            await_spare(lab.folder, 1)
+            seen = (data(lab, 3) / memory).read_bytes()
+            eventually(lambda: (data(lab, 3) / memory).read_bytes() != seen)
+        lab.server(3, "kill")
+        lab.server(1, "resume")
+        work.goes_on()
+        lab.server("1,2", "kill")
+
+        lab.server(1, "wipe")
+        if disk != "empty":
+            for entry in backup.iterdir():
+                entry.rename(data(lab, 1) / entry.name)
+        lab.server("1,3", "start")
+        assert_stays_out(lab, 1, why)
+        lab.server(1, "kill")
+        lab.server(1, "start")
+        assert_stays_out(lab, 1, "stays out")
+
+        lab.server(2, "start")
+        await_spare(lab.folder, 1)
+        make_leader(lab, 1)
+
+
+@pytest.mark.lab(servers=3, settings=["cluster.wait_for_all = true"])
+def test_wait_for_all_wants_every_server_after_a_crash_of_all(lab):
+    lab.server("all", "kill")
+    lab.server("1,2", "start")
+    assert_stays_out(lab, 1, "needs server 3")
+    lab.server(3, "start")
+    await_spare(lab.folder, 1)
+
+
+@pytest.mark.lab(servers=3)
+def test_disks_that_were_all_moved_need_the_operators_word(lab):
+    check = save_big_file(lab, 1)
+    lab.server("all", "kill")
+    for server in (1, 2, 3):
+        local("cp -a data moved; rm -r data; mv moved data", data(lab, server).parent)
+    lab.server("all", "start")
+    assert_stays_out(lab, 2, "is a copy")
+    lab.server("all", "kill")
+    for server in (1, 2, 3):
+        (data(lab, server) / "vouch").touch()
+    lab.server("all", "start")
+    check()
+
+
+@pytest.mark.lab(servers=3)
+def test_a_flipped_bit_in_the_store_is_repaired_and_never_served(lab):
+    check = save_big_file(lab, 4)
+    eventually(lambda: len(set(line.split()[2] for line in ahead("cluster", "status", lab.folder).splitlines()[1:4])) == 1)
+    lab.server(1, "stop")
+    flip_bits(max(data(lab, 1).glob("store/*.blob"), key=lambda path: path.stat().st_size))
+    lab.server(1, "start")
+    make_leader(lab, 1)
+    check()
+    eventually(lambda: "copying the store" in log(lab, 1))
+    await_spare(lab.folder, 1)
+    make_leader(lab, 1)
+    check()
+
+
+@pytest.mark.lab(servers=3)
+@pytest.mark.parametrize("files", ["cluster/parcels/*", "cluster/memory", "cluster/etcd/member/wal/*.wal",
+                                   "cluster/etcd/member/snap/db", "store/MANIFEST-*"])
+def test_other_damaged_files_are_repaired(lab, files):
+    check = save_big_file(lab, 4)
+    with load(lab) as work:
+        eventually(lambda: list(data(lab, 1).glob(files)))
+        lab.server(1, "kill")
+        for path in data(lab, 1).glob(files):
+            flip_bits(path, start=0, count=1 << 16)
+        lab.server(1, "start")
+        await_spare(lab.folder, 1)
+        make_leader(lab, 1)
+    check()
+
+
+FAILING_SYNC = """
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int fd) {
+  return access(getenv("FAIL_IF"), F_OK) == 0 ? (errno = EIO, -1) : syscall(SYS_fdatasync, fd);
+}
+"""
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("failing", [pytest.param("1", marks=pytest.mark.lab(servers=1)),
+                                     pytest.param("1,2", marks=pytest.mark.lab(servers=3))])
+def test_a_failed_fsync_never_yields_saved(lab, failing, monkeypatch):
+    shim, trigger = lab.scratch / "shim.so", lab.scratch / "fail"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", shim, "-"], input=FAILING_SYNC, text=True, check=True)
+    lab.server(failing, "kill")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(shim))
+        patch.setenv("FAIL_IF", str(trigger))
+        lab.server(failing, "start")
+    check = save_big_file(lab, 1)
+    hasty = lab.client("hasty", settings=["patience = '3s'"])
+    hasty.plain(": > f")
+    trigger.touch()
+    hasty.plain("dd if=/dev/urandom of=f bs=1M count=1 conv=fsync,notrunc", status=1)
+    assert "Input/output error" in log(lab, 1)
+    lab.server(failing, "kill")
+    lab.server(failing, "start")
+    check()
+
+
+@pytest.mark.lab(servers=3)
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a small file system")
+def test_one_full_disk_stops_only_its_server(lab):
+    folder = data(lab, 1)
+    lab.server(1, "wipe")
+    local(f"mount -t tmpfs -o size=600m tmpfs {folder}")
+    try:
+        lab.server(1, "start")
+        with load(lab) as work:
+            make_leader(lab, 1)
+            local(f"cat /dev/zero > {folder}/filler", status=1)
+            eventually(lambda: "No space left" in log(lab, 1))
+            work.goes_on()
+            (folder / "filler").unlink()
+            lab.server(1, "kill")
+            lab.server(1, "start")
+            make_leader(lab, 1)
+    finally:
+        lab.server(1, "kill")
+        local(f"umount -l {folder}")
+
+
+@pytest.mark.lab(servers=3, settings=SHORT_LOG)
+def test_the_log_is_trimmed_even_while_a_server_is_away(lab):
+    leader, follower, away = roles(lab)
+    lab.server(away, "kill")
+    check = save_big_file(lab, 70)
+    eventually(lambda: not any(list(data(lab, server).glob("cluster/parcels/*")) for server in (leader, follower)))
+    lab.server(away, "start")
+    eventually(lambda: "copying the store" in log(lab, away))
+    make_leader(lab, away)
+    check()

@@ -1,0 +1,120 @@
+"""Founding a cluster, and changing it while clients write."""
+import contextlib
+import shutil
+import subprocess
+
+import pytest
+from cluster_rig import ahead, await_spare, data, fresh_client, load, make_leader, state
+from harness import BIN, eventually
+
+
+@contextlib.contextmanager
+def running(*command):
+    process = subprocess.Popen(list(map(str, command)))
+    try:
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+
+
+def server(folder, number):
+    return running(BIN / "ahead", "server", "--config", folder / f"server-{number}/server.toml")
+
+
+def spare_host(lab, number):
+    """A loopback address that is the lab's alone."""
+    return lab.server_config(1)["listen"].rsplit(".", 1)[0] + f".{50 + number}"
+
+
+def test_init_makes_a_cluster_that_is_never_founded_twice(lab):
+    folder = lab.scratch / "cluster"
+    hosts = [spare_host(lab, number) for number in range(3)]
+    assert "twice" in ahead("cluster", "init", folder, hosts[0], hosts[0], status=1)
+    assert "not HOST" in ahead("cluster", "init", folder, "a:b", status=1)
+    ahead("cluster", "init", folder, *hosts)
+    assert "not empty" in ahead("cluster", "init", folder, *hosts, status=1)
+    assert "no server answers" in ahead("cluster", "status", folder, status=1)
+
+    with server(folder, 1), server(folder, 2):
+        eventually(lambda: "every server must be up" in state(folder, 1))
+        with server(folder, 3):
+            await_spare(folder, 1)
+    for number in (1, 2, 3):
+        shutil.rmtree(folder / f"server-{number}/data")
+    with server(folder, 1), server(folder, 2), server(folder, 3):
+        eventually(lambda: all("its disk is empty" in state(folder, number) for number in (1, 2, 3)))
+
+
+@pytest.mark.lab(servers=3)
+def test_a_server_is_added_and_others_are_removed(lab):
+    with load(lab) as work:
+        ahead("cluster", "add", lab.folder, spare_host(lab, 4))
+        work.goes_on()
+        with server(lab.folder, 4) as added:
+            eventually(lambda: state(lab.folder, 4) == "follower")
+            leader = lab.leader()
+            ahead("cluster", "remove", lab.folder, leader)
+            eventually(lambda: "has been removed" in lab.logs()[f"server-{leader}"])
+            await_spare(lab.folder, 1)
+            assert state(lab.folder, leader) == ""
+
+            ahead("cluster", "remove", lab.folder, 4)
+            assert added.wait(30) == 1
+        await_spare(lab.folder, 0)
+
+
+@pytest.mark.lab(servers=3)
+def test_a_removal_that_would_stop_the_cluster_is_refused(lab):
+    lab.server(3, "kill")
+    eventually(lambda: state(lab.folder, 3) == "down" and lab.leader())
+    assert "no majority" in ahead("cluster", "remove", lab.folder, 1, status=1)
+    assert "no server 9" in ahead("cluster", "remove", lab.folder, 9, status=1)
+    ahead("cluster", "remove", lab.folder, 3)
+    fresh_client(lab).plain("echo still > here")
+
+
+@pytest.mark.lab(servers=3)
+def test_a_rolling_restart(lab):
+    with load(lab):
+        for number in (1, 2, 3):
+            lab.server(number, "stop")
+            lab.server(number, "start")
+
+
+def found_again(lab, *settings):
+    lab.server("all", "stop")
+    for number in (1, 2, 3):
+        shutil.rmtree(data(lab, number) / "cluster")
+        (data(lab, number) / "found").touch()
+        with open(data(lab, number).parent / "server.toml", "a") as config:
+            config.writelines(line + "\n" for line in settings)
+
+
+@pytest.mark.lab(servers=3)
+def test_a_new_cluster_is_founded_on_one_surviving_store(lab):
+    fresh_client(lab).plain("echo kept > f")
+    survivor = lab.leader()
+    found_again(lab)
+    for number in {1, 2, 3} - {survivor}:
+        shutil.rmtree(data(lab, number) / "store")
+    lab.server("all", "start")
+    make_leader(lab, survivor % 3 + 1)
+    assert fresh_client(lab).plain("cat f").output == "kept\n"
+
+
+@pytest.mark.lab(servers=3)
+def test_an_existing_etcd_serves_as_the_log(lab):
+    host, keys = lab.server_config(1)["listen"].split(":")[0], lab.folder / "server-1/credentials"
+    found_again(lab, f"cluster.etcd = ['{host}:2379']")
+    with running("etcd", f"--data-dir={lab.scratch}/etcd", f"--listen-peer-urls=http://{host}:2380",
+                 f"--listen-client-urls=https://{host}:2379", f"--advertise-client-urls=https://{host}:2379",
+                 f"--cert-file={keys}/cert.pem", f"--key-file={keys}/key.pem", "--client-cert-auth",
+                 f"--trusted-ca-file={keys}/servers-ca.pem", "--logger=zap", "--log-level=error"):
+        lab.server("all", "start")
+        with load(lab) as work:
+            for fault in ("kill", "wipe"):
+                lab.server("leader", fault)
+                work.goes_on()
+                lab.server("all", "start")
+        assert not (data(lab, 1) / "cluster/etcd").exists()
