@@ -66,7 +66,7 @@ Result<std::shared_ptr<Tls>> peer_tls(const Lab& lab) {
   return Tls::load(lab.server_folder(1) + "/credentials");
 }
 
-bool is_settled(const std::vector<cluster::Report>& reports, cluster::ServerId server) {
+bool is_settled(const std::vector<cluster::Report>& reports, cluster::ServerId server, bool late) {
   const auto own = std::ranges::find(reports, server, &cluster::Report::id);
   if (own == reports.end()) return false;
   if (own->votes && own->store_open && own->sequencer) return true;
@@ -74,7 +74,8 @@ bool is_settled(const std::vector<cluster::Report>& reports, cluster::ServerId s
   const size_t able = std::ranges::count_if(reports, [&](const cluster::Report& report) {
     return (report.trusted || report.founding) && own->roster.votes(report.id);
   });
-  return able < own->roster.majority() && !own->trouble.empty();
+  const bool stuck = late && std::ranges::none_of(reports, &cluster::Report::votes);
+  return (able < own->roster.majority() || stuck) && !own->trouble.empty();
 }
 
 Status await_ready(const Lab& lab, int server) {
@@ -86,9 +87,10 @@ Status await_ready(const Lab& lab, int server) {
   const auto tls = peer_tls(lab);
   AHEAD_TRY(tls);
   cluster::Caller caller(*tls);
+  const auto late = std::chrono::steady_clock::now() + kElectionPatience;
   return part.await("get its vote", kStartPatience, [&] {
     const auto reports = survey(lab, caller);
-    return reports && is_settled(*reports, server);
+    return reports && is_settled(*reports, server, std::chrono::steady_clock::now() > late);
   });
 }
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from cluster_rig import await_spare, load, members, roles
-from harness import eventually
+from harness import Job, eventually, local
 
 
 @pytest.mark.lab(servers=3)
@@ -61,7 +61,8 @@ def test_a_deposed_sequencer_confirms_nothing(lab):
     lab.server(old, "pause")
     lab.partition(old)
     other.plain("echo new > f")
-    read, write = loyal.start_plain("cat f"), loyal.start_plain("mkdir made-by-the-loyal-client")
+    read = Job(f"cat {loyal.mount}/f", lab.scratch)
+    write = Job(f"mkdir {loyal.mount}/made-by-the-loyal-client", lab.scratch)
     time.sleep(0.3)
     lab.server(old, "resume")
     assert read.finish(1).output == ""
@@ -77,7 +78,7 @@ def test_without_a_majority_clients_wait_then_fail_and_say_why(lab):
     with load(lab):
         _, second, third = roles(lab)
         lab.server(f"{second},{third}", "kill")
-        assert "Input/output error" in hasty.plain("mkdir d", status=1).errors
+        assert "Input/output error" in local(f"mkdir {hasty.mount}/d", status=1).errors
         assert "no majority" in lab.logs()["hasty"]
         lab.server(second, "start")
 
