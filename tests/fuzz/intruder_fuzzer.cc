@@ -1,0 +1,179 @@
+// A user with valid credentials, who knows every inode number and hash, sends what they like to a
+// real sequencer. They must learn nothing of another user's private files, change none of them,
+// and leave a share that passes `ahead fsck`.
+#include <map>
+
+#include "files/blocks.h"
+#include "inventor.h"
+#include "server/fetch.h"
+#include "server/sequencer.h"
+#include "store/audit.h"
+#include "store/entry.h"
+
+namespace ahead {
+namespace {
+
+constexpr std::string_view kSecret = "the-secret";
+constexpr uint32_t kOwner = 1000, kIntruder = 1001;
+
+// The log and the store in one: an entry is applied as soon as it is appended.
+struct Share final : State, Log {
+  std::optional<std::string> read(std::string_view key) const override {
+    const auto row = rows.find(key);
+    return row == rows.end() ? std::nullopt : std::optional(row->second);
+  }
+  void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const override {
+    auto row = rows.lower_bound(std::max(prefix, from));
+    while (row != rows.end() && row->first.starts_with(prefix) && visit(row->first, row->second)) {
+      ++row;
+    }
+  }
+  bool sound() const override { return true; }
+  void report_damage(const Error& error) const override {
+    check_failed(error.message.c_str(), __FILE__, __LINE__);
+  }
+
+  void start(Position, LogListener&) override {}
+  void stop() override {}
+  void confirm(Epoch, std::function<void()> done) override { done(); }
+  void release(Position) override {}
+  void append(Epoch, std::string bytes) override {
+    for (const auto entry = Entry::parse(bytes); const auto& [key, value] : entry->rows) {
+      value ? void(rows[std::string(key)] = *value) : void(rows.erase(std::string(key)));
+    }
+    last++;
+  }
+
+  std::map<std::string, std::string, std::less<>> rows;
+  Position last = 0;
+};
+
+struct User {
+  Ino ino(uint64_t index) const { return Ino{lease + index}; }
+
+  std::shared_ptr<Caller> caller;
+  uint64_t lease = 0, batches = 0;
+};
+
+class Siege {
+ public:
+  Siege() {
+    const Ino folder = owner_.ino(1), inside = owner_.ino(2), closed = owner_.ino(3);
+    const Ino readable = owner_.ino(4);
+    send_batch(owner_, {create(Ino::root, "a", folder, S_IFDIR | 0700),
+                        create(folder, kSecret, inside, S_IFREG | 0666), write(inside, kSecret),
+                        create(Ino::root, "b", closed, S_IFREG | 0600), write(closed, kSecret),
+                        Mutation{.verb = Verb::set_xattrs, .ino = closed, .data = kSecret},
+                        create(Ino::root, "c", readable, S_IFREG | 0644), write(readable, "open")});
+    for (const Ino ino : {folder, inside, closed, readable}) {
+      guarded_[ino] = share_.get(inode_key(ino)).value().inode;
+    }
+  }
+
+  void run(Inventor& inventor) {
+    inventor.inos = {Ino::root, intruder_.ino(1), intruder_.ino(2), intruder_.ino(3), Ino::none};
+    for (const auto& [ino, inode] : guarded_) {
+      inventor.inos.push_back(ino);
+      inventor.hashes.push_back(inode.content);
+    }
+    inventor.names = {"x", "", "y", "a", "b", "c", ".", "..", "a/b", std::string(5000, 'z')};
+    inventor.numbers = {0,
+                        1,
+                        2,
+                        S_IFREG | 0644,
+                        S_IFDIR | 0755,
+                        S_IFLNK | 0777,
+                        S_IFREG | 06777,
+                        kOwner,
+                        kIntruder,
+                        kBlockBytes,
+                        kBlockBytes + 1,
+                        kMaxFileSize - 1,
+                        kMaxFileSize,
+                        INT64_MAX,
+                        UINT64_MAX,
+                        owner_.lease,
+                        intruder_.lease};
+    while (!inventor.exhausted()) attack(inventor);
+
+    for (const auto& [ino, inode] : guarded_) {
+      AHEAD_CHECK(share_.get(inode_key(ino)).value().inode == inode);
+    }
+    for (Audit audit(share_); !audit.done();) {
+      for (const std::string& problem : audit.next().problems) share_.report_damage({EIO, problem});
+    }
+  }
+
+ private:
+  static Mutation create(Ino folder, std::string_view name, Ino ino, uint32_t mode) {
+    return {.verb = Verb::create, .ino = ino, .folder = folder, .name = name, .mode = mode};
+  }
+  static Mutation write(Ino ino, std::string_view data) {
+    return {.verb = Verb::write, .ino = ino, .data = data};
+  }
+  static void overhear(const ToClient& answer) {
+    AHEAD_CHECK(encode(answer).find(kSecret) == std::string::npos);
+  }
+
+  void attack(Inventor& inventor) {
+    const size_t move = inventor.below(8);
+    if (move < 5) return overhear(send_batch(intruder_, inventor.make<std::vector<Step>>()));
+    if (move == 5) {
+      sequencer_.tick(1, false);
+      return overhear(send(intruder_, inventor.make<ToServer>()));
+    }
+    const auto request = inventor.make<Request>();
+    if (Sequencer::answers(request)) return overhear(send(intruder_, request));
+    Fetch fetch(share_, intruder_.caller->user, request.question);
+    for (Reply reply{.more = true}; reply.more;) overhear(reply = fetch.next());
+  }
+
+  User join(uint32_t uid) {
+    User user{std::make_shared<Caller>(Caller{{uid, uid}})};
+    send(user, Hello{});
+    user.lease = uint64_t(*std::get<Reply>(send(user, Request{1, LeaseInos{}})).lease);
+    return user;
+  }
+
+  ToClient send_batch(User& user, const std::vector<Step>& steps) {
+    StepWriter writer;
+    for (const Step& step : steps) std::visit([&](const auto& one) { writer.add(one); }, step);
+    return send(user, Batch{StreamId{user.lease}, ++user.batches, 0, std::move(writer).finish()});
+  }
+
+  ToClient send(const User& user, const ToServer& message) {
+    // As the attendant does, which passes on only what is the sequencer's to answer.
+    const auto* request = std::get_if<Request>(&message);
+    const bool second_hello = user.caller->current && std::holds_alternative<Hello>(message);
+    if (second_hello || (request && !Sequencer::answers(*request))) return {};
+    sequencer_.handle(user.caller, message,
+                      [this](ToClient answer) { heard_ = std::move(answer); });
+    sequencer_.seal();
+    sequencer_.committed(share_.last);
+    return std::exchange(heard_, {});
+  }
+
+  Share share_;
+  Counters counters_;
+  Sequencer sequencer_{
+      {.cache_bytes = 0,
+       .lock_lease = 5,
+       .orphan_grace = 2,
+       .root = {.ino = Ino::root, .parent = Ino::root, .mode = S_IFDIR | 01777, .links = 2}},
+      share_,
+      share_,
+      counters_,
+      [](const Change&) {}};
+  ToClient heard_;
+  User owner_ = join(kOwner), intruder_ = join(kIntruder);
+  std::map<Ino, Inode> guarded_;
+};
+
+}  // namespace
+}  // namespace ahead
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* bytes, size_t size) {
+  ahead::Inventor inventor(bytes, size);
+  ahead::Siege().run(inventor);
+  return 0;
+}
