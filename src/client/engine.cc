@@ -78,7 +78,6 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
 
 // Processes read the cache without a word to the daemon, but their guesses tell what they used.
 void Engine::note_uses(const Batch& batch, Usage* usage) {
-  std::vector<Inode> read;
   Ino last_folder{};
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
@@ -90,16 +89,16 @@ void Engine::note_uses(const Batch& batch, Usage* usage) {
     if (guess.aspect == Aspect::name && std::exchange(last_folder, guess.ino) == guess.ino)
       continue;
     cache_.index().mark_used(guess.ino);
-    const bool reads = guess.aspect == Aspect::name || guess.aspect == Aspect::content;
     Inode inode;
-    if (!reads || !cache_.view().find_inode(guess.ino, inode)) continue;
+    if (guess.aspect == Aspect::access || !cache_.view().find_inode(guess.ino, inode)) continue;
+    prefetcher_.used(inode, guess.aspect);
+    if (guess.aspect == Aspect::attributes) continue;
     if (usage) usage->add(inode);
     if (const auto root = cache_.view().find_chunk(inode.content, inode.ino)) {
       cache_.segments().touch(root->segment);
-      read.push_back(inode);
     }
   }
-  prefetcher_.used(read);
+  prefetcher_.pump();
 }
 
 void Engine::note_wrong(const Batch& batch, const Verdict& verdict) {

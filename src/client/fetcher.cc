@@ -1,12 +1,6 @@
 #include "client/fetcher.h"
 
 namespace ahead {
-namespace {
-
-constexpr uint64_t kBytesPerInode = 100;  // with its name
-
-}  // namespace
-
 void Fetcher::fetch(Order order, Done done) {
   struct Progress {
     std::vector<Hash> chunks;

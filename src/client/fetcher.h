@@ -9,6 +9,8 @@
 
 namespace ahead {
 
+inline constexpr uint64_t kBytesPerInode = 100;  // with its name, as a budget counts it
+
 class Fetcher {
  public:
   using Ask = std::function<void(Request::Question, Lane, Session::OnReply)>;

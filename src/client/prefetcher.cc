@@ -6,9 +6,9 @@ namespace ahead {
 namespace {
 
 constexpr auto kEpisodeEndsAfter = std::chrono::seconds(20);
-constexpr uint64_t kGrantStep = 128 * kKiB;  // the nth miss earns n of these
+constexpr uint64_t kGrantStep = 256 * kKiB;  // the nth miss earns n of these
 constexpr uint64_t kMaxGrant = 4 * kMiB;
-constexpr uint64_t kGrantPerUsedByte = 8;
+constexpr uint64_t kGrantPerUse = 8;  // times what was used
 constexpr size_t kEnteredToWiden = 3;
 constexpr uint64_t kNamesPerMiss = 3000;  // a larger folder is listed only after several misses
 constexpr uint64_t kMaxUnusedContent = 96 * kMiB;
@@ -26,7 +26,7 @@ Prefetcher::Prefetcher(Fetcher& fetcher, const Identity& user)
 // A job that only looks at names and attributes soon stops getting content.
 bool Prefetcher::wants_content() const {
   const uint64_t fetched = sweep_.content_bytes(), used = episode_.used_bytes;
-  return fetched < kMaxUnusedContent + kGrantPerUsedByte * used &&
+  return fetched < kMaxUnusedContent + kGrantPerUse * used &&
          fetched < fetcher_.cache().segments().capacity() / 3 + used;
 }
 
@@ -87,14 +87,23 @@ void Prefetcher::missed_content(Ino file) {
   sweep_.pump();
 }
 
-void Prefetcher::used(std::span<const Inode> files) {
-  if (episode_.misses == 0 || files.empty()) return;
-  keep_episode();
-  for (const Inode& file : files) {
-    if (file.size > kPrefetchedFileBytes || !episode_.used.insert(file.ino).second) continue;
-    episode_.used_bytes += file.size;
-    sweep_.grant(kGrantPerUsedByte * file.size);
+void Prefetcher::used(const Inode& inode, Aspect aspect) {
+  if (episode_.misses == 0) return;
+  if (aspect == Aspect::attributes && episode_.looked_at.insert(inode.ino).second) {
+    sweep_.grant_for_names(kGrantPerUse);
   }
+  if (aspect != Aspect::content || !episode_.read.insert(inode.ino).second) return;
+  if (inode.is_folder()) {
+    sweep_.grant_for_names(kGrantPerUse * inode.size);
+  } else if (inode.size <= kPrefetchedFileBytes) {
+    episode_.used_bytes += inode.size;
+    sweep_.grant(kGrantPerUse * inode.size);
+  }
+}
+
+void Prefetcher::pump() {
+  if (episode_.misses == 0) return;
+  keep_episode();
   sweep_.pump();
 }
 

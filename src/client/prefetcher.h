@@ -21,8 +21,9 @@ class Prefetcher {
   void expect(const Habit& habit) { replay_.start(habit); }
   void missed_names(Ino folder);
   void missed_content(Ino file);
-  // A program has read these files.
-  void used(std::span<const Inode> files);
+  // A program has relied on that aspect of the inode. Follow a run of these with pump().
+  void used(const Inode& inode, Aspect aspect);
+  void pump();
 
   // Changes have gone unheard, so one wrong fact in a folder suggests that it has others.
   void missed_changes();
@@ -38,7 +39,7 @@ class Prefetcher {
   struct Episode {
     uint64_t misses = 0;
     std::unordered_map<Ino, Trail> trails;
-    std::unordered_set<Ino> used;
+    std::unordered_set<Ino> read, looked_at;
     uint64_t used_bytes = 0;
     uint64_t content_before = 0, duplicates_before = 0;  // the Intake's counts
     std::chrono::steady_clock::time_point last_event;

@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kMaxInFlight = 48;
 constexpr int64_t kRequestBytes = 2 * kMiB;
 constexpr size_t kRequestFiles = 1000;
-constexpr uint64_t kBytesPerName = 100;
+constexpr int64_t kLeastBudget = 128 * kKiB;
+constexpr uint64_t kNamesBudget = 256 * kKiB;  // they cost the server more for their size
 
 std::optional<Inode> lacking_content(const Fetcher& fetcher, Ino file) {
   const auto inode = fetcher.cache().index().last_known(file);
@@ -57,20 +58,20 @@ void Sweep::add_neighbours(Ino folder, Ino file) {
 
 void Sweep::fetch_now(Ino folder, uint64_t budget) {
   grant(budget);
-  fetch_trees({folder}, budget, false);
+  fetch_trees({folder}, credit_, budget, false);
 }
 
 void Sweep::reset() {
-  credit_ = content_bytes_ = 0;
+  credit_ = name_credit_ = content_bytes_ = 0;
   folders_ = neighbours_ = files_ = {};
   parked_ = {};
   seen_ = {};
 }
 
 void Sweep::pump() {
-  while (credit_ > 0 && in_flight_ < kMaxInFlight) {
-    if (fetch_files(neighbours_)) continue;
-    if (policy_.wants_content() && fetch_files(files_)) continue;
+  while ((credit_ > 0 || name_credit_ > 0) && in_flight_ < kMaxInFlight) {
+    if (credit_ > 0 && fetch_files(neighbours_)) continue;
+    if (credit_ > 0 && policy_.wants_content() && fetch_files(files_)) continue;
     if (!fetch_folders()) return;
   }
 }
@@ -88,6 +89,7 @@ void Sweep::visit(Ino folder) {
 // False if there is nothing to do.
 bool Sweep::fetch_folders() {
   if (folders_.empty()) return false;
+  int64_t& purse = credit_ > 0 ? credit_ : name_credit_;
   std::vector<Ino> roots;
   while (!folders_.empty() && roots.size() < 3 + folders_.size() / 16 && roots.size() < 64) {
     const Ino folder = folders_.front();
@@ -100,32 +102,33 @@ bool Sweep::fetch_folders() {
       seen_.insert(folder);
       visit(folder);
     } else if (!inode || (may_list(*inode) &&
-                          inode->size * kBytesPerName <= uint64_t(credit_ + kRequestBytes))) {
+                          inode->size * kBytesPerInode <= uint64_t(purse + kRequestBytes))) {
       roots.push_back(folder);
     }
   }
-  if (!roots.empty())
-    fetch_trees(std::move(roots), std::min(credit_ + 128 * int64_t{kKiB}, kRequestBytes), true);
+  const uint64_t budget = std::clamp(purse, kLeastBudget, kRequestBytes);
+  if (!roots.empty()) fetch_trees(std::move(roots), purse, budget, true);
   return true;
 }
 
-void Sweep::fetch_trees(std::vector<Ino> folders, uint64_t budget, bool planned) {
-  const bool with_content = policy_.wants_content() && policy_.expects_new_content();
+void Sweep::fetch_trees(std::vector<Ino> folders, int64_t& purse, uint64_t budget, bool planned) {
+  const bool with_content =
+      &purse == &credit_ && policy_.wants_content() && policy_.expects_new_content();
+  if (!with_content) budget = std::min(budget, kNamesBudget);
   const uint64_t content_reserved = with_content ? budget : 0;
-  // Names and inodes are small, and cost the server more for their size.
-  const FetchTree question{folders, with_content ? kPrefetchedFileBytes : 0,
-                           with_content ? budget : std::min(budget, 512 * kKiB)};
   in_flight_++;
-  credit_ -= question.budget;
+  purse -= budget;
   content_bytes_ += content_reserved;
-  fetcher_.fetch({question, Lane::bulk}, [=, this, reserved = question.budget](auto& outcome) {
+  const FetchTree question{folders, with_content ? kPrefetchedFileBytes : 0, budget};
+  fetcher_.fetch({question, Lane::bulk}, [=, this, &purse](auto& outcome) {
+    purse += budget - outcome.bytes;
     folders_.insert(folders_.begin(), parked_.begin(), parked_.end());
     parked_.clear();
     for (auto folder = folders.rbegin(); planned && folder != folders.rend(); ++folder) {
       const bool put_off = std::ranges::count(outcome.last.unvisited, *folder);
       if (put_off || index_.was_listed(*folder)) folders_.push_front(*folder);
     }
-    settle(reserved, content_reserved, outcome);
+    settle(content_reserved, outcome);
   });
 }
 
@@ -136,13 +139,15 @@ bool Sweep::fetch_files(std::deque<Ino>& files) {
   in_flight_++;
   credit_ -= bytes;
   content_bytes_ += bytes;
-  fetcher_.fetch(std::move(order), [this, bytes](auto& outcome) { settle(bytes, bytes, outcome); });
+  fetcher_.fetch(std::move(order), [this, bytes](auto& outcome) {
+    credit_ += bytes - outcome.bytes;
+    settle(bytes, outcome);
+  });
   return true;
 }
 
-void Sweep::settle(uint64_t reserved, uint64_t content_reserved, const Fetcher::Outcome& outcome) {
+void Sweep::settle(uint64_t content_reserved, const Fetcher::Outcome& outcome) {
   in_flight_--;
-  credit_ += reserved - outcome.bytes;
   content_bytes_ = std::max<int64_t>(0, content_bytes_ + outcome.content_bytes - content_reserved);
   // A file or folder that has gone or closed meanwhile is simply left out.
   if (outcome.error && outcome.error != ESTALE && outcome.error != EACCES) reset();

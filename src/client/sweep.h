@@ -36,6 +36,8 @@ class Sweep {
   void fetch_now(Ino folder, uint64_t budget);
 
   void grant(uint64_t bytes) { credit_ += bytes; }
+  // Good only for names and inodes, which it lets run ahead of content.
+  void grant_for_names(uint64_t count) { name_credit_ += count * kBytesPerInode; }
   void pump();
   // Forgets the credit, the plans, and what has been visited.
   void reset();
@@ -55,14 +57,15 @@ class Sweep {
   void visit(Ino folder);
   bool fetch_folders();
   bool fetch_files(std::deque<Ino>& files);
-  void fetch_trees(std::vector<Ino> folders, uint64_t budget, bool planned);
-  void settle(uint64_t reserved, uint64_t content_reserved, const Fetcher::Outcome& outcome);
+  void fetch_trees(std::vector<Ino> folders, int64_t& purse, uint64_t budget, bool planned);
+  void settle(uint64_t content_reserved, const Fetcher::Outcome& outcome);
 
   Fetcher& fetcher_;
   Index& index_;
   const Identity& user_;
   Policy policy_;
   int64_t credit_ = 0;
+  int64_t name_credit_ = 0;
   int64_t content_bytes_ = 0;
   size_t in_flight_ = 0;
   std::deque<Ino> folders_;
