@@ -14,7 +14,7 @@ include(cmake/parts.cmake)
 set(folders
     base config files protocol local content net
     log store server peers etcd cluster
-    cache client mount transfer
+    cache office client mount transfer
     speculation job runtime supervisor
     admin cli lab)
 foreach(folder ${folders})

@@ -9,6 +9,7 @@ std::vector<Command> client_commands();
 std::vector<Command> cluster_commands();
 std::vector<Command> delegated_commands();
 std::vector<Command> transfer_commands();
+std::vector<Command> office_commands();
 std::vector<Command> doctor_commands();
 std::vector<Command> share_commands();
 std::vector<Command> user_commands();

@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
            delegated_commands(),
            transfer_commands(),
            client_commands(),
+           office_commands(),
            doctor_commands(),
            cluster_commands(),
            user_commands(),

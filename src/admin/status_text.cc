@@ -61,6 +61,10 @@ std::vector<std::string> describe(const std::string& mount_point, const ClientSt
              format_size(status.content_capacity), " on disk; ", status.cached_inodes,
              " inodes in ", format_size(status.index_bytes), " of memory; ", status.misses,
              " misses")};
+  if (!status.office_cache.empty()) {
+    lines.push_back(concat("office   ", status.office_cache, ", received ",
+                           traffic(&ClientStatus::office_bytes)));
+  }
   if (status.clock_offset != 0) {
     lines.push_back(concat("clock    ", format_time(std::abs(status.clock_offset)),
                            status.clock_offset > 0 ? " behind" : " ahead of", " the servers'"));

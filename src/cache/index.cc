@@ -158,7 +158,6 @@ void Index::put_chunk(const Hash& hash, const ChunkPlace& place) {
   add_chunk({hash, place});
 }
 
-// Only before there are readers.
 void Index::forget_chunk(const Hash& hash) {
   if (const Ref ref = probe_chunk(base_, roots(), hash).record)
     at<PlacedChunk>(ref).place.segment = 0;

@@ -50,7 +50,7 @@ class Index {
   void for_each_name(Ino folder, auto visit) const;
 
   void put_chunk(const Hash& hash, const ChunkPlace& place);
-  void forget_chunk(const Hash& hash);
+  void forget_chunk(const Hash& hash);  // only while there are no other readers
   // Lets readers find the file's root chunk from its inode.
   void link_root(Ino file);
   void for_each_chunk(auto visit) const;

@@ -1,1 +1,1 @@
-ahead_part(client ahead_cache ahead_config ahead_net)
+ahead_part(client ahead_cache ahead_office ahead_config ahead_net)

@@ -33,10 +33,13 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                  .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
                  .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
                  .on_trouble = std::move(on_trouble),
-                 .discover_servers = config.discover_servers}),
+                 .discover_servers = config.discover_servers,
+                 .server_has =
+                     [&cache](const Hash& hash) { return bool(cache.view().find_chunk(hash)); }}),
+      office_(io, config.office_cache),
+      route_(link_, office_, cache),
       intake_(cache),
-      fetcher_(cache, intake_, std::bind_front(&Link::ask, &link_),
-               [this] { save_later(), supplier_.look_again(); }),
+      fetcher_(cache, intake_, route_, [this] { save_later(), supplier_.look_again(); }),
       prefetcher_(fetcher_, user_),
       supplier_(fetcher_, prefetcher_),
       keep_open_timer_(io),
@@ -46,6 +49,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
   const std::string owner = encode(welcome.cluster) + encode(welcome.user);
   if (owner_.empty()) {
     user_ = welcome.user;
+    office_.set_cluster(welcome.cluster);
     cache_.restore(owner_ = owner);
   } else if (owner != owner_) {
     return Error{EIO, "the servers now hold another share, as after a restore: restart the client"};
@@ -205,6 +209,8 @@ ClientStatus Engine::status() const {
           .clock_offset = link_.timing().clock_offset(),
           .bytes_sent = link_.bytes_sent(),
           .bytes_received = link_.bytes_received(),
+          .office_cache = office_.connected() ? office_.address() : "",
+          .office_bytes = office_.bytes_received(),
           .open_batches = link_.session().open_batches(),
           .open_requests = link_.session().open_requests(),
           .cached_inodes = cache_.index().inode_count(),

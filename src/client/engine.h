@@ -3,7 +3,7 @@
 #pragma once
 
 #include "client/config.h"
-#include "client/link.h"
+#include "client/office_route.h"
 #include "client/supplier.h"
 
 namespace ahead {
@@ -54,6 +54,8 @@ class Engine {
   Identity user_;
   std::string owner_;  // of the cache; empty until the first Welcome
   Link link_;
+  office::OfficeLink office_;
+  OfficeRoute route_;
   Intake intake_;
   Fetcher fetcher_;
   Prefetcher prefetcher_;

@@ -9,13 +9,13 @@ void Fetcher::fetch(Order order, Done done) {
     Intake::Pages pages;
     Outcome outcome;
   };
-  const auto progress = std::make_shared<Progress>(std::move(order.chunks));
+  const auto progress = std::make_shared<Progress>(order.chunks);
   progress->done = std::move(done);
   if (const auto* tree = std::get_if<FetchTree>(&order.question)) progress->trees = tree->folders;
   chunks_.insert(progress->chunks.begin(), progress->chunks.end());
   trees_.insert(progress->trees.begin(), progress->trees.end());
 
-  ask_(std::move(order.question), order.lane, [this, progress](Reply reply) {
+  route_.ask(std::move(order), [this, progress](Reply reply) {
     Outcome& outcome = progress->outcome;
     const uint64_t before = intake_.content_bytes();
     const Status taken = intake_.take(reply.facts, progress->pages);

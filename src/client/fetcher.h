@@ -13,12 +13,20 @@ inline constexpr uint64_t kBytesPerInode = 100;  // with its name, as a budget c
 
 class Fetcher {
  public:
-  using Ask = std::function<void(Request::Question, Lane, Session::OnReply)>;
-
   struct Order {
     Request::Question question;
     Lane lane = Lane::urgent;
-    std::vector<Hash> chunks;  // that it is expected to bring
+    std::vector<Hash> chunks;  // that it is to bring: one for each of its inodes or ranges
+  };
+
+  class Route {
+   public:
+    virtual void ask(Order order, Session::OnReply on_reply) = 0;
+    // Whether trees without content, and orders that name their chunks, may come from the office.
+    virtual bool is_shared() const = 0;
+
+   protected:
+    ~Route() = default;
   };
 
   struct Outcome {
@@ -31,8 +39,8 @@ class Fetcher {
   using Done = std::function<void(Outcome&)>;
 
   // `on_arrival` is called whenever the cache may hold more, or less is on its way.
-  Fetcher(Cache& cache, Intake& intake, Ask ask, std::function<void()> on_arrival)
-      : cache_(cache), intake_(intake), ask_(std::move(ask)), on_arrival_(std::move(on_arrival)) {}
+  Fetcher(Cache& cache, Intake& intake, Route& route, std::function<void()> on_arrival)
+      : cache_(cache), intake_(intake), route_(route), on_arrival_(std::move(on_arrival)) {}
 
   // `done` is never called before this returns.
   void fetch(Order order, Done done = {});
@@ -43,13 +51,14 @@ class Fetcher {
   // Whether a tree that holds the folder is on its way. Its budget may not reach that far.
   bool is_coming(Ino folder) const;
 
+  bool is_shared() const { return route_.is_shared(); }
   Cache& cache() const { return cache_; }
   const Intake& intake() const { return intake_; }
 
  private:
   Cache& cache_;
   Intake& intake_;
-  Ask ask_;
+  Route& route_;
   std::function<void()> on_arrival_;
   std::unordered_multiset<Hash> chunks_;
   std::unordered_multiset<Ino> trees_;

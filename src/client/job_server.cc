@@ -34,29 +34,33 @@ Status JobServer::listen(const Fd& folder) {
 }
 
 void JobServer::accept() {
-  acceptor_.async_accept([this](std::error_code error, LocalSocket::Socket socket) {
-    if (error) {
-      log_warning("cannot accept a job: ", error.message());
-      retry_.expires_after(std::chrono::seconds(1));
-      return retry_.async_wait([this](std::error_code) { accept(); });
-    }
-    const auto peer = peer_of(socket.native_handle());
-    if (peer && peer->uid == geteuid()) serve(std::move(socket), peer->pid);
-    accept();
-  });
+  acceptor_.async_accept(
+      [this](std::error_code error, asio::local::stream_protocol::socket socket) {
+        if (error) {
+          log_warning("cannot accept a job: ", error.message());
+          retry_.expires_after(std::chrono::seconds(1));
+          return retry_.async_wait([this](std::error_code) { accept(); });
+        }
+        const auto peer = peer_of(socket.native_handle());
+        if (peer && peer->uid == geteuid()) serve(std::move(socket), peer->pid);
+        accept();
+      });
 }
 
-void JobServer::serve(LocalSocket::Socket socket, pid_t pid) {
-  const auto job = std::make_shared<Job>(std::make_shared<LocalSocket>(std::move(socket)));
+void JobServer::serve(asio::local::stream_protocol::socket socket, pid_t pid) {
+  const auto job = std::make_shared<Job>(std::make_shared<PlainSocket>(std::move(socket)));
   job->status.pid = pid;
   const auto place = jobs_.insert(jobs_.end(), job);
-  const auto on_message = [this, place](ToDaemon& message) {
-    std::visit([&](auto& body) { handle(*place, std::move(body)); }, message);
+  const auto on_message = [this, place](std::string_view bytes) {
+    auto message = decode<ToDaemon>(bytes);
+    if (message) std::visit([&](auto& body) { handle(*place, std::move(body)); }, *message);
+    return message.has_value();
   };
-  job->socket->start(on_message, [this, place] {
+  const auto on_close = [this, place] {
     finish(**place);
     jobs_.erase(place);
-  });
+  };
+  job->socket->start({on_message, on_close});
 }
 
 // The batches that it sent still go to the server: whole ones in order, so a consistent prefix.
@@ -71,34 +75,34 @@ void JobServer::finish(Job& job) {
 
 void JobServer::handle(const JobPtr& job, JobHello hello) {
   if (hello.version != kLocalProtocolVersion || std::exchange(job->greeted, true)) {
-    return job->socket->send(JobRefused{"the client is of another version: restart it"});
+    return job->send(JobRefused{"the client is of another version: restart it"});
   }
   job->hello = std::move(hello);
   Link& link = engine_.link();
   job->sent_before = link.bytes_sent();
   job->received_before = link.bytes_received();
   engine_.take_numbers(kJobInos, [this, job, &link](Result<InoRange> numbers) {
-    if (!numbers) return job->socket->send(JobRefused{numbers.error().message});
+    if (!numbers) return job->send(JobRefused{numbers.error().message});
     job->stream = StreamId{numbers->first};
-    job->socket->send(JobWelcome{.stream = *job->stream,
-                                 .user = engine_.user(),
-                                 .index_path = engine_.cache().index().path(),
-                                 .segments_folder = engine_.cache().segments().folder(),
-                                 .clock_offset = link.timing().clock_offset(),
-                                 .round_trip = link.timing().round_trip()});
-    job->socket->send(InoRange{numbers->first + 1, numbers->count - 1});
+    job->send(JobWelcome{.stream = *job->stream,
+                         .user = engine_.user(),
+                         .index_path = engine_.cache().index().path(),
+                         .segments_folder = engine_.cache().segments().folder(),
+                         .clock_offset = link.timing().clock_offset(),
+                         .round_trip = link.timing().round_trip()});
+    job->send(InoRange{numbers->first + 1, numbers->count - 1});
     if (!link.trouble().empty()) handle(job, AskLink{});
   });
   link.measure_round_trip();
 }
 
 void JobServer::handle(const JobPtr& job, Batch batch) {
-  if (batch.stream != job->stream) return job->socket->send(JobRefused{"not the job's stream"});
+  if (batch.stream != job->stream) return job->send(JobRefused{"not the job's stream"});
   job->status.open_batches++;
   engine_.submit(std::move(batch), &job->usage, [job](Result<Verdict> verdict) {
     job->status.open_batches--;
-    if (!verdict) return job->socket->send(JobRefused{verdict.error().message});
-    job->socket->send(std::move(*verdict));
+    if (!verdict) return job->send(JobRefused{verdict.error().message});
+    job->send(std::move(*verdict));
   });
 }
 
@@ -108,23 +112,23 @@ void JobServer::handle(const JobPtr& job, Want want) {
     engine_.prefetcher().expect(habits_.recall(job->hello));
   const uint64_t id = want.id;
   engine_.supplier().want(std::move(want), [this, job, id](int error) {
-    if (error == EIO) return job->socket->send(JobRefused{engine_.explain(error).message});
-    job->socket->send(Supplied{id, error});
+    if (error == EIO) return job->send(JobRefused{engine_.explain(error).message});
+    job->send(Supplied{id, error});
   });
 }
 
 void JobServer::handle(const JobPtr& job, MoreInos) {
   engine_.take_numbers(kJobInos, [job](Result<InoRange> numbers) {
-    job->socket->send(numbers ? ToJob(*numbers) : JobRefused{numbers.error().message});
+    job->send(numbers ? ToJob(*numbers) : JobRefused{numbers.error().message});
   });
 }
 
 void JobServer::handle(const JobPtr& job, AskLink) {
   const Link& link = engine_.link();
-  job->socket->send(LinkReport{.round_trip = link.timing().round_trip(),
-                               .bytes_sent = link.bytes_sent() - job->sent_before,
-                               .bytes_received = link.bytes_received() - job->received_before,
-                               .trouble = link.trouble()});
+  job->send(LinkReport{.round_trip = link.timing().round_trip(),
+                       .bytes_sent = link.bytes_sent() - job->sent_before,
+                       .bytes_received = link.bytes_received() - job->received_before,
+                       .trouble = link.trouble()});
 }
 
 void JobServer::handle(const JobPtr& tool, AskStatus) {
@@ -136,14 +140,14 @@ void JobServer::handle(const JobPtr& tool, AskStatus) {
     shown.command = job->hello.command;
     shown.age = (Link::Clock::now() - job->started) / std::chrono::nanoseconds(1);
   }
-  tool->socket->send(std::move(status));
+  tool->send(std::move(status));
 }
 
 void JobServer::handle(const JobPtr& tool, Warm warm) {
   if (tool->warmer) return;
-  tool->warmer = std::make_shared<Warmer>(
-      engine_.fetcher(), engine_.supplier(),
-      [socket = tool->socket](const WarmProgress& progress) { socket->send(progress); });
+  tool->warmer =
+      std::make_shared<Warmer>(engine_.fetcher(), engine_.supplier(),
+                               [tool](const WarmProgress& progress) { tool->send(progress); });
   tool->warmer->start(warm.ino);
 }
 

@@ -1,9 +1,11 @@
 // Serves `ahead run` and the other commands on the Unix socket in the client's folder.
 #pragma once
 
+#include <asio/local/stream_protocol.hpp>
+
 #include "client/engine.h"
-#include "client/local_socket.h"
 #include "client/warmer.h"
+#include "net/plain_socket.h"
 
 namespace ahead {
 
@@ -18,7 +20,7 @@ class JobServer {
 
  private:
   struct Job {
-    std::shared_ptr<LocalSocket> socket;
+    std::shared_ptr<PlainSocket> socket;
     JobHello hello;
     JobStatus status;
     Link::Clock::time_point started = Link::Clock::now();
@@ -27,11 +29,13 @@ class JobServer {
     bool greeted = false;
     std::optional<StreamId> stream;
     uint64_t sent_before = 0, received_before = 0;
+
+    void send(const ToJob& message) const { socket->send(encode(message)); }
   };
   using JobPtr = std::shared_ptr<Job>;
 
   void accept();
-  void serve(LocalSocket::Socket socket, pid_t pid);
+  void serve(asio::local::stream_protocol::socket socket, pid_t pid);
   void finish(Job& job);
   void handle(const JobPtr& job, JobHello hello);
   void handle(const JobPtr& job, Batch batch);

@@ -18,9 +18,9 @@ Time nanoseconds(auto moment) { return moment.time_since_epoch() / 1ns; }
 Link::Link(asio::io_context& io, Options options)
     : io_(io),
       options_(std::move(options)),
-      session_([this](std::string message, Lane lane) {
-        current_->connection->send(std::move(message), lane);
-      }),
+      session_([this](std::string message,
+                      Lane lane) { current_->connection->send(std::move(message), lane); },
+               options_.server_has),
       timer_(io),
       last_contact_(Clock::now()) {
   std::random_device random;

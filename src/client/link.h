@@ -29,6 +29,7 @@ class Link {
     std::function<void(Changes)> on_changes;
     std::function<void()> on_trouble;  // trouble() has changed
     bool discover_servers = true;      // go to a sequencer that is not among `servers`
+    Session::ServerHas server_has;
   };
 
   Link(asio::io_context& io, Options options);

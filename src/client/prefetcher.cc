@@ -10,6 +10,7 @@ constexpr uint64_t kGrantStep = 256 * kKiB;  // the nth miss earns n of these
 constexpr uint64_t kMaxGrant = 4 * kMiB;
 constexpr uint64_t kGrantPerUse = 8;  // times what was used
 constexpr size_t kEnteredToWiden = 3;
+constexpr uint32_t kFewSubfolders = 4;    // one miss among so few is evidence enough
 constexpr uint64_t kNamesPerMiss = 3000;  // a larger folder is listed only after several misses
 constexpr uint64_t kMaxUnusedContent = 96 * kMiB;
 
@@ -30,8 +31,9 @@ bool Prefetcher::wants_content() const {
          fetched < fetcher_.cache().segments().capacity() / 3 + used;
 }
 
-// Not so in a second copy of a tree that is cached.
+// Not so in a second copy of a tree that is cached, or where the office may have it.
 bool Prefetcher::expects_new_content() const {
+  if (fetcher_.is_shared()) return false;
   const uint64_t all = fetcher_.intake().content_bytes() - episode_.content_before;
   return fetcher_.intake().duplicate_bytes() - episode_.duplicates_before <= all / 4 + 256 * kKiB;
 }
@@ -65,6 +67,11 @@ uint64_t Prefetcher::count_miss(Ino folder) {
   return grant;
 }
 
+void Prefetcher::expect(const Habit& habit) {
+  // What it fetches by number the office could not share.
+  if (!fetcher_.is_shared()) replay_.start(habit);
+}
+
 void Prefetcher::missed_names(Ino folder) {
   if (replay_.busy()) return;
   const auto inode = index_.last_known(folder);
@@ -72,6 +79,8 @@ void Prefetcher::missed_names(Ino folder) {
     return;
   }
   const uint64_t grant = count_miss(folder);
+  const auto parent = index_.last_known(inode->parent);
+  if (parent && parent->links <= 2 + kFewSubfolders) sweep_.add_first(parent->ino);
   if (sweep_.may_list(*inode) && inode->size <= kNamesPerMiss * episode_.trails[folder].misses) {
     sweep_.fetch_now(folder, std::clamp(2 * grant, 512 * kKiB, 2 * kMiB));
   }

@@ -18,7 +18,7 @@ class Prefetcher {
   Prefetcher(Fetcher& fetcher, const Identity& user);
 
   // Knowing beats guessing, so misses earn nothing until this has arrived.
-  void expect(const Habit& habit) { replay_.start(habit); }
+  void expect(const Habit& habit);
   void missed_names(Ino folder);
   void missed_content(Ino file);
   // A program has relied on that aspect of the inode. Follow a run of these with pump().

@@ -30,11 +30,7 @@ Gaps find_gaps(const Fetcher& fetcher, const Content& content, uint64_t offset, 
       walk.enter(*node, *index);
     } else if (fetcher.lacks(node->hash) && !std::ranges::count(gaps.leaves.chunks, node->hash)) {
       gaps.leaves.chunks.push_back(node->hash);
-      auto& ranges = question.ranges;
-      if (ranges.empty() || ranges.back().offset + ranges.back().length != node->offset) {
-        ranges.push_back({node->offset, 0});
-      }
-      ranges.back().length += kBlockBytes;
+      question.ranges.push_back({node->offset, kBlockBytes});
     }
   }
   gaps.leaves.question = std::move(question);

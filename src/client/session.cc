@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "content/abridge.h"
+
 namespace ahead {
 namespace {
 
@@ -60,20 +62,24 @@ void Session::advance(StreamId id) {
       for (; connected_ && stream.sent < stream.open.size(); stream.sent++) {
         const Batch& next = stream.open[stream.sent].batch;
         if (stream.sent > 0 && next.after != stream.open[stream.sent - 1].batch.id) break;
-        send_batch(stream, next);
+        send_batch(stream, stream.open[stream.sent]);
       }
       return;
     }
   }
 }
 
-void Session::send_batch(Stream& stream, const Batch& batch) {
+void Session::send_batch(Stream& stream, OpenBatch& open) {
+  const Batch& batch = open.batch;
+  const bool first_time = !std::exchange(open.was_sent, true);
+  const auto abridged = first_time && server_has_ ? abridge(batch, server_has_) : std::nullopt;
+  open.abridged = abridged.has_value();
   const bool bulk = batch.steps.size() > kUrgentBatchBytes || stream.last_bulk != 0;
   if (bulk) stream.last_bulk = batch.id;
   for (auto it = endings_.rbegin(); it != endings_.rend() && !it->witness; ++it) {
     it->witness = {batch.stream, batch.id};
   }
-  send_(to_server(batch), bulk ? Lane::bulk : Lane::urgent);
+  send_(abridged ? to_server(*abridged) : to_server(batch), bulk ? Lane::bulk : Lane::urgent);
 }
 
 void Session::send_ending(Ending& ending) {
@@ -89,11 +95,15 @@ void Session::receive(Judgement judgement) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return;
   Stream& stream = found->second;
+  if (stream.obsolete > 0) return void(stream.obsolete--);
   if (stream.last_bulk == batch) stream.last_bulk = 0;
   // Those behind a failed one have been answered already.
   if (stream.sent == 0 || stream.open.front().batch.id != batch) return;
   if (judgement.fenced) {
     stream.broken = Error{ENOLCK, "its locks were lost while the servers could not be reached"};
+  } else if (judgement.verdict.outcome == Verdict::Outcome::skipped &&
+             stream.open.front().abridged) {
+    stream.obsolete = std::exchange(stream.sent, 0) - 1;
   } else {
     if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;
     finish_first(stream, std::move(judgement));
@@ -125,7 +135,7 @@ void Session::connected() {
 
 void Session::disconnected() {
   connected_ = false;
-  for (auto& [id, stream] : streams_) stream.sent = stream.last_bulk = 0;
+  for (auto& [id, stream] : streams_) stream.sent = stream.obsolete = stream.last_bulk = 0;
 }
 
 void Session::give_up(const Error& why) {

@@ -22,7 +22,11 @@ class Session {
   // Called until a Reply has no `more`. After a reconnect a long answer starts again.
   using OnReply = std::function<void(Reply)>;
 
-  explicit Session(Send send) : send_(std::move(send)) {}
+  // Whether a chunk is likely to be on the server, and so need not be sent.
+  using ServerHas = std::function<bool(const Hash&)>;
+
+  explicit Session(Send send, ServerHas server_has = {})
+      : send_(std::move(send)), server_has_(std::move(server_has)) {}
 
   void submit(Batch batch, OnJudgement done);
   // Takes effect once the stream's batches have been judged.
@@ -46,11 +50,14 @@ class Session {
   struct OpenBatch {
     Batch batch;
     OnJudgement done;
+    bool was_sent = false;
+    bool abridged = false;  // when it was last sent
   };
 
   struct Stream {
     std::deque<OpenBatch> open;
     size_t sent = 0;           // how many of them, on this connection
+    size_t obsolete = 0;       // verdicts still to come for batches that have since been sent again
     uint64_t last_passed = 0;  // the id of the latest batch known to have passed
     uint64_t last_bulk = 0;    // and of the latest in the bulk lane, which none may overtake
     std::optional<Error> broken;
@@ -70,11 +77,12 @@ class Session {
 
   std::vector<StreamId> stream_ids() const;
   void advance(StreamId id);
-  void send_batch(Stream& stream, const Batch& batch);
+  void send_batch(Stream& stream, OpenBatch& open);
   void finish_first(Stream& stream, Result<Judgement> outcome);
   void send_ending(Ending& ending);
 
   Send send_;
+  ServerHas server_has_;
   bool connected_ = false;
   std::map<StreamId, Stream> streams_;
   size_t open_batches_ = 0;

@@ -32,15 +32,21 @@ void Supplier::want(Want want, Done done) {
         std::min({want.length, want.size - want.offset, cache_.segments().capacity() / 4});
   }
   const auto waiter = std::make_shared<Waiter>(std::move(want), std::move(done));
+  if (!waiter->want.fresh) {
+    const bool content = waiter->want.kind == Want::Kind::content;
+    if (content ? !first_missing(waiter->want) : has_metadata(waiter->want)) return waiter->done(0);
+    note_miss(waiter->want);
+  }
   if (const auto outcome = advance(waiter)) return waiter->done(*outcome);
   waiters_.push_back(waiter);
-  misses_ += !waiter->want.fresh;
+}
 
-  const Want& missed = waiter->want;
-  if (missed.kind == Want::Kind::content) {
-    if (missed.size <= kPrefetchedFileBytes) prefetcher_.missed_content(missed.ino);
-  } else if (missed.kind != Want::Kind::inode && !missed.fresh) {
-    prefetcher_.missed_names(missed.ino);
+void Supplier::note_miss(const Want& want) {
+  misses_++;
+  if (want.kind == Want::Kind::content) {
+    if (want.size <= kPrefetchedFileBytes) prefetcher_.missed_content(want.ino);
+  } else if (want.kind != Want::Kind::inode) {
+    prefetcher_.missed_names(want.ino);
   }
 }
 
@@ -95,6 +101,8 @@ std::optional<int> Supplier::advance(const std::shared_ptr<Waiter>& waiter) {
   if (!want.fresh) {
     if (want.kind == Want::Kind::content) return advance_content(waiter);
     if (has_metadata(want)) return 0;
+    // What is asked for by itself would cross the office's link once for each client.
+    if (fetcher_.is_shared() && fetcher_.is_coming(want.ino)) return std::nullopt;
   }
   if (waiter->answers == kMaxAnswers) return ESTALE;
   if (!waiter->asking) ask(waiter, {question_for(want)}, !want.fresh);
@@ -146,7 +154,11 @@ std::optional<int> Supplier::advance_content(const std::shared_ptr<Waiter>& wait
     asked = std::min(want.offset + length, want.size);
     Gaps gaps = find_gaps(fetcher_, content, want.offset, asked);
     Fetcher::Order order = std::move(gaps.leaves);
-    if (missing->height > 0) {
+    if (missing->height > 0 && fetcher_.is_shared()) {
+      order = {
+          FetchContent{want.ino, want.root, {{want.offset, kMiB}}, FetchContent::Parts::index}};
+      asked = want.offset;
+    } else if (missing->height > 0) {
       order.question = FetchContent{want.ino, want.root, {{want.offset, asked - want.offset}}};
       order.chunks = {missing->hash};
     } else {

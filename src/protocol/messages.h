@@ -88,6 +88,24 @@ struct Judgement {
   AHEAD_FIELDS(verdict, facts, fenced)
 };
 
+// Bytes that were cut out of a batch's steps: see content/abridge.h.
+struct Omission {
+  uint64_t position = 0;  // in what is left
+  Hash chunk;
+  Hash proof;
+
+  AHEAD_FIELDS(position, chunk, proof)
+};
+
+// Counts as the whole batch if the server can restore it. If not it is skipped, and must be sent
+// whole.
+struct AbridgedBatch {
+  Batch batch;
+  std::vector<Omission> omissions;
+
+  AHEAD_FIELDS(batch, omissions)
+};
+
 // Frees the stream's locks and its exactly-once record. None of its batches may be sent after it.
 // Unanswered; a later Judgement shows that it has taken effect.
 struct EndStream {
@@ -140,11 +158,17 @@ struct FetchListing {
 struct FetchTree {
   std::vector<Ino> folders;
   uint64_t content_up_to = 0;
-  uint64_t budget = 0;    // bytes before compression
-  std::vector<Ino> have;  // folders to descend through without sending anything
-  std::vector<Ino> skip;  // folders to leave out, with all below them
+  uint64_t budget = 0;   // bytes before compression
+  bool digests = false;  // most listings, with their files' inodes, come only as a Digest
 
-  AHEAD_FIELDS(folders, content_up_to, budget, have, skip)
+  AHEAD_FIELDS(folders, content_up_to, budget, digests)
+};
+
+struct Digest {
+  Ino folder{};
+  Hash hash;  // of its bundle: see content/bundle.h
+
+  AHEAD_FIELDS(folder, hash)
 };
 
 struct ByteRange {
@@ -272,9 +296,10 @@ struct Reply {
   std::optional<Ino> lease;  // its first number
   std::vector<XattrsOf> all_xattrs;
   std::optional<Findings> findings;
+  std::vector<Digest> digests;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
-               findings)
+               findings, digests)
 };
 
 // Watches folders that the client has cached from earlier. Unanswered.
@@ -294,7 +319,8 @@ struct Changes {
 };
 
 // Hello and Refusal keep their places and first fields in every version.
-using ToServer = std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch>;
+using ToServer =
+    std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch, AbridgedBatch>;
 using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes>;
 
 }  // namespace ahead

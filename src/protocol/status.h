@@ -57,6 +57,8 @@ struct ClientStatus {
   Time clock_offset = 0;
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
+  std::string office_cache;  // empty unless one is in use
+  uint64_t office_bytes = 0;
   uint64_t open_batches = 0;
   uint64_t open_requests = 0;
   uint64_t cached_inodes = 0;
@@ -68,8 +70,8 @@ struct ClientStatus {
   std::vector<JobStatus> jobs;
 
   AHEAD_FIELDS(uid, sequencer, trouble, round_trip, clock_offset, bytes_sent, bytes_received,
-               open_batches, open_requests, cached_inodes, index_bytes, content_bytes,
-               content_capacity, misses, open_misses, jobs)
+               office_cache, office_bytes, open_batches, open_requests, cached_inodes, index_bytes,
+               content_bytes, content_capacity, misses, open_misses, jobs)
 };
 
 // Caches a file, or all below a folder. Closing the socket stops it.

@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 
 #include "base/log.h"
+#include "content/abridge.h"
 
 namespace ahead {
 namespace {
@@ -72,6 +73,13 @@ void Attendant::receive(std::string bytes) {
     return greet(*hello, std::move(ticket));
   } else if (!welcomed_) {
     return refuse("a message came before the welcome");
+  } else if (const auto* abridged = std::get_if<AbridgedBatch>(&*message)) {
+    Batch whole = unabridge(*abridged, [this](const Hash& hash) -> Result<std::string> {
+      if (auto chunk = services_.store.latest().read(chunk_key(hash))) return std::move(*chunk);
+      return Error{ENOENT};
+    });
+    ticket = issue_ticket(whole.steps.size());
+    return to_sequencer(std::move(whole), std::move(ticket));
   } else if (const auto* watched = std::get_if<Watch>(&*message)) {
     watch(watched->folders);
   } else if (auto* request = std::get_if<Request>(&*message);
@@ -197,6 +205,7 @@ void Attendant::read_reply(JobRef job) {
   reply.id = request.id;
   const bool more = reply.more, bulk = request.bulk;
   std::vector<Ino> folders = folders_named(reply.facts);
+  for (const Digest& digest : reply.digests) folders.push_back(digest.folder);
   std::string bytes = encode(ToClient{std::move(reply)});
   services_.counters.reply_bytes += bytes.size();
   connection_->send(std::move(bytes), bulk ? Lane::bulk : Lane::urgent);

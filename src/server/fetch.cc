@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <unistd.h>
 
+#include "content/bundle.h"
 #include "files/blocks.h"
 
 namespace ahead {
@@ -49,7 +50,7 @@ void Fetch::begin(const FetchListing& question) {
   if (!row) return;
   if (!row->inode.is_folder()) return void(reply_.error = ENOTDIR);
   if (!user_.may(R_OK, row->inode)) return void(reply_.error = EACCES);
-  list(row->inode, false);
+  list(row->inode);
 }
 
 void Fetch::begin(const FetchTree& question) {
@@ -57,8 +58,7 @@ void Fetch::begin(const FetchTree& question) {
   budget_ = question.budget;
   descends_ = true;
   unvisited_.assign(question.folders.begin(), question.folders.end());
-  have_.insert(question.have.begin(), question.have.end());
-  skip_.insert(question.skip.begin(), question.skip.end());
+  digests_ = question.digests;
 }
 
 void Fetch::begin(const FetchContent& question) {
@@ -92,8 +92,11 @@ void Fetch::begin(const FetchBackup&) {
 
 Reply Fetch::next() {
   bool more = true;
-  while (more && reply_bytes_ < kReplyTargetBytes) more = state_.sound() && step();
+  // Only a listing that is whole within one Reply can become a Digest.
+  const auto target = [&] { return (digests_ && listing_ ? 8 : 1) * kReplyTargetBytes; };
+  while (more && reply_bytes_ < target()) more = state_.sound() && step();
   read_wanted_chunks();
+  if (digests_) reply_.digests = take_digests(reply_.facts);
   reply_.more = more;
   if (!more) {
     reply_.unvisited.assign(unvisited_.begin(), unvisited_.end());
@@ -143,14 +146,13 @@ void Fetch::step_listing() {
     return true;
   });
   for (const Name& name : names) {
-    listing.silent ? void(reply_bytes_++) : count(name.name.size() + 6);
+    count(name.name.size() + 6);
     if (!listing.searchable) continue;
     children.push_back(name.ino);
     if (descends_ && name.type == DT_DIR && (everything_ || unvisited_.size() < kMaxUnvisited)) {
       unvisited_.push_back(name.ino);
     }
   }
-  if (listing.silent) return;
 
   std::vector<Names>& pages = reply_.facts.names;
   if (pages.empty() || pages.back().last_page) {
@@ -186,26 +188,25 @@ void Fetch::step_inodes() {
 bool Fetch::step_tree() {
   if (unvisited_.empty() || (found_any_ && spent_ >= budget_)) return false;
   const Ino ino = unvisited_.front();
-  const InodeRow* const row = skip_.contains(ino) ? nullptr : folder_row(ino);
+  const InodeRow* const row = folder_row(ino);
   const bool reached = row && reach_.reaches(*row);
   const bool readable = reached && row->inode.is_folder() && user_.may(R_OK, row->inode);
-  const bool silent = have_.contains(ino);
   // A listing is sent whole, so a huge folder waits until it is asked for by itself.
-  if (readable && !silent && found_any_ &&
+  if (readable && found_any_ &&
       row->inode.size * kInodeBytes > std::max(budget_ - spent_, kReplyTargetBytes)) {
     return false;
   }
   unvisited_.pop_front();
   reply_bytes_ += sizeof ino;
-  if (!reached && !skip_.contains(ino)) reply_.facts.gone.push_back(ino);
-  if (reached && !silent) tell(row->inode);
-  if (readable) list(row->inode, silent);
+  if (!reached) reply_.facts.gone.push_back(ino);
+  if (reached) tell(row->inode);
+  if (readable) list(row->inode);
   return true;
 }
 
-void Fetch::list(const Inode& folder, bool silent) {
-  found_any_ |= !silent;
-  listing_ = {folder.ino, folder.content_version, user_.may(X_OK, folder), silent};
+void Fetch::list(const Inode& folder) {
+  found_any_ = true;
+  listing_ = {folder.ino, folder.content_version, user_.may(X_OK, folder)};
 }
 
 const InodeRow* Fetch::folder_row(Ino ino) {

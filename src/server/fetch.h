@@ -24,8 +24,7 @@ class Fetch {
     Ino folder{};
     Version version = 0;
     bool searchable = false;
-    bool silent = false;  // only descended through
-    std::string from;     // the key at which the next page starts; empty for the first
+    std::string from;  // the key at which the next page starts; empty for the first
   };
   struct Walk {
     TreeWalk tree;
@@ -56,7 +55,7 @@ class Fetch {
   void tell_with_content(const Inode& inode);
   void want_chunk(const Inode& inode);  // of one block
   void read_wanted_chunks();
-  void list(const Inode& folder, bool silent);
+  void list(const Inode& folder);
   void count(size_t bytes) { reply_bytes_ += bytes, spent_ += bytes; }
 
   const State& state_;
@@ -69,7 +68,7 @@ class Fetch {
   uint64_t spent_ = 0;
   bool descends_ = false;
   bool everything_ = false;
-  absl::flat_hash_set<Ino> have_, skip_;
+  bool digests_ = false;
 
   // What is left, in the order in which it is done.
   std::vector<Hash> wanted_chunks_;

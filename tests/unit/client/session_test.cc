@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "client/timing.h"
+#include "protocol/steps.h"
 
 namespace ahead {
 namespace {
@@ -18,8 +19,10 @@ class SessionTest : public testing::Test {
   SessionTest() { session.connected(); }
 
   void submit(uint64_t id, uint64_t after, size_t bytes = 0, StreamId stream = kStream) {
+    StepWriter steps;
+    steps.add(Mutation{.verb = Verb::write, .data = std::string(bytes, 'x')});
     session.submit(
-        {stream, id, after, std::string(bytes, 'x')},
+        {stream, id, after, std::move(steps).finish()},
         [this](const Batch& batch, Result<Judgement> judgement) {
           const char* names[] = {" passed", " failed", " skipped"};
           heard.push_back(std::to_string(batch.id) +
@@ -32,14 +35,18 @@ class SessionTest : public testing::Test {
   std::vector<std::string> take_sent() { return std::exchange(sent, {}); }
 
   std::vector<std::string> sent, heard;
+  bool server_has_all = false;
   Session session{[this](std::string bytes, Lane lane) {
-    const ToServer message = *decode<ToServer>(bytes);
-    std::string text = std::holds_alternative<EndStream>(message) ? "end" : "request";
-    if (const auto* batch = std::get_if<Batch>(&message)) {
-      text = std::to_string(batch->id) + " after " + std::to_string(batch->after);
-    }
-    sent.push_back(lane == Lane::bulk ? text + " bulk" : text);
-  }};
+                    const ToServer message = *decode<ToServer>(bytes);
+                    std::string text =
+                        std::holds_alternative<EndStream>(message) ? "end" : "request";
+                    if (const auto* batch = std::get_if<Batch>(&message)) {
+                      text = std::to_string(batch->id) + " after " + std::to_string(batch->after);
+                    }
+                    if (std::holds_alternative<AbridgedBatch>(message)) text = "abridged";
+                    sent.push_back(lane == Lane::bulk ? text + " bulk" : text);
+                  },
+                  [this](const Hash&) { return server_has_all; }};
 };
 
 TEST_F(SessionTest, ResendsWhatIsOpenWithWhatItHasHeard) {
@@ -76,6 +83,16 @@ TEST_F(SessionTest, OnlyOtherStreamsOvertakeALargeBatch) {
   EXPECT_THAT(take_sent(), ElementsAre("1 after 0 bulk", "2 after 1 bulk", "9 after 0"));
   judge(1, passed), judge(2, passed), submit(3, 2);
   EXPECT_THAT(take_sent(), ElementsAre("3 after 0"));
+}
+
+TEST_F(SessionTest, SendsWholeWhatTheServerCouldNotRestore) {
+  server_has_all = true;
+  submit(1, 0), submit(2, 1, 5000), submit(3, 2, 5000);
+  EXPECT_THAT(take_sent(), ElementsAre("1 after 0", "abridged", "abridged"));
+  judge(1, passed), judge(2, skipped);
+  EXPECT_THAT(take_sent(), ElementsAre("2 after 0", "3 after 2"));
+  judge(3, skipped), judge(2, passed), judge(3, passed);
+  EXPECT_THAT(heard, ElementsAre("1 passed", "2 passed", "3 passed"));
 }
 
 TEST_F(SessionTest, EndsAStreamAfterItsBatchesAndUntilThatIsKnownToHaveArrived) {

@@ -80,7 +80,7 @@ TEST_F(FetchTest, ALongListingComesInPagesAndATreeStopsAtItsBudget) {
 
   EXPECT_EQ(fetch(bob, FetchTree{{kRoot}, 99, 1000}).unvisited, std::vector{top});
   EXPECT_EQ(fetch(bob, FetchTree{{top}, 99, 1000}).unvisited, std::vector{sub});
-  const Reply rest = fetch(bob, FetchTree{{kRoot}, 99, 1000, {kRoot, top}});
+  const Reply rest = fetch(bob, FetchTree{{sub}, 99, 1000});
   EXPECT_EQ(rest.facts.names.at(0).folder, sub);
   EXPECT_EQ(rest.facts.chunks.size(), 1u);
 }

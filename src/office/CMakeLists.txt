@@ -1,0 +1,1 @@
+ahead_part(office ahead_cache ahead_net)

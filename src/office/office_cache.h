@@ -1,0 +1,63 @@
+// `ahead office-cache`: keeps sealed blobs for the clients of one office, and sees to it that only
+// one of them at a time fetches each. It holds no credentials and never talks to a server.
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+#include <unordered_map>
+
+#include "cache/cache.h"
+#include "content/chunk.h"
+#include "net/plain_socket.h"
+#include "office/messages.h"
+
+namespace ahead::office {
+
+class OfficeCache {
+ public:
+  OfficeCache(asio::io_context& io, Cache& cache) : cache_(cache), acceptor_(io), timer_(io) {}
+
+  // Returns the port.
+  Result<uint16_t> listen(const std::string& address);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Peer {
+    std::shared_ptr<PlainSocket> socket;
+    bool closed = false;
+    size_t open_labels = 0;
+    std::map<uint64_t, Got> answers;  // not yet sent
+  };
+  using PeerPtr = std::shared_ptr<Peer>;
+
+  struct Asker {
+    PeerPtr peer;
+    uint64_t id = 0;
+    uint32_t index = 0;
+  };
+
+  // One client is fetching the blob, and the others wait for it.
+  struct Claim {
+    PeerPtr holder;
+    Clock::time_point since;
+    std::vector<Asker> waiting;
+  };
+
+  void accept();
+  bool handle(const PeerPtr& peer, const Get& get);
+  bool handle(const PeerPtr& peer, const std::vector<Put>& puts);
+  void answer(const Asker& asker, std::string sealed);
+  void settle(Claim& claim, const std::string& sealed);
+  void flush();
+  void review_claims();
+
+  Cache& cache_;
+  asio::ip::tcp::acceptor acceptor_;
+  asio::steady_timer timer_;
+  bool reviewing_ = false;
+  std::unordered_map<Hash, Claim> claims_;
+  std::vector<PeerPtr> answered_;
+};
+
+}  // namespace ahead::office

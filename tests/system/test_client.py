@@ -1,0 +1,155 @@
+"""The client's cache and link, and what they put on the wire."""
+import os
+import random
+import shutil
+
+import pytest
+from harness import BIN, eventually, local
+
+MIB = 1 << 20
+DIGEST = "find . -type f | sort | xargs cat | cksum"
+
+
+def write_tree(top, folders=8, files=25, size=20_000):
+    """Its bytes do not compress, so that the wire shows how many were sent."""
+    noise = random.Random(1)
+    for folder in range(folders):
+        (top / f"d{folder}" / "src").mkdir(parents=True)
+        for file in range(files):
+            (top / f"d{folder}" / "src" / f"f{file}").write_bytes(noise.randbytes(size))
+    return local(DIGEST, top).output
+
+
+def share_tree(lab, **shape):
+    digest = write_tree(lab.scratch / "tree", **shape)
+    centre = lab.client("centre")
+    centre.plain(f"cp -r {lab.scratch}/tree tree")
+    return centre, digest
+
+
+def traffic(client, script, **options):
+    """The script's output, and the bytes that went up and down meanwhile."""
+    before = client.wire_bytes()
+    output = client.plain(script, **options).output
+    return output, *(after - start for after, start in zip(client.wire_bytes(), before))
+
+
+def misses(client):
+    return int(client.plain(f"{BIN}/ahead status").output.split(" misses\n")[1].split()[-1])
+
+
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+def test_the_cache_outlasts_a_restart_and_gives_nothing_stale(lab, ending):
+    centre, _ = share_tree(lab)
+    office = lab.client("office")
+    office.plain(f"{BIN}/ahead warm tree")
+    office.daemon("stop")
+    office.daemon("start")
+    office.daemon(ending)
+    centre.plain("echo new > tree/d1/src/f1; rm tree/d2/src/f2; echo more > tree/d3/extra")
+    office.daemon("start")
+    output, _, down = traffic(office, DIGEST, cwd="tree")
+    assert output == centre.plain(DIGEST, cwd="tree").output
+    assert down < MIB / 2
+
+
+def test_damage_from_an_unclean_stop_is_never_served(lab):
+    _, digest = share_tree(lab)
+    office = lab.client("office")
+    office.plain(f"{BIN}/ahead warm tree")
+    cache = office.folder / "state/cache"
+    eventually((cache / "index").exists)
+    office.daemon("kill")
+    with open(cache / "1", "r+b") as segment:
+        for offset in range(100, MIB, 100_000):
+            os.pwrite(segment.fileno(), b"torn", offset)
+    office.daemon("start")
+    output, _, down = traffic(office, DIGEST, cwd="tree")
+    assert output == digest
+    assert down < MIB
+
+
+def test_the_cache_can_be_deleted_while_it_is_in_use(lab):
+    _, digest = share_tree(lab)
+    office = lab.client("office")
+    reader = office.start_plain(DIGEST, cwd="tree")
+    while reader.process.poll() is None:
+        shutil.rmtree(office.folder / "state/cache", ignore_errors=True)
+        os.sched_yield()
+    assert reader.finish().output == digest
+
+
+def test_a_small_cache_holds_its_bound_and_serves_larger_files(lab):
+    centre, digest = share_tree(lab, size=40_000)
+    big = centre.plain("head -c 20M /dev/urandom | tee big | cksum").output
+    office = lab.client("office", settings=['cache_size = "4MiB"'])
+    output, _, down = traffic(office, DIGEST, cwd="tree")
+    assert output == digest
+    assert down < 2 * 8_000_000
+    assert office.plain("cksum < big").output == big
+    assert sum(file.stat().st_size for file in (office.folder / "state/cache").glob("[0-9]*")) <= 4 * MIB
+    assert "raise cache_size" in office.plain(f"{BIN}/ahead warm .", status=1).errors
+
+
+def test_a_small_job_leaves_a_large_tree_alone_and_a_large_one_rarely_misses(lab):
+    _, digest = share_tree(lab, folders=30, files=20, size=50_000)
+    office = lab.client("office")
+    _, _, down = traffic(office, "cat tree/d7/src/* > /dev/null")
+    assert down < 30_000_000 / 5
+    assert office.plain(DIGEST, cwd="tree").output == digest
+    assert misses(office) < 600 / 3
+
+
+def test_what_the_other_side_has_is_not_sent(lab):
+    centre, digest = share_tree(lab)
+    centre.plain("head -c 8M /dev/urandom > big")
+    office = lab.client("office")
+    office.plain(f"{BIN}/ahead warm .")
+    _, up, down = traffic(office, "cp big copy; cp -r tree tree2; head -c 1M /dev/urandom > own; cat own copy >/dev/null")
+    assert up < 1.5 * MIB and down < MIB / 2
+    assert centre.plain(f"cmp big copy; cd tree2; {DIGEST}").output == digest
+
+    centre.plain("cp big edited; echo change | dd of=edited bs=1 seek=5000000 conv=notrunc")
+    output, _, down = traffic(office, "cksum < edited")
+    assert output == centre.plain("cksum < edited").output
+    assert down < 1.5 * MIB
+
+
+def test_warm_leaves_nothing_to_fetch(lab):
+    share_tree(lab)
+    office = lab.client("office")
+    assert "200 files, 3.8 MiB" in office.plain(f"{BIN}/ahead warm tree").output
+    assert "link     127." in office.plain(f"{BIN}/ahead status").output
+    _, _, down = traffic(office, DIGEST, cwd="tree")
+    assert down < MIB / 4
+
+
+def test_an_outage_is_explained_then_fails_clearly_and_is_outlived(lab):
+    office = lab.client("office", settings=['patience = "4s"'])
+    status = f"{BIN}/ahead status {office.mount}"
+    office.link("--cut")
+    writer = local(f"echo lost > {office.mount}/file", status=1)
+    assert "Input/output error" in writer.errors
+    assert "no answer" in local(status, status=1).output
+    office.link("--heal")
+    eventually(lambda: local(f"echo kept > {office.mount}/file", status=None).status == 0)
+    assert lab.client("other").plain("cat file").output == "kept\n"
+
+
+def test_a_round_trip_that_jumps_keeps_its_connection(lab):
+    office = lab.client("office", "1ms")
+    office.plain("echo 1 > file")
+    descriptor = os.open(office.mount / "file", os.O_WRONLY | os.O_APPEND)
+    office.link("--rtt", "5s")
+    os.write(descriptor, b"2\n")
+    os.fsync(descriptor)
+    office.link("--rtt", "1ms")
+    os.close(descriptor)
+    assert office.plain("cat file").output == "1\n2\n"
+    assert lab.logs()["office"].count("connected to") == 1
+
+
+def test_a_skewed_clock_is_corrected(lab):
+    office = lab.client("office", skew="-5m")
+    made, now = map(int, office.plain("touch file; stat -c %Y file; date +%s").output.split())
+    assert abs(made - now) < 60

@@ -1,0 +1,78 @@
+"""Clients that share an office cache."""
+import os
+import signal
+
+import pytest
+from harness import BIN, Job, eventually
+from test_client import DIGEST, share_tree
+
+TREE_BYTES = 8 * 25 * 20_000
+
+
+class OfficeCache:
+    def __init__(self, lab):
+        self.lab, self.folder = lab, lab.scratch / "office"
+        (lab.scratch / "office.toml").write_text('listen = "127.0.0.1:0"\nfolder = "office"\n')
+        self.job = lab.adopt(Job(f"exec {BIN}/ahead office-cache --config office.toml", lab.scratch))
+        self.port = eventually(lambda: self.job.errors.partition("listening on port ")[2].strip())
+
+    def client(self, name, rtt="0ms", **options):
+        client = self.lab.client(name, rtt, settings=[f'office_cache = "127.0.0.1:{self.port}"'], **options)
+        eventually(lambda: "using the office cache" in self.lab.logs()[name])
+        return client
+
+
+def test_cold_clients_pull_a_tree_about_once(lab):
+    _, digest = share_tree(lab)
+    office = OfficeCache(lab)
+    clients = [office.client(f"desk{i}", "5ms") for i in range(5)]
+    jobs = [client.start_plain(DIGEST, cwd="tree") for client in clients]
+    assert [job.finish().output for job in jobs] == [digest] * 5
+    assert sum(client.wire_bytes()[1] for client in clients) < 1.3 * TREE_BYTES
+
+
+def test_large_files_are_shared_and_nothing_is_readable_at_the_cache(lab):
+    office = OfficeCache(lab)
+    script = "cksum secret-name-*"
+    made = lab.client("centre").plain(
+        f"(echo plain-text; head -c 3M /dev/urandom) > secret-name-1; echo plain-text > secret-name-2; {script}")
+    first, second = office.client("first"), office.client("second")
+    assert first.plain(script).output == second.plain(script).output == made.output
+    assert second.wire_bytes()[1] < 100_000
+    kept = b"".join(file.read_bytes() for file in (office.folder / "cache").iterdir())
+    assert len(kept) > 3_000_000 and b"plain-text" not in kept and b"secret-name" not in kept
+
+
+def test_it_gives_nobody_what_they_may_not_read(lab):
+    office = OfficeCache(lab)
+    lab.client("centre").plain("mkdir d; echo secret > d/closed; echo public > d/open; chmod 600 d/closed")
+    office.client("owner").plain(f"{BIN}/ahead warm d")
+    stranger = office.client("stranger", user="4242:4242")
+    stranger.plain(f"{BIN}/ahead warm d")
+    assert "Permission denied" in stranger.plain("cat d/open d/closed", status=1).errors
+    kept = (stranger.folder / "state/cache/1").read_bytes()
+    assert b"public" in kept and b"secret" not in kept
+
+
+def test_what_it_spoils_comes_from_the_server_and_is_mended(lab):
+    _, digest = share_tree(lab)
+    office = OfficeCache(lab)
+    office.client("first").plain(f"{BIN}/ahead warm tree")
+    with open(office.folder / "cache/1", "r+b") as segment:
+        for offset in range(50, os.fstat(segment.fileno()).st_size, 500):
+            os.pwrite(segment.fileno(), b"wrong", offset)
+    second, third = office.client("second"), office.client("third")
+    assert second.plain(DIGEST, cwd="tree").output == third.plain(DIGEST, cwd="tree").output == digest
+    assert second.wire_bytes()[1] > TREE_BYTES > 10 * third.wire_bytes()[1]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_losing_it_costs_only_time(lab, fault):
+    _, digest = share_tree(lab)
+    office = OfficeCache(lab)
+    client = office.client("desk")
+    reader = client.start_plain(f"cat d0/src/f0 >/dev/null; echo begun; {DIGEST}", cwd="tree")
+    reader.read_line()
+    office.job.process.send_signal(fault)
+    assert reader.finish().output == digest
+    assert "lost the office cache" in lab.logs()["desk"]
