@@ -1,6 +1,7 @@
 """Clients that share an office cache."""
 import os
 import signal
+import time
 
 import pytest
 from harness import BIN, Job, eventually
@@ -58,6 +59,7 @@ def test_what_it_spoils_comes_from_the_server_and_is_mended(lab):
     _, digest = share_tree(lab)
     office = OfficeCache(lab)
     office.client("first").plain(f"{BIN}/ahead warm tree")
+    eventually(lambda: (office.folder / "cache/1").stat().st_size > TREE_BYTES)
     with open(office.folder / "cache/1", "r+b") as segment:
         for offset in range(50, os.fstat(segment.fileno()).st_size, 500):
             os.pwrite(segment.fileno(), b"wrong", offset)
@@ -71,8 +73,9 @@ def test_losing_it_costs_only_time(lab, fault):
     _, digest = share_tree(lab)
     office = OfficeCache(lab)
     client = office.client("desk")
-    reader = client.start_plain(f"cat d0/src/f0 >/dev/null; echo begun; {DIGEST}", cwd="tree")
-    reader.read_line()
+    office.job.process.send_signal(signal.SIGSTOP)
+    reader = client.start_plain(f"cd tree; {DIGEST}")
+    time.sleep(0.3)
     office.job.process.send_signal(fault)
     assert reader.finish().output == digest
     assert "lost the office cache" in lab.logs()["desk"]
