@@ -63,5 +63,5 @@ int main(int argc, char** argv) {
 
   const Status served = serve(argv[2]);
   if (!served) log_error(served.error().message);
-  std::_Exit(served ? 0 : 1);  // a failed store is left open, with its threads
+  return served ? 0 : 1;
 }

@@ -44,7 +44,7 @@ std::string store_folder(const ServerConfig& config) { return config.data + "/st
 Status serve(const ServerConfig& config, std::shared_ptr<Tls> tls, std::stop_token stop,
              const std::function<Result<std::unique_ptr<Log>>(Store&)>& open_log) {
   Alarm alarm;
-  auto store = Store::open(store_folder(config), config.store_cache_bytes());
+  const auto store = Store::open(store_folder(config), config.store_cache_bytes());
   if (!store) return from_store(store.error());
   const auto log = open_log(**store);
   AHEAD_TRY(log);
@@ -53,11 +53,7 @@ Status serve(const ServerConfig& config, std::shared_ptr<Tls> tls, std::stop_tok
                     {.store_damaged = [&](Error why) { alarm.raise(from_store(why)); },
                      .log_failed = [&](Error why) { alarm.raise(why); }});
   AHEAD_TRY(server);
-  const Status served = alarm.wait(stop);
-  if (served || served.error().code == ESTALE) return served;
-  // RocksDB aborts if it is closed after a failed write. The process is about to end anyway.
-  std::ignore = store->release();
-  return served;
+  return alarm.wait(stop);
 }
 
 bool has_folder(const ServerConfig& config, const char* name) {

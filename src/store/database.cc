@@ -4,6 +4,8 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 
+#include "base/log.h"
+
 namespace ahead {
 namespace {
 
@@ -34,6 +36,20 @@ rocksdb::ColumnFamilyOptions chunk_options(std::shared_ptr<rocksdb::Cache> cache
   options.min_blob_size = 256;
   return options;
 }
+
+// RocksDB's own log is a file, and it aborts the process once a write to that has failed.
+class ErrorLog final : public rocksdb::Logger {
+ public:
+  ErrorLog() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  void LogHeader(const char*, va_list) override {}
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    char line[512];
+    std::vsnprintf(line, sizeof line, format, arguments);
+    log_warning("RocksDB: ", line);
+  }
+};
 
 // The first string after all those that start with `prefix`.
 std::string end_of(std::string prefix) {
@@ -108,8 +124,7 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint
   options.max_open_files = 4096;
   options.bytes_per_sync = kMiB;  // a flush must not hold up the log's fsync
   options.max_bgerror_resume_count = 0;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<ErrorLog>();
   options.max_manifest_file_size = 16 * kMiB;
 
   const auto cache = rocksdb::NewLRUCache(cache_bytes);
