@@ -158,7 +158,8 @@ std::string state_of(const Report* report) {
   if (!report) return "down";
   if (!report->trouble.empty()) return "waiting: " + report->trouble;
   if (!report->store_open) return "copying a store";
-  return report->leading ? "sequencer" : "follower";
+  return concat(report->leading ? "sequencer" : "follower",
+                report->full ? "; disk nearly full" : "");
 }
 
 Status status(const Arguments& arguments) {

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/fd.h"
+#include "base/limits.h"
 
 namespace ahead {
 namespace {
@@ -68,6 +69,12 @@ Result<std::vector<std::string>> list_folder(const std::string& path) {
   }
   if (why) return failure(path, why);
   return names;
+}
+
+bool is_nearly_full(const std::string& path) {
+  std::error_code why;
+  const fs::space_info disk = fs::space(path, why);
+  return !why && disk.available < std::min(disk.capacity / 4, kDiskReserveBytes);
 }
 
 }  // namespace ahead

@@ -25,4 +25,7 @@ Status remove_tree(const std::string& path);
 
 Result<std::vector<std::string>> list_folder(const std::string& path);
 
+// The last of a server's disk is for the log, compaction and removals.
+bool is_nearly_full(const std::string& path);
+
 }  // namespace ahead

@@ -34,6 +34,11 @@ void ClusterLog::confirm(Epoch epoch, std::function<void()> done) {
   if (term_ && term_->epoch() == epoch) term_->confirm(std::move(done));
 }
 
+bool ClusterLog::has_room() const {
+  const PeerView view = context_.peers.view();
+  return view.majority_has_room() || !view.hears_majority();
+}
+
 void ClusterLog::release(Position position) {
   context_.peers.publish([&](Report& self) { self.released = position; });
 }
@@ -111,7 +116,7 @@ bool ClusterLog::should_claim(const PeerView& view) {
   }
   if (!vacant) return false;
   if (!vacant_since_) vacant_since_ = now;
-  if (now < no_claim_before_) return false;
+  if (now < no_claim_before_ || (view.self.full && view.majority_has_room())) return false;
   if (!context_.config.runs_member()) return true;
 
   // Commits are quickest beside etcd's leader, so its server has the first chance.

@@ -21,6 +21,7 @@ class ClusterLog final : public Log {
   void stop() override;
   void append(Epoch epoch, std::string entry) override;
   void confirm(Epoch epoch, std::function<void()> done) override;
+  bool has_room() const override;
   void release(Position position) override;
 
  private:

@@ -89,6 +89,8 @@ struct Node::Parts {
 
   Status keep_memory(std::stop_token stop) {
     while (rest(stop, kUpkeepInterval)) {
+      const bool full = is_nearly_full(options.data);
+      peers.publish([&](Report& self) { self.full = full; });
       AHEAD_TRY(memory.refresh());
       if (peers.view().roster().was_removed(config.id)) {
         return Error{ENOENT, concat("server ", config.id, " has been removed from the cluster")};

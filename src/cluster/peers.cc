@@ -40,6 +40,10 @@ bool PeerView::hears_majority() const {
   return majority([](const Report&) { return true; });
 }
 
+bool PeerView::majority_has_room() const {
+  return majority([](const Report& voter) { return !voter.full; });
+}
+
 std::string PeerView::silent_servers() const {
   std::string text;
   for (const Seat& seat : roster().seats) {

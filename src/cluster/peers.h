@@ -25,6 +25,7 @@ struct PeerView {
   // `agrees` holds.
   bool majority(const std::function<bool(const Report&)>& agrees) const;
   bool hears_majority() const;
+  bool majority_has_room() const;
   // "2 and 3", for messages.
   std::string silent_servers() const;
 };

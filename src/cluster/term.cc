@@ -148,21 +148,29 @@ void Term::confirm_loop() {
     if (*current != epoch_) context_.peers.learn(*current);
     return *current == epoch_;
   };
-  // With an etcd of its own, the cluster can lose its majority while etcd keeps one.
-  for (auto alone_for = 0ms; alone_for < 4 * context_.config.failure_timeout;) {
+  for (auto next_review = Clock::now() + interval;;) {
     std::unique_lock lock(shared_->mutex);
-    const bool asked =
-        to_confirm_.wait_for(lock, interval, [&] { return over_ || !unconfirmed_.empty(); });
+    to_confirm_.wait_until(lock, next_review, [&] { return over_ || !unconfirmed_.empty(); });
     if (over_) return;
     const auto waiting = std::exchange(unconfirmed_, {});
-    const bool hung = !asked && undelivered_for_ && (*undelivered_for_ += interval) > kHungStore;
     lock.unlock();
-    if (hung) return end({ECANCELED, "its store has hung"});
     if (!persist(check)) return;
     for (const auto& done : waiting) done();
-    if (!asked) alone_for = context_.peers.view().hears_majority() ? 0ms : alone_for + interval;
+    if (Clock::now() < next_review) continue;
+    next_review = Clock::now() + interval;
+    if (const char* why = reason_to_resign(interval)) return end({ECANCELED, why});
   }
-  end({ECANCELED, "it hears no majority"});
+}
+
+const char* Term::reason_to_resign(std::chrono::milliseconds elapsed) {
+  const PeerView view = context_.peers.view();
+  // An etcd that is not the cluster's own can keep its majority when the servers have lost theirs.
+  alone_for_ = view.hears_majority() ? 0ms : alone_for_ + elapsed;
+  if (alone_for_ > 4 * context_.config.failure_timeout) return "it hears no majority";
+  if (view.self.full && view.majority_has_room()) return "its disk is nearly full";
+  std::lock_guard lock(shared_->mutex);
+  if (undelivered_for_ && (*undelivered_for_ += elapsed) > kHungStore) return "its store has hung";
+  return nullptr;
 }
 
 bool Term::persist(const std::function<Result<bool>(etcd::Timeout)>& attempt) {

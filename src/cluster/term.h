@@ -44,12 +44,14 @@ class Term {
   Group pack(Entries entries, Head after);
   Result<size_t> count_ready(const std::deque<Group>& groups);
   void confirm_loop();
+  const char* reason_to_resign(std::chrono::milliseconds elapsed);
   // Tries until etcd says whether the epoch is current, or for too long. False ends the term.
   bool persist(const std::function<Result<bool>(etcd::Timeout)>& attempt);
 
   const Context context_;
   const Epoch epoch_;
-  Head head_;  // the committing thread's
+  Head head_;                              // the committing thread's
+  std::chrono::milliseconds alone_for_{};  // the confirming thread's
 
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::condition_variable to_confirm_, to_deliver_;

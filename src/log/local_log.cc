@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <charconv>
 
-#include "base/durable.h"
 #include "base/limits.h"
 #include "log/segment.h"
 

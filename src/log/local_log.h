@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/durable.h"
 #include "base/fd.h"
 #include "log/log.h"
 
@@ -22,6 +23,7 @@ class LocalLog final : public Log {
   void stop() override;
   void append(Epoch epoch, std::string entry) override;
   void confirm(Epoch, std::function<void()> done) override { done(); }
+  bool has_room() const override { return !is_nearly_full(folder_); }
   void release(Position position) override;
 
  private:

@@ -67,6 +67,9 @@ class Log {
   // before this returns. Whatever arrived before the call may then be checked and answered.
   virtual void confirm(Epoch epoch, std::function<void()> done) = 0;
 
+  // False while so many disks are nearly full that nothing but removals should be appended.
+  virtual bool has_room() const = 0;
+
   // The store holds the entries up to `position` durably, so this server will not need them again.
   virtual void release(Position position) = 0;
 };

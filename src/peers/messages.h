@@ -39,6 +39,7 @@ struct Report {
   bool leading = false;    // it is the sequencer of that epoch
   ServerId sequencer = 0;  // whom it hears leading
 
+  bool full = false;  // its disk, nearly
   bool store_open = false;
   Position head = 0;  // committed, as far as it knows
   Position applied = 0;
@@ -52,7 +53,7 @@ struct Report {
   }
 
   AHEAD_FIELDS(id, client_address, roster, trusted, founding, mark, sightings, member_made, member,
-               votes, epoch, leading, sequencer, store_open, head, applied, released, trouble)
+               votes, epoch, leading, sequencer, full, store_open, head, applied, released, trouble)
 };
 
 struct Nothing {

@@ -8,11 +8,6 @@ using namespace std::chrono_literals;
 constexpr std::chrono::nanoseconds kTick = 100ms;
 constexpr auto kSlice = 500us;  // of work, before commits are looked at again
 
-// The last of the disk is for the log, compaction and removals.
-bool is_full(const Space& space) {
-  return space.free_bytes < std::min(space.total_bytes / 4, kDiskReserveBytes);
-}
-
 }  // namespace
 
 Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counters,
@@ -21,7 +16,7 @@ Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counter
   thread_ = std::thread([=, this, &store, &log, &counters] {
     pthread_setname_np(pthread_self(), "sequencer");
     Sequencer sequencer(options, store.latest(), log, counters, publish);
-    run(sequencer, store, counters);
+    run(sequencer, log, counters);
     queues_.clear();
   });
 }
@@ -55,7 +50,7 @@ void Term::stop() {
   if (thread_.joinable()) thread_.join();
 }
 
-void Term::run(Sequencer& sequencer, Store& store, Counters& counters) {
+void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
   Clock::time_point next_tick = Clock::now();
   const auto can_work = [&] { return !turns_.empty() && !sequencer.congested(); };
   std::vector<Work> arrived;
@@ -79,7 +74,7 @@ void Term::run(Sequencer& sequencer, Store& store, Counters& counters) {
     arrived.clear();
     // Ticks that were missed are not made up: a server that was paused takes nobody's locks.
     if (start >= next_tick) {
-      sequencer.tick(kTick.count(), is_full(store.space()));
+      sequencer.tick(kTick.count(), !log.has_room());
       next_tick = start + kTick;
     }
     while (can_work()) {

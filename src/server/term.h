@@ -35,7 +35,7 @@ class Term {
     Respond respond;
   };
 
-  void run(Sequencer& sequencer, Store& store, Counters& counters);
+  void run(Sequencer& sequencer, Log& log, Counters& counters);
   void take_turn(Sequencer& sequencer);
 
   const Epoch epoch_;

@@ -20,6 +20,7 @@ struct ManualLog final : Log {
   void stop() override {}
   void append(Epoch, std::string entry) override { waiting.push_back(std::move(entry)); }
   void confirm(Epoch, std::function<void()> done) override { done(); }
+  bool has_room() const override { return true; }
   void release(Position) override {}
 
   std::vector<std::string> waiting;
