@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include "cluster/admission.h"
+#include "cluster/seal.h"
+#include "cluster/trimming.h"
+
+namespace ahead::cluster {
+namespace {
+
+using enum Admission::Verdict;
+
+// As server 1 of `servers`, just started, which hears `others`.
+PeerView view_of(ServerId servers, std::vector<Report> others) {
+  PeerView view{.self = {.id = 1, .trusted = true, .mark = 7, .store_open = true},
+                .heard = std::move(others),
+                .settled = true};
+  for (ServerId id = 1; id <= servers; id++) view.self.roster.seats.push_back({id, "", true});
+  return view;
+}
+
+Report witness(ServerId id, uint64_t seen) {
+  return {.id = id, .trusted = true, .sightings = {{1, seen}}, .store_open = true};
+}
+
+Report holding(ServerId id, Position released) {
+  return {.id = id, .store_open = true, .released = released};
+}
+
+TEST(Admission, NeedsAMajorityOfSoundDisks) {
+  EXPECT_EQ(judge_return(view_of(3, {}), false).verdict, wait);
+  EXPECT_EQ(judge_return(view_of(3, {witness(2, 7)}), false).verdict, resume);
+  EXPECT_EQ(judge_return(view_of(3, {{.id = 2}}), false).verdict, wait);
+  EXPECT_EQ(judge_return(view_of(5, {witness(2, 7)}), false).verdict, wait);
+  EXPECT_EQ(judge_return(view_of(3, {witness(2, 7)}), true).verdict, wait);
+}
+
+TEST(Admission, OneWitnessOfALaterDiskIsEnough) {
+  EXPECT_EQ(judge_return(view_of(3, {witness(2, 7), witness(3, 8)}), false).verdict, rejoin);
+}
+
+TEST(Admission, WaitsUntilEveryPeerHasHadItsSay) {
+  PeerView view = view_of(3, {witness(2, 7)});
+  view.settled = false;
+  EXPECT_EQ(judge_return(view, false).verdict, wait);
+}
+
+TEST(Admission, AServerThatHasRunFoundsNothing) {
+  PeerView view = view_of(3, {witness(2, 0)});
+  view.self.mark = 0;
+  EXPECT_EQ(judge_founding(view, true).verdict, wait);
+  view.heard.push_back(witness(3, 0));
+  EXPECT_EQ(judge_founding(view, true).verdict, resume);
+  view.heard.back() = witness(3, 1);
+  EXPECT_EQ(judge_founding(view, true).verdict, rejoin);
+}
+
+TEST(Trimming, WaitsForLaggardsUpToALimit) {
+  PeerView view = view_of(3, {holding(2, 80)});
+  view.self.released = 90;
+  EXPECT_EQ(trim_point(view, {{3, 10}}, 100, 100), 10);
+  EXPECT_EQ(trim_point(view, {{3, 10}}, 101, 100), 80);
+  view.heard.push_back(holding(3, 10));
+  EXPECT_EQ(trim_point(view, {}, 400, 100), 10);
+  EXPECT_EQ(trim_point(view, {}, 401, 100), 80);
+}
+
+TEST(Trimming, NeverPassesWhatAMajorityHolds) {
+  PeerView view = view_of(3, {});
+  view.self.released = 90;
+  EXPECT_EQ(trim_point(view, {{2, 90}, {3, 90}}, 1000, 1), 0);
+}
+
+TEST(Seal, NoticesEveryFlippedBit) {
+  const std::string sealed = seal(Head{.position = 5, .offset = 1000});
+  EXPECT_EQ(unseal<Head>(sealed, "head")->offset, 1000);
+  for (size_t bit = 0; bit < 8 * sealed.size(); bit++) {
+    std::string damaged = sealed;
+    damaged[bit / 8] ^= 1 << bit % 8;
+    EXPECT_EQ(unseal<Head>(damaged, "head").error().code, EIO);
+  }
+}
+
+}  // namespace
+}  // namespace ahead::cluster
