@@ -76,6 +76,10 @@ Result<Inode> OpenInode::attributes() {
   lock.unlock();
   Result<Inode> inode = share_.inode(ino_);
   AHEAD_TRY(inode);
+  if (time && (inode->mode & (S_ISUID | S_ISGID))) {  // a write may cost it these bits
+    drain();
+    return share_.inode(ino_);
+  }
   inode->size = std::max(inode->size, end);
   if (time) inode->mtime = inode->ctime = *time;
   return inode;
