@@ -195,7 +195,9 @@ class Daemon final : public Client {
 
   Fd folder_;  // locked
   std::unique_ptr<Cache> cache_;
-  asio::io_context io_{1};
+  // With a concurrency hint of 1, what the engine's own thread posts can be overtaken by what other
+  // threads post later, and a stream's batches would lose their order.
+  asio::io_context io_;
   Engine engine_;
   JobServer jobs_;
   Numbers inos_, streams_;

@@ -221,7 +221,7 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict) {
       loss_error_ = EIO;
       lose_stream();
     } else if (!verdict->objections.empty()) {  // one that was skipped keeps the first error
-      loss_error_ = first_error(*verdict);
+      loss_error_ = first_error(*verdict) ?: EIO;
     }
     log_warning("writes to inode ", static_cast<uint64_t>(ino_),
                 " were not saved: ", verdict ? strerror(loss_error_) : verdict.error().message);

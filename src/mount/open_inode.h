@@ -112,7 +112,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   bool unfinished_ = false;  // unsent_ ends with what may be only a part of one append
   uint64_t parcels_sent_ = 0;
   uint64_t losses_ = 0;
-  int loss_error_ = 0;
+  int loss_error_ = EIO;
   std::map<LockOwner, HandleId> lock_owners_;
   bool fenced_ = false;  // their locks are lost; lasts until they have all let go
 };

@@ -52,6 +52,11 @@ def test_programs_build_and_run_from_the_share(lab):
         cp /bin/sleep .; exec 3< <(exec ./sleep 0.3); git status --short""").output == "hello\nscript\n?? sleep\n"
 
 
+def test_small_writes_that_race_with_their_verdicts_keep_their_order(lab):
+    lab.client("writer").plain("for n in 1 2 3 4; do seq 20000 | dd of=$n obs=7 status=none & done; wait")
+    assert lab.client("reader").plain("cat 1 2 3 4").output == local("seq 20000").output * 4
+
+
 def test_a_file_larger_than_the_cache(lab):
     client = lab.client("client", settings=['cache_size = "16MiB"'])
     written = client.plain("head -c 100000000 /dev/urandom | tee big | cksum").output
