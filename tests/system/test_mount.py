@@ -53,8 +53,15 @@ def test_programs_build_and_run_from_the_share(lab):
 
 
 def test_small_writes_that_race_with_their_verdicts_keep_their_order(lab):
-    lab.client("writer").plain("for n in 1 2 3 4; do seq 20000 | dd of=$n obs=7 status=none & done; wait")
-    assert lab.client("reader").plain("cat 1 2 3 4").output == local("seq 20000").output * 4
+    """A verdict sends the writes that have gathered, and so do close and fsync, on another thread."""
+    lab.client("writer").plain("""seq 8 | xargs -P 8 -n 1 /usr/bin/python3 -Ic "
+import os, sys
+fd = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY)
+for turn in range(200):
+    for _ in range(turn % 20 + 1):
+        os.write(fd, b'x')
+    os.fsync(fd)" """)
+    assert lab.client("reader").plain("cat *").output == "x" * 8 * 2100
 
 
 def test_a_file_larger_than_the_cache(lab):
