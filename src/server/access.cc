@@ -18,14 +18,14 @@ bool Reach::searches(const InodeRow& folder) {
 
 bool Reach::searches(Ino folder) {
   absl::InlinedVector<Ino, 16> passed;
-  while (!open_.contains(folder)) {
+  while (folder == Ino::none || place_of(folder) != folder) {
     const InodeRow* const row = rows_(folder);
     if (!row || !user_.may(X_OK, row->inode)) return false;
     passed.push_back(folder);
     if (at_hand(row->inode)) break;
     folder = row->inode.parent;
   }
-  open_.insert(passed.begin(), passed.end());
+  for (; !passed.empty(); passed.pop_back()) place_of(passed.back()) = passed.back();
   return true;
 }
 

@@ -2,8 +2,7 @@
 // those who could have walked to it: the folders above one of its names must let them search.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
+#include <array>
 #include <functional>
 
 #include "store/schema.h"
@@ -24,10 +23,11 @@ class Reach {
  private:
   bool at_hand(const Inode& inode) const { return user_.owns(inode) || inode.ino == Ino::root; }
   bool searches(Ino folder);
+  Ino& place_of(Ino folder) { return open_[static_cast<uint64_t>(folder) % open_.size()]; }
 
   const Identity& user_;
   Rows rows_;
-  absl::flat_hash_set<Ino> open_;
+  std::array<Ino, 61> open_{};  // each at its number's place, until another takes it
 };
 
 // As in NFS, an owner may always read, and so may one who may run it.

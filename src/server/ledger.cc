@@ -3,8 +3,8 @@
 namespace ahead {
 namespace {
 
-// What an inode and a name take in memory together, measured.
-constexpr size_t kBytesPerFile = 450;
+// About what an inode and a name take in memory together.
+constexpr size_t kBytesPerFile = 480;
 
 }  // namespace
 

@@ -23,6 +23,15 @@ class Ledger {
   const InodeRow* find(Ino ino) { return find(inode_key(ino)); }
   Result<std::string> chunk(const Hash& hash) const;
 
+  // Only for speed: rows that are about to be used are loaded together.
+  template <class Row>
+  void expect(const Key<Row>& key) {
+    cache<Row>().expect(key);
+  }
+  void load_expected() {
+    each_cache([this](auto& cache) { cache.load_expected(store_); });
+  }
+
   // Tentative changes.
   template <class Row>
   std::optional<Row>& change(const Key<Row>& key) {

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
-#include <array>
+#include <memory>
 
 #include "store/entry.h"
 #include "store/state.h"
@@ -15,90 +16,154 @@ template <class Value>
 class RowCache {
  public:
   struct Slot {
-    std::optional<Value> row;
+    std::string_view key() const { return {key_bytes.data(), key_bytes.size()}; }
+
+    absl::InlinedVector<char, 40> key_bytes;
     Position written = 0;  // the entry that made it so, if this sequencer wrote it
     bool used = false;
     bool tentative = false;
+    std::optional<Value> row;
   };
 
-  const Slot& find(const Key<Value>& key, const State& store) { return load(key, store).second; }
+  const Slot& find(const Key<Value>& key, const State& store) { return load(key, store); }
 
   Slot& change(const Key<Value>& key, const State& store) {
-    Item& item = load(key, store);
-    if (!std::exchange(item.second.tentative, true)) undo_.push_back({&item, item.second.row});
-    return item.second;
+    Slot& slot = load(key, store);
+    if (!std::exchange(slot.tentative, true)) undo_.push_back({&slot, slot.row});
+    return slot;
+  }
+
+  // Waiting for memory, or for the disk, is most of what finding a row costs. Rows that are
+  // expected share one wait for the table, one for their slots, and one for the store.
+  void expect(const Key<Value>& key) {
+    const std::string_view bytes = key;
+    const Probe probe{hash_of(bytes)};
+    shard_of(probe.hash).prefetch(probe);
+    expected_.push_back({probe.hash, expected_keys_.size(), bytes.size()});
+    expected_keys_ += bytes;
+  }
+
+  void load_expected(const State& store) {
+    std::vector<std::string> keys;
+    std::vector<Slot*> slots;
+    for (const auto& [hash, start, size] : expected_) {
+      Shard& shard = shard_of(hash);
+      if (const auto found = shard.find(Probe{hash}); found != shard.end()) {
+        const char* const slot = reinterpret_cast<const char*>(found->slot.get());
+        for (size_t line = 0; line < sizeof(Slot); line += 64) __builtin_prefetch(slot + line);
+      } else {
+        slots.push_back(&add(hash, keys.emplace_back(expected_keys_, start, size)));
+      }
+    }
+    expected_.clear();
+    expected_keys_.clear();
+    const auto values = store.read_many(keys);
+    for (size_t i = 0; i < slots.size(); i++) {
+      if (values[i]) slots[i]->row = store.parse<Value>(*values[i]);
+    }
   }
 
   void write_changes(EntryWriter& entry) {
-    std::string value;
-    for (const Undo& undo : undo_) {
-      const auto& [key, slot] = *undo.item;
-      if (slot.row) {
-        value.clear();
-        Encoder{value}(*slot.row);
-        entry.add({key, value});
-      } else if (undo.row) {
-        entry.add({key});
+    for (const auto& [slot, before] : undo_) {
+      if (slot->row) {
+        encoded_.clear();
+        Encoder{encoded_}(*slot->row);
+        entry.add({slot->key(), encoded_});
+      } else if (before) {
+        entry.add({slot->key()});
       }
     }
   }
 
   void keep(Position position) {
     for (const Undo& undo : undo_) {
-      undo.item->second.written = position;
-      undo.item->second.tentative = false;
+      undo.slot->written = position;
+      undo.slot->tentative = false;
     }
     undo_.clear();
   }
 
   void undo() {
     for (Undo& undo : undo_) {
-      undo.item->second.row = std::move(undo.row);
-      undo.item->second.tentative = false;
+      undo.slot->row = std::move(undo.row);
+      undo.slot->tentative = false;
     }
     undo_.clear();
   }
 
   // Goes round the shards like a clock's hand, a little at a time.
   void trim(size_t most, Position committed) {
-    for (int turns = 0; size_ > most && turns < kShardsTrimmedAtOnce; turns++) {
-      Shard& shard = shards_[hand_++ % shards_.size()];
-      size_ -= absl::erase_if(shard, [&](Item& item) {
-        return !std::exchange(item.second.used, false) && item.second.written <= committed;
+    for (size_t looked_at = 0, turns = 0; size_ > most && turns < kShards / 16; turns++) {
+      // The further over it is, the harder it tries.
+      if (looked_at > size_ - most) return;
+      Shard& shard = shards_[hand_++ % kShards];
+      looked_at += shard.size();
+      size_ -= absl::erase_if(shard, [&](const Item& item) {
+        return !std::exchange(item.slot->used, false) && item.slot->written <= committed;
       });
     }
   }
 
  private:
-  // Growing or trimming one of many small maps causes no pause that matters.
-  static constexpr size_t kShards = 1024;
-  static constexpr int kShardsTrimmedAtOnce = 8;
+  // Growing or trimming one of many small tables causes no pause that matters.
+  static constexpr size_t kShards = 512;
 
-  using Shard = absl::node_hash_map<std::string, Slot>;
-  using Item = typename Shard::value_type;
+  struct Item {
+    size_t hash = 0;
+    std::unique_ptr<Slot> slot;
+  };
+  // Without a key, it matches on the hash alone, and touches no slot.
+  struct Probe {
+    size_t hash = 0;
+    std::string_view key;
+  };
+  struct Rules {
+    using is_transparent = void;
+    size_t operator()(const auto& item) const { return item.hash; }
+    bool operator()(const Item& a, const Item& b) const { return a.slot == b.slot; }
+    bool operator()(const Item& item, const Probe& probe) const {
+      return item.hash == probe.hash && (probe.key.empty() || item.slot->key() == probe.key);
+    }
+  };
+  using Shard = absl::flat_hash_set<Item, Rules, Rules>;
 
   struct Undo {
-    Item* item = nullptr;
+    Slot* slot = nullptr;
     std::optional<Value> row;
   };
+  struct Expected {
+    size_t hash = 0, start = 0, size = 0;
+  };
 
-  Item& load(const Key<Value>& key, const State& store) {
-    const std::string_view bytes = key;
-    const absl::string_view wanted(bytes.data(), bytes.size());
-    const size_t hash = typename Shard::hasher{}(wanted);
-    Shard& shard = shards_[(hash >> 40) % kShards];
-    if (const auto found = shard.find(wanted, hash); found != shard.end()) {
-      found->second.used = true;
-      return *found;
-    }
+  static size_t hash_of(std::string_view key) { return absl::Hash<std::string_view>{}(key); }
+  Shard& shard_of(size_t hash) { return shards_[(hash >> 40) % kShards]; }
+
+  Slot& add(size_t hash, std::string_view key) {
     size_++;
-    return *shard.try_emplace(std::string(bytes), Slot{store.get(key)}).first;
+    Item item{hash, std::make_unique<Slot>()};
+    item.slot->key_bytes.assign(key.begin(), key.end());
+    return *shard_of(hash).insert(std::move(item)).first->slot;
+  }
+
+  Slot& load(const Key<Value>& key, const State& store) {
+    const Probe probe{hash_of(key), key};
+    Shard& shard = shard_of(probe.hash);
+    if (const auto found = shard.find(probe); found != shard.end()) {
+      found->slot->used = true;
+      return *found->slot;
+    }
+    Slot& slot = add(probe.hash, key);
+    slot.row = store.get(key);
+    return slot;
   }
 
   std::vector<Shard> shards_{kShards};
   size_t size_ = 0;
   size_t hand_ = 0;
   std::vector<Undo> undo_;
+  std::vector<Expected> expected_;
+  std::string expected_keys_;
+  std::string encoded_;
 };
 
 }  // namespace ahead

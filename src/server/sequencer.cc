@@ -1,5 +1,6 @@
 #include "server/sequencer.h"
 
+#include "protocol/steps.h"
 #include "server/locks.h"
 #include "server/trial.h"
 #include "server/truth.h"
@@ -31,6 +32,31 @@ bool Sequencer::answers(const Request& request) {
          std::holds_alternative<Revoke>(request.question);
 }
 
+void Sequencer::prepare(std::span<const Batch* const> batches) {
+  const auto expect = [this](Ino ino, std::string_view name = {}) {
+    if (ino == Ino::none) return;
+    ledger_.expect(inode_key(ino));
+    if (!name.empty() && name.size() <= kMaxName) ledger_.expect(name_key(ino, name));
+  };
+  for (const Batch* batch : batches) {
+    ledger_.expect(lease_key(static_cast<uint64_t>(batch->stream)));
+    ledger_.expect(stream_key(batch->stream));
+    StepReader reader(batch->steps);
+    for (uint32_t left = kMaxBatchSteps; const auto step = reader.next();) {
+      if (left-- == 0) break;
+      if (const auto* guess = std::get_if<Guess>(&*step)) {
+        expect(guess->ino, guess->name);
+      } else {
+        const Mutation& mutation = std::get<Mutation>(*step);
+        expect(mutation.ino);
+        expect(mutation.folder, mutation.name);
+        expect(mutation.to_folder, mutation.to_name);
+      }
+    }
+  }
+  ledger_.load_expected();
+}
+
 void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
                        Respond respond) {
   ledger_.take_seen();
@@ -39,7 +65,7 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
     return answer(*caller, std::move(respond), greet(caller, *hello));
   }
   if (!caller->current) return;
-  sessions_.heard(*caller, now_);
+  caller->heard = now_;
   if (const auto* batch = std::get_if<Batch>(&message)) {
     answer(*caller, std::move(respond), judge(*caller, *batch));
   } else if (const auto* request = std::get_if<Request>(&message)) {
@@ -108,10 +134,10 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
 
   if (objections.empty() && trial.mutations() > 0) {
     AHEAD_TRY(trial.finish());
+    const bool first = !ledger_.find(stream_key(batch.stream));
     record(caller, batch, trial);
     if (ledger_.keep()) {
-      const StreamRow& stream = *ledger_.find(stream_key(batch.stream));
-      if (stream.session == caller.session) sessions_.add_stream(caller, batch.stream);
+      if (first) sessions_.add_stream(caller, batch.stream);
       Change& change = held_[ledger_.open_position()].changes.emplace_back();
       change = trial.describe(judgement);
       change.author = caller.session;

@@ -35,6 +35,8 @@ class Sequencer {
   // life. `respond` is called at most once, except that a Hello's may be given a Refusal later.
   // A Welcome's `now` is left to it.
   void handle(const std::shared_ptr<Caller>& caller, const ToServer& message, Respond respond);
+  // Optional, and needs no confirmation: makes it quicker to handle these next.
+  void prepare(std::span<const Batch* const> batches);
   static bool answers(const Request& request);
   void disconnect(Caller& caller) { sessions_.disconnect(caller); }
 

@@ -20,21 +20,16 @@ bool Sessions::connect(const std::shared_ptr<Caller>& caller, Time now) {
   }
   session.caller = caller;
   caller->current = true;
-  heard(*caller, now);
+  caller->heard = now;
   return true;
 }
 
 void Sessions::disconnect(Caller& caller) {
   if (!std::exchange(caller.current, false)) return;
   const auto session = sessions_.find(id_of(caller));
+  session->second.note(caller.heard);
   session->second.caller.reset();
   if (session->second.streams.empty()) sessions_.erase(session);
-}
-
-void Sessions::heard(const Caller& caller, Time now) {
-  Session& session = sessions_.at(id_of(caller));
-  session.heard = now;
-  session.lapsed = false;
 }
 
 void Sessions::add_stream(const Caller& caller, StreamId stream) {
@@ -50,6 +45,7 @@ void Sessions::end_stream(const Caller& caller, StreamId stream) {
 
 void Sessions::expire(Time now) {
   for (auto& [id, session] : sessions_) {
+    if (session.caller) session.note(session.caller->heard);
     const Time silence = now - session.heard;
     if (silence > lock_lease_ && !std::exchange(session.lapsed, true)) {
       for (const StreamId stream : session.streams) fence(stream);

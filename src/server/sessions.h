@@ -21,6 +21,7 @@ struct Caller {
   SessionId session{};
   uint64_t connection = 0;
   bool current = false;  // it has been welcomed, and has been neither replaced nor refused
+  Time heard = 0;
   Respond dismiss;
   absl::flat_hash_map<StreamId, uint64_t> passed;  // each stream's last batch to pass here
   Position waits_for = 0;                          // the entry that its latest answer depends on
@@ -34,7 +35,6 @@ class Sessions {
   // False if the session has a later connection.
   bool connect(const std::shared_ptr<Caller>& caller, Time now);
   void disconnect(Caller& caller);
-  void heard(const Caller& caller, Time now);
 
   // Notes that the stream has a row.
   void add_stream(const Caller& caller, StreamId stream);
@@ -45,8 +45,10 @@ class Sessions {
   using Id = std::pair<uint32_t, SessionId>;  // with the uid, so that nobody can take another's
 
   struct Session {
+    void note(Time time) { lapsed &= std::exchange(heard, time) == time; }
+
     std::shared_ptr<Caller> caller;
-    Time heard = 0;
+    Time heard = 0;  // lags behind its caller's
     bool lapsed = false;
     std::set<StreamId> streams;
   };

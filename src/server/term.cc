@@ -1,12 +1,15 @@
 #include "server/term.h"
 
+#include "store/spread_state.h"
+
 namespace ahead {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr std::chrono::nanoseconds kTick = 100ms;
-constexpr auto kSlice = 500us;  // of work, before commits are looked at again
+// What is handled together, before commits are looked at again.
+constexpr size_t kGroupSize = 64, kGroupBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -15,18 +18,28 @@ Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counter
     : epoch_(options.epoch), committed_(options.last) {
   thread_ = std::thread([=, this, &store, &log, &counters] {
     pthread_setname_np(pthread_self(), "sequencer");
-    Sequencer sequencer(options, store.latest(), log, counters, publish);
+    courier_.emplace(publish);
+    const SpreadState state(store.latest());
+    Sequencer sequencer(options, state, log, counters, [this](Change change) {
+      courier_->parcel().changes.push_back(std::move(change));
+    });
     run(sequencer, log, counters);
     queues_.clear();
+    courier_.reset();
   });
 }
 
 void Term::submit(std::shared_ptr<Caller> caller, std::optional<ToServer> message,
                   Respond respond) {
+  std::list<Work> work;
+  work.push_back({std::move(caller), std::move(message),
+                  [this, respond = std::move(respond)](ToClient answer) mutable {
+                    courier_->parcel().answers.emplace_back(std::move(respond), std::move(answer));
+                  }});
   {
     std::lock_guard lock(mutex_);
     if (stopping_) return;
-    inbox_.push_back({std::move(caller), std::move(message), std::move(respond)});
+    inbox_.splice(inbox_.end(), work);
   }
   changed_.notify_one();
 }
@@ -40,7 +53,7 @@ void Term::committed(Position position) {
 }
 
 void Term::stop() {
-  std::vector<Work> dropped;
+  std::list<Work> dropped;
   {
     std::lock_guard lock(mutex_);
     stopping_ = true;
@@ -53,7 +66,7 @@ void Term::stop() {
 void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
   Clock::time_point next_tick = Clock::now();
   const auto can_work = [&] { return !turns_.empty() && !sequencer.congested(); };
-  std::vector<Work> arrived;
+  std::list<Work> arrived;
   for (Position committed = 0;;) {
     {
       std::unique_lock lock(mutex_);
@@ -66,38 +79,47 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     }
     const Clock::time_point start = Clock::now();
     sequencer.committed(committed);
-    for (Work& work : arrived) {
-      std::deque<Work>& queue = queues_[work.caller.get()];
-      if (queue.empty()) turns_.push_back(work.caller.get());
-      queue.push_back(std::move(work));
+    courier_->dispatch();
+    while (!arrived.empty()) {
+      const auto [queue, added] = queues_.try_emplace(arrived.front().caller.get());
+      if (added) turns_.push_back(queue->first);
+      queue->second.splice(queue->second.end(), arrived, arrived.begin());
     }
-    arrived.clear();
     // Ticks that were missed are not made up: a server that was paused takes nobody's locks.
     if (start >= next_tick) {
       sequencer.tick(kTick.count(), !log.has_room());
       next_tick = start + kTick;
     }
-    while (can_work()) {
-      take_turn(sequencer);
-      if (Clock::now() > start + kSlice) break;
-    }
+    if (can_work()) take_turns(sequencer);
     sequencer.seal();
+    courier_->dispatch();
     counters.sequencer_busy_nanoseconds += (Clock::now() - start).count();
   }
 }
 
-void Term::take_turn(Sequencer& sequencer) {
-  const auto queue = queues_.find(turns_.front());
-  turns_.pop_front();
-  Work work = std::move(queue->second.front());
-  queue->second.pop_front();
-  if (queue->second.empty()) {
-    queues_.erase(queue);
-  } else {
-    turns_.push_back(queue->first);
+void Term::take_turns(Sequencer& sequencer) {
+  std::list<Work> group;
+  std::vector<const Batch*> batches;
+  for (size_t bytes = 0; !turns_.empty() && group.size() < kGroupSize && bytes < kGroupBytes;) {
+    const auto queue = queues_.find(turns_.front());
+    turns_.pop_front();
+    group.splice(group.end(), queue->second, queue->second.begin());
+    queue->second.empty() ? queues_.erase(queue) : turns_.push_back(queue->first);
+    const std::optional<ToServer>& message = group.back().message;
+    if (const Batch* batch = message ? std::get_if<Batch>(&*message) : nullptr) {
+      batches.push_back(batch);
+      bytes += batch->steps.size();
+    }
   }
-  if (!work.message) return sequencer.disconnect(*work.caller);
-  sequencer.handle(work.caller, *work.message, std::move(work.respond));
+  sequencer.prepare(batches);
+  for (Work& work : group) {
+    if (!work.message) {
+      sequencer.disconnect(*work.caller);
+      continue;
+    }
+    sequencer.handle(work.caller, *work.message, std::move(work.respond));
+    courier_->parcel().spent.push_back(std::move(*work.message));
+  }
 }
 
 }  // namespace ahead

@@ -2,11 +2,11 @@
 
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
 #include <thread>
-#include <unordered_map>
 
-#include "server/sequencer.h"
+#include "server/courier.h"
 #include "store/store.h"
 
 namespace ahead {
@@ -36,18 +36,19 @@ class Term {
   };
 
   void run(Sequencer& sequencer, Log& log, Counters& counters);
-  void take_turn(Sequencer& sequencer);
+  void take_turns(Sequencer& sequencer);
 
   const Epoch epoch_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::vector<Work> inbox_;
+  std::list<Work> inbox_;
   Position committed_;
   bool stopping_ = false;
 
   // The thread's.
-  std::unordered_map<Caller*, std::deque<Work>> queues_;
+  std::optional<Courier> courier_;
+  absl::flat_hash_map<Caller*, std::list<Work>> queues_;
   std::deque<Caller*> turns_;
   std::thread thread_;
 };

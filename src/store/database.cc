@@ -74,7 +74,7 @@ class DatabaseState final : public State {
   }
 
   std::vector<std::optional<std::string>> read_many(
-      const std::vector<std::string>& keys) const override {
+      std::span<const std::string> keys) const override {
     std::vector<std::optional<std::string>> values(keys.size());
     if (keys.empty()) return values;
     const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
@@ -157,7 +157,6 @@ std::unique_ptr<State> Database::state(bool frozen) {
 Status Database::write(rocksdb::WriteBatch& batch) {
   rocksdb::WriteOptions options;
   options.disableWAL = true;
-  options.memtable_insert_hint_per_batch = true;
   return check(db_->Write(options, &batch));
 }
 

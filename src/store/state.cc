@@ -2,8 +2,7 @@
 
 namespace ahead {
 
-std::vector<std::optional<std::string>> State::read_many(
-    const std::vector<std::string>& keys) const {
+std::vector<std::optional<std::string>> State::read_many(std::span<const std::string> keys) const {
   std::vector<std::optional<std::string>> values;
   for (const std::string& key : keys) values.push_back(read(key));
   return values;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,7 @@ class State {
   virtual std::optional<std::string> read(std::string_view key) const = 0;
   // Faster than one at a time. The keys are of one table.
   virtual std::vector<std::optional<std::string>> read_many(
-      const std::vector<std::string>& keys) const;
+      std::span<const std::string> keys) const;
   // In order, the keys that start with `prefix` and are no less than `from`.
   virtual void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const = 0;
 

@@ -57,7 +57,7 @@ TEST_F(StoreTest, AFlippedBitIsNeverServed) {
   store = std::move(*Store::open(folder + "/store"));
   int alarms = 0;
   store->on_damage([&](Error) { alarms++; });
-  EXPECT_FALSE(store->latest().read_many({chunk_key(hash)}).at(0));
+  EXPECT_FALSE(store->latest().read_many(std::array{chunk_key(hash)}).at(0));
   EXPECT_EQ(store->latest().chunk(hash).error().code, EIO);
   EXPECT_EQ(alarms, 1);
   EXPECT_FALSE(store->apply(2, std::array{EntryWriter().finish()}));

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "server/change.h"
+#include "server/sequencer.h"
+
+namespace ahead {
+
+// Takes a busy sequencer's output off its hands: waking the connections' threads and freeing
+// messages cost it about as much as judging them. The order is kept.
+class Courier {
+ public:
+  struct Parcel {
+    std::vector<std::pair<Respond, ToClient>> answers;
+    std::vector<Change> changes;
+    std::vector<ToServer> spent;
+  };
+
+  explicit Courier(Sequencer::Publish publish);
+
+  // For one thread only. What it adds to parcel() goes at the next dispatch().
+  Parcel& parcel() { return open_; }
+  void dispatch();
+
+ private:
+  void deliver(Parcel parcel) const;
+  void run(std::stop_token stop);
+
+  const Sequencer::Publish publish_;
+  Parcel open_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::vector<Parcel> queue_;
+  std::atomic<size_t> undelivered_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace ahead
