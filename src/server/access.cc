@@ -9,7 +9,7 @@ namespace ahead {
 
 bool Reach::reaches(const InodeRow& row) {
   return at_hand(row.inode) ||
-         std::ranges::any_of(row.homes, [this](Ino home) { return searches(home); });
+         std::ranges::any_of(row.homes, [this](Home home) { return searches(home.folder); });
 }
 
 bool Reach::searches(const InodeRow& folder) {

@@ -63,6 +63,11 @@ void Attendant::receive(std::string bytes) {
     return refuse(
         concat("the client speaks protocol ", version, " and the server ", kProtocolVersion), true);
   }
+  // Decoded, a list of tiny items is many times larger.
+  if (kind != ToServer(Batch{}).index() && kind != ToServer(AbridgedBatch{}).index() &&
+      bytes.size() > kMaxRequestBytes) {
+    return refuse("a message is too large");
+  }
   auto message = decode<ToServer>(bytes);
   if (!message) return refuse("a message is malformed");
   Ticket ticket = issue_ticket(bytes.size());

@@ -25,7 +25,7 @@ Bulletin::Bulletin(const State& state, Ino folder, Names names,
   for (const auto& [ino, content_changed] : inodes) {
     const auto row = state.get(inode_key(ino));
     // It may since have moved to where this folder's watchers cannot look.
-    if (!row || (ino != folder && std::ranges::count(row->homes, folder) == 0)) continue;
+    if (!row || (ino != folder && !row->lives_in(folder))) continue;
     Item& item = items_.emplace_back(Item{row->inode});
     const Inode& inode = item.inode;
     if (!content_changed || inode.links == 0 || inode.content.empty()) continue;

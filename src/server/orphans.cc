@@ -7,9 +7,12 @@ namespace ahead {
 void Orphans::keep(const Identity& user, const std::vector<Ino>& inos) {
   Reach reach(user, [this](Ino ino) { return ledger_.find(ino); });
   for (const Ino ino : inos) {
-    const InodeRow* const row = ledger_.find(ino);
-    if (!row || row->inode.links > 0 || !reach.reaches(*row)) continue;
-    begin_grace(ledger_, *ledger_.change(inode_key(ino)));
+    const InodeRow* row = ledger_.find(ino);
+    if (!row || !reach.reaches(*row)) continue;
+    // With the removed folders above it, through which others than its owner reach it.
+    for (; row && row->inode.links == 0; row = ledger_.find(row->homes.front().folder)) {
+      begin_grace(ledger_, *ledger_.change(inode_key(row->inode.ino)));
+    }
     ledger_.keep();
   }
 }

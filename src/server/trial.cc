@@ -136,19 +136,23 @@ void Trial::touch(const Touch& touch, const Mutation& mutation) {
   edit(inode, touch, mutation);
   row.changed_by = user_.uid;
   if (inode.links > 0) return;
-  if (created) row.homes = {mutation.folder};
+  if (created) row.homes = {{mutation.folder}};
   if (created || touch.links < 0) begin_grace(ledger_, row);
 }
 
 void Trial::add_home(Ino ino, Ino folder) {
-  if (ino != Ino::none) ledger_.change(inode_key(ino))->homes.push_back(folder);
+  if (ino == Ino::none) return;
+  InodeRow& row = *ledger_.change(inode_key(ino));
+  if (!row.lives_in(folder)) row.homes.push_back({folder});
+  std::ranges::find(row.homes, folder, &Home::folder)->names++;
 }
 
 void Trial::set_name(Ino folder, std::string_view name, Ino ino) {
   auto& row = ledger_.change(name_key(folder, name));
   if (row) {
-    std::vector<Ino>& homes = ledger_.change(inode_key(row->ino))->homes;
-    if (homes.size() > 1) homes.erase(std::ranges::find(homes, folder));
+    std::vector<Home>& homes = ledger_.change(inode_key(row->ino))->homes;
+    const auto home = std::ranges::find(homes, folder, &Home::folder);
+    if (--home->names == 0 && homes.size() > 1) homes.erase(home);
   }
   row.reset();
   if (ino != Ino::none) row = {ino, static_cast<uint8_t>(IFTODT(ledger_.find(ino)->inode.mode))};
@@ -176,7 +180,9 @@ Change Trial::describe(Judgement& judgement) {
     if (row.inode.is_folder()) change.inodes.push_back({ino, ino});
     // Or all who watch /home would hear of every file made at the top of anybody's home.
     if (touched.only_its_names) continue;
-    for (const Ino home : row.homes) change.inodes.push_back({home, ino, drafts_.contains(ino)});
+    for (const Home& home : row.homes) {
+      change.inodes.push_back({home.folder, ino, drafts_.contains(ino)});
+    }
   }
   for (const auto& [place, row] : names_) {
     const auto& [folder, name] = place;

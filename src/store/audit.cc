@@ -2,7 +2,6 @@
 
 #include <dirent.h>
 
-#include <algorithm>
 #include <set>
 
 #include "base/log.h"
@@ -55,11 +54,13 @@ void Audit::check_inode(const InodeRow& row) {
 
 void Audit::check_homes(const InodeRow& row) {
   const Inode& inode = row.inode;
-  unmatched_homes_ += row.homes.size();
+  uint64_t names = 0;
+  for (const Home& home : row.homes) names += home.names;
+  unmatched_homes_ += names;
   if (!inode.is_folder()) {
-    return expect(row.homes.size() == inode.links, inode.ino, "has the wrong number of links");
+    return expect(names == inode.links, inode.ino, "has the wrong number of links");
   }
-  expect(row.homes == std::vector{inode.parent}, inode.ino, "has the wrong parent");
+  expect(names == 1 && row.lives_in(inode.parent), inode.ino, "has the wrong parent");
   std::set<Ino> passed;
   for (Ino at = inode.parent; at != Ino::root;) {
     const auto above = state_.get(inode_key(at));
@@ -105,7 +106,7 @@ void Audit::check_name(Ino folder, const NameRow& name) {
   const auto row = state_.get(inode_key(name.ino));
   if (!row || row->inode.links == 0) return expect(false, name.ino, "has a name, but is gone");
   expect(IFTODT(row->inode.mode) == name.type, name.ino, "has a name of another type");
-  expect(std::ranges::count(row->homes, folder) > 0, name.ino, "has a name that it does not know");
+  expect(row->lives_in(folder), name.ino, "has a name that it does not know");
 }
 
 void Audit::expect(bool holds, Ino ino, std::string_view otherwise) {

@@ -34,6 +34,7 @@ rocksdb::ColumnFamilyOptions chunk_options(std::shared_ptr<rocksdb::Cache> cache
   rocksdb::ColumnFamilyOptions options = row_options(std::move(cache));
   options.enable_blob_files = true;
   options.min_blob_size = 256;
+  options.blob_file_size = 64 * kMiB;
   return options;
 }
 

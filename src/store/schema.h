@@ -1,6 +1,7 @@
 // The rows that make up a server's state. See docs/server.md.
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 #include <vector>
 
@@ -34,10 +35,20 @@ struct ShareRow {
   AHEAD_FIELDS(cluster, leases)
 };
 
+// A folder that holds names of an inode.
+struct Home {
+  Ino folder{};
+  uint32_t names = 0;
+
+  AHEAD_FIELDS(folder, names)
+};
+
 struct InodeRow {
+  bool lives_in(Ino folder) const { return std::ranges::count(homes, folder, &Home::folder) > 0; }
+
   Inode inode;
   uint32_t changed_by = 0;
-  std::vector<Ino> homes;   // the folder of each of its names; once removed, of the last
+  std::vector<Home> homes;  // once removed, its last, with no names
   Position kept_since = 0;  // once removed, when its grace period began
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)

@@ -125,10 +125,15 @@ void Store::reclaim(std::atomic<bool>& stop) {
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
   options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
-  options.blob_garbage_collection_age_cutoff = 1;
   options.canceled = &stop;
-  const auto status = database_->db().CompactRange(options, database_->chunks(), nullptr, nullptr);
-  if (!status.IsIncomplete()) (void)database_->check(status);
+  // A pass copies what is live in the oldest files before it removes them, and must fit the disk.
+  for (double left = 1; left > 0 && !stop && database_->sound();) {
+    const double room = space().free_bytes / 4.0 / (chunk_bytes() + 1);
+    options.blob_garbage_collection_age_cutoff = std::min(room, left);
+    const auto done = database_->db().CompactRange(options, database_->chunks(), nullptr, nullptr);
+    if (!done.IsIncomplete()) (void)database_->check(done);
+    left -= std::max(room, 1.0 / 64);
+  }
 }
 
 }  // namespace ahead

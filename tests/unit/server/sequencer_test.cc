@@ -129,6 +129,19 @@ TEST_F(SequencerTest, RemovedFilesLastWhileKeptOpenAndAreThenSwept) {
   EXPECT_EQ(content(open), "open");
 }
 
+TEST_F(SequencerTest, AnOpenFileOutlastsItsFolderForOthersThanItsOwner) {
+  const Ino folder = ann.new_ino(), tool = ann.new_ino();
+  Mutation rmdir = remove(kRoot, "release");
+  rmdir.flags = Mutation::kFolder;
+  ASSERT_TRUE(passes(ann, {create(kRoot, "release", folder, S_IFDIR | 0755),
+                           create(folder, "tool", tool), remove(folder, "tool"), rmdir}));
+  for (int minute = 0; minute < 30; minute++) {
+    send(bob, KeepOpen{{tool}});
+    pass_time(60 * kSecond);
+  }
+  EXPECT_EQ(fetch(bob, FetchInodes{{tool}}).error, 0);
+}
+
 TEST_F(SequencerTest, ASweepSparesADeadChunkThatIsWrittenAgain) {
   const Ino file = ann.new_ino();
   ASSERT_TRUE(passes(ann, {create(kRoot, "f", file), append(file, "again")}));
