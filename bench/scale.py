@@ -1,0 +1,89 @@
+"""The whole firm at once, from `ahead-lab load`, which checks every answer. --size scales the load."""
+import json
+import subprocess
+import time
+from pathlib import Path
+
+from builds import workspace
+from measure import RTT, Figure, Times, benchmark, milliseconds
+
+from harness import BIN
+from harness.workspace import DIGEST, FULL_SIZE
+
+CLIENTS, RATE = 2400, 200_000
+PROCESSES = 3  # each client takes nine descriptors
+
+
+class Load:
+    def __init__(self, lab, options, seconds, *flags, times=1, first=()):
+        """`first` are flags for only one of the processes."""
+        share = options.size / FULL_SIZE / PROCESSES
+        self.rate = int(RATE * share * times) * PROCESSES
+        command = [BIN / "ahead-lab", "load", lab.folder, f"--time={seconds}s", f"--rtt={milliseconds(RTT)}", *flags,
+                   f"--clients={int(CLIENTS * share)}", f"--rate={self.rate // PROCESSES}", f"--files={int(60_000 * share)}",
+                   f"--offices={9 // PROCESSES}", "--threads=3"]
+        self._log = lab.scratch / "load.log"
+        with self._log.open("w") as log:
+            self._processes = [subprocess.Popen([*command, *(first if number == 0 else ())], stdout=subprocess.PIPE, stderr=log)
+                               for number in range(PROCESSES)]
+
+    def await_steady(self):
+        for process in self._processes:
+            process.stdout.readline()
+
+    def finish(self):
+        """Rates are summed; for all else, the worst process counts."""
+        outputs = [process.communicate()[0] for process in self._processes]
+        assert not any(process.returncode for process in self._processes), self._log.read_text()[-500:]
+        wholes = [json.loads(output.splitlines()[-1]) for output in outputs]
+        return {key: (sum if key == "confirmed_per_s" else max)(whole[key] for whole in wholes) for key in wholes[0]}
+
+    def rows(self, name):
+        whole = self.finish()
+        rate, direct, every = whole["confirmed_per_s"], whole["direct_p99_ms"], whole["all_p99_ms"]
+        yield Figure(f"{name}: confirmed", rate / 1000, "thousand/s", f"{self.rate / 1000:.0f}", rate >= 0.98 * self.rate)
+        yield Figure(f"{name}: 99% of those not behind a wrong guess", direct, "ms", "110", direct <= 110)
+        yield Figure(f"{name}: 99% of all", every, "ms", "180", every <= 180)
+
+
+@benchmark
+def firm(lab, options):
+    """2,400 clients and 200,000 operations a second: plain, in one folder, and beside a long write"""
+    yield from Load(lab, options, 30).rows("The firm")
+    yield from Load(lab, options, 30, "--one-folder").rows("In one folder")
+    yield from Load(lab, options, 30, first=["--stream=3GB"]).rows("Beside a long write")
+
+
+@benchmark
+def overload(lab, options):
+    """Five times that load; then losing the sequencer, and pausing every server, at the usual load"""
+    whole = Load(lab, options, 10, times=5).finish()
+    status = Path(f"/proc/{lab.pid(f'server-{lab.leader()}')}/status").read_text()
+    yield Figure("Overloaded: confirmed", whole["confirmed_per_s"] / 1000, "thousand/s", "200", whole["confirmed_per_s"] >= RATE)
+    yield Figure("Overloaded: the sequencer's peak memory", int(status.split("VmHWM:")[1].split()[0]) / 1024, "MiB", "", True)
+
+    load = Load(lab, options, 20)
+    load.await_steady()
+    lab.server("leader", "kill")
+    stall = load.finish()["stall_s"]
+    yield Figure("Stall when the sequencer is killed at peak", stall, "s", "2", stall < 2)
+
+    lab.server("all", "start")
+    load = Load(lab, options, 20)
+    load.await_steady()
+    lab.server("all", "pause")
+    time.sleep(3)
+    lab.server("all", "resume")
+    yield Figure("Stall when all servers pause for 3 s", load.finish()["stall_s"], "s", "", True)
+
+
+@benchmark
+def build_in_load(lab, options):
+    """A real build during the firm's load, which also competes with local disk's"""
+    twin, office = workspace(lab, options.size), lab.client("office", milliseconds(RTT))
+    office.run(f"{BIN}/ahead warm {twin.name}")
+    row, load = Times("Full build during the firm's load", 1.5), Load(lab, options, 60)
+    load.await_steady()
+    twin.time(row, office, options.make, check=DIGEST)
+    load.finish()
+    yield row
