@@ -15,8 +15,9 @@ namespace {
 using asio::ip::tcp;
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kSendBytes = 4 * kRecordBytes;  // for one system call
-constexpr int kRecordsPerTurn = 16;              // before the thread's other connections have one
+constexpr std::chrono::seconds kPatience(kHandshakeSeconds);  // to open, or to finish
+constexpr size_t kSendBytes = 4 * kRecordBytes;               // for one system call
+constexpr int kRecordsPerTurn = 16;  // before the thread's other connections have one
 
 Error to_error(const std::error_code& error) {
   const bool is_errno = error.category() == asio::error::get_system_category();
@@ -47,7 +48,7 @@ void TlsConnection::dial(const std::string& address, Handlers handlers) {
   peer_address_ = address;
   const auto parsed = Address::parse(address);
   if (!parsed) return fail(parsed.error());
-  start_deadline();
+  close_at(Clock::now() + kPatience);
 
   std::error_code is_a_name;
   const auto ip = asio::ip::make_address(parsed->host, is_a_name);
@@ -66,14 +67,20 @@ void TlsConnection::accept(Socket socket, Acceptor on_accept) {
   std::error_code ignored;
   const tcp::endpoint remote = socket_.remote_endpoint(ignored);
   peer_address_ = Address{remote.address().to_string(), remote.port()}.text();
-  start_deadline();
+  close_at(Clock::now() + kPatience);
   start_handshake();
 }
 
-void TlsConnection::start_deadline() {
-  deadline_.expires_after(std::chrono::seconds(kHandshakeSeconds));
-  deadline_.async_wait([self = shared_from_this()](std::error_code) {
-    if (self->stage_ == Stage::opening) self->fail({ETIMEDOUT, "no answer"});
+// One such wait is pending until the connection closes, which keeps it alive even while paused.
+void TlsConnection::close_at(Clock::time_point deadline) {
+  // An io_context that is destroyed drops the wait. The handlers may hold the connection, so they
+  // must go with it.
+  const auto abandon = [self = shared_from_this()](TlsConnection*) { self->handlers_ = {}; };
+  std::unique_ptr<TlsConnection, decltype(abandon)> anchor(this, abandon);
+  deadline_.expires_at(deadline);
+  deadline_.async_wait([anchor = std::move(anchor)](std::error_code) mutable {
+    TlsConnection& self = *anchor.release();
+    if (self.deadline_.expiry() <= Clock::now()) self.fail({ETIMEDOUT, "no answer"});
   });
 }
 
@@ -112,9 +119,7 @@ void TlsConnection::opened(Principal peer) {
   peer_ = std::move(peer);
   stage_ = Stage::open;
   last_heard_ = Clock::now();
-  // While reading is paused, this may be the only wait.
-  deadline_.expires_at(Clock::time_point::max());
-  deadline_.async_wait([self = shared_from_this()](std::error_code) {});
+  close_at(Clock::time_point::max());
 
   if (on_accept_) {
     handlers_ = std::exchange(on_accept_, {})(shared_from_this());
@@ -217,11 +222,7 @@ void TlsConnection::close() {
 void TlsConnection::finish() {
   ending_ = true;
   asio::post(io_, [self = shared_from_this()] {
-    if (self->stage_ == Stage::closed) return;
-    self->deadline_.expires_after(std::chrono::seconds(kHandshakeSeconds));
-    self->deadline_.async_wait([self](std::error_code cancelled) {
-      if (!cancelled) self->fail({ECANCELED, "closed"});
-    });
+    if (self->stage_ == Stage::open) self->close_at(Clock::now() + kPatience);
   });
   const std::lock_guard lock(mutex_);
   refusing_ = true;

@@ -40,7 +40,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   enum class Stage : uint8_t { opening, open, closed };
   using Step = void (TlsConnection::*)();
 
-  void start_deadline();
+  void close_at(std::chrono::steady_clock::time_point deadline);
   void connect(const std::vector<asio::ip::tcp::endpoint>& endpoints);
   void start_handshake();
   void handshake();

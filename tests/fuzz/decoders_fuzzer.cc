@@ -1,6 +1,8 @@
 // Every type that is decoded from a socket. The first byte chooses which.
+#include "content/abridge.h"
 #include "net/address.h"
 #include "net/identity.h"
+#include "office/messages.h"
 #include "peers/messages.h"
 #include "protocol/local.h"
 #include "protocol/messages.h"
@@ -33,6 +35,11 @@ void steps(std::string_view bytes) {
   AHEAD_CHECK(rewritten(once) == once);
 }
 
+void abridged_batch(std::string_view bytes) {
+  const auto abridged = decode<AbridgedBatch>(bytes);
+  if (abridged) unabridge(*abridged, [](const Hash&) { return Result(std::string(100, 'x')); });
+}
+
 void log_entry(std::string_view bytes) { static_cast<void>(Entry::parse(bytes)); }
 
 void address(std::string_view text) {
@@ -50,6 +57,10 @@ constexpr void (*kDecoders[])(std::string_view) = {
     message<ToDaemon>,
     message<ToJob>,
     message<Xattrs>,
+    message<Facts>,
+    message<office::ToOffice>,
+    message<office::Got>,
+    abridged_batch,
     message<cluster::PeerCall>,
     message<cluster::PeerReply>,
     message<cluster::Report>,

@@ -149,6 +149,7 @@ def test_a_round_trip_that_jumps_keeps_its_connection(lab):
     assert lab.logs()["office"].count("connected to") == 1
 
 
+@pytest.mark.unsanitized
 def test_a_skewed_clock_is_corrected(lab):
     office = lab.client("office", skew="-5m")
     made, now = map(int, office.plain("touch file; stat -c %Y file; date +%s").output.split())
