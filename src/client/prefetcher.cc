@@ -10,7 +10,7 @@ constexpr uint64_t kGrantStep = 256 * kKiB;  // the nth miss earns n of these
 constexpr uint64_t kMaxGrant = 4 * kMiB;
 constexpr uint64_t kGrantPerUse = 8;  // times what was used
 constexpr size_t kEnteredToWiden = 3;
-constexpr uint32_t kFewSubfolders = 4;    // one miss among so few is evidence enough
+constexpr uint32_t kFewSubfolders = 4;
 constexpr uint64_t kNamesPerMiss = 3000;  // a larger folder is listed only after several misses
 constexpr uint64_t kMaxUnusedContent = 96 * kMiB;
 
@@ -48,23 +48,25 @@ void Prefetcher::keep_episode() {
   episode_.last_event = now;
 }
 
-// Returns what the miss has earned.
-uint64_t Prefetcher::count_miss(Ino folder) {
+Prefetcher::Miss Prefetcher::count_miss(Ino folder) {
   keep_episode();
   episode_.trails[folder].misses++;
-  std::vector<Ino> near;
+  Miss miss{std::min(++episode_.misses * kGrantStep, kMaxGrant)};
   climb(index_, folder, [&](Ino parent, Ino child) {
     std::vector<Ino>& entered = episode_.trails[parent].entered;
     if (entered.size() < kEnteredToWiden && !std::ranges::count(entered, child)) {
       entered.push_back(child);
       if (entered.size() == kEnteredToWiden) sweep_.add_last(parent);
     }
-    if (entered.size() == kEnteredToWiden) near.push_back(child);
+    if (entered.size() == kEnteredToWiden && miss.area == Ino::none) miss.area = child;
   });
-  if (!near.empty()) sweep_.add_first(near.front());
-  const uint64_t grant = std::min(++episode_.misses * kGrantStep, kMaxGrant);
-  sweep_.grant(grant);
-  return grant;
+  // Where there are few subfolders, one miss is evidence enough for the rest.
+  const Ino start = miss.area == Ino::none ? folder : miss.area;
+  const auto parent = index_.last_known(index_.home_of(start));
+  if (parent && parent->links <= 2 + kFewSubfolders) miss.area = parent->ino;
+  if (miss.area != Ino::none) sweep_.add_first(miss.area);
+  sweep_.grant(miss.grant);
+  return miss;
 }
 
 void Prefetcher::expect(const Habit& habit) {
@@ -78,9 +80,7 @@ void Prefetcher::missed_names(Ino folder) {
   if (!inode || !inode->is_folder() || index_.was_listed(folder) || fetcher_.is_coming(folder)) {
     return;
   }
-  const uint64_t grant = count_miss(folder);
-  const auto parent = index_.last_known(inode->parent);
-  if (parent && parent->links <= 2 + kFewSubfolders) sweep_.add_first(parent->ino);
+  const uint64_t grant = count_miss(folder).grant;
   if (sweep_.may_list(*inode) && inode->size <= kNamesPerMiss * episode_.trails[folder].misses) {
     sweep_.fetch_now(folder, std::clamp(2 * grant, 512 * kKiB, 2 * kMiB));
   }
@@ -91,8 +91,9 @@ void Prefetcher::missed_content(Ino file) {
   const Ino folder = index_.home_of(file);
   if (replay_.busy() || folder == Ino::none || fetcher_.is_coming(folder)) return;
   if (!index_.was_listed(folder)) return missed_names(folder);
-  count_miss(folder);
-  sweep_.add_neighbours(folder, file);
+  const Miss miss = count_miss(folder);
+  const uint64_t room = fetcher_.cache().segments().capacity() / 16;
+  sweep_.add_neighbours(file, miss.area, std::min(2 * miss.grant, room));
   sweep_.pump();
 }
 

@@ -45,8 +45,13 @@ class Prefetcher {
     std::chrono::steady_clock::time_point last_event;
   };
 
+  struct Miss {
+    uint64_t grant = 0;
+    Ino area{};  // the nearest folder around it whose siblings have had misses too, if any
+  };
+
   void keep_episode();
-  uint64_t count_miss(Ino folder);
+  Miss count_miss(Ino folder);
   bool wants_content() const;
   bool expects_new_content() const;
 

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxInFlight = 48;
 constexpr int64_t kRequestBytes = 2 * kMiB;
 constexpr size_t kRequestFiles = 1000;
+constexpr size_t kMaxNeighbours = 3000;
 constexpr int64_t kLeastBudget = 128 * kKiB;
 constexpr uint64_t kNamesBudget = 256 * kKiB;  // they cost the server more for their size
 
@@ -46,14 +47,25 @@ std::vector<Sweep::Entry> Sweep::entries_of(Ino folder) const {
   return entries;
 }
 
-void Sweep::add_neighbours(Ino folder, Ino file) {
-  if (!neighbours_.empty() && index_.home_of(neighbours_.front()) == folder) return;
-  std::vector<Entry> entries = entries_of(folder);
-  std::ranges::rotate(entries, std::ranges::find(entries, file, &Entry::ino));
-  if (neighbours_.size() > 100 * kRequestFiles) neighbours_.clear();
-  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
-    if (lacking_content(fetcher_, entry->ino)) neighbours_.push_front(entry->ino);
+void Sweep::add_neighbours(Ino file, Ino area, uint64_t bytes) {
+  const Ino home = index_.home_of(file);
+  std::vector<Ino> found;
+  uint64_t found_bytes = 0, looked_at = 0;
+  std::deque<Ino> folders{home};
+  if (area != Ino::none && area != home) folders.push_back(area);
+  for (; !folders.empty() && found_bytes < bytes && looked_at < kMaxNeighbours;
+       folders.pop_front()) {
+    std::vector<Entry> entries = entries_of(folders.front());
+    std::ranges::rotate(entries, std::ranges::find(entries, file, &Entry::ino));
+    looked_at += entries.size();
+    for (const Entry& entry : entries) {
+      if (entry.is_folder && area != Ino::none && entry.ino != home) folders.push_back(entry.ino);
+      const auto inode = found_bytes < bytes ? lacking_content(fetcher_, entry.ino) : std::nullopt;
+      if (inode && entry.ino != file) found.push_back(entry.ino), found_bytes += inode->size;
+    }
   }
+  neighbours_.insert(neighbours_.begin(), found.begin(), found.end());
+  if (neighbours_.size() > 10 * kMaxNeighbours) neighbours_.resize(10 * kMaxNeighbours);
 }
 
 void Sweep::fetch_now(Ino folder, uint64_t budget) {

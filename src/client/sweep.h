@@ -30,8 +30,9 @@ class Sweep {
 
   void add_first(Ino folder) { folders_.push_front(folder); }
   void add_last(Ino folder) { folders_.push_back(folder); }
-  // Fetches the content of the files in `folder` before anything else, from after `file` on.
-  void add_neighbours(Ino folder, Ino file);
+  // Puts first about `bytes` of content: what follows `file` in its folder, then what is below
+  // `area`. Files that were visited before count too, since they may have been evicted.
+  void add_neighbours(Ino file, Ino area, uint64_t bytes);
   // Starts at once, whatever the credit, and goes no further than `budget`.
   void fetch_now(Ino folder, uint64_t budget);
 

@@ -104,7 +104,8 @@ void OfficeCache::flush() {
   }
 }
 
-// A claim whose holder has gone passes to the next in line. One that has run out frees them all.
+// A claim whose holder has gone or is slow passes to one of those who wait. If they all fetched it,
+// a link or a server that is slow would get slower.
 void OfficeCache::review_claims() {
   reviewing_ = !claims_.empty();
   if (!reviewing_) return;
@@ -114,13 +115,15 @@ void OfficeCache::review_claims() {
     std::set<PeerPtr> waiting;
     for (auto at = claims_.begin(); at != claims_.end();) {
       Claim& claim = at->second;
-      if (now - claim.since > kClaimLasts) {
-        settle(claim, "");
+      const bool lapsed = claim.holder->closed || now - claim.since > kClaimLasts;
+      if (lapsed) claim.holder->open_labels--;
+      if (lapsed && claim.waiting.empty()) {
         at = claims_.erase(at);
         continue;
       }
-      if (claim.holder->closed && !claim.waiting.empty()) {
+      if (lapsed) {
         claim.holder = claim.waiting.back().peer;
+        claim.since = now;
         answer(claim.waiting.back(), "");
         claim.waiting.pop_back();
       }

@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kLongestSilence = 2s;
-constexpr auto kLongestWait = 20s;
+constexpr auto kLongestWait = 60s;
 constexpr auto kConnectEvery = 5s;
 
 }  // namespace
