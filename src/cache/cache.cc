@@ -12,7 +12,7 @@
 namespace ahead {
 namespace {
 
-constexpr uint32_t kSnapshotFormat = 1;
+constexpr uint32_t kSnapshotFormat = 2;
 
 // The file holds a checksum of this, this, and the index's bytes.
 struct Snapshot {

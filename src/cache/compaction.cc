@@ -85,15 +85,14 @@ class Index::Compaction {
 
   Ref copy_names(Ref old) {
     const NameTable& names = index_.at<NameTable>(old);
-    std::vector<NameFact> kept;
+    std::vector<const ListedName*> kept;
     for_each(index_.base_, old + kNamesTable, [&](Ref ref) {
-      const ListedName& entry = index_.at<ListedName>(ref);
-      if (entry.ino == Ino::none && names.whole) return;
-      kept.push_back({entry.name(), entry.ino, entry.type});
+      if (matters(names, index_.at<ListedName>(ref))) kept.push_back(&index_.at<ListedName>(ref));
     });
     const Ref copy = index_.new_names(kept.size() + 1, &names);
-    for (const NameFact& name : kept) {
-      index_.place(copy + kNamesTable, tag_of(name.name), index_.new_entry(name));
+    for (const ListedName* entry : kept) {
+      const Ref ref = index_.new_entry({entry->name(), entry->ino, entry->type}, entry->seen_at);
+      index_.place(copy + kNamesTable, tag_of(entry->name()), ref);
     }
     return copy;
   }

@@ -93,8 +93,9 @@ class Index {
   layout::Node& add_node(const Inode& inode, Ref below);
   Ref add_chunk(const layout::PlacedChunk& chunk);
   Ref new_names(size_t count, const layout::NameTable* like);
-  Ref new_entry(const NameFact& name);
-  void set_name(layout::Node& folder, const NameFact& name);
+  Ref new_entry(const NameFact& name, Version seen_at);
+  ListedName known(Ref names, std::string_view name) const;
+  void set_name(layout::Node& folder, const NameFact& name, Version seen_at);
   void set_home(Ino ino, Ino folder);
   void set_listed(layout::Node& folder, std::optional<Version> version);
 

@@ -68,9 +68,13 @@ struct NameTable {
   // A name that is not here is best guessed absent. This outlasts `exact`.
   std::atomic<uint64_t> whole;
   uint64_t listed;  // as `exact`, but also while the folder is known to have changed since
-  Version latest;   // the newest content_version that any of the names comes from
+  Version floor;    // of the last listing: all that is here was true then or later
   Table table;
 };
+// Whether an entry tells more than the lack of one would.
+inline bool matters(const NameTable& names, const ListedName& entry) {
+  return entry.ino != Ino::none || !names.whole || entry.seen_at > names.floor;
+}
 inline constexpr Ref kNamesTable = offsetof(NameTable, table) / 8;
 // In a ListedName: an exception to `whole`.
 inline constexpr Ino kUnknown{~uint64_t{0}};

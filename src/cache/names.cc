@@ -1,5 +1,6 @@
 // The part of the index that holds folders' names.
 #include <algorithm>
+#include <ranges>
 
 #include "cache/index.h"
 
@@ -25,13 +26,13 @@ Ref Index::new_names(size_t count, const NameTable* like) {
   names.exact = like->exact.load();
   names.whole = like->whole.load();
   names.listed = like->listed;
-  names.latest = like->latest;
+  names.floor = like->floor;
   return ref;
 }
 
-Ref Index::new_entry(const NameFact& name) {
+Ref Index::new_entry(const NameFact& name, Version seen_at) {
   AHEAD_CHECK(name.name.size() <= kMaxName);
-  const ListedName entry{name.ino, name.type, static_cast<uint8_t>(name.name.size())};
+  const ListedName entry{name.ino, name.type, static_cast<uint8_t>(name.name.size()), seen_at};
   const Ref ref = allocate(entry.bytes());
   at<ListedName>(ref) = entry;
   name.name.copy(&at<char>(ref) + sizeof entry, entry.length);
@@ -47,19 +48,28 @@ Ino Index::home_of(Ino ino) const {
   return !found ? Ino::none : found->inode.is_folder() ? found->inode.parent : found->home;
 }
 
-// The caller has made the listing inexact.
-void Index::set_name(Node& folder, const NameFact& name) {
+// What the name leads to, and the latest version at which that is known to have been so.
+ListedName Index::known(Ref names, std::string_view name) const {
+  const NameTable& table = at<NameTable>(names);
+  const Ref ref = probe_name(base_, names, name).record;
+  ListedName entry = ref ? at<ListedName>(ref) : ListedName{table.whole ? Ino::none : kUnknown};
+  entry.seen_at = std::max<Version>(entry.seen_at, table.floor);
+  return entry;
+}
+
+// If that changes the listing, the caller has made it inexact.
+void Index::set_name(Node& folder, const NameFact& name, Version seen_at) {
   set_home(name.ino, folder.inode.ino);
   const Ref names = folder.below;
   const Probe found = probe_name(base_, names, name.name);
-  const uint64_t held = uint64_t{tag_of(name.name)} << 32 | new_entry(name);
+  const uint64_t held = uint64_t{tag_of(name.name)} << 32 | new_entry(name, seen_at);
   at<Slot>(found.slot).store(held, std::memory_order_release);
   Table& table = at<NameTable>(names).table;
   if (found.record || ++table.count < table.capacity - table.capacity / 4 - 1) return;
 
   std::vector<Ref> kept;
   for_each(base_, names + kNamesTable, [&](Ref ref) {
-    if (at<ListedName>(ref).ino != Ino::none || !at<NameTable>(names).whole) kept.push_back(ref);
+    if (matters(at<NameTable>(names), at<ListedName>(ref))) kept.push_back(ref);
   });
   const Ref larger = new_names(kept.size() * 3 / 2 + 4, &at<NameTable>(names));
   for (const Ref ref : kept) place(larger + kNamesTable, tag_of(at<ListedName>(ref).name()), ref);
@@ -70,6 +80,7 @@ void Index::set_name(Node& folder, const NameFact& name) {
 void Index::set_listed(Node& folder, std::optional<Version> version) {
   NameTable& names = at<NameTable>(folder.below);
   names.listed = version ? *version + 1 : 0;
+  names.floor = version.value_or(names.floor);
   names.exact = names.listed > folder.inode.content_version ? names.listed : 0;
   std::atomic_thread_fence(std::memory_order_release);
 }
@@ -81,28 +92,35 @@ bool Index::put_listing(Ino folder, Version version, std::span<const NameFact> l
   if (!found || !found->inode.is_folder()) return true;
   for (const NameFact& name : listing) set_home(name.ino, folder);
   const Ref old = found->below;
-  if (old && at<NameTable>(old).listed > version) return true;
-  // Changes made since this listing was read may have overtaken it.
-  const bool overtaken = old && at<NameTable>(old).latest > version;
-  if (overtaken && at<NameTable>(old).whole) return true;
+  if (old && (at<NameTable>(old).listed > version || at<NameTable>(old).floor > version))
+    return true;
 
-  const Ref ref =
-      new_names(listing.size() + (overtaken ? at<NameTable>(old).table.count : 0) + 1, {});
-  const auto add = [&](const NameFact& name) {
-    if (probe_name(base_, ref, name.name).record) return;
-    place(ref + kNamesTable, tag_of(name.name), new_entry(name));
-  };
-  if (overtaken) {
+  // News of single names may have overtaken the listing.
+  std::vector<Ref> newer;
+  if (old) {
     for_each(base_, old + kNamesTable, [&](Ref entry) {
-      const ListedName& newer = at<ListedName>(entry);
-      add({newer.name(), newer.ino, newer.type});
+      if (at<ListedName>(entry).seen_at > version) newer.push_back(entry);
     });
   }
-  std::ranges::for_each(listing, add);
-  at<NameTable>(ref).whole = true;
-  at<NameTable>(ref).latest = overtaken ? at<NameTable>(old).latest : version;
-  found->below.store(ref, std::memory_order_release);
-  if (!overtaken) set_listed(*found, version);
+  const Ref names = new_names(listing.size() + newer.size() + 1, {});
+  at<NameTable>(names).whole = true;
+  at<NameTable>(names).floor = version;
+  size_t newer_present = 0;
+  for (const Ref entry : newer) {
+    place(names + kNamesTable, tag_of(at<ListedName>(entry).name()), entry);
+    newer_present += at<ListedName>(entry).ino != Ino::none;
+  }
+  bool exact = true;
+  for (const NameFact& name : listing) {
+    if (const Ref entry = probe_name(base_, names, name.name).record) {
+      exact &= at<ListedName>(entry).ino == name.ino;
+      newer_present -= name.ino != Ino::none;
+    } else {
+      place(names + kNamesTable, tag_of(name.name), new_entry(name, version));
+    }
+  }
+  found->below.store(names, std::memory_order_release);
+  if (exact && newer_present == 0) set_listed(*found, version);
   return true;
 }
 
@@ -111,37 +129,39 @@ void Index::put_name(Ino folder, Version version, const NameFact& name) {
   Node* found = node(folder);
   if (!found || !found->inode.is_folder()) return;
   if (!found->below) found->below = new_names(4, {});
-  NameTable& names = at<NameTable>(found->below);
-  if (names.listed > version) return;
-  const Ref entry = probe_name(base_, found->below, name.name).record;
-  const Ino known = entry ? at<ListedName>(entry).ino : names.whole ? Ino::none : kUnknown;
-  const bool superseded = entry && known != kUnknown && names.latest > version;
-  if (known == name.ino || superseded) return;
-  names.latest = std::max(names.latest, version);
-  set_listed(*found, std::nullopt);
-  set_name(*found, name);
+  const ListedName old = known(found->below, name.name);
+  if (old.seen_at > version || (old.seen_at == version && old.ino != kUnknown)) return;
+  if (old.ino != name.ino) set_listed(*found, std::nullopt);
+  set_name(*found, name, version);
 }
 
 void Index::change_names(Ino folder, Version from, Version to, std::span<const NameFact> changes) {
   make_room();
   const Ref names = names_of(folder);
   const uint64_t listed = names ? at<NameTable>(names).listed : 0;
-  if (listed <= from || listed > to) {
-    for (const NameFact& change : changes) put_name(folder, to, change);
+  const auto overtaken = [&](const NameFact& change) {
+    const ListedName old = known(names, change.name);
+    return old.seen_at > to && old.ino != change.ino;
+  };
+  if (listed <= from || listed > to || std::ranges::any_of(changes, overtaken)) {
+    // A name may be there more than once, and the last counts.
+    for (const NameFact& change : changes | std::views::reverse) put_name(folder, to, change);
     return;
   }
   Node& found = *node(folder);
-  at<NameTable>(names).latest = to;
   set_listed(found, std::nullopt);
-  for (const NameFact& change : changes) set_name(found, change);
+  for (const NameFact& change : changes) {
+    set_name(found, change, std::max<Version>(to, known(found.below, change.name).seen_at));
+  }
   set_listed(found, to);
 }
 
 void Index::forget_name(Ino folder, std::string_view name) {
   make_room();
-  if (!names_of(folder) || name.size() > kMaxName) return;
+  const Ref names = names_of(folder);
+  if (!names || name.size() > kMaxName) return;
   set_listed(*node(folder), std::nullopt);
-  set_name(*node(folder), {name, kUnknown});
+  set_name(*node(folder), {name, kUnknown}, known(names, name).seen_at);
 }
 
 void Index::forget_listing(Ino folder) {

@@ -61,8 +61,13 @@ Status Segments::start_segment() {
   do last_number_++;
   while (std::ranges::any_of(segments_, shares_its_slot));
 
-  mkdir(folder_.c_str(), 0700);
-  auto file = open_file(path_of(last_number_), O_RDWR | O_CREAT | O_EXCL);
+  const auto create = [&] { return open_file(path_of(last_number_), O_RDWR | O_CREAT | O_EXCL); };
+  auto file = create();
+  // Whoever deleted the folder may still be at it.
+  while (!file && file.error().code == ENOENT) {
+    if (mkdir(folder_.c_str(), 0700) < 0 && errno != EEXIST) break;
+    file = create();
+  }
   AHEAD_TRY(file);
   head_ = last_number_;
   index_.set_segment(head_, true);

@@ -25,6 +25,7 @@ struct ListedName {
   Ino ino{};
   uint8_t type = 0;  // as d_type
   uint8_t length = 0;
+  Version seen_at : 48 = 0;  // the daemon's note of when this was true
 
   std::string_view name() const { return {reinterpret_cast<const char*>(this + 1), length}; }
   size_t bytes() const { return (sizeof *this + length + 7) & ~size_t{7}; }

@@ -1,5 +1,7 @@
 #include "client/fetcher.h"
 
+#include "base/log.h"
+
 namespace ahead {
 void Fetcher::fetch(Order order, Done done) {
   struct Progress {
@@ -19,7 +21,11 @@ void Fetcher::fetch(Order order, Done done) {
     Outcome& outcome = progress->outcome;
     const uint64_t before = intake_.content_bytes();
     const Status taken = intake_.take(reply.facts, progress->pages);
-    if (!taken) outcome.error = taken.error().code;
+    if (!taken) {
+      // Its own errno would seem to be about the program's file.
+      if (!outcome.error) log_warning("cannot cache what was fetched: ", taken.error().message);
+      outcome.error = ENOSPC;
+    }
     if (reply.error) outcome.error = reply.error;
     const uint64_t content = intake_.content_bytes() - before;
     outcome.content_bytes += content;

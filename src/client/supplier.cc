@@ -8,7 +8,8 @@
 namespace ahead {
 namespace {
 
-constexpr int kMaxAnswers = 3;
+// An answer can be lost again at once, as when somebody is deleting the cache.
+constexpr int kMaxAnswers = 200;
 constexpr uint64_t kUrgentBytes = 256 * kKiB;
 
 std::vector<std::string> names_on_path(const Want& want) {
@@ -101,6 +102,10 @@ std::optional<int> Supplier::advance(const std::shared_ptr<Waiter>& waiter) {
   if (!want.fresh) {
     if (want.kind == Want::Kind::content) return advance_content(waiter);
     if (has_metadata(want)) return 0;
+    // A version that the job predicted, and that never came to be.
+    if (waiter->answers > 0 && want.kind == Want::Kind::listing &&
+        cache_.index().listed_version(want.ino))
+      return ESTALE;
     // What is asked for by itself would cross the office's link once for each client.
     if (fetcher_.is_shared() && fetcher_.is_coming(want.ino)) return std::nullopt;
   }

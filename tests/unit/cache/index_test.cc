@@ -97,11 +97,15 @@ TEST_F(IndexTest, ALateListingKeepsNewerNames) {
   EXPECT_EQ(listed(view), std::nullopt);
 }
 
-TEST_F(IndexTest, AListingIsExactHoweverFactsAreLostOrReordered) {
+TEST_F(IndexTest, ListingsAreExactAndNamesNeverGoBackHoweverFactsArrive) {
   std::mt19937 random(1);
   std::vector<NameMap> history{{}};
   std::vector<std::string> touched{""};
   size_t shown = 0;
+  std::map<std::string, Version> told;  // the latest version at which each name was
+  const auto at_version = [&](Version version, const std::string& name) {
+    return history[version].contains(name) ? history[version][name] : Ino::none;
+  };
   for (int round = 0; round < 30'000; round++) {
     if (random() % 4 == 0) {
       NameMap& next = history.emplace_back(NameMap(history.back()));
@@ -120,6 +124,14 @@ TEST_F(IndexTest, AListingIsExactHoweverFactsAreLostOrReordered) {
     if (choice == 5 && from < to) index->put_name(kFolder, to, facts(changes)[0]);
     if (choice == 6 && random() % 10 == 0) index->forget_name(kFolder, touched[to]);
     if (choice > 6 && from < to) index->change_names(kFolder, from, to, facts(changes));
+    if (choice == 7) index->put_name(kFolder, to, {touched[from], at_version(to, touched[from])});
+    if (choice == 7 && index->last_known(kFolder))
+      told[touched[from]] = std::max(told[touched[from]], to);
+    if (const std::string& name = touched[from]; const auto ino = view.find_name(kFolder, name)) {
+      Version version = told[name];
+      while (version < history.size() && at_version(version, name) != ino) version++;
+      ASSERT_LT(version, history.size()) << name << " went back";
+    }
     if (const auto listing = listed(view)) {
       ASSERT_EQ(listing->second, history[listing->first]);
       shown++;
