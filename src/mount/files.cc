@@ -27,6 +27,8 @@ HandleId open_handle(Request& request, const Inode& inode, fuse_file_info& file)
   Handles& handles = request.mount.handles;
   const HandleId id = handles.open(inode.ino, (file.flags & O_ACCMODE) != O_RDONLY)->id;
   file.fh = static_cast<uint64_t>(id);
+  // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.
+  file.direct_io = (file.flags & O_ACCMODE) == O_WRONLY && (file.flags & O_APPEND);
   file.keep_cache = handles.pages_are_current(inode);
   return id;
 }

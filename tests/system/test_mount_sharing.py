@@ -93,7 +93,7 @@ def test_open_things_outlive_their_names(clients):
 
 
 def test_appends_from_two_clients_lose_nothing(clients):
-    jobs = [client.start_plain(f"for i in $(seq 300); do printf '%s %0100d\n' {client.name} $i; done >> log")
+    jobs = [client.start_plain(f"for i in $(seq 300); do printf '%s %03000d\n' {client.name} $i; done >> log")
             for client in clients]
     for job in jobs:
         job.finish()
