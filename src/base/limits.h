@@ -78,4 +78,16 @@ inline constexpr size_t kSendBacklogBytes = 4 * kMiB;  // senders of much data w
 inline constexpr int kUnsentSocketBytes = 64 * kKiB;   // what an urgent message cannot overtake
 inline constexpr int kHandshakeSeconds = 60;           // three round trips of 10 s, with slack
 
+// Jobs.
+inline constexpr uint64_t kDefaultMaxUndo = 2 * kGiB;
+inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the rest is for checkpoints
+inline constexpr uint64_t kMaxUncutBytes = 4 * kBatchTargetBytes;
+inline constexpr uint64_t kMaxRecordData = 64 * kKiB;
+inline constexpr uint64_t kProcessCost = 64 * kKiB;  // what the kernel spends on a small process
+inline constexpr uint64_t kPipeBytes = 64 * kKiB;
+inline constexpr uint64_t kStretchedPipeBytes = 512 * kKiB;
+inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;  // a larger one is paged in by the mount
+inline constexpr uint32_t kMaxOutlets = 900;
+inline constexpr int kMaxDescriptors = 65536;
+
 }  // namespace ahead

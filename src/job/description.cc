@@ -1,0 +1,87 @@
+#include "job/description.h"
+
+#include <fcntl.h>
+
+#include "job/job.h"
+
+namespace ahead {
+namespace {
+
+template <class R>
+R& record_use(Description& description, Process& actor) {
+  R& record = job().journal.append<R>(&actor);
+  record.description = &description;
+  description.last_use = record.at;
+  actor.note_effect(record);
+  return record;
+}
+
+}  // namespace
+
+Description& Description::open(Process& actor, Process& holder, State state) {
+  Description& description = job().heap.make<Description>();
+  description.state = state;
+  record_use<Holding>(description, actor).holder = &holder;
+  description.opened_at = description.last_use;
+  description.add_holder(holder);
+  return description;
+}
+
+void Description::release(Process& actor, Process& holder) {
+  Release& record = record_use<Release>(*this, actor);
+  record.holder = &holder;
+  released.affect(record);
+  remove_holder(holder);
+  if (holders > 0 || locked == Ino::none) return;
+  unlock = &record_change(actor,
+                          {.verb = Verb::lock,
+                           .flags = flocked ? Mutation::kFlock : 0u,
+                           .ino = locked,
+                           .mode = F_UNLCK,
+                           .owner = opened_at},
+                          {});
+}
+
+void Description::move(Process& actor, State to) {
+  Move& record = record_use<Move>(*this, actor);
+  record.before = state;
+  record.after = state = to;
+  moved.supersede(record);
+}
+
+void Description::add_holder(Process& holder) {
+  Hold& hold = job().heap.make<Hold>();
+  hold.description = this;
+  holder.holds.push(hold);
+  holders++;
+  // A release has been undone, so the description was not closed after all.
+  if (unlock) unlock->undone = true;
+  unlock = nullptr;
+}
+
+void Description::remove_holder(Process& holder) {
+  for (Hold& hold : holder.holds) {
+    if (hold.description != this) continue;
+    holder.holds.remove(hold);
+    job().heap.destroy(hold);
+    break;
+  }
+  if (--holders > 0) return;
+  if (pipe) pipe->announce();
+  if (!listed) job().unheld.push(*this);
+  listed = true;
+}
+
+void sweep_descriptions() {
+  for (Description& description : job().unheld) {
+    if (description.holders == 0 && description.last_use > job().journal.released) continue;
+    job().unheld.remove(description);
+    description.listed = false;
+    if (description.holders > 0) continue;
+    if (description.pipe) description.pipe->forget(description);
+    if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
+    job().heap.destroy(description);
+  }
+}
+
+}  // namespace ahead

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "job/mark.h"
+
+namespace ahead {
+
+struct Change;
+class Pipe;
+
+// An open file description that several descriptors share. The kernel's own would be shared with
+// checkpoints too, so the offset and flags are kept here, where they can be undone.
+// Everything here needs the job's lock.
+struct Description {
+  // The offset after an append, until somebody asks what it is.
+  static constexpr uint64_t kAtEnd = ~uint64_t{0};
+
+  struct State {
+    uint64_t offset = 0;
+    int flags = 0;
+  };
+
+  // `actor` is the process whose rollback undoes the step: the holder, or its vfork parent.
+  static Description& open(Process& actor, Process& holder, State state);
+  void release(Process& actor, Process& holder);
+  // A read, a seek or a change of flags, by a process that has observed `moved` and `written`.
+  void move(Process& actor, State to);
+
+  // These leave no record.
+  void add_holder(Process& holder);
+  void remove_holder(Process& holder);
+
+  Link<Description> link;  // in Job::unheld
+  bool listed = false;
+  uint32_t holders = 0;
+  Position opened_at = 0;  // also names it as the owner of a lock
+  Position last_use = 0;
+  State state;
+  Mark moved;
+  Mark written;  // writers do not learn the offset, so they do not depend on each other
+  Mark released;
+
+  Pipe* pipe = nullptr;
+  Ino mapped{};  // stands for a shared mapping of this file, made through the mount
+  Ino locked{};  // its locks on this file end with its last holder
+  bool flocked = false;
+  Change* unlock = nullptr;
+};
+
+// Frees the descriptions that nobody holds and no record names.
+void sweep_descriptions();
+
+}  // namespace ahead

@@ -1,0 +1,181 @@
+#include "job/family.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include "job/handoff.h"
+#include "job/job.h"
+
+namespace ahead {
+namespace {
+
+using State = Process::State;
+
+// No real pid is this large.
+constexpr pid_t kPidLimit = 1 << 22;
+
+List<Process>& list_for(Process& parent, State state) {
+  if (state == State::running) return parent.children;
+  return state == State::exited ? parent.zombies : parent.former_children;
+}
+
+void tell_parent(const Process& child, int status) {
+  Process* parent = child.parent;
+  if (!parent) return;
+  parent->last_child = child.pid;
+  parent->last_child_status = status;
+  parent->child_bell.ring();
+  // Under the lock, so that it cannot arrive after the child has been reaped.
+  if (parent->real_pid) sys(SYS_kill, parent->real_pid, SIGCHLD);
+}
+
+void clear_job_status(Process& process) {
+  if (process.job_status && process.parent) process.parent->unreported_children--;
+  process.job_status = 0;
+}
+
+}  // namespace
+
+Process* Processes::find_real(pid_t real_pid) {
+  if (Process* process = by_real_pid_.find(real_pid)) return process;
+  for (const Newborn& newborn : newborns_) {
+    Process& process = *newborn.process;
+    if (process.real_pid != real_pid) continue;
+    name(process);
+    return &process;
+  }
+  return nullptr;
+}
+
+Process& Processes::bear(Process* parent) {
+  Process& child = job().heap.make<Process>();
+  Newborn& newborn = job().heap.make<Newborn>();
+  newborn.process = &child;
+  newborns_.push(newborn);
+  count_++;
+  Birth& birth = job().journal.append<Birth>(parent);
+  birth.child = &child;
+  child.born_at = child.last_record = birth.at;
+  if (!parent) return child;
+
+  job().journal.charge(birth, kProcessCost);
+  parent->note_effect(birth);
+  parent->children.push(child);
+  child.parent = parent;
+  child.group = parent->group;
+  child.horizon = parent->horizon;
+  child.local_horizon = parent->local_horizon;
+  child.reaps_automatically = parent->reaps_automatically;
+  for (const Hold& hold : parent->holds) hold.description->add_holder(child);
+  return child;
+}
+
+void Processes::drop_newborn(const Process& process) {
+  for (Newborn& newborn : newborns_) {
+    if (newborn.process != &process) continue;
+    newborns_.remove(newborn);
+    return job().heap.destroy(newborn);
+  }
+}
+
+void Processes::name(Process& newborn) {
+  if (newborn.pid) return;
+  drop_newborn(newborn);
+  // The kernel may have reused the pid of a process that lives on under another real one.
+  pid_t pid = newborn.real_pid ? newborn.real_pid : kPidLimit;
+  while (find(pid)) pid = pid < kPidLimit ? pid + kPidLimit : pid + 1;
+  newborn.pid = pid;
+  by_pid_.add(pid, newborn);
+  if (newborn.real_pid) by_real_pid_.add(newborn.real_pid, newborn);
+}
+
+void Processes::set_real_pid(Process& process, pid_t real_pid) {
+  name(process);
+  if (process.real_pid) by_real_pid_.remove(process);
+  process.real_pid = real_pid;
+  if (real_pid) by_real_pid_.add(real_pid, process);
+}
+
+void Processes::wean(Process& child) {
+  if (!child.spawning) return;
+  child.spawning = false;
+  spawning--;
+  Process& parent = *child.parent;
+  parent.seal();
+  child.horizon = std::max(child.horizon, parent.horizon);
+  child.local_horizon = parent.local_horizon;
+}
+
+void Processes::enter_state(Process& process, State state) {
+  if (process.parent) {
+    list_for(*process.parent, process.state).remove(process);
+    list_for(*process.parent, state).push(process);
+  }
+  process.state = state;
+}
+
+void Processes::exit(Process& process, int status) {
+  wean(process);
+  set_real_pid(process, 0);
+  for (const Hold& hold : process.holds) hold.description->release(process, process);
+  Exit& record = job().journal.append<Exit>(&process);
+  process.note_effect(record);
+  process.life.affect(record);
+  process.status = status;
+  clear_job_status(process);
+  Process* parent = process.parent;
+  enter_state(process, parent && parent->reaps_automatically ? State::reaped : State::exited);
+  if (parent) parent->child_exits.affect(record);
+  tell_parent(process, status);
+  if (&process == job().first_process) job().journal.ask_for_cut(Journal::Urgency::urgent);
+}
+
+void Processes::stop_or_continue(Process& process, int status) {
+  clear_job_status(process);
+  process.job_status = status;
+  if (process.parent) process.parent->unreported_children++;
+  tell_parent(process, status);
+}
+
+void Processes::reap(Process& parent, Process& child) {
+  Reap& record = job().journal.append<Reap>(&parent);
+  record.child = &child;
+  parent.note_effect(record);
+  child.life.supersede(record);
+  child.last_record = record.at;
+  enter_state(child, State::reaped);
+}
+
+bool Processes::try_to_forget(Process& process) {
+  if (process.last_record > job().journal.released || process.checkpoint) return false;
+  for (const State state : {State::running, State::exited, State::reaped}) {
+    List<Process>& orphans = list_for(process, state);
+    for (Process& orphan : orphans) {
+      orphans.remove(orphan);
+      orphan.parent = nullptr;
+    }
+  }
+  if (process.parent && process.state != State::reaped) return false;
+  if (process.parent) process.parent->former_children.remove(process);
+  by_pid_.remove(process);
+  if (process.buffer) job().heap.free(process.buffer, Process::kBufferBytes);
+  discard_handoff(process);
+  job().heap.destroy(process);
+  count_--;
+  return true;
+}
+
+void Processes::undo_birth(Process& child) {
+  spawning -= child.spawning;
+  child.spawning = false;
+  set_real_pid(child, 0);
+  for (const Hold& hold : child.holds) hold.description->remove_holder(child);
+  clear_job_status(child);
+  enter_state(child, State::reaped);
+}
+
+void Processes::undo_exit(Process& process) { enter_state(process, State::running); }
+
+void Processes::undo_reap(Process& child) { enter_state(child, State::exited); }
+
+}  // namespace ahead

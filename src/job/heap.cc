@@ -1,0 +1,46 @@
+#include "job/heap.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "job/job.h"
+
+namespace ahead {
+namespace {
+
+constexpr size_t kSmallest = 64, kPage = 4096, kSlab = 64 * kKiB;
+
+int size_class(size_t bytes) { return std::bit_width(std::max(bytes, kSmallest) - 1); }
+
+}  // namespace
+
+void* Heap::carve(size_t bytes) {
+  const size_t start = (sizeof(Job) + kSlab - 1) / kSlab * kSlab + used_;
+  used_ += bytes;
+  // The caps keep a job far below this. Dying with the lock held ends the job, and loses nothing.
+  if (start + bytes > kJobBytes) __builtin_trap();
+  return reinterpret_cast<char*>(&job()) + start;
+}
+
+void* Heap::allocate(size_t bytes) {
+  const int index = size_class(bytes);
+  if (Block* block = free_[index]) {
+    free_[index] = block->next;
+    return block;
+  }
+  bytes = size_t{1} << index;
+  if (bytes >= kPage) return carve(bytes);
+  if (static_cast<size_t>(small_end_ - small_) < bytes) {
+    small_ = static_cast<char*>(carve(kSlab));
+    small_end_ = small_ + kSlab;
+  }
+  small_ += bytes;
+  return small_ - bytes;
+}
+
+void Heap::free(void* block, size_t bytes) {
+  Block*& first = free_[size_class(bytes)];
+  first = new (block) Block{first};
+}
+
+}  // namespace ahead

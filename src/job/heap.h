@@ -1,0 +1,37 @@
+#pragma once
+
+#include <new>
+
+#include "base/limits.h"
+
+namespace ahead {
+
+// Hands out the job's shared memory in powers of two. Needs the job's lock.
+class Heap {
+ public:
+  void* allocate(size_t bytes);
+  void free(void* block, size_t bytes);
+
+  template <class T>
+  T& make(size_t extra_bytes = 0) {
+    return *new (allocate(sizeof(T) + extra_bytes)) T();
+  }
+  template <class T>
+  void destroy(T& object, size_t extra_bytes = 0) {
+    free(&object, sizeof(T) + extra_bytes);
+  }
+
+ private:
+  struct Block {
+    Block* next;
+  };
+
+  void* carve(size_t bytes);
+
+  Block* free_[32];
+  size_t used_;
+  char* small_;  // small blocks share pages, so that a process faults in few
+  char* small_end_;
+};
+
+}  // namespace ahead

@@ -1,0 +1,121 @@
+// A job's shared memory. The supervisor and every process map it at the same address, and take
+// turns under one lock, which no process holds while it blocks or runs the program's code.
+// This folder is freestanding.
+#pragma once
+
+#include <algorithm>
+
+#include "job/family.h"
+#include "job/heap.h"
+#include "job/overlay.h"
+#include "job/records.h"
+#include "job/statistics.h"
+
+namespace ahead {
+
+// Where no program, loader or sanitizer puts anything.
+inline constexpr uintptr_t kJobAddress = 0x5500'0000'0000;
+inline constexpr size_t kJobBytes = 2 * kGiB;
+
+// Descriptors that every process has and the program cannot touch.
+inline constexpr int kFirstHiddenFd = 1014;
+inline constexpr int kJobFd = 1014, kIndexFd = 1015, kNotesFd = 1016, kRuntimeFd = 1017;
+inline constexpr int kPlaceholderFd = 1018;  // duplicated for each open file of the share
+inline constexpr int kFirstSegmentFd = 1019, kHiddenFdEnd = 1024;
+
+// Signals that the program cannot have.
+inline constexpr int kPokeSignal = 63;   // ends a poll, or resumes a checkpoint
+inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint
+
+// A system call that only the runtime knows, and answers with 0.
+inline constexpr long kInsideJobCall = 0xa4ead;
+
+struct Path {
+  uint32_t length = 0;
+  char bytes[kMaxPath];
+
+  std::string_view text() const { return {bytes, length}; }
+  const char* c_str() const { return bytes; }
+  // False if the result would be too long.
+  bool append(std::string_view more) {
+    if (length + more.size() >= kMaxPath) return false;
+    std::copy(more.begin(), more.end(), bytes + length);
+    cut_to(length + more.size());
+    return true;
+  }
+  bool assign(std::string_view text) { return length = 0, append(text); }
+  void cut_to(size_t size) { bytes[length = size] = '\0'; }
+};
+
+// Fixed before the first process starts.
+struct Settings {
+  pid_t supervisor;
+  Identity user;
+  Time clock_offset;
+  uint64_t max_undo;
+  uint64_t index_bytes;
+  dev_t device;        // of the mount
+  FileId temp_folder;  // private to the job
+  Path mount;
+  Path segments;
+};
+
+// Facts that keep changing under the job's guesses, and are asked of the server instead.
+class HotFacts {
+ public:
+  bool has(Key key) const { return count_ > 0 && keys_[key % kSlots] == key; }
+  void add(Key key) { count_ += keys_[key % kSlots].exchange(key) == 0; }
+  void remove(Key key) { count_ -= keys_[key % kSlots].compare_exchange_strong(key, 0); }
+
+ private:
+  static constexpr size_t kSlots = 4093;
+
+  std::atomic<int> count_;
+  std::atomic<Key> keys_[kSlots];
+};
+
+// Inode numbers that are the job's to use. The supervisor keeps a spare range coming.
+struct InoSupply {
+  struct Range {
+    uint64_t next, end;
+  };
+
+  Ino peek() {
+    if (current.next == current.end) std::swap(current, spare);
+    return current.next == current.end ? Ino::none : Ino{current.next};
+  }
+
+  Range current, spare;
+};
+
+struct Job {
+  uint64_t undo_bytes() const { return journal.bytes() + checkpoint_bytes; }
+  void note_undo_peak() {
+    statistics.peak_undo_bytes = std::max(statistics.peak_undo_bytes, undo_bytes());
+  }
+
+  Settings settings;
+  alignas(64) Mutex lock;
+  Wakeups wakeups;
+  Journal journal;
+  Heap heap;
+  Process* first_process;
+  List<Checkpoint> checkpoints;
+  uint64_t checkpoint_bytes;
+  List<Description> unheld;
+  List<Poller> pollers;
+  InoSupply inos;
+  std::atomic<uint64_t> questions;
+  Statistics statistics;
+  // Hashes of local folder paths that lead through no link into the share or /proc.
+  alignas(64) std::atomic<uint64_t> plain_folders_generation;
+  std::atomic<uint64_t> plain_folders[2048];
+  HotFacts hot;
+  Processes processes;
+  Overlay overlay;
+  Outlets outlets;
+};
+
+inline Job& job() { return *reinterpret_cast<Job*>(kJobAddress); }
+
+}  // namespace ahead

@@ -1,0 +1,74 @@
+#include "job/journal.h"
+
+#include "job/job.h"
+
+namespace ahead {
+
+struct Journal::Segment {
+  Segment* next;
+  size_t used;
+  char bytes[256 * kKiB - 16];
+
+  bool holds(const void* record) const { return record >= bytes && record < bytes + used; }
+};
+
+void* Journal::reserve(size_t bytes) {
+  bytes = (bytes + 7) & ~size_t{7};
+  if (!last_segment_ || last_segment_->used + bytes > sizeof last_segment_->bytes) {
+    auto* segment = static_cast<Segment*>(job().heap.allocate(sizeof(Segment)));
+    segment->next = nullptr;
+    segment->used = 0;
+    (last_segment_ ? last_segment_->next : first_segment_) = segment;
+    last_segment_ = segment;
+  }
+  last_segment_->used += bytes;
+  return last_segment_->bytes + last_segment_->used - bytes;
+}
+
+void Journal::link(Record& record, size_t bytes) {
+  record.at = tick();
+  (newest_ ? newest_->next : oldest_) = &record;
+  newest_ = &record;
+  charge(record, bytes);
+  uncut_bytes_ += bytes;
+  if (record.process) record.process->last_record = record.at;
+  if (record.kind != Record::Kind::cut) ask_for_cut(Urgency::due);
+}
+
+void Journal::charge(Record& record, uint32_t bytes) {
+  record.cost += bytes;
+  bytes_ += bytes;
+  job().note_undo_peak();
+}
+
+Record& Journal::cut() {
+  while (Process* process = job().processes.guessing) {
+    job().processes.guessing = process->next_guessing;
+    process->guessing = false;  // before the buffer is read; see Process::guess_without_lock
+    process->flush_guesses();
+  }
+  Record& record = append<Cut>(nullptr);
+  last_cut_ = record.at;
+  uncut_bytes_ = 0;
+  urgency_ = Urgency::idle;
+  return record;
+}
+
+void Journal::release_through(Record& cut) {
+  for (; oldest_ != &cut; oldest_ = oldest_->next) bytes_ -= oldest_->cost;
+  while (!first_segment_->holds(&cut)) {
+    Segment& spent = *first_segment_;
+    first_segment_ = spent.next;
+    job().heap.destroy(spent);
+  }
+  released = cut.at;
+  progress.ring();
+}
+
+void Journal::ask_for_cut(Urgency urgency) {
+  if (urgency <= urgency_) return;
+  urgency_ = urgency;
+  job().wakeups.supervisor = true;
+}
+
+}  // namespace ahead

@@ -1,0 +1,113 @@
+// Everything that a job has guessed or done and the world does not know yet, in causal order.
+//
+//   released <= confirmed <= last cut <= tail
+//
+// A cut closes a batch. Once the server has passed it, it is confirmed and can no longer be undone;
+// once its held output has left, it is released and its records are freed.
+#pragma once
+
+#include "job/containers.h"
+#include "job/lock.h"
+
+namespace ahead {
+
+struct Process;
+
+// The kinds are declared in job/records.h.
+struct Record {
+  enum class Kind : uint8_t {
+    cut,
+    guesses,
+    edge,
+    note,
+    change,
+    output,
+    move,
+    hold,
+    release,
+    pipe_write,
+    pipe_read,
+    birth,
+    exit,
+    reap,
+  };
+
+  Record* next = nullptr;
+  Process* process = nullptr;  // whose rollback undoes it
+  Position at = 0;
+  Key affects[2] = {};
+  uint32_t cost = 0;  // towards the cap
+  Kind kind{};
+  bool undone = false;
+
+  template <class R>
+  R* as() {
+    return kind == R::kKind ? static_cast<R*>(this) : nullptr;
+  }
+};
+
+// Needs the job's lock, but for the atomics.
+class Journal {
+ public:
+  enum class Urgency : uint8_t { idle, due, urgent };
+
+  // The extra bytes follow the record.
+  template <class R>
+  R& append(Process* process, size_t extra_bytes = 0) {
+    R& record = *new (reserve(sizeof(R) + extra_bytes)) R();
+    record.kind = R::kKind;
+    record.process = process;
+    link(record, sizeof(R) + extra_bytes);
+    return record;
+  }
+  // Counts memory that is kept elsewhere until the record is released.
+  void charge(Record& record, uint32_t bytes);
+  // A position of its own for something that needs no record.
+  Position tick() { return ++tail_; }
+
+  // Moves every process's buffered guesses in, and closes the batch.
+  Record& cut();
+  // Frees what precedes this cut.
+  void release_through(Record& cut);
+
+  // Asks the supervisor for a cut: in its own time, or now because somebody waits.
+  void ask_for_cut(Urgency urgency);
+  Urgency urgency() const { return urgency_; }
+
+  Position tail() const { return tail_; }
+  Position last_cut() const { return last_cut_; }
+  uint64_t bytes() const { return bytes_; }
+  uint64_t uncut_bytes() const { return uncut_bytes_; }
+
+  // For readers without the lock: every record up to here has had its whole effect.
+  Position published() const { return published_; }
+  void publish() {
+    if (published_.load(std::memory_order_relaxed) != tail_) published_ = tail_;
+  }
+
+  Position last_change = 0;     // of the share
+  Position last_local = 0;      // of a local file
+  Position last_rollback = 0;
+  Bell progress;                // rings when either of the next two rises
+  alignas(64) std::atomic<Position> confirmed;
+  std::atomic<Position> released;
+
+ private:
+  struct Segment;
+
+  void* reserve(size_t bytes);
+  void link(Record& record, size_t bytes);
+
+  std::atomic<Position> published_;
+  alignas(64) Position tail_;
+  Position last_cut_;
+  Urgency urgency_;
+  uint64_t bytes_;
+  uint64_t uncut_bytes_;
+  Record* oldest_;  // the last cut to be released
+  Record* newest_;
+  Segment* first_segment_;
+  Segment* last_segment_;
+};
+
+}  // namespace ahead

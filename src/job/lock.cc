@@ -1,0 +1,79 @@
+#include "job/lock.h"
+
+#include <linux/futex.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "job/job.h"
+#include "job/notes.h"
+
+namespace ahead {
+namespace {
+
+void wake_all(const void* futex) { sys(SYS_futex, futex, FUTEX_WAKE, INT_MAX); }
+
+void send_poke(Wakeups::Thread to) { sys(SYS_tgkill, to.process, to.thread, kPokeSignal); }
+
+}  // namespace
+
+bool Mutex::acquire(pid_t me, Time patience) {
+  // The lock is held for a microsecond or two, and sleeping costs several.
+  constexpr int kSpins = 400;
+  for (int spin = 0; spin < kSpins; spin++) {
+    uint32_t seen = word_.load(std::memory_order_relaxed);
+    if (seen == 0 && word_.compare_exchange_weak(seen, me)) return true;
+    __builtin_ia32_pause();
+  }
+  const timespec timeout = to_span(patience);
+  for (;;) {
+    uint32_t seen = 0;
+    if (word_.compare_exchange_strong(seen, me | kContended)) return true;
+    if (!(seen & kContended) && !word_.compare_exchange_strong(seen, seen | kContended)) continue;
+    if (sys(SYS_futex, &word_, FUTEX_WAIT, seen | kContended, &timeout) == -ETIMEDOUT) return false;
+  }
+}
+
+void Mutex::release() {
+  if (word_.exchange(0) & kContended) sys(SYS_futex, &word_, FUTEX_WAKE, 1);
+}
+
+void Bell::ring() {
+  if (!heard_) return;
+  heard_ = false;
+  rings_++;
+  job().wakeups.wake(&rings_);
+}
+
+void Wakeups::wake(const void* futex) {
+  if (futex_count == kMost) return wake_all(futex);
+  futexes[futex_count++] = futex;
+}
+
+void Wakeups::poke(Thread thread) {
+  if (thread_count == kMost) return send_poke(thread);
+  threads[thread_count++] = thread;
+}
+
+void Wakeups::send() const {
+  std::for_each_n(futexes, futex_count, wake_all);
+  std::for_each_n(threads, thread_count, send_poke);
+  // If the socket is full, the supervisor is about to wake anyway.
+  if (supervisor) send_note({.kind = Note::Kind::wake});
+}
+
+void unlock_job() {
+  Job& shared = job();
+  shared.journal.publish();
+  Wakeups& pending = shared.wakeups;
+  if (!pending.futex_count && !pending.thread_count && !pending.supervisor) {
+    return shared.lock.release();
+  }
+  const Wakeups due = pending;
+  pending.futex_count = pending.thread_count = 0;
+  pending.supervisor = false;
+  shared.lock.release();
+  due.send();
+}
+
+}  // namespace ahead

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+
+#include "job/sys.h"
+
+namespace ahead {
+
+// A mutex that works across processes, and knows its holder.
+class Mutex {
+ public:
+  // False if it is still taken after `patience`.
+  bool acquire(pid_t me, Time patience);
+  void acquire(pid_t me) {
+    while (!acquire(me, 3600 * kSecond)) {
+    }
+  }
+  void release();
+  pid_t holder() const { return static_cast<pid_t>(word_ & ~kContended); }
+
+ private:
+  static constexpr uint32_t kContended = 1u << 31;
+
+  std::atomic<uint32_t> word_ = 0;
+};
+
+// Something to sleep on until it changes. Both calls need the job's lock.
+class Bell {
+ public:
+  struct Ticket {
+    const void* word;  // a futex
+    uint32_t value;
+  };
+
+  Ticket listen() {
+    heard_ = true;
+    return {&rings_, rings_};
+  }
+  void ring();
+
+ private:
+  uint32_t rings_ = 0;
+  bool heard_ = false;
+};
+
+// Wake-ups that are put off until the job's lock is free, since the woken will want it.
+struct Wakeups {
+  struct Thread {
+    pid_t process, thread;
+  };
+  static constexpr int kMost = 48;
+
+  void wake(const void* futex);
+  void poke(Thread thread);
+  void send() const;
+
+  int futex_count;
+  int thread_count;
+  bool supervisor;
+  const void* futexes[kMost];
+  Thread threads[kMost];
+};
+
+// Releases the job's lock, and sends the wake-ups.
+void unlock_job();
+
+}  // namespace ahead

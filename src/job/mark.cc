@@ -1,0 +1,60 @@
+#include "job/mark.h"
+
+#include <algorithm>
+
+#include "job/job.h"
+
+namespace ahead {
+
+Process* Mark::maker() const { return at_ > job().journal.confirmed ? by_ : nullptr; }
+
+void Mark::seal(const Process& observer) const {
+  Process* process = maker();
+  if (process && process != &observer) process->seen_at = std::max(process->seen_at, at_);
+}
+
+void Mark::affect(Record& record) {
+  // Only the last maker is remembered, so the one before counts as seen from now on.
+  seal(*record.process);
+  const Process* before = maker();
+  const bool lost_track = at_ <= job().journal.last_rollback;
+  if (before && (lost_track || (before != record.process && before->speculative()))) {
+    by_others_at_ = at_;
+  }
+  by_ = record.process;
+  at_ = record.at;
+  record.affects[record.affects[0] != 0] = key();
+}
+
+void Mark::supersede(Record& record) {
+  affect(record);
+  by_others_at_ = 0;
+}
+
+bool Mark::observe(Process& observer) {
+  Journal& journal = job().journal;
+  const Position confirmed = journal.confirmed;
+  const Process* process = maker();
+  // After a rollback the last effect may be gone, and with it all we knew of those before.
+  const bool depends = by_others_at_ > confirmed || (process && at_ <= journal.last_rollback) ||
+                       (process && process->speculative() && !process->shares_fate_of(observer));
+  if (depends && !observer.may_guess()) return false;
+  seal(observer);
+  if (depends) {
+    Edge& edge = journal.append<Edge>(&observer);
+    edge.key = key();
+    observer.depend_through(edge.at);
+  } else if (process && process->speculative()) {
+    observer.horizon = std::max(observer.horizon, process->horizon);
+  } else {
+    // Its output must still not overtake the maker's.
+    observer.horizon = std::max(observer.horizon, std::min(at_, confirmed));
+    if (process) observer.horizon = std::max(observer.horizon, process->horizon);
+  }
+  if (at_ > journal.released) {
+    observer.local_horizon = std::max(observer.local_horizon, by_->local_horizon);
+  }
+  return true;
+}
+
+}  // namespace ahead

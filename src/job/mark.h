@@ -1,0 +1,33 @@
+#pragma once
+
+#include "job/journal.h"
+
+namespace ahead {
+
+// Who last affected an object. It is enough to tell whether a process that looks at the object
+// comes to depend on a guess; on which guess is worked out only if one fails.
+class Mark {
+ public:
+  // Needs the record to be an effect of its process.
+  void affect(Record& record);
+  // The same, by a process that has just observed the object and so stands for those before it.
+  void supersede(Record& record);
+
+  // `observer` learns the object's state. False if it must first take a checkpoint.
+  [[nodiscard]] bool observe(Process& observer);
+  // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
+  void seal(const Process& observer) const;
+
+  Position at() const { return at_; }
+  // Null once the effect is confirmed.
+  Process* maker() const;
+
+ private:
+  Key key() const { return reinterpret_cast<Key>(this); }
+
+  Process* by_ = nullptr;
+  Position at_ = 0;
+  Position by_others_at_ = 0;  // the last effect of another process that could still be undone
+};
+
+}  // namespace ahead

@@ -1,0 +1,46 @@
+// What a process sends to its supervisor, on a socket that the whole job shares.
+#pragma once
+
+#include "files/inode.h"
+
+namespace ahead {
+
+struct Outlet;
+
+// Something that the cache lacks. See Want in protocol/local.h.
+struct Miss {
+  enum class Kind : uint8_t { inode, name, listing, content };
+
+  Kind kind{};
+  bool fresh = false;
+  Ino ino{};
+  Version version = 0;
+  Hash root;
+  uint64_t size = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  uint8_t name_length = 0;
+  char name[kMaxName];
+};
+
+struct Note {
+  enum class Kind : uint8_t {
+    wake,       // look at the journal
+    outlet,     // comes with the descriptor for `outlet`
+    miss,       // a question
+    set_group,  // a question: only the real parent may move `child` to `group`
+  };
+
+  Kind kind{};
+  Outlet* outlet = nullptr;
+  pid_t asker = 0;        // whose Process::answer gets the reply
+  uint64_t question = 0;  // unique in the job
+  pid_t child = 0;
+  pid_t group = 0;
+  Miss miss;
+};
+
+// Never blocks: -EAGAIN if the socket is full.
+long send_note(const Note& note, int fd = -1);
+
+}  // namespace ahead

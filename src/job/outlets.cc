@@ -1,0 +1,124 @@
+#include "job/outlets.h"
+
+#include <algorithm>
+
+#include "job/job.h"
+#include "job/notes.h"
+
+namespace ahead {
+
+Outlet* Outlets::find(FileId id) const {
+  return outlets_.find(id.key(), [&](const Outlet& outlet) { return outlet.id == id; });
+}
+
+LocalName* Outlets::find(FileId folder, std::string_view text) const {
+  return names_.find(hash_text(text), [&](const LocalName& name) {
+    return name.folder == folder && name.text() == text;
+  });
+}
+
+Position Outlets::last_naming_in(FileId folder) const {
+  Position last = 0;
+  for (const LocalName& name : all_names_) {
+    if (name.folder == folder) last = std::max(last, name.at);
+  }
+  return last;
+}
+
+Outlet* Outlets::open(int fd, Outlet::Kind kind, const struct stat& status) {
+  if (count_ == kMaxOutlets) return nullptr;
+  Outlet& outlet = job().heap.make<Outlet>();
+  if (send_note({.kind = Note::Kind::outlet, .outlet = &outlet}, fd) < 0) {
+    job().heap.destroy(outlet);
+    return nullptr;
+  }
+  outlet.id = FileId::of(status);
+  outlet.kind = kind;
+  outlet.status = status;
+  outlet.saved_size = status.st_size;
+  outlets_.add(outlet.id.key(), outlet);
+  all_.push(outlet);
+  count_++;
+  return &outlet;
+}
+
+void Outlets::apply(Output& output) {
+  if (!output.has_patch()) return;
+  Outlet& outlet = *output.outlet;
+  Patch& patch = output.patch;
+  output.begin();
+  outlet.held_bytes += patch.length;
+  if (outlet.kind == Outlet::Kind::stream) return;
+  const uint64_t size = outlet.status.st_size;
+  output.size_before = size;
+  output.time_before = to_time(outlet.status.st_mtim);
+  if (output.appends) patch.offset = size;
+  const uint64_t end = patch.offset + patch.length;
+  outlet.status.st_size = patch.verb == Verb::resize ? end : std::max(size, end);
+  outlet.status.st_mtim = to_span(output.time);
+  outlet.body.push(patch);
+}
+
+void Outlets::take_back(Output& output) {
+  if (!output.has_patch()) return;
+  Outlet& outlet = *output.outlet;
+  outlet.held_bytes -= output.patch.length;
+  if (outlet.kind == Outlet::Kind::stream) return;
+  outlet.body.remove(output.patch);
+  outlet.status.st_size = output.size_before;
+  outlet.status.st_mtim = to_span(output.time_before);
+}
+
+void Outlets::retire(Output& output) {
+  if (!output.has_patch()) return;
+  Outlet& outlet = *output.outlet;
+  const Patch& patch = output.patch;
+  outlet.held_bytes -= patch.length;
+  if (outlet.kind == Outlet::Kind::stream) return;
+  outlet.body.remove(output.patch);
+  const uint64_t end = patch.offset + patch.length;
+  outlet.saved_size = patch.verb == Verb::resize ? end : std::max(outlet.saved_size, end);
+}
+
+void Outlets::name(Output& output, FileId folder, std::string_view text) {
+  LocalName* name = find(folder, text);
+  if (!name) {
+    name = &job().heap.make<LocalName>(text.size());
+    name->folder = folder;
+    name->length = text.size();
+    std::copy(text.begin(), text.end(), reinterpret_cast<char*>(name + 1));
+    names_.add(hash_text(text), *name);
+    all_names_.push(*name);
+  }
+  output.naming = {name, name->file, name->at};
+  name->file = output.outlet;
+  name->at = output.at;
+  name->mark.supersede(output);
+}
+
+void Outlets::undo_naming(const Output& output) {
+  LocalName* name = output.naming.name;
+  if (!name) return;
+  name->file = output.naming.file_before;
+  name->at = output.naming.at_before;
+  if (name->at <= job().journal.released) drop(*name);
+}
+
+bool Outlets::is_broken(FileId id) const {
+  return std::find(broken_, broken_ + kMaxBroken, id) != broken_ + kMaxBroken;
+}
+
+void Outlets::drop(LocalName& name) {
+  names_.remove(name);
+  all_names_.remove(name);
+  job().heap.destroy(name, name.length);
+}
+
+void Outlets::drop(Outlet& outlet) {
+  outlets_.remove(outlet);
+  all_.remove(outlet);
+  job().heap.destroy(outlet);
+  count_--;
+}
+
+}  // namespace ahead

@@ -1,0 +1,110 @@
+// Where held output goes: terminals, sockets and local files. The supervisor keeps a descriptor for
+// each until its output has left. The job sees its own held writes to local files, and their names.
+// Needs the job's lock, but for the might_ calls.
+#pragma once
+
+#include "job/body.h"
+#include "job/mark.h"
+
+namespace ahead {
+
+struct Output;
+
+struct FileId {
+  uint64_t device = 0;
+  uint64_t inode = 0;
+
+  static FileId of(const struct stat& status) { return {status.st_dev, status.st_ino}; }
+  Key key() const { return mix(device, inode); }
+  bool operator==(const FileId&) const = default;
+};
+
+struct Outlet {
+  enum class Kind : uint8_t {
+    stream,       // written where the kernel's offset is, and not read back
+    file,         // written at offsets
+    append_only,  // a file whose descriptor has O_APPEND
+  };
+
+  Entry<Outlet> entry;
+  Link<Outlet> link;
+  FileId id;
+  Kind kind{};
+  bool inherited = false;  // from whoever started the job
+  int fd = -1;             // the supervisor's, once it has arrived
+  // An outsider made a file of the same name first. Its descriptor gets every write as well.
+  int diverted_to = -1;
+  Position last_use = 0;
+  uint64_t held_bytes = 0;
+  struct stat status {};  // as the job sees it
+  uint64_t saved_size = 0;
+  Body body;
+  Mark mark;
+};
+
+// A local name whose creation or removal is held. A created file is an O_TMPFILE until then.
+struct LocalName {
+  Entry<LocalName> entry;
+  Link<LocalName> link;
+  FileId folder;
+  Outlet* file = nullptr;  // null if removed
+  Position at = 0;
+  uint8_t length = 0;
+  Mark mark;
+
+  std::string_view text() const { return {reinterpret_cast<const char*>(this + 1), length}; }
+};
+
+class Outlets {
+ public:
+  bool might_have(FileId id) const { return outlets_.might_have(id.key()); }
+  // By the name alone, so that most paths are ruled out without finding their folder.
+  bool might_have_name(std::string_view text) const { return names_.might_have(hash_text(text)); }
+  Outlet* find(FileId id) const;
+  LocalName* find(FileId folder, std::string_view text) const;
+  // The last held creation or removal in a folder, or 0.
+  Position last_naming_in(FileId folder) const;
+
+  // Sends `fd` to the supervisor. Null if there is no room just now.
+  Outlet* open(int fd, Outlet::Kind kind, const struct stat& status);
+  void apply(Output& output);
+  void take_back(Output& output);
+  void name(Output& output, FileId folder, std::string_view text);
+  void undo_naming(const Output& output);
+
+  // The output has left.
+  void retire(Output& output);
+  // Frees what nothing is held for up to `released`, and calls `close` with each outlet.
+  void sweep(Position released, auto close) {
+    for (LocalName& name : all_names_) {
+      if (name.at <= released) drop(name);
+    }
+    for (Outlet& outlet : all_) {
+      if (outlet.last_use > released || outlet.fd < 0 || outlet.diverted_to >= 0) continue;
+      close(outlet);
+      drop(outlet);
+    }
+  }
+
+  // A stream whose reader has gone is written directly, so that the writer finds out.
+  bool is_broken(FileId id) const;
+  void set_broken(FileId id) { broken_[broken_count_++ % kMaxBroken] = id; }
+
+  Bell arrivals;
+
+ private:
+  static constexpr int kMaxBroken = 8;
+
+  void drop(LocalName& name);
+  void drop(Outlet& outlet);
+
+  List<Outlet> all_;
+  List<LocalName> all_names_;
+  uint32_t count_;
+  uint32_t broken_count_;
+  FileId broken_[kMaxBroken];
+  Table<Outlet> outlets_;
+  Table<LocalName> names_;
+};
+
+}  // namespace ahead

@@ -1,0 +1,142 @@
+#include "job/pipe.h"
+
+#include <algorithm>
+
+#include "job/job.h"
+
+namespace ahead {
+
+Pipe& Pipe::between(Description& reader, Description& writer) {
+  Pipe& pipe = job().heap.make<Pipe>();
+  reader.pipe = writer.pipe = &pipe;
+  pipe.reader_ = &reader;
+  pipe.writer_ = &writer;
+  pipe.cursor_.piece = pipe.oldest_ = pipe.newest_ = &job().heap.make<Piece>();
+  return pipe;
+}
+
+uint64_t Pipe::room() const {
+  const uint64_t capacity = stretched ? kStretchedPipeBytes : kPipeBytes;
+  return capacity - std::min(capacity, unread_);
+}
+
+const Mark* Pipe::next_write() const {
+  if (unread_ == 0) return nullptr;
+  const Piece* piece = cursor_.offset < cursor_.piece->size ? cursor_.piece : cursor_.piece->next;
+  while (piece->size == 0) piece = piece->next;
+  return piece->mark.maker() ? &piece->mark : nullptr;
+}
+
+bool Pipe::observe_contents(Process& observer, uint64_t bytes) {
+  if (!reads_.observe(observer)) return false;
+  if (unread_ == 0) return has_writers() || !writer_ || writer_->released.observe(observer);
+  // Of a run of writes by one process, the last stands for all.
+  Piece* pending = nullptr;
+  uint32_t skipped = cursor_.offset;
+  for (Piece* piece = cursor_.piece; piece && bytes > 0; piece = piece->next, skipped = 0) {
+    if (piece->size == skipped) continue;
+    bytes -= std::min<uint64_t>(bytes, piece->size - skipped);
+    const bool run_ends = pending && pending->mark.maker() != piece->mark.maker();
+    if (run_ends && !pending->mark.observe(observer)) return false;
+    pending = piece;
+  }
+  return !pending || pending->mark.observe(observer);
+}
+
+bool Pipe::observe_readers_gone(Process& observer) {
+  return !reader_ || reader_->released.observe(observer);
+}
+
+void Pipe::note_use(Record& record) {
+  record.process->note_effect(record);
+  last_use_ = record.at;
+}
+
+void Pipe::write(Process& actor, std::span<const char> bytes) {
+  constexpr size_t kLargest = 16 * kKiB - sizeof(Piece);
+  const bool was_empty = unread_ == 0;
+  while (!bytes.empty()) {
+    const size_t size = std::min(bytes.size(), kLargest);
+    Piece& piece = job().heap.make<Piece>(size);
+    piece.capacity = piece.size = size;
+    memcpy(piece.data(), bytes.data(), size);
+    bytes = bytes.subspan(size);
+    newest_ = newest_->next = &piece;
+    unread_ += size;
+
+    PipeWrite& record = job().journal.append<PipeWrite>(&actor);
+    record.pipe = this;
+    record.piece = &piece;
+    job().journal.charge(record, size);
+    note_use(record);
+    writer_->last_use = record.at;
+    piece.mark.affect(record);
+  }
+  if (was_empty) announce();
+}
+
+void Pipe::read(Process& actor, std::span<char> bytes) {
+  constexpr uint64_t kAtomicWrite = 4096;
+  const bool was_full = room() < kAtomicWrite;
+  PipeRead& record = job().journal.append<PipeRead>(&actor);
+  record.pipe = this;
+  record.from = cursor_;
+  record.bytes = bytes.size();
+  unread_ -= bytes.size();
+  while (!bytes.empty()) {
+    while (cursor_.offset == cursor_.piece->size) cursor_ = {cursor_.piece->next, 0};
+    const size_t size = std::min<size_t>(bytes.size(), cursor_.piece->size - cursor_.offset);
+    memcpy(bytes.data(), cursor_.piece->data() + cursor_.offset, size);
+    cursor_.offset += size;
+    bytes = bytes.subspan(size);
+  }
+  record.reached = cursor_.piece;
+  note_use(record);
+  reader_->last_use = record.at;
+  reads_.supersede(record);
+  if (was_full) announce();
+}
+
+void Pipe::undo_write(Piece& piece) {
+  unread_ -= piece.size;
+  piece.size = 0;
+  announce();
+}
+
+void Pipe::undo_read(Cursor from, uint32_t bytes) {
+  cursor_ = from;
+  unread_ += bytes;
+  announce();
+}
+
+void Pipe::retire_read(const Piece* reached) {
+  while (oldest_ != reached) {
+    Piece& spent = *oldest_;
+    oldest_ = spent.next;
+    job().heap.destroy(spent, spent.capacity);
+  }
+}
+
+void Pipe::announce() {
+  bell.ring();
+  if (!polled) return;
+  polled = false;
+  for (Poller& poller : job().pollers) {
+    if (!(poller.pipes & bit())) continue;
+    job().wakeups.poke(poller.thread);
+    poller.pipes = 0;
+  }
+}
+
+Position Pipe::last_use() const {
+  return std::max({last_use_, reader_ ? reader_->last_use : 0, writer_ ? writer_->last_use : 0});
+}
+
+void Pipe::forget(const Description& end) {
+  (reader_ == &end ? reader_ : writer_) = nullptr;
+  if (reader_ || writer_) return;
+  retire_read(nullptr);
+  job().heap.destroy(*this);
+}
+
+}  // namespace ahead

@@ -1,0 +1,85 @@
+// A pipe between processes of the job. Its bytes stay here until their reading is confirmed, so
+// that they can be read again. The descriptors are the ends of a real pipe, which stays empty
+// unless a program does something that needs the kernel; the pipe then turns real for good.
+// Everything here needs the job's lock.
+#pragma once
+
+#include <span>
+
+#include "job/description.h"
+
+namespace ahead {
+
+// The bytes of one write follow it.
+struct Piece {
+  Piece* next = nullptr;
+  uint32_t capacity = 0;
+  uint32_t size = 0;  // 0 once undone
+  Mark mark;
+
+  char* data() { return reinterpret_cast<char*>(this + 1); }
+};
+
+// A thread in poll or select.
+struct Poller {
+  Link<Poller> link;
+  Process* process = nullptr;
+  Wakeups::Thread thread{};
+  uint64_t pipes = 0;  // their bits
+};
+
+class Pipe {
+ public:
+  enum class Nature : uint8_t { ours, turning_real, real };
+  struct Cursor {
+    Piece* piece;
+    uint32_t offset;
+  };
+
+  static Pipe& between(Description& reader, Description& writer);
+
+  bool has_readers() const { return reader_ && reader_->holders > 0; }
+  bool has_writers() const { return writer_ && writer_->holders > 0; }
+  uint64_t unread() const { return unread_; }
+  uint64_t room() const;
+  // Who wrote the next unread byte, if that is not confirmed yet.
+  const Mark* next_write() const;
+
+  // Each is false if `observer` must first take a checkpoint.
+  [[nodiscard]] bool observe_contents(Process& observer, uint64_t bytes);
+  [[nodiscard]] bool observe_readers_gone(Process& observer);
+
+  void write(Process& actor, std::span<const char> bytes);
+  // Needs observe_contents() for as many bytes, and that many unread.
+  void read(Process& actor, std::span<char> bytes);
+
+  void undo_write(Piece& piece);
+  void undo_read(Cursor from, uint32_t bytes);
+  void retire_read(const Piece* reached);
+
+  // Wakes all who wait for it.
+  void announce();
+  uint64_t bit() const { return uint64_t{1} << mix(reinterpret_cast<uint64_t>(this), 0) % 64; }
+  Position last_use() const;
+  // Frees the pipe with its second end.
+  void forget(const Description& end);
+
+  Nature nature{};
+  bool stretched = false;  // its reader lets the writer get ahead
+  bool polled = false;
+  Bell bell;
+
+ private:
+  void note_use(Record& record);
+
+  Description* reader_ = nullptr;
+  Description* writer_ = nullptr;
+  Piece* oldest_ = nullptr;
+  Piece* newest_ = nullptr;
+  Cursor cursor_{};
+  uint64_t unread_ = 0;
+  Position last_use_ = 0;
+  Mark reads_;
+};
+
+}  // namespace ahead

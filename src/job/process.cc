@@ -1,0 +1,103 @@
+#include "job/process.h"
+
+#include <algorithm>
+
+#include "job/job.h"
+
+namespace ahead {
+
+bool Process::speculative() const { return horizon > job().journal.confirmed; }
+
+bool Process::may_guess() const {
+  const bool effect_was_cut = first_effect != 0 && first_effect <= job().journal.last_cut();
+  return checkpoint && seen_at < checkpoint->at && !effect_was_cut;
+}
+
+bool Process::shares_fate_of(const Process& other) const {
+  return this == &other || (parent == &other && !has_own_dependencies);
+}
+
+void Process::seal() { seen_at = job().journal.tail(); }
+
+void Process::depend_through(Position position) {
+  horizon = std::max(horizon, position);
+  has_own_dependencies = true;
+}
+
+void Process::note_effect(const Record& record) {
+  if (first_effect == 0) first_effect = record.at;
+}
+
+void Process::buffer_guess(const Guess& guess, Position after, bool from_overlay) {
+  const uint32_t end = buffered.load(std::memory_order_relaxed);
+  auto* entry = new (buffer + end) BufferedGuess{
+      after, guess.ino, guess.value, guess.aspect, from_overlay, static_cast<uint8_t>(guess.name.size())};
+  std::copy(guess.name.begin(), guess.name.end(), entry->name());
+  buffered = end + entry->bytes();
+}
+
+void Process::guess(const Guess& guess, bool from_overlay) {
+  Journal& journal = job().journal;
+  if (!buffer) buffer = static_cast<char*>(job().heap.allocate(kBufferBytes));
+  if (buffered + BufferedGuess::bytes_for(kMaxName) > kBufferBytes) flush_guesses();
+  if (flushed == buffered) flushed = buffered = 0;
+  if (!guessing) {
+    next_guessing = job().processes.guessing;
+    job().processes.guessing = this;
+    guessing_since = last_record = journal.tick();
+    guessing = true;
+    depend_through(guessing_since);
+    journal.ask_for_cut(Journal::Urgency::due);
+  }
+  buffer_guess(guess, journal.tail(), from_overlay);
+}
+
+// Without effects there is nothing for another process to see, so only a cut can end the
+// checkpoint's service. A cut clears `guessing` and then reads the buffer; we write the buffer and
+// then read `guessing`. One of us sees the other.
+bool Process::guess_without_lock(const Guess& guess, Position after, bool& raced) {
+  if (!guessing || first_effect != 0) return false;
+  if (buffered + BufferedGuess::bytes_for(kMaxName) > kBufferBytes) return false;
+  buffer_guess(guess, after, false);
+  raced = !guessing;
+  return !raced;
+}
+
+bool Process::keep_or_retract_guess() { return buffered.exchange(flushed) == flushed; }
+
+void Process::flush_guesses() {
+  const uint32_t bytes = buffered - flushed;
+  if (bytes == 0) return;
+  Guesses& record = job().journal.append<Guesses>(this, bytes);
+  record.bytes = bytes;
+  memcpy(record.data(), buffer + flushed, bytes);
+  flushed += bytes;
+}
+
+Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
+  if (checkpoint) checkpoint->horizon = horizon;
+  Checkpoint& added = job().heap.make<Checkpoint>();
+  added = {.earlier = checkpoint, .process = this, .kind = kind, .at = job().journal.tick(), .cost = cost};
+  checkpoint = &added;
+  first_effect = 0;
+  checkpoints_taken++;
+  job().checkpoints.push(added);
+  job().checkpoint_bytes += cost;
+  job().note_undo_peak();
+  job().journal.ask_for_cut(Journal::Urgency::due);
+  return added;
+}
+
+void Process::remove_checkpoint(Checkpoint& removed) {
+  // An older one must not serve again: its effects may have been seen.
+  if (checkpoint == &removed) seal();
+  Checkpoint** link = &checkpoint;
+  while (*link != &removed) link = &(*link)->earlier;
+  *link = removed.earlier;
+  if (removed.earlier) removed.earlier->signals_taken |= removed.signals_taken;
+  job().checkpoints.remove(removed);
+  job().checkpoint_bytes -= removed.cost;
+  job().heap.destroy(removed);
+}
+
+}  // namespace ahead

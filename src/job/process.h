@@ -1,0 +1,142 @@
+// A process as the job sees it. It keeps its pid through rollbacks, while the real one changes.
+// All real processes are children of the supervisor, so the tree, and with it wait(), is ours.
+#pragma once
+
+#include <sys/resource.h>
+
+#include "job/mark.h"
+
+namespace ahead {
+
+struct Description;
+struct Handoff;
+
+// A place to go back to: a parked clone or, for a process that cannot be cloned, the start of the
+// system call that it is in. It then waits at the end of that call for the verdict.
+struct Checkpoint {
+  enum class Kind : uint8_t { clone, call };
+
+  Link<Checkpoint> link;  // in the job
+  Checkpoint* earlier = nullptr;
+  Process* process = nullptr;
+  Kind kind{};
+  pid_t pid = 0;  // of the clone; the kernel writes it
+  Position at = 0;
+  Position horizon = 0;  // the process's, when a later checkpoint took over
+  Time taken = 0;
+  uint64_t cost = 0;
+  uint64_t signals_taken = 0;  // from outside since then, to be delivered again
+  bool holds_outside = false;  // others can tell when its descriptors close
+};
+
+struct Hold {
+  Link<Hold> link;
+  Description* description = nullptr;
+};
+
+// A guess in a process's buffer, and later in a Guesses record. Its name follows it.
+struct BufferedGuess {
+  Position after;  // the tail of the journal when it was made
+  Ino ino;
+  uint64_t value;
+  Aspect aspect;
+  bool from_overlay;
+  uint8_t name_length;
+
+  static constexpr size_t bytes_for(size_t name) { return (kFixedBytes + name + 7) & ~size_t{7}; }
+  size_t bytes() const { return bytes_for(name_length); }
+  char* name() { return reinterpret_cast<char*>(this) + kFixedBytes; }
+  Guess guess() { return {aspect, ino, {name(), name_length}, value}; }
+
+  static constexpr size_t kFixedBytes = 27;
+};
+
+struct Process {
+  enum class State : uint8_t { running, exited, reaped };
+  static constexpr size_t kBufferBytes = 16 * kKiB;
+
+  // True while something that it has learned or done may yet be undone.
+  bool speculative() const;
+  // A checkpoint serves until one of the effects made since is seen by another process or goes
+  // into a batch. Until then the effects can be undone along with a later guess, and nobody can tell.
+  bool may_guess() const;
+  // True if it can be rolled back only when `other` is.
+  bool shares_fate_of(const Process& other) const;
+  void seal();
+  void depend_through(Position position);
+  void note_effect(const Record& record);
+
+  // Needs may_guess().
+  void guess(const Guess& guess, bool from_overlay);
+  // The common case, for the process itself. False if it takes the lock after all; `raced` then says
+  // that a cut came in between, and that keep_or_retract_guess() must decide.
+  bool guess_without_lock(const Guess& guess, Position after, bool& raced);
+  bool keep_or_retract_guess();
+  void flush_guesses();
+
+  Checkpoint& add_checkpoint(Checkpoint::Kind kind, uint64_t cost);
+  void remove_checkpoint(Checkpoint& checkpoint);
+
+  // The tree.
+  Entry<Process> by_pid, by_real_pid;
+  Link<Process> link;  // in one of its parent's lists
+  Process* parent = nullptr;
+  List<Process> children;  // running
+  List<Process> zombies;
+  List<Process> former_children;  // reaped, which can still be undone
+  pid_t pid = 0;
+  pid_t real_pid = 0;  // 0 while no real process stands behind it
+  pid_t group = 0;
+  State state{};
+  int status = 0;      // as wait() gives it
+  int job_status = 0;  // a stop or continue that wait() has not reported
+  int unreported_children = 0;
+  bool reaps_automatically = false;
+  int raised = 0;  // a signal that it sent to itself
+  rusage usage{};
+  Mark life;
+  Mark child_exits;
+  Bell child_bell;
+  pid_t last_child = 0;  // for SIGCHLD's siginfo
+  int last_child_status = 0;
+  List<Hold> holds;
+  Handoff* handoff = nullptr;
+  bool spawning = false;  // a vfork child that still borrows its parent's memory
+
+  // Its place in the journal.
+  Position born_at = 0;
+  Position horizon = 0;        // it may affect the world once this is released
+  Position local_horizon = 0;  // the last held local write that it knows of
+  Position last_record = 0;
+  Position first_effect = 0;  // since its checkpoint
+  Position seen_at = 0;       // its last effect that another process has seen
+  bool has_own_dependencies = false;
+  Checkpoint* checkpoint = nullptr;  // the newest
+  uint32_t checkpoints_taken = 0;
+  std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
+  std::atomic<bool> asleep = false;
+
+  // Guesses gather here until the next cut, so that most take no lock.
+  std::atomic<bool> guessing = false;
+  Process* next_guessing = nullptr;
+  Position guessing_since = 0;
+  char* buffer = nullptr;
+  uint32_t flushed = 0;
+  std::atomic<uint32_t> buffered = 0;
+
+  // From the supervisor.
+  struct {
+    uint64_t question = 0;
+    int error = 0;
+    Bell bell;
+  } answer;
+  struct {
+    Ino ino{};
+    int error = 0;
+  } refusal;  // of the mutation that it was rolled back for
+
+ private:
+  void buffer_guess(const Guess& guess, Position after, bool from_overlay);
+};
+
+}  // namespace ahead

@@ -1,0 +1,121 @@
+// The kinds of record in the journal.
+#pragma once
+
+#include "job/outlets.h"
+#include "job/pipe.h"
+#include "job/process.h"
+
+namespace ahead {
+
+template <Record::Kind kind>
+struct RecordOf : Record {
+  static constexpr Kind kKind = kind;
+};
+
+struct Cut : RecordOf<Record::Kind::cut> {};
+
+// BufferedGuesses follow it. They belong where they were made, which is earlier in the same batch.
+struct Guesses : RecordOf<Record::Kind::guesses> {
+  uint32_t bytes;
+
+  char* data() { return reinterpret_cast<char*>(this + 1); }
+  void for_each(auto visit) {
+    for (char* next = data(); next < data() + bytes;) {
+      auto& entry = *reinterpret_cast<BufferedGuess*>(next);
+      next += entry.bytes();
+      visit(entry);
+    }
+  }
+};
+
+// Its process depends on whatever has affected `key`.
+struct Edge : RecordOf<Record::Kind::edge> {
+  Key key;
+};
+
+// An effect that the checkpoint alone undoes, such as closing a socket that it keeps open.
+struct Remark : RecordOf<Record::Kind::note> {};
+
+// What changes to the share and to local files have in common.
+struct Writing : Record {
+  Patch patch;
+  bool appends;
+  // If set, the write starts at its offset, which is worked out again after a rollback.
+  Description* description;
+  uint64_t offset_before;
+
+  bool has_patch() const { return patch.verb != Verb::create; }
+  void write_through(Description& through);
+  // Takes the patch's offset from the description, and moves that on.
+  void begin();
+};
+
+// A mutation of the share. Its strings follow it.
+struct Change : Writing {
+  static constexpr Kind kKind = Kind::change;
+
+  Mutation mutation;
+  Plan plan;
+};
+
+// Held output: a patch, or a local name to create or remove. The bytes or the path follow it.
+struct Output : Writing {
+  static constexpr Kind kKind = Kind::output;
+
+  Outlet* outlet;  // null for a removal
+  Time time;
+  uint64_t size_before;
+  Time time_before;
+  int open_flags;  // of a creation
+  struct {
+    LocalName* name;
+    Outlet* file_before;
+    Position at_before;
+  } naming;
+
+  char* data() { return reinterpret_cast<char*>(this + 1); }
+};
+
+struct Move : RecordOf<Record::Kind::move> {
+  Description* description;
+  Description::State before, after;
+};
+
+struct Holding : RecordOf<Record::Kind::hold> {
+  Description* description;
+  Process* holder;
+};
+
+struct Release : RecordOf<Record::Kind::release> {
+  Description* description;
+  Process* holder;
+};
+
+struct PipeWrite : RecordOf<Record::Kind::pipe_write> {
+  Pipe* pipe;
+  Piece* piece;
+};
+
+struct PipeRead : RecordOf<Record::Kind::pipe_read> {
+  Pipe* pipe;
+  Pipe::Cursor from;
+  Piece* reached;
+  uint32_t bytes;
+};
+
+struct Birth : RecordOf<Record::Kind::birth> {
+  Process* child;
+};
+
+struct Exit : RecordOf<Record::Kind::exit> {};
+
+struct Reap : RecordOf<Record::Kind::reap> {
+  Process* child;
+};
+
+// Journals a planned mutation and applies it to the overlay, which must have its inodes.
+// A write may go through a shared description.
+Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan,
+                      Description* through = nullptr);
+
+}  // namespace ahead
