@@ -45,6 +45,7 @@ void Description::release(Process& actor, Process& holder) {
 void Description::move(Process& actor, State to) {
   Move& record = record_use<Move>(*this, actor);
   record.before = state;
+  if (to.flags != state.flags) flagged.affect(record);
   record.after = state = to;
   moved.supersede(record);
 }

@@ -35,12 +35,15 @@ struct Description {
   Position opened_at = 0;  // also names it as the owner of a lock
   Position last_use = 0;
   State state;
+  Mark flagged;
   Mark moved;
   Mark written;  // writers do not learn the offset, so they do not depend on each other
   Mark released;
 
+  // Two things that are not descriptors end as they do, and are kept the same way.
+  enum class Role : uint8_t { descriptor, shared_mapping, process_locks } role{};
   Pipe* pipe = nullptr;
-  Ino mapped{};  // stands for a shared mapping of this file, made through the mount
+  Ino mapped{};
   Ino locked{};  // its locks on this file end with its last holder
   bool flocked = false;
   Change* unlock = nullptr;

@@ -36,6 +36,21 @@ void clear_job_status(Process& process) {
 
 }  // namespace
 
+pid_t GroupNames::translate(pid_t id, pid_t Name::*from, pid_t Name::*to) const {
+  for (uint32_t age = 1; age <= std::min<size_t>(count_, std::size(names_)); age++) {
+    const Name& name = names_[(count_ - age) % std::size(names_)];
+    if (name.*from == id) return name.*to;
+  }
+  return id;
+}
+
+void Processes::note_group(Process& process) {
+  const auto real = static_cast<pid_t>(sys(SYS_getpgid, process.real_pid));
+  const bool renamed = groups.real(process.pid) != real || groups.known(real) != process.pid;
+  if (real == process.real_pid && renamed) groups.add(process.pid, real);
+  process.group = groups.known(real);
+}
+
 Process* Processes::find_real(pid_t real_pid) {
   if (Process* process = by_real_pid_.find(real_pid)) return process;
   for (const Newborn& newborn : newborns_) {
@@ -47,27 +62,42 @@ Process* Processes::find_real(pid_t real_pid) {
   return nullptr;
 }
 
-Process& Processes::bear(Process* parent) {
+Birth& Processes::record_birth(Process* actor) {
   Process& child = job().heap.make<Process>();
   Newborn& newborn = job().heap.make<Newborn>();
   newborn.process = &child;
   newborns_.push(newborn);
   count_++;
-  Birth& birth = job().journal.append<Birth>(parent);
+  Birth& birth = job().journal.append<Birth>(actor);
   birth.child = &child;
-  child.born_at = child.last_record = birth.at;
-  if (!parent) return child;
+  child.last_record = birth.at;
+  return birth;
+}
 
+Process& Processes::bear_first() { return *record_birth(nullptr).child; }
+
+Process& Processes::bear(Process& parent, Process& actor) {
+  Birth& birth = record_birth(&actor);
   job().journal.charge(birth, kProcessCost);
-  parent->note_effect(birth);
-  parent->children.push(child);
-  child.parent = parent;
-  child.group = parent->group;
-  child.horizon = parent->horizon;
-  child.local_horizon = parent->local_horizon;
-  child.reaps_automatically = parent->reaps_automatically;
-  for (const Hold& hold : parent->holds) hold.description->add_holder(child);
+  actor.note_effect(birth);
+  Process& child = *birth.child;
+  parent.children.push(child);
+  child.parent = &parent;
+  child.group = parent.group;
+  child.horizon = actor.horizon;
+  child.local_horizon = actor.local_horizon;
+  child.reaps_automatically = parent.reaps_automatically;
+  for (const Hold& hold : parent.holds) {
+    if (hold.description->role != Description::Role::process_locks) hold.description->add_holder(child);
+  }
   return child;
+}
+
+void Processes::stillborn(Process& child) {
+  Process& parent = *child.parent;
+  parent.children.remove(child);
+  child.parent = nullptr;
+  exit(child, 0);
 }
 
 void Processes::drop_newborn(const Process& process) {

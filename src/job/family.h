@@ -5,20 +5,46 @@
 
 namespace ahead {
 
+struct Birth;
+
+// The kernel names a process group by its leader's real pid, and the program by the pid that it knows.
+// They differ for a leader that was rolled back before it made the group. The newest such are kept.
+class GroupNames {
+ public:
+  void add(pid_t known, pid_t real) { names_[count_++ % std::size(names_)] = {known, real}; }
+  pid_t real(pid_t known) const { return translate(known, &Name::known, &Name::real); }
+  pid_t known(pid_t real) const { return translate(real, &Name::real, &Name::known); }
+
+ private:
+  struct Name {
+    pid_t known, real;
+  };
+
+  pid_t translate(pid_t id, pid_t Name::*from, pid_t Name::*to) const;
+
+  uint32_t count_;
+  Name names_[256];
+};
+
 class Processes {
  public:
   Process* find(pid_t pid) const { return by_pid_.find(pid); }
   // Also finds a newborn whose parent has not returned from clone.
   Process* find_real(pid_t real_pid);
 
-  // Makes a child that holds what `parent` holds. The job's first process has none.
-  Process& bear(Process* parent);
+  Process& bear_first();
+  // Makes a child that holds what `parent` holds. `actor` is the parent, or its vfork parent.
+  Process& bear(Process& parent, Process& actor);
+  // The kernel would not make it.
+  void stillborn(Process& child);
   // Gives a newborn its pid, once the kernel has written its real one. Parent and child both call it.
   void name(Process& newborn);
   void set_real_pid(Process& process, pid_t real_pid);
   // A vfork child stops borrowing its parent's memory and place in the journal.
   void wean(Process& child);
 
+  // After it has changed its real group.
+  void note_group(Process& process);
   void exit(Process& process, int status);
   void stop_or_continue(Process& process, int status);
   void reap(Process& parent, Process& child);
@@ -31,6 +57,7 @@ class Processes {
 
   uint32_t count() const { return count_; }
 
+  GroupNames groups;
   Process* guessing;  // those with buffered guesses
   uint32_t spawning;  // how many vfork children have not been weaned
 
@@ -40,6 +67,7 @@ class Processes {
     Process* process;
   };
 
+  Birth& record_birth(Process* actor);
   void enter_state(Process& process, Process::State state);
   void drop_newborn(const Process& process);
 

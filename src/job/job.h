@@ -3,6 +3,8 @@
 // This folder is freestanding.
 #pragma once
 
+#include <sys/statfs.h>
+
 #include <algorithm>
 
 #include "job/family.h"
@@ -54,8 +56,9 @@ struct Settings {
   Time clock_offset;
   uint64_t max_undo;
   uint64_t index_bytes;
+  uint64_t signal_mask;  // for the first program
   dev_t device;        // of the mount
-  FileId temp_folder;  // private to the job
+  Path temp_folder;    // private to the job, with a final slash
   Path mount;
   Path segments;
 };
@@ -107,6 +110,10 @@ struct Job {
   InoSupply inos;
   std::atomic<uint64_t> questions;
   Statistics statistics;
+  struct {
+    Time asked;
+    struct statfs answer;
+  } space;  // of the share
   // Hashes of local folder paths that lead through no link into the share or /proc.
   alignas(64) std::atomic<uint64_t> plain_folders_generation;
   std::atomic<uint64_t> plain_folders[2048];

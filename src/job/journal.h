@@ -19,7 +19,7 @@ struct Record {
     cut,
     guesses,
     edge,
-    note,
+    remark,
     change,
     output,
     move,

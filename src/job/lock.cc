@@ -21,8 +21,7 @@ bool Mutex::acquire(pid_t me, Time patience) {
   // The lock is held for a microsecond or two, and sleeping costs several.
   constexpr int kSpins = 400;
   for (int spin = 0; spin < kSpins; spin++) {
-    uint32_t seen = word_.load(std::memory_order_relaxed);
-    if (seen == 0 && word_.compare_exchange_weak(seen, me)) return true;
+    if (word_.load(std::memory_order_relaxed) == 0 && try_acquire(me)) return true;
     __builtin_ia32_pause();
   }
   const timespec timeout = to_span(patience);

@@ -11,6 +11,10 @@ namespace ahead {
 // A mutex that works across processes, and knows its holder.
 class Mutex {
  public:
+  bool try_acquire(pid_t me) {
+    uint32_t free = 0;
+    return word_.compare_exchange_strong(free, me);
+  }
   // False if it is still taken after `patience`.
   bool acquire(pid_t me, Time patience);
   void acquire(pid_t me) {

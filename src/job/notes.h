@@ -1,6 +1,8 @@
 // What a process sends to its supervisor, on a socket that the whole job shares.
 #pragma once
 
+#include <sys/types.h>
+
 #include "files/inode.h"
 
 namespace ahead {
@@ -19,8 +21,8 @@ struct Miss {
   uint64_t size = 0;
   uint64_t offset = 0;
   uint64_t length = 0;
-  uint8_t name_length = 0;
-  char name[kMaxName];
+  uint16_t path_length = 0;
+  char path[2 * kMaxName];  // the name, and as much as fits of what follows it
 };
 
 struct Note {

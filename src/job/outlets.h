@@ -21,9 +21,8 @@ struct FileId {
 
 struct Outlet {
   enum class Kind : uint8_t {
-    stream,       // written where the kernel's offset is, and not read back
-    file,         // written at offsets
-    append_only,  // a file whose descriptor has O_APPEND
+    stream,  // written where the kernel's offset is, and not read back
+    file,    // written at offsets
   };
 
   Entry<Outlet> entry;

@@ -60,7 +60,7 @@ void Overlay::apply(Change& change) {
   Mutation& mutation = change.mutation;
   const Plan& plan = change.plan;
   change.begin();
-  if (mutation.verb == Verb::write) mutation.offset = change.patch.offset;
+  if (mutation.verb == Verb::write && !change.appends) mutation.offset = change.patch.offset;
   for (int i = 0; i < plan.touch_count; i++) {
     const Touch& touch = plan.touches[i];
     Node* node = find(touch.ino);

@@ -1,6 +1,7 @@
 #include "job/pipe.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "job/job.h"
 
@@ -16,7 +17,7 @@ Pipe& Pipe::between(Description& reader, Description& writer) {
 }
 
 uint64_t Pipe::room() const {
-  const uint64_t capacity = stretched ? kStretchedPipeBytes : kPipeBytes;
+  const uint64_t capacity = stretched_ ? kStretchedPipeBytes : kPipeBytes;
   return capacity - std::min(capacity, unread_);
 }
 
@@ -47,11 +48,6 @@ bool Pipe::observe_readers_gone(Process& observer) {
   return !reader_ || reader_->released.observe(observer);
 }
 
-void Pipe::note_use(Record& record) {
-  record.process->note_effect(record);
-  last_use_ = record.at;
-}
-
 void Pipe::write(Process& actor, std::span<const char> bytes) {
   constexpr size_t kLargest = 16 * kKiB - sizeof(Piece);
   const bool was_empty = unread_ == 0;
@@ -68,11 +64,22 @@ void Pipe::write(Process& actor, std::span<const char> bytes) {
     record.pipe = this;
     record.piece = &piece;
     job().journal.charge(record, size);
-    note_use(record);
+    actor.note_effect(record);
     writer_->last_use = record.at;
     piece.mark.affect(record);
   }
   if (was_empty) announce();
+}
+
+void Pipe::drain(std::span<char> bytes) {
+  unread_ -= bytes.size();
+  while (!bytes.empty()) {
+    while (cursor_.offset == cursor_.piece->size) cursor_ = {cursor_.piece->next, 0};
+    const size_t size = std::min<size_t>(bytes.size(), cursor_.piece->size - cursor_.offset);
+    memcpy(bytes.data(), cursor_.piece->data() + cursor_.offset, size);
+    cursor_.offset += size;
+    bytes = bytes.subspan(size);
+  }
 }
 
 void Pipe::read(Process& actor, std::span<char> bytes) {
@@ -82,16 +89,9 @@ void Pipe::read(Process& actor, std::span<char> bytes) {
   record.pipe = this;
   record.from = cursor_;
   record.bytes = bytes.size();
-  unread_ -= bytes.size();
-  while (!bytes.empty()) {
-    while (cursor_.offset == cursor_.piece->size) cursor_ = {cursor_.piece->next, 0};
-    const size_t size = std::min<size_t>(bytes.size(), cursor_.piece->size - cursor_.offset);
-    memcpy(bytes.data(), cursor_.piece->data() + cursor_.offset, size);
-    cursor_.offset += size;
-    bytes = bytes.subspan(size);
-  }
+  drain(bytes);
   record.reached = cursor_.piece;
-  note_use(record);
+  actor.note_effect(record);
   reader_->last_use = record.at;
   reads_.supersede(record);
   if (was_full) announce();
@@ -128,9 +128,16 @@ void Pipe::announce() {
   }
 }
 
-Position Pipe::last_use() const {
-  return std::max({last_use_, reader_ ? reader_->last_use : 0, writer_ ? writer_->last_use : 0});
+void Pipe::stretch() {
+  if (!std::exchange(stretched_, true)) announce();
 }
+
+void Pipe::begin_turning_real() {
+  nature = Nature::turning_real;
+  frozen_at_ = job().journal.tail();
+}
+
+bool Pipe::may_turn_real() const { return frozen_at_ <= job().journal.released; }
 
 void Pipe::forget(const Description& end) {
   (reader_ == &end ? reader_ : writer_) = nullptr;

@@ -53,6 +53,14 @@ class Pipe {
   // Needs observe_contents() for as many bytes, and that many unread.
   void read(Process& actor, std::span<char> bytes);
 
+  // Its reader hangs back, so let the writer get further ahead.
+  void stretch();
+
+  // Nobody reads or writes from the first until drain(), which needs the second to be true.
+  void begin_turning_real();
+  bool may_turn_real() const;
+  void drain(std::span<char> bytes);
+
   void undo_write(Piece& piece);
   void undo_read(Cursor from, uint32_t bytes);
   void retire_read(const Piece* reached);
@@ -60,25 +68,22 @@ class Pipe {
   // Wakes all who wait for it.
   void announce();
   uint64_t bit() const { return uint64_t{1} << mix(reinterpret_cast<uint64_t>(this), 0) % 64; }
-  Position last_use() const;
   // Frees the pipe with its second end.
   void forget(const Description& end);
 
   Nature nature{};
-  bool stretched = false;  // its reader lets the writer get ahead
   bool polled = false;
   Bell bell;
 
  private:
-  void note_use(Record& record);
-
   Description* reader_ = nullptr;
   Description* writer_ = nullptr;
   Piece* oldest_ = nullptr;
   Piece* newest_ = nullptr;
   Cursor cursor_{};
   uint64_t unread_ = 0;
-  Position last_use_ = 0;
+  Position frozen_at_ = 0;
+  bool stretched_ = false;
   Mark reads_;
 };
 

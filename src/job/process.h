@@ -94,6 +94,7 @@ struct Process {
   bool reaps_automatically = false;
   int raised = 0;  // a signal that it sent to itself
   rusage usage{};
+  rusage children_usage{};
   Mark life;
   Mark child_exits;
   Bell child_bell;
@@ -104,7 +105,6 @@ struct Process {
   bool spawning = false;  // a vfork child that still borrows its parent's memory
 
   // Its place in the journal.
-  Position born_at = 0;
   Position horizon = 0;        // it may affect the world once this is released
   Position local_horizon = 0;  // the last held local write that it knows of
   Position last_record = 0;

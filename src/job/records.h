@@ -7,9 +7,9 @@
 
 namespace ahead {
 
-template <Record::Kind kind>
+template <Record::Kind which>
 struct RecordOf : Record {
-  static constexpr Kind kKind = kind;
+  static constexpr Kind kKind = which;
 };
 
 struct Cut : RecordOf<Record::Kind::cut> {};
@@ -34,7 +34,7 @@ struct Edge : RecordOf<Record::Kind::edge> {
 };
 
 // An effect that the checkpoint alone undoes, such as closing a socket that it keeps open.
-struct Remark : RecordOf<Record::Kind::note> {};
+struct Remark : RecordOf<Record::Kind::remark> {};
 
 // What changes to the share and to local files have in common.
 struct Writing : Record {
@@ -56,12 +56,21 @@ struct Change : Writing {
 
   Mutation mutation;
   Plan plan;
+  bool is_guess;  // its process has a checkpoint to go back to, should the server refuse it
 };
 
-// Held output: a patch, or a local name to create or remove. The bytes or the path follow it.
+// What a refusal of this mutation is remembered by.
+inline Ino subject_of(const Mutation& mutation) {
+  return mutation.verb <= Verb::rename ? mutation.folder : mutation.ino;
+}
+
+// Held output. The patch's bytes, or the path, follow it.
 struct Output : Writing {
   static constexpr Kind kKind = Kind::output;
 
+  enum class Action : uint8_t { patch, sync, create, remove };
+
+  Action action;
   Outlet* outlet;  // null for a removal
   Time time;
   uint64_t size_before;

@@ -11,16 +11,13 @@
 
 #include "protocol/batch.h"
 #include "protocol/status.h"
+#include "protocol/by_inode.h"
 
 namespace ahead {
 
 inline constexpr char kMountType[] = "fuse.aheadfs";
 inline constexpr char kSocketName[] = "socket";
 inline constexpr uint32_t kLocalProtocolVersion = 1;
-
-// On the mount, "<this>/<decimal inode number>" reaches that inode, removed or not, as far as its
-// own mode allows. The name is in no listing. A job uses it for calls that it cannot run ahead of.
-inline constexpr char kByInodeFolder[] = ".ahead-inodes";
 
 // The first message. Answered at once, from what the daemon knows.
 struct JobHello {

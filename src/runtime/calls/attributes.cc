@@ -1,0 +1,135 @@
+#include <linux/falloc.h>
+#include <unistd.h>
+
+#include "runtime/calls/change.h"
+#include "runtime/calls/names.h"
+#include "runtime/calls/open.h"
+#include "runtime/calls/pass.h"
+#include "runtime/files/local.h"
+
+namespace ahead {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+Mutation setting(const Target& target, uint32_t flags) {
+  return {.verb = Verb::set_attributes, .flags = flags, .ino = target.inode.ino};
+}
+
+// A time too far off to count in nanoseconds becomes the nearest that is not.
+Time clamped(const timespec& time) {
+  constexpr Time kLimit = INT64_MAX / kSecond - 1;
+  return time.tv_nsec == UTIME_NOW ? share_time() : std::clamp(time.tv_sec, -kLimit, kLimit) * kSecond + time.tv_nsec;
+}
+
+long change_bytes(const Words& call, Mutation mutation) {
+  const long result = job().overlay.is_mapped(mutation.ino) ? kUseMount : mutate(mutation);
+  return result == kUseMount ? pass(call, "f", "a mapped file") : result;
+}
+
+}  // namespace
+
+long sys_fchmodat2(int base, const char* path, mode_t mode, int flags) {
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  if (S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode)) return -EOPNOTSUPP;
+  Mutation chmod = setting(target, Mutation::kSetMode);
+  chmod.mode = mode & 07777;
+  return change(chmod, {&target}, "chmod on local disk", [&] { return words(SYS_fchmodat, target.base, target.path, mode); });
+}
+
+long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags) {
+  constexpr auto kUnchanged = static_cast<uid_t>(-1);
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  if (uid == kUnchanged && gid == kUnchanged) return 0;
+  Mutation chown = setting(target, (uid == kUnchanged ? 0u : Mutation::kSetUid) | (gid == kUnchanged ? 0u : Mutation::kSetGid));
+  chown.uid = uid, chown.gid = gid;
+  return change(chown, {&target}, "chown on local disk",
+                [&] { return words(SYS_fchownat, target.base, target.path, uid, gid, target.at_flags()); });
+}
+
+long sys_utimensat(int base, const char* path, const timespec* times, int flags) {
+  constexpr timespec kNow[2] = {{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_NOW}};
+  if (!times) times = kNow;
+  if (!plausible(times)) return -EFAULT;
+  for (const timespec& time : std::span(times, 2)) {
+    const bool special = time.tv_nsec == UTIME_NOW || time.tv_nsec == UTIME_OMIT;
+    if (!special && (time.tv_nsec < 0 || time.tv_nsec >= kSecond)) return -EINVAL;
+  }
+  if (times[0].tv_nsec == UTIME_OMIT && times[1].tv_nsec == UTIME_OMIT) return 0;
+  Target target;
+  AHEAD_PASS(path || base == AT_FDCWD ? find(base, path, flags, target) : find_descriptor(base, target));
+  const bool now = times[0].tv_nsec == UTIME_NOW && times[1].tv_nsec == UTIME_NOW;
+  Mutation touch = setting(target, (times[0].tv_nsec == UTIME_OMIT ? 0u : Mutation::kSetAtime) |
+                                       (times[1].tv_nsec == UTIME_OMIT ? 0u : Mutation::kSetMtime) |
+                                       (now ? Mutation::kTimesAreNow : 0u));
+  if (!now) touch.atime = clamped(times[0]), touch.mtime = clamped(times[1]);
+  return change(touch, {&target}, "setting times on local disk",
+                [&] { return words(SYS_utimensat, target.base, target.path, times, target.at_flags()); });
+}
+
+long sys_futimesat(int base, const char* path, const timeval* times) {
+  if (!times) return sys_utimensat(base, path, nullptr, 0);
+  const timespec finer[2] = {{times[0].tv_sec, times[0].tv_usec * 1000}, {times[1].tv_sec, times[1].tv_usec * 1000}};
+  return sys_utimensat(base, path, finer, 0);
+}
+
+long sys_utime(const char* path, const utimbuf* times) {
+  if (!times) return sys_utimensat(AT_FDCWD, path, nullptr, 0);
+  const timespec finer[2] = {{times->actime, 0}, {times->modtime, 0}};
+  return sys_utimensat(AT_FDCWD, path, finer, 0);
+}
+
+long sys_ftruncate(int fd, int64_t size) {
+  const Words call = words(SYS_ftruncate, fd, size);
+  const Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
+  if (!file.is_ours()) return pass(call, "", "ftruncate");
+  if (file.flags() & O_PATH) return -EBADF;
+  if (size < 0 || !file.may_write()) return -EINVAL;
+  if (file.kind == Kind::local) return resize_local(fd, file, size);
+  return change_bytes(call, {.verb = Verb::resize, .ino = file.ino, .offset = static_cast<uint64_t>(size)});
+}
+
+long sys_truncate(const char* path, int64_t size) {
+  if (size < 0) return -EINVAL;
+  Target target;
+  AHEAD_PASS(find(AT_FDCWD, path, 0, target));
+  if (!S_ISREG(target.in_share ? target.inode.mode : target.status.st_mode)) return target.is_folder() ? -EISDIR : -EINVAL;
+  const long fd = sys_openat(AT_FDCWD, path, O_WRONLY | O_CLOEXEC, 0);
+  AHEAD_PASS(fd);
+  const long result = sys_ftruncate(static_cast<int>(fd), size);
+  sys_close(static_cast<int>(fd));
+  return result;
+}
+
+long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
+  const Words call = words(SYS_fallocate, fd, mode, offset, length);
+  const Descriptor& file = descriptor(fd);
+  if (file.kind != Kind::share) return file.kind == Kind::pipe ? -ESPIPE : pass(call, "f", "fallocate");
+  if (offset < 0 || length <= 0) return -EINVAL;
+  if (!file.may_write()) return -EBADF;
+  const uint64_t start = offset, end = start + length;
+  if (mode == (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
+    return change_bytes(call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
+  }
+  if (mode == FALLOC_FL_KEEP_SIZE) return 0;
+  if (mode != 0) return pass(call, "f", "fallocate");
+  Inode inode;
+  AHEAD_PASS(know(file.ino, Aspect::content, inode));
+  return end <= inode.size ? 0 : change_bytes(call, {.verb = Verb::resize, .ino = file.ino, .offset = end});
+}
+
+// On the share it returns at once: nobody can learn that it has returned until the write is saved.
+long sys_fsync(int fd) {
+  const Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::local) return sync_local(fd, file);
+  if (file.kind == Kind::share && !job().overlay.is_mapped(file.ino)) return file.flags() & O_PATH ? -EBADF : 0;
+  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return sys(SYS_fsync, fd);
+  return pass(words(SYS_fsync, fd), "f", "fsync");
+}
+
+long sys_umask(mode_t mask) { return sys(SYS_umask, program().umask = mask & 0777); }
+
+}  // namespace ahead

@@ -1,0 +1,230 @@
+#include "runtime/calls/io.h"
+
+#include <linux/fs.h>
+#include <sys/uio.h>
+
+#include "runtime/calls/pass.h"
+#include "runtime/calls/pipes.h"
+#include "runtime/calls/status.h"
+#include "runtime/files/content.h"
+#include "runtime/files/held.h"
+#include "runtime/files/local.h"
+#include "runtime/files/mutate.h"
+
+namespace ahead {
+namespace {
+
+using Kind = Descriptor::Kind;
+using Offset = std::optional<uint64_t>;
+
+// One step writes this much at most, so a larger append may have another's in its middle.
+constexpr size_t kLargestWrite = 1 * kMiB;
+
+// The arguments of any call of the read or write families.
+struct Transfer {
+  long decode(const Words& call) {
+    const long* arguments = call.arguments;
+    const long n = call.number;
+    const bool plain = n == SYS_read || n == SYS_write || n == SYS_pread64 || n == SYS_pwrite64;
+    const bool with_flags = n == SYS_preadv2 || n == SYS_pwritev2;
+    const bool sequential = n == SYS_read || n == SYS_write || n == SYS_readv || n == SYS_writev ||
+                            (with_flags && arguments[3] == -1);
+    if (with_flags && arguments[5] & ~(RWF_HIPRI | RWF_DSYNC | RWF_SYNC)) return -EOPNOTSUPP;
+    if (!sequential && arguments[3] < 0) return -EINVAL;
+    if (!sequential) offset = arguments[3];
+    single = {reinterpret_cast<void*>(arguments[1]), static_cast<size_t>(arguments[2])};
+    if (!plain && single.iov_len > 1024) return -EINVAL;
+    if (single.iov_len > 0 && !plausible(single.iov_base)) return -EFAULT;
+    parts = plain ? std::span(&single, 1) : std::span(static_cast<iovec*>(single.iov_base), single.iov_len);
+    return 0;
+  }
+
+  iovec single;
+  std::span<iovec> parts;
+  Offset offset;
+};
+
+// Something that has been moved counts for more than the error that came after.
+long partly(size_t done, long error) { return done > 0 ? static_cast<long>(done) : error; }
+
+long read_sequentially(int fd, std::span<char> bytes) {
+  for (;;) {
+    Descriptor& file = descriptor(fd);
+    uint64_t offset;
+    AHEAD_PASS(current_offset(fd, offset));
+    // Who reads again at the end is waiting for the file to grow, and wants a new answer.
+    if (file.met_end) file.vouched.reset();
+    const long got = read_at(fd, bytes, offset);
+    file.met_end = got == 0;
+    if (got <= 0) return got;
+    const long moved = set_offset(file, offset + got, file.shared ? Offset(offset) : std::nullopt);
+    if (moved != -EBUSY) return moved < 0 ? moved : got;
+  }
+}
+
+long read_ours(int fd, std::span<char> bytes, Offset offset) {
+  const Descriptor& file = descriptor(fd);
+  if (!file.may_read()) return -EBADF;
+  if (file.kind == Kind::pipe) return offset ? -ESPIPE : read_pipe(fd, bytes);
+  return offset ? read_at(fd, bytes, *offset) : read_sequentially(fd, bytes);
+}
+
+long write_part(int fd, std::span<const char> bytes, Offset offset) {
+  Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::pipe) return offset ? -ESPIPE : write_pipe(fd, bytes);
+  if (!offset && !(file.flags() & O_APPEND) && (file.shared ? file.shared->state : file.own).offset == Description::kAtEnd) {
+    uint64_t end;
+    AHEAD_PASS(current_offset(fd, end));
+  }
+  if (file.kind == Kind::local) return write_local(fd, file, bytes, offset);
+  if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
+  const long number = offset ? SYS_pwrite64 : SYS_write;
+  return pass(words(number, fd, bytes.data(), bytes.size(), offset.value_or(0)), "f", "a mapped file");
+}
+
+long write_ours(int fd, std::span<const char> bytes, Offset offset) {
+  if (!descriptor(fd).may_write()) return -EBADF;
+  for (size_t done = 0; done < bytes.size();) {
+    const auto part = bytes.subspan(done, std::min(bytes.size() - done, kLargestWrite));
+    const auto write = [&] { return write_part(fd, part, offset ? Offset(*offset + done) : offset); };
+    // Once part of it is written, the call can no longer start over.
+    const bool insists = done > 0 && descriptor(fd).kind != Kind::pipe;
+    long written = insists ? completely(write) : write();
+    if (written >= 0 && await_verdict() < 0) written = kRestart;
+    if (written < 0) return partly(done, written);
+    done += written;
+    if (static_cast<size_t>(written) < part.size()) return done;
+  }
+  return bytes.size();
+}
+
+// In the scratch room, unless there is only one part. Cut short if it is too large for that.
+std::span<char> join(std::span<iovec> parts, bool copy) {
+  if (parts.size() == 1) return {static_cast<char*>(parts[0].iov_base), parts[0].iov_len};
+  const std::span<char> room = scratch<char>(Thread::kScratchBytes);
+  size_t size = 0;
+  for (const iovec& part : parts) {
+    const size_t taken = std::min(part.iov_len, room.size() - size);
+    if (copy) memcpy(room.data() + size, part.iov_base, taken);
+    size += taken;
+  }
+  return room.first(size);
+}
+
+long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count) {
+  const Descriptor& source = descriptor(from);
+  if (!source.may_read()) return -EBADF;
+  if ((from_offset && *from_offset < 0) || (to_offset && *to_offset < 0)) return -EINVAL;
+  uint64_t offset = from_offset ? *from_offset : 0;
+  if (!from_offset) AHEAD_PASS(current_offset(from, offset));
+  const std::span<char> buffer = scratch<char>(std::min(count, kLargestWrite / 4));
+  const long got = read_at(from, buffer, offset);
+  if (got <= 0) return got;
+  const long written = sys_write(words(to_offset ? SYS_pwrite64 : SYS_write, to, buffer.data(), got, to_offset ? *to_offset : 0));
+  AHEAD_PASS(written);
+  AHEAD_PASS(await_verdict());
+  if (to_offset) *to_offset += written;
+  if (from_offset) *from_offset += written;
+  if (!from_offset) completely([&] { return set_offset(descriptor(from), offset + written); });
+  return written;
+}
+
+bool is_file(int fd) { return descriptor(fd).kind == Kind::local || descriptor(fd).kind == Kind::share; }
+
+}  // namespace
+
+long current_offset(int fd, uint64_t& offset) {
+  AHEAD_PASS(get_offset(descriptor(fd), offset));
+  if (offset != Description::kAtEnd) return 0;
+  struct stat status;
+  AHEAD_PASS(sys_fstat(fd, &status));
+  return set_offset(descriptor(fd), offset = status.st_size);
+}
+
+long read_at(int fd, std::span<char> bytes, uint64_t offset) {
+  Descriptor& file = descriptor(fd);
+  if (file.is_folder) return -EISDIR;
+  if (file.kind == Kind::local) return read_local(fd, file, bytes, offset);
+  if (!job().overlay.is_mapped(file.ino)) return read_share(file.ino, file.vouched, bytes, offset);
+  return pass(words(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f", "a mapped file");
+}
+
+long write_bytes(int fd, std::span<const char> bytes) {
+  return sys_write(words(SYS_write, fd, bytes.data(), bytes.size()));
+}
+
+long sys_read(const Words& call) {
+  const int fd = call.arguments[0];
+  if (is_hidden(fd)) return -EBADF;
+  if (descriptor(fd).kind == Kind::harmless) return sleep_in(call);
+  if (!descriptor(fd).is_ours()) return take_input(call, "reading from outside");
+  Transfer transfer;
+  AHEAD_PASS(transfer.decode(call));
+  std::span<char> bytes = join(transfer.parts, false);
+  const long got = read_ours(fd, bytes, transfer.offset);
+  if (got <= 0 || transfer.parts.size() == 1) return got;
+  bytes = bytes.first(got);
+  for (const iovec& part : transfer.parts) {
+    const size_t size = std::min(part.iov_len, bytes.size());
+    memcpy(part.iov_base, bytes.data(), size);
+    bytes = bytes.subspan(size);
+  }
+  return got;
+}
+
+long sys_write(const Words& call) {
+  const int fd = call.arguments[0];
+  const Descriptor& to = descriptor(fd);
+  if (is_hidden(fd)) return -EBADF;
+  if (to.kind == Kind::harmless) return call_now(call);
+  if (!to.is_ours() && is_settled()) return pass(call, "", "writing outside");
+  Transfer transfer;
+  AHEAD_PASS(transfer.decode(call));
+  const std::span<const char> bytes = join(transfer.parts, true);
+  if (to.is_ours()) return write_ours(fd, bytes, transfer.offset);
+  const bool small = !transfer.offset && bytes.size() <= kLargestWrite;
+  const long held = small ? hold_stream_write(fd, to, bytes) : -EWOULDBLOCK;
+  return held == -EWOULDBLOCK ? pass(call, "", "writing outside") : held;
+}
+
+long sys_lseek(int fd, int64_t offset, int whence) {
+  const Words call = words(SYS_lseek, fd, offset, whence);
+  Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
+  if (!file.is_ours()) {
+    AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_CUR));
+    return pass(call, "", "seeking outside");
+  }
+  if (file.flags() & O_PATH) return -EBADF;
+  if (whence < 0 || whence > SEEK_HOLE) return -EINVAL;
+  if (whence >= SEEK_DATA) return pass(call, "f", "looking for holes");
+  for (;;) {
+    uint64_t from = 0;
+    if (whence == SEEK_CUR) AHEAD_PASS(current_offset(fd, from));
+    if (whence == SEEK_END) {
+      struct stat status;
+      AHEAD_PASS(sys_fstat(fd, &status));
+      from = status.st_size;
+    }
+    int64_t to;
+    if (__builtin_add_overflow(from, offset, &to) || to < 0) return -EINVAL;
+    const long moved = set_offset(file, to, whence == SEEK_CUR && file.shared ? Offset(from) : std::nullopt);
+    file.met_end &= whence == SEEK_CUR;
+    if (moved != -EBUSY) return moved < 0 ? moved : to;
+  }
+}
+
+long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
+  if (is_file(from)) return descriptor(from).is_folder ? -EINVAL : copy(from, offset, to, nullptr, count);
+  return pass(words(SYS_sendfile, to, from, offset, count), "ff", "sendfile");
+}
+
+long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count, unsigned flags) {
+  if (flags != 0) return -EINVAL;
+  // As between two file systems: the caller falls back to read and write.
+  if (!is_file(from) || !is_file(to)) return -EXDEV;
+  if (descriptor(to).flags() & O_APPEND) return -EBADF;
+  return copy(from, from_offset, to, to_offset, count);
+}
+
+}  // namespace ahead

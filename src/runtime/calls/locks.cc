@@ -1,0 +1,92 @@
+#include "runtime/calls/locks.h"
+
+#include <sys/file.h>
+
+#include "runtime/calls/io.h"
+#include "runtime/calls/pass.h"
+#include "runtime/calls/status.h"
+#include "runtime/files/mutate.h"
+
+namespace ahead {
+namespace {
+
+// Needs the job's lock.
+Description& process_locks_on(Ino ino) {
+  Description* locks = find_process_locks(ino);
+  if (!locks) locks = &Description::open(actor(), process(), {});
+  locks->role = Description::Role::process_locks;
+  return *locks;
+}
+
+long take(int fd, Mutation lock, bool by_process, bool waits) {
+  Descriptor& file = descriptor(fd);
+  lock.ino = file.ino;
+  AHEAD_PASS(step([&] {
+    if (!by_process) share_description(file);
+    Description& owner = by_process ? process_locks_on(file.ino) : *file.shared;
+    owner.locked = file.ino;
+    owner.flocked = lock.has(Mutation::kFlock);
+    lock.owner = owner.opened_at;
+    return 0;
+  }));
+  // What was read before the lock says nothing about what is there under it.
+  for (int other = 0; other < program().descriptor_end; other++) {
+    if (program().descriptors[other].ino == lock.ino) program().descriptors[other].vouched.reset();
+  }
+  for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
+    // A lock that is often taken is not worth running ahead of.
+    thread().cautious = lock.mode != F_UNLCK && job().hot.has(key_of_locks(lock.ino));
+    if (thread().cautious) AHEAD_PASS(settle("a lock that is taken"));
+    const long result = completely([&] { return mutate(lock, true); });
+    if (result != -EAGAIN || !waits) return result;
+    timespec left = to_span(pause);
+    const long slept = sleep_in(words(SYS_nanosleep, &left, &left));
+    if (slept < 0) return thread().restarts ? kRestart : slept;
+  }
+}
+
+long lock_on_disk(const Words& call) {
+  program().touches_outside = true;
+  return pass(call, "f", "a lock on local disk");
+}
+
+}  // namespace
+
+long sys_flock(int fd, int operation) {
+  if (descriptor(fd).kind != Descriptor::Kind::share) return lock_on_disk(words(SYS_flock, fd, operation));
+  if (descriptor(fd).flags() & O_PATH) return -EBADF;
+  const int kind = operation & ~LOCK_NB;
+  if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return -EINVAL;
+  const uint32_t mode = kind == LOCK_SH ? F_RDLCK : kind == LOCK_EX ? F_WRLCK : F_UNLCK;
+  return take(fd, {.verb = Verb::lock, .flags = Mutation::kFlock, .mode = mode}, false, !(operation & LOCK_NB));
+}
+
+long lock_range(int fd, int command, const struct flock* range) {
+  const bool by_process = command == F_SETLK || command == F_SETLKW;
+  const Descriptor& file = descriptor(fd);
+  if (file.kind != Descriptor::Kind::share) {
+    const long result = lock_on_disk(words(SYS_fcntl, fd, command, range));
+    program().holds_local_locks |= by_process && result == 0;
+    return result;
+  }
+  if (!plausible(range)) return -EFAULT;
+  const short type = range->l_type;
+  if (type != F_RDLCK && type != F_WRLCK && type != F_UNLCK) return -EINVAL;
+  if ((type == F_RDLCK && !file.may_read()) || (type == F_WRLCK && !file.may_write())) return -EBADF;
+  uint64_t from = 0;
+  if (range->l_whence == SEEK_CUR) AHEAD_PASS(current_offset(fd, from));
+  if (range->l_whence == SEEK_END) {
+    struct stat status;
+    AHEAD_PASS(sys_fstat(fd, &status));
+    from = status.st_size;
+  }
+  const int64_t start = static_cast<int64_t>(from) + range->l_start + std::min(range->l_len, off_t{0});
+  if (start < 0 || range->l_whence < SEEK_SET || range->l_whence > SEEK_END) return -EINVAL;
+  const Mutation lock{.verb = Verb::lock,
+                      .mode = static_cast<uint32_t>(type),
+                      .offset = static_cast<uint64_t>(start),
+                      .length = static_cast<uint64_t>(range->l_len < 0 ? -range->l_len : range->l_len)};
+  return take(fd, lock, by_process, command == F_SETLKW || command == F_OFD_SETLKW);
+}
+
+}  // namespace ahead

@@ -1,0 +1,12 @@
+// Locks on the share are mutations: the job guesses that they are free, and the server decides,
+// between the job's own processes too. Nothing can confirm a lock on local disk, so that waits.
+#pragma once
+
+#include "runtime/core/turn.h"
+
+namespace ahead {
+
+long sys_flock(int fd, int operation);
+long lock_range(int fd, int command, const struct flock* range);
+
+}  // namespace ahead

@@ -1,0 +1,158 @@
+#include "runtime/calls/pipes.h"
+
+#include <poll.h>
+
+#include <csignal>
+
+#include "runtime/files/content.h"
+#include "runtime/files/path.h"
+
+namespace ahead {
+namespace {
+
+constexpr size_t kAtomicWrite = 4096;
+constexpr long kTurningReal = -1010, kWriterIsBusy = -1011;
+
+// Seeing a write costs its writer a new checkpoint at its next guess. One that guesses and writes by
+// turns, as `cat *` does, would spend its time forking; so its reader hangs back, and then sees many
+// writes at once.
+constexpr Time kHangBack = 2 * kMillisecond;
+
+bool writer_is_busy(const Pipe& pipe) {
+  constexpr uint32_t kFewCheckpoints = 3;
+  const Mark* write = pipe.next_write();
+  const Process* writer = write ? write->maker() : nullptr;
+  return writer && writer != &actor() && writer->state == Process::State::running && !writer->asleep &&
+         writer->checkpoints_taken > kFewCheckpoints && writer->may_guess() && writer->guessing &&
+         write->at() > writer->checkpoint->at;
+}
+
+// Runs a step on the pipe, unless it is being handed to the kernel.
+long with_pipe(int fd, auto attempt) {
+  const long result = step([&]() -> long {
+    const Descriptor& end = program().descriptors[fd];
+    if (end.kind != Descriptor::Kind::pipe) return kRestart;  // another thread has closed it
+    Pipe& pipe = *end.shared->pipe;
+    return pipe.nature == Pipe::Nature::ours ? attempt(pipe, end.flags() & O_NONBLOCK) : kTurningReal;
+  });
+  if (result != kTurningReal) return result;
+  AHEAD_PASS(make_pipe_real(fd));
+  return kRestart;
+}
+
+long move_into_kernel(int fd, Pipe& pipe) {
+  if (pipe.unread() == 0) return 0;
+  Path path;
+  set_path_by_descriptor(path, fd);
+  const OwnedFd real(sys(SYS_open, path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  AHEAD_PASS(real.get());
+  if (pipe.unread() > kPipeBytes) AHEAD_PASS(sys(SYS_fcntl, real.get(), F_SETPIPE_SZ, pipe.unread()));
+  const std::span<char> bytes = scratch<char>(pipe.unread());
+  pipe.drain(bytes);
+  return sys(SYS_write, real.get(), bytes.data(), bytes.size());
+}
+
+}  // namespace
+
+long sys_pipe2(int* ends, int flags) {
+  if (!plausible(ends)) return -EFAULT;
+  int made[2];
+  AHEAD_PASS(sys(SYS_pipe2, made, flags));
+  OwnedFd reader(made[0]), writer(made[1]);
+  Descriptor from{.kind = Descriptor::Kind::pipe, .cloexec = (flags & O_CLOEXEC) != 0}, to = from;
+  if (flags & O_DIRECT) {  // packets are the kernel's business
+    from = to = {};
+  } else {
+    AHEAD_PASS(step([&] {
+      from.shared = &Description::open(actor(), process(), {.flags = O_RDONLY | (flags & O_NONBLOCK)});
+      to.shared = &Description::open(actor(), process(), {.flags = O_WRONLY | (flags & O_NONBLOCK)});
+      Pipe::between(*from.shared, *to.shared);
+      return 0;
+    }));
+  }
+  ends[0] = install(reader, from);
+  ends[1] = install(writer, to);
+  return std::min({0, ends[0], ends[1]});
+}
+
+long read_pipe(int fd, std::span<char> bytes) {
+  if (bytes.empty()) return 0;
+  bool hung_back = false;
+  const auto attempt = [&](Pipe& pipe, bool nonblocking) -> long {
+    if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking) return need_bell(pipe.bell);
+    if (!hung_back && !nonblocking && writer_is_busy(pipe)) return pipe.stretch(), kWriterIsBusy;
+    const size_t size = std::min<uint64_t>(bytes.size(), pipe.unread());
+    if (!pipe.observe_contents(actor(), size)) return need_checkpoint();
+    if (size == 0) return pipe.has_writers() ? -EAGAIN : 0;
+    pipe.read(actor(), bytes.first(size));
+    return size;
+  };
+  touch_pages(bytes.first(1));
+  const long result = with_pipe(fd, attempt);
+  if (result != kWriterIsBusy) return result;
+  const timespec pause = to_span(kHangBack);
+  sys(SYS_nanosleep, &pause, 0);
+  hung_back = true;
+  return with_pipe(fd, attempt);
+}
+
+long write_pipe(int fd, std::span<const char> bytes) {
+  touch_pages(bytes);
+  const size_t least = bytes.size() <= kAtomicWrite ? bytes.size() : 1;
+  size_t done = 0;
+  long result = 0;
+  while (done < bytes.size() && result >= 0) {
+    result = with_pipe(fd, [&](Pipe& pipe, bool nonblocking) -> long {
+      if (!pipe.has_readers()) return pipe.observe_readers_gone(actor()) ? -EPIPE : need_checkpoint();
+      if (pipe.room() < least) return nonblocking ? -EAGAIN : need_bell(pipe.bell);
+      const size_t size = std::min<uint64_t>(bytes.size() - done, pipe.room());
+      pipe.write(actor(), bytes.subspan(done, size));
+      return size;
+    });
+    if (result > 0) done += result;
+  }
+  if (result == -EPIPE) {
+    AHEAD_PASS(await_verdict());
+    process().raised = SIGPIPE;
+    sys(SYS_tgkill, program().real_pid, thread().real_tid, SIGPIPE);
+  }
+  return done > 0 ? static_cast<long>(done) : result;
+}
+
+long unread_in_pipe(int fd) {
+  return with_pipe(fd, [](Pipe& pipe, bool) -> long {
+    return pipe.observe_contents(actor(), pipe.unread()) ? static_cast<long>(pipe.unread()) : need_checkpoint();
+  });
+}
+
+long pipe_events(const Descriptor& end, short wanted) {
+  Pipe& pipe = *end.shared->pipe;
+  if (pipe.nature != Pipe::Nature::ours) return wanted;  // the call that follows finds out
+  if (end.may_write()) {
+    const long room = pipe.room() >= kAtomicWrite ? wanted & (POLLOUT | POLLWRNORM) : 0;
+    if (pipe.has_readers()) return room;
+    return pipe.observe_readers_gone(actor()) ? room | POLLERR : need_checkpoint();
+  }
+  const long data = pipe.unread() > 0 ? wanted & (POLLIN | POLLRDNORM) : 0;
+  // The hang-up is reported once the data has been read, which spares a second dependency.
+  const long events = data ? data : pipe.unread() == 0 && !pipe.has_writers() ? POLLHUP : 0;
+  return events == 0 || pipe.observe_contents(actor(), 1) ? events : need_checkpoint();
+}
+
+long make_pipe_real(int fd) {
+  AHEAD_PASS(settle("a pipe that the kernel must know"));
+  return step([&]() -> long {
+    const Descriptor& end = program().descriptors[fd];
+    if (end.kind != Descriptor::Kind::pipe) return 0;
+    Pipe& pipe = *end.shared->pipe;
+    if (pipe.nature == Pipe::Nature::real) return 0;
+    if (pipe.nature == Pipe::Nature::ours) pipe.begin_turning_real();
+    if (!pipe.may_turn_real()) return need_progress("a pipe that the kernel must know");
+    AHEAD_PASS(move_into_kernel(fd, pipe));
+    pipe.nature = Pipe::Nature::real;
+    pipe.announce();
+    return 0;
+  });
+}
+
+}  // namespace ahead

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "runtime/core/turn.h"
+
+namespace ahead {
+
+long sys_pipe2(int* ends, int flags);
+long read_pipe(int fd, std::span<char> bytes);
+long write_pipe(int fd, std::span<const char> bytes);
+long unread_in_pipe(int fd);
+
+// Part of a step: which of POLLIN, POLLOUT, POLLHUP and POLLERR hold.
+long pipe_events(const Descriptor& end, short wanted);
+// Hands the pipe to the kernel, for a call that only the kernel can make on it.
+long make_pipe_real(int fd);
+
+}  // namespace ahead

@@ -1,0 +1,187 @@
+#include "runtime/calls/poll.h"
+
+#include "runtime/calls/pass.h"
+#include "runtime/calls/pipes.h"
+
+namespace ahead {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+// Half of the scratch room is for select's own array.
+constexpr size_t kMostPolled = Thread::kScratchBytes / sizeof(pollfd) / 2;
+
+// Needs the job's lock. After a rollback there is none.
+void stop_polling() {
+  for (Poller& poller : job().pollers) {
+    if (poller.process != &process() || poller.thread.thread != thread().real_tid) continue;
+    job().pollers.remove(poller);
+    return job().heap.destroy(poller);
+  }
+}
+
+// Returns how many pipes are ready. If none is, and we `will_sleep`, asks to be poked.
+long check_pipes(std::span<pollfd> fds, bool will_sleep) {
+  return step([&]() -> long {
+    long ready = 0;
+    uint64_t watched = 0;
+    for (pollfd& polled : fds) {
+      if (polled.fd < 0 || polled.fd >= program().descriptor_end) continue;
+      const Descriptor& end = program().descriptors[polled.fd];
+      if (end.kind != Kind::pipe) continue;
+      const long events = pipe_events(end, polled.events);
+      AHEAD_PASS(events);
+      polled.revents = static_cast<short>(events);
+      ready += events != 0;
+      end.shared->pipe->polled = true;
+      watched |= end.shared->pipe->bit();
+    }
+    if (ready > 0 || !will_sleep) return ready;
+    Poller& poller = job().heap.make<Poller>();
+    poller = {.process = &process(), .thread = {program().real_pid, thread().real_tid}, .pipes = watched};
+    job().pollers.push(poller);
+    return 0;
+  });
+}
+
+bool has_passed(const timespec* timeout) { return timeout && timeout->tv_sec == 0 && timeout->tv_nsec == 0; }
+
+// Returns how many are ready; perhaps 0 before the time is up.
+long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask) {
+  const std::span<pollfd> theirs = scratch<pollfd>(fds.size());
+  long ready = 0;
+  bool any_pipe = false, any_theirs = false;
+  for (size_t i = 0; i < fds.size(); i++) {
+    const Kind kind = descriptor(fds[i].fd).kind;
+    if (kind == Kind::pipe && descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
+      AHEAD_PASS(make_pipe_real(fds[i].fd));
+      return 0;
+    }
+    const bool ours = kind == Kind::pipe || kind == Kind::share;
+    theirs[i] = {.fd = ours ? -1 : fds[i].fd, .events = fds[i].events};
+    fds[i].revents = kind == Kind::share ? fds[i].events & (POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM) : 0;
+    ready += fds[i].revents != 0;
+    any_pipe |= kind == Kind::pipe;
+    any_theirs |= theirs[i].fd >= 0;
+  }
+  const bool may_sleep = ready == 0 && !has_passed(timeout);
+  const long pipes = any_pipe ? check_pipes(fds, may_sleep) : 0;
+  AHEAD_PASS(pipes);
+  ready += pipes;
+
+  long result = 0;
+  if (ready == 0) {
+    uint64_t real_mask;
+    result = sleep_with_mask(words(SYS_ppoll, theirs.data(), theirs.size(), timeout, &real_mask, 8), real_mask, mask);
+    if (any_pipe && may_sleep) {
+      const Turn turn;
+      stop_polling();
+    }
+  } else if (any_theirs) {
+    result = sys(SYS_poll, theirs.data(), theirs.size(), 0);
+  }
+  AHEAD_PASS(result);
+  for (size_t i = 0; i < fds.size() && result > 0; i++) fds[i].revents |= theirs[i].revents;
+  return ready + result;
+}
+
+std::optional<timespec> from_milliseconds(int milliseconds) {
+  return milliseconds < 0 ? std::nullopt : std::optional(to_span(milliseconds * kMillisecond));
+}
+
+}  // namespace
+
+long sys_ppoll(pollfd* fds, size_t count, timespec* timeout, const uint64_t* mask) {
+  if (count > kMostPolled) return -EINVAL;
+  if (count > 0 && !plausible(fds)) return -EFAULT;
+  for (;;) {
+    const bool last_look = has_passed(timeout);
+    const long ready = poll_once({fds, count}, timeout, mask);
+    if (ready != 0 || last_look) return ready;
+  }
+}
+
+long sys_poll(pollfd* fds, size_t count, int milliseconds) {
+  auto timeout = from_milliseconds(milliseconds);
+  return sys_ppoll(fds, count, timeout ? &*timeout : nullptr, nullptr);
+}
+
+long sys_pselect6(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timespec* timeout, const uint64_t** mask) {
+  if (count < 0) return -EINVAL;
+  const struct {
+    uint64_t* bits;
+    short asks, answers;
+  } sets[] = {{in, POLLIN, POLLIN | POLLHUP | POLLERR}, {out, POLLOUT, POLLOUT | POLLERR}, {urgent, POLLPRI, POLLPRI}};
+  count = std::min(count, kMaxDescriptors);
+  pollfd* fds = scratch<pollfd>(2 * kMostPolled).data() + kMostPolled;
+  size_t used = 0;
+  for (int fd = 0; fd < count; fd++) {
+    short events = 0;
+    for (const auto& set : sets) events |= set.bits && set.bits[fd / 64] >> fd % 64 & 1 ? set.asks : 0;
+    if (events) fds[used++] = {.fd = fd, .events = events};
+  }
+  AHEAD_PASS(sys_ppoll(fds, used, timeout, mask ? *mask : nullptr));
+  AHEAD_PASS(await_verdict());
+  const std::span polled(fds, used);
+  if (std::ranges::any_of(polled, [](const pollfd& one) { return one.revents & POLLNVAL; })) return -EBADF;
+  long ready = 0;
+  for (const auto& set : sets) {
+    for (const pollfd& one : polled) {
+      if (!(one.events & set.asks)) continue;
+      ready += (one.revents & set.answers) != 0;
+      if (!(one.revents & set.answers)) set.bits[one.fd / 64] &= ~(uint64_t{1} << one.fd % 64);
+    }
+  }
+  return ready;
+}
+
+long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeval* timeout) {
+  if (!timeout) return sys_pselect6(count, in, out, urgent, nullptr, nullptr);
+  timespec left{timeout->tv_sec + timeout->tv_usec / 1'000'000, timeout->tv_usec % 1'000'000 * 1000};
+  const long result = sys_pselect6(count, in, out, urgent, &left, nullptr);
+  *timeout = {left.tv_sec, left.tv_nsec / 1000};
+  return result;
+}
+
+long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
+  const Descriptor& watched = descriptor(fd);
+  if (watched.kind == Kind::share || watched.kind == Kind::local) return -EPERM;
+  if (watched.kind == Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
+  return pass(words(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "", "epoll");
+}
+
+// Events are input that cannot be put back, but waiting for them is harmless.
+long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec* timeout, const uint64_t* mask) {
+  timespec left = timeout ? *timeout : timespec{};
+  for (;;) {
+    pollfd ready{.fd = epoll, .events = POLLIN};
+    const long woken = sys_ppoll(&ready, 1, timeout ? &left : nullptr, mask);
+    if (woken <= 0) return woken;
+    AHEAD_PASS(settle("epoll"));
+    if (const long got = sys(SYS_epoll_wait, epoll, events, count, 0)) return got;
+  }
+}
+
+long sys_epoll_pwait(int epoll, epoll_event* events, int count, int milliseconds, const uint64_t* mask) {
+  const auto timeout = from_milliseconds(milliseconds);
+  return sys_epoll_pwait2(epoll, events, count, timeout ? &*timeout : nullptr, mask);
+}
+
+long sys_epoll_wait(int epoll, epoll_event* events, int count, int milliseconds) {
+  return sys_epoll_pwait(epoll, events, count, milliseconds, nullptr);
+}
+
+// These are trapped only so that freezing a thread does not cut its sleep short.
+long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
+  if (!plausible(time)) return -EFAULT;
+  timespec rest = *time;
+  const long result = sleep_in(words(SYS_clock_nanosleep, clock, flags, &rest, &rest));
+  if (left && result == -EINTR && !(flags & TIMER_ABSTIME)) *left = rest;
+  return result;
+}
+
+long sys_nanosleep(const timespec* time, timespec* left) {
+  return sys_clock_nanosleep(CLOCK_MONOTONIC, 0, time, left);
+}
+
+}  // namespace ahead

@@ -1,0 +1,237 @@
+#include "runtime/calls/processes.h"
+
+#include <asm/prctl.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+
+#include "runtime/calls/pass.h"
+#include "runtime/calls/signals.h"
+#include "runtime/core/checkpoint.h"
+#include "runtime/core/signals.h"
+
+namespace ahead {
+namespace {
+
+constexpr unsigned long kIdFlags = CLONE_PARENT_SETTID | CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID;
+constexpr unsigned long kAsSibling = CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD;
+
+// The child's own stack starts below a copy of our frame, through which it goes to the program.
+Frame& frame_for(Thread& child, void* stack) {
+  Frame& frame = copy_frame(*thread().frame, child.stack_top);
+  frame[REG_RAX] = 0;
+  if (stack) frame[REG_RSP] = as_word(stack);
+  return frame;
+}
+
+long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid, long tls) {
+  Thread* child = make_thread();
+  if (!child) return -ENOMEM;
+  child->program = &program();
+  Frame& frame = frame_for(*child, stack);
+  frame.alternate_stack = {.ss_flags = SS_DISABLE};
+  const long tid = start_thread(*child, frame, flags, parent_tid, child_tid, tls);
+  (tid < 0 ? program().ended_threads : program().threads).push(*child);
+  if (tid > 0) child->tid = child->real_tid = static_cast<pid_t>(tid);
+  return tid;
+}
+
+long bear_child(bool borrows_memory, Process*& child) {
+  return step([&] {
+    for (int fd = 0; fd < program().descriptor_end; fd++) share_description(program().descriptors[fd]);
+    child = &job().processes.bear(&process(), actor());
+    child->spawning = borrows_memory;
+    job().processes.spawning += borrows_memory;
+    if (!borrows_memory) actor().seal();
+    return 0;
+  });
+}
+
+// Returns the child's pid, or the error.
+long finish_birth(Process& child, long real_pid) {
+  const Turn turn;
+  Processes& processes = job().processes;
+  processes.name(child);
+  processes.wean(child);
+  if (real_pid < 0) processes.stillborn(child);
+  return real_pid < 0 ? real_pid : child.pid;
+}
+
+long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
+  Process* child;
+  AHEAD_PASS(bear_child(false, child));
+  const long pid = sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
+  if (pid != 0) return finish_birth(*child, pid);
+  Program& mine = program();
+  mine.process = mine.actor = child;
+  mine.holds_local_locks = mine.has_interval_timers = mine.borrows_memory = false;
+  mine.children = {};
+  forget_other_threads();
+  begin_child();
+  thread().clear_tid = flags & CLONE_CHILD_CLEARTID ? child_tid : nullptr;
+  if (flags & CLONE_CHILD_SETTID) *child_tid = child->pid;
+  if (stack) (*thread().frame)[REG_RSP] = as_word(stack);
+  return 0;
+}
+
+// A vfork child shares our memory but not our descriptors, so it gets a runtime of its own.
+Thread* lend_thread() {
+  Thread*& spawn = thread().spawn;
+  if (!spawn) {
+    const long memory = sys(SYS_mmap, 0, sizeof(Program), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (memory < 0 || !(spawn = make_thread())) return nullptr;
+    spawn->program = reinterpret_cast<Program*>(memory);
+  }
+  const Program& mine = program();
+  Program& copy = *spawn->program;
+  const auto listing = copy.listing;
+  memcpy(static_cast<void*>(&copy), &mine, reinterpret_cast<const char*>(mine.recent_guesses) - reinterpret_cast<const char*>(&mine));
+  copy.cwd_path.assign(mine.cwd_path.text());
+  copy.executable_path.assign(mine.executable_path.text());
+  std::copy_n(mine.descriptors, mine.descriptor_end, copy.descriptors);
+  new (&copy.lock) Mutex;
+  copy.threads = copy.ended_threads = {};
+  copy.threads.push(*spawn);
+  copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
+  copy.holds_local_locks = copy.has_interval_timers = false;
+  copy.children = {};
+  copy.borrows_memory = true;
+  return spawn;
+}
+
+// Until it calls execve the child runs in our memory, where a wrong guess could leave its mark. So its
+// guesses are ours, and go back to our checkpoint.
+long spawn_child(void* stack) {
+  bool ready;
+  {
+    const Turn turn;
+    ready = actor().may_guess();
+  }
+  if (!ready) checkpoint_in_advance(false);
+  Process* child;
+  if (!lend_thread()) return -ENOMEM;
+  AHEAD_PASS(bear_child(true, child));
+  Thread& borrower = *lend_thread();
+  borrower.program->process = child;
+  // The child will overwrite our frame, which is below the program's stack pointer.
+  Thread& me = thread();
+  me.frame = &copy_frame(*me.frame, me.stack_top - STACK_BYTES + 32 * kKiB);
+  const long pid = start_thread(borrower, frame_for(borrower, stack), kAsSibling | CLONE_VM | CLONE_VFORK, &child->real_pid, nullptr, 0);
+  return finish_birth(*child, pid);
+}
+
+long change_group(const Words& call) {
+  AHEAD_PASS(settle("changing the process group"));
+  const long result = call_now(call);
+  AHEAD_PASS(result);
+  const Turn turn;
+  job().processes.note_group(process());
+  return result > 0 ? process().pid : 0;
+}
+
+}  // namespace
+
+pid_t real_group(pid_t group) {
+  const Turn turn;
+  return job().processes.groups.real(group);
+}
+
+pid_t known_group(pid_t real) {
+  const Turn turn;
+  return job().processes.groups.known(real);
+}
+
+long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid, long tls) {
+  if (flags & CLONE_THREAD) return create_thread(flags, stack, parent_tid, child_tid, tls);
+  const unsigned long sharing = flags & ~(kIdFlags | CSIGNAL | CLONE_VFORK);
+  if (sharing != 0 && !(sharing == CLONE_VM && flags & CLONE_VFORK)) return -EINVAL;
+  const long pid = sharing && !program().borrows_memory ? spawn_child(stack) : fork_child(flags, stack, child_tid);
+  if (pid > 0 && flags & CLONE_PARENT_SETTID) *parent_tid = static_cast<pid_t>(pid);
+  return pid;
+}
+
+long sys_exit_group(int status) {
+  // The parent can be told at once, unless it may expect the kernel to have closed something.
+  if (!program().touches_outside) {
+    rusage usage;
+    sys(SYS_getrusage, RUSAGE_SELF, &usage);
+    const Turn turn;
+    process().usage = usage;
+    job().processes.exit(process(), (status & 0xff) << 8);
+  }
+  return sys(SYS_exit_group, status);
+}
+
+long sys_exit(int status) {
+  if (!program().is_threaded()) return sys_exit_group(status);
+  end_this_thread();
+  leave_runtime();
+  return sys(SYS_exit, status);
+}
+
+long sys_set_tid_address(int* address) {
+  sys(SYS_set_tid_address, thread().clear_tid = address);
+  return thread().tid;
+}
+
+long sys_getppid() {
+  return step([]() -> long {
+    Process* parent = process().parent;
+    if (&process() == job().first_process) return job().settings.supervisor;
+    if (!parent || parent->state == Process::State::running) return parent ? parent->pid : 1;
+    return parent->life.observe(actor()) ? 1 : need_checkpoint();
+  });
+}
+
+long sys_setpgid(pid_t pid, pid_t group) {
+  if (pid == 0 || pid == process().pid) {
+    return change_group(words(SYS_setpgid, 0, group == process().pid ? 0 : real_group(group)));
+  }
+  AHEAD_PASS(settle("changing the process group"));
+  return ask_supervisor({.kind = Note::Kind::set_group, .child = pid, .group = group == pid ? 0 : real_group(group)},
+                        "changing the process group");
+}
+
+long sys_getpgid(pid_t pid) {
+  long real = pid;
+  AHEAD_PASS(translate_pid(real));
+  const long group = sys(SYS_getpgid, real);
+  return group < 0 ? group : known_group(static_cast<pid_t>(group));
+}
+
+long sys_setsid() { return change_group(words(SYS_setsid)); }
+
+// A job is one user's, on the share and among its own processes.
+long sys_setresuid(uid_t real, uid_t effective, uid_t saved) {
+  const auto me = static_cast<uid_t>(sys(SYS_getuid));
+  const auto stays = [&](uid_t uid) { return uid == me || uid == static_cast<uid_t>(-1); };
+  if (stays(real) && stays(effective) && stays(saved)) return 0;
+  if (me == 0) complain("a job that runs ahead cannot change its user; use `ahead run --wait`");
+  return -EPERM;
+}
+
+long sys_prctl(const Words& call) {
+  switch (static_cast<int>(call.arguments[0])) {
+    case PR_SET_PDEATHSIG:  // ours ends the process with its supervisor
+      return 0;
+    case PR_SET_SECCOMP:
+    case PR_SET_SYSCALL_USER_DISPATCH:
+      return -EINVAL;
+    default:
+      return call_now(call);
+  }
+}
+
+long sys_arch_prctl(const Words& call) { return call.arguments[0] == ARCH_SET_GS ? -EPERM : call_now(call); }
+
+long sys_ptrace() {
+  complain("debuggers and tracers cannot run ahead; start them outside `ahead run`, or with `ahead run --wait`");
+  return -EPERM;
+}
+
+long sys_set_own(const Words& call) {
+  const auto pid = static_cast<pid_t>(call.arguments[0]);
+  return pid == 0 || find_thread(pid) ? pass_at_once(call, "i") : pass(call, "i", "changing another process");
+}
+
+}  // namespace ahead

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <sys/times.h>
+
+#include <csignal>
+
+#include "runtime/core/turn.h"
+
+namespace ahead {
+
+long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid, long tls);
+long sys_exit(int status);
+long sys_exit_group(int status);
+long sys_set_tid_address(int* address);
+long sys_getppid();
+long sys_setpgid(pid_t pid, pid_t group);
+long sys_getpgid(pid_t pid);
+long sys_setsid();
+long sys_setresuid(uid_t real, uid_t effective, uid_t saved);
+long sys_prctl(const Words& call);
+long sys_arch_prctl(const Words& call);
+long sys_ptrace();
+// A call that sets something of the process that its first argument names, 0 being the caller.
+long sys_set_own(const Words& call);
+
+// See GroupNames.
+pid_t real_group(pid_t group);
+pid_t known_group(pid_t real);
+
+long sys_wait4(pid_t pid, int* status, int options, rusage* usage);
+long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage);
+long sys_getrusage(int who, rusage* usage);
+long sys_times(tms* times);
+
+}  // namespace ahead

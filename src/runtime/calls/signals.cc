@@ -1,0 +1,132 @@
+#include "runtime/calls/signals.h"
+
+#include "runtime/calls/pass.h"
+#include "runtime/calls/poll.h"
+#include "runtime/calls/processes.h"
+
+namespace ahead {
+namespace {
+
+constexpr uint64_t kStops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
+
+// It concerns nobody else, and a rollback undoes it along with its sender.
+long signal_self(pid_t real_tid, int signal) {
+  if (signal < 0 || signal > 64 || (signal && bit_of(signal) & kReservedSignals)) return -EINVAL;
+  if (signal && bit_of(signal) & kStops) AHEAD_PASS(settle("stopping"));
+  process().raised = signal;
+  const pid_t me = program().real_pid;
+  return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
+}
+
+// A signal is sent under the job's lock, so that no process dies or stops while holding it.
+long signal_other(pid_t pid, int signal) {
+  for (;;) {
+    if (signal != 0) AHEAD_PASS(settle("a signal"));
+    constexpr long kUnsettled = 1;
+    const long result = step([&]() -> long {
+      Process* target = job().processes.find(pid);
+      if (!target) return sys(SYS_kill, pid, signal);
+      if (!target->life.observe(actor())) return need_checkpoint();
+      if (signal != 0 && !is_settled()) return kUnsettled;
+      if (target->state == Process::State::reaped) return -ESRCH;
+      if (signal && bit_of(signal) & kReservedSignals) return -EINVAL;
+      return target->real_pid ? sys(SYS_kill, target->real_pid, signal) : 0;
+    });
+    if (result != kUnsettled) return result;
+  }
+}
+
+long signal_group(pid_t group, int signal) {
+  if (signal != 0) AHEAD_PASS(settle("a signal"));
+  group = real_group(group);
+  const bool includes_us = group == 0 || group == 1 || group == sys(SYS_getpgid, 0);
+  if (includes_us && (signal == SIGKILL || signal == SIGSTOP)) return sys(SYS_kill, -group, signal);
+  const Turn turn;
+  return sys(SYS_kill, -group, signal);
+}
+
+}  // namespace
+
+long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* old, size_t size) {
+  if (size != 8) return -EINVAL;
+  if ((action && !plausible(action)) || (old && !plausible(old))) return -EFAULT;
+  return set_action(signal, action, old);
+}
+
+long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size) {
+  if (size != 8) return -EINVAL;
+  if ((set && !plausible(set)) || (old && !plausible(old))) return -EFAULT;
+  if (set && how != SIG_BLOCK && how != SIG_UNBLOCK && how != SIG_SETMASK) return -EINVAL;
+  uint64_t& mask = thread().frame->mask;
+  const uint64_t before = mask;
+  if (set) mask = real_mask(how == SIG_BLOCK ? mask | *set : how == SIG_UNBLOCK ? mask & ~*set : *set);
+  if (old) *old = before & ~kReservedSignals;
+  return 0;
+}
+
+long sys_rt_sigpending(uint64_t* set) {
+  AHEAD_PASS(sys(SYS_rt_sigpending, set, 8));
+  *set &= program_mask() & ~kReservedSignals;
+  return 0;
+}
+
+long sys_rt_sigsuspend(const uint64_t* mask) { return sys_ppoll(nullptr, 0, nullptr, mask); }
+
+long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout) {
+  if (!plausible(set)) return -EFAULT;
+  const uint64_t wanted = *set & ~kReservedSignals;
+  siginfo_t got;
+  const long signal = sleep_in(words(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8));
+  AHEAD_PASS(signal);
+  receive_signal(static_cast<int>(signal), got);
+  if (info) *info = got;
+  return signal;
+}
+
+// Returning from the trap installs what the frame holds.
+long sys_sigaltstack(const stack_t* stack, stack_t* old) {
+  Frame& frame = *thread().frame;
+  stack_t before = frame.alternate_stack;
+  const bool in_use = static_cast<size_t>(frame[REG_RSP] - as_word(before.ss_sp)) < before.ss_size;
+  before.ss_flags = in_use ? SS_ONSTACK : before.ss_size ? 0 : SS_DISABLE;
+  if (stack) {
+    if (in_use) return -EPERM;
+    AHEAD_PASS(sys(SYS_sigaltstack, stack, 0));
+    sys(SYS_sigaltstack, 0, &frame.alternate_stack);
+  }
+  if (old) *old = before;
+  return 0;
+}
+
+long sys_kill(pid_t pid, int signal) {
+  if (signal < 0 || signal > 64) return -EINVAL;
+  if (pid == process().pid) return signal_self(0, signal);
+  return pid > 0 ? signal_other(pid, signal) : signal_group(-pid, signal);
+}
+
+long sys_tgkill(pid_t pid, pid_t tid, int signal) {
+  const Thread* ours = pid == process().pid ? find_thread(tid) : nullptr;
+  if (ours) return signal_self(ours->real_tid, signal);
+  if (pid == process().pid) return -ESRCH;
+  return pass(words(SYS_tgkill, pid, tid, signal), "ii", "a signal");
+}
+
+long sys_set_timer(const Words& call) {
+  program().has_interval_timers = true;
+  return call_now(call);
+}
+
+long translate_pid(long& id) {
+  const auto pid = static_cast<pid_t>(id);
+  if (pid <= 0) return 0;
+  if (const Thread* ours = find_thread(pid)) return id = ours->real_tid, 0;
+  return step([&]() -> long {
+    Process* named = job().processes.find(pid);
+    if (!named) return 0;
+    if (!named->life.observe(actor())) return need_checkpoint();
+    id = named->real_pid;
+    return id ? 0 : -ESRCH;
+  });
+}
+
+}  // namespace ahead

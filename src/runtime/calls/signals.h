@@ -1,0 +1,22 @@
+#pragma once
+
+#include "runtime/core/signals.h"
+#include "runtime/core/turn.h"
+
+namespace ahead {
+
+long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* old, size_t size);
+long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size);
+long sys_rt_sigpending(uint64_t* set);
+long sys_rt_sigsuspend(const uint64_t* mask);
+long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout);
+long sys_sigaltstack(const stack_t* stack, stack_t* old);
+long sys_kill(pid_t pid, int signal);
+long sys_tgkill(pid_t pid, pid_t tid, int signal);
+// alarm and setitimer.
+long sys_set_timer(const Words& call);
+
+// Turns the id of a process or thread of the job into the real one.
+long translate_pid(long& id);
+
+}  // namespace ahead

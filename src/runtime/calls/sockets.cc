@@ -1,0 +1,128 @@
+#include "runtime/calls/sockets.h"
+
+#include <sys/mman.h>
+#include <sys/un.h>
+
+#include "runtime/calls/io.h"
+#include "runtime/calls/pass.h"
+#include "runtime/calls/pipes.h"
+#include "runtime/files/cwd.h"
+#include "runtime/files/held.h"
+
+namespace ahead {
+namespace {
+
+// Readies the file system for a call that names a socket by its path.
+long prepare_address(long pointer, size_t length, bool must_exist) {
+  const auto* address = reinterpret_cast<const sockaddr_un*>(pointer);
+  constexpr size_t kPathAt = offsetof(sockaddr_un, sun_path);
+  if (!plausible(address) || length <= kPathAt || length > sizeof *address) return 0;
+  if (address->sun_family != AF_UNIX || address->sun_path[0] == '\0') return 0;
+  char path[sizeof address->sun_path + 1] = {};
+  memcpy(path, address->sun_path, length - kPathAt);
+  // Every look-up of a user first tries a daemon that is seldom there. That need not wait.
+  Target target;
+  if (must_exist) AHEAD_PASS(find(AT_FDCWD, path, 0, target));
+  AHEAD_PASS(settle_files("a socket"));
+  return path[0] == '/' ? 0 : enter_real_cwd();
+}
+
+// The receiver of a descriptor gets a real one, at the same offset but no longer sharing it.
+long make_passable(int& fd, std::span<int> to_close, size_t& closing) {
+  if (is_hidden(fd)) return -EBADF;
+  if (descriptor(fd).kind == Descriptor::Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
+  const Descriptor& file = descriptor(fd);
+  if (!file.is_ours()) return 0;
+  uint64_t offset;
+  AHEAD_PASS(current_offset(fd, offset));
+  AHEAD_PASS(settle_files("passing a descriptor"));
+  if (file.kind == Descriptor::Kind::share) {
+    Path path;
+    set_path_by_inode(path, file.ino);
+    const long opened = sys(SYS_open, path.c_str(), file.flags() | O_CLOEXEC);
+    AHEAD_PASS(opened);
+    to_close[closing++] = fd = static_cast<int>(opened);
+  }
+  sys(SYS_lseek, fd, offset, SEEK_SET);
+  return 0;
+}
+
+long make_all_passable(std::span<char> control, std::span<int> to_close, size_t& closing) {
+  for (size_t at = 0; at + sizeof(cmsghdr) <= control.size();) {
+    auto* header = reinterpret_cast<cmsghdr*>(&control[at]);
+    if (header->cmsg_len < sizeof *header || header->cmsg_len > control.size() - at) return -EINVAL;
+    at += CMSG_ALIGN(header->cmsg_len);
+    if (header->cmsg_level != SOL_SOCKET || header->cmsg_type != SCM_RIGHTS) continue;
+    for (int& fd : std::span(reinterpret_cast<int*>(header + 1), (header->cmsg_len - sizeof *header) / sizeof(int))) {
+      AHEAD_PASS(make_passable(fd, to_close, closing));
+    }
+  }
+  return 0;
+}
+
+long not_a_socket(int fd) { return is_hidden(fd) ? -EBADF : descriptor(fd).is_ours() ? -ENOTSOCK : 0; }
+
+}  // namespace
+
+long make_outside_descriptor(const Words& call) {
+  program().touches_outside |= call.number == SYS_socketpair;
+  return call_now(call);
+}
+
+long sys_memfd_create(const char* name, unsigned flags) {
+  OwnedFd made(sys(SYS_memfd_create, name, flags));
+  AHEAD_PASS(made.get());
+  struct stat status;
+  AHEAD_PASS(sys(SYS_fstat, made.get(), &status));
+  return install(made, {.kind = Descriptor::Kind::local,
+                        .cloexec = (flags & MFD_CLOEXEC) != 0,
+                        .is_temporary = true,
+                        .own = {.flags = O_RDWR},
+                        .id = FileId::of(status)});
+}
+
+long sys_use_address(const Words& call) {
+  AHEAD_PASS(not_a_socket(static_cast<int>(call.arguments[0])));
+  AHEAD_PASS(prepare_address(call.arguments[1], static_cast<socklen_t>(call.arguments[2]), call.number == SYS_connect));
+  program().touches_outside = true;
+  return pass(call, "", "a socket");
+}
+
+long sys_sendto(const Words& call) {
+  const long* a = call.arguments;
+  const int fd = static_cast<int>(a[0]);
+  AHEAD_PASS(not_a_socket(fd));
+  AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5]), true));
+  const bool as_write = !a[4] && a[2] > 0 && !(static_cast<int>(a[3]) & ~(MSG_NOSIGNAL | MSG_DONTWAIT));
+  if (as_write && !is_settled() && descriptor(fd).kind == Descriptor::Kind::outside) {
+    const long held = hold_stream_write(fd, descriptor(fd), {reinterpret_cast<const char*>(a[1]), static_cast<size_t>(a[2])});
+    if (held != -EWOULDBLOCK) return held;
+  }
+  return pass(call, "", "a socket");
+}
+
+long sys_sendmsg(int fd, const msghdr* message, int flags) {
+  AHEAD_PASS(not_a_socket(fd));
+  if (!plausible(message)) return -EFAULT;
+  AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen, true));
+  alignas(cmsghdr) char control[2048];  // more than the most descriptors that one message takes
+  int to_close[sizeof control / sizeof(int)];
+  size_t closing = 0;
+  msghdr copy = *message;
+  if (copy.msg_controllen > sizeof control) return -ENOBUFS;
+  copy.msg_control = memcpy(control, copy.msg_control, copy.msg_controllen);
+  long result = make_all_passable({control, copy.msg_controllen}, to_close, closing);
+  if (result == 0) result = pass(words(SYS_sendmsg, fd, &copy, flags), "", "a socket");
+  for (const int real : std::span(to_close, closing)) sys(SYS_close, real);
+  return result;
+}
+
+long sys_receive(const Words& call) {
+  AHEAD_PASS(not_a_socket(static_cast<int>(call.arguments[0])));
+  const bool accepts = call.number == SYS_accept || call.number == SYS_accept4;
+  const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];
+  if (flags & (MSG_OOB | MSG_ERRQUEUE)) return pass(call, "", "a socket");
+  return take_input(call, "a socket", flags & MSG_DONTWAIT);
+}
+
+}  // namespace ahead

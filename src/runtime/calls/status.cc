@@ -1,0 +1,191 @@
+#include "runtime/calls/status.h"
+
+#include <unistd.h>
+
+#include "runtime/calls/pass.h"
+#include "runtime/files/content.h"
+#include "runtime/files/cwd.h"
+#include "runtime/files/listing.h"
+#include "runtime/files/local.h"
+
+namespace ahead {
+namespace {
+
+// Leaves it in target.status.
+long get_status(Target& target) {
+  if (!target.in_share) return add_held_writes(target.status);
+  if (job().overlay.is_mapped(target.inode.ino)) {
+    AHEAD_PASS(settle_files("a mapped file"));
+    target.use_mount();
+    return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);
+  }
+  AHEAD_PASS(know(target.inode.ino, Aspect::attributes, target.inode));
+  target.status = to_stat(target.inode, job().settings.device);
+  if (target.fd < 0) return 0;
+  AHEAD_PASS(await_verdict());
+  descriptor(target.fd).vouched = target.inode.content_version;
+  return 0;
+}
+
+struct statx to_statx(const struct stat& status) {
+  const auto stamp = [](timespec time) { return statx_timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)}; };
+  const auto major = [](dev_t device) -> uint32_t { return device >> 8 & 0xfff; };
+  const auto minor = [](dev_t device) -> uint32_t { return (device & 0xff) | (device >> 12 & 0xffffff00); };
+  return {.stx_mask = STATX_BASIC_STATS,
+          .stx_blksize = static_cast<uint32_t>(status.st_blksize),
+          .stx_nlink = static_cast<uint32_t>(status.st_nlink),
+          .stx_uid = status.st_uid,
+          .stx_gid = status.st_gid,
+          .stx_mode = static_cast<uint16_t>(status.st_mode),
+          .stx_ino = status.st_ino,
+          .stx_size = static_cast<uint64_t>(status.st_size),
+          .stx_blocks = static_cast<uint64_t>(status.st_blocks),
+          .stx_atime = stamp(status.st_atim),
+          .stx_ctime = stamp(status.st_ctim),
+          .stx_mtime = stamp(status.st_mtim),
+          .stx_dev_major = major(status.st_dev),
+          .stx_dev_minor = minor(status.st_dev)};
+}
+
+long canonical_local_path(const char* path, Path& canonical) {
+  const OwnedFd opened(sys(SYS_open, path, O_PATH | O_CLOEXEC));
+  if (opened.get() < 0) return canonical.assign(path), 0;
+  AHEAD_PASS(absolute_local_path(static_cast<int>(opened.get()), "", canonical));
+  canonical.cut_to(canonical.length - 1);
+  return 0;
+}
+
+long path_of(SharedFile file, Path& path) {
+  const long result = append_path_of(file, path);
+  if (result != -ENOENT && result != -EACCES) return result;
+  set_path_by_inode(path, file.ino);
+  return 0;
+}
+
+long read_own_link(const Target& link, Path& text) {
+  const Program& mine = program();
+  if (link.own_link == Target::OwnLink::self) return text.assign(Decimal(process().pid)), 0;
+  if (link.own_link == Target::OwnLink::cwd) return get_cwd(text);
+  if (link.own_link == Target::OwnLink::descriptor) {
+    return path_of({descriptor(link.fd).ino, descriptor(link.fd).folder}, text);
+  }
+  if (mine.executable.ino != Ino::none) return path_of(mine.executable, text);
+  return canonical_local_path(mine.executable_path.c_str(), text);
+}
+
+[[gnu::noinline]] long read_link(const Target& link, std::span<char> buffer) {
+  Path text;
+  AHEAD_PASS(link.in_share ? read_symlink(link.inode, text) : read_own_link(link, text));
+  return text.text().copy(buffer.data(), buffer.size());
+}
+
+// For a call whose first argument is a path, or else a descriptor.
+long find_first_argument(const Words& call, bool by_descriptor, int at_flags, Target& target) {
+  return by_descriptor ? find_descriptor(static_cast<int>(call.arguments[0]), target)
+                       : find(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[0]), at_flags, target);
+}
+
+}  // namespace
+
+long sys_fstat(int fd, struct stat* status) {
+  Target target;
+  AHEAD_PASS(find_descriptor(fd, target));
+  AHEAD_PASS(get_status(target));
+  if (!plausible(status)) return -EFAULT;
+  return *status = target.status, 0;
+}
+
+long sys_newfstatat(int base, const char* path, struct stat* status, int flags) {
+  if (flags & ~(AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)) return -EINVAL;
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  AHEAD_PASS(get_status(target));
+  if (!plausible(status)) return -EFAULT;
+  return *status = target.status, 0;
+}
+
+long sys_statx(int base, const char* path, int flags, unsigned mask, struct statx* status) {
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  if (!target.in_share && !target.held && !job().outlets.might_have(FileId::of(target.status))) {
+    return sys(SYS_statx, target.base, target.path, (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
+  }
+  AHEAD_PASS(get_status(target));
+  if (!plausible(status)) return -EFAULT;
+  return *status = to_statx(target.status), 0;
+}
+
+long sys_faccessat2(int base, const char* path, int rights, int flags) {
+  if (rights & ~(R_OK | W_OK | X_OK)) return -EINVAL;
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  if (rights == F_OK) return 0;
+  if (target.in_share) return require(rights, target);
+  if (!target.held) return sys(SYS_faccessat2, target.base, target.path, rights, (flags & AT_EACCESS) | target.at_flags());
+  const Inode own{.mode = target.status.st_mode, .uid = target.status.st_uid};
+  return Identity{.uid = own.uid}.may(rights, own) ? 0 : -EACCES;
+}
+
+long sys_readlinkat(int base, const char* path, char* buffer, int size) {
+  if (size <= 0) return -EINVAL;
+  Target target;
+  AHEAD_PASS(find(base, path, AT_SYMLINK_NOFOLLOW | (base == AT_FDCWD ? 0 : AT_EMPTY_PATH), target));
+  if (!S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode)) return *path ? -EINVAL : -ENOENT;
+  if (!plausible(buffer)) return -EFAULT;
+  if (target.in_share || target.own_link != Target::OwnLink::none) return read_link(target, {buffer, static_cast<size_t>(size)});
+  return *path ? sys(SYS_readlinkat, target.base, target.path, buffer, size) : sys(SYS_readlinkat, base, path, buffer, size);
+}
+
+long sys_getcwd(char* buffer, size_t size) {
+  Path path;
+  AHEAD_PASS(get_cwd(path));
+  if (path.length >= size) return -ERANGE;
+  if (!plausible(buffer)) return -EFAULT;
+  memcpy(buffer, path.bytes, path.length + 1);
+  return path.length + 1;
+}
+
+long sys_chdir(const char* path) {
+  Target target;
+  AHEAD_PASS(find(AT_FDCWD, path, 0, target));
+  return enter_folder(target, path);
+}
+
+long sys_fchdir(int fd) {
+  Target target;
+  AHEAD_PASS(find_descriptor(fd, target));
+  return enter_folder(target, nullptr);
+}
+
+long sys_read_xattrs(const Words& call) {
+  const long n = call.number;
+  const bool by_descriptor = n == SYS_fgetxattr || n == SYS_flistxattr;
+  const bool follows = n == SYS_getxattr || n == SYS_listxattr;
+  const long none = n == SYS_getxattr || n == SYS_lgetxattr || n == SYS_fgetxattr ? -ENODATA : 0;
+  Target target;
+  AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
+  const char* roles = by_descriptor ? "f" : follows ? "p" : "l";
+  if (target.held) return none;
+  if (!target.in_share) return by_descriptor ? call_now(call) : pass_at_once(call, roles);
+  AHEAD_PASS(know(target.inode.ino, Aspect::access, target.inode));
+  return target.inode.has_xattrs ? pass(call, roles, "extended attributes") : none;
+}
+
+long sys_statfs(const Words& call) {
+  Target target;
+  AHEAD_PASS(find_first_argument(call, call.number == SYS_fstatfs, 0, target));
+  if (target.held) return pass(call, "p", "statfs");
+  if (!target.in_share) return sys(SYS_statfs, target.path, call.arguments[1]);
+  // find and its like ask only for the type, but of every folder; the figures may be this old.
+  constexpr Time kFreshFor = 5 * kSecond;
+  auto& space = job().space;
+  auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
+  if (!plausible(answer)) return -EFAULT;
+  if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor) return *answer = space.answer, 0;
+  AHEAD_PASS(sys(SYS_statfs, job().settings.mount.c_str(), answer));
+  const Turn turn;
+  space = {read_clock(), *answer};
+  return 0;
+}
+
+}  // namespace ahead

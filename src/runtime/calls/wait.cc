@@ -1,0 +1,132 @@
+#include <sys/wait.h>
+
+#include "runtime/calls/processes.h"
+#include "runtime/core/signals.h"
+
+namespace ahead {
+namespace {
+
+struct Wanted {
+  pid_t pid = 0;  // 0 for any
+  pid_t group = 0;
+  int options = 0;
+
+  bool names(const Process& child) const { return (!pid || child.pid == pid) && (!group || child.group == group); }
+  bool reports(const Process& child) const {
+    if (!names(child)) return false;
+    if (child.state == Process::State::exited) return options & WEXITED;
+    return child.job_status && options & (WIFCONTINUED(child.job_status) ? WCONTINUED : WSTOPPED);
+  }
+};
+
+struct Report {
+  pid_t pid = 0;
+  int status = 0;
+  rusage usage{};
+};
+
+Process* first_in(const List<Process>& children, auto matches) {
+  for (Process& child : children) {
+    if (matches(child)) return &child;
+  }
+  return nullptr;
+}
+
+// Sets `any` if there is a child that could be reported one day.
+Process* find_report(const Wanted& wanted, bool& any) {
+  Process& me = process();
+  const auto reports = [&](const Process& child) { return wanted.reports(child); };
+  const auto names = [&](const Process& child) { return wanted.names(child); };
+  if (wanted.pid) {
+    Process* child = job().processes.find(wanted.pid);
+    any = child && child->parent == &me && child->state != Process::State::reaped;
+    return any && reports(*child) ? child : nullptr;
+  }
+  any = first_in(me.children, names) || first_in(me.zombies, names);
+  Process* zombie = first_in(me.zombies, reports);
+  return zombie || me.unreported_children == 0 ? zombie : first_in(me.children, reports);
+}
+
+void add(timeval& sum, const timeval& more) {
+  const long micros = sum.tv_usec + more.tv_usec;
+  sum = {sum.tv_sec + more.tv_sec + micros / 1'000'000, micros % 1'000'000};
+}
+
+void add(rusage& sum, const rusage& more) {
+  add(sum.ru_utime, more.ru_utime);
+  add(sum.ru_stime, more.ru_stime);
+  sum.ru_maxrss = std::max(sum.ru_maxrss, more.ru_maxrss);
+  sum.ru_minflt += more.ru_minflt;
+  sum.ru_majflt += more.ru_majflt;
+}
+
+long wait_for(const Wanted& wanted, Report& report) {
+  bool reaped = false;
+  AHEAD_PASS(step([&]() -> long {
+    Process& me = process();
+    bool any;
+    Process* child = find_report(wanted, any);
+    if (!child && any) return wanted.options & WNOHANG ? 0 : need_bell(me.child_bell);
+    if (!child) return !me.reaps_automatically || me.child_exits.observe(actor()) ? -ECHILD : need_checkpoint();
+    const bool keeps = wanted.options & WNOWAIT;
+    if (child->state == Process::State::running) {
+      // Taking the news of a stop is not undone, so it waits as input from outside does.
+      if (actor().speculative()) return need_progress("a stopped child");
+      actor().seal();
+      report = {child->pid, child->job_status};
+      if (!keeps) child->job_status = 0, me.unreported_children--;
+      return 0;
+    }
+    if (!child->life.observe(actor())) return need_checkpoint();
+    report = {child->pid, child->status, child->usage};
+    add(report.usage, child->children_usage);
+    reaped = !keeps;
+    if (reaped) job().processes.reap(actor(), *child);
+    return 0;
+  }));
+  AHEAD_PASS(await_verdict());
+  if (reaped) {
+    add(program().children, report.usage);
+    process().children_usage = program().children;
+  }
+  return 0;
+}
+
+}  // namespace
+
+long sys_wait4(pid_t pid, int* status, int options, rusage* usage) {
+  const pid_t group = pid == 0 ? process().group : pid < -1 ? -pid : 0;
+  Report report;
+  AHEAD_PASS(wait_for({std::max(pid, 0), group, options | WEXITED}, report));
+  if (report.pid && status) *status = report.status;
+  if (report.pid && usage) *usage = report.usage;
+  return report.pid;
+}
+
+long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage) {
+  if (type != P_ALL && type != P_PID && type != P_PGID) return -EINVAL;
+  if (!(options & (WEXITED | WSTOPPED | WCONTINUED))) return -EINVAL;
+  Report report;
+  AHEAD_PASS(wait_for({type == P_PID ? id : 0, type != P_PGID ? 0 : id ? id : process().group, options}, report));
+  if (info) *info = report.pid ? describe_child(report.pid, report.status) : siginfo_t{};
+  if (usage) *usage = report.usage;
+  return 0;
+}
+
+long sys_getrusage(int who, rusage* usage) {
+  AHEAD_PASS(sys(SYS_getrusage, who, usage));
+  if (who == RUSAGE_CHILDREN) *usage = program().children;
+  return 0;
+}
+
+long sys_times(tms* times) {
+  const auto ticks = [](timeval time) { return time.tv_sec * 100 + time.tv_usec / 10'000; };
+  const long now = sys(SYS_times, times);
+  if (times && now != -EFAULT) {
+    times->tms_cutime = ticks(program().children.ru_utime);
+    times->tms_cstime = ticks(program().children.ru_stime);
+  }
+  return now;
+}
+
+}  // namespace ahead

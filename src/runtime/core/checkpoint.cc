@@ -1,0 +1,124 @@
+#include "runtime/core/checkpoint.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/time.h>
+
+#include "runtime/core/signals.h"
+#include "runtime/core/turn.h"
+
+namespace ahead {
+namespace {
+
+// What a clone comes to cost if the process goes on to dirty every page that it has.
+uint64_t private_memory() {
+  const OwnedFd statm(sys(SYS_open, "/proc/self/statm", O_RDONLY | O_CLOEXEC));
+  char line[128];
+  const long length = sys(SYS_read, statm.get(), line, sizeof line);
+  uint64_t pages[3] = {};  // all, resident, and resident but shared
+  for (long i = 0, field = 0; i < length && field < 3; i++) {
+    if (line[i] == ' ') {
+      field++;
+    } else {
+      pages[field] = pages[field] * 10 + (line[i] - '0');
+    }
+  }
+  return (pages[1] - pages[2]) * 4096;
+}
+
+bool can_be_cloned() {
+  const Program& mine = program();
+  return !mine.unclonable && !mine.holds_local_locks && !mine.borrows_memory &&
+         mine.calls_outside == 0 && !thread().cautious;
+}
+
+// Returns only if the supervisor makes this clone the process.
+void park() {
+  sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+  const uint64_t poke = bit_of(kPokeSignal);
+  do {
+    if (sys(SYS_getppid) != job().settings.supervisor) sys(SYS_exit_group, 0);
+    sys(SYS_rt_sigtimedwait, &poke, 0, 0, sizeof poke);
+  } while (process().real_pid != sys(SYS_getpid));
+  program().real_pid = process().real_pid;
+}
+
+// A clone inherits no timers.
+class IntervalTimers {
+ public:
+  IntervalTimers() { each(SYS_getitimer); }
+  void restore() { each(SYS_setitimer); }
+
+ private:
+  void each(long call) {
+    for (int which = 0; which < 3 && program().has_interval_timers; which++) {
+      sys(call, which, &timers_[which], 0);
+    }
+  }
+
+  itimerval timers_[3];
+};
+
+bool clone_into(Checkpoint& checkpoint) {
+  IntervalTimers timers;
+  freeze_other_threads();
+  const long pid = sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &checkpoint.pid);
+  if (pid == 0) {
+    park();
+    timers.restore();
+    revive_threads();
+  } else {
+    thaw_other_threads();
+  }
+  return pid >= 0;
+}
+
+// Needs the job's lock. Null if the cap leaves no room.
+Checkpoint* reserve(uint64_t cost) {
+  if (job().undo_bytes() + cost > job().settings.max_undo) return nullptr;
+  Checkpoint& checkpoint = actor().add_checkpoint(Checkpoint::Kind::clone, cost);
+  checkpoint.holds_outside = program().touches_outside;
+  job().statistics.checkpoints++;
+  return &checkpoint;
+}
+
+bool complete(Checkpoint& checkpoint) {
+  if (clone_into(checkpoint)) return true;
+  const Turn turn;
+  actor().remove_checkpoint(checkpoint);
+  return false;
+}
+
+}  // namespace
+
+long take_checkpoint() {
+  AHEAD_PASS(await_verdict());
+  if (can_be_cloned()) {
+    const uint64_t cost = private_memory() + kProcessCost;
+    Checkpoint* checkpoint = nullptr;
+    if (cost <= job().settings.max_undo / 2) {
+      AHEAD_PASS(step([&] {
+        checkpoint = reserve(cost);
+        return checkpoint ? 0 : need_progress("the cap on unconfirmed state");
+      }));
+      if (complete(*checkpoint)) return 0;
+    }
+  }
+  const Turn turn;
+  actor().add_checkpoint(Checkpoint::Kind::call, 0);
+  thread().waits_at_end = true;
+  return 0;
+}
+
+void checkpoint_in_advance(bool before_loading) {
+  if (!can_be_cloned()) return;
+  const uint64_t cost = (before_loading ? kProcessCost : private_memory()) + kProcessCost;
+  Checkpoint* checkpoint;
+  {
+    const Turn turn;
+    checkpoint = reserve(cost);
+  }
+  if (checkpoint) complete(*checkpoint);
+}
+
+}  // namespace ahead

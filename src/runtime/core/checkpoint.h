@@ -1,0 +1,14 @@
+#pragma once
+
+#include "runtime/core/program.h"
+
+namespace ahead {
+
+// Makes may_guess() true. After a rollback this returns a second time, in the clone.
+long take_checkpoint();
+
+// One that may be needed soon and is cheap now: taken only if that means no waiting.
+// A program that has not been loaded yet has next to no memory.
+void checkpoint_in_advance(bool before_loading);
+
+}  // namespace ahead

@@ -1,0 +1,116 @@
+#include "runtime/core/descriptor.h"
+
+#include "runtime/core/program.h"
+#include "runtime/core/turn.h"
+
+namespace ahead {
+namespace {
+
+bool held_elsewhere(const Description& description, int except) {
+  const Program& mine = program();
+  for (int fd = 0; fd < mine.descriptor_end; fd++) {
+    if (fd != except && mine.descriptors[fd].shared == &description) return true;
+  }
+  return false;
+}
+
+long observe_state(Description& description) {
+  return description.moved.observe(actor()) && description.written.observe(actor())
+             ? 0
+             : need_checkpoint();
+}
+
+}  // namespace
+
+Descriptor& descriptor(int fd) {
+  Program& mine = program();
+  static Descriptor none;
+  if (fd < 0 || fd >= mine.descriptor_end) return none;
+  Descriptor& found = mine.descriptors[fd];
+  if (found.kind == Descriptor::Kind::pipe && found.shared->pipe->nature == Pipe::Nature::real) {
+    sys(SYS_fcntl, fd, F_SETFL, found.flags());
+    forget(fd);
+    mine.touches_outside = true;
+  }
+  return found;
+}
+
+long install(OwnedFd& fd, const Descriptor& what) {
+  AHEAD_PASS(fd.get());
+  if (fd.get() >= kMaxDescriptors) return -EMFILE;
+  Program& mine = program();
+  while (mine.descriptor_end <= fd.get()) mine.descriptors[mine.descriptor_end++] = {};
+  mine.descriptors[fd.get()] = what;
+  return fd.keep();
+}
+
+void share_description(Descriptor& what) {
+  if (what.is_ours() && !what.shared) what.shared = &Description::open(actor(), process(), what.own);
+}
+
+Description* find_process_locks(Ino ino) {
+  for (const Hold& hold : process().holds) {
+    Description& held = *hold.description;
+    if (held.role == Description::Role::process_locks && held.locked == ino) return &held;
+  }
+  return nullptr;
+}
+
+void forget(int fd) {
+  Descriptor unknown;
+  Descriptor& closed = fd < program().descriptor_end ? program().descriptors[fd] : unknown;
+  // Closing any descriptor of a file ends the process's fcntl locks on it.
+  Description* locks = closed.kind == Descriptor::Kind::share ? find_process_locks(closed.ino) : nullptr;
+  const bool last = closed.shared && !held_elsewhere(*closed.shared, fd);
+  // A checkpoint keeps it open, so that must go before anything that follows reaches the world.
+  const bool kept = program().touches_outside && closed.kind != Descriptor::Kind::share &&
+                    closed.kind != Descriptor::Kind::harmless && actor().checkpoint;
+  if (locks || last || kept) {
+    const Turn turn;
+    if (locks) locks->release(actor(), process());
+    if (last) closed.shared->release(actor(), process());
+    if (kept) {
+      const Remark& remark = job().journal.append<Remark>(&actor());
+      actor().note_effect(remark);
+      actor().horizon = remark.at;
+    }
+  }
+  closed = {};
+}
+
+long get_offset(Descriptor& what, uint64_t& offset) {
+  offset = what.own.offset;
+  if (!what.shared) return 0;
+  return step([&]() -> long {
+    offset = what.shared->state.offset;
+    return observe_state(*what.shared);
+  });
+}
+
+long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expected) {
+  if (!what.shared) {
+    AHEAD_PASS(await_verdict());
+    what.own.offset = offset;
+    return 0;
+  }
+  return step([&]() -> long {
+    const Description::State state = what.shared->state;
+    if (expected && state.offset != *expected) return -EBUSY;
+    AHEAD_PASS(observe_state(*what.shared));
+    if (offset != state.offset) what.shared->move(actor(), {offset, state.flags});
+    return 0;
+  });
+}
+
+long set_flags(Descriptor& what, int flags) {
+  if (flags == what.flags()) return 0;
+  what.own.flags = flags;
+  if (!what.shared) return 0;
+  return step([&]() -> long {
+    AHEAD_PASS(observe_state(*what.shared));
+    what.shared->move(actor(), {what.shared->state.offset, flags});
+    return 0;
+  });
+}
+
+}  // namespace ahead

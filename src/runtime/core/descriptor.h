@@ -1,0 +1,77 @@
+// What the runtime knows of each of the program's descriptors. Every one is also a real descriptor
+// of the same number, so the kernel picks the numbers and closes them at execve.
+#pragma once
+
+#include <fcntl.h>
+
+#include <utility>
+
+#include "job/job.h"
+
+namespace ahead {
+
+struct Descriptor {
+  enum class Kind : uint8_t {
+    outside,    // a socket, a terminal, or anything else that is the kernel's alone; or closed
+    inherited,  // the same, from whoever started the job
+    harmless,   // /dev/null and its like
+    local,      // a file or folder on local disk; the offset is ours, not the kernel's
+    share,      // a file or folder of the share; the real descriptor is a placeholder
+    pipe,
+  };
+
+  bool is_ours() const { return kind >= Kind::local; }
+  int flags() const { return shared ? shared->state.flags : own.flags; }
+  bool may_read() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_WRONLY; }
+  bool may_write() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_RDONLY; }
+
+  Kind kind{};
+  bool cloexec = false;
+  bool is_folder = false;
+  bool is_temporary = false;  // in the job's temporary folder
+  bool met_end = false;       // the last read was at the end of the file
+  Description* shared = nullptr;  // once it has been duplicated or inherited
+  Description::State own;         // until then
+  FileId id;                      // local or inherited
+  Ino ino{};
+  Ino folder{};  // where it was found
+  // Reading this version of its content takes no further guess.
+  std::optional<Version> vouched;
+};
+
+// Closes a real descriptor unless it is kept.
+class OwnedFd {
+ public:
+  explicit OwnedFd(long number_or_error) : number_(number_or_error) {}
+  OwnedFd(const OwnedFd&) = delete;
+  ~OwnedFd() {
+    if (number_ >= 0) sys(SYS_close, number_);
+  }
+
+  long get() const { return number_; }
+  long keep() { return std::exchange(number_, -1); }
+
+ private:
+  long number_;
+};
+
+// An outside one for any number that is out of range. A pipe that has turned real is noticed here.
+Descriptor& descriptor(int fd);
+inline bool is_hidden(int fd) { return fd >= kFirstHiddenFd && fd < kHiddenFdEnd; }
+
+// Takes over `fd`, and returns its number.
+long install(OwnedFd& fd, const Descriptor& what);
+// Before it is duplicated or inherited. Needs the job's lock.
+void share_description(Descriptor& what);
+// The owner of the process's fcntl locks on a file of the share, if it has any.
+Description* find_process_locks(Ino ino);
+// The real descriptor is being closed.
+void forget(int fd);
+
+// The offset; an append leaves Description::kAtEnd.
+long get_offset(Descriptor& what, uint64_t& offset);
+// -EBUSY if the offset is no longer `expected`.
+long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expected = {});
+long set_flags(Descriptor& what, int flags);
+
+}  // namespace ahead

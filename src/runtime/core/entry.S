@@ -1,0 +1,108 @@
+// Every way into and out of the runtime. %gs points at the current Thread (core/thread.h).
+#include <asm/unistd.h>
+
+#include "runtime/core/thread_layout.h"
+
+#define FUNCTION(name) .globl name; .hidden name; .type name, @function; name
+
+  .text
+
+// The kernel starts us in place of the program, on the stack that the program will get.
+FUNCTION(_start):
+  mov %rsp, %rdi
+  lea first_stack + STACK_BYTES(%rip), %rsp
+  call start_runtime
+
+// enter_program(entry, stack, const uint64_t* mask)
+FUNCTION(enter_program):
+  mov %rdi, %r12
+  mov %rsi, %rsp
+  mov %rdx, %rsi
+  call leave_with_mask
+  xor %edx, %edx
+  jmp *%r12
+
+leave_with_mask:
+  movl $0, %gs:THREAD_INSIDE
+  mov $2, %edi  // SIG_SETMASK
+  xor %edx, %edx
+  mov $8, %r10d
+  mov $__NR_rt_sigprocmask, %eax
+  syscall
+  ret
+
+// SIGSYS, with every signal blocked: the filter has trapped a system call.
+FUNCTION(trap_entry):
+  mov %gs:THREAD_STACK, %rsp
+  mov %rdx, %rdi
+  call handle_trap
+  mov %rax, %rdi
+// return_through(Frame*)
+FUNCTION(return_through):
+  mov %rdi, %rsp
+FUNCTION(return_from_signal):
+  mov $__NR_rt_sigreturn, %eax
+  syscall
+
+// A signal that the program catches, with every signal blocked. Its handler never runs inside the
+// runtime, and finds the frame as the kernel made it.
+FUNCTION(signal_entry):
+  cmpl $0, %gs:THREAD_INSIDE
+  jne defer_signal
+  mov %rsp, %rbx
+  mov %edi, %r12d
+  mov %rsi, %r13
+  mov %rdx, %r14
+  mov %gs:THREAD_STACK, %rsp
+  call handle_signal
+  mov %r14, %rdi
+  test %rax, %rax
+  jz return_through
+  mov %rax, %r15
+  mov %rbx, %rsp
+  mov %gs:THREAD_SELF, %rsi
+  add $THREAD_HANDLER_MASK, %rsi
+  call leave_with_mask
+  mov %r12d, %edi
+  mov %r13, %rsi
+  mov %r14, %rdx
+  xor %eax, %eax
+  jmp *%r15
+
+FUNCTION(ignore_signal):
+  ret
+
+// guarded_syscall(const long words[7]): the number, then the arguments. A signal that is deferred
+// at or before the instruction sends it to the other exit, so none is slept through.
+FUNCTION(guarded_syscall):
+  cmpl $0, %gs:THREAD_INTERRUPTED
+  jne guarded_syscall_cancel
+  mov (%rdi), %rax
+  mov 16(%rdi), %rsi
+  mov 24(%rdi), %rdx
+  mov 32(%rdi), %r10
+  mov 40(%rdi), %r8
+  mov 48(%rdi), %r9
+  mov 8(%rdi), %rdi
+FUNCTION(guarded_syscall_instruction):
+  syscall
+  ret
+FUNCTION(guarded_syscall_cancel):
+  mov $RESTART_CALL, %rax
+  ret
+
+// clone_thread(flags, stack, parent_tid, child_tid, tls, Thread*): the child shares our memory, and
+// calls begin_thread(Thread*) on `stack`.
+FUNCTION(clone_thread):
+  mov %rcx, %r10
+  mov $__NR_clone, %eax
+  syscall
+  test %rax, %rax
+  jz 1f
+  ret
+1:
+  and $-16, %rsp
+  mov %r9, %rdi
+  call begin_thread
+
+  .section .note.GNU-stack, "", @progbits

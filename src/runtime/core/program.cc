@@ -1,0 +1,45 @@
+#include "runtime/core/program.h"
+
+#include <sys/prctl.h>
+
+#include <csignal>
+
+#include "runtime/calls/io.h"
+#include "runtime/core/turn.h"
+
+namespace ahead {
+
+void begin_child() {
+  Program& mine = program();
+  sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+  mine.real_pid = thread().real_tid = mine.process->real_pid;
+  {
+    const Turn turn;
+    job().processes.name(*mine.process);
+  }
+  thread().tid = mine.process->pid;
+}
+
+void complain(std::string_view first, std::string_view second, std::string_view third) {
+  Path line;
+  for (const std::string_view part : {{"ahead: "}, first, second, third, {"\n"}}) line.append(part);
+  completely([&] { return write_bytes(2, {line.bytes, line.length}); });
+}
+
+void die(std::string_view why) {
+  complain(why);
+  sys(SYS_exit_group, 125);
+  __builtin_unreachable();
+}
+
+std::optional<uint64_t> parse_decimal(std::string_view text) {
+  if (text.empty() || text.size() > 20) return std::nullopt;
+  uint64_t number = 0;
+  for (const char digit : text) {
+    if (digit < '0' || digit > '9') return std::nullopt;
+    number = number * 10 + (digit - '0');
+  }
+  return number;
+}
+
+}  // namespace ahead

@@ -1,0 +1,109 @@
+// The runtime's private state in one process. A checkpoint keeps it, as it keeps all memory.
+#pragma once
+
+#include "cache/view.h"
+#include "runtime/core/descriptor.h"
+#include "runtime/core/thread.h"
+
+namespace ahead {
+
+// As rt_sigaction takes it.
+struct SignalAction {
+  void* handler;
+  unsigned long flags;
+  void* restorer;
+  uint64_t mask;
+};
+
+// A file of the share, and a folder in which to look for its name.
+struct SharedFile {
+  Ino ino{};
+  Ino folder{};
+};
+
+// What lasts through execve.
+struct Lineage {
+  Ino cwd{};  // none while it is on local disk, where the kernel keeps it
+  mode_t umask = 0;
+  bool holds_local_locks = false;  // a clone would not have them
+  bool has_interval_timers = false;
+  bool touches_outside = false;  // outsiders can tell when its descriptors close
+  SharedFile executable;
+  rusage children{};
+};
+
+struct Program : Lineage {
+  static constexpr int kSegmentFds = kHiddenFdEnd - kFirstSegmentFd;
+
+  bool is_threaded() const { return threads.first() != threads.last(); }
+
+  Process* process;
+  // Whose guesses and effects ours count as: the process's own, but in a vfork child its parent's.
+  Process* actor;
+  pid_t real_pid;
+  CacheView cache;
+  Mutex lock;
+  List<Thread> threads;
+  List<Thread> ended_threads;
+  struct {
+    std::atomic<uint32_t> awaited, round;
+  } freezing;
+  int calls_outside;    // of other threads, whose results a rollback would lose
+  bool borrows_memory;  // a vfork child
+  bool unclonable;      // it has shared memory, or something else that a clone would not get right
+  Position temp_horizon;  // its last held write in the job's temporary folder
+  uint64_t caught;        // signals that have a handler
+  uint64_t known_actions;
+  uint64_t local_cwd;  // a hash of its path, or 0 if not worked out
+  std::optional<uint32_t> segments[kSegmentFds];
+  struct {
+    Ino folder;
+    char* bytes;
+    size_t capacity;
+    size_t count;
+  } listing;  // the last folder of the share to be read
+  int descriptor_end;
+
+  // The rest is large, and touched sparsely.
+  SignalAction actions[65];
+  uint64_t recent_guesses[256];
+  Path cwd_path;  // in the share; a hint until it is checked
+  Path executable_path;  // on local disk
+  Descriptor descriptors[kMaxDescriptors];
+};
+
+inline Program& program() { return *thread().program; }
+inline Process& process() { return *program().process; }
+inline Process& actor() { return *program().actor; }
+
+// What a new process does first. Its Program already names its Process.
+void begin_child();
+
+// Tells the user, at once, about something that will not work.
+void complain(std::string_view first, std::string_view second = {}, std::string_view third = {});
+[[noreturn]] void die(std::string_view why);
+
+// `number` in decimal, in a buffer that lives as long as the result.
+class Decimal {
+ public:
+  explicit Decimal(uint64_t number) {
+    do {
+      digits_[--start_] = static_cast<char>('0' + number % 10);
+    } while (number /= 10);
+  }
+  operator std::string_view() const { return {digits_ + start_, sizeof digits_ - start_}; }
+
+ private:
+  char digits_[20];
+  size_t start_ = sizeof digits_;
+};
+
+std::optional<uint64_t> parse_decimal(std::string_view text);
+
+// False for the pointers that programs pass to see EFAULT. Other bad ones crash.
+inline bool plausible(const void* pointer) {
+  const auto address = reinterpret_cast<uintptr_t>(pointer);
+  return address >= 4096 && address < uintptr_t{1} << 56;
+}
+
+}  // namespace ahead

@@ -1,0 +1,210 @@
+#include "runtime/core/signals.h"
+
+#include <sys/wait.h>
+
+#include "runtime/core/turn.h"
+#include "runtime/files/cwd.h"
+
+namespace ahead {
+
+extern "C" {
+void trap_entry();
+void signal_entry();
+void ignore_signal();
+void return_from_signal();
+extern const char guarded_syscall[], guarded_syscall_instruction[], guarded_syscall_cancel[];
+}
+
+namespace {
+
+constexpr unsigned long kHasRestorer = 0x04000000;
+
+// What a process brings on itself, and does again after a rollback if it should.
+constexpr uint64_t kFaults =
+    bit_of(SIGSEGV) | bit_of(SIGBUS) | bit_of(SIGFPE) | bit_of(SIGILL) | bit_of(SIGTRAP);
+// A core file is output like any other, so these are caught even when the program leaves them be.
+constexpr uint64_t kDumpCore =
+    kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
+
+bool is_default(const SignalAction& action) { return action.handler == nullptr; }
+bool is_ignored(const SignalAction& action) { return action.handler == reinterpret_cast<void*>(1); }
+
+long install_action(int signal, const SignalAction* action, SignalAction* old = nullptr) {
+  return sys(SYS_rt_sigaction, signal, action, old, 8);
+}
+
+SignalAction ours(void* handler, unsigned long flags) {
+  return {handler, flags | SA_SIGINFO | kHasRestorer, reinterpret_cast<void*>(return_from_signal), kAllSignals};
+}
+
+SignalAction wrapped(int signal, const SignalAction& action) {
+  void* entry = reinterpret_cast<void*>(signal_entry);
+  if (is_ignored(action)) return action;
+  if (is_default(action)) return bit_of(signal) & kDumpCore ? ours(entry, SA_ONSTACK) : action;
+  return {entry, (action.flags | SA_SIGINFO) & ~SA_RESETHAND, action.restorer, kAllSignals};
+}
+
+bool from_outside(int signal, const siginfo_t& info) {
+  if (signal == SIGCHLD || (bit_of(signal) & kFaults && info.si_code > 0)) return false;
+  return info.si_code > 0 || info.si_code == SI_TIMER || info.si_pid != program().real_pid;
+}
+
+void dump_core(int signal) {
+  completely([] { return settle("a crash"); });
+  completely([] { return enter_real_cwd(); });
+  const SignalAction none{};
+  install_action(signal, &none);
+  sys(SYS_tgkill, program().real_pid, thread().real_tid, signal);
+}
+
+}  // namespace
+
+extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* frame) {
+  Thread& me = thread();
+  sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
+  me.interrupted = true;
+  me.restarts = me.program->actions[signal].flags & SA_RESTART;
+  frame->mask = kAllSignals;
+  const auto* at = reinterpret_cast<const char*>((*frame)[REG_RIP]);
+  if (at >= guarded_syscall && at <= guarded_syscall_instruction) {
+    (*frame)[REG_RIP] = reinterpret_cast<greg_t>(guarded_syscall_cancel);
+  }
+}
+
+// Returns the program's handler, or null if there is none to run.
+extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame* frame) {
+  Thread& me = thread();
+  enter_runtime(*frame);
+  const SignalAction action = program().actions[signal];
+  if (is_default(action) && bit_of(signal) & kDumpCore) {
+    dump_core(signal);
+  } else if (is_default(action)) {  // another thread has just changed it
+    sys(SYS_tgkill, program().real_pid, me.real_tid, signal);
+  }
+  if (is_default(action) || is_ignored(action)) return leave_runtime(), nullptr;
+
+  receive_signal(signal, *info);
+  if (action.flags & SA_RESETHAND) {
+    const SignalAction none{};
+    set_action(signal, &none, nullptr);
+  }
+  me.handler_mask = real_mask(frame->mask | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal)));
+  frame->mask = me.mask_after_handler.value_or(frame->mask);
+  me.mask_after_handler.reset();
+  if (me.alternate_stack_off) {
+    const stack_t on{.ss_sp = frame->alternate_stack.ss_sp, .ss_size = frame->alternate_stack.ss_size};
+    sys(SYS_sigaltstack, &on, 0);
+  }
+  leave_runtime();
+  return action.handler;
+}
+
+siginfo_t describe_child(pid_t pid, int status) {
+  siginfo_t info{.si_signo = SIGCHLD};
+  info.si_pid = pid;
+  info.si_uid = job().settings.user.uid;
+  if (WIFCONTINUED(status)) {
+    info.si_code = CLD_CONTINUED, info.si_status = SIGCONT;
+  } else if (WIFSIGNALED(status)) {
+    info.si_code = WCOREDUMP(status) ? CLD_DUMPED : CLD_KILLED, info.si_status = WTERMSIG(status);
+  } else {
+    info.si_code = WIFSTOPPED(status) ? CLD_STOPPED : CLD_EXITED, info.si_status = WEXITSTATUS(status);
+  }
+  return info;
+}
+
+void receive_signal(int signal, siginfo_t& info) {
+  if (signal == SIGCHLD) {
+    completely([&] {
+      return step([&] {
+        info = describe_child(process().last_child, process().last_child_status);
+        return process().child_exits.observe(actor()) ? 0 : need_checkpoint();
+      });
+    });
+  } else if (from_outside(signal, info)) {
+    const Turn turn;
+    if (process().checkpoint) process().checkpoint->signals_taken |= bit_of(signal);
+    const bool sent = info.si_code <= 0 && info.si_code != SI_TIMER;
+    if (const Process* sender = sent ? job().processes.find_real(info.si_pid) : nullptr) {
+      info.si_pid = sender->pid;
+    }
+  } else if (info.si_code <= 0) {
+    info.si_pid = process().pid;
+  }
+}
+
+void catch_reserved(int signal, void* handler) {
+  const SignalAction action = ours(handler, SA_ONSTACK | SA_RESTART);
+  install_action(signal, &action);
+}
+
+void take_over_signals() {
+  catch_reserved(SIGSYS, reinterpret_cast<void*>(trap_entry));
+  catch_reserved(kPokeSignal, reinterpret_cast<void*>(ignore_signal));
+  const SignalAction catcher = wrapped(SIGABRT, {});
+  for (uint64_t left = kDumpCore; left; left &= left - 1) {
+    const int signal = __builtin_ctzl(left) + 1;
+    SignalAction old;
+    install_action(signal, &catcher, &old);
+    if (is_ignored(old)) install_action(signal, &(program().actions[signal] = old));
+  }
+  program().known_actions = kDumpCore | kReservedSignals;
+  program().caught = kDumpCore;
+}
+
+long set_action(int signal, const SignalAction* action, SignalAction* old) {
+  if (signal < 1 || signal > 64) return -EINVAL;
+  Program& mine = program();
+  const uint64_t bit = bit_of(signal);
+  SignalAction before = mine.actions[signal];
+  if (!(bit & kReservedSignals)) {
+    const SignalAction real = action ? wrapped(signal, *action) : SignalAction{};
+    AHEAD_PASS(install_action(signal, action ? &real : nullptr, mine.known_actions & bit ? nullptr : &before));
+    if (action) mine.caught = is_default(real) || is_ignored(real) ? mine.caught & ~bit : mine.caught | bit;
+  }
+  mine.actions[signal] = action ? *action : before;
+  mine.known_actions |= bit;
+  if (signal == SIGCHLD && action) {
+    mine.process->reaps_automatically = is_ignored(*action) || action->flags & SA_NOCLDWAIT;
+  }
+  if (old) *old = before;
+  return 0;
+}
+
+// The trap's frame may be at the top of the alternate stack, where the kernel, seeing us on another
+// stack, would put the next one. Returning through the frame turns the alternate stack on again.
+void prepare_for_nested_signals() {
+  Thread& me = thread();
+  if (me.alternate_stack_off || me.frame->alternate_stack.ss_size == 0) return;
+  const stack_t off{.ss_flags = SS_DISABLE};
+  sys(SYS_sigaltstack, &off, 0);
+  me.alternate_stack_off = true;
+}
+
+void deliver_under_mask(uint64_t mask) {
+  thread().mask_after_handler = std::exchange(thread().frame->mask, mask);
+}
+
+void lock_program() {
+  if (program().lock.try_acquire(1)) return;
+  // The holder may be waiting for us to freeze.
+  prepare_for_nested_signals();
+  set_signal_mask(~bit_of(kFreezeSignal));
+  program().lock.acquire(1);
+  set_signal_mask(kAllSignals);
+}
+
+void enter_runtime(Frame& frame) {
+  Thread& me = thread();
+  me.inside = true;
+  me.interrupted = me.alternate_stack_off = me.cautious = false;
+  me.frame = &frame;
+  lock_program();
+}
+
+void leave_runtime() {
+  program().lock.release();
+  thread().inside = false;
+}
+
+}  // namespace ahead

@@ -1,0 +1,39 @@
+// The program's handlers are wrapped. A signal that comes while we are inside is put back, the call
+// ends as the kernel would end it, and the signal comes again in the program's own context.
+#pragma once
+
+#include <csignal>
+
+#include "runtime/core/program.h"
+
+namespace ahead {
+
+constexpr uint64_t bit_of(int signal) { return uint64_t{1} << (signal - 1); }
+
+inline constexpr uint64_t kAllSignals = ~uint64_t{0};
+inline constexpr uint64_t kReservedSignals = bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
+
+// The mask that a thread really has when the program asks for `wanted`.
+constexpr uint64_t real_mask(uint64_t wanted) { return (wanted & ~kReservedSignals) | bit_of(kPokeSignal); }
+inline uint64_t program_mask() { return thread().frame->mask; }
+inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, 8); }
+
+// At the start of each program.
+void take_over_signals();
+void catch_reserved(int signal, void* handler);
+long set_action(int signal, const SignalAction* action, SignalAction* old);
+
+// Before any signal is unblocked inside the runtime.
+void prepare_for_nested_signals();
+// The deferred signal's handler runs as if under `mask`, and the program's own comes back after it.
+void deliver_under_mask(uint64_t mask);
+// The program learns of a signal, by a handler or by waiting for it.
+void receive_signal(int signal, siginfo_t& info);
+siginfo_t describe_child(pid_t pid, int status);
+
+// Every entry to the runtime is between these.
+void enter_runtime(Frame& frame);
+void leave_runtime();
+void lock_program();
+
+}  // namespace ahead

@@ -1,0 +1,169 @@
+#include "runtime/core/thread.h"
+
+#include <asm/prctl.h>
+#include <linux/futex.h>
+#include <sched.h>
+#include <sys/mman.h>
+
+#include <climits>
+
+#include "runtime/core/program.h"
+#include "runtime/core/signals.h"
+
+namespace ahead {
+
+extern "C" {
+// The first Thread shares a page with the top of its stack.
+[[gnu::used]] alignas(64) char first_stack[STACK_BYTES + sizeof(Thread)];
+long clone_thread(long flags, void* stack, void* parent_tid, void* child_tid, long tls, Thread*);
+}
+
+namespace {
+
+alignas(64) char first_scratch[Thread::kScratchBytes];
+
+Thread& lay_out(char* stack, char* scratch) {
+  auto* made = reinterpret_cast<Thread*>(stack + STACK_BYTES);
+  made->self = made;
+  made->stack_top = stack + STACK_BYTES;
+  made->scratch = scratch;
+  return *made;
+}
+
+void save_kernel_state(Thread& me) {
+  sys(SYS_arch_prctl, ARCH_GET_FS, &me.frozen.tls);
+  sys(SYS_get_robust_list, 0, &me.frozen.robust_list, &me.frozen.robust_list_bytes);
+}
+
+void restore_kernel_state(Thread& me) {
+  me.real_tid = sys(SYS_set_tid_address, me.clear_tid);
+  if (me.frozen.robust_list) {
+    sys(SYS_set_robust_list, me.frozen.robust_list, me.frozen.robust_list_bytes);
+  }
+}
+
+void on_freeze(int, siginfo_t*, Frame* frame) {
+  Thread& me = thread();
+  auto& freezing = me.program->freezing;
+  // The only call that sleeps untrapped is futex, which may wake early but must not fail.
+  const auto* resume = reinterpret_cast<const uint8_t*>((*frame)[REG_RIP]);
+  const bool failed = (*frame)[REG_RAX] == -EINTR && (*frame)[REG_RCX] == (*frame)[REG_RIP];
+  if (failed && !me.inside && resume[-2] == 0x0f && resume[-1] == 0x05) (*frame)[REG_RAX] = 0;
+
+  me.frozen.frame = frame;
+  save_kernel_state(me);
+  const uint32_t round = freezing.round;
+  if (--freezing.awaited == 0) sys(SYS_futex, &freezing.awaited, FUTEX_WAKE_PRIVATE, 1);
+  while (freezing.round == round) sys(SYS_futex, &freezing.round, FUTEX_WAIT_PRIVATE, round);
+}
+
+}  // namespace
+
+extern "C" [[gnu::used, noreturn]] void begin_thread(Thread* me) {
+  sys(SYS_arch_prctl, ARCH_SET_GS, me);
+  restore_kernel_state(*me);
+  if (me->program->borrows_memory) begin_child();
+  return_through(me->frozen.frame);
+}
+
+void begin_first_thread(Program& program) {
+  Thread& me = lay_out(first_stack, first_scratch);
+  me.inside = true;
+  me.program = &program;
+  program.threads.push(me);
+  sys(SYS_arch_prctl, ARCH_SET_GS, &me);
+}
+
+Thread* make_thread() {
+  Program& mine = program();
+  for (Thread& ended : mine.ended_threads) {
+    if (sys(SYS_tgkill, mine.process->real_pid, ended.real_tid, 0) != -ESRCH) continue;
+    mine.ended_threads.remove(ended);
+    return &ended;
+  }
+  constexpr size_t kScratchAt = STACK_BYTES + 4096;
+  static_assert(sizeof(Thread) <= 4096);
+  const long memory = sys(SYS_mmap, 0, kScratchAt + Thread::kScratchBytes, PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  auto* bytes = reinterpret_cast<char*>(memory);
+  return memory < 0 ? nullptr : &lay_out(bytes, bytes + kScratchAt);
+}
+
+Frame& copy_frame(const Frame& frame, char* below) {
+  constexpr size_t kExtendedSizeAt = 468;  // in the kernel's note within the xsave area
+  const auto* registers = reinterpret_cast<const char*>(frame.machine.fpregs);
+  uint32_t bytes;
+  memcpy(&bytes, registers + kExtendedSizeAt, sizeof bytes);
+  auto* copied = reinterpret_cast<char*>(reinterpret_cast<uintptr_t>(below - bytes) & ~uintptr_t{63});
+  memcpy(copied, registers, bytes);
+  Frame& copy = *new (copied - 512) Frame(frame);
+  copy.machine.fpregs = reinterpret_cast<fpregset_t>(copied);
+  return copy;
+}
+
+long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid, long tls) {
+  if (flags & CLONE_THREAD && !program().is_threaded()) {
+    catch_reserved(kFreezeSignal, reinterpret_cast<void*>(on_freeze));
+  }
+  child.inside = child.interrupted = false;
+  child.mask_after_handler.reset();
+  child.clear_tid = flags & CLONE_CHILD_CLEARTID ? static_cast<int*>(child_tid) : nullptr;
+  child.frozen = {.frame = &frame};
+  return clone_thread(flags, reinterpret_cast<char*>(&frame) - 128, parent_tid, child_tid, tls, &child);
+}
+
+void end_this_thread() {
+  program().threads.remove(thread());
+  program().ended_threads.push(thread());
+}
+
+Thread* find_thread(pid_t tid) {
+  for (Thread& candidate : program().threads) {
+    if (candidate.tid == tid) return &candidate;
+  }
+  return nullptr;
+}
+
+void forget_other_threads() {
+  Program& mine = program();
+  for (Thread& other : mine.threads) {
+    if (&other == &thread()) continue;
+    mine.threads.remove(other);
+    mine.ended_threads.push(other);
+  }
+  mine.calls_outside = 0;
+}
+
+void freeze_other_threads() {
+  Program& mine = program();
+  save_kernel_state(thread());
+  for (const Thread& other : mine.threads) {
+    if (&other == &thread()) continue;
+    mine.freezing.awaited++;
+    sys(SYS_tgkill, mine.process->real_pid, other.real_tid, kFreezeSignal);
+  }
+  while (const uint32_t left = mine.freezing.awaited) {
+    sys(SYS_futex, &mine.freezing.awaited, FUTEX_WAIT_PRIVATE, left);
+  }
+}
+
+void thaw_other_threads() {
+  if (!program().is_threaded()) return;
+  program().freezing.round++;
+  sys(SYS_futex, &program().freezing.round, FUTEX_WAKE_PRIVATE, INT_MAX);
+}
+
+void revive_threads() {
+  constexpr long kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
+                          CLONE_SYSVSEM | CLONE_SETTLS | CLONE_PARENT_SETTID;
+  restore_kernel_state(thread());
+  for (Thread& other : program().threads) {
+    if (&other == &thread()) continue;
+    char* stack = reinterpret_cast<char*>(other.frozen.frame) - 128;
+    if (clone_thread(kFlags, stack, &other.real_tid, nullptr, other.frozen.tls, &other) < 0) {
+      die("cannot restart a thread after a rollback");
+    }
+  }
+}
+
+}  // namespace ahead

@@ -1,0 +1,123 @@
+// The runtime lives inside every process of a job. A seccomp filter sends it each system call that
+// is not known to be harmless, and it runs on a stack of its own with every signal blocked.
+//
+// Lock order: the Program's lock, which a thread holds whenever it is inside and not asleep, and then
+// the job's.
+#pragma once
+
+#include <ucontext.h>
+
+#include <cstddef>
+#include <optional>
+#include <span>
+
+#include "job/job.h"
+#include "job/notes.h"
+#include "runtime/core/thread_layout.h"
+
+// Returns from the calling function if a call gave an error, which includes kRestart and kAgain.
+#define AHEAD_PASS(call)                                         \
+  do {                                                           \
+    if (const long passed = (call); passed < 0) return passed;   \
+  } while (false)
+
+namespace ahead {
+
+struct Program;
+
+// Results that no program sees.
+inline constexpr long kRestart = RESTART_CALL;  // make the system call again, from the start
+inline constexpr long kAgain = -1001;           // satisfy Thread::need, then try this step again
+inline constexpr long kUseMount = -1002;        // this cannot run ahead; wait, on the plain mount
+
+// A thread's registers and signal mask, as the kernel saves them for a signal.
+struct Frame {
+  unsigned long flags;
+  void* link;
+  stack_t alternate_stack;
+  mcontext_t machine;
+  uint64_t mask;
+
+  greg_t& operator[](int which) { return machine.gregs[which]; }
+};
+
+// Why a step could not go on.
+struct Need {
+  enum class Kind : uint8_t { nothing, checkpoint, cache, bell, progress };
+
+  Kind kind{};
+  const char* reason = nullptr;
+  Bell::Ticket ticket{};
+  Miss miss;
+};
+
+struct Thread {
+  static constexpr size_t kScratchBytes = 4 * kMiB;
+
+  Thread* self;
+  char* stack_top;
+  uint32_t inside;
+  uint32_t interrupted;   // a signal waits for us to leave
+  uint64_t handler_mask;  // for the handler that is about to run
+
+  Link<Thread> link;
+  Program* program;
+  pid_t tid;
+  pid_t real_tid;
+  int* clear_tid;
+  char* scratch;
+  Frame* frame;  // the program's
+  bool restarts;  // the signal that waits has SA_RESTART
+  bool alternate_stack_off;
+  bool waits_at_end;  // this call has a Checkpoint::Kind::call
+  bool cautious;      // this call must not run ahead
+  std::optional<uint64_t> mask_after_handler;  // as after sigsuspend
+  Thread* spawn;  // lent to each of its vfork children in turn
+  struct {
+    Frame* frame;
+    unsigned long tls;
+    void* robust_list;
+    size_t robust_list_bytes;
+  } frozen;
+  Need need;
+};
+
+static_assert(offsetof(Thread, self) == THREAD_SELF && offsetof(Thread, stack_top) == THREAD_STACK);
+static_assert(offsetof(Thread, inside) == THREAD_INSIDE);
+static_assert(offsetof(Thread, interrupted) == THREAD_INTERRUPTED);
+static_assert(offsetof(Thread, handler_mask) == THREAD_HANDLER_MASK);
+
+inline Thread& thread() {
+  Thread* current;
+  asm("mov %%gs:0, %0" : "=r"(current));
+  return *current;
+}
+
+// Room for `count` items until the call ends; empty if that is too many. There is one such room.
+template <class T>
+std::span<T> scratch(size_t count) {
+  return {reinterpret_cast<T*>(thread().scratch), count <= Thread::kScratchBytes / sizeof(T) ? count : 0};
+}
+
+void begin_first_thread(Program& program);
+// A thread that is not running yet, with its own stack. Null if there is no memory.
+Thread* make_thread();
+// Copies a frame to the top of a thread's stack, below `used` bytes.
+Frame& copy_frame(const Frame& frame, char* below);
+
+// Starts `child` with clone's arguments. It returns to the program through `frame`.
+long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid, long tls);
+void end_this_thread();
+Thread* find_thread(pid_t tid);
+// After fork, only the caller is left.
+void forget_other_threads();
+
+// A checkpoint stops the other threads in a signal handler, so that their registers are in the memory
+// that is cloned. The clone, if it is resumed, makes them anew.
+void freeze_other_threads();
+void thaw_other_threads();
+void revive_threads();
+
+extern "C" [[noreturn]] void return_through(Frame* frame);
+
+}  // namespace ahead

@@ -1,0 +1,196 @@
+#include "runtime/files/content.h"
+
+#include <sys/mman.h>
+
+#include "files/blocks.h"
+
+namespace ahead {
+namespace {
+
+constexpr uint64_t kPage = 4096;
+
+// Saved content.
+struct Tree {
+  Ino ino;
+  Hash root;
+  uint64_t size;
+};
+
+// Calls `use` with a descriptor for the segment. The last few stay open.
+long with_segment(uint32_t segment, auto use) {
+  const int slot = segment % Program::kSegmentFds;
+  std::optional<uint32_t>& kept = program().segments[slot];
+  if (kept != segment) {
+    Path path;
+    path.assign(job().settings.segments.text());
+    path.append(Decimal(segment));
+    const OwnedFd opened(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
+    AHEAD_PASS(opened.get());
+    kept.reset();
+    if (sys(SYS_dup3, opened.get(), kFirstSegmentFd + slot, O_CLOEXEC) < 0) return use(opened.get());
+    kept = segment;
+  }
+  return use(kFirstSegmentFd + slot);
+}
+
+// A chunk reads as zeros beyond its end. -ENOENT if the cache has lost it.
+long read_chunk(const ChunkPlace& place, uint64_t offset, std::span<char> bytes) {
+  const uint64_t stored = std::min<uint64_t>(bytes.size(), place.length - std::min<uint64_t>(place.length, offset));
+  memset(bytes.data() + stored, 0, bytes.size() - stored);
+  if (stored == 0) return 0;
+  return with_segment(place.segment, [&](long fd) -> long {
+    const long got = sys(SYS_pread64, fd, bytes.data(), stored, place.offset + offset);
+    return got < 0 ? got : static_cast<uint64_t>(got) == stored ? 0 : -EIO;
+  });
+}
+
+// A hole has an empty place.
+long find_block(const Tree& tree, uint64_t offset, ChunkPlace& place) {
+  Hash hash = tree.root;
+  for (int height = height_for(tree.size);; height--) {
+    if (hash.empty()) return place = {}, 0;
+    const std::optional<ChunkPlace> found = program().cache.find_chunk(hash, tree.ino);
+    if (!found) return -ENOENT;
+    if (height == 0) return place = *found, 0;
+    AHEAD_PASS(read_chunk(*found, child_towards(offset, height) * sizeof hash,
+                          {reinterpret_cast<char*>(&hash), sizeof hash}));
+  }
+}
+
+// Calls `visit(place, offset in the block, part of bytes)` for each block in turn.
+long for_each_block(const Tree& tree, std::span<char> bytes, uint64_t offset, auto visit) {
+  while (!bytes.empty()) {
+    const size_t size = std::min(bytes.size(), kBlockBytes - offset % kBlockBytes);
+    ChunkPlace place;
+    long result = find_block(tree, offset, place);
+    if (result == 0) result = visit(place, offset % kBlockBytes, bytes.first(size));
+    if (result == -ENOENT) {
+      return need_cached({.kind = Miss::Kind::content, .ino = tree.ino, .root = tree.root,
+                          .size = tree.size, .offset = offset, .length = bytes.size()});
+    }
+    AHEAD_PASS(result);
+    bytes = bytes.subspan(size);
+    offset += size;
+  }
+  return 0;
+}
+
+std::span<char> clipped(std::span<char> bytes, uint64_t offset, uint64_t file_size) {
+  return bytes.first(std::min(bytes.size(), file_size - std::min(file_size, offset)));
+}
+
+// Maps runs of neighbouring chunks in one piece.
+class Mapper {
+ public:
+  long add(const ChunkPlace& place, uint64_t offset, std::span<char> memory) {
+    if (place.length <= offset) return 0;
+    if (place.offset % kPage != 0) return read_chunk(place, offset, memory);
+    const uint64_t stored = std::min<uint64_t>(memory.size(), place.length - offset);
+    if (place.segment != segment_ || place.offset + offset != offset_ + length_ ||
+        memory.data() != memory_ + length_) {
+      AHEAD_PASS(flush());
+      segment_ = place.segment, offset_ = place.offset + offset, memory_ = memory.data();
+    }
+    length_ += (stored + kPage - 1) / kPage * kPage;
+    return 0;
+  }
+
+  long flush() {
+    const uint64_t length = std::exchange(length_, 0);
+    if (length == 0) return 0;
+    return with_segment(segment_, [&](long fd) {
+      return std::min(0L, sys(SYS_mmap, memory_, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, fd, offset_));
+    });
+  }
+
+ private:
+  uint32_t segment_ = 0;
+  uint64_t offset_ = 0;
+  uint64_t length_ = 0;
+  char* memory_ = nullptr;
+};
+
+long read_patched(const Overlay::Node& node, std::span<char> bytes, uint64_t offset) {
+  bytes = clipped(bytes, offset, node.now.size);
+  const uint64_t saved = node.body.showing_through(offset, bytes.size(), node.root_size);
+  AHEAD_PASS(for_each_block({node.now.ino, node.root, node.root_size}, bytes.first(saved), offset, read_chunk));
+  memset(bytes.data() + saved, 0, bytes.size() - saved);
+  node.body.lay_over(bytes, offset);
+  return bytes.size();
+}
+
+// Calls `use_saved(tree)` if the job has not changed the file, and otherwise reads it into `bytes`.
+long with_content(Ino ino, std::optional<Version>& vouched, std::span<char> bytes, uint64_t offset,
+                  auto use_saved) {
+  // Each try after the first follows a fetch, which a cache too small or too sick keeps losing.
+  constexpr int kMaxTries = 1000;
+  uint64_t stuck_at = 0;
+  int tries = 0;
+  std::optional<Version> version = vouched;
+  const long result = patiently([&]() -> long {
+    if (thread().need.miss.offset != stuck_at) tries = 0, stuck_at = thread().need.miss.offset;
+    if (++tries > kMaxTries) return -EIO;
+    Inode inode;
+    AHEAD_PASS(peek(ino, inode));
+    if (version != inode.content_version) AHEAD_PASS(know(ino, Aspect::content, inode));
+    version = inode.content_version;
+    if (job().overlay.might_have(ino)) {
+      touch_pages(clipped(bytes, offset, inode.size));
+      const Turn turn;
+      if (const Overlay::Node* node = job().overlay.find(ino)) {
+        if (version != node->now.content_version) AHEAD_PASS(know_in_turn(ino, Aspect::content, inode));
+        version = node->now.content_version;
+        return read_patched(*node, bytes, offset);
+      }
+    }
+    // What we saw may have been the overlay's, which has no root; it has been confirmed since.
+    if (!program().cache.find_inode(ino, inode)) return need_cached({.kind = Miss::Kind::inode, .ino = ino});
+    if (version != inode.content_version) return need_nothing();
+    return use_saved(Tree{ino, inode.content, inode.size});
+  });
+  AHEAD_PASS(result);
+  AHEAD_PASS(await_verdict());
+  vouched = version;
+  return result;
+}
+
+}  // namespace
+
+long read_share(Ino ino, std::optional<Version>& vouched, std::span<char> bytes, uint64_t offset) {
+  return with_content(ino, vouched, bytes, offset, [&](const Tree& tree) -> long {
+    const std::span<char> part = clipped(bytes, offset, tree.size);
+    AHEAD_PASS(for_each_block(tree, part, offset, read_chunk));
+    return part.size();
+  });
+}
+
+long read_symlink(const Inode& link, Path& target) {
+  // A link's target never changes, so the guess that led here covers it.
+  std::optional<Version> vouched = link.content_version;
+  const long length = read_share(link.ino, vouched, {target.bytes, kMaxPath - 1}, 0);
+  AHEAD_PASS(length);
+  target.cut_to(length);
+  return 0;
+}
+
+long map_share(Ino ino, std::optional<Version>& vouched, std::span<char> memory, uint64_t offset) {
+  std::optional<Hash> started_with;
+  return with_content(ino, vouched, memory, offset, [&](const Tree& tree) -> long {
+    // Part of another version is in place, so the memory is no longer fresh.
+    if (std::exchange(started_with, tree.root).value_or(tree.root) != tree.root) return kRestart;
+    Mapper mapper;
+    AHEAD_PASS(for_each_block(tree, clipped(memory, offset, tree.size), offset,
+                              [&](auto... block) { return mapper.add(block...); }));
+    const long result = mapper.flush();
+    if (result != -ENOENT) return result;
+    return need_cached({.kind = Miss::Kind::content, .ino = ino, .root = tree.root,
+                        .size = tree.size, .offset = offset, .length = memory.size()});
+  });
+}
+
+void touch_pages(std::span<const char> bytes) {
+  for (size_t at = 0; at < bytes.size(); at += kPage) asm volatile("" : : "r"(bytes[at]));
+  if (!bytes.empty()) asm volatile("" : : "r"(bytes.back()));
+}
+
+}  // namespace ahead

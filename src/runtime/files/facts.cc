@@ -1,0 +1,139 @@
+#include "runtime/files/facts.h"
+
+namespace ahead {
+namespace {
+
+// A guess that repeats one in the same batch adds nothing, since a batch is checked as one.
+class Memo {
+ public:
+  Memo(Key key, uint64_t value)
+      : stamp_(mix(key, mix(value, actor().guessing_since))),
+        slot_(program().recent_guesses[key % std::size(program().recent_guesses)]) {}
+
+  bool seen() const { return slot_ == stamp_; }
+  void note() { slot_ = stamp_; }
+
+ private:
+  uint64_t stamp_;
+  uint64_t& slot_;
+};
+
+// `after` is from before the overlay was found not to have the fact.
+bool guess_quickly(const Guess& guess, Key key, Position after) {
+  Process& me = actor();
+  if (!me.guessing) return false;
+  Memo memo(key, guess.value);
+  if (memo.seen()) return true;
+  bool raced = false;
+  if (me.guess_without_lock(guess, after, raced)) return memo.note(), true;
+  if (!raced) return false;
+  const Turn turn;
+  return me.keep_or_retract_guess();
+}
+
+long need_inode(Ino ino) { return need_cached({.kind = Miss::Kind::inode, .ino = ino}); }
+
+// A change to one aspect does not tie those who rely on another to its maker.
+const Mark* mark_for(const Overlay::Node* node, Aspect aspect) {
+  const bool changed = node && (node->saved.ino == Ino::none ||
+                                version_of(node->now, aspect) != version_of(node->saved, aspect));
+  return changed ? &node->mark : nullptr;
+}
+
+std::optional<Ino> cached_name(Ino folder, std::string_view name) {
+  if (name != "..") return program().cache.find_name(folder, name);
+  Inode inode;
+  if (!program().cache.find_inode(folder, inode)) return std::nullopt;
+  return inode.parent;
+}
+
+bool overlay_might_have(Ino folder, std::string_view name, Key key) {
+  return name == ".." ? job().overlay.might_have(folder) : job().overlay.might_have_name(key);
+}
+
+}  // namespace
+
+long guess_in_turn(const Guess& guess, const Mark* overlay_mark) {
+  Process& me = actor();
+  const Key key = key_of(guess);
+  if (!overlay_mark && me.guessing && Memo(key, guess.value).seen()) return 0;
+  if (!me.may_guess()) return need_checkpoint();
+  me.guess(guess, overlay_mark != nullptr);
+  if (overlay_mark) {
+    overlay_mark->seal(me);
+  } else {
+    Memo(key, guess.value).note();
+  }
+  return 0;
+}
+
+long peek_in_turn(Ino ino, Inode& inode) {
+  if (const Overlay::Node* node = job().overlay.find(ino)) return inode = node->now, 0;
+  return program().cache.find_inode(ino, inode) ? 0 : need_inode(ino);
+}
+
+long know_in_turn(Ino ino, Aspect aspect, Inode& inode) {
+  AHEAD_PASS(peek_in_turn(ino, inode));
+  return guess_in_turn({.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)},
+                       mark_for(job().overlay.find(ino), aspect));
+}
+
+long know_name_in_turn(Ino folder, std::string_view name, std::string_view path, Ino& found) {
+  const Overlay::Node* node = job().overlay.find(folder);
+  const Mark* mark = nullptr;
+  if (node && name == "..") {
+    found = node->now.parent;
+    if (found != node->saved.parent) mark = &node->mark;
+  } else if (const Overlay::Name* changed = node ? job().overlay.find(folder, name) : nullptr) {
+    found = changed->leads_to;
+    mark = &changed->mark;
+  } else if (node && node->saved.ino == Ino::none) {
+    found = Ino::none;
+  } else if (const std::optional<Ino> cached = cached_name(folder, name)) {
+    found = *cached;
+  } else {
+    return name == ".." ? need_inode(folder) : need_cached({.kind = Miss::Kind::name, .ino = folder}, path);
+  }
+  return guess_in_turn({Aspect::name, folder, name, static_cast<uint64_t>(found)}, mark);
+}
+
+long fetch_fresh(Miss miss, std::string_view path) {
+  AHEAD_PASS(settle("a file that keeps changing"));
+  miss.fresh = true;
+  need_cached(miss, path);
+  return satisfy_need();
+}
+
+long peek(Ino ino, Inode& inode) {
+  if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) return 0;
+  return step([&] { return peek_in_turn(ino, inode); });
+}
+
+long know(Ino ino, Aspect aspect, Inode& inode) {
+  const Key key = key_of(ino, aspect);
+  const bool hot = job().hot.has(key);
+  if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
+  const Position after = job().journal.published();
+  if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) {
+    const Guess guess{.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)};
+    if (hot || guess_quickly(guess, key, after)) return 0;
+  }
+  return step([&] { return know_in_turn(ino, aspect, inode); });
+}
+
+long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found) {
+  const Key key = key_of(folder, name);
+  const bool hot = job().hot.has(key) && name != "..";
+  if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::name, .ino = folder}, name));
+  const Position after = job().journal.published();
+  if (!overlay_might_have(folder, name, key)) {
+    if (const std::optional<Ino> cached = cached_name(folder, name)) {
+      found = *cached;
+      const Guess guess{Aspect::name, folder, name, static_cast<uint64_t>(found)};
+      if (hot || guess_quickly(guess, key, after)) return 0;
+    }
+  }
+  return step([&] { return know_name_in_turn(folder, name, path, found); });
+}
+
+}  // namespace ahead

@@ -1,0 +1,24 @@
+// What the job knows of the share: the overlay, and under it the client's cache. Whatever is
+// answered from them is journaled as a guess.
+#pragma once
+
+#include "runtime/core/turn.h"
+
+namespace ahead {
+
+// For walking a path, where the guess about the next name covers the right to search.
+long peek(Ino ino, Inode& inode);
+long know(Ino ino, Aspect aspect, Inode& inode);
+// `path` starts with the name; the rest tells the daemon what else to fetch. The name may be "..".
+long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found);
+
+// The same as parts of a step.
+long peek_in_turn(Ino ino, Inode& inode);
+long know_in_turn(Ino ino, Aspect aspect, Inode& inode);
+long know_name_in_turn(Ino folder, std::string_view name, std::string_view path, Ino& found);
+long guess_in_turn(const Guess& guess, const Mark* overlay_mark);
+
+// For a fact that keeps changing: waits, and then asks the server, so that it need not be guessed.
+long fetch_fresh(Miss miss, std::string_view path = {});
+
+}  // namespace ahead

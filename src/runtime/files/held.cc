@@ -1,0 +1,88 @@
+#include "runtime/files/held.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "runtime/files/content.h"
+
+namespace ahead {
+namespace {
+
+// How much can be held for a stream that the job opened itself. Its reader may be in the job, and
+// waiting for this very output to leave, so the supervisor must never block on it.
+uint64_t room_in(int fd, const struct stat& status) {
+  pollfd ready{.fd = fd, .events = POLLOUT};
+  if (sys(SYS_poll, &ready, 1, 0) != 1 || ready.revents != POLLOUT) return 0;
+  const long flags = sys(SYS_fcntl, fd, F_GETFL);
+  if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY) return 0;
+  if (S_ISSOCK(status.st_mode)) {
+    sockaddr_storage peer;
+    socklen_t length = sizeof peer;
+    return sys(SYS_getpeername, fd, &peer, &length) == 0 ? 4 * kKiB : 0;
+  }
+  return S_ISFIFO(status.st_mode) || S_ISCHR(status.st_mode) ? 4 * kKiB : 0;
+}
+
+}  // namespace
+
+long find_outlet(int fd, FileId id, Outlet::Kind kind, Outlet*& outlet) {
+  outlet = job().outlets.find(id);
+  if (outlet) return outlet->kind == kind ? 0 : need_progress("a file that is written in two ways");
+  struct stat status;
+  AHEAD_PASS(sys(SYS_fstat, fd, &status));
+  outlet = job().outlets.open(fd, kind, status);
+  return outlet ? 0 : need_progress("too many local files with held writes");
+}
+
+Output& hold(Output::Action action, Outlet* outlet, std::string_view data) {
+  Journal& journal = job().journal;
+  Output& output = journal.append<Output>(&actor(), data.size() + 1);
+  output.action = action;
+  output.outlet = outlet;
+  output.data()[data.copy(output.data(), data.size())] = '\0';
+  actor().note_effect(output);
+  actor().horizon = output.at;
+  if (outlet) outlet->last_use = output.at;
+  if (outlet && !S_ISREG(outlet->status.st_mode)) return output;
+  output.time = read_clock(CLOCK_REALTIME);
+  if (outlet) outlet->mark.affect(output);
+  if (!outlet || outlet->kind == Outlet::Kind::file) journal.last_local = output.at;
+  return output;
+}
+
+void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends, Description* through) {
+  for (size_t done = 0; done < bytes.size(); done += kMaxRecordData) {
+    const std::string_view part(bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData));
+    Output& output = hold(Output::Action::patch, &outlet, part);
+    output.patch = {.verb = Verb::write, .offset = offset + done, .length = part.size(), .data = output.data()};
+    output.appends = appends;
+    if (through) output.write_through(*through);
+    job().outlets.apply(output);
+  }
+}
+
+long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> bytes) {
+  const bool inherited = stream.kind == Descriptor::Kind::inherited;
+  FileId id = stream.id;
+  uint64_t room = UINT64_MAX;
+  if (inherited && !stream.may_write()) return -EBADF;
+  if (!inherited) {
+    struct stat status;
+    AHEAD_PASS(sys(SYS_fstat, fd, &status));
+    id = FileId::of(status);
+    room = room_in(fd, status);
+  }
+  if (bytes.size() > room) return -EWOULDBLOCK;
+  touch_pages(bytes);
+  return step([&]() -> long {
+    const Outlet* known = job().outlets.find(id);
+    if (job().outlets.is_broken(id) || (known && known->held_bytes > room - bytes.size())) return -EWOULDBLOCK;
+    Outlet* outlet;
+    AHEAD_PASS(find_outlet(fd, id, Outlet::Kind::stream, outlet));
+    outlet->inherited |= inherited;
+    hold_write(*outlet, bytes, 0, false, nullptr);
+    return bytes.size();
+  });
+}
+
+}  // namespace ahead

@@ -1,0 +1,28 @@
+// Files on local disk. A process with an open guess does not change them: its writes, creations and
+// removals are held in the journal, and only the job sees them until the supervisor carries them out.
+#pragma once
+
+#include "runtime/files/path.h"
+
+namespace ahead {
+
+// Sets `held`, and then `present` and `status`, if the name's creation or removal is held.
+long find_held_name(Target& target);
+// Brings a status up to date with held writes.
+long add_held_writes(struct stat& status);
+// Waits for the held names in a folder, so that the kernel can list it.
+long await_held_names(FileId folder);
+
+// These three return a descriptor. `flags` are open's.
+long open_local_file(Target& target, int flags);
+long create_local_file(Target& target, int flags, mode_t mode);
+long create_unnamed_local_file(Target& folder, int flags, mode_t mode);
+long remove_local_file(Target& target);
+
+long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset);
+// At `offset`, or else where the descriptor is.
+long write_local(int fd, Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset);
+long resize_local(int fd, const Descriptor& file, uint64_t size);
+long sync_local(int fd, const Descriptor& file);
+
+}  // namespace ahead

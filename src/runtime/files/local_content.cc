@@ -1,0 +1,134 @@
+#include <linux/fs.h>
+#include <sys/uio.h>
+
+#include "runtime/files/content.h"
+#include "runtime/files/held.h"
+#include "runtime/files/local.h"
+
+namespace ahead {
+namespace {
+
+// Part of a step. Leaves `outlet` null if nothing is held for the file.
+long observe_file(FileId id, Outlet*& outlet) {
+  outlet = job().outlets.find(id);
+  if (!outlet) return 0;
+  if (outlet->kind != Outlet::Kind::file) return need_progress("reading the job's own output");
+  return outlet->mark.observe(actor()) ? 0 : need_checkpoint();
+}
+
+bool must_hold(const Descriptor& file) { return !is_settled() || job().outlets.might_have(file.id); }
+
+void note_local_copy(const Descriptor& file) {
+  (file.is_temporary ? program().temp_horizon : actor().local_horizon) = actor().horizon;
+}
+
+long write_now(int fd, Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
+  const bool appends = file.flags() & O_APPEND;
+  uint64_t at = offset.value_or(0);
+  if (!offset) {
+    long claimed;
+    do {
+      if (!appends) AHEAD_PASS(get_offset(file, at));
+      if (!is_settled()) return kRestart;  // the offset itself depends on a guess
+      claimed = appends ? set_offset(file, Description::kAtEnd) : set_offset(file, at + bytes.size(), at);
+    } while (claimed == -EBUSY);
+    AHEAD_PASS(claimed);
+  }
+  AHEAD_PASS(settle("writing a local file"));
+  const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
+  const long written = sys(SYS_pwritev2, fd, &part, 1, at, 0, appends ? RWF_APPEND : 0);
+  if (!offset && !appends && static_cast<size_t>(written) != bytes.size()) {
+    completely([&] { return set_offset(file, at + std::max(written, 0L), at + bytes.size()); });
+  }
+  return written;
+}
+
+}  // namespace
+
+long add_held_writes(struct stat& status) {
+  if (!S_ISREG(status.st_mode) || !job().outlets.might_have(FileId::of(status))) return 0;
+  return step([&]() -> long {
+    Outlet* outlet = job().outlets.find(FileId::of(status));
+    // Programs ask for the status of their standard output to choose a buffer, and must not wait.
+    if (!outlet || outlet->kind == Outlet::Kind::stream) return 0;
+    AHEAD_PASS(observe_file(outlet->id, outlet));
+    status.st_size = outlet->status.st_size;
+    status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);
+    status.st_mtim = outlet->status.st_mtim;
+    status.st_nlink = std::max(status.st_nlink, outlet->status.st_nlink);
+    return 0;
+  });
+}
+
+long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset) {
+  constexpr long kNothingHeld = -ENODATA;
+  if (job().outlets.might_have(file.id)) {
+    bytes = bytes.first(std::min<size_t>(bytes.size(), kMiB));
+    touch_pages(bytes);
+    const long result = step([&]() -> long {
+      Outlet* outlet;
+      AHEAD_PASS(observe_file(file.id, outlet));
+      if (!outlet) return kNothingHeld;
+      const uint64_t size = outlet->status.st_size;
+      const std::span<char> part = bytes.first(std::min(bytes.size(), size - std::min(size, offset)));
+      const uint64_t saved = outlet->body.showing_through(offset, part.size(), outlet->saved_size);
+      const long got = saved ? sys(SYS_pread64, fd, part.data(), saved, offset) : 0;
+      AHEAD_PASS(got);
+      memset(part.data() + got, 0, part.size() - got);
+      outlet->body.lay_over(part, offset);
+      return part.size();
+    });
+    if (result != kNothingHeld) return result;
+  }
+  return sys(SYS_pread64, fd, bytes.data(), bytes.size(), offset);
+}
+
+long write_local(int fd, Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
+  AHEAD_PASS(await_verdict());
+  if (!must_hold(file)) return write_now(fd, file, bytes, offset);
+  const bool appends = file.flags() & O_APPEND;
+  Description* through = offset ? nullptr : file.shared;
+  const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
+  touch_pages(bytes);
+  AHEAD_PASS(step([&]() -> long {
+    if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
+    Outlet* outlet;
+    AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
+    hold_write(*outlet, bytes, start, appends, through);
+    note_local_copy(file);
+    return 0;
+  }));
+  if (!offset && !through) file.own.offset = appends ? Description::kAtEnd : start + bytes.size();
+  return bytes.size();
+}
+
+long resize_local(int fd, const Descriptor& file, uint64_t size) {
+  if (!must_hold(file)) {
+    AHEAD_PASS(settle("writing a local file"));
+    return sys(SYS_ftruncate, fd, size);
+  }
+  return step([&]() -> long {
+    Outlet* outlet;
+    AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
+    Output& output = hold(Output::Action::patch, outlet);
+    output.patch = {.verb = Verb::resize, .offset = size};
+    job().outlets.apply(output);
+    return 0;
+  });
+}
+
+long sync_local(int fd, const Descriptor& file) {
+  if (!must_hold(file)) return sys(SYS_fsync, fd);
+  if (!file.may_write()) {
+    AHEAD_PASS(settle_files("fsync"));
+    return sys(SYS_fsync, fd);
+  }
+  return step([&]() -> long {
+    Outlet* outlet;
+    AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
+    hold(Output::Action::sync, outlet);
+    return 0;
+  });
+}
+
+}  // namespace ahead

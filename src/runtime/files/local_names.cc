@@ -1,0 +1,185 @@
+#include <unistd.h>
+
+#include "runtime/files/held.h"
+#include "runtime/files/local.h"
+
+namespace ahead {
+namespace {
+
+// The kernel's descriptor never appends, so that the supervisor can write anywhere through it.
+constexpr int kOurFlags = O_CREAT | O_EXCL | O_TRUNC | O_APPEND;
+
+// The folder that a target's last name is in.
+struct Folder {
+  explicit Folder(const Target& target) {
+    path.assign({target.path, target.name.data()});
+    if (path.length == 0) path.assign(".");
+    error = sys(SYS_newfstatat, target.base, path.c_str(), &status, 0);
+  }
+
+  FileId id() const { return FileId::of(status); }
+
+  Path path;
+  struct stat status;
+  long error;
+};
+
+bool is_temporary(std::string_view absolute) {
+  return absolute.starts_with(job().settings.temp_folder.text()) && absolute.find("/../") == absolute.npos;
+}
+
+long install_file(OwnedFd& fd, const struct stat& status, int flags, bool temporary) {
+  return install(fd, {.kind = Descriptor::Kind::local,
+                      .cloexec = (flags & O_CLOEXEC) != 0,
+                      .is_folder = S_ISDIR(status.st_mode),
+                      .is_temporary = temporary,
+                      .own = {.flags = flags & ~(O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY)},
+                      .id = FileId::of(status)});
+}
+
+// A file whose creation is held has no name yet, but the supervisor has it open.
+long open_held(const Target& target, int flags) {
+  const FileId id = FileId::of(target.status);
+  const long theirs = step([&]() -> long {
+    const Outlet* outlet = job().outlets.find(id);
+    if (!outlet) return kRestart;
+    if (outlet->fd >= 0) return outlet->fd;
+    return need_progress("a new local file", job().outlets.arrivals);
+  });
+  AHEAD_PASS(theirs);
+  Path path;
+  const Decimal supervisor(job().settings.supervisor), number(theirs);
+  for (const std::string_view part : {std::string_view("/proc/"), {supervisor}, {"/fd/"}, {number}}) path.append(part);
+  // The supervisor may have closed it since, and used the number again.
+  OwnedFd opened(sys(SYS_open, path.c_str(), (flags & ~O_NOFOLLOW) | O_NONBLOCK | O_NOCTTY));
+  struct stat status;
+  if (opened.get() >= 0) {
+    return sys(SYS_fstat, opened.get(), &status) == 0 && FileId::of(status) == id ? opened.keep() : kRestart;
+  }
+  const Turn turn;
+  return job().outlets.find(id) ? opened.get() : kRestart;
+}
+
+long create_now(Target& target, int flags, mode_t mode, bool temporary) {
+  AHEAD_PASS(settle_files(flags & O_EXCL ? "an exclusive create on local disk" : "creating a local file"));
+  OwnedFd opened(sys(SYS_openat, target.base, target.path, flags & ~O_APPEND, mode));
+  AHEAD_PASS(opened.get());
+  AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
+  return install_file(opened, target.status, flags, temporary);
+}
+
+// Part of a step: kRestart unless the name is still present, or still absent.
+long confirm_name(const Target& target, const Folder& folder) {
+  if (LocalName* name = job().outlets.find(folder.id(), target.name)) {
+    if ((name->file != nullptr) != target.present) return kRestart;
+    return name->mark.observe(actor()) ? 0 : need_checkpoint();
+  }
+  if (job().journal.released == target.released && !target.held) return 0;
+  struct stat status;
+  const long found = sys(SYS_newfstatat, target.base, target.path, &status, AT_SYMLINK_NOFOLLOW);
+  return (found == 0) == target.present ? 0 : kRestart;
+}
+
+}  // namespace
+
+[[gnu::noinline]] long find_held_name(Target& target) {
+  const Folder folder(target);
+  if (folder.error) return 0;
+  return step([&]() -> long {
+    LocalName* name = job().outlets.find(folder.id(), target.name);
+    if (!name) return 0;
+    if (!name->mark.observe(actor())) return need_checkpoint();
+    target.held = true;
+    target.present = name->file != nullptr;
+    if (target.present) target.status = name->file->status;
+    return 0;
+  });
+}
+
+long await_held_names(FileId folder) {
+  if (job().journal.last_local <= job().journal.released) return 0;
+  Position last;
+  {
+    const Turn turn;
+    last = job().outlets.last_naming_in(folder);
+  }
+  return last ? settle("listing a local folder with held names", last) : 0;
+}
+
+long open_local_file(Target& target, int flags) {
+  const int real_flags = (flags & ~kOurFlags) | (target.kernel_follows ? 0 : O_NOFOLLOW);
+  OwnedFd opened(target.held ? open_held(target, real_flags) : sys(SYS_openat, target.base, target.path, real_flags));
+  AHEAD_PASS(opened.get());
+  // What we looked at may have been replaced since, which matters only if we hold writes for it.
+  if (!target.held && (flags & O_ACCMODE) != O_RDONLY) AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
+  if (flags & O_TRUNC && (flags & O_ACCMODE) != O_RDONLY && S_ISREG(target.status.st_mode)) {
+    // A temporary file is often made by one process and truncated by the next, which need not count.
+    if (target.held) AHEAD_PASS(add_held_writes(target.status));
+    if (!target.held || target.status.st_size > 0) {
+      AHEAD_PASS(resize_local(opened.get(), {.id = FileId::of(target.status)}, 0));
+    }
+  }
+  AHEAD_PASS(await_verdict());
+  return install_file(opened, target.status, flags, is_temporary(target.path));
+}
+
+long create_local_file(Target& target, int flags, mode_t mode) {
+  if (!target.has_plain_name()) return -EISDIR;
+  Path absolute;
+  AHEAD_PASS(absolute_local_path(target.base, target.path, absolute));
+  // Nothing can confirm that an exclusive create will succeed, except where only the job makes names.
+  // There the table of held names decides who was first, so every creation goes through it.
+  const bool temporary = is_temporary(absolute.text());
+  const bool waits = !temporary && (flags & O_EXCL || (is_settled() && !target.held));
+  if (waits) return create_now(target, flags, mode, temporary);
+
+  const Folder folder(target);
+  AHEAD_PASS(folder.error);
+  OwnedFd unnamed(sys(SYS_openat, target.base, folder.path.c_str(), O_TMPFILE | O_RDWR | (flags & O_CLOEXEC), mode));
+  if (unnamed.get() == -EOPNOTSUPP) return create_now(target, flags, mode, temporary);
+  AHEAD_PASS(unnamed.get());
+  AHEAD_PASS(sys(SYS_fstat, unnamed.get(), &target.status));
+  AHEAD_PASS(step([&]() -> long {
+    AHEAD_PASS(confirm_name(target, folder));
+    Outlet* outlet;
+    AHEAD_PASS(find_outlet(unnamed.get(), FileId::of(target.status), Outlet::Kind::file, outlet));
+    outlet->status.st_nlink = 1;
+    Output& output = hold(Output::Action::create, outlet, absolute.text());
+    output.open_flags = flags;
+    job().outlets.name(output, folder.id(), target.name);
+    return 0;
+  }));
+  AHEAD_PASS(await_verdict());
+  return install_file(unnamed, target.status, flags, temporary);
+}
+
+long create_unnamed_local_file(Target& folder, int flags, mode_t mode) {
+  AHEAD_PASS(await_verdict());
+  OwnedFd opened(sys(SYS_openat, folder.base, folder.path, flags & ~O_APPEND, mode));
+  AHEAD_PASS(opened.get());
+  AHEAD_PASS(sys(SYS_fstat, opened.get(), &folder.status));
+  return install_file(opened, folder.status, flags, true);
+}
+
+long remove_local_file(Target& target) {
+  const Folder folder(target);
+  const Identity& user = job().settings.user;
+  const bool sure_to_succeed =
+      !folder.error && target.has_plain_name() && !S_ISLNK(target.status.st_mode) &&
+      (!(folder.status.st_mode & S_ISVTX) || target.status.st_uid == user.uid) &&
+      sys(SYS_faccessat, target.base, folder.path.c_str(), W_OK | X_OK) == 0;
+  if (!sure_to_succeed || (is_settled() && !target.held)) {
+    AHEAD_PASS(sure_to_succeed ? settle("unlink") : settle_files("unlink"));
+    job().plain_folders_generation += S_ISLNK(target.status.st_mode);
+    return sys(SYS_unlinkat, target.base, target.path, 0);
+  }
+  Path absolute;
+  AHEAD_PASS(absolute_local_path(target.base, target.path, absolute));
+  return step([&]() -> long {
+    AHEAD_PASS(confirm_name(target, folder));
+    job().outlets.name(hold(Output::Action::remove, nullptr, absolute.text()), folder.id(), target.name);
+    return 0;
+  });
+}
+
+}  // namespace ahead

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "runtime/files/path.h"
+
+namespace ahead {
+
+// One resolution of a path. Each part goes as far as it can, and returns 0 at the end, an error, or
+// kGoOn once it has said where to go on from. `rest_` always ends in a zero byte.
+class Walk {
+ public:
+  Walk(Target& target, Follow follow) : target_(target), follow_(follow == Follow::yes), follow_before_slash_(follow != Follow::never) {}
+
+  long run(int base, std::string_view path);
+
+ private:
+  static constexpr long kGoOn = 1;
+
+  // walk.cc
+  long in_share();
+  long look_up(Inode& folder, std::string_view name);
+  long follow_link(const Inode& link);
+  // Goes on with these parts joined, which may lie in the current path.
+  long go_on(std::initializer_list<std::string_view> parts);
+  long start_at(int base);
+
+  // walk_local.cc
+  long on_disk();
+  long inspect_folders();
+  long examine(std::string_view folder);
+  long follow_local_link(std::string_view folder);
+
+  // walk_proc.cc
+  long in_proc();
+  long in_own_proc(std::string_view path);
+  long leave_to_kernel();
+
+  Target& target_;
+  const bool follow_;
+  const bool follow_before_slash_;
+  std::string_view rest_;
+  Ino folder_{};  // where a relative path starts: this folder of the share, or else `base_`
+  int base_ = AT_FDCWD;
+  int links_ = 0;
+  int buffer_ = 0;
+};
+
+}  // namespace ahead

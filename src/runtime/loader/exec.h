@@ -1,0 +1,21 @@
+// Every execve becomes an execve of the runtime, which then maps the real program. Whatever could
+// make the call fail is found out first, since the loader has nobody to return an error to.
+#pragma once
+
+#include "runtime/core/turn.h"
+
+namespace ahead {
+
+long sys_execveat(int base, const char* path, const char* const* arguments, const char* const* environment, int flags);
+
+// What the old program leaves for the new one's runtime.
+struct Launch {
+  int program_fd;
+  uint64_t signal_mask;
+  Path name;  // as execve was given it
+};
+
+// Restores the Program. False in the job's first process, which has been left nothing.
+bool receive_handoff(Launch& launch);
+
+}  // namespace ahead

@@ -1,0 +1,112 @@
+#include "runtime/loader/first.h"
+
+#include <dirent.h>
+
+#include "runtime/calls/open.h"
+#include "runtime/calls/status.h"
+#include "runtime/core/checkpoint.h"
+#include "runtime/table/table.h"
+
+namespace ahead {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+// As in `ahead run make > log`. Left to the mount, each fstat of it would take a round trip.
+void adopt_shared_output(int fd, Descriptor& adopted) {
+  adopted.kind = Kind::share;
+  adopted.ino = Ino{adopted.id.inode};
+  adopted.own.offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
+  sys(SYS_dup3, kPlaceholderFd, fd, 0);
+  const Turn turn;
+  for (int other = 0; other < fd && !adopted.shared; other++) {
+    if (descriptor(other).ino == adopted.ino) adopted.shared = descriptor(other).shared;
+  }
+  share_description(adopted);
+}
+
+void adopt(int fd) {
+  struct statx status;
+  if (sys(SYS_statx, fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) < 0) return;
+  const auto device = [](uint64_t major, uint64_t minor) { return (minor & 0xff) | major << 8 | (minor & ~0xff) << 12; };
+  const struct stat brief{.st_mode = status.stx_mode, .st_rdev = device(status.stx_rdev_major, status.stx_rdev_minor)};
+  Descriptor adopted{.kind = kind_of(brief) == Kind::harmless ? Kind::harmless : Kind::inherited,
+                     .own = {.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL))},
+                     .id = {device(status.stx_dev_major, status.stx_dev_minor), status.stx_ino}};
+  if (adopted.id.device == job().settings.device && S_ISREG(status.stx_mode) && adopted.may_write()) {
+    adopt_shared_output(fd, adopted);
+  }
+  OwnedFd kept(fd);
+  install(kept, adopted);
+}
+
+void adopt_descriptors() {
+  const OwnedFd list(sys(SYS_open, "/proc/self/fd", O_RDONLY | O_DIRECTORY));
+  alignas(dirent64) char buffer[4096];
+  for (long got; (got = sys(SYS_getdents64, list.get(), buffer, sizeof buffer)) > 0;) {
+    for (long at = 0; at < got;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer + at);
+      at += entry->d_reclen;
+      const int fd = static_cast<int>(parse_decimal(entry->d_name).value_or(list.get()));
+      if (fd != list.get() && !is_hidden(fd)) adopt(fd);
+    }
+  }
+}
+
+std::string_view search_path(const char** environment) {
+  for (; *environment; environment++) {
+    const std::string_view entry = *environment;
+    if (entry.starts_with("PATH=")) return entry.substr(5);
+  }
+  return "/usr/local/bin:/usr/bin:/bin";
+}
+
+long execute(const char* path, const InitialStack& stack) {
+  const auto run = [&](const char* file, const char** arguments) {
+    return completely([&] { return sys_execveat(AT_FDCWD, file, arguments, stack.environment, 0); });
+  };
+  const long error = run(path, stack.arguments + 1);
+  if (error != -ENOEXEC) return error;
+  stack.arguments[1] = path;  // a script without "#!"
+  return run(stack.arguments[0] = "/bin/sh", stack.arguments);
+}
+
+// As execvp does.
+long search_and_execute(const char* command, const InitialStack& stack) {
+  if (std::string_view(command).find('/') != std::string_view::npos) return execute(command, stack);
+  long error = -ENOENT;
+  for (std::string_view folders = search_path(stack.environment);;) {
+    const std::string_view folder = folders.substr(0, folders.find(':'));
+    Path path;
+    if (path.assign(folder.empty() ? "." : folder) && path.append("/") && path.append(command)) {
+      const long result = execute(path.c_str(), stack);
+      if (result != -ENOENT && result != -ENOTDIR) error = result;
+    }
+    if (folder.size() == folders.size()) return error;
+    folders.remove_prefix(folder.size() + 1);
+  }
+}
+
+}  // namespace
+
+void start_first_program(const InitialStack& stack) {
+  Program& mine = program();
+  mine.umask = static_cast<mode_t>(sys(SYS_umask, 0));
+  sys(SYS_umask, mine.umask);
+  adopt_descriptors();
+  if (install_filter() < 0) die("this kernel does not allow seccomp filters; use `ahead run --wait`");
+  checkpoint_in_advance(true);
+
+  Path cwd;
+  absolute_local_path(AT_FDCWD, "", cwd);
+  if (completely([&] { return sys_chdir(cwd.c_str()); }) < 0) die("the current folder is gone from the share");
+  sys(SYS_chdir, "/");
+
+  const char* command = stack.arguments[1];
+  const long error = search_and_execute(command, stack);
+  complain(command, error == -ENOENT ? ": command not found" : error == -EACCES ? ": permission denied" : ": cannot be run");
+  sys(SYS_exit_group, error == -ENOENT ? 127 : 126);
+  __builtin_unreachable();
+}
+
+}  // namespace ahead

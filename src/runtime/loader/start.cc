@@ -1,0 +1,59 @@
+// Where the runtime starts, in place of every program of a job.
+#include <sys/mman.h>
+
+#include "runtime/core/checkpoint.h"
+#include "runtime/core/signals.h"
+#include "runtime/loader/first.h"
+#include "runtime/loader/load.h"
+#include "runtime/table/table.h"
+
+namespace ahead {
+namespace {
+
+Program& first_program() {
+  // Zeros are a valid Program, and untouched ones cost nothing.
+  alignas(Program) static char memory[sizeof(Program)];
+  return *reinterpret_cast<Program*>(memory);
+}
+
+bool attach_to_job(Program& mine) {
+  const long shared = sys(SYS_mmap, kJobAddress, kJobBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED_NOREPLACE, kJobFd, 0);
+  if (shared < 0) return false;
+  const long index = sys(SYS_mmap, kJobAddress + kJobBytes, job().settings.index_bytes, PROT_READ, MAP_SHARED | MAP_FIXED_NOREPLACE, kIndexFd, 0);
+  mine.cache = CacheView(reinterpret_cast<void*>(index));
+  return index >= 0;
+}
+
+[[noreturn]] void run_alone(const InitialStack& stack) {
+  if (stack.top[0] == 2 && std::string_view(stack.arguments[1]) == "--list-calls") {
+    print_table();
+    sys(SYS_exit_group, 0);
+  }
+  constexpr std::string_view kWhy =
+      "ahead-runtime: cannot map the job's memory. Only `ahead run` starts this program, and it needs 4 GiB of address space.\n";
+  sys(SYS_write, 2, kWhy.data(), kWhy.size());
+  sys(SYS_exit_group, 126);
+  __builtin_unreachable();
+}
+
+}  // namespace
+
+extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
+  const InitialStack stack(top);
+  Program& mine = first_program();
+  if (!attach_to_job(mine)) run_alone(stack);
+  begin_first_thread(mine);
+  mine.real_pid = thread().real_tid = static_cast<pid_t>(sys(SYS_getpid));
+  Launch launch;
+  const bool continues = receive_handoff(launch);
+  thread().tid = process().pid;
+  take_over_signals();
+  Frame frame{.mask = continues ? launch.signal_mask : real_mask(job().settings.signal_mask)};
+  enter_runtime(frame);
+  if (!continues) start_first_program(stack);
+  // This clone is tiny, and serves until the program has an effect that others can see.
+  checkpoint_in_advance(true);
+  load_and_enter(launch, stack);
+}
+
+}  // namespace ahead

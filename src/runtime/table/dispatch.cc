@@ -1,0 +1,118 @@
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+
+#include "runtime/calls/pass.h"
+#include "runtime/core/signals.h"
+#include "runtime/table/table.h"
+
+extern "C" const char __executable_start[];
+
+namespace ahead {
+namespace {
+
+using enum Rule::Treatment;
+
+constexpr long kFirstX32Call = 0x4000'0000;
+
+long follow_rule(const Words& call) {
+  if (call.number == kInsideJobCall) return 0;
+  const Rule* rule = rule_for(call.number);
+  if (!rule) return call.number >= kFirstX32Call ? -ENOSYS : pass(call, "", "another system call");
+  if (rule->handle) return rule->handle(call);
+  if (rule->treatment == refused) return -ENOSYS;
+  return rule->treatment == waits ? pass(call, rule->roles, rule->name) : pass_at_once(call, rule->roles);
+}
+
+class Filter {
+ public:
+  void load(size_t offset) { add(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(offset))); }
+  void keep_bits(uint32_t bits) { add(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, bits)); }
+  void give(uint32_t action) { add(BPF_STMT(BPF_RET | BPF_K, action)); }
+  // The next `count` instructions run only if what was loaded is, or is not, `value`.
+  void when(uint32_t value, uint8_t count) { add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, count)); }
+  void unless(uint32_t value, uint8_t count) { add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, count, 0)); }
+
+  long install() {
+    const sock_fprog whole{count_, instructions_};
+    AHEAD_PASS(sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+    return sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &whole);
+  }
+
+ private:
+  void add(sock_filter instruction) { instructions_[count_++] = instruction; }
+
+  sock_filter instructions_[512];
+  unsigned short count_ = 0;
+};
+
+}  // namespace
+
+long dispatch(const Words& call) {
+  const long result = follow_rule(call);
+  return await_verdict() < 0 ? kRestart : result;
+}
+
+extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
+  enter_runtime(*frame);
+  Frame& given = *frame;
+  const long number = given[REG_RAX];
+  const long result = dispatch({number, {given[REG_RDI], given[REG_RSI], given[REG_RDX], given[REG_R10], given[REG_R8], given[REG_R9]}});
+  Frame& returning = *thread().frame;
+  returning[REG_RAX] = result == kRestart ? number : result;
+  if (result == kRestart) returning[REG_RIP] -= 2;
+  leave_runtime();
+  return &returning;
+}
+
+long install_filter() {
+  Filter filter;
+  filter.load(offsetof(seccomp_data, arch));
+  filter.unless(AUDIT_ARCH_X86_64, 1);
+  filter.give(SECCOMP_RET_ERRNO | ENOSYS);
+  // The number comes first, so that the kernel can remember what is always allowed.
+  filter.load(offsetof(seccomp_data, nr));
+  for (const Rule& rule : all_rules()) {
+    if (rule.treatment != untrapped) continue;
+    filter.when(rule.number, 1);
+    filter.give(SECCOMP_RET_ALLOW);
+  }
+  filter.when(SYS_madvise, 3);
+  filter.load(offsetof(seccomp_data, args[2]));
+  filter.unless(MADV_DONTFORK, 1);
+  filter.give(SECCOMP_RET_ALLOW);
+  filter.when(SYS_mmap, 4);
+  filter.load(offsetof(seccomp_data, args[3]));
+  filter.keep_bits(MAP_ANONYMOUS | MAP_SHARED);
+  filter.when(MAP_ANONYMOUS, 1);
+  filter.give(SECCOMP_RET_ALLOW);
+
+  // The runtime's own calls come from its first mebibyte.
+  const auto start = reinterpret_cast<uint64_t>(__executable_start);
+  filter.load(offsetof(seccomp_data, instruction_pointer) + 4);
+  filter.when(start >> 32, 4);
+  filter.load(offsetof(seccomp_data, instruction_pointer));
+  filter.keep_bits(~uint32_t{kMiB - 1});
+  filter.when(static_cast<uint32_t>(start), 1);
+  filter.give(SECCOMP_RET_ALLOW);
+  filter.give(SECCOMP_RET_TRAP);
+  return filter.install();
+}
+
+void print_table() {
+  constexpr std::pair<Rule::Treatment, std::string_view> kRows[] = {
+      {untrapped, "harmless, not trapped"}, {harmless, "harmless"}, {undoable, "undoable"}, {waits, "waits"}, {refused, "refused"}};
+  for (const auto& [treatment, title] : kRows) {
+    Path row;
+    row.assign("| "), row.append(title), row.append(" |");
+    for (const Rule& rule : all_rules()) {
+      if (rule.treatment == treatment) row.append(" `"), row.append(rule.name), row.append("`");
+    }
+    row.append(" |\n");
+    sys(SYS_write, 1, row.bytes, row.length);
+  }
+}
+
+}  // namespace ahead
