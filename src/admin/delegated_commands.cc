@@ -9,6 +9,9 @@ std::vector<Command> delegated_commands() {
       {"--wait", "Turn speculation off: every call waits for the server"},
       {"--max-undo SIZE", "Cap the job's unconfirmed state"},
       {"--stats FILE", "Write the job's figures as JSON when it ends"},
+      {"--explain", "End by saying where the time went, and what caused each rollback"},
+      {"--trace FILE", "Write a timeline that Perfetto opens"},
+      {"--chaos PERCENT", "For tests: fail this share of guesses on purpose"},
   };
   std::vector<Parameter> run = job;
   run.push_back({"COMMAND...", "The program and its arguments, after --"});

@@ -6,6 +6,7 @@
 
 #include "base/program.h"
 #include "base/result.h"
+#include "cli/run.h"
 
 namespace ahead {
 namespace {
@@ -23,6 +24,9 @@ int become(std::string_view program, char** argv) {
 
 int main(int argc, char** argv) {
   const std::string_view command = argc > 1 ? argv[1] : "";
+  if (command == "run" || command == "shell") {
+    if (const auto status = ahead::run_command(command, {argv + 2, argv + argc})) return *status;
+  }
   if (command == "server") return ahead::become("ahead-server", argv + 1);
   if (command == "client") return ahead::become("ahead-client", argv + 1);
   return ahead::become("ahead-admin", argv);

@@ -17,7 +17,8 @@ void Body::lay_over(std::span<char> bytes, uint64_t offset) const {
   const uint64_t end = offset + bytes.size();
   for (const Patch& patch : *this) {
     const uint64_t from = std::max(offset, patch.offset);
-    const uint64_t to = patch.verb == Verb::resize ? end : std::min(end, patch.offset + patch.length);
+    const uint64_t to =
+        patch.verb == Verb::resize ? end : std::min(end, patch.offset + patch.length);
     if (from >= to) continue;
     if (patch.verb == Verb::write) {
       memcpy(&bytes[from - offset], patch.data + (from - patch.offset), to - from);

@@ -71,6 +71,12 @@ class Table {
     return find(key, [](const T&) { return true; });
   }
 
+  void for_each(auto visit) const {
+    for (const auto& bucket : buckets_) {
+      for (T* item = bucket; item; item = (item->*entry).next) visit(*item);
+    }
+  }
+
   void add(Key key, T& item) {
     auto& bucket = buckets_[key % kBuckets];
     item.*entry = {key, bucket.load(std::memory_order_relaxed)};

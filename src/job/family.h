@@ -7,8 +7,9 @@ namespace ahead {
 
 struct Birth;
 
-// The kernel names a process group by its leader's real pid, and the program by the pid that it knows.
-// They differ for a leader that was rolled back before it made the group. The newest such are kept.
+// The kernel names a process group by its leader's real pid, and the program by the pid that it
+// knows. They differ for a leader that was rolled back before it made the group. The newest such
+// are kept.
 class GroupNames {
  public:
   void add(pid_t known, pid_t real) { names_[count_++ % std::size(names_)] = {known, real}; }
@@ -37,7 +38,8 @@ class Processes {
   Process& bear(Process& parent, Process& actor);
   // The kernel would not make it.
   void stillborn(Process& child);
-  // Gives a newborn its pid, once the kernel has written its real one. Parent and child both call it.
+  // Gives a newborn its pid, once the kernel has written its real one. Parent and child both call
+  // it.
   void name(Process& newborn);
   void set_real_pid(Process& process, pid_t real_pid);
   // A vfork child stops borrowing its parent's memory and place in the journal.
@@ -55,6 +57,7 @@ class Processes {
   void undo_exit(Process& process);
   void undo_reap(Process& child);
 
+  void for_each(auto visit) const { by_pid_.for_each(visit); }
   uint32_t count() const { return count_; }
 
   GroupNames groups;

@@ -26,7 +26,7 @@ inline constexpr int kPlaceholderFd = 1018;  // duplicated for each open file of
 inline constexpr int kFirstSegmentFd = 1019, kHiddenFdEnd = 1024;
 
 // Signals that the program cannot have.
-inline constexpr int kPokeSignal = 63;   // ends a poll, or resumes a checkpoint
+inline constexpr int kPokeSignal = 63;    // ends a poll, or resumes a checkpoint
 inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint
 
 // A system call that only the runtime knows, and answers with 0.
@@ -57,8 +57,8 @@ struct Settings {
   uint64_t max_undo;
   uint64_t index_bytes;
   uint64_t signal_mask;  // for the first program
-  dev_t device;        // of the mount
-  Path temp_folder;    // private to the job, with a final slash
+  dev_t device;          // of the mount
+  Path temp_folder;      // private to the job, with a final slash
   Path mount;
   Path segments;
 };
@@ -99,6 +99,7 @@ struct Job {
 
   Settings settings;
   alignas(64) Mutex lock;
+  std::atomic<int> waking;  // how many have left the lock with wake-ups to send
   Wakeups wakeups;
   Journal journal;
   Heap heap;

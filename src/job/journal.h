@@ -85,10 +85,10 @@ class Journal {
     if (published_.load(std::memory_order_relaxed) != tail_) published_ = tail_;
   }
 
-  Position last_change = 0;     // of the share
-  Position last_local = 0;      // of a local file
+  Position last_change = 0;  // of the share
+  Position last_local = 0;   // of a local file
   Position last_rollback = 0;
-  Bell progress;                // rings when either of the next two rises
+  Bell progress;  // rings when either of the next two rises
   alignas(64) std::atomic<Position> confirmed;
   std::atomic<Position> released;
 
@@ -101,7 +101,7 @@ class Journal {
   std::atomic<Position> published_;
   alignas(64) Position tail_;
   Position last_cut_;
-  Urgency urgency_;
+  std::atomic<Urgency> urgency_;
   uint64_t bytes_;
   uint64_t uncut_bytes_;
   Record* oldest_;  // the last cut to be released

@@ -37,6 +37,8 @@ void Mutex::release() {
   if (word_.exchange(0) & kContended) sys(SYS_futex, &word_, FUTEX_WAKE, 1);
 }
 
+void Mutex::wake_everybody() { wake_all(&word_); }
+
 void Bell::ring() {
   if (!heard_) return;
   heard_ = false;
@@ -71,8 +73,19 @@ void unlock_job() {
   const Wakeups due = pending;
   pending.futex_count = pending.thread_count = 0;
   pending.supervisor = false;
+  shared.waking++;
   shared.lock.release();
   due.send();
+  shared.waking--;
+}
+
+void await_wakeups() {
+  // The sender may have been stopped or killed from outside.
+  const Time deadline = read_clock() + 200 * kMillisecond;
+  while (job().waking > 0) {
+    sys(SYS_sched_yield);
+    if (read_clock() > deadline) job().waking = 0;
+  }
 }
 
 }  // namespace ahead

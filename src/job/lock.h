@@ -18,10 +18,12 @@ class Mutex {
   // False if it is still taken after `patience`.
   bool acquire(pid_t me, Time patience);
   void acquire(pid_t me) {
-    while (!acquire(me, 3600 * kSecond)) {
+    while (!acquire(me, kSecond)) {
     }
   }
   void release();
+  // After a waiter has been killed, perhaps just when its turn had come.
+  void wake_everybody();
   pid_t holder() const { return static_cast<pid_t>(word_ & ~kContended); }
 
  private:
@@ -69,5 +71,7 @@ struct Wakeups {
 
 // Releases the job's lock, and sends the wake-ups.
 void unlock_job();
+// Before killing a process: it may still owe some. Needs the lock.
+void await_wakeups();
 
 }  // namespace ahead

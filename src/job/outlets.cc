@@ -25,6 +25,12 @@ Position Outlets::last_naming_in(FileId folder) const {
   return last;
 }
 
+uint64_t Outlets::held_bytes() const {
+  uint64_t bytes = 0;
+  for (const Outlet& outlet : all_) bytes += outlet.held_bytes;
+  return bytes;
+}
+
 Outlet* Outlets::open(int fd, Outlet::Kind kind, const struct stat& status) {
   if (count_ == kMaxOutlets) return nullptr;
   Outlet& outlet = job().heap.make<Outlet>();

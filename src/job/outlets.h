@@ -64,6 +64,8 @@ class Outlets {
   // The last held creation or removal in a folder, or 0.
   Position last_naming_in(FileId folder) const;
 
+  uint64_t held_bytes() const;
+
   // Sends `fd` to the supervisor. Null if there is no room just now.
   Outlet* open(int fd, Outlet::Kind kind, const struct stat& status);
   void apply(Output& output);

@@ -16,8 +16,9 @@ void stamp(Mark& mark, Change& change) {
 }  // namespace
 
 Overlay::Name* Overlay::find(Ino folder, std::string_view text) const {
-  return names_.find(key_of(folder, text),
-                     [&](const Name& name) { return name.folder == folder && name.text() == text; });
+  return names_.find(key_of(folder, text), [&](const Name& name) {
+    return name.folder == folder && name.text() == text;
+  });
 }
 
 Overlay::Node& Overlay::add(Ino ino) {

@@ -22,6 +22,7 @@ void Process::seal() { seen_at = job().journal.tail(); }
 void Process::depend_through(Position position) {
   horizon = std::max(horizon, position);
   has_own_dependencies = true;
+  checkpoint->last_dependency = std::max(checkpoint->last_dependency, position);
 }
 
 void Process::note_effect(const Record& record) {
@@ -30,8 +31,9 @@ void Process::note_effect(const Record& record) {
 
 void Process::buffer_guess(const Guess& guess, Position after, bool from_overlay) {
   const uint32_t end = buffered.load(std::memory_order_relaxed);
-  auto* entry = new (buffer + end) BufferedGuess{
-      after, guess.ino, guess.value, guess.aspect, from_overlay, static_cast<uint8_t>(guess.name.size())};
+  auto* entry = new (buffer + end)
+      BufferedGuess{after,        guess.ino,    guess.value,
+                    guess.aspect, from_overlay, static_cast<uint8_t>(guess.name.size())};
   std::copy(guess.name.begin(), guess.name.end(), entry->name());
   buffered = end + entry->bytes();
 }
@@ -46,9 +48,9 @@ void Process::guess(const Guess& guess, bool from_overlay) {
     job().processes.guessing = this;
     guessing_since = last_record = journal.tick();
     guessing = true;
-    depend_through(guessing_since);
     journal.ask_for_cut(Journal::Urgency::due);
   }
+  depend_through(std::max(guessing_since, checkpoint->at));
   buffer_guess(guess, journal.tail(), from_overlay);
 }
 
@@ -75,9 +77,14 @@ void Process::flush_guesses() {
 }
 
 Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
-  if (checkpoint) checkpoint->horizon = horizon;
   Checkpoint& added = job().heap.make<Checkpoint>();
-  added = {.earlier = checkpoint, .process = this, .kind = kind, .at = job().journal.tick(), .cost = cost};
+  added = {.earlier = checkpoint,
+           .process = this,
+           .kind = kind,
+           .at = job().journal.tick(),
+           .cost = cost};
+  // Guesses that take no lock do not announce themselves.
+  if (guessing) added.last_dependency = added.at;
   checkpoint = &added;
   first_effect = 0;
   checkpoints_taken++;

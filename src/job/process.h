@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "job/mark.h"
+#include "job/statistics.h"
 
 namespace ahead {
 
@@ -22,8 +23,8 @@ struct Checkpoint {
   Kind kind{};
   pid_t pid = 0;  // of the clone; the kernel writes it
   Position at = 0;
-  Position horizon = 0;  // the process's, when a later checkpoint took over
-  Time taken = 0;
+  Position last_dependency = 0;  // the last that could send the process back here
+  Time noticed = 0;              // by the supervisor
   uint64_t cost = 0;
   uint64_t signals_taken = 0;  // from outside since then, to be delivered again
   bool holds_outside = false;  // others can tell when its descriptors close
@@ -44,6 +45,7 @@ struct BufferedGuess {
   uint8_t name_length;
 
   static constexpr size_t bytes_for(size_t name) { return (kFixedBytes + name + 7) & ~size_t{7}; }
+  bool undone() const { return ino == Ino::none; }
   size_t bytes() const { return bytes_for(name_length); }
   char* name() { return reinterpret_cast<char*>(this) + kFixedBytes; }
   Guess guess() { return {aspect, ino, {name(), name_length}, value}; }
@@ -58,7 +60,8 @@ struct Process {
   // True while something that it has learned or done may yet be undone.
   bool speculative() const;
   // A checkpoint serves until one of the effects made since is seen by another process or goes
-  // into a batch. Until then the effects can be undone along with a later guess, and nobody can tell.
+  // into a batch. Until then the effects can be undone along with a later guess, and nobody can
+  // tell.
   bool may_guess() const;
   // True if it can be rolled back only when `other` is.
   bool shares_fate_of(const Process& other) const;
@@ -68,8 +71,8 @@ struct Process {
 
   // Needs may_guess().
   void guess(const Guess& guess, bool from_overlay);
-  // The common case, for the process itself. False if it takes the lock after all; `raced` then says
-  // that a cut came in between, and that keep_or_retract_guess() must decide.
+  // The common case, for the process itself. False if it takes the lock after all; `raced` then
+  // says that a cut came in between, and that keep_or_retract_guess() must decide.
   bool guess_without_lock(const Guess& guess, Position after, bool& raced);
   bool keep_or_retract_guess();
   void flush_guesses();
@@ -115,6 +118,7 @@ struct Process {
   uint32_t checkpoints_taken = 0;
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
+  std::atomic<const Waits::Reason*> waiting_for = nullptr;
 
   // Guesses gather here until the next cut, so that most take no lock.
   std::atomic<bool> guessing = false;

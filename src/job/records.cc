@@ -35,7 +35,8 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
 
   const std::string_view data = change.mutation.data;
   if (mutation.verb == Verb::write || (mutation.verb == Verb::create && !data.empty())) {
-    change.patch = {.verb = Verb::write, .offset = mutation.offset, .length = data.size(), .data = data.data()};
+    change.patch = {
+        .verb = Verb::write, .offset = mutation.offset, .length = data.size(), .data = data.data()};
   } else if (mutation.changes_bytes()) {
     change.patch = {.verb = mutation.verb, .offset = mutation.offset, .length = mutation.length};
   }

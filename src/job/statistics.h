@@ -14,8 +14,7 @@ class Waits {
   struct Reason {
     std::atomic<Key> key;
     std::atomic<Time> total;
-    std::atomic<int> waiting;  // how many do so now
-    char name[44];
+    char name[48];
   };
 
   // Reasons are few, and spelled out in the runtime.

@@ -13,6 +13,7 @@ class DaemonSocket {
   Status send(const ToDaemon& message);
   // A JobRefused comes as an error.
   Result<ToJob> receive();
+  int fd() const { return socket_.get(); }
 
  private:
   explicit DaemonSocket(Fd socket) : socket_(std::move(socket)) {}

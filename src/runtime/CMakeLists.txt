@@ -12,5 +12,6 @@ target_compile_options(ahead-runtime PRIVATE ${freestanding})
 set_source_files_properties(core/libc.cc PROPERTIES COMPILE_OPTIONS "-fno-lto;-ffreestanding")
 target_link_options(ahead-runtime PRIVATE
     -O2 -flto=auto -fPIE -fno-sanitize=all -nostdlib -static -fuse-ld=bfd
-    LINKER:-Ttext-segment=0x550100000000,--no-relax,--gc-sections
+    LINKER:-Ttext-segment=0x550400000000,--no-relax,--gc-sections
     LINKER:-z,noseparate-code,-z,norelro,-z,noexecstack)
+target_link_libraries(ahead-runtime gcc)

@@ -19,7 +19,9 @@ Mutation setting(const Target& target, uint32_t flags) {
 // A time too far off to count in nanoseconds becomes the nearest that is not.
 Time clamped(const timespec& time) {
   constexpr Time kLimit = INT64_MAX / kSecond - 1;
-  return time.tv_nsec == UTIME_NOW ? share_time() : std::clamp(time.tv_sec, -kLimit, kLimit) * kSecond + time.tv_nsec;
+  return time.tv_nsec == UTIME_NOW
+             ? share_time()
+             : std::clamp(time.tv_sec, -kLimit, kLimit) * kSecond + time.tv_nsec;
 }
 
 long change_bytes(const Words& call, Mutation mutation) {
@@ -35,7 +37,8 @@ long sys_fchmodat2(int base, const char* path, mode_t mode, int flags) {
   if (S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode)) return -EOPNOTSUPP;
   Mutation chmod = setting(target, Mutation::kSetMode);
   chmod.mode = mode & 07777;
-  return change(chmod, {&target}, "chmod on local disk", [&] { return words(SYS_fchmodat, target.base, target.path, mode); });
+  return change(chmod, {&target}, "chmod on local disk",
+                [&] { return words(SYS_fchmodat, target.base, target.path, mode); });
 }
 
 long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags) {
@@ -43,10 +46,12 @@ long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags) {
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   if (uid == kUnchanged && gid == kUnchanged) return 0;
-  Mutation chown = setting(target, (uid == kUnchanged ? 0u : Mutation::kSetUid) | (gid == kUnchanged ? 0u : Mutation::kSetGid));
+  Mutation chown = setting(target, (uid == kUnchanged ? 0u : Mutation::kSetUid) |
+                                       (gid == kUnchanged ? 0u : Mutation::kSetGid));
   chown.uid = uid, chown.gid = gid;
-  return change(chown, {&target}, "chown on local disk",
-                [&] { return words(SYS_fchownat, target.base, target.path, uid, gid, target.at_flags()); });
+  return change(chown, {&target}, "chown on local disk", [&] {
+    return words(SYS_fchownat, target.base, target.path, uid, gid, target.at_flags());
+  });
 }
 
 long sys_utimensat(int base, const char* path, const timespec* times, int flags) {
@@ -59,19 +64,22 @@ long sys_utimensat(int base, const char* path, const timespec* times, int flags)
   }
   if (times[0].tv_nsec == UTIME_OMIT && times[1].tv_nsec == UTIME_OMIT) return 0;
   Target target;
-  AHEAD_PASS(path || base == AT_FDCWD ? find(base, path, flags, target) : find_descriptor(base, target));
+  AHEAD_PASS(path || base == AT_FDCWD ? find(base, path, flags, target)
+                                      : find_descriptor(base, target));
   const bool now = times[0].tv_nsec == UTIME_NOW && times[1].tv_nsec == UTIME_NOW;
   Mutation touch = setting(target, (times[0].tv_nsec == UTIME_OMIT ? 0u : Mutation::kSetAtime) |
                                        (times[1].tv_nsec == UTIME_OMIT ? 0u : Mutation::kSetMtime) |
                                        (now ? Mutation::kTimesAreNow : 0u));
   if (!now) touch.atime = clamped(times[0]), touch.mtime = clamped(times[1]);
-  return change(touch, {&target}, "setting times on local disk",
-                [&] { return words(SYS_utimensat, target.base, target.path, times, target.at_flags()); });
+  return change(touch, {&target}, "setting times on local disk", [&] {
+    return words(SYS_utimensat, target.base, target.path, times, target.at_flags());
+  });
 }
 
 long sys_futimesat(int base, const char* path, const timeval* times) {
   if (!times) return sys_utimensat(base, path, nullptr, 0);
-  const timespec finer[2] = {{times[0].tv_sec, times[0].tv_usec * 1000}, {times[1].tv_sec, times[1].tv_usec * 1000}};
+  const timespec finer[2] = {{times[0].tv_sec, times[0].tv_usec * 1000},
+                             {times[1].tv_sec, times[1].tv_usec * 1000}};
   return sys_utimensat(base, path, finer, 0);
 }
 
@@ -89,14 +97,16 @@ long sys_ftruncate(int fd, int64_t size) {
   if (file.flags() & O_PATH) return -EBADF;
   if (size < 0 || !file.may_write()) return -EINVAL;
   if (file.kind == Kind::local) return resize_local(fd, file, size);
-  return change_bytes(call, {.verb = Verb::resize, .ino = file.ino, .offset = static_cast<uint64_t>(size)});
+  return change_bytes(
+      call, {.verb = Verb::resize, .ino = file.ino, .offset = static_cast<uint64_t>(size)});
 }
 
 long sys_truncate(const char* path, int64_t size) {
   if (size < 0) return -EINVAL;
   Target target;
   AHEAD_PASS(find(AT_FDCWD, path, 0, target));
-  if (!S_ISREG(target.in_share ? target.inode.mode : target.status.st_mode)) return target.is_folder() ? -EISDIR : -EINVAL;
+  if (!S_ISREG(target.in_share ? target.inode.mode : target.status.st_mode))
+    return target.is_folder() ? -EISDIR : -EINVAL;
   const long fd = sys_openat(AT_FDCWD, path, O_WRONLY | O_CLOEXEC, 0);
   AHEAD_PASS(fd);
   const long result = sys_ftruncate(static_cast<int>(fd), size);
@@ -107,25 +117,30 @@ long sys_truncate(const char* path, int64_t size) {
 long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
   const Words call = words(SYS_fallocate, fd, mode, offset, length);
   const Descriptor& file = descriptor(fd);
-  if (file.kind != Kind::share) return file.kind == Kind::pipe ? -ESPIPE : pass(call, "f", "fallocate");
+  if (file.kind != Kind::share)
+    return file.kind == Kind::pipe ? -ESPIPE : pass(call, "f", "fallocate");
   if (offset < 0 || length <= 0) return -EINVAL;
   if (!file.may_write()) return -EBADF;
   const uint64_t start = offset, end = start + length;
   if (mode == (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
-    return change_bytes(call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
+    return change_bytes(
+        call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
   }
   if (mode == FALLOC_FL_KEEP_SIZE) return 0;
   if (mode != 0) return pass(call, "f", "fallocate");
   Inode inode;
   AHEAD_PASS(know(file.ino, Aspect::content, inode));
-  return end <= inode.size ? 0 : change_bytes(call, {.verb = Verb::resize, .ino = file.ino, .offset = end});
+  return end <= inode.size
+             ? 0
+             : change_bytes(call, {.verb = Verb::resize, .ino = file.ino, .offset = end});
 }
 
 // On the share it returns at once: nobody can learn that it has returned until the write is saved.
 long sys_fsync(int fd) {
   const Descriptor& file = descriptor(fd);
   if (file.kind == Kind::local) return sync_local(fd, file);
-  if (file.kind == Kind::share && !job().overlay.is_mapped(file.ino)) return file.flags() & O_PATH ? -EBADF : 0;
+  if (file.kind == Kind::share && !job().overlay.is_mapped(file.ino))
+    return file.flags() & O_PATH ? -EBADF : 0;
   if (file.kind == Kind::harmless || file.kind == Kind::pipe) return sys(SYS_fsync, fd);
   return pass(words(SYS_fsync, fd), "f", "fsync");
 }

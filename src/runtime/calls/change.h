@@ -7,7 +7,8 @@ namespace ahead {
 
 // Runs ahead of a change to the share. Otherwise waits, and makes the call that `by_kernel` gives
 // once the targets name real paths.
-long change(Mutation mutation, std::initializer_list<Target*> targets, const char* reason, auto by_kernel) {
+long change(Mutation mutation, std::initializer_list<Target*> targets, const char* reason,
+            auto by_kernel) {
   if ((*targets.begin())->in_share) {
     const long result = mutate(mutation);
     if (result != kUseMount) return result;

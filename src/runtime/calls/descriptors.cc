@@ -48,9 +48,11 @@ long get_status_flags(int fd) {
 
 long set_status_flags(int fd, int flags) {
   Descriptor& file = descriptor(fd);
-  if (file.is_ours()) return set_flags(file, (file.flags() & ~kChangeableFlags) | (flags & kChangeableFlags));
+  if (file.is_ours())
+    return set_flags(file, (file.flags() & ~kChangeableFlags) | (flags & kChangeableFlags));
   const long now = sys(SYS_fcntl, fd, F_GETFL);
-  if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT))) return std::min(now, 0L);
+  if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT)))
+    return std::min(now, 0L);
   return pass(words(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl");
 }
 
@@ -87,9 +89,12 @@ long sys_close(int fd) {
 long sys_close_range(unsigned first, unsigned last, unsigned flags) {
   if (first > last || flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) return -EINVAL;
   flags &= CLOSE_RANGE_CLOEXEC;
-  if (first < kFirstHiddenFd) AHEAD_PASS(sys(SYS_close_range, first, std::min<unsigned>(last, kFirstHiddenFd - 1), flags));
-  if (last >= kHiddenFdEnd) AHEAD_PASS(sys(SYS_close_range, std::max<unsigned>(first, kHiddenFdEnd), last, flags));
-  for (unsigned fd = first; fd <= last && fd < static_cast<unsigned>(program().descriptor_end); fd++) {
+  if (first < kFirstHiddenFd)
+    AHEAD_PASS(sys(SYS_close_range, first, std::min<unsigned>(last, kFirstHiddenFd - 1), flags));
+  if (last >= kHiddenFdEnd)
+    AHEAD_PASS(sys(SYS_close_range, std::max<unsigned>(first, kHiddenFdEnd), last, flags));
+  for (unsigned fd = first; fd <= last && fd < static_cast<unsigned>(program().descriptor_end);
+       fd++) {
     if (!flags) forget(fd);
     if (flags && descriptor(fd).kind != Kind::outside) descriptor(fd).cloexec = true;
   }
@@ -146,7 +151,8 @@ long sys_ioctl(int fd, unsigned request, long argument) {
   if (request == FIONBIO) {
     const long flags = get_status_flags(fd);
     AHEAD_PASS(flags);
-    return set_status_flags(fd, static_cast<int>(*number ? flags | O_NONBLOCK : flags & ~O_NONBLOCK));
+    return set_status_flags(fd,
+                            static_cast<int>(*number ? flags | O_NONBLOCK : flags & ~O_NONBLOCK));
   }
   if (request == FIONREAD && descriptor(fd).is_ours()) return count_unread(fd, *number);
   if (request == FICLONE || request == FICLONERANGE) return -EOPNOTSUPP;

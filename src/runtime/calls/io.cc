@@ -35,7 +35,8 @@ struct Transfer {
     single = {reinterpret_cast<void*>(arguments[1]), static_cast<size_t>(arguments[2])};
     if (!plain && single.iov_len > 1024) return -EINVAL;
     if (single.iov_len > 0 && !plausible(single.iov_base)) return -EFAULT;
-    parts = plain ? std::span(&single, 1) : std::span(static_cast<iovec*>(single.iov_base), single.iov_len);
+    parts = plain ? std::span(&single, 1)
+                  : std::span(static_cast<iovec*>(single.iov_base), single.iov_len);
     return 0;
   }
 
@@ -72,21 +73,25 @@ long read_ours(int fd, std::span<char> bytes, Offset offset) {
 long write_part(int fd, std::span<const char> bytes, Offset offset) {
   Descriptor& file = descriptor(fd);
   if (file.kind == Kind::pipe) return offset ? -ESPIPE : write_pipe(fd, bytes);
-  if (!offset && !(file.flags() & O_APPEND) && (file.shared ? file.shared->state : file.own).offset == Description::kAtEnd) {
+  if (!offset && !(file.flags() & O_APPEND) &&
+      (file.shared ? file.shared->state : file.own).offset == Description::kAtEnd) {
     uint64_t end;
     AHEAD_PASS(current_offset(fd, end));
   }
   if (file.kind == Kind::local) return write_local(fd, file, bytes, offset);
   if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
   const long number = offset ? SYS_pwrite64 : SYS_write;
-  return pass(words(number, fd, bytes.data(), bytes.size(), offset.value_or(0)), "f", "a mapped file");
+  return pass(words(number, fd, bytes.data(), bytes.size(), offset.value_or(0)), "f",
+              "a mapped file");
 }
 
 long write_ours(int fd, std::span<const char> bytes, Offset offset) {
   if (!descriptor(fd).may_write()) return -EBADF;
   for (size_t done = 0; done < bytes.size();) {
     const auto part = bytes.subspan(done, std::min(bytes.size() - done, kLargestWrite));
-    const auto write = [&] { return write_part(fd, part, offset ? Offset(*offset + done) : offset); };
+    const auto write = [&] {
+      return write_part(fd, part, offset ? Offset(*offset + done) : offset);
+    };
     // Once part of it is written, the call can no longer start over.
     const bool insists = done > 0 && descriptor(fd).kind != Kind::pipe;
     long written = insists ? completely(write) : write();
@@ -120,7 +125,8 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
   const std::span<char> buffer = scratch<char>(std::min(count, kLargestWrite / 4));
   const long got = read_at(from, buffer, offset);
   if (got <= 0) return got;
-  const long written = sys_write(words(to_offset ? SYS_pwrite64 : SYS_write, to, buffer.data(), got, to_offset ? *to_offset : 0));
+  const long written = sys_write(words(to_offset ? SYS_pwrite64 : SYS_write, to, buffer.data(), got,
+                                       to_offset ? *to_offset : 0));
   AHEAD_PASS(written);
   AHEAD_PASS(await_verdict());
   if (to_offset) *to_offset += written;
@@ -129,7 +135,9 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
   return written;
 }
 
-bool is_file(int fd) { return descriptor(fd).kind == Kind::local || descriptor(fd).kind == Kind::share; }
+bool is_file(int fd) {
+  return descriptor(fd).kind == Kind::local || descriptor(fd).kind == Kind::share;
+}
 
 }  // namespace
 
@@ -208,18 +216,21 @@ long sys_lseek(int fd, int64_t offset, int whence) {
     }
     int64_t to;
     if (__builtin_add_overflow(from, offset, &to) || to < 0) return -EINVAL;
-    const long moved = set_offset(file, to, whence == SEEK_CUR && file.shared ? Offset(from) : std::nullopt);
+    const long moved =
+        set_offset(file, to, whence == SEEK_CUR && file.shared ? Offset(from) : std::nullopt);
     file.met_end &= whence == SEEK_CUR;
     if (moved != -EBUSY) return moved < 0 ? moved : to;
   }
 }
 
 long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
-  if (is_file(from)) return descriptor(from).is_folder ? -EINVAL : copy(from, offset, to, nullptr, count);
+  if (is_file(from))
+    return descriptor(from).is_folder ? -EINVAL : copy(from, offset, to, nullptr, count);
   return pass(words(SYS_sendfile, to, from, offset, count), "ff", "sendfile");
 }
 
-long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count, unsigned flags) {
+long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
+                         unsigned flags) {
   if (flags != 0) return -EINVAL;
   // As between two file systems: the caller falls back to read and write.
   if (!is_file(from) || !is_file(to)) return -EXDEV;

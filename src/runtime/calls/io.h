@@ -11,7 +11,8 @@ long sys_write(const Words& call);
 long sys_lseek(int fd, int64_t offset, int whence);
 long sys_getdents64(int fd, char* buffer, unsigned size);
 long sys_sendfile(int to, int from, int64_t* offset, size_t count);
-long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count, unsigned flags);
+long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
+                         unsigned flags);
 
 long read_at(int fd, std::span<char> bytes, uint64_t offset);
 long write_bytes(int fd, std::span<const char> bytes);

@@ -53,12 +53,14 @@ long lock_on_disk(const Words& call) {
 }  // namespace
 
 long sys_flock(int fd, int operation) {
-  if (descriptor(fd).kind != Descriptor::Kind::share) return lock_on_disk(words(SYS_flock, fd, operation));
+  if (descriptor(fd).kind != Descriptor::Kind::share)
+    return lock_on_disk(words(SYS_flock, fd, operation));
   if (descriptor(fd).flags() & O_PATH) return -EBADF;
   const int kind = operation & ~LOCK_NB;
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return -EINVAL;
   const uint32_t mode = kind == LOCK_SH ? F_RDLCK : kind == LOCK_EX ? F_WRLCK : F_UNLCK;
-  return take(fd, {.verb = Verb::lock, .flags = Mutation::kFlock, .mode = mode}, false, !(operation & LOCK_NB));
+  return take(fd, {.verb = Verb::lock, .flags = Mutation::kFlock, .mode = mode}, false,
+              !(operation & LOCK_NB));
 }
 
 long lock_range(int fd, int command, const struct flock* range) {
@@ -72,7 +74,8 @@ long lock_range(int fd, int command, const struct flock* range) {
   if (!plausible(range)) return -EFAULT;
   const short type = range->l_type;
   if (type != F_RDLCK && type != F_WRLCK && type != F_UNLCK) return -EINVAL;
-  if ((type == F_RDLCK && !file.may_read()) || (type == F_WRLCK && !file.may_write())) return -EBADF;
+  if ((type == F_RDLCK && !file.may_read()) || (type == F_WRLCK && !file.may_write()))
+    return -EBADF;
   uint64_t from = 0;
   if (range->l_whence == SEEK_CUR) AHEAD_PASS(current_offset(fd, from));
   if (range->l_whence == SEEK_END) {
@@ -80,12 +83,14 @@ long lock_range(int fd, int command, const struct flock* range) {
     AHEAD_PASS(sys_fstat(fd, &status));
     from = status.st_size;
   }
-  const int64_t start = static_cast<int64_t>(from) + range->l_start + std::min(range->l_len, off_t{0});
+  const int64_t start =
+      static_cast<int64_t>(from) + range->l_start + std::min(range->l_len, off_t{0});
   if (start < 0 || range->l_whence < SEEK_SET || range->l_whence > SEEK_END) return -EINVAL;
-  const Mutation lock{.verb = Verb::lock,
-                      .mode = static_cast<uint32_t>(type),
-                      .offset = static_cast<uint64_t>(start),
-                      .length = static_cast<uint64_t>(range->l_len < 0 ? -range->l_len : range->l_len)};
+  const Mutation lock{
+      .verb = Verb::lock,
+      .mode = static_cast<uint32_t>(type),
+      .offset = static_cast<uint64_t>(start),
+      .length = static_cast<uint64_t>(range->l_len < 0 ? -range->l_len : range->l_len)};
   return take(fd, lock, by_process, command == F_SETLKW || command == F_OFD_SETLKW);
 }
 

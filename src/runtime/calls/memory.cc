@@ -50,13 +50,16 @@ long map_copy(void* address, size_t length, int protection, int flags, int fd, u
   if (!file.may_read() || (flags & MAP_SHARED && protection & PROT_WRITE)) return -EACCES;
   if (offset % kPage != 0) return -EINVAL;
   const int placement = flags & (MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT | MAP_NORESERVE);
-  const long start = sys(SYS_mmap, address, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | placement, -1, 0);
+  const long start = sys(SYS_mmap, address, length, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | placement, -1, 0);
   AHEAD_PASS(start);
   const std::span memory(reinterpret_cast<char*>(start), (length + kPage - 1) / kPage * kPage);
   const bool cached = file.kind == Kind::share && !job().overlay.is_mapped(file.ino);
-  long result = cached ? map_share(file.ino, file.vouched, memory, offset) : read_all(fd, memory, offset);
+  long result =
+      cached ? map_share(file.ino, file.vouched, memory, offset) : read_all(fd, memory, offset);
   if (result >= 0) result = await_verdict();
-  if (result >= 0 && protection != (PROT_READ | PROT_WRITE)) result = sys(SYS_mprotect, start, length, protection);
+  if (result >= 0 && protection != (PROT_READ | PROT_WRITE))
+    result = sys(SYS_mprotect, start, length, protection);
   if (result >= 0) return start;
   if (!(flags & MAP_FIXED)) sys(SYS_munmap, start, length);
   return result;
@@ -71,7 +74,8 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   if (is_hidden(fd)) return -EBADF;
   const Descriptor& file = descriptor(fd);
   if (file.kind == Kind::share) {
-    if (shared && file.may_write()) return file.may_read() ? map_through_mount(call, file.ino) : -EACCES;
+    if (shared && file.may_write())
+      return file.may_read() ? map_through_mount(call, file.ino) : -EACCES;
     if (shared && job().overlay.is_mapped(file.ino)) return map_through_mount(call, file.ino);
     if (length > kMaxCopiedMapping) return pass(call, "----f", "a very large mapping");
   } else if (shared && (file.kind != Kind::local || file.may_write())) {

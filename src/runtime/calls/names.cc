@@ -28,7 +28,8 @@ Mutation creation(const Target& target, mode_t mode) {
 long sys_mkdirat(int base, const char* path, mode_t mode) {
   Target target;
   AHEAD_PASS(find_vacancy(base, path, true, target));
-  return change(creation(target, S_IFDIR | (mode & 01777 & ~program().umask)), {&target}, "mkdir on local disk",
+  return change(creation(target, S_IFDIR | (mode & 01777 & ~program().umask)), {&target},
+                "mkdir on local disk",
                 [&] { return words(SYS_mkdirat, target.base, target.path, mode); });
 }
 
@@ -37,8 +38,9 @@ long sys_mknodat(int base, const char* path, mode_t mode, unsigned device) {
   if (S_ISLNK(mode)) return -EINVAL;
   Target target;
   AHEAD_PASS(find_vacancy(base, path, false, target));
-  return change(creation(target, (mode & S_IFMT ? mode : mode | S_IFREG) & ~program().umask), {&target},
-                "mknod on local disk", [&] { return words(SYS_mknodat, target.base, target.path, mode, device); });
+  return change(creation(target, (mode & S_IFMT ? mode : mode | S_IFREG) & ~program().umask),
+                {&target}, "mknod on local disk",
+                [&] { return words(SYS_mknodat, target.base, target.path, mode, device); });
 }
 
 long sys_symlinkat(const char* text, int base, const char* path) {
@@ -55,13 +57,17 @@ long sys_symlinkat(const char* text, int base, const char* path) {
 long sys_linkat(int from_base, const char* from, int to_base, const char* to, int flags) {
   if (flags & ~(AT_SYMLINK_FOLLOW | AT_EMPTY_PATH)) return -EINVAL;
   Target old, added;
-  AHEAD_PASS(find(from_base, from, (flags & AT_EMPTY_PATH) | (flags & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW), old));
+  AHEAD_PASS(find(from_base, from,
+                  (flags & AT_EMPTY_PATH) | (flags & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW),
+                  old));
   AHEAD_PASS(find_vacancy(to_base, to, false, added));
   if (old.in_share != added.in_share) return -EXDEV;
-  return change({.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
-                {&old, &added}, "a link on local disk", [&] {
-                  return words(SYS_linkat, old.base, old.path, added.base, added.path, old.kernel_follows ? AT_SYMLINK_FOLLOW : 0);
-                });
+  return change(
+      {.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
+      {&old, &added}, "a link on local disk", [&] {
+        return words(SYS_linkat, old.base, old.path, added.base, added.path,
+                     old.kernel_follows ? AT_SYMLINK_FOLLOW : 0);
+      });
 }
 
 long sys_unlinkat(int base, const char* path, int flags) {
@@ -74,8 +80,12 @@ long sys_unlinkat(int base, const char* path, int flags) {
   if (target.in_share && !target.has_plain_name()) {
     return target.name == "." ? -EINVAL : target.name == ".." ? -ENOTEMPTY : -EBUSY;
   }
-  return change({.verb = Verb::remove, .flags = flags ? Mutation::kFolder : 0u, .folder = target.folder, .name = target.name},
-                {&target}, "rmdir on local disk", [&] { return words(SYS_unlinkat, target.base, target.path, flags); });
+  return change({.verb = Verb::remove,
+                 .flags = flags ? Mutation::kFolder : 0u,
+                 .folder = target.folder,
+                 .name = target.name},
+                {&target}, "rmdir on local disk",
+                [&] { return words(SYS_unlinkat, target.base, target.path, flags); });
 }
 
 long sys_renameat2(int from_base, const char* from, int to_base, const char* to, unsigned flags) {
@@ -98,8 +108,9 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
                         .name = old.name,
                         .to_folder = fresh.folder,
                         .to_name = fresh.name};
-  return change(rename, {&old, &fresh}, "rename on local disk",
-                [&] { return words(SYS_renameat2, old.base, old.path, fresh.base, fresh.path, flags); });
+  return change(rename, {&old, &fresh}, "rename on local disk", [&] {
+    return words(SYS_renameat2, old.base, old.path, fresh.base, fresh.path, flags);
+  });
 }
 
 }  // namespace ahead

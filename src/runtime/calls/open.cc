@@ -20,7 +20,8 @@ long make_placeholder(int flags) {
 }
 
 long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int flags) {
-  constexpr int kOnlyForOpen = O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY | O_TMPFILE | O_NOFOLLOW | O_DIRECT;
+  constexpr int kOnlyForOpen =
+      O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY | O_TMPFILE | O_NOFOLLOW | O_DIRECT;
   AHEAD_PASS(await_verdict());
   return install(placeholder, {.kind = Kind::share,
                                .cloexec = (flags & O_CLOEXEC) != 0,
@@ -86,12 +87,15 @@ long open_on_disk(Target& target, int flags, mode_t mode) {
   if (target.fd >= 0) {
     const Descriptor& same = descriptor(target.fd);
     const bool fits = writes(flags) ? same.may_write() : same.may_read();
-    if ((same.kind == Kind::pipe || same.kind == Kind::inherited) && fits) return reopen(target.fd, flags);
+    if ((same.kind == Kind::pipe || same.kind == Kind::inherited) && fits)
+      return reopen(target.fd, flags);
   }
   if (flags & O_CREAT && target.is_folder()) return -EISDIR;
   if (is_unnamed(flags)) return create_unnamed_local_file(target, flags, mode);
-  const Kind kind = flags & O_PATH || S_ISLNK(target.status.st_mode) ? Kind::local : kind_of(target.status);
-  if (kind == Kind::local && !(writes(flags) && is_control_file(target))) return open_local_file(target, flags);
+  const Kind kind =
+      flags & O_PATH || S_ISLNK(target.status.st_mode) ? Kind::local : kind_of(target.status);
+  if (kind == Kind::local && !(writes(flags) && is_control_file(target)))
+    return open_local_file(target, flags);
 
   const bool is_terminal = S_ISCHR(target.status.st_mode) && target.status.st_rdev == device(5, 0);
   if (kind != Kind::harmless && !is_terminal) return open_outside(target, flags, mode);
@@ -107,12 +111,14 @@ Kind kind_of(const struct stat& status) {
   // Null, zero, full, random and urandom, of the memory devices.
   constexpr unsigned kHarmless = 1 << 3 | 1 << 5 | 1 << 7 | 1 << 8 | 1 << 9;
   const uint64_t minor = status.st_rdev - device(1, 0);
-  return S_ISCHR(status.st_mode) && minor < 16 && kHarmless >> minor & 1 ? Kind::harmless : Kind::outside;
+  return S_ISCHR(status.st_mode) && minor < 16 && kHarmless >> minor & 1 ? Kind::harmless
+                                                                         : Kind::outside;
 }
 
 long open_shared(const Target& target, int flags) {
   OwnedFd placeholder(make_placeholder(flags));
-  return install_shared(placeholder, {target.inode.ino, target.folder}, target.inode.is_folder(), flags);
+  return install_shared(placeholder, {target.inode.ino, target.folder}, target.inode.is_folder(),
+                        flags);
 }
 
 long sys_openat(int base, const char* path, int flags, mode_t mode) {

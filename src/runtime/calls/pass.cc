@@ -91,7 +91,8 @@ class Translation {
     const auto* path = reinterpret_cast<const char*>(call_.arguments[i]);
     if (!path) return 0;
     const int from = base ? static_cast<int>(*base) : AT_FDCWD;
-    AHEAD_PASS(resolve(from, path, follow_unless(roles_[i] == 'l'), target, base ? AT_EMPTY_PATH : 0));
+    AHEAD_PASS(
+        resolve(from, path, follow_unless(roles_[i] == 'l'), target, base ? AT_EMPTY_PATH : 0));
     target.use_mount();
     if (base) *base = target.base;
     call_.arguments[i] = as_word(target.path);

@@ -13,18 +13,18 @@ namespace {
 constexpr size_t kAtomicWrite = 4096;
 constexpr long kTurningReal = -1010, kWriterIsBusy = -1011;
 
-// Seeing a write costs its writer a new checkpoint at its next guess. One that guesses and writes by
-// turns, as `cat *` does, would spend its time forking; so its reader hangs back, and then sees many
-// writes at once.
+// Seeing a write costs its writer a new checkpoint at its next guess. One that guesses and writes
+// by turns, as `cat *` does, would spend its time forking; so its reader hangs back, and then sees
+// many writes at once.
 constexpr Time kHangBack = 2 * kMillisecond;
 
 bool writer_is_busy(const Pipe& pipe) {
   constexpr uint32_t kFewCheckpoints = 3;
   const Mark* write = pipe.next_write();
   const Process* writer = write ? write->maker() : nullptr;
-  return writer && writer != &actor() && writer->state == Process::State::running && !writer->asleep &&
-         writer->checkpoints_taken > kFewCheckpoints && writer->may_guess() && writer->guessing &&
-         write->at() > writer->checkpoint->at;
+  return writer && writer != &actor() && writer->state == Process::State::running &&
+         !writer->asleep && writer->checkpoints_taken > kFewCheckpoints && writer->may_guess() &&
+         writer->guessing && write->at() > writer->checkpoint->at;
 }
 
 // Runs a step on the pipe, unless it is being handed to the kernel.
@@ -33,7 +33,8 @@ long with_pipe(int fd, auto attempt) {
     const Descriptor& end = program().descriptors[fd];
     if (end.kind != Descriptor::Kind::pipe) return kRestart;  // another thread has closed it
     Pipe& pipe = *end.shared->pipe;
-    return pipe.nature == Pipe::Nature::ours ? attempt(pipe, end.flags() & O_NONBLOCK) : kTurningReal;
+    return pipe.nature == Pipe::Nature::ours ? attempt(pipe, end.flags() & O_NONBLOCK)
+                                             : kTurningReal;
   });
   if (result != kTurningReal) return result;
   AHEAD_PASS(make_pipe_real(fd));
@@ -46,7 +47,8 @@ long move_into_kernel(int fd, Pipe& pipe) {
   set_path_by_descriptor(path, fd);
   const OwnedFd real(sys(SYS_open, path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
   AHEAD_PASS(real.get());
-  if (pipe.unread() > kPipeBytes) AHEAD_PASS(sys(SYS_fcntl, real.get(), F_SETPIPE_SZ, pipe.unread()));
+  if (pipe.unread() > kPipeBytes)
+    AHEAD_PASS(sys(SYS_fcntl, real.get(), F_SETPIPE_SZ, pipe.unread()));
   const std::span<char> bytes = scratch<char>(pipe.unread());
   pipe.drain(bytes);
   return sys(SYS_write, real.get(), bytes.data(), bytes.size());
@@ -64,8 +66,10 @@ long sys_pipe2(int* ends, int flags) {
     from = to = {};
   } else {
     AHEAD_PASS(step([&] {
-      from.shared = &Description::open(actor(), process(), {.flags = O_RDONLY | (flags & O_NONBLOCK)});
-      to.shared = &Description::open(actor(), process(), {.flags = O_WRONLY | (flags & O_NONBLOCK)});
+      from.shared =
+          &Description::open(actor(), process(), {.flags = O_RDONLY | (flags & O_NONBLOCK)});
+      to.shared =
+          &Description::open(actor(), process(), {.flags = O_WRONLY | (flags & O_NONBLOCK)});
       Pipe::between(*from.shared, *to.shared);
       return 0;
     }));
@@ -103,7 +107,8 @@ long write_pipe(int fd, std::span<const char> bytes) {
   long result = 0;
   while (done < bytes.size() && result >= 0) {
     result = with_pipe(fd, [&](Pipe& pipe, bool nonblocking) -> long {
-      if (!pipe.has_readers()) return pipe.observe_readers_gone(actor()) ? -EPIPE : need_checkpoint();
+      if (!pipe.has_readers())
+        return pipe.observe_readers_gone(actor()) ? -EPIPE : need_checkpoint();
       if (pipe.room() < least) return nonblocking ? -EAGAIN : need_bell(pipe.bell);
       const size_t size = std::min<uint64_t>(bytes.size() - done, pipe.room());
       pipe.write(actor(), bytes.subspan(done, size));
@@ -121,7 +126,8 @@ long write_pipe(int fd, std::span<const char> bytes) {
 
 long unread_in_pipe(int fd) {
   return with_pipe(fd, [](Pipe& pipe, bool) -> long {
-    return pipe.observe_contents(actor(), pipe.unread()) ? static_cast<long>(pipe.unread()) : need_checkpoint();
+    return pipe.observe_contents(actor(), pipe.unread()) ? static_cast<long>(pipe.unread())
+                                                         : need_checkpoint();
   });
 }
 

@@ -38,13 +38,16 @@ long check_pipes(std::span<pollfd> fds, bool will_sleep) {
     }
     if (ready > 0 || !will_sleep) return ready;
     Poller& poller = job().heap.make<Poller>();
-    poller = {.process = &process(), .thread = {program().real_pid, thread().real_tid}, .pipes = watched};
+    poller = {
+        .process = &process(), .thread = {program().real_pid, thread().real_tid}, .pipes = watched};
     job().pollers.push(poller);
     return 0;
   });
 }
 
-bool has_passed(const timespec* timeout) { return timeout && timeout->tv_sec == 0 && timeout->tv_nsec == 0; }
+bool has_passed(const timespec* timeout) {
+  return timeout && timeout->tv_sec == 0 && timeout->tv_nsec == 0;
+}
 
 // Returns how many are ready; perhaps 0 before the time is up.
 long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask) {
@@ -59,7 +62,8 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask) {
     }
     const bool ours = kind == Kind::pipe || kind == Kind::share;
     theirs[i] = {.fd = ours ? -1 : fds[i].fd, .events = fds[i].events};
-    fds[i].revents = kind == Kind::share ? fds[i].events & (POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM) : 0;
+    fds[i].revents =
+        kind == Kind::share ? fds[i].events & (POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM) : 0;
     ready += fds[i].revents != 0;
     any_pipe |= kind == Kind::pipe;
     any_theirs |= theirs[i].fd >= 0;
@@ -72,7 +76,8 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask) {
   long result = 0;
   if (ready == 0) {
     uint64_t real_mask;
-    result = sleep_with_mask(words(SYS_ppoll, theirs.data(), theirs.size(), timeout, &real_mask, 8), real_mask, mask);
+    result = sleep_with_mask(words(SYS_ppoll, theirs.data(), theirs.size(), timeout, &real_mask, 8),
+                             real_mask, mask);
     if (any_pipe && may_sleep) {
       const Turn turn;
       stop_polling();
@@ -106,24 +111,29 @@ long sys_poll(pollfd* fds, size_t count, int milliseconds) {
   return sys_ppoll(fds, count, timeout ? &*timeout : nullptr, nullptr);
 }
 
-long sys_pselect6(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timespec* timeout, const uint64_t** mask) {
+long sys_pselect6(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timespec* timeout,
+                  const uint64_t** mask) {
   if (count < 0) return -EINVAL;
   const struct {
     uint64_t* bits;
     short asks, answers;
-  } sets[] = {{in, POLLIN, POLLIN | POLLHUP | POLLERR}, {out, POLLOUT, POLLOUT | POLLERR}, {urgent, POLLPRI, POLLPRI}};
+  } sets[] = {{in, POLLIN, POLLIN | POLLHUP | POLLERR},
+              {out, POLLOUT, POLLOUT | POLLERR},
+              {urgent, POLLPRI, POLLPRI}};
   count = std::min(count, kMaxDescriptors);
   pollfd* fds = scratch<pollfd>(2 * kMostPolled).data() + kMostPolled;
   size_t used = 0;
   for (int fd = 0; fd < count; fd++) {
     short events = 0;
-    for (const auto& set : sets) events |= set.bits && set.bits[fd / 64] >> fd % 64 & 1 ? set.asks : 0;
+    for (const auto& set : sets)
+      events |= set.bits && set.bits[fd / 64] >> fd % 64 & 1 ? set.asks : 0;
     if (events) fds[used++] = {.fd = fd, .events = events};
   }
   AHEAD_PASS(sys_ppoll(fds, used, timeout, mask ? *mask : nullptr));
   AHEAD_PASS(await_verdict());
   const std::span polled(fds, used);
-  if (std::ranges::any_of(polled, [](const pollfd& one) { return one.revents & POLLNVAL; })) return -EBADF;
+  if (std::ranges::any_of(polled, [](const pollfd& one) { return one.revents & POLLNVAL; }))
+    return -EBADF;
   long ready = 0;
   for (const auto& set : sets) {
     for (const pollfd& one : polled) {
@@ -137,7 +147,8 @@ long sys_pselect6(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, time
 
 long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeval* timeout) {
   if (!timeout) return sys_pselect6(count, in, out, urgent, nullptr, nullptr);
-  timespec left{timeout->tv_sec + timeout->tv_usec / 1'000'000, timeout->tv_usec % 1'000'000 * 1000};
+  timespec left{timeout->tv_sec + timeout->tv_usec / 1'000'000,
+                timeout->tv_usec % 1'000'000 * 1000};
   const long result = sys_pselect6(count, in, out, urgent, &left, nullptr);
   *timeout = {left.tv_sec, left.tv_nsec / 1000};
   return result;
@@ -147,11 +158,13 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
   const Descriptor& watched = descriptor(fd);
   if (watched.kind == Kind::share || watched.kind == Kind::local) return -EPERM;
   if (watched.kind == Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
-  return pass(words(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "", "epoll");
+  return pass(words(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "",
+              "epoll");
 }
 
 // Events are input that cannot be put back, but waiting for them is harmless.
-long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec* timeout, const uint64_t* mask) {
+long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec* timeout,
+                      const uint64_t* mask) {
   timespec left = timeout ? *timeout : timespec{};
   for (;;) {
     pollfd ready{.fd = epoll, .events = POLLIN};
@@ -162,7 +175,8 @@ long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec*
   }
 }
 
-long sys_epoll_pwait(int epoll, epoll_event* events, int count, int milliseconds, const uint64_t* mask) {
+long sys_epoll_pwait(int epoll, epoll_event* events, int count, int milliseconds,
+                     const uint64_t* mask) {
   const auto timeout = from_milliseconds(milliseconds);
   return sys_epoll_pwait2(epoll, events, count, timeout ? &*timeout : nullptr, mask);
 }

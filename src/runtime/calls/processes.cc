@@ -24,7 +24,8 @@ Frame& frame_for(Thread& child, void* stack) {
   return frame;
 }
 
-long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid, long tls) {
+long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid,
+                   long tls) {
   Thread* child = make_thread();
   if (!child) return -ENOMEM;
   child->program = &program();
@@ -38,8 +39,9 @@ long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* c
 
 long bear_child(bool borrows_memory, Process*& child) {
   return step([&] {
-    for (int fd = 0; fd < program().descriptor_end; fd++) share_description(program().descriptors[fd]);
-    child = &job().processes.bear(&process(), actor());
+    for (int fd = 0; fd < program().descriptor_end; fd++)
+      share_description(program().descriptors[fd]);
+    child = &job().processes.bear(process(), actor());
     child->spawning = borrows_memory;
     job().processes.spawning += borrows_memory;
     if (!borrows_memory) actor().seal();
@@ -60,7 +62,8 @@ long finish_birth(Process& child, long real_pid) {
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child;
   AHEAD_PASS(bear_child(false, child));
-  const long pid = sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
+  const long pid =
+      sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
   if (pid != 0) return finish_birth(*child, pid);
   Program& mine = program();
   mine.process = mine.actor = child;
@@ -78,14 +81,16 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
 Thread* lend_thread() {
   Thread*& spawn = thread().spawn;
   if (!spawn) {
-    const long memory = sys(SYS_mmap, 0, sizeof(Program), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    const long memory = sys(SYS_mmap, 0, sizeof(Program), PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (memory < 0 || !(spawn = make_thread())) return nullptr;
     spawn->program = reinterpret_cast<Program*>(memory);
   }
   const Program& mine = program();
   Program& copy = *spawn->program;
   const auto listing = copy.listing;
-  memcpy(static_cast<void*>(&copy), &mine, reinterpret_cast<const char*>(mine.recent_guesses) - reinterpret_cast<const char*>(&mine));
+  memcpy(static_cast<void*>(&copy), &mine,
+         reinterpret_cast<const char*>(mine.recent_guesses) - reinterpret_cast<const char*>(&mine));
   copy.cwd_path.assign(mine.cwd_path.text());
   copy.executable_path.assign(mine.executable_path.text());
   std::copy_n(mine.descriptors, mine.descriptor_end, copy.descriptors);
@@ -99,8 +104,8 @@ Thread* lend_thread() {
   return spawn;
 }
 
-// Until it calls execve the child runs in our memory, where a wrong guess could leave its mark. So its
-// guesses are ours, and go back to our checkpoint.
+// Until it calls execve the child runs in our memory, where a wrong guess could leave its mark. So
+// its guesses are ours, and go back to our checkpoint.
 long spawn_child(void* stack) {
   bool ready;
   {
@@ -116,7 +121,8 @@ long spawn_child(void* stack) {
   // The child will overwrite our frame, which is below the program's stack pointer.
   Thread& me = thread();
   me.frame = &copy_frame(*me.frame, me.stack_top - STACK_BYTES + 32 * kKiB);
-  const long pid = start_thread(borrower, frame_for(borrower, stack), kAsSibling | CLONE_VM | CLONE_VFORK, &child->real_pid, nullptr, 0);
+  const long pid = start_thread(borrower, frame_for(borrower, stack),
+                                kAsSibling | CLONE_VM | CLONE_VFORK, &child->real_pid, nullptr, 0);
   return finish_birth(*child, pid);
 }
 
@@ -145,7 +151,8 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
   if (flags & CLONE_THREAD) return create_thread(flags, stack, parent_tid, child_tid, tls);
   const unsigned long sharing = flags & ~(kIdFlags | CSIGNAL | CLONE_VFORK);
   if (sharing != 0 && !(sharing == CLONE_VM && flags & CLONE_VFORK)) return -EINVAL;
-  const long pid = sharing && !program().borrows_memory ? spawn_child(stack) : fork_child(flags, stack, child_tid);
+  const long pid = sharing && !program().borrows_memory ? spawn_child(stack)
+                                                        : fork_child(flags, stack, child_tid);
   if (pid > 0 && flags & CLONE_PARENT_SETTID) *parent_tid = static_cast<pid_t>(pid);
   return pid;
 }
@@ -188,8 +195,9 @@ long sys_setpgid(pid_t pid, pid_t group) {
     return change_group(words(SYS_setpgid, 0, group == process().pid ? 0 : real_group(group)));
   }
   AHEAD_PASS(settle("changing the process group"));
-  return ask_supervisor({.kind = Note::Kind::set_group, .child = pid, .group = group == pid ? 0 : real_group(group)},
-                        "changing the process group");
+  return ask_supervisor(
+      {.kind = Note::Kind::set_group, .child = pid, .group = group == pid ? 0 : real_group(group)},
+      "changing the process group");
 }
 
 long sys_getpgid(pid_t pid) {
@@ -222,16 +230,21 @@ long sys_prctl(const Words& call) {
   }
 }
 
-long sys_arch_prctl(const Words& call) { return call.arguments[0] == ARCH_SET_GS ? -EPERM : call_now(call); }
+long sys_arch_prctl(const Words& call) {
+  return call.arguments[0] == ARCH_SET_GS ? -EPERM : call_now(call);
+}
 
 long sys_ptrace() {
-  complain("debuggers and tracers cannot run ahead; start them outside `ahead run`, or with `ahead run --wait`");
+  complain(
+      "debuggers and tracers cannot run ahead; start them outside `ahead run`, or with `ahead run "
+      "--wait`");
   return -EPERM;
 }
 
 long sys_set_own(const Words& call) {
   const auto pid = static_cast<pid_t>(call.arguments[0]);
-  return pid == 0 || find_thread(pid) ? pass_at_once(call, "i") : pass(call, "i", "changing another process");
+  return pid == 0 || find_thread(pid) ? pass_at_once(call, "i")
+                                      : pass(call, "i", "changing another process");
 }
 
 }  // namespace ahead

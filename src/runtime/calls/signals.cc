@@ -30,6 +30,7 @@ long signal_other(pid_t pid, int signal) {
       if (signal != 0 && !is_settled()) return kUnsettled;
       if (target->state == Process::State::reaped) return -ESRCH;
       if (signal && bit_of(signal) & kReservedSignals) return -EINVAL;
+      if (signal != 0) await_wakeups();
       return target->real_pid ? sys(SYS_kill, target->real_pid, signal) : 0;
     });
     if (result != kUnsettled) return result;
@@ -59,7 +60,8 @@ long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size
   if (set && how != SIG_BLOCK && how != SIG_UNBLOCK && how != SIG_SETMASK) return -EINVAL;
   uint64_t& mask = thread().frame->mask;
   const uint64_t before = mask;
-  if (set) mask = real_mask(how == SIG_BLOCK ? mask | *set : how == SIG_UNBLOCK ? mask & ~*set : *set);
+  if (set)
+    mask = real_mask(how == SIG_BLOCK ? mask | *set : how == SIG_UNBLOCK ? mask & ~*set : *set);
   if (old) *old = before & ~kReservedSignals;
   return 0;
 }

@@ -53,14 +53,17 @@ long make_all_passable(std::span<char> control, std::span<int> to_close, size_t&
     if (header->cmsg_len < sizeof *header || header->cmsg_len > control.size() - at) return -EINVAL;
     at += CMSG_ALIGN(header->cmsg_len);
     if (header->cmsg_level != SOL_SOCKET || header->cmsg_type != SCM_RIGHTS) continue;
-    for (int& fd : std::span(reinterpret_cast<int*>(header + 1), (header->cmsg_len - sizeof *header) / sizeof(int))) {
+    for (int& fd : std::span(reinterpret_cast<int*>(header + 1),
+                             (header->cmsg_len - sizeof *header) / sizeof(int))) {
       AHEAD_PASS(make_passable(fd, to_close, closing));
     }
   }
   return 0;
 }
 
-long not_a_socket(int fd) { return is_hidden(fd) ? -EBADF : descriptor(fd).is_ours() ? -ENOTSOCK : 0; }
+long not_a_socket(int fd) {
+  return is_hidden(fd) ? -EBADF : descriptor(fd).is_ours() ? -ENOTSOCK : 0;
+}
 
 }  // namespace
 
@@ -83,7 +86,8 @@ long sys_memfd_create(const char* name, unsigned flags) {
 
 long sys_use_address(const Words& call) {
   AHEAD_PASS(not_a_socket(static_cast<int>(call.arguments[0])));
-  AHEAD_PASS(prepare_address(call.arguments[1], static_cast<socklen_t>(call.arguments[2]), call.number == SYS_connect));
+  AHEAD_PASS(prepare_address(call.arguments[1], static_cast<socklen_t>(call.arguments[2]),
+                             call.number == SYS_connect));
   program().touches_outside = true;
   return pass(call, "", "a socket");
 }
@@ -93,9 +97,11 @@ long sys_sendto(const Words& call) {
   const int fd = static_cast<int>(a[0]);
   AHEAD_PASS(not_a_socket(fd));
   AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5]), true));
-  const bool as_write = !a[4] && a[2] > 0 && !(static_cast<int>(a[3]) & ~(MSG_NOSIGNAL | MSG_DONTWAIT));
+  const bool as_write =
+      !a[4] && a[2] > 0 && !(static_cast<int>(a[3]) & ~(MSG_NOSIGNAL | MSG_DONTWAIT));
   if (as_write && !is_settled() && descriptor(fd).kind == Descriptor::Kind::outside) {
-    const long held = hold_stream_write(fd, descriptor(fd), {reinterpret_cast<const char*>(a[1]), static_cast<size_t>(a[2])});
+    const long held = hold_stream_write(
+        fd, descriptor(fd), {reinterpret_cast<const char*>(a[1]), static_cast<size_t>(a[2])});
     if (held != -EWOULDBLOCK) return held;
   }
   return pass(call, "", "a socket");

@@ -28,9 +28,13 @@ long get_status(Target& target) {
 }
 
 struct statx to_statx(const struct stat& status) {
-  const auto stamp = [](timespec time) { return statx_timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)}; };
+  const auto stamp = [](timespec time) {
+    return statx_timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
+  };
   const auto major = [](dev_t device) -> uint32_t { return device >> 8 & 0xfff; };
-  const auto minor = [](dev_t device) -> uint32_t { return (device & 0xff) | (device >> 12 & 0xffffff00); };
+  const auto minor = [](dev_t device) -> uint32_t {
+    return (device & 0xff) | (device >> 12 & 0xffffff00);
+  };
   return {.stx_mask = STATX_BASIC_STATS,
           .stx_blksize = static_cast<uint32_t>(status.st_blksize),
           .stx_nlink = static_cast<uint32_t>(status.st_nlink),
@@ -81,8 +85,9 @@ long read_own_link(const Target& link, Path& text) {
 
 // For a call whose first argument is a path, or else a descriptor.
 long find_first_argument(const Words& call, bool by_descriptor, int at_flags, Target& target) {
-  return by_descriptor ? find_descriptor(static_cast<int>(call.arguments[0]), target)
-                       : find(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[0]), at_flags, target);
+  return by_descriptor
+             ? find_descriptor(static_cast<int>(call.arguments[0]), target)
+             : find(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[0]), at_flags, target);
 }
 
 }  // namespace
@@ -96,7 +101,8 @@ long sys_fstat(int fd, struct stat* status) {
 }
 
 long sys_newfstatat(int base, const char* path, struct stat* status, int flags) {
-  if (flags & ~(AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)) return -EINVAL;
+  if (flags & ~(AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE))
+    return -EINVAL;
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   AHEAD_PASS(get_status(target));
@@ -108,7 +114,8 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   if (!target.in_share && !target.held && !job().outlets.might_have(FileId::of(target.status))) {
-    return sys(SYS_statx, target.base, target.path, (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
+    return sys(SYS_statx, target.base, target.path,
+               (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
   }
   AHEAD_PASS(get_status(target));
   if (!plausible(status)) return -EFAULT;
@@ -121,7 +128,9 @@ long sys_faccessat2(int base, const char* path, int rights, int flags) {
   AHEAD_PASS(find(base, path, flags, target));
   if (rights == F_OK) return 0;
   if (target.in_share) return require(rights, target);
-  if (!target.held) return sys(SYS_faccessat2, target.base, target.path, rights, (flags & AT_EACCESS) | target.at_flags());
+  if (!target.held)
+    return sys(SYS_faccessat2, target.base, target.path, rights,
+               (flags & AT_EACCESS) | target.at_flags());
   const Inode own{.mode = target.status.st_mode, .uid = target.status.st_uid};
   return Identity{.uid = own.uid}.may(rights, own) ? 0 : -EACCES;
 }
@@ -129,11 +138,15 @@ long sys_faccessat2(int base, const char* path, int rights, int flags) {
 long sys_readlinkat(int base, const char* path, char* buffer, int size) {
   if (size <= 0) return -EINVAL;
   Target target;
-  AHEAD_PASS(find(base, path, AT_SYMLINK_NOFOLLOW | (base == AT_FDCWD ? 0 : AT_EMPTY_PATH), target));
-  if (!S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode)) return *path ? -EINVAL : -ENOENT;
+  AHEAD_PASS(
+      find(base, path, AT_SYMLINK_NOFOLLOW | (base == AT_FDCWD ? 0 : AT_EMPTY_PATH), target));
+  if (!S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode))
+    return *path ? -EINVAL : -ENOENT;
   if (!plausible(buffer)) return -EFAULT;
-  if (target.in_share || target.own_link != Target::OwnLink::none) return read_link(target, {buffer, static_cast<size_t>(size)});
-  return *path ? sys(SYS_readlinkat, target.base, target.path, buffer, size) : sys(SYS_readlinkat, base, path, buffer, size);
+  if (target.in_share || target.own_link != Target::OwnLink::none)
+    return read_link(target, {buffer, static_cast<size_t>(size)});
+  return *path ? sys(SYS_readlinkat, target.base, target.path, buffer, size)
+               : sys(SYS_readlinkat, base, path, buffer, size);
 }
 
 long sys_getcwd(char* buffer, size_t size) {
@@ -181,7 +194,8 @@ long sys_statfs(const Words& call) {
   auto& space = job().space;
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!plausible(answer)) return -EFAULT;
-  if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor) return *answer = space.answer, 0;
+  if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor)
+    return *answer = space.answer, 0;
   AHEAD_PASS(sys(SYS_statfs, job().settings.mount.c_str(), answer));
   const Turn turn;
   space = {read_clock(), *answer};

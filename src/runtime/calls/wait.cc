@@ -11,7 +11,9 @@ struct Wanted {
   pid_t group = 0;
   int options = 0;
 
-  bool names(const Process& child) const { return (!pid || child.pid == pid) && (!group || child.group == group); }
+  bool names(const Process& child) const {
+    return (!pid || child.pid == pid) && (!group || child.group == group);
+  }
   bool reports(const Process& child) const {
     if (!names(child)) return false;
     if (child.state == Process::State::exited) return options & WEXITED;
@@ -67,7 +69,9 @@ long wait_for(const Wanted& wanted, Report& report) {
     bool any;
     Process* child = find_report(wanted, any);
     if (!child && any) return wanted.options & WNOHANG ? 0 : need_bell(me.child_bell);
-    if (!child) return !me.reaps_automatically || me.child_exits.observe(actor()) ? -ECHILD : need_checkpoint();
+    if (!child)
+      return !me.reaps_automatically || me.child_exits.observe(actor()) ? -ECHILD
+                                                                        : need_checkpoint();
     const bool keeps = wanted.options & WNOWAIT;
     if (child->state == Process::State::running) {
       // Taking the news of a stop is not undone, so it waits as input from outside does.
@@ -107,7 +111,12 @@ long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage)
   if (type != P_ALL && type != P_PID && type != P_PGID) return -EINVAL;
   if (!(options & (WEXITED | WSTOPPED | WCONTINUED))) return -EINVAL;
   Report report;
-  AHEAD_PASS(wait_for({type == P_PID ? id : 0, type != P_PGID ? 0 : id ? id : process().group, options}, report));
+  AHEAD_PASS(wait_for({type == P_PID ? id : 0,
+                       type != P_PGID ? 0
+                       : id           ? id
+                                      : process().group,
+                       options},
+                      report));
   if (info) *info = report.pid ? describe_child(report.pid, report.status) : siginfo_t{};
   if (usage) *usage = report.usage;
   return 0;

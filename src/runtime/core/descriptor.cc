@@ -45,7 +45,8 @@ long install(OwnedFd& fd, const Descriptor& what) {
 }
 
 void share_description(Descriptor& what) {
-  if (what.is_ours() && !what.shared) what.shared = &Description::open(actor(), process(), what.own);
+  if (what.is_ours() && !what.shared)
+    what.shared = &Description::open(actor(), process(), what.own);
 }
 
 Description* find_process_locks(Ino ino) {
@@ -60,7 +61,8 @@ void forget(int fd) {
   Descriptor unknown;
   Descriptor& closed = fd < program().descriptor_end ? program().descriptors[fd] : unknown;
   // Closing any descriptor of a file ends the process's fcntl locks on it.
-  Description* locks = closed.kind == Descriptor::Kind::share ? find_process_locks(closed.ino) : nullptr;
+  Description* locks =
+      closed.kind == Descriptor::Kind::share ? find_process_locks(closed.ino) : nullptr;
   const bool last = closed.shared && !held_elsewhere(*closed.shared, fd);
   // A checkpoint keeps it open, so that must go before anything that follows reaches the world.
   const bool kept = program().touches_outside && closed.kind != Descriptor::Kind::share &&

@@ -4,6 +4,7 @@
 
 #include <fcntl.h>
 
+#include <optional>
 #include <utility>
 
 #include "job/job.h"
@@ -28,8 +29,8 @@ struct Descriptor {
   Kind kind{};
   bool cloexec = false;
   bool is_folder = false;
-  bool is_temporary = false;  // in the job's temporary folder
-  bool met_end = false;       // the last read was at the end of the file
+  bool is_temporary = false;      // in the job's temporary folder
+  bool met_end = false;           // the last read was at the end of the file
   Description* shared = nullptr;  // once it has been duplicated or inherited
   Description::State own;         // until then
   FileId id;                      // local or inherited

@@ -75,6 +75,7 @@ FUNCTION(ignore_signal):
 // guarded_syscall(const long words[7]): the number, then the arguments. A signal that is deferred
 // at or before the instruction sends it to the other exit, so none is slept through.
 FUNCTION(guarded_syscall):
+FUNCTION(guarded_syscall_start):
   cmpl $0, %gs:THREAD_INTERRUPTED
   jne guarded_syscall_cancel
   mov (%rdi), %rax

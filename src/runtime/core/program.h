@@ -67,7 +67,7 @@ struct Program : Lineage {
   // The rest is large, and touched sparsely.
   SignalAction actions[65];
   uint64_t recent_guesses[256];
-  Path cwd_path;  // in the share; a hint until it is checked
+  Path cwd_path;         // in the share; a hint until it is checked
   Path executable_path;  // on local disk
   Descriptor descriptors[kMaxDescriptors];
 };

@@ -12,7 +12,7 @@ void trap_entry();
 void signal_entry();
 void ignore_signal();
 void return_from_signal();
-extern const char guarded_syscall[], guarded_syscall_instruction[], guarded_syscall_cancel[];
+extern const char guarded_syscall_start[], guarded_syscall_instruction[], guarded_syscall_cancel[];
 }
 
 namespace {
@@ -34,7 +34,8 @@ long install_action(int signal, const SignalAction* action, SignalAction* old = 
 }
 
 SignalAction ours(void* handler, unsigned long flags) {
-  return {handler, flags | SA_SIGINFO | kHasRestorer, reinterpret_cast<void*>(return_from_signal), kAllSignals};
+  return {handler, flags | SA_SIGINFO | kHasRestorer, reinterpret_cast<void*>(return_from_signal),
+          kAllSignals};
 }
 
 SignalAction wrapped(int signal, const SignalAction& action) {
@@ -66,7 +67,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
   me.restarts = me.program->actions[signal].flags & SA_RESTART;
   frame->mask = kAllSignals;
   const auto* at = reinterpret_cast<const char*>((*frame)[REG_RIP]);
-  if (at >= guarded_syscall && at <= guarded_syscall_instruction) {
+  if (at >= guarded_syscall_start && at <= guarded_syscall_instruction) {
     (*frame)[REG_RIP] = reinterpret_cast<greg_t>(guarded_syscall_cancel);
   }
 }
@@ -88,11 +89,13 @@ extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame*
     const SignalAction none{};
     set_action(signal, &none, nullptr);
   }
-  me.handler_mask = real_mask(frame->mask | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal)));
+  me.handler_mask =
+      real_mask(frame->mask | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal)));
   frame->mask = me.mask_after_handler.value_or(frame->mask);
   me.mask_after_handler.reset();
   if (me.alternate_stack_off) {
-    const stack_t on{.ss_sp = frame->alternate_stack.ss_sp, .ss_size = frame->alternate_stack.ss_size};
+    const stack_t on{.ss_sp = frame->alternate_stack.ss_sp,
+                     .ss_size = frame->alternate_stack.ss_size};
     sys(SYS_sigaltstack, &on, 0);
   }
   leave_runtime();
@@ -108,7 +111,8 @@ siginfo_t describe_child(pid_t pid, int status) {
   } else if (WIFSIGNALED(status)) {
     info.si_code = WCOREDUMP(status) ? CLD_DUMPED : CLD_KILLED, info.si_status = WTERMSIG(status);
   } else {
-    info.si_code = WIFSTOPPED(status) ? CLD_STOPPED : CLD_EXITED, info.si_status = WEXITSTATUS(status);
+    info.si_code = WIFSTOPPED(status) ? CLD_STOPPED : CLD_EXITED,
+    info.si_status = WEXITSTATUS(status);
   }
   return info;
 }
@@ -159,8 +163,10 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   SignalAction before = mine.actions[signal];
   if (!(bit & kReservedSignals)) {
     const SignalAction real = action ? wrapped(signal, *action) : SignalAction{};
-    AHEAD_PASS(install_action(signal, action ? &real : nullptr, mine.known_actions & bit ? nullptr : &before));
-    if (action) mine.caught = is_default(real) || is_ignored(real) ? mine.caught & ~bit : mine.caught | bit;
+    AHEAD_PASS(install_action(signal, action ? &real : nullptr,
+                              mine.known_actions & bit ? nullptr : &before));
+    if (action)
+      mine.caught = is_default(real) || is_ignored(real) ? mine.caught & ~bit : mine.caught | bit;
   }
   mine.actions[signal] = action ? *action : before;
   mine.known_actions |= bit;

@@ -11,10 +11,13 @@ namespace ahead {
 constexpr uint64_t bit_of(int signal) { return uint64_t{1} << (signal - 1); }
 
 inline constexpr uint64_t kAllSignals = ~uint64_t{0};
-inline constexpr uint64_t kReservedSignals = bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
+inline constexpr uint64_t kReservedSignals =
+    bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
 
 // The mask that a thread really has when the program asks for `wanted`.
-constexpr uint64_t real_mask(uint64_t wanted) { return (wanted & ~kReservedSignals) | bit_of(kPokeSignal); }
+constexpr uint64_t real_mask(uint64_t wanted) {
+  return (wanted & ~kReservedSignals) | bit_of(kPokeSignal);
+}
 inline uint64_t program_mask() { return thread().frame->mask; }
 inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, 8); }
 

@@ -94,14 +94,16 @@ Frame& copy_frame(const Frame& frame, char* below) {
   const auto* registers = reinterpret_cast<const char*>(frame.machine.fpregs);
   uint32_t bytes;
   memcpy(&bytes, registers + kExtendedSizeAt, sizeof bytes);
-  auto* copied = reinterpret_cast<char*>(reinterpret_cast<uintptr_t>(below - bytes) & ~uintptr_t{63});
+  auto* copied =
+      reinterpret_cast<char*>(reinterpret_cast<uintptr_t>(below - bytes) & ~uintptr_t{63});
   memcpy(copied, registers, bytes);
   Frame& copy = *new (copied - 512) Frame(frame);
   copy.machine.fpregs = reinterpret_cast<fpregset_t>(copied);
   return copy;
 }
 
-long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid, long tls) {
+long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid,
+                  long tls) {
   if (flags & CLONE_THREAD && !program().is_threaded()) {
     catch_reserved(kFreezeSignal, reinterpret_cast<void*>(on_freeze));
   }
@@ -109,7 +111,8 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.mask_after_handler.reset();
   child.clear_tid = flags & CLONE_CHILD_CLEARTID ? static_cast<int*>(child_tid) : nullptr;
   child.frozen = {.frame = &frame};
-  return clone_thread(flags, reinterpret_cast<char*>(&frame) - 128, parent_tid, child_tid, tls, &child);
+  return clone_thread(flags, reinterpret_cast<char*>(&frame) - 128, parent_tid, child_tid, tls,
+                      &child);
 }
 
 void end_this_thread() {

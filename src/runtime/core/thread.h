@@ -1,8 +1,8 @@
 // The runtime lives inside every process of a job. A seccomp filter sends it each system call that
 // is not known to be harmless, and it runs on a stack of its own with every signal blocked.
 //
-// Lock order: the Program's lock, which a thread holds whenever it is inside and not asleep, and then
-// the job's.
+// Lock order: the Program's lock, which a thread holds whenever it is inside and not asleep, and
+// then the job's.
 #pragma once
 
 #include <ucontext.h>
@@ -16,9 +16,9 @@
 #include "runtime/core/thread_layout.h"
 
 // Returns from the calling function if a call gave an error, which includes kRestart and kAgain.
-#define AHEAD_PASS(call)                                         \
-  do {                                                           \
-    if (const long passed = (call); passed < 0) return passed;   \
+#define AHEAD_PASS(call)                                       \
+  do {                                                         \
+    if (const long passed = (call); passed < 0) return passed; \
   } while (false)
 
 namespace ahead {
@@ -66,13 +66,13 @@ struct Thread {
   pid_t real_tid;
   int* clear_tid;
   char* scratch;
-  Frame* frame;  // the program's
+  Frame* frame;   // the program's
   bool restarts;  // the signal that waits has SA_RESTART
   bool alternate_stack_off;
-  bool waits_at_end;  // this call has a Checkpoint::Kind::call
-  bool cautious;      // this call must not run ahead
+  bool waits_at_end;                           // this call has a Checkpoint::Kind::call
+  bool cautious;                               // this call must not run ahead
   std::optional<uint64_t> mask_after_handler;  // as after sigsuspend
-  Thread* spawn;  // lent to each of its vfork children in turn
+  Thread* spawn;                               // lent to each of its vfork children in turn
   struct {
     Frame* frame;
     unsigned long tls;
@@ -96,7 +96,8 @@ inline Thread& thread() {
 // Room for `count` items until the call ends; empty if that is too many. There is one such room.
 template <class T>
 std::span<T> scratch(size_t count) {
-  return {reinterpret_cast<T*>(thread().scratch), count <= Thread::kScratchBytes / sizeof(T) ? count : 0};
+  return {reinterpret_cast<T*>(thread().scratch),
+          count <= Thread::kScratchBytes / sizeof(T) ? count : 0};
 }
 
 void begin_first_thread(Program& program);
@@ -106,14 +107,15 @@ Thread* make_thread();
 Frame& copy_frame(const Frame& frame, char* below);
 
 // Starts `child` with clone's arguments. It returns to the program through `frame`.
-long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid, long tls);
+long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid,
+                  long tls);
 void end_this_thread();
 Thread* find_thread(pid_t tid);
 // After fork, only the caller is left.
 void forget_other_threads();
 
-// A checkpoint stops the other threads in a signal handler, so that their registers are in the memory
-// that is cloned. The clone, if it is resumed, makes them anew.
+// A checkpoint stops the other threads in a signal handler, so that their registers are in the
+// memory that is cloned. The clone, if it is resumed, makes them anew.
 void freeze_other_threads();
 void thaw_other_threads();
 void revive_threads();

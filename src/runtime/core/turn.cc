@@ -12,6 +12,9 @@ extern "C" long guarded_syscall(const Words* call);
 
 namespace {
 
+// A process that is killed from outside may take a wake-up that it owed us with it.
+constexpr timespec kLookAgain = to_span(5 * kSecond);
+
 long need(Need::Kind kind, const char* reason = nullptr, Bell::Ticket ticket = {}) {
   Need& needed = thread().need;
   needed.kind = kind;
@@ -24,11 +27,11 @@ long need(Need::Kind kind, const char* reason = nullptr, Bell::Ticket ticket = {
 void stall(Bell::Ticket ticket, const char* reason) {
   Waits::Reason& account = job().statistics.waits[reason];
   const Time start = read_clock();
-  account.waiting++;
+  process().waiting_for = &account;
   set_signal_mask(program_mask() | program().caught | kReservedSignals);
-  sys(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value);
+  sys(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain);
   set_signal_mask(kAllSignals);
-  account.waiting--;
+  process().waiting_for = nullptr;
   account.total += read_clock() - start;
 }
 
@@ -84,10 +87,13 @@ long satisfy_need() {
     case Need::Kind::checkpoint:
       return take_checkpoint();
     case Need::Kind::cache:
-      return ask_supervisor({.kind = Note::Kind::miss, .miss = needed.miss}, reason_for(needed.miss));
+      return ask_supervisor({.kind = Note::Kind::miss, .miss = needed.miss},
+                            reason_for(needed.miss));
     case Need::Kind::bell: {
-      const long result = sleep_in(words(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value));
-      return result == -EINTR || result == kRestart ? result : 0;
+      const long result =
+          sleep_in(words(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
+      if (result != -EINTR && result != kRestart) return 0;
+      return thread().restarts ? kRestart : -EINTR;
     }
     case Need::Kind::progress:
       stall(ticket, needed.reason);
@@ -102,7 +108,8 @@ long admit_step() {
     journal.cut();
     journal.ask_for_cut(Journal::Urgency::urgent);
   }
-  const bool full = job().undo_bytes() > job().settings.max_undo || journal.bytes() > kMaxJournalBytes;
+  const bool full =
+      job().undo_bytes() > job().settings.max_undo || journal.bytes() > kMaxJournalBytes;
   return full ? need_progress("the cap on unconfirmed state") : 0;
 }
 

@@ -1,7 +1,7 @@
 // How a call takes the job's lock, and every way in which it waits.
 //
-// A call is made of steps. A step runs under the lock and never blocks: if it lacks something, it says
-// what with a need_ function, and is run again once that has been seen to.
+// A call is made of steps. A step runs under the lock and never blocks: if it lacks something, it
+// says what with a need_ function, and is run again once that has been seen to.
 #pragma once
 
 #include "runtime/core/program.h"
@@ -45,8 +45,8 @@ long step(auto attempt) {
   });
 }
 
-// In a call that could take no checkpoint, waits to hear whether its guesses were right: kRestart if
-// not. Every call ends so; one that changes private state must do it before that, too.
+// In a call that could take no checkpoint, waits to hear whether its guesses were right: kRestart
+// if not. Every call ends so; one that changes private state must do it before that, too.
 long await_verdict();
 
 // Runs a whole call of the runtime's own.
@@ -57,8 +57,9 @@ long completely(auto call) {
   }
 }
 
-// Waits until nothing that this process depends on can be undone and its held output has left. After
-// this it can do what cannot be undone. `also` is a further position that must have been released.
+// Waits until nothing that this process depends on can be undone and its held output has left.
+// After this it can do what cannot be undone. `also` is a further position that must have been
+// released.
 long settle(const char* reason, Position also = 0);
 inline bool is_settled() { return actor().horizon <= job().journal.released; }
 // The same, and every file is as the job has seen it: on the mount, and on local disk.
@@ -74,8 +75,8 @@ struct Words {
 
 Words words(long number, auto... arguments) { return {number, {as_word(arguments)...}}; }
 
-// A system call that may block, during which signals come and other threads run. It returns -EINTR or
-// kRestart for a signal, as the kernel would have it.
+// A system call that may block, during which signals come and other threads run. It returns -EINTR
+// or kRestart for a signal, as the kernel would have it.
 long sleep_in(const Words& call);
 // The same for one that takes a signal mask, and is given `mask_slot` for it. A poke ends it early.
 long sleep_with_mask(const Words& call, uint64_t& mask_slot, const uint64_t* program_mask);

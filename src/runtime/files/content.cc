@@ -27,7 +27,8 @@ long with_segment(uint32_t segment, auto use) {
     const OwnedFd opened(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
     AHEAD_PASS(opened.get());
     kept.reset();
-    if (sys(SYS_dup3, opened.get(), kFirstSegmentFd + slot, O_CLOEXEC) < 0) return use(opened.get());
+    if (sys(SYS_dup3, opened.get(), kFirstSegmentFd + slot, O_CLOEXEC) < 0)
+      return use(opened.get());
     kept = segment;
   }
   return use(kFirstSegmentFd + slot);
@@ -35,7 +36,8 @@ long with_segment(uint32_t segment, auto use) {
 
 // A chunk reads as zeros beyond its end. -ENOENT if the cache has lost it.
 long read_chunk(const ChunkPlace& place, uint64_t offset, std::span<char> bytes) {
-  const uint64_t stored = std::min<uint64_t>(bytes.size(), place.length - std::min<uint64_t>(place.length, offset));
+  const uint64_t stored =
+      std::min<uint64_t>(bytes.size(), place.length - std::min<uint64_t>(place.length, offset));
   memset(bytes.data() + stored, 0, bytes.size() - stored);
   if (stored == 0) return 0;
   return with_segment(place.segment, [&](long fd) -> long {
@@ -65,8 +67,12 @@ long for_each_block(const Tree& tree, std::span<char> bytes, uint64_t offset, au
     long result = find_block(tree, offset, place);
     if (result == 0) result = visit(place, offset % kBlockBytes, bytes.first(size));
     if (result == -ENOENT) {
-      return need_cached({.kind = Miss::Kind::content, .ino = tree.ino, .root = tree.root,
-                          .size = tree.size, .offset = offset, .length = bytes.size()});
+      return need_cached({.kind = Miss::Kind::content,
+                          .ino = tree.ino,
+                          .root = tree.root,
+                          .size = tree.size,
+                          .offset = offset,
+                          .length = bytes.size()});
     }
     AHEAD_PASS(result);
     bytes = bytes.subspan(size);
@@ -99,7 +105,8 @@ class Mapper {
     const uint64_t length = std::exchange(length_, 0);
     if (length == 0) return 0;
     return with_segment(segment_, [&](long fd) {
-      return std::min(0L, sys(SYS_mmap, memory_, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, fd, offset_));
+      return std::min(0L, sys(SYS_mmap, memory_, length, PROT_READ | PROT_WRITE,
+                              MAP_PRIVATE | MAP_FIXED, fd, offset_));
     });
   }
 
@@ -113,7 +120,8 @@ class Mapper {
 long read_patched(const Overlay::Node& node, std::span<char> bytes, uint64_t offset) {
   bytes = clipped(bytes, offset, node.now.size);
   const uint64_t saved = node.body.showing_through(offset, bytes.size(), node.root_size);
-  AHEAD_PASS(for_each_block({node.now.ino, node.root, node.root_size}, bytes.first(saved), offset, read_chunk));
+  AHEAD_PASS(for_each_block({node.now.ino, node.root, node.root_size}, bytes.first(saved), offset,
+                            read_chunk));
   memset(bytes.data() + saved, 0, bytes.size() - saved);
   node.body.lay_over(bytes, offset);
   return bytes.size();
@@ -138,13 +146,15 @@ long with_content(Ino ino, std::optional<Version>& vouched, std::span<char> byte
       touch_pages(clipped(bytes, offset, inode.size));
       const Turn turn;
       if (const Overlay::Node* node = job().overlay.find(ino)) {
-        if (version != node->now.content_version) AHEAD_PASS(know_in_turn(ino, Aspect::content, inode));
+        if (version != node->now.content_version)
+          AHEAD_PASS(know_in_turn(ino, Aspect::content, inode));
         version = node->now.content_version;
         return read_patched(*node, bytes, offset);
       }
     }
     // What we saw may have been the overlay's, which has no root; it has been confirmed since.
-    if (!program().cache.find_inode(ino, inode)) return need_cached({.kind = Miss::Kind::inode, .ino = ino});
+    if (!program().cache.find_inode(ino, inode))
+      return need_cached({.kind = Miss::Kind::inode, .ino = ino});
     if (version != inode.content_version) return need_nothing();
     return use_saved(Tree{ino, inode.content, inode.size});
   });
@@ -183,8 +193,12 @@ long map_share(Ino ino, std::optional<Version>& vouched, std::span<char> memory,
                               [&](auto... block) { return mapper.add(block...); }));
     const long result = mapper.flush();
     if (result != -ENOENT) return result;
-    return need_cached({.kind = Miss::Kind::content, .ino = ino, .root = tree.root,
-                        .size = tree.size, .offset = offset, .length = memory.size()});
+    return need_cached({.kind = Miss::Kind::content,
+                        .ino = ino,
+                        .root = tree.root,
+                        .size = tree.size,
+                        .offset = offset,
+                        .length = memory.size()});
   });
 }
 

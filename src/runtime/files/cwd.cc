@@ -25,7 +25,8 @@ long leads_straight_to(std::string_view path, Ino folder) {
   for (std::string_view name; at != Ino::none && !(name = next_name(path)).empty();) {
     Inode inode;
     AHEAD_PASS(peek(at, inode));
-    if (!inode.is_folder() || name.size() > kMaxName || !job().settings.user.may(X_OK, inode)) return false;
+    if (!inode.is_folder() || name.size() > kMaxName || !job().settings.user.may(X_OK, inode))
+      return false;
     AHEAD_PASS(know_name(at, name, name, at));
   }
   return at == folder;
@@ -38,7 +39,8 @@ long enter_folder(Target& folder, const char* path) {
   if (!folder.present) return -ENOENT;
   if (!folder.in_share) {
     AHEAD_PASS(await_verdict());
-    const OwnedFd opened(sys(SYS_openat, folder.base, folder.path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+    const OwnedFd opened(
+        sys(SYS_openat, folder.base, folder.path, O_PATH | O_DIRECTORY | O_CLOEXEC));
     AHEAD_PASS(opened.get());
     AHEAD_PASS(sys(SYS_fchdir, opened.get()));
     mine.cwd = Ino::none;

@@ -1,5 +1,5 @@
-// A working folder in the share is the runtime's own affair: entering it for real would cost a round
-// trip, and it may not exist yet.
+// A working folder in the share is the runtime's own affair: entering it for real would cost a
+// round trip, and it may not exist yet.
 #pragma once
 
 #include "runtime/files/path.h"

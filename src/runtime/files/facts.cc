@@ -92,7 +92,8 @@ long know_name_in_turn(Ino folder, std::string_view name, std::string_view path,
   } else if (const std::optional<Ino> cached = cached_name(folder, name)) {
     found = *cached;
   } else {
-    return name == ".." ? need_inode(folder) : need_cached({.kind = Miss::Kind::name, .ino = folder}, path);
+    return name == ".." ? need_inode(folder)
+                        : need_cached({.kind = Miss::Kind::name, .ino = folder}, path);
   }
   return guess_in_turn({Aspect::name, folder, name, static_cast<uint64_t>(found)}, mark);
 }

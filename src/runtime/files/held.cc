@@ -50,11 +50,13 @@ Output& hold(Output::Action action, Outlet* outlet, std::string_view data) {
   return output;
 }
 
-void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends, Description* through) {
+void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends,
+                Description* through) {
   for (size_t done = 0; done < bytes.size(); done += kMaxRecordData) {
     const std::string_view part(bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData));
     Output& output = hold(Output::Action::patch, &outlet, part);
-    output.patch = {.verb = Verb::write, .offset = offset + done, .length = part.size(), .data = output.data()};
+    output.patch = {
+        .verb = Verb::write, .offset = offset + done, .length = part.size(), .data = output.data()};
     output.appends = appends;
     if (through) output.write_through(*through);
     job().outlets.apply(output);
@@ -76,7 +78,8 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
   touch_pages(bytes);
   return step([&]() -> long {
     const Outlet* known = job().outlets.find(id);
-    if (job().outlets.is_broken(id) || (known && known->held_bytes > room - bytes.size())) return -EWOULDBLOCK;
+    if (job().outlets.is_broken(id) || (known && known->held_bytes > room - bytes.size()))
+      return -EWOULDBLOCK;
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, id, Outlet::Kind::stream, outlet));
     outlet->inherited |= inherited;

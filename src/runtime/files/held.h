@@ -9,7 +9,8 @@ namespace ahead {
 long find_outlet(int fd, FileId id, Outlet::Kind kind, Outlet*& outlet);
 
 Output& hold(Output::Action action, Outlet* outlet, std::string_view data = {});
-void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends, Description* through);
+void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends,
+                Description* through);
 
 // Holds a write to a terminal, pipe or socket. -EWOULDBLOCK if it is better done by waiting.
 long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> bytes);

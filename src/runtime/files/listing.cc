@@ -17,7 +17,8 @@ class Builder {
     const size_t wanted = 2 * (name_bytes + 64);  // no ListedName is smaller than its FolderEntry
     if (wanted <= listing.capacity) return 0;
     const size_t capacity = std::max<size_t>(std::bit_ceil(wanted), 256 * kKiB);
-    const long memory = sys(SYS_mmap, 0, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    const long memory =
+        sys(SYS_mmap, 0, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     AHEAD_PASS(memory);
     if (listing.bytes) sys(SYS_munmap, listing.bytes, listing.capacity);
     listing = {.bytes = reinterpret_cast<char*>(memory), .capacity = capacity};
@@ -33,7 +34,8 @@ class Builder {
   }
 
   void add(std::string_view name, Ino ino, uint8_t type) {
-    auto* listed = new (program().listing.bytes + used_) ListedName{ino, type, static_cast<uint8_t>(name.size())};
+    auto* listed = new (program().listing.bytes + used_)
+        ListedName{ino, type, static_cast<uint8_t>(name.size())};
     name.copy(reinterpret_cast<char*>(listed + 1), name.size());
     used_ += listed->bytes();
     index(*listed);
@@ -41,7 +43,8 @@ class Builder {
 
   static std::span<FolderEntry> entries() {
     const auto& listing = program().listing;
-    return {reinterpret_cast<FolderEntry*>(listing.bytes + listing.capacity) - listing.count, listing.count};
+    return {reinterpret_cast<FolderEntry*>(listing.bytes + listing.capacity) - listing.count,
+            listing.count};
   }
 
  private:
@@ -49,7 +52,9 @@ class Builder {
     const std::string_view name = listed.name();
     const bool dots = name == "." || name == "..";
     program().listing.count++;
-    entries().front() = {dots ? name.size() : std::clamp<uint64_t>(hash_text(name) >> 1, 3, kLastCookie - 1), &listed};
+    entries().front() = {
+        dots ? name.size() : std::clamp<uint64_t>(hash_text(name) >> 1, 3, kLastCookie - 1),
+        &listed};
   }
 
   size_t used_ = 0;
@@ -78,14 +83,17 @@ long try_to_list(Ino folder, Ino parent, bool confirmed) {
   }
   if (node || !confirmed) {
     const Version version = node ? inode.content_version : cached->version;
-    AHEAD_PASS(guess_in_turn({.aspect = Aspect::content, .ino = folder, .value = version}, node ? &node->mark : nullptr));
+    AHEAD_PASS(guess_in_turn({.aspect = Aspect::content, .ino = folder, .value = version},
+                             node ? &node->mark : nullptr));
   }
   if (node) {
     for (const Overlay::Name& name : node->names) bytes += sizeof(ListedName) + name.length + 8;
     AHEAD_PASS(builder.reserve(bytes));
   }
 
-  builder.keep_cached(cached->bytes, [&](std::string_view name) { return !node || !job().overlay.find(folder, name); });
+  builder.keep_cached(cached->bytes, [&](std::string_view name) {
+    return !node || !job().overlay.find(folder, name);
+  });
   builder.add(".", folder, DT_DIR);
   builder.add("..", parent, DT_DIR);
   if (!node) return 0;

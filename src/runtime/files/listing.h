@@ -4,8 +4,8 @@
 
 namespace ahead {
 
-// Names are listed in the order of a hash, which serves as the offset. So an offset stays good while
-// names come and go, and needs no state behind it.
+// Names are listed in the order of a hash, which serves as the offset. So an offset stays good
+// while names come and go, and needs no state behind it.
 struct FolderEntry {
   uint64_t cookie;
   const ListedName* listed;
@@ -13,8 +13,8 @@ struct FolderEntry {
 
 inline constexpr uint64_t kLastCookie = INT64_MAX;
 
-// The folder's names, "." and ".." among them, valid until the next call. Unless `afresh`, they may be
-// those that the last call gave.
+// The folder's names, "." and ".." among them, valid until the next call. Unless `afresh`, they may
+// be those that the last call gave.
 long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries);
 
 // Appends the absolute path of a file, found by reading the folders above it.

@@ -1,5 +1,6 @@
 // Files on local disk. A process with an open guess does not change them: its writes, creations and
-// removals are held in the journal, and only the job sees them until the supervisor carries them out.
+// removals are held in the journal, and only the job sees them until the supervisor carries them
+// out.
 #pragma once
 
 #include "runtime/files/path.h"
@@ -21,7 +22,8 @@ long remove_local_file(Target& target);
 
 long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset);
 // At `offset`, or else where the descriptor is.
-long write_local(int fd, Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset);
+long write_local(int fd, Descriptor& file, std::span<const char> bytes,
+                 std::optional<uint64_t> offset);
 long resize_local(int fd, const Descriptor& file, uint64_t size);
 long sync_local(int fd, const Descriptor& file);
 

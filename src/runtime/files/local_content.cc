@@ -16,13 +16,16 @@ long observe_file(FileId id, Outlet*& outlet) {
   return outlet->mark.observe(actor()) ? 0 : need_checkpoint();
 }
 
-bool must_hold(const Descriptor& file) { return !is_settled() || job().outlets.might_have(file.id); }
+bool must_hold(const Descriptor& file) {
+  return !is_settled() || job().outlets.might_have(file.id);
+}
 
 void note_local_copy(const Descriptor& file) {
   (file.is_temporary ? program().temp_horizon : actor().local_horizon) = actor().horizon;
 }
 
-long write_now(int fd, Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
+long write_now(int fd, Descriptor& file, std::span<const char> bytes,
+               std::optional<uint64_t> offset) {
   const bool appends = file.flags() & O_APPEND;
   uint64_t at = offset.value_or(0);
   if (!offset) {
@@ -30,7 +33,8 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes, std::optio
     do {
       if (!appends) AHEAD_PASS(get_offset(file, at));
       if (!is_settled()) return kRestart;  // the offset itself depends on a guess
-      claimed = appends ? set_offset(file, Description::kAtEnd) : set_offset(file, at + bytes.size(), at);
+      claimed =
+          appends ? set_offset(file, Description::kAtEnd) : set_offset(file, at + bytes.size(), at);
     } while (claimed == -EBUSY);
     AHEAD_PASS(claimed);
   }
@@ -70,7 +74,8 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
       AHEAD_PASS(observe_file(file.id, outlet));
       if (!outlet) return kNothingHeld;
       const uint64_t size = outlet->status.st_size;
-      const std::span<char> part = bytes.first(std::min(bytes.size(), size - std::min(size, offset)));
+      const std::span<char> part =
+          bytes.first(std::min(bytes.size(), size - std::min(size, offset)));
       const uint64_t saved = outlet->body.showing_through(offset, part.size(), outlet->saved_size);
       const long got = saved ? sys(SYS_pread64, fd, part.data(), saved, offset) : 0;
       AHEAD_PASS(got);
@@ -83,7 +88,8 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
   return sys(SYS_pread64, fd, bytes.data(), bytes.size(), offset);
 }
 
-long write_local(int fd, Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
+long write_local(int fd, Descriptor& file, std::span<const char> bytes,
+                 std::optional<uint64_t> offset) {
   AHEAD_PASS(await_verdict());
   if (!must_hold(file)) return write_now(fd, file, bytes, offset);
   const bool appends = file.flags() & O_APPEND;

@@ -25,16 +25,18 @@ struct Folder {
 };
 
 bool is_temporary(std::string_view absolute) {
-  return absolute.starts_with(job().settings.temp_folder.text()) && absolute.find("/../") == absolute.npos;
+  return absolute.starts_with(job().settings.temp_folder.text()) &&
+         absolute.find("/../") == absolute.npos;
 }
 
 long install_file(OwnedFd& fd, const struct stat& status, int flags, bool temporary) {
-  return install(fd, {.kind = Descriptor::Kind::local,
-                      .cloexec = (flags & O_CLOEXEC) != 0,
-                      .is_folder = S_ISDIR(status.st_mode),
-                      .is_temporary = temporary,
-                      .own = {.flags = flags & ~(O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY)},
-                      .id = FileId::of(status)});
+  return install(fd,
+                 {.kind = Descriptor::Kind::local,
+                  .cloexec = (flags & O_CLOEXEC) != 0,
+                  .is_folder = S_ISDIR(status.st_mode),
+                  .is_temporary = temporary,
+                  .own = {.flags = flags & ~(O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY)},
+                  .id = FileId::of(status)});
 }
 
 // A file whose creation is held has no name yet, but the supervisor has it open.
@@ -49,19 +51,22 @@ long open_held(const Target& target, int flags) {
   AHEAD_PASS(theirs);
   Path path;
   const Decimal supervisor(job().settings.supervisor), number(theirs);
-  for (const std::string_view part : {std::string_view("/proc/"), {supervisor}, {"/fd/"}, {number}}) path.append(part);
+  for (const std::string_view part : {std::string_view("/proc/"), {supervisor}, {"/fd/"}, {number}})
+    path.append(part);
   // The supervisor may have closed it since, and used the number again.
   OwnedFd opened(sys(SYS_open, path.c_str(), (flags & ~O_NOFOLLOW) | O_NONBLOCK | O_NOCTTY));
   struct stat status;
   if (opened.get() >= 0) {
-    return sys(SYS_fstat, opened.get(), &status) == 0 && FileId::of(status) == id ? opened.keep() : kRestart;
+    return sys(SYS_fstat, opened.get(), &status) == 0 && FileId::of(status) == id ? opened.keep()
+                                                                                  : kRestart;
   }
   const Turn turn;
   return job().outlets.find(id) ? opened.get() : kRestart;
 }
 
 long create_now(Target& target, int flags, mode_t mode, bool temporary) {
-  AHEAD_PASS(settle_files(flags & O_EXCL ? "an exclusive create on local disk" : "creating a local file"));
+  AHEAD_PASS(
+      settle_files(flags & O_EXCL ? "an exclusive create on local disk" : "creating a local file"));
   OwnedFd opened(sys(SYS_openat, target.base, target.path, flags & ~O_APPEND, mode));
   AHEAD_PASS(opened.get());
   AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
@@ -108,12 +113,15 @@ long await_held_names(FileId folder) {
 
 long open_local_file(Target& target, int flags) {
   const int real_flags = (flags & ~kOurFlags) | (target.kernel_follows ? 0 : O_NOFOLLOW);
-  OwnedFd opened(target.held ? open_held(target, real_flags) : sys(SYS_openat, target.base, target.path, real_flags));
+  OwnedFd opened(target.held ? open_held(target, real_flags)
+                             : sys(SYS_openat, target.base, target.path, real_flags));
   AHEAD_PASS(opened.get());
   // What we looked at may have been replaced since, which matters only if we hold writes for it.
-  if (!target.held && (flags & O_ACCMODE) != O_RDONLY) AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
+  if (!target.held && (flags & O_ACCMODE) != O_RDONLY)
+    AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
   if (flags & O_TRUNC && (flags & O_ACCMODE) != O_RDONLY && S_ISREG(target.status.st_mode)) {
-    // A temporary file is often made by one process and truncated by the next, which need not count.
+    // A temporary file is often made by one process and truncated by the next, which need not
+    // count.
     if (target.held) AHEAD_PASS(add_held_writes(target.status));
     if (!target.held || target.status.st_size > 0) {
       AHEAD_PASS(resize_local(opened.get(), {.id = FileId::of(target.status)}, 0));
@@ -127,15 +135,16 @@ long create_local_file(Target& target, int flags, mode_t mode) {
   if (!target.has_plain_name()) return -EISDIR;
   Path absolute;
   AHEAD_PASS(absolute_local_path(target.base, target.path, absolute));
-  // Nothing can confirm that an exclusive create will succeed, except where only the job makes names.
-  // There the table of held names decides who was first, so every creation goes through it.
+  // Nothing can confirm that an exclusive create will succeed, except where only the job makes
+  // names. There the table of held names decides who was first, so every creation goes through it.
   const bool temporary = is_temporary(absolute.text());
   const bool waits = !temporary && (flags & O_EXCL || (is_settled() && !target.held));
   if (waits) return create_now(target, flags, mode, temporary);
 
   const Folder folder(target);
   AHEAD_PASS(folder.error);
-  OwnedFd unnamed(sys(SYS_openat, target.base, folder.path.c_str(), O_TMPFILE | O_RDWR | (flags & O_CLOEXEC), mode));
+  OwnedFd unnamed(sys(SYS_openat, target.base, folder.path.c_str(),
+                      O_TMPFILE | O_RDWR | (flags & O_CLOEXEC), mode));
   if (unnamed.get() == -EOPNOTSUPP) return create_now(target, flags, mode, temporary);
   AHEAD_PASS(unnamed.get());
   AHEAD_PASS(sys(SYS_fstat, unnamed.get(), &target.status));
@@ -177,7 +186,8 @@ long remove_local_file(Target& target) {
   AHEAD_PASS(absolute_local_path(target.base, target.path, absolute));
   return step([&]() -> long {
     AHEAD_PASS(confirm_name(target, folder));
-    job().outlets.name(hold(Output::Action::remove, nullptr, absolute.text()), folder.id(), target.name);
+    job().outlets.name(hold(Output::Action::remove, nullptr, absolute.text()), folder.id(),
+                       target.name);
     return 0;
   });
 }

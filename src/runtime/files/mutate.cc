@@ -14,7 +14,8 @@ class GuessingView final : public View {
     return -(is_hot(key_of(ino, relied_on)) ? kUseMount : know_in_turn(ino, relied_on, inode));
   }
   int find(Ino folder, std::string_view name, Ino& found) override {
-    return -(is_hot(key_of(folder, name)) ? kUseMount : know_name_in_turn(folder, name, name, found));
+    return -(is_hot(key_of(folder, name)) ? kUseMount
+                                          : know_name_in_turn(folder, name, name, found));
   }
   int parent_of(Ino folder, Ino& parent) override { return find(folder, "..", parent); }
 
@@ -94,7 +95,10 @@ long mutate(Mutation& mutation, bool insist) {
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
   const bool appends = file.flags() & O_APPEND;
   Description* through = offset ? nullptr : file.shared;
-  Mutation write{.verb = Verb::write, .flags = appends ? Mutation::kAppend : 0u, .time = share_time(), .ino = file.ino};
+  Mutation write{.verb = Verb::write,
+                 .flags = appends ? Mutation::kAppend : 0u,
+                 .time = share_time(),
+                 .ino = file.ino};
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
   touch_pages(bytes);
   AHEAD_PASS(await_verdict());

@@ -24,7 +24,8 @@ void drop_last_name(Path& path) {
 
 bool strip_mount(std::string_view& path) {
   const std::string_view mount = job().settings.mount.text();
-  if (!path.starts_with(mount) || (path.size() > mount.size() && path[mount.size()] != '/')) return false;
+  if (!path.starts_with(mount) || (path.size() > mount.size() && path[mount.size()] != '/'))
+    return false;
   path.remove_prefix(mount.size());
   return true;
 }
@@ -33,7 +34,8 @@ void set_path_by_inode(Path& path, Ino ino) {
   path.assign(job().settings.mount.text());
   if (ino == Ino::root) return;
   const Decimal number(static_cast<uint64_t>(ino));
-  for (const std::string_view part : {std::string_view("/"), {kByInodeFolder}, {"/"}, {number}}) path.append(part);
+  for (const std::string_view part : {std::string_view("/"), {kByInodeFolder}, {"/"}, {number}})
+    path.append(part);
 }
 
 void set_path_by_descriptor(Path& path, int fd) {

@@ -1,5 +1,6 @@
-// Finds what a path names. In the share the runtime walks it, name by name. On local disk the kernel
-// does, once we know that no link on the way leads into the share or to a part of /proc that is ours.
+// Finds what a path names. In the share the runtime walks it, name by name. On local disk the
+// kernel does, once we know that no link on the way leads into the share or to a part of /proc that
+// is ours.
 #pragma once
 
 #include "runtime/files/facts.h"

@@ -8,7 +8,10 @@ namespace ahead {
 // kGoOn once it has said where to go on from. `rest_` always ends in a zero byte.
 class Walk {
  public:
-  Walk(Target& target, Follow follow) : target_(target), follow_(follow == Follow::yes), follow_before_slash_(follow != Follow::never) {}
+  Walk(Target& target, Follow follow)
+      : target_(target),
+        follow_(follow == Follow::yes),
+        follow_before_slash_(follow != Follow::never) {}
 
   long run(int base, std::string_view path);
 

@@ -28,7 +28,9 @@ class PlainFolder {
     return program().local_cwd = hash_text(path.text());
   }
 
-  std::atomic<uint64_t>& slot() const { return job().plain_folders[hash_ % std::size(job().plain_folders)]; }
+  std::atomic<uint64_t>& slot() const {
+    return job().plain_folders[hash_ % std::size(job().plain_folders)];
+  }
 
   uint64_t hash_ = 0;
 };
@@ -78,7 +80,8 @@ long Walk::examine(std::string_view folder) {
   target_.released = job().journal.released;
   if (job().outlets.might_have_name(target_.name)) AHEAD_PASS(find_held_name(target_));
   if (target_.held) return 0;
-  const long result = sys(SYS_newfstatat, base_, rest_.data(), &target_.status, AT_SYMLINK_NOFOLLOW);
+  const long result =
+      sys(SYS_newfstatat, base_, rest_.data(), &target_.status, AT_SYMLINK_NOFOLLOW);
   target_.present = result == 0;
   if (!target_.present) return result == -ENOENT ? 0 : result;
   return follow_ && S_ISLNK(target_.status.st_mode) ? follow_local_link(folder) : 0;

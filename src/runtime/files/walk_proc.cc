@@ -6,7 +6,8 @@ long Walk::leave_to_kernel() {
   target_.base = AT_FDCWD;
   target_.path = rest_.data();
   target_.kernel_follows = follow_;
-  const long result = sys(SYS_newfstatat, AT_FDCWD, rest_.data(), &target_.status, target_.at_flags());
+  const long result =
+      sys(SYS_newfstatat, AT_FDCWD, rest_.data(), &target_.status, target_.at_flags());
   target_.present = result == 0;
   return result;
 }

@@ -21,17 +21,21 @@ T read_at(std::string_view bytes, size_t offset) {
 }
 
 bool add_segment(ElfImage& image, const Elf64_Phdr& header, uint64_t headers_offset) {
-  if (image.segment_count == ElfImage::kMaxSegments || header.p_filesz > header.p_memsz) return false;
+  if (image.segment_count == ElfImage::kMaxSegments || header.p_filesz > header.p_memsz)
+    return false;
   if (std::max({header.p_vaddr, header.p_memsz, header.p_offset}) >= kAddressLimit) return false;
   if (header.p_vaddr % kPage != header.p_offset % kPage) return false;
   const uint64_t start = header.p_vaddr / kPage * kPage;
   image.start = image.segment_count == 0 ? start : std::min(image.start, start);
   image.end = std::max(image.end, (header.p_vaddr + header.p_memsz + kPage - 1) / kPage * kPage);
-  if (std::has_single_bit(header.p_align) && header.p_align <= kGiB) image.alignment = std::max(image.alignment, header.p_align);
-  if (headers_offset - header.p_offset < header.p_filesz) image.headers_address = header.p_vaddr + headers_offset - header.p_offset;
+  if (std::has_single_bit(header.p_align) && header.p_align <= kGiB)
+    image.alignment = std::max(image.alignment, header.p_align);
+  if (headers_offset - header.p_offset < header.p_filesz)
+    image.headers_address = header.p_vaddr + headers_offset - header.p_offset;
   image.all_segments[image.segment_count++] = {
       header.p_vaddr, header.p_offset, header.p_filesz, header.p_memsz,
-      (header.p_flags & PF_R ? PROT_READ : 0) | (header.p_flags & PF_W ? PROT_WRITE : 0) | (header.p_flags & PF_X ? PROT_EXEC : 0)};
+      (header.p_flags & PF_R ? PROT_READ : 0) | (header.p_flags & PF_W ? PROT_WRITE : 0) |
+          (header.p_flags & PF_X ? PROT_EXEC : 0)};
   return true;
 }
 
@@ -46,8 +50,11 @@ std::optional<ElfImage> parse_elf(std::string_view head) {
   if (head.size() < sizeof(Elf64_Ehdr) || !head.starts_with(ELFMAG)) return std::nullopt;
   const auto file = read_at<Elf64_Ehdr>(head, 0);
   if (file.e_ident[EI_CLASS] != ELFCLASS64 || file.e_machine != EM_X86_64) return std::nullopt;
-  if ((file.e_type != ET_EXEC && file.e_type != ET_DYN) || file.e_phentsize != sizeof(Elf64_Phdr)) return std::nullopt;
-  if (file.e_phoff > head.size() || file.e_phnum > (head.size() - file.e_phoff) / sizeof(Elf64_Phdr)) return std::nullopt;
+  if ((file.e_type != ET_EXEC && file.e_type != ET_DYN) || file.e_phentsize != sizeof(Elf64_Phdr))
+    return std::nullopt;
+  if (file.e_phoff > head.size() ||
+      file.e_phnum > (head.size() - file.e_phoff) / sizeof(Elf64_Phdr))
+    return std::nullopt;
 
   ElfImage image;
   image.relocatable = file.e_type == ET_DYN;

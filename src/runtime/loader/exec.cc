@@ -14,8 +14,8 @@ namespace {
 
 constexpr int kMaxInterpreters = 4;
 
-// Calls `move(address, bytes)` for each thing that is handed over, so that sizing, writing and reading
-// agree. A length comes before what it measures.
+// Calls `move(address, bytes)` for each thing that is handed over, so that sizing, writing and
+// reading agree. A length comes before what it measures.
 void handed_over(Program& mine, Launch& launch, auto move) {
   move(static_cast<Lineage*>(&mine), sizeof(Lineage));
   move(&launch.program_fd, sizeof launch.program_fd);
@@ -33,7 +33,8 @@ void leave_handoff(Launch& launch) {
   handed_over(program(), launch, [&](void*, size_t bytes) { total += bytes; });
   const Turn turn;
   char* next = make_handoff(process(), total).data();
-  handed_over(program(), launch, [&](void* from, size_t bytes) { memcpy(next, from, bytes), next += bytes; });
+  handed_over(program(), launch,
+              [&](void* from, size_t bytes) { memcpy(next, from, bytes), next += bytes; });
 }
 
 long refuse_privileged(const Target& target) {
@@ -42,7 +43,9 @@ long refuse_privileged(const Target& target) {
   const bool changes_group = (status.st_mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP) &&
                              sys(SYS_geteuid) != 0 && status.st_gid != sys(SYS_getegid);
   if (!changes_user && !changes_group) return 0;
-  complain(target.path, " is setuid or setgid and cannot run ahead; start it outside `ahead run`, or with `ahead run --wait`");
+  complain(target.path,
+           " is setuid or setgid and cannot run ahead; start it outside `ahead run`, or with "
+           "`ahead run --wait`");
   return -EPERM;
 }
 
@@ -94,7 +97,8 @@ class Arguments {
   char lines_[kMaxInterpreters][260];
 };
 
-long start(const Target& target, Launch& launch, const char* const* arguments, const char* const* environment) {
+long start(const Target& target, Launch& launch, const char* const* arguments,
+           const char* const* environment) {
   if (!target.in_share) AHEAD_PASS(refuse_privileged(target));
   AHEAD_PASS(await_verdict());
   Program& mine = program();
@@ -113,7 +117,8 @@ long start(const Target& target, Launch& launch, const char* const* arguments, c
 
 }  // namespace
 
-long sys_execveat(int base, const char* path, const char* const* given, const char* const* environment, int flags) {
+long sys_execveat(int base, const char* path, const char* const* given,
+                  const char* const* environment, int flags) {
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   Launch launch;
@@ -136,7 +141,8 @@ long sys_execveat(int base, const char* path, const char* const* given, const ch
     } else if (parse_elf(head)) {
       result = start(target, launch, arguments.list(), environment);
     } else if (result >= 0) {
-      if (head.starts_with("\177ELF\1")) complain(name, " is a 32-bit program and cannot run ahead; use `ahead run --wait`");
+      if (head.starts_with("\177ELF\1"))
+        complain(name, " is a 32-bit program and cannot run ahead; use `ahead run --wait`");
       result = -ENOEXEC;
     }
     sys_close(launch.program_fd);
@@ -153,11 +159,13 @@ bool receive_handoff(Launch& launch) {
     Process& me = *(mine.process = mine.actor = job().processes.find_real(mine.real_pid));
     if (!me.handoff) return false;
     const char* next = me.handoff->data();
-    handed_over(mine, launch, [&](void* to, size_t bytes) { memcpy(to, next, bytes), next += bytes; });
+    handed_over(mine, launch,
+                [&](void* to, size_t bytes) { memcpy(to, next, bytes), next += bytes; });
     discard_handoff(me);
     job().processes.wean(me);
     for (const Hold& hold : me.holds) {
-      if (hold.description->role == Description::Role::shared_mapping) hold.description->release(me, me);
+      if (hold.description->role == Description::Role::shared_mapping)
+        hold.description->release(me, me);
     }
   }
   for (int fd = 0; fd < mine.descriptor_end; fd++) {

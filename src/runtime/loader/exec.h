@@ -6,7 +6,8 @@
 
 namespace ahead {
 
-long sys_execveat(int base, const char* path, const char* const* arguments, const char* const* environment, int flags);
+long sys_execveat(int base, const char* path, const char* const* arguments,
+                  const char* const* environment, int flags);
 
 // What the old program leaves for the new one's runtime.
 struct Launch {

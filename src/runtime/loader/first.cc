@@ -27,13 +27,20 @@ void adopt_shared_output(int fd, Descriptor& adopted) {
 
 void adopt(int fd) {
   struct statx status;
-  if (sys(SYS_statx, fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) < 0) return;
-  const auto device = [](uint64_t major, uint64_t minor) { return (minor & 0xff) | major << 8 | (minor & ~0xff) << 12; };
-  const struct stat brief{.st_mode = status.stx_mode, .st_rdev = device(status.stx_rdev_major, status.stx_rdev_minor)};
+  if (sys(SYS_statx, fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) <
+      0)
+    return;
+  const auto device = [](uint64_t major, uint64_t minor) {
+    return (minor & 0xff) | major << 8 | (minor & ~0xff) << 12;
+  };
+  const struct stat brief {
+    .st_mode = status.stx_mode, .st_rdev = device(status.stx_rdev_major, status.stx_rdev_minor)
+  };
   Descriptor adopted{.kind = kind_of(brief) == Kind::harmless ? Kind::harmless : Kind::inherited,
                      .own = {.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL))},
                      .id = {device(status.stx_dev_major, status.stx_dev_minor), status.stx_ino}};
-  if (adopted.id.device == job().settings.device && S_ISREG(status.stx_mode) && adopted.may_write()) {
+  if (adopted.id.device == job().settings.device && S_ISREG(status.stx_mode) &&
+      adopted.may_write()) {
     adopt_shared_output(fd, adopted);
   }
   OwnedFd kept(fd);
@@ -63,7 +70,8 @@ std::string_view search_path(const char** environment) {
 
 long execute(const char* path, const InitialStack& stack) {
   const auto run = [&](const char* file, const char** arguments) {
-    return completely([&] { return sys_execveat(AT_FDCWD, file, arguments, stack.environment, 0); });
+    return completely(
+        [&] { return sys_execveat(AT_FDCWD, file, arguments, stack.environment, 0); });
   };
   const long error = run(path, stack.arguments + 1);
   if (error != -ENOEXEC) return error;
@@ -94,17 +102,21 @@ void start_first_program(const InitialStack& stack) {
   mine.umask = static_cast<mode_t>(sys(SYS_umask, 0));
   sys(SYS_umask, mine.umask);
   adopt_descriptors();
-  if (install_filter() < 0) die("this kernel does not allow seccomp filters; use `ahead run --wait`");
+  if (install_filter() < 0)
+    die("this kernel does not allow seccomp filters; use `ahead run --wait`");
   checkpoint_in_advance(true);
 
   Path cwd;
   absolute_local_path(AT_FDCWD, "", cwd);
-  if (completely([&] { return sys_chdir(cwd.c_str()); }) < 0) die("the current folder is gone from the share");
+  if (completely([&] { return sys_chdir(cwd.c_str()); }) < 0)
+    die("the current folder is gone from the share");
   sys(SYS_chdir, "/");
 
   const char* command = stack.arguments[1];
   const long error = search_and_execute(command, stack);
-  complain(command, error == -ENOENT ? ": command not found" : error == -EACCES ? ": permission denied" : ": cannot be run");
+  complain(command, error == -ENOENT   ? ": command not found"
+                    : error == -EACCES ? ": permission denied"
+                                       : ": cannot be run");
   sys(SYS_exit_group, error == -ENOENT ? 127 : 126);
   __builtin_unreachable();
 }

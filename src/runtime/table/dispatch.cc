@@ -23,17 +23,24 @@ long follow_rule(const Words& call) {
   if (!rule) return call.number >= kFirstX32Call ? -ENOSYS : pass(call, "", "another system call");
   if (rule->handle) return rule->handle(call);
   if (rule->treatment == refused) return -ENOSYS;
-  return rule->treatment == waits ? pass(call, rule->roles, rule->name) : pass_at_once(call, rule->roles);
+  return rule->treatment == waits ? pass(call, rule->roles, rule->name)
+                                  : pass_at_once(call, rule->roles);
 }
 
 class Filter {
  public:
-  void load(size_t offset) { add(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(offset))); }
+  void load(size_t offset) {
+    add(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(offset)));
+  }
   void keep_bits(uint32_t bits) { add(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, bits)); }
   void give(uint32_t action) { add(BPF_STMT(BPF_RET | BPF_K, action)); }
   // The next `count` instructions run only if what was loaded is, or is not, `value`.
-  void when(uint32_t value, uint8_t count) { add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, count)); }
-  void unless(uint32_t value, uint8_t count) { add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, count, 0)); }
+  void when(uint32_t value, uint8_t count) {
+    add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, count));
+  }
+  void unless(uint32_t value, uint8_t count) {
+    add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, count, 0));
+  }
 
   long install() {
     const sock_fprog whole{count_, instructions_};
@@ -59,7 +66,9 @@ extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
   enter_runtime(*frame);
   Frame& given = *frame;
   const long number = given[REG_RAX];
-  const long result = dispatch({number, {given[REG_RDI], given[REG_RSI], given[REG_RDX], given[REG_R10], given[REG_R8], given[REG_R9]}});
+  const long result = dispatch({number,
+                                {given[REG_RDI], given[REG_RSI], given[REG_RDX], given[REG_R10],
+                                 given[REG_R8], given[REG_R9]}});
   Frame& returning = *thread().frame;
   returning[REG_RAX] = result == kRestart ? number : result;
   if (result == kRestart) returning[REG_RIP] -= 2;
@@ -103,7 +112,11 @@ long install_filter() {
 
 void print_table() {
   constexpr std::pair<Rule::Treatment, std::string_view> kRows[] = {
-      {untrapped, "harmless, not trapped"}, {harmless, "harmless"}, {undoable, "undoable"}, {waits, "waits"}, {refused, "refused"}};
+      {untrapped, "harmless, not trapped"},
+      {harmless, "harmless"},
+      {undoable, "undoable"},
+      {waits, "waits"},
+      {refused, "refused"}};
   for (const auto& [treatment, title] : kRows) {
     Path row;
     row.assign("| "), row.append(title), row.append(" |");

@@ -44,7 +44,8 @@ template <class... Parameters>
 long apply(long (*handler)(Parameters...), const Words& call) {
   return [&]<size_t... i>(std::index_sequence<i...>) {
     return handler(from_word<Parameters>(call.arguments[i])...);
-  }(std::index_sequence_for<Parameters...>());
+  }
+  (std::index_sequence_for<Parameters...>());
 }
 long apply(long (*handler)(const Words&), const Words& call) { return handler(call); }
 
@@ -55,11 +56,16 @@ long handle(const Words& call) {
 
 using enum Rule::Treatment;
 
-#define UNTRAPPED(name) Rule{SYS_##name, #name, untrapped}
-#define REFUSED(name) Rule{SYS_##name, #name, refused}
-#define HARMLESS(name, roles) Rule{SYS_##name, #name, harmless, nullptr, roles}
-#define WAITS(name, roles) Rule{SYS_##name, #name, waits, nullptr, roles}
-#define BY(treatment, name, handler) Rule{SYS_##name, #name, treatment, handle<handler>}
+#define UNTRAPPED(name) \
+  Rule { SYS_##name, #name, untrapped }
+#define REFUSED(name) \
+  Rule { SYS_##name, #name, refused }
+#define HARMLESS(name, roles) \
+  Rule { SYS_##name, #name, harmless, nullptr, roles }
+#define WAITS(name, roles) \
+  Rule { SYS_##name, #name, waits, nullptr, roles }
+#define BY(treatment, name, handler) \
+  Rule { SYS_##name, #name, treatment, handle<handler> }
 #define OWN(treatment, name) BY(treatment, name, sys_##name)
 
 // clang-format off

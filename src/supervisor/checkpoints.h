@@ -1,0 +1,32 @@
+// The supervisor's care of parked clones. Everything here needs the job's lock.
+#pragma once
+
+#include <unordered_set>
+#include <utility>
+#include <vector>
+
+#include "job/job.h"
+
+namespace ahead {
+
+class Checkpoints {
+ public:
+  // Ends those that nothing can go back to any more.
+  void collect(Time now);
+  void discard(Checkpoint& checkpoint);
+  // Makes it the process again, whose other real process is dead and whose effects are undone.
+  void resume(Checkpoint& checkpoint, uint64_t signals);
+
+  // Kills a child that nobody will ask about.
+  void dismiss(pid_t pid);
+  // A child that is no process of the job has died.
+  void note_death(pid_t pid, bool by_signal);
+  // Clones that have been killed and may still hold what outsiders can see. Each is given once.
+  std::vector<pid_t> take_lingering() { return std::exchange(lingering_, {}); }
+
+ private:
+  std::unordered_set<pid_t> dismissed_;
+  std::vector<pid_t> lingering_;
+};
+
+}  // namespace ahead

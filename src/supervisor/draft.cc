@@ -1,0 +1,71 @@
+#include "supervisor/draft.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/steps.h"
+#include "supervisor/region.h"
+
+namespace ahead {
+namespace {
+
+// A set of hashes that never grows.
+class Seen {
+ public:
+  explicit Seen(size_t most) : slots_(std::bit_ceil(2 * most + 1)) {}
+
+  // False if it was there already.
+  bool add(uint64_t hash) {
+    for (size_t i = hash;; i++) {
+      uint64_t& slot = slots_[i & (slots_.size() - 1)];
+      if (slot == 0) return slot = hash, true;
+      if (slot == hash) return false;
+    }
+  }
+
+ private:
+  std::vector<uint64_t> slots_;
+};
+
+}  // namespace
+
+std::vector<Claim> claims_in(const Stretch& stretch) {
+  std::vector<Claim> claims;
+  for_each_record(*stretch.after, *stretch.cut, [&](Record& record) {
+    if (auto* change = record.as<Change>())
+      claims.push_back({record.at, record.process, nullptr, change});
+    if (auto* guesses = record.as<Guesses>()) {
+      guesses->for_each([&](BufferedGuess& guess) {
+        if (!guess.undone()) claims.push_back({guess.after, record.process, &guess});
+      });
+    }
+  });
+  // A guess is always filed later than the change that it was made after, so ties keep their order.
+  std::ranges::stable_sort(claims, {}, &Claim::at);
+  return claims;
+}
+
+std::vector<Claim> steps_of(std::vector<Claim> claims, const BufferedGuess* spoiled) {
+  Seen seen(claims.size());
+  std::erase_if(claims, [&](const Claim& claim) {
+    return claim.guess && claim.guess != spoiled &&
+           !seen.add(mix(key_of(claim.guess->guess()), claim.guess->value));
+  });
+  return claims;
+}
+
+std::string encode_steps(const std::vector<Claim>& steps, const BufferedGuess* spoiled) {
+  StepWriter writer;
+  for (const Claim& step : steps) {
+    if (step.change) {
+      writer.add(step.change->mutation);
+    } else {
+      Guess guess = step.guess->guess();
+      if (step.guess == spoiled) guess.value += uint64_t{1} << 55;
+      writer.add(guess);
+    }
+  }
+  return std::move(writer).finish();
+}
+
+}  // namespace ahead

@@ -1,0 +1,132 @@
+#include "supervisor/launch.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+
+#include <set>
+
+#include "base/program.h"
+#include "supervisor/region.h"
+
+namespace ahead {
+namespace {
+
+Status hide(Result<Fd> fd, int as) {
+  AHEAD_TRY(fd);
+  if (::fcntl(as, F_GETFD) >= 0)
+    return Error{EBUSY, "descriptor " + std::to_string(as) + " is open, and `ahead run` needs it"};
+  return ::dup2(fd->get(), as) < 0 ? system_error("`ahead run` needs a limit of 1024 open files")
+                                   : Status();
+}
+
+Result<CacheView> map_cache() {
+  struct stat status;
+  ::fstat(kIndexFd, &status);
+  job().settings.index_bytes = status.st_size;
+  const void* index = ::mmap(nullptr, status.st_size, PROT_READ, MAP_SHARED, kIndexFd, 0);
+  if (index == MAP_FAILED) return system_error("cannot map the client's cache");
+  return CacheView(index);
+}
+
+Result<Fd> open_notes() {
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
+    return system_error("socketpair");
+  Fd ours(ends[0]);
+  const int room = 4 * kMiB;
+  ::setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
+  AHEAD_TRY(hide(Fd(ends[1]), kNotesFd));
+  return ours;
+}
+
+void fill_settings(const JobOptions& options, const JobClient& client,
+                   const std::string& temp_folder, const sigset_t& mask) {
+  Settings& settings = job().settings;
+  settings.supervisor = ::getpid();
+  settings.user = client.welcome.user;
+  settings.clock_offset = client.welcome.clock_offset;
+  settings.max_undo = options.max_undo;
+  settings.device = client.mount.device;
+  std::memcpy(&settings.signal_mask, &mask, sizeof settings.signal_mask);
+  settings.temp_folder.assign(temp_folder.empty() ? "\n" : temp_folder + "/");
+  settings.mount.assign(client.mount.point);
+  settings.segments.assign(client.welcome.segments_folder + "/");
+}
+
+void close_all_but(std::set<int> keep) {
+  unsigned next = 0;
+  for (const int fd : keep) {
+    if (static_cast<unsigned>(fd) > next) ::close_range(next, fd - 1, 0);
+    next = fd + 1;
+  }
+  ::close_range(next, ~0u, 0);
+  // So that nothing else is given their numbers.
+  for (int fd; (fd = ::open("/dev/null", O_RDWR)) >= 0;) {
+    if (fd > STDERR_FILENO) return static_cast<void>(::close(fd));
+  }
+}
+
+std::vector<char*> pointers_to(std::vector<std::string>& words) {
+  std::vector<char*> pointers;
+  for (std::string& word : words) pointers.push_back(word.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+[[noreturn]] void become_runtime(std::vector<std::string> command, const rlimit& files) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::setrlimit(RLIMIT_NOFILE, &files);
+  command.insert(command.begin(), "ahead-runtime");
+  ::fexecve(kRuntimeFd, pointers_to(command).data(), environ);
+  tell_user(system_error("cannot start ahead-runtime").message);
+  ::_exit(126);
+}
+
+}  // namespace
+
+Result<Launched> launch(const JobOptions& options, const JobClient& client,
+                        const std::string& temp_folder, const sigset_t& mask,
+                        std::initializer_list<int> keep) {
+  rlimit files;
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  const rlimit most{files.rlim_max, files.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &most);
+  AHEAD_TRY(hide(create_job_memory(), kJobFd));
+  AHEAD_TRY(hide(open_file(client.welcome.index_path, O_RDONLY), kIndexFd));
+  AHEAD_TRY(hide(open_file(sibling_program("ahead-runtime"), O_PATH), kRuntimeFd));
+  AHEAD_TRY(hide(open_file("/dev/null", O_PATH), kPlaceholderFd));
+  auto notes = open_notes();
+  AHEAD_TRY(notes);
+  auto cache = map_cache();
+  AHEAD_TRY(cache);
+  fill_settings(options, client, temp_folder, mask);
+
+  // The new process needs the lock first thing, and so finds itself named.
+  const JobLock lock;
+  Record& first_cut = job().journal.cut();
+  Process& first = *(job().first_process = &job().processes.bear_first());
+  first.group = ::getpgrp();
+  const pid_t pid = ::fork();
+  if (pid == 0) become_runtime(options.command, files);
+  if (pid < 0) return system_error("fork");
+  first.real_pid = pid;
+  job().processes.name(first);
+
+  std::set<int> kept = keep;
+  kept.insert({STDERR_FILENO, kNotesFd, notes->get()});
+  close_all_but(std::move(kept));
+  ::setpgid(0, 0);
+  if (::chdir("/") < 0) return system_error("/");
+  return Launched{&first_cut, *cache, std::move(*notes)};
+}
+
+void execute(std::vector<std::string> command) {
+  ::execvp(command[0].c_str(), pointers_to(command).data());
+  const Error error = system_error(command[0]);
+  tell_user(error.code == ENOENT ? command[0] + ": command not found" : error.message);
+  ::_exit(error.code == ENOENT ? 127 : 126);
+}
+
+}  // namespace ahead

@@ -1,0 +1,197 @@
+#include "supervisor/rollback.h"
+
+#include <ranges>
+
+#include "job/handoff.h"
+#include "supervisor/region.h"
+
+namespace ahead {
+namespace {
+
+ProcessId id_of(const Process* process) { return ProcessId{reinterpret_cast<uint64_t>(process)}; }
+Process& process_of(ProcessId id) { return *reinterpret_cast<Process*>(id); }
+
+void add_history(Record& record, Dependents& dependents) {
+  const ProcessId by = id_of(record.process);
+  const auto affects = [&](Key key) { dependents.add_effect(by, record.at, key); };
+  for (const Key key : record.affects) {
+    if (key) affects(key);
+  }
+  if (auto* change = record.as<Change>())
+    for_each_changed_fact(change->mutation, change->plan, affects);
+  if (auto* birth = record.as<Birth>()) dependents.add_birth(by, record.at, id_of(birth->child));
+  if (auto* edge = record.as<Edge>()) dependents.add_dependency(by, record.at, edge->key);
+  if (auto* guesses = record.as<Guesses>()) {
+    guesses->for_each([&](BufferedGuess& guess) {
+      if (guess.from_overlay && !guess.undone())
+        dependents.add_dependency(by, guess.after, key_of(guess.guess()));
+    });
+  }
+}
+
+// Signals that were sent to it and are still blocked.
+uint64_t pending_signals(pid_t pid) {
+  const auto status = read_file("/proc/" + std::to_string(pid) + "/status");
+  const size_t at = status ? status->find("ShdPnd:") : std::string::npos;
+  return at == std::string::npos ? 0 : std::strtoull(status->c_str() + at + 7, nullptr, 16);
+}
+
+Writing* as_writing(Record& record) {
+  if (auto* change = record.as<Change>()) return change;
+  return record.as<Output>();
+}
+
+class Rollback {
+ public:
+  Rollback(const Stretch& unconfirmed, Checkpoints& checkpoints) : checkpoints_(checkpoints) {
+    for_each_record(*unconfirmed.after, *unconfirmed.cut,
+                    [&](Record& record) { records_.push_back(&record); });
+  }
+
+  void find_dependents(const std::vector<Claim>& wrong) {
+    Dependents dependents;
+    for (const Checkpoint& checkpoint : job().checkpoints)
+      dependents.add_checkpoint(id_of(checkpoint.process), checkpoint.at);
+    for (Record* record : records_) add_history(*record, dependents);
+    for (const Claim& claim : wrong) dependents.fail(id_of(claim.process), claim.at);
+    if (dependents.stranded())
+      abandon_job("internal error: a process has no checkpoint to go back to");
+    for (const auto& [id, to] : dependents.rewinds()) {
+      Checkpoint* checkpoint = process_of(id).checkpoint;
+      while (checkpoint && checkpoint->at != to) checkpoint = checkpoint->earlier;
+      rewinds_[&process_of(id)] = {to, checkpoint};
+    }
+  }
+
+  // A parent that is killed in the middle of a fork may leave a child, whose pid only then appears.
+  void kill_processes() {
+    await_wakeups();
+    for (std::vector<pid_t> dying; !(dying = kill_those_alive()).empty();) {
+      for (const pid_t pid : dying) await_death(pid);
+    }
+    job().lock.wake_everybody();
+    for (Poller& poller : job().pollers) {
+      const auto rewind = rewinds_.find(poller.process);
+      if (rewind != rewinds_.end() && rewind->second.kills())
+        job().pollers.remove(poller), job().heap.destroy(poller);
+    }
+  }
+
+  void undo(const CacheView& cache) {
+    for (Record* record : records_ | std::views::reverse) {
+      take_back(*record);
+      if (auto* guesses = record->as<Guesses>()) {
+        guesses->for_each([&](BufferedGuess& guess) {
+          if (is_undone(record->process, guess.after)) guess.ino = Ino::none;
+        });
+      } else if (is_undone(record->process, record->at)) {
+        record->undone = true;
+        cancel(*record);
+      }
+    }
+    job().overlay.reset([&](Inode& saved) {
+      Inode cached;
+      if (cache.find_inode(saved.ino, cached) && cached.version >= saved.version) saved = cached;
+    });
+    job().journal.last_rollback = job().journal.tail();
+    for (Record* record : records_) {
+      if (!record->undone) make_again(*record);
+    }
+    job().overlay.drop_unchanged();
+  }
+
+  size_t resume() {
+    for (auto& [process, rewind] : rewinds_) {
+      while (process->checkpoint != rewind.checkpoint) {
+        rewind.signals |= process->checkpoint->signals_taken;
+        process->checkpoint->signals_taken = 0;
+        checkpoints_.discard(*process->checkpoint);
+      }
+      if (!rewind.checkpoint) continue;
+      if (rewind.kills()) {
+        discard_handoff(*process);
+        process->raised = 0;
+        process->asleep = process->call_failed = false;
+        process->waiting_for = nullptr;
+        checkpoints_.resume(*rewind.checkpoint,
+                            rewind.signals | std::exchange(rewind.checkpoint->signals_taken, 0));
+      } else {
+        process->remove_checkpoint(*rewind.checkpoint);
+        process->call_failed = true;
+      }
+    }
+    job().journal.progress.ring();
+    return rewinds_.size();
+  }
+
+ private:
+  struct Rewind {
+    Position to;
+    Checkpoint* checkpoint;  // null if it should never have been born
+    uint64_t signals = 0;
+    bool killed = false;
+
+    bool kills() const { return !checkpoint || checkpoint->kind == Checkpoint::Kind::clone; }
+  };
+
+  bool is_undone(Process* process, Position at) const {
+    const auto rewind = rewinds_.find(process);
+    return rewind != rewinds_.end() && at >= rewind->second.to;
+  }
+
+  std::vector<pid_t> kill_those_alive() {
+    std::vector<pid_t> dying;
+    for (auto& [process, rewind] : rewinds_) {
+      if (!rewind.kills() || rewind.killed || !process->real_pid) continue;
+      if (rewind.checkpoint) rewind.signals = pending_signals(process->real_pid);
+      rewind.killed = true;
+      dying.push_back(process->real_pid);
+      checkpoints_.dismiss(process->real_pid);
+      job().processes.set_real_pid(*process, 0);
+    }
+    return dying;
+  }
+
+  // Offsets and sizes depend on what came before, so survivors are taken back too.
+  static void take_back(Record& record) {
+    if (auto* move = record.as<Move>()) move->description->state = move->before;
+    if (auto* output = record.as<Output>()) job().outlets.take_back(*output);
+    const Writing* writing = as_writing(record);
+    if (writing && writing->description)
+      writing->description->state.offset = writing->offset_before;
+  }
+
+  static void make_again(Record& record) {
+    if (auto* move = record.as<Move>()) move->description->state = move->after;
+    if (auto* output = record.as<Output>()) job().outlets.apply(*output);
+    if (auto* change = record.as<Change>()) job().overlay.apply(*change);
+  }
+
+  static void cancel(Record& record) {
+    if (auto* output = record.as<Output>()) job().outlets.undo_naming(*output);
+    if (auto* hold = record.as<Holding>()) hold->description->remove_holder(*hold->holder);
+    if (auto* release = record.as<Release>()) release->description->add_holder(*release->holder);
+    if (auto* write = record.as<PipeWrite>()) write->pipe->undo_write(*write->piece);
+    if (auto* read = record.as<PipeRead>()) read->pipe->undo_read(read->from, read->bytes);
+    if (auto* birth = record.as<Birth>()) job().processes.undo_birth(*birth->child);
+    if (record.as<Exit>()) job().processes.undo_exit(*record.process);
+    if (auto* reap = record.as<Reap>()) job().processes.undo_reap(*reap->child);
+  }
+
+  Checkpoints& checkpoints_;
+  std::vector<Record*> records_;
+  std::unordered_map<Process*, Rewind> rewinds_;
+};
+
+}  // namespace
+
+size_t roll_back(const Stretch& unconfirmed, const std::vector<Claim>& wrong,
+                 const CacheView& cache, Checkpoints& checkpoints) {
+  Rollback rollback(unconfirmed, checkpoints);
+  rollback.find_dependents(wrong);
+  rollback.kill_processes();
+  rollback.undo(cache);
+  return rollback.resume();
+}
+
+}  // namespace ahead

@@ -1,0 +1,272 @@
+#include "supervisor/supervisor.h"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include "supervisor/reaper.h"
+#include "supervisor/region.h"
+
+namespace ahead {
+namespace {
+
+using Urgency = Journal::Urgency;
+
+constexpr Time kMicrosecond = 1000;
+constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
+constexpr Time kUrgentGap = 300 * kMicrosecond;
+
+// Every cut costs each process that writes and then guesses a new checkpoint, so unless somebody
+// waits, cuts are as far apart as is small beside the round trip.
+Time lazy_gap(Time round_trip) {
+  return std::clamp(round_trip / 3, 5 * kMillisecond, 20 * kMillisecond);
+}
+
+Want to_want(const Note& note) {
+  const Miss& miss = note.miss;
+  const std::string_view path(miss.path, miss.path_length);
+  const size_t slash = std::min(path.find('/'), path.size());
+  static_assert(static_cast<int>(Miss::Kind::content) == static_cast<int>(Want::Kind::content));
+  return {note.question,
+          static_cast<Want::Kind>(miss.kind),
+          miss.fresh,
+          miss.ino,
+          std::string(path.substr(0, slash)),
+          miss.version,
+          miss.root,
+          miss.size,
+          miss.offset,
+          miss.length,
+          std::string(path.substr(std::min(slash + 1, path.size())))};
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front,
+                       Time start)
+    : options_(options),
+      client_(std::move(client)),
+      notes_(std::move(launched.notes)),
+      front_(std::move(front)),
+      wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      account_{.start = start},
+      releaser_({.command_ended =
+                     [this](int status) { status_ = status, ::eventfd_write(wake_.get(), 1); },
+                 .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); }}),
+      pipeline_({client_.welcome.stream, options.chaos, launched.cache, checkpoints_, releaser_,
+                 account_, [this](Batch batch) { send(std::move(batch)); }},
+                *launched.first_cut),
+      round_trip_(client_.welcome.round_trip),
+      next_housekeeping_(start + kHousekeeping) {
+  start_reaper(checkpoints_);
+}
+
+void Supervisor::run() {
+  for (;;) {
+    const timespec timeout = to_span(std::max<Time>(next_deadline() - read_clock(), 0));
+    pollfd sources[] = {{client_.socket.fd(), POLLIN},
+                        {front_.get(), POLLIN},
+                        {wake_.get(), POLLIN},
+                        {notes_.get(), POLLIN}};
+    ::ppoll(sources, std::size(sources), &timeout, nullptr);
+    if (sources[0].revents) hear_daemon();
+    if (sources[1].revents) hear_front();
+    eventfd_t count;
+    if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
+    const Time now = read_clock();
+    cut_if_due(now);
+    // After the cut, so that every descriptor that its output needs has arrived.
+    hear_notes();
+    pipeline_.confirm_passed();
+    if (now >= next_housekeeping_) keep_house(now);
+    if (status_ != kRunning && !std::exchange(asked_for_totals_, true)) send(AskLink{});
+    if (ended_ && !front_) ::_exit(0);
+  }
+}
+
+Time Supervisor::next_deadline() const {
+  const Urgency urgency = job().journal.urgency();
+  if (urgency == Urgency::idle) return next_housekeeping_;
+  const Time cut = urgency == Urgency::urgent
+                       ? last_cut_ + kUrgentGap
+                       : std::max(due_since_ + lazy_gap(round_trip_), retry_cut_at_);
+  return std::min(cut, next_housekeeping_);
+}
+
+void Supervisor::cut_if_due(Time now) {
+  const Urgency urgency = job().journal.urgency();
+  if (urgency == Urgency::idle) return;
+  if (due_since_ == 0) due_since_ = now;
+  const Time late = now - due_since_ - lazy_gap(round_trip_);
+  if (urgency == Urgency::urgent ? now < last_cut_ + kUrgentGap : late < 0) return;
+  Position cut;
+  {
+    const JobLock lock;
+    // A vfork child cannot take a checkpoint, and would have to wait if its parent's were cut
+    // short.
+    if (urgency == Urgency::due && job().processes.spawning > 0 && late < 2 * kMillisecond) {
+      retry_cut_at_ = now + 50 * kMicrosecond;
+      return;
+    }
+    cut = job().journal.cut().at;
+    checkpoints_.collect(now);
+    const Process* first = job().first_process;
+    if (first && first->state == Process::State::running) account_.command_end = 0;
+    if (first && first->state != Process::State::running && !account_.command_end)
+      account_.command_end = now;
+    const InoSupply::Range& spare = job().inos.spare;
+    if (spare.next == spare.end && job().journal.last_change &&
+        !std::exchange(asked_for_inos_, true))
+      send(MoreInos{});
+  }
+  last_cut_ = now;
+  due_since_ = 0;
+  pipeline_.admit(cut);
+}
+
+void Supervisor::keep_house(Time now) {
+  next_housekeeping_ = now + kHousekeeping;
+  pipeline_.cool(now);
+  if (trouble_since_ && now - trouble_since_ > kTroubleWorthTelling &&
+      pipeline_.open_guesses() + askers_.size() > 0) {
+    tell_user("waiting: " + trouble_);
+    trouble_since_ = 0;
+  }
+  const JobLock lock;
+  checkpoints_.collect(now);
+  send(report());
+  if (status_ == kRunning) send(AskLink{});
+}
+
+JobReport Supervisor::report() const {
+  JobReport report{.guesses = account_.guesses,
+                   .open_guesses = pipeline_.open_guesses(),
+                   .wrong_guesses = account_.wrong_guesses,
+                   .processes_rolled_back = account_.processes_rolled_back,
+                   .held_output_bytes = job().outlets.held_bytes(),
+                   .undo_bytes = job().undo_bytes(),
+                   .max_undo_bytes = options_.max_undo};
+  std::map<std::string, uint32_t> waiting;
+  job().processes.for_each([&](const Process& process) {
+    if (process.state != Process::State::running) return;
+    report.processes++;
+    if (const Waits::Reason* reason = process.waiting_for) waiting[reason->name]++;
+  });
+  for (const auto& [reason, count] : waiting) report.waiting.push_back({reason, count});
+  return report;
+}
+
+void Supervisor::send(ToDaemon message) {
+  // If the daemon has gone, reading from it says so.
+  sender_.post(
+      [this, message = std::move(message)] { static_cast<void>(client_.socket.send(message)); });
+}
+
+void Supervisor::hear_daemon() {
+  const auto message = client_.socket.receive();
+  if (!message) abandon_job(message.error().message);
+  if (const auto* verdict = std::get_if<Verdict>(&*message)) {
+    hear_notes();
+    pipeline_.judge(*verdict, round_trip_);
+  } else if (const auto* supplied = std::get_if<Supplied>(&*message)) {
+    if (const auto asker = askers_.extract(supplied->id))
+      answer(asker.mapped(), supplied->id, supplied->error);
+  } else if (const auto* range = std::get_if<InoRange>(&*message)) {
+    const JobLock lock;
+    job().inos.spare = {range->first, range->first + range->count};
+    job().journal.progress.ring();
+    asked_for_inos_ = false;
+  } else if (const auto* link = std::get_if<LinkReport>(&*message)) {
+    round_trip_ = link->round_trip;
+    if (link->trouble != trouble_) trouble_since_ = link->trouble.empty() ? 0 : read_clock();
+    trouble_ = link->trouble;
+    if (asked_for_totals_ && front_) finish_command(*link);
+  }
+}
+
+void Supervisor::hear_notes() {
+  for (;;) {
+    Note note;
+    iovec bytes{&note, sizeof note};
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
+    msghdr message{.msg_iov = &bytes,
+                   .msg_iovlen = 1,
+                   .msg_control = control,
+                   .msg_controllen = sizeof control};
+    if (::recvmsg(notes_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) != sizeof note) return;
+    int fd = -1;
+    if (const cmsghdr* rights = CMSG_FIRSTHDR(&message))
+      std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
+    take(note, Fd(fd));
+  }
+}
+
+void Supervisor::take(const Note& note, Fd fd) {
+  if (note.kind == Note::Kind::outlet) {
+    if (!fd) abandon_job("the supervisor has too many files open");
+    const JobLock lock;
+    note.outlet->fd = fd.release();
+    job().outlets.arrivals.ring();
+  } else if (note.kind == Note::Kind::miss) {
+    askers_[note.question] = note.asker;
+    send(to_want(note));
+  } else if (note.kind == Note::Kind::set_group) {
+    answer(note.asker, note.question, set_group(note));
+  }
+}
+
+int Supervisor::set_group(const Note& note) {
+  const JobLock lock;
+  Process* child = job().processes.find(note.child);
+  if (!child || !child->parent || child->parent->pid != note.asker) return ESRCH;
+  if (!child->real_pid) return 0;
+  if (::setpgid(child->real_pid, note.group) < 0) return errno;
+  job().processes.note_group(*child);
+  return 0;
+}
+
+void Supervisor::answer(pid_t asker, uint64_t question, int error) {
+  const JobLock lock;
+  Process* process = job().processes.find(asker);
+  // A process that has been rolled back may have asked something newer.
+  if (!process || process->answer.question > question) return;
+  process->answer.question = question;
+  process->answer.error = error;
+  process->answer.bell.ring();
+}
+
+void Supervisor::hear_front() {
+  int signal;
+  if (::read(front_.get(), &signal, sizeof signal) != sizeof signal) ::_exit(125);
+  const JobLock lock;
+  const Process* first = job().first_process;
+  if (first && first->real_pid) {
+    ::kill(first->real_pid, signal);
+  } else if (first && first->checkpoint) {
+    first->checkpoint->signals_taken |= uint64_t{1} << (signal - 1);
+  }
+}
+
+void Supervisor::finish_command(const LinkReport& link) {
+  account_.end = read_clock();
+  if (!account_.command_end) account_.command_end = account_.end;
+  account_.bytes_sent = link.bytes_sent;
+  account_.bytes_received = link.bytes_received;
+  account_.checkpoints = job().statistics.checkpoints;
+  account_.peak_undo_bytes = job().statistics.peak_undo_bytes;
+  for (const Waits::Reason& reason : job().statistics.waits.reasons) {
+    if (reason.total) account_.waits[reason.name] = reason.total;
+  }
+  int status = status_;
+  if (const Status published = account_.publish(options_); !published) {
+    tell_user(published.error().message);
+    status = W_EXITCODE(125, 0);
+  }
+  ::dup2(STDIN_FILENO, STDERR_FILENO);  // both are /dev/null now
+  static_cast<void>(
+      write_all(front_.get(), {reinterpret_cast<const char*>(&status), sizeof status}));
+  front_ = Fd();
+}
+
+}  // namespace ahead

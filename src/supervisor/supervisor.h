@@ -1,0 +1,64 @@
+// The real parent of every process of a job. It cuts the journal into batches, hears the verdicts,
+// and rolls back or releases. It outlives `ahead run` for as long as background processes do.
+#pragma once
+
+#include <poll.h>
+
+#include "job/notes.h"
+#include "supervisor/launch.h"
+#include "supervisor/pipeline.h"
+
+namespace ahead {
+
+class Supervisor {
+ public:
+  // `front` is a socket to `ahead run`, which sends signals to pass on, and gets the command's
+  // status.
+  Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front, Time start);
+
+  [[noreturn]] void run();
+
+ private:
+  Time next_deadline() const;
+  void cut_if_due(Time now);
+  void keep_house(Time now);
+
+  void hear_daemon();
+  void hear_notes();
+  void hear_front();
+  void take(const Note& note, Fd fd);
+  void answer(pid_t asker, uint64_t question, int error);
+  int set_group(const Note& note);
+  void send(ToDaemon message);
+
+  JobReport report() const;
+  void finish_command(const LinkReport& link);
+
+  const JobOptions options_;
+  JobClient client_;
+  Fd notes_;
+  Fd front_;
+  Fd wake_;  // an eventfd for the releaser's news
+  Account account_;
+  Checkpoints checkpoints_;
+  Worker sender_;
+  Releaser releaser_;
+  Pipeline pipeline_;
+
+  std::unordered_map<uint64_t, pid_t> askers_;  // by question
+  Time round_trip_;
+  Time last_cut_ = 0;
+  Time due_since_ = 0;  // 0 if nothing awaits a cut
+  Time retry_cut_at_ = 0;
+  Time next_housekeeping_;
+  bool asked_for_inos_ = true;
+  std::string trouble_;
+  Time trouble_since_ = 0;  // 0 once the user has been told
+
+  static constexpr int kRunning = -1;
+  std::atomic<int> status_ = kRunning;
+  std::atomic<bool> ended_ = false;
+  bool asked_for_totals_ = false;
+};
+
+}  // namespace ahead
