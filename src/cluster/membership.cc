@@ -236,6 +236,9 @@ Status Membership::take_seat(uint64_t learner, bool etcd_works) {
     context_.peers.publish([&](Report& self) { self.head = std::max(self.head, *goal_); });
   }
   if (!view.self.store_open || view.self.applied < *goal_) return {};
+  // A roll call relies on some earlier voter knowing of each later one.
+  if (!view.majority([&](const Report& voter) { return voter.roster.find(view.self.id); }))
+    return {};
   // Whatever fails here is tried again at the next turn.
   const auto promote = [&](auto& member) { return member.promote(learner, kCallTimeout); };
   if (learner) std::ignore = context_.etcd.any(promote);

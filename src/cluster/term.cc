@@ -1,6 +1,7 @@
 #include "cluster/term.h"
 
 #include "base/log.h"
+#include "cluster/roll_call.h"
 
 namespace ahead::cluster {
 namespace {
@@ -148,15 +149,18 @@ void Term::confirm_loop() {
     if (*current != epoch_) context_.peers.learn(*current);
     return *current == epoch_;
   };
+  RollCall roll_call(context_.peers);
   for (auto next_review = Clock::now() + interval;;) {
     std::unique_lock lock(shared_->mutex);
     to_confirm_.wait_until(lock, next_review, [&] { return over_ || !unconfirmed_.empty(); });
     if (over_) return;
     const auto waiting = std::exchange(unconfirmed_, {});
     lock.unlock();
-    if (!persist(check)) return;
+    const bool review = Clock::now() >= next_review;
+    const bool uncontested = !waiting.empty() && roll_call.finds_no_successor(epoch_);
+    if (!uncontested && !persist(check)) return;
     for (const auto& done : waiting) done();
-    if (Clock::now() < next_review) continue;
+    if (!review) continue;
     next_review = Clock::now() + interval;
     if (const char* why = reason_to_resign(interval)) return end({ECANCELED, why});
   }

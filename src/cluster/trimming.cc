@@ -27,6 +27,8 @@ Status Trimmer::turn() {
   const auto control = context_.ledger.control(500ms);
   AHEAD_TRY(control);
   context_.peers.learn(control->roster);
+  context_.peers.learn(control->epoch);
+  context_.peers.publish([](Report& self) { self.informed = true; });
 
   // Until its own store holds them, this server may need the parcels for a peer's sake.
   const Position sweepable = std::min(control->trimmed, view.self.released);

@@ -62,8 +62,8 @@ class Log {
   // calls, and those queued together share an fsync. Ignored once `epoch` is over.
   virtual void append(Epoch epoch, std::string entry) = 0;
 
-  // Calls `done` once it is certain that `epoch` was still current at some moment after this call
-  // began; never, if it was not. Calls share the work and finish in order, on any thread, perhaps
+  // Calls `done` once it is certain that no later sequencer had begun to lead when this call
+  // began; never, if one had. Calls share the work and finish in order, on any thread, perhaps
   // before this returns. Whatever arrived before the call may then be checked and answered.
   virtual void confirm(Epoch epoch, std::function<void()> done) = 0;
 

@@ -35,6 +35,7 @@ struct Report {
   uint64_t member = 0;  // its etcd member's id, while that runs and is not a learner
   bool votes = false;   // it has caught up, and is part of a working majority
 
+  bool informed = false;   // it has read the epoch and the roster from etcd since it started
   Epoch epoch{};           // the newest that it knows of
   bool leading = false;    // it is the sequencer of that epoch
   ServerId sequencer = 0;  // whom it hears leading
@@ -53,7 +54,8 @@ struct Report {
   }
 
   AHEAD_FIELDS(id, client_address, roster, trusted, founding, mark, sightings, member_made, member,
-               votes, epoch, leading, sequencer, full, store_open, head, applied, released, trouble)
+               votes, informed, epoch, leading, sequencer, full, store_open, head, applied,
+               released, trouble)
 };
 
 struct Nothing {

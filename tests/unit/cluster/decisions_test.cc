@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/admission.h"
+#include "cluster/roll_call.h"
 #include "cluster/seal.h"
 #include "cluster/trimming.h"
 
@@ -68,6 +69,17 @@ TEST(Trimming, NeverPassesWhatAMajorityHolds) {
   PeerView view = view_of(3, {});
   view.self.released = 90;
   EXPECT_EQ(trim_point(view, {{2, 90}, {3, 90}}, 1000, 1), 0);
+}
+
+TEST(RollCall, BelievesOnlyAServerThatKnowsOfNothingNewer) {
+  const Roster roster{.version = 2};
+  EXPECT_TRUE(
+      denies_succession({.roster = roster, .informed = true, .epoch = Epoch{5}}, Epoch{5}, roster));
+  EXPECT_FALSE(
+      denies_succession({.roster = roster, .informed = true, .epoch = Epoch{6}}, Epoch{5}, roster));
+  EXPECT_FALSE(denies_succession({.roster = roster, .epoch = Epoch{5}}, Epoch{5}, roster));
+  EXPECT_FALSE(
+      denies_succession({.roster = {3}, .informed = true, .epoch = Epoch{5}}, Epoch{5}, roster));
 }
 
 TEST(Seal, NoticesEveryFlippedBit) {
