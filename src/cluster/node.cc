@@ -69,6 +69,7 @@ struct Node::Parts {
     return encode(Nothing{});
   }
   Result<std::string> serve(const GetParcel& get) { return encoded(parcels.get(get.name)); }
+  Result<std::string> serve(const GetChunk& get) { return encoded(lender.chunk(get.hash)); }
   Result<std::string> serve(const LendSnapshot& ask) { return encoded(lender.lend(ask.borrower)); }
   Result<std::string> serve(const ReadSnapshot& read) { return encoded(lender.read(read)); }
   Result<std::string> serve(const ReturnSnapshot& done) {
@@ -149,6 +150,7 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
 
 std::unique_ptr<Log> Node::open_log(Store& store) {
   parts_->lender.set_store(&store);
+  store.mend_from([this](const Hash& hash) { return borrow_chunk(parts_->peers, hash); });
   return std::make_unique<ClusterLog>(parts_->context,
                                       [this] { parts_->lender.set_store(nullptr); });
 }

@@ -71,6 +71,12 @@ void Lender::set_store(Store* store) {
   lineage_ = uint64_t{random()} << 32 | random();
 }
 
+Result<std::string> Lender::chunk(const Hash& hash) {
+  std::lock_guard lock(store_mutex_);
+  if (auto bytes = store_ ? store_->sound_chunk(hash) : std::nullopt) return std::move(*bytes);
+  return Error{ENOENT, "it has no sound copy of the chunk"};
+}
+
 Result<Snapshot> Lender::lend(ServerId borrower) {
   std::lock_guard store_lock(store_mutex_);
   if (!store_ || !store_->latest().sound()) return Error{EAGAIN, "its own store is not sound"};
@@ -121,6 +127,13 @@ void Lender::take_back_abandoned() {
 }
 
 std::string Lender::folder_of(ServerId borrower) const { return concat(folder_, "/", borrower); }
+
+std::optional<std::string> borrow_chunk(Peers& peers, const Hash& hash) {
+  for (const Report& peer : peers.view().heard) {
+    if (auto bytes = peers.ask(peer.id, GetChunk{hash}, 5s)) return std::move(*bytes);
+  }
+  return std::nullopt;
+}
 
 Status borrow_store(Peers& peers, ServerId source, const std::string& folder,
                     std::stop_token stop) {

@@ -1,4 +1,5 @@
-// Copies a whole store between servers, file by file, in bounded memory.
+// What servers take from each other's stores: one chunk, or the whole store, file by file in
+// bounded memory.
 #pragma once
 
 #include "cluster/peers.h"
@@ -14,6 +15,7 @@ class Lender {
   // Null before the store is closed. What is already lent stays readable.
   void set_store(Store* store);
 
+  Result<std::string> chunk(const Hash& hash);
   Result<Snapshot> lend(ServerId borrower);
   Result<std::string> read(const ReadSnapshot& request);
   void take_back(ServerId borrower);
@@ -33,6 +35,9 @@ class Lender {
   std::mutex mutex_;
   std::map<ServerId, Clock::time_point> loans_;  // when each was last used
 };
+
+// From whichever peer has it.
+std::optional<std::string> borrow_chunk(Peers& peers, const Hash& hash);
 
 // Leaves in `folder` a durable copy of the store that `source` had a few seconds ago.
 Status borrow_store(Peers& peers, ServerId source, const std::string& folder, std::stop_token stop);

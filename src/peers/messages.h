@@ -93,6 +93,14 @@ struct GetParcel {
   AHEAD_FIELDS(name)
 };
 
+// To mend a damaged one.
+struct GetChunk {
+  using Answer = std::string;
+  Hash hash;
+
+  AHEAD_FIELDS(hash)
+};
+
 struct SnapshotFile {
   std::string path;  // within the store's folder
   uint64_t size = 0;
@@ -148,8 +156,8 @@ struct RemoveServer {
   AHEAD_FIELDS(id)
 };
 
-using PeerRequest = std::variant<AskReport, PutParcel, GetParcel, LendSnapshot, ReadSnapshot,
-                                 ReturnSnapshot, AddServer, RemoveServer>;
+using PeerRequest = std::variant<AskReport, PutParcel, GetParcel, GetChunk, LendSnapshot,
+                                 ReadSnapshot, ReturnSnapshot, AddServer, RemoveServer>;
 
 struct PeerCall {
   uint32_t version = kPeerProtocolVersion;

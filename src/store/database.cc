@@ -5,6 +5,7 @@
 #include <rocksdb/table.h>
 
 #include "base/log.h"
+#include "content/chunk.h"
 
 namespace ahead {
 namespace {
@@ -70,8 +71,8 @@ class DatabaseState final : public State {
 
   std::optional<std::string> read(std::string_view key) const override {
     std::string value;
-    if (!found(database_.db().Get(options_, database_.family_of(key), key, &value))) return {};
-    return value;
+    const auto status = database_.db().Get(options_, database_.family_of(key), key, &value);
+    return status.ok() ? std::move(value) : instead(key, status);
   }
 
   std::vector<std::optional<std::string>> read_many(
@@ -84,7 +85,7 @@ class DatabaseState final : public State {
     database_.db().MultiGet(options_, database_.family_of(keys[0]), keys.size(), slices.data(),
                             pinned.data(), statuses.data());
     for (size_t i = 0; i < keys.size(); i++) {
-      if (found(statuses[i])) values[i] = pinned[i].ToString();
+      values[i] = statuses[i].ok() ? pinned[i].ToString() : instead(keys[i], statuses[i]);
     }
     return values;
   }
@@ -95,6 +96,7 @@ class DatabaseState final : public State {
     rocksdb::ReadOptions options = options_;
     options.iterate_upper_bound = &bound;
     options.fill_cache = prefix.size() > 1;  // a whole table would push out everything else
+    options.verify_checksums = table_of(prefix) != Table::chunks;
     const std::unique_ptr<rocksdb::Iterator> at(
         database_.db().NewIterator(options, database_.family_of(prefix)));
     at->Seek(std::max(prefix, from));
@@ -106,8 +108,11 @@ class DatabaseState final : public State {
   void report_damage(const Error& error) const override { database_.report_damage(error); }
 
  private:
-  bool found(const rocksdb::Status& status) const {
-    return !status.IsNotFound() && database_.check(status);
+  std::optional<std::string> instead(std::string_view key, const rocksdb::Status& status) const {
+    if (status.IsNotFound()) return std::nullopt;
+    if (table_of(key) == Table::chunks) return database_.mend(hash_of(key), status.ToString());
+    (void)database_.check(status);
+    return std::nullopt;
   }
 
   Database& database_;
@@ -172,6 +177,18 @@ Status Database::check(const rocksdb::Status& status) {
   const Error error{status.IsNoSpace() ? ENOSPC : EIO, "the store: " + status.ToString()};
   report_damage(error);
   return error;
+}
+
+std::optional<std::string> Database::mend(const Hash& hash, const std::string& why) {
+  const auto bytes = find_copy && sound_ ? find_copy(hash) : std::nullopt;
+  if (!bytes || hash_chunk(*bytes) != hash) {
+    report_damage({EIO, "the store: chunk " + to_hex(hash) + ": " + why});
+    return std::nullopt;
+  }
+  log_warning("mended chunk ", to_hex(hash), " from another server: ", why);
+  rocksdb::WriteBatch batch;
+  batch.Put(chunks(), std::string_view(chunk_key(hash)), *bytes);
+  return write(batch) ? bytes : std::nullopt;
 }
 
 void Database::report_damage(const Error& error) {

@@ -29,9 +29,12 @@ class Database {
   // Anything but success is damage.
   Status check(const rocksdb::Status& status);
   void report_damage(const Error& error);
+  // Overwrites a damaged chunk with a sound copy, and returns it; or else reports the damage.
+  std::optional<std::string> mend(const Hash& hash, const std::string& why);
   bool sound() const { return sound_; }
 
   std::function<void(Error)> on_damage;
+  std::function<std::optional<std::string>(const Hash&)> find_copy;
 
  private:
   std::unique_ptr<rocksdb::DB> db_;

@@ -23,7 +23,8 @@ class State {
   // Faster than one at a time. The keys are of one table.
   virtual std::vector<std::optional<std::string>> read_many(
       std::span<const std::string> keys) const;
-  // In order, the keys that start with `prefix` and are no less than `from`.
+  // In order, the keys that start with `prefix` and are no less than `from`. Chunks come
+  // unchecked, so that one damaged chunk does not end the scan: compare them with their hashes.
   virtual void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const = 0;
 
   virtual bool sound() const = 0;

@@ -5,6 +5,7 @@
 
 #include "base/durable.h"
 #include "base/log.h"
+#include "content/chunk.h"
 #include "store/database.h"
 #include "store/entry.h"
 
@@ -35,6 +36,20 @@ Result<std::unique_ptr<Store>> Store::open(const std::string& folder, uint64_t c
 }
 
 void Store::on_damage(std::function<void(Error)> hook) { database_->on_damage = std::move(hook); }
+
+void Store::mend_from(std::function<std::optional<std::string>(const Hash&)> find_copy) {
+  database_->find_copy = std::move(find_copy);
+}
+
+std::optional<std::string> Store::sound_chunk(const Hash& hash) const {
+  std::string bytes;
+  const auto status =
+      database_->db().Get({}, database_->chunks(), std::string_view(chunk_key(hash)), &bytes);
+  if (!status.ok() || hash_chunk(bytes) != hash) return std::nullopt;
+  return bytes;
+}
+
+void Store::mend(const Hash& hash) { database_->mend(hash, "it does not match its hash"); }
 
 Status Store::apply(Position first, std::span<const std::string> entries) {
   std::lock_guard lock(writing_);

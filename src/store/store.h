@@ -24,6 +24,12 @@ class Store {
 
   // `hook` is called once, on any thread, when something cannot be read or written. Set it first.
   void on_damage(std::function<void(Error)> hook);
+  // Where to get a copy of a damaged chunk. If that works the store stays sound. Set it first.
+  void mend_from(std::function<std::optional<std::string>(const Hash&)> find_copy);
+  // For another server's mending: empty if it is missing or damaged here too.
+  std::optional<std::string> sound_chunk(const Hash& hash) const;
+  // Mends a chunk that does not match its hash, or reports the damage.
+  void mend(const Hash& hash);
 
   // All of them or none. `first` follows applied().
   Status apply(Position first, std::span<const std::string> entries);

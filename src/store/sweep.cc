@@ -37,7 +37,7 @@ Result<Swept> erase_unmarked(Store& store, const State& state, const std::atomic
     const Hash hash = hash_of(key);
     if (std::ranges::binary_search(marks, std::hash<Hash>{}(hash))) {
       swept.live_bytes += bytes.size();
-      if (hash_chunk(bytes) != hash) state.report_damage({EIO, "damaged chunk " + to_hex(hash)});
+      if (hash_chunk(bytes) != hash) store.mend(hash);
       return true;
     }
     swept.dead_bytes += bytes.size();

@@ -15,7 +15,7 @@ def fresh_client(lab, **options):
 
 class Load:
     def __init__(self, lab):
-        self.writers = [Writer(fresh_client(lab, rtt="10ms"), ahead, rest=0.04) for ahead in (False,)]
+        self.writers = [Writer(fresh_client(lab, rtt="10ms"), ahead, rest=0.04) for ahead in (False, True)]
 
     def goes_on(self):
         for writer in self.writers:

@@ -106,16 +106,41 @@ def test_disks_that_were_all_moved_need_the_operators_word(lab):
     check()
 
 
+def damage_store(lab, server, files, start=0.5):
+    """Flips a bit in the largest of them, once the server has applied all that there is."""
+    def applied():
+        return {row.split()[2] for row in ahead("cluster", "status", lab.folder, status=None).splitlines()[1:4]}
+    eventually(lambda: len(applied()) == 1)
+    lab.server(server, "stop")
+    flip_bits(max(data(lab, server).glob(files), key=lambda path: path.stat().st_size), start)
+    lab.server(server, "start")
+
+
 @pytest.mark.lab(servers=3)
-def test_a_flipped_bit_in_the_store_is_repaired_and_never_served(lab):
+def test_a_flipped_bit_in_every_store_is_mended_and_never_served(lab):
     check = save_big_file(lab, 4)
-    eventually(lambda: len(set(line.split()[2] for line in ahead("cluster", "status", lab.folder).splitlines()[1:4])) == 1)
-    lab.server(1, "stop")
-    flip_bits(max(data(lab, 1).glob("store/*.blob"), key=lambda path: path.stat().st_size))
-    lab.server(1, "start")
-    make_leader(lab, 1)
-    check()
-    eventually(lambda: "copying the store" in log(lab, 1))
+    for server in (1, 2, 3):
+        damage_store(lab, server, "store/*.blob", start=server / 4)
+    for server in (1, 2, 3):
+        make_leader(lab, server)
+        check()
+        assert "mended chunk" in log(lab, server)
+        assert "copying the store" not in log(lab, server)
+
+
+@pytest.mark.lab(servers=3, settings=["sweep_every = '20ms'"])
+def test_a_follower_finds_a_flipped_bit_by_itself(lab):
+    save_big_file(lab, 4)
+    follower = roles(lab)[1]
+    damage_store(lab, follower, "store/*.blob")
+    eventually(lambda: "mended chunk" in log(lab, follower))
+
+
+@pytest.mark.lab(servers=3)
+def test_a_store_with_a_damaged_table_is_replaced(lab):
+    check = save_big_file(lab, 4)
+    damage_store(lab, 1, "store/*.sst", start=0.1)
+    eventually(lambda: make_leader(lab, 1) or check() or "copying the store" in log(lab, 1))
     await_spare(lab.folder, 1)
     make_leader(lab, 1)
     check()
