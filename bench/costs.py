@@ -7,7 +7,7 @@ from pathlib import Path
 from builds import workspace
 from measure import PATIENCE, RTT, Figure, benchmark, milliseconds
 
-from harness import local
+from harness import BIN, local
 from harness.workspace import FULL_SIZE
 
 
@@ -30,6 +30,12 @@ def big_file(lab, options):
         yield Figure(f"{verb} a {size / 1e9:g} GB file", share, "% of the link", "85", share >= 85)
 
 
+def milliseconds_for(client, command):
+    """From a shell that is on the share already, since entering it takes a round trip."""
+    script = f"for _ in {{1..50}}; do a=$EPOCHREALTIME; {command}; echo $((${{EPOCHREALTIME/./}} - ${{a/./}})); done"
+    return statistics.median(map(int, client.plain(script).output.split())) / 1000
+
+
 def processor_seconds(pid):
     return sum(int(task.read_text().split()[0]) for task in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
 
@@ -38,8 +44,8 @@ def processor_seconds(pid):
 def fixed_costs(lab, options):
     """Starting a job; a client's memory, and its processor time when idle"""
     twin, office = workspace(lab, options.size), lab.client("office", milliseconds(RTT))
-    added = 1000 * statistics.median(office.run("true").seconds - local("true").seconds for _ in range(50))
-    yield Figure("What `ahead run` adds to an empty script", added, "ms", "20", added < 20)
+    added = milliseconds_for(office, f"{BIN}/ahead run true") - milliseconds_for(office, "/bin/true")
+    yield Figure("What `ahead run true` adds", added, "ms", "20", added < 20)
 
     everything = "find . -type f | LC_ALL=C sort | xargs cat | cksum"
     assert office.run(everything, cwd=twin.name, timeout=PATIENCE).output == local(everything, twin.folder).output

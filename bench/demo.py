@@ -8,7 +8,7 @@ from measure import CORES, RTT, Times, milliseconds
 from harness import Lab, eventually, local
 from harness.workspace import DIGEST, STIMULUS, edit
 
-MAKE = f"make -s -j{min(CORES, 4)}"
+MAKE = f"make -s -j{min(CORES, 4)} 2>&1"
 
 
 def say(text=""):
@@ -39,6 +39,7 @@ def guess_wrong(twin, office, build_seconds):
     stats = job.finish().stats
     say(f"  The link is back: {stats['wrong_guesses']:,} of {stats['guesses']:,} guesses were wrong, "
         f"and {stats['processes_rolled_back']:,} processes rolled back.")
+    assert stats["processes_rolled_back"], f"nothing was guessed wrong; the job waited for {stats['waits']}"
 
     expected = local(MAKE, twin.folder).output
     say(f"  It printed:                             {' '.join(job.output.split()[2:4])}")

@@ -16,5 +16,4 @@ AC_SEARCH_LIBS([sqrt], [m])
 AC_CHECK_FUNCS([accept4 clock_gettime fallocate fdatasync getline getrandom kqueue memrchr mkostemp
                 openat pipe2 posix_spawn pread realpath strlcpy strndup utimensat vasprintf])
 AC_FUNC_FORK
-AC_FUNC_MMAP
 AC_OUTPUT

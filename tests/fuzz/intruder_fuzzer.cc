@@ -37,6 +37,7 @@ struct Share final : State, Log {
   void stop() override {}
   void confirm(Epoch, std::function<void()> done) override { done(); }
   void release(Position) override {}
+  bool has_room() const override { return true; }
   void append(Epoch, std::string bytes) override {
     for (const auto entry = Entry::parse(bytes); const auto& [key, value] : entry->rows) {
       value ? void(rows[std::string(key)] = *value) : void(rows.erase(std::string(key)));
