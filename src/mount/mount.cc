@@ -1,6 +1,5 @@
 #include "mount/mount.h"
 
-#include <poll.h>
 #include <signal.h>
 #include <spawn.h>
 #include <sys/vfs.h>
@@ -53,22 +52,8 @@ fuse_session* new_session(MountState& state, const std::string& source) {
   return session;
 }
 
-// A call's requests follow each other within microseconds, and waking a thread takes longer.
-ssize_t read_request(int device, void* buffer, size_t size, void*) {
-  pollfd waiting = {.fd = device, .events = POLLIN};
-  const auto until = std::chrono::steady_clock::now() + 60us;
-  while (poll(&waiting, 1, 0) == 0 && std::chrono::steady_clock::now() < until) sched_yield();
-  return read(device, buffer, size);
-}
-
-ssize_t write_reply(int device, iovec* pieces, int count, void*) {
-  return writev(device, pieces, count);
-}
-
 // Each request that waits has a thread.
 void serve_requests(fuse_session* session) {
-  const fuse_custom_io transport = {.writev = write_reply, .read = read_request};
-  fuse_session_custom_io(session, &transport, fuse_session_fd(session));
   fuse_loop_config* threads = fuse_loop_cfg_create();
   fuse_loop_cfg_set_max_threads(threads, kMaxMountThreads);
   fuse_loop_cfg_set_idle_threads(threads, kIdleMountThreads);
