@@ -77,7 +77,7 @@ Status read_bytes(Request& request, fuse_ino_t, size_t size, off_t offset, fuse_
 
 Status save(Handle& handle) {
   handle.inode->drain();
-  return handle.inode->report_loss(handle.losses_seen);
+  return handle.inode->report_loss_since(handle.earlier_losses);
 }
 
 Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
@@ -85,8 +85,7 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   const auto found = request.mount.handles.find(file->fh);
   AHEAD_TRY(found);
   Handle& handle = **found;
-  std::atomic seen = handle.losses_seen.load();  // a copy, so that close reports the loss too
-  AHEAD_TRY(handle.inode->report_loss(seen));
+  AHEAD_TRY(handle.inode->report_loss_since(handle.earlier_losses));
   AHEAD_TRY(handle.inode->write({.offset = static_cast<uint64_t>(offset),
                                  .append = (file->flags & O_APPEND) && !file->writepage,
                                  .data = {bytes, size}}));

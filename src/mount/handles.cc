@@ -11,7 +11,7 @@ std::shared_ptr<Handle> Handles::open(Ino ino, bool writes) {
   if (!handle->inode)
     inodes_[ino] = handle->inode = std::make_shared<OpenInode>(share_, budget_, ino);
   handle->inode->mark_fresh();
-  handle->losses_seen = handle->inode->losses();
+  handle->earlier_losses = handle->inode->losses();
   return handles_[handle->id] = handle;
 }
 

@@ -17,7 +17,8 @@ struct Handle {
   HandleId id{};
   std::shared_ptr<OpenInode> inode;
   bool writes = false;
-  std::atomic<uint64_t> losses_seen = 0;
+  // Any later loss fails it for good: were it reported once, a child's close could swallow it.
+  uint64_t earlier_losses = 0;
   std::mutex mutex;
   std::optional<Snapshot> snapshot;
 };

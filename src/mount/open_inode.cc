@@ -253,9 +253,9 @@ uint64_t OpenInode::losses() {
   return losses_;
 }
 
-Status OpenInode::report_loss(std::atomic<uint64_t>& seen) {
+Status OpenInode::report_loss_since(uint64_t losses) {
   const Lock lock(mutex_);
-  if (seen.exchange(losses_) == losses_) return {};
+  if (losses == losses_) return {};
   return Error{loss_error_};
 }
 

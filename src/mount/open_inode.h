@@ -2,7 +2,6 @@
 // so that the server refuses the writes of a holder that has lost its locks.
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <deque>
@@ -65,9 +64,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Status change(std::vector<Mutation> mutations);
   // Waits until every earlier write has been saved or has failed.
   void drain();
-  // How often writes have been lost. A handle reports each loss since the count that it has `seen`.
+  // How often writes have been lost.
   uint64_t losses();
-  Status report_loss(std::atomic<uint64_t>& seen);
+  Status report_loss_since(uint64_t losses);
 
   // `request` is a Verb::lock. EAGAIN if another holds it. Afterwards the cache is up to date.
   Status lock(const Mutation& request, HandleId through);

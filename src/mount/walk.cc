@@ -20,16 +20,15 @@ void Walk::resume() {
 }
 
 Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
-  // When a name that the kernel knows fails, it asks once more before it believes the error.
-  if (std::exchange(answer_, Answer::none) == Answer::stale && folder == folder_ && name == name_) {
-    return Error{ESTALE};
-  }
+  // When a name that the kernel knows fails or has changed, it forgets it and asks once more.
+  const bool again = answer_ != Answer::none && folder == folder_ && name == name_;
+  if (std::exchange(answer_, Answer::none) == Answer::stale && again) return Error{ESTALE};
   folder_ = folder;
   name_ = name;
   Result<Inode> found = answer(folder, name);
   found_ = found ? *found : Inode{};
   if (call_ && call_->paths.size() == 2) met_.emplace(name);
-  if (!found) answer_ = found.error().code == ESTALE ? Answer::stale : Answer::none;
+  if (!found) answer_ = found.error().code == ESTALE && !again ? Answer::stale : Answer::none;
   return found;
 }
 
@@ -47,8 +46,7 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   const std::optional<Inode> found = cached_name(folder, name);
   if (!found) return fetch(ino, name);
 
-  const bool more_follows = goes_on(folder, name, *found);
-  const bool defers = more_follows && !careful_;
+  const bool defers = !careful_ && goes_on(folder, name, *found);
   std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
                                 {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
   if (found->ino != Ino::none && !(defers && found->is_folder())) {
@@ -62,7 +60,9 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   const Result<bool> held = settle_with(guesses);
   AHEAD_TRY(held);
   if (!*held) return fetch(ino, name);
-  if (!more_follows && !found->is_folder() && !found->is_symlink()) careful_ = false;
+  // This ends a call that only looks. If the thread makes it again, that is a new walk.
+  const bool only_looks = paths_.size() == 1 && paths_[0].goal == Goal::none;
+  if (only_looks && !found->is_folder() && !found->is_symlink()) careful_ = false;
   return *found;
 }
 

@@ -7,6 +7,7 @@ import os
 import signal
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import eventually
@@ -76,6 +77,12 @@ def test_a_file_that_keeps_changing_starves_nobody(clients):
     assert seen == sorted(set(seen))
 
 
+def test_racing_clients_get_only_the_errors_of_a_local_disk(clients):
+    program = Path(__file__).with_name("programs") / "racing_calls.py"
+    jobs = [client.start_plain(f"/usr/bin/python3 {program} {client.name}{n} 1500") for client in clients for n in range(3)]
+    assert [job.finish().output for job in jobs] == [""] * len(jobs)
+
+
 def test_open_things_outlive_their_names(clients):
     near, far = clients
     near.plain("mkdir -p a/b; echo kept > a/b/f; echo here > a/b/g")
@@ -115,7 +122,7 @@ def test_a_refused_write_is_reported_by_close(lab):
     fd = os.open(other.mount / "f", os.O_WRONLY)
     owner.plain("chmod 644 f")
     os.write(fd, b"refused")
-    assert outcome(os.close, fd) == "EACCES"
+    assert outcome(os.close, os.dup(fd)) == outcome(os.close, fd) == "EACCES"
     assert read(other.mount / "f") == ""
 
 
