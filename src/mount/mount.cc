@@ -1,5 +1,6 @@
 #include "mount/mount.h"
 
+#include <linux/fuse.h>
 #include <signal.h>
 #include <spawn.h>
 #include <sys/vfs.h>
@@ -20,9 +21,8 @@ constexpr int kWakeSignal = SIGUSR2;
 void negotiate(void*, fuse_conn_info* connection) {
   // With AUTO_INVAL_DATA, each read first compares the file's time with that of its cached pages.
   connection->want =
-      connection->capable &
-      (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_ATOMIC_O_TRUNC |
-       FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV);
+      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+                             FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA);
   connection->max_background = 256;
   connection->congestion_threshold = 192;
 }
@@ -52,8 +52,25 @@ fuse_session* new_session(MountState& state, const std::string& source) {
   return session;
 }
 
+// Debian's libfuse 3.14 cannot ask for these, so they are added to its first reply, that to INIT.
+// Without the first, look-ups in one folder wait for each other. The server drops setuid bits
+// itself.
+ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
+  if (!static_cast<MountState*>(state)->negotiated.test_and_set() && count > 1) {
+    static_cast<fuse_init_out*>(pieces[1].iov_base)->flags |=
+        FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
+  }
+  return writev(device, pieces, count);
+}
+
+ssize_t read_request(int device, void* buffer, size_t size, void*) {
+  return read(device, buffer, size);
+}
+
 // Each request that waits has a thread.
 void serve_requests(fuse_session* session) {
+  const fuse_custom_io transport = {.writev = write_reply, .read = read_request};
+  fuse_session_custom_io(session, &transport, fuse_session_fd(session));
   fuse_loop_config* threads = fuse_loop_cfg_create();
   fuse_loop_cfg_set_max_threads(threads, kMaxMountThreads);
   fuse_loop_cfg_set_idle_threads(threads, kIdleMountThreads);

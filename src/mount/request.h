@@ -45,6 +45,7 @@ struct MountState {
   Handles handles{share};
   Interrupts interrupts;
   fuse_session* session = nullptr;
+  std::atomic_flag negotiated;
 };
 
 class Request {
