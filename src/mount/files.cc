@@ -50,7 +50,7 @@ Result<Inode> create_or_admit(Request& request, fuse_ino_t folder, const char* n
     const Result<Inode> found = request.mount.share.fresh_name(ino_of(folder), name);
     AHEAD_TRY(found);
     if (found->is_file()) return admit(request, found->ino, flags);
-    if (found->ino != Ino::none) return Error{ESTALE};
+    if (found->ino != Ino::none) return Error{found->is_folder() ? EISDIR : ESTALE};
   }
 }
 

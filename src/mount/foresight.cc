@@ -43,6 +43,11 @@ std::vector<Occurrence> occurrences(std::span<const CallPath> paths, std::string
   return found;
 }
 
+bool are_source_and_target(std::span<const Occurrence> places) {
+  return places.size() == 2 && places[1].rest.empty() && places[1].goal != Goal::pass_through &&
+         (places[0].goal == Goal::rename_source || places[0].goal == Goal::link_source);
+}
+
 bool goes_on(const Occurrence& place, const Lookup& lookup) {
   const Inode &found = lookup.found, &source = lookup.previous;
   const bool absent = found.ino == Ino::none;
@@ -82,12 +87,19 @@ bool goes_on(const Occurrence& place, const Lookup& lookup) {
 bool call_goes_on(std::span<const CallPath> paths, const Lookup& lookup) {
   std::vector<Occurrence> places = occurrences(paths, lookup.name);
   // In `mv a/x b/x` the source comes first.
-  if (places.size() == 2 && places[1].rest.empty() && lookup.met != Lookup::Met::perhaps &&
-      (places[0].goal == Goal::rename_source || places[0].goal == Goal::link_source)) {
-    places.erase(places.begin() + (lookup.met == Lookup::Met::no));
-  }
+  if (are_source_and_target(places)) places.erase(places.begin() + !lookup.met_before);
   return !places.empty() &&
          std::ranges::all_of(places, [&](const Occurrence& at) { return goes_on(at, lookup); });
+}
+
+bool may_leave_guesses_open(std::span<const CallPath> paths, bool some_confirmed) {
+  if (paths.empty()) return false;
+  const CallPath& last =
+      paths[paths[0].goal == Goal::rename_source || paths[0].goal == Goal::link_source];
+  const std::vector<Occurrence> places =
+      occurrences(paths, std::string_view(last.text).substr(last.text.rfind('/') + 1));
+  if (are_source_and_target(places)) return !some_confirmed;
+  return last.goal != Goal::create || places.size() == 1;
 }
 
 std::string names_after(std::span<const CallPath> paths, std::string_view name) {

@@ -12,16 +12,20 @@ namespace ahead::mount {
 
 struct Lookup {
   std::string_view name;
-  Inode found;     // its `ino` is Ino::none if the name is absent
-  Inode previous;  // what the look-up before it found
-  // Whether this call has already looked up a name that is spelt the same.
-  enum class Met : uint8_t { no, perhaps, yes } met{};
+  Inode found;              // its `ino` is Ino::none if the name is absent
+  Inode previous;           // what the look-up before it found
+  bool met_before = false;  // a name that is spelt the same is among the open guesses
   // The folder that holds the name, and as many of those above it as are known.
   std::span<const Ino> lineage;
 };
 
 // FUSE does not say where in the paths a name stands, so this must hold for each place it could.
 bool call_goes_on(std::span<const CallPath> paths, const Lookup& lookup);
+
+// The kernel never walks again for an ESTALE from the look-up of a name that is to be created. So
+// guesses may stay open only if call_goes_on() will recognise that look-up. Once
+// some name has been confirmed, `met_before` no longer tells a source from a target.
+bool may_leave_guesses_open(std::span<const CallPath> paths, bool some_confirmed);
 
 // The names that follow `name`, as "b/c", up to any "..".
 std::string names_after(std::span<const CallPath> paths, std::string_view name);

@@ -162,6 +162,8 @@ std::optional<SystemCall> Caller::system_call() {
   for (const PathArgument& argument : path_arguments(number, arguments)) {
     std::optional<std::string> text = read_string(argument.address);
     if (!text) return std::nullopt;
+    const bool makes_folder = number == SYS_mkdir || number == SYS_mkdirat;
+    while (makes_folder && text->size() > 1 && text->ends_with('/')) text->pop_back();
     call.paths.push_back({std::move(*text), argument.goal});
   }
   call.on_descriptor = number == SYS_fstat || (!call.paths.empty() && call.paths[0].text.empty());

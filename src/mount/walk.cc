@@ -12,7 +12,7 @@ void Walk::resume() {
   std::optional<SystemCall> call = caller_.system_call();
   if (call && call == call_) return;
   // Guesses that are open stay so if we merely failed to look.
-  if (call) open_.clear(), met_.clear(), careful_ = false;
+  if (call) open_.clear(), some_confirmed_ = careful_ = doomed_ = false;
   call_ = std::move(call);
   paths_ = call_ ? call_->paths : std::vector<CallPath>{};
   found_ = {};
@@ -23,11 +23,15 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   // When a name that the kernel knows fails or has changed, it forgets it and asks once more.
   const bool again = answer_ != Answer::none && folder == folder_ && name == name_;
   if (std::exchange(answer_, Answer::none) == Answer::stale && again) return Error{ESTALE};
+  if (doomed_ && folder == folder_ && name == name_) return Inode{};
   folder_ = folder;
   name_ = name;
+  const bool may_doom = !open_.empty() && goes_on(folder, name, {});
   Result<Inode> found = answer(folder, name);
+  doomed_ = may_doom && !found && found.error().code == ESTALE;
+  if (doomed_) found = Inode{};
   found_ = found ? *found : Inode{};
-  if (call_ && call_->paths.size() == 2) met_.emplace(name);
+  some_confirmed_ |= answer_ != Answer::guessed;
   if (!found) answer_ = found.error().code == ESTALE && !again ? Answer::stale : Answer::none;
   return found;
 }
@@ -46,7 +50,8 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   const std::optional<Inode> found = cached_name(folder, name);
   if (!found) return fetch(ino, name);
 
-  const bool defers = !careful_ && goes_on(folder, name, *found);
+  const bool defers =
+      !careful_ && goes_on(ino, name, *found) && may_leave_guesses_open(paths_, some_confirmed_);
   std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
                                 {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
   if (found->ino != Ino::none && !(defers && found->is_folder())) {
@@ -74,15 +79,13 @@ std::optional<Inode> Walk::cached_name(const Inode& folder, std::string_view nam
   return found;
 }
 
-bool Walk::goes_on(const Inode& folder, std::string_view name, const Inode& found) const {
-  std::vector<Ino> lineage = {folder.ino};
-  for (Inode at = folder; at.parent != at.ino && lineage.size() < kMaxPath &&
-                          share_.cache().find_inode(at.parent, at);) {
-    lineage.push_back(at.ino);
+bool Walk::goes_on(Ino folder, std::string_view name, const Inode& found) const {
+  std::vector<Ino> lineage = {folder};
+  for (Inode at; lineage.back() != Ino::root && lineage.size() < kMaxPath &&
+                 share_.cache().find_inode(lineage.back(), at);) {
+    lineage.push_back(at.parent);
   }
-  const auto met = std::ranges::count(open_, name, &OpenGuess::name) > 0 ? Lookup::Met::yes
-                   : met_.contains(name)                                 ? Lookup::Met::perhaps
-                                                                         : Lookup::Met::no;
+  const bool met = std::ranges::count(open_, name, &OpenGuess::name) > 0;
   return call_goes_on(paths_, {name, found, found_, met, lineage});
 }
 
@@ -142,13 +145,14 @@ Result<bool> Walk::settle_with(std::span<const Guess> more) {
 }
 
 Status Walk::change(std::vector<Mutation> mutations) {
+  if (std::exchange(doomed_, false)) return start_again();
   StepWriter steps = take_open_guesses();
   for (Mutation& mutation : mutations) {
     mutation.time = share_.client().now();
     steps.add(mutation);
   }
   answer_ = Answer::none;
-  careful_ = false;
+  some_confirmed_ = careful_ = false;
   const Result<Verdict> verdict = share_.submit(std::move(steps)).get();
   AHEAD_TRY(verdict);
   if (passed(*verdict)) return {};

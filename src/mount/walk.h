@@ -8,7 +8,6 @@
 
 #include <memory>
 #include <mutex>
-#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -47,7 +46,7 @@ class Walk {
   };
 
   std::optional<Inode> cached_name(const Inode& folder, std::string_view name) const;
-  bool goes_on(const Inode& folder, std::string_view name, const Inode& found) const;
+  bool goes_on(Ino folder, std::string_view name, const Inode& found) const;
   Result<Inode> answer(Ino folder, std::string_view name);
   Result<Inode> fetch(Ino folder, std::string_view name);
   // Whether `more` held too.
@@ -60,14 +59,16 @@ class Walk {
   std::optional<SystemCall> call_;
   std::vector<CallPath> paths_;  // the call's, and the targets of the symlinks on the way
   std::vector<OpenGuess> open_;
-  std::set<std::string, std::less<>> met_;  // by this call, or by an earlier one just like it
-  bool careful_ = false;                    // this is the walk after an ESTALE
+  bool some_confirmed_ = false;
+  bool careful_ = false;  // this is the walk after an ESTALE
 
   // The latest look-up.
   Ino folder_{};
   std::string name_;
   Inode found_;
   enum class Answer : uint8_t { none, guessed, confirmed, stale } answer_{};
+  // A guess was wrong, and the name was said to be absent so that change() could give the ESTALE.
+  bool doomed_ = false;
 };
 
 // Keeps each thread's Walk between its requests.

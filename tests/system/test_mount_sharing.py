@@ -53,6 +53,7 @@ CHANGES = {
     "a lock folder that is taken": ("mkdir a/taken", os.mkdir, "a/taken", "EEXIST"),
     "creating in a moved folder": ("mv a o", create, "a/b/g", "ENOENT"),
     "creating what now exists": ("touch a/b/g", create, "a/b/g", None),
+    "making a folder that has moved away": ("mv a o; mkdir a", os.mkdir, "a/lock", None),
     "removing from a moved folder": ("mv a o", os.unlink, "a/b/f", "ENOENT"),
 }
 

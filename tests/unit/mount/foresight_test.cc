@@ -10,7 +10,7 @@ constexpr Inode kAbsent, kFolder{.ino = Ino{10}, .mode = S_IFDIR},
 constexpr Ino kAtTheRoot[] = {Ino::root};
 
 bool goes_on(std::vector<CallPath> paths, const char* name, Inode found, Inode previous = {},
-             Lookup::Met met = {}) {
+             bool met = false) {
   return call_goes_on(paths, {name, found, previous, met, kAtTheRoot});
 }
 
@@ -43,12 +43,12 @@ TEST(Foresight, TheKernelAnswersSomeCallsItself) {
 TEST(Foresight, ASourceAndATargetMayShareAName) {
   const std::vector<CallPath> move = {{"a/x", Goal::rename_source},
                                       {"b/x", Goal::rename_new_target}};
-  EXPECT_TRUE(goes_on(move, "x", kFile, kFolder, Lookup::Met::no));
-  EXPECT_FALSE(goes_on(move, "x", kAbsent, kFolder, Lookup::Met::no));
-  EXPECT_TRUE(goes_on(move, "x", kAbsent, kFile, Lookup::Met::yes));
-  EXPECT_FALSE(goes_on(move, "x", kOtherFile, kFile, Lookup::Met::yes));
-  EXPECT_FALSE(goes_on(move, "x", kAbsent, kFile, Lookup::Met::perhaps));
-  EXPECT_FALSE(goes_on(move, "x", kFile, kFile, Lookup::Met::perhaps));
+  EXPECT_TRUE(goes_on(move, "x", kFile, kFolder, false));
+  EXPECT_FALSE(goes_on(move, "x", kAbsent, kFolder, false));
+  EXPECT_TRUE(goes_on(move, "x", kAbsent, kFile, true));
+  EXPECT_FALSE(goes_on(move, "x", kOtherFile, kFile, true));
+  EXPECT_TRUE(may_leave_guesses_open(move, false));
+  EXPECT_FALSE(may_leave_guesses_open(move, true));
 }
 
 TEST(Foresight, TheRestOfAPathEndsWhereItClimbs) {
