@@ -87,6 +87,7 @@ inline constexpr uint64_t kProcessCost = 64 * kKiB;  // what the kernel spends o
 inline constexpr uint64_t kPipeBytes = 64 * kKiB;
 inline constexpr uint64_t kStretchedPipeBytes = 512 * kKiB;
 inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;  // a larger one is paged in by the mount
+inline constexpr uint64_t kMaxPatchedBytes = 64 * kMiB;
 inline constexpr uint32_t kMaxOutlets = 900;
 inline constexpr int kMaxDescriptors = 65536;
 

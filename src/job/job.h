@@ -55,6 +55,7 @@ struct Settings {
   Identity user;
   Time clock_offset;
   uint64_t max_undo;
+  bool patches_code;
   uint64_t index_bytes;
   uint64_t signal_mask;  // for the first program
   dev_t device;          // of the mount
@@ -91,6 +92,12 @@ struct InoSupply {
   Range current, spare;
 };
 
+// See runtime/loader/patch.h.
+struct PatchedCode {
+  std::atomic<Key> key;
+  std::atomic<uint64_t> offset;  // in the job's memory; 0 if there is no copy
+};
+
 struct Job {
   uint64_t undo_bytes() const { return journal.bytes() + checkpoint_bytes; }
   void note_undo_peak() {
@@ -118,6 +125,8 @@ struct Job {
   // Hashes of local folder paths that lead through no link into the share or /proc.
   alignas(64) std::atomic<uint64_t> plain_folders_generation;
   std::atomic<uint64_t> plain_folders[2048];
+  PatchedCode patched_code[512];
+  uint64_t patched_bytes;
   HotFacts hot;
   Processes processes;
   Overlay overlay;

@@ -17,13 +17,17 @@ void send_poke(Wakeups::Thread to) { sys(SYS_tgkill, to.process, to.thread, kPok
 
 }  // namespace
 
-bool Mutex::acquire(pid_t me, Time patience) {
+bool Mutex::spin_to_acquire(pid_t me) {
   // The lock is held for a microsecond or two, and sleeping costs several.
   constexpr int kSpins = 400;
   for (int spin = 0; spin < kSpins; spin++) {
     if (word_.load(std::memory_order_relaxed) == 0 && try_acquire(me)) return true;
     __builtin_ia32_pause();
   }
+  return false;
+}
+
+bool Mutex::acquire(pid_t me, Time patience) {
   const timespec timeout = to_span(patience);
   for (;;) {
     uint32_t seen = 0;

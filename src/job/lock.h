@@ -15,6 +15,7 @@ class Mutex {
     uint32_t free = 0;
     return word_.compare_exchange_strong(free, me);
   }
+  bool spin_to_acquire(pid_t me);
   // False if it is still taken after `patience`.
   bool acquire(pid_t me, Time patience);
   void acquire(pid_t me) {

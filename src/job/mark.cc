@@ -19,7 +19,9 @@ void Mark::affect(Record& record) {
   const Process* before = maker();
   const bool lost_track = at_ <= job().journal.last_rollback;
   if (before && (lost_track || (before != record.process && before->speculative()))) {
-    by_others_at_ = at_;
+    const bool alone = others_at_ <= job().journal.confirmed || other_ == before;
+    other_ = alone && !lost_track ? before : nullptr;
+    others_at_ = at_;
   }
   by_ = record.process;
   at_ = record.at;
@@ -28,7 +30,7 @@ void Mark::affect(Record& record) {
 
 void Mark::supersede(Record& record) {
   affect(record);
-  by_others_at_ = 0;
+  others_at_ = 0;
 }
 
 bool Mark::observe(Process& observer) {
@@ -36,7 +38,8 @@ bool Mark::observe(Process& observer) {
   const Position confirmed = journal.confirmed;
   const Process* process = maker();
   // After a rollback the last effect may be gone, and with it all we knew of those before.
-  const bool depends = by_others_at_ > confirmed || (process && at_ <= journal.last_rollback) ||
+  const bool others_matter = others_at_ > confirmed && other_ != &observer;
+  const bool depends = others_matter || (process && at_ <= journal.last_rollback) ||
                        (process && process->speculative() && !process->shares_fate_of(observer));
   if (depends && !observer.may_guess()) return false;
   seal(observer);

@@ -27,7 +27,9 @@ class Mark {
 
   Process* by_ = nullptr;
   Position at_ = 0;
-  Position by_others_at_ = 0;  // the last effect of another process that could still be undone
+  // Earlier effects of other processes that could still be undone: the last, and who made them all.
+  Position others_at_ = 0;
+  const Process* other_ = nullptr;  // null if there are several
 };
 
 }  // namespace ahead

@@ -48,6 +48,7 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.user = client.welcome.user;
   settings.clock_offset = client.welcome.clock_offset;
   settings.max_undo = options.max_undo;
+  settings.patches_code = !std::getenv("AHEAD_NO_FAST_PATH");
   settings.device = client.mount.device;
   std::memcpy(&settings.signal_mask, &mask, sizeof settings.signal_mask);
   settings.temp_folder.assign(temp_folder.empty() ? "\n" : temp_folder + "/");

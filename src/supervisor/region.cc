@@ -20,6 +20,7 @@ Result<Fd> create_job_memory() {
 JobLock::JobLock() {
   Mutex& lock = job().lock;
   const pid_t me = job().settings.supervisor;
+  if (lock.spin_to_acquire(me)) return;
   while (!lock.acquire(me, 100 * kMillisecond)) {
     const pid_t holder = lock.holder();
     if (holder != 0 && holder != me && is_dead(holder) && lock.holder() == holder) {

@@ -135,10 +135,6 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
   return written;
 }
 
-bool is_file(int fd) {
-  return descriptor(fd).kind == Kind::local || descriptor(fd).kind == Kind::share;
-}
-
 }  // namespace
 
 long current_offset(int fd, uint64_t& offset) {
@@ -200,8 +196,9 @@ long sys_lseek(int fd, int64_t offset, int whence) {
   Descriptor& file = descriptor(fd);
   if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
   if (!file.is_ours()) {
-    AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_CUR));
-    return pass(call, "", "seeking outside");
+    const long at = sys(SYS_lseek, fd, 0, SEEK_CUR);
+    const bool only_asks = offset == 0 && whence == SEEK_CUR && !job().outlets.might_have(file.id);
+    return only_asks || at < 0 ? at : pass(call, "", "seeking outside");
   }
   if (file.flags() & O_PATH) return -EBADF;
   if (whence < 0 || whence > SEEK_HOLE) return -EINVAL;

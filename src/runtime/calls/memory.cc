@@ -5,6 +5,7 @@
 #include "runtime/calls/io.h"
 #include "runtime/calls/pass.h"
 #include "runtime/files/content.h"
+#include "runtime/loader/patch.h"
 
 namespace ahead {
 namespace {
@@ -81,7 +82,11 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   } else if (shared && (file.kind != Kind::local || file.may_write())) {
     return map_shared(call, true);
   } else if (file.kind != Kind::local || !job().outlets.might_have(file.id)) {
-    return call_now(call);
+    const bool is_code = protection == (PROT_READ | PROT_EXEC) &&
+                         (flags & ~MAP_DENYWRITE) == (MAP_PRIVATE | MAP_FIXED);
+    return is_code && file.kind == Kind::local
+               ? map_code(static_cast<char*>(address), length, fd, offset)
+               : call_now(call);
   } else if (shared) {
     return pass(call, "----f", "shared memory");
   }

@@ -58,7 +58,7 @@ long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size
   if (size != 8) return -EINVAL;
   if ((set && !plausible(set)) || (old && !plausible(old))) return -EFAULT;
   if (set && how != SIG_BLOCK && how != SIG_UNBLOCK && how != SIG_SETMASK) return -EINVAL;
-  uint64_t& mask = thread().frame->mask;
+  uint64_t& mask = program_mask();
   const uint64_t before = mask;
   if (set)
     mask = real_mask(how == SIG_BLOCK ? mask | *set : how == SIG_UNBLOCK ? mask & ~*set : *set);
@@ -95,6 +95,8 @@ long sys_sigaltstack(const stack_t* stack, stack_t* old) {
     if (in_use) return -EPERM;
     AHEAD_PASS(sys(SYS_sigaltstack, stack, 0));
     sys(SYS_sigaltstack, 0, &frame.alternate_stack);
+    thread().alternate_stack = frame.alternate_stack.ss_sp;
+    thread().alternate_bytes = frame.alternate_stack.ss_size;
   }
   if (old) *old = before;
   return 0;

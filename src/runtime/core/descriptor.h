@@ -58,6 +58,10 @@ class OwnedFd {
 
 // An outside one for any number that is out of range. A pipe that has turned real is noticed here.
 Descriptor& descriptor(int fd);
+inline bool is_file(int fd) {
+  const Descriptor::Kind kind = descriptor(fd).kind;
+  return kind == Descriptor::Kind::local || kind == Descriptor::Kind::share;
+}
 inline bool is_hidden(int fd) { return fd >= kFirstHiddenFd && fd < kHiddenFdEnd; }
 
 // Takes over `fd`, and returns its number.

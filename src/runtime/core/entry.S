@@ -3,6 +3,7 @@
 
 #include "runtime/core/thread_layout.h"
 
+#define RED_ZONE 128
 #define FUNCTION(name) .globl name; .hidden name; .type name, @function; name
 
   .text
@@ -24,6 +25,7 @@ FUNCTION(enter_program):
 
 leave_with_mask:
   movl $0, %gs:THREAD_INSIDE
+  movb $0, %gs:THREAD_MASKED
   mov $2, %edi  // SIG_SETMASK
   xor %edx, %edx
   mov $8, %r10d
@@ -68,6 +70,50 @@ FUNCTION(signal_entry):
   mov %r14, %rdx
   xor %eax, %eax
   jmp *%r15
+
+// From a patched call site (loader/sites.h), with signals as the program has them. Like the
+// instruction, it changes only %rax, %rcx and %r11.
+FUNCTION(fast_entry):
+  // The kernel would take our leaving the alternate stack to mean that it is free.
+  mov %rsp, %r11
+  sub %gs:THREAD_ALTERNATE_STACK, %r11
+  cmp %gs:THREAD_ALTERNATE_BYTES, %r11
+  jb 2f
+  movl $1, %gs:THREAD_INSIDE
+  mov %rsp, %r11
+  mov %gs:THREAD_STACK, %rsp
+  .irp register, r11, r11, rcx, r9, r8, r10, rdx, rsi, rdi, rax
+  push %\register
+  .endr
+  mov %rsp, %rdi
+  call handle_fast_call
+  .irp register, r11, rdi, rsi, rdx, r10, r8, r9, rcx
+  pop %\register
+  .endr
+  pop %rsp
+  cmp $RESTART_CALL, %rax
+  cmove %r11, %rax
+  je 1f
+  add $2, %rcx
+1:
+  movl $0, %gs:THREAD_INSIDE
+  cmpb $0, %gs:THREAD_MASKED
+  jne 3f
+2:
+  jmp *%rcx
+3:
+  lea -RED_ZONE(%rsp), %rsp
+  .irp register, rax, rcx, rdi, rsi, rdx, r10
+  push %\register
+  .endr
+  mov %gs:THREAD_FRAME, %rsi
+  add $FRAME_MASK, %rsi
+  call leave_with_mask
+  .irp register, r10, rdx, rsi, rdi, rcx, rax
+  pop %\register
+  .endr
+  lea RED_ZONE(%rsp), %rsp
+  jmp *%rcx
 
 FUNCTION(ignore_signal):
   ret

@@ -28,6 +28,7 @@ struct Lineage {
   bool holds_local_locks = false;  // a clone would not have them
   bool has_interval_timers = false;
   bool touches_outside = false;  // outsiders can tell when its descriptors close
+  uint64_t ignored = 0;          // signals
   SharedFile executable;
   rusage children{};
 };
@@ -53,7 +54,7 @@ struct Program : Lineage {
   bool unclonable;      // it has shared memory, or something else that a clone would not get right
   Position temp_horizon;  // its last held write in the job's temporary folder
   uint64_t caught;        // signals that have a handler
-  uint64_t known_actions;
+
   uint64_t local_cwd;  // a hash of its path, or 0 if not worked out
   std::optional<uint32_t> segments[kSegmentFds];
   struct {

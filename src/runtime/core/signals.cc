@@ -65,6 +65,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   me.interrupted = true;
   me.restarts = me.program->actions[signal].flags & SA_RESTART;
+  if (!std::exchange(me.masked, true)) me.fast_frame.mask = frame->mask;
   frame->mask = kAllSignals;
   const auto* at = reinterpret_cast<const char*>((*frame)[REG_RIP]);
   if (at >= guarded_syscall_start && at <= guarded_syscall_instruction) {
@@ -142,36 +143,48 @@ void catch_reserved(int signal, void* handler) {
   install_action(signal, &action);
 }
 
+void learn_ignored_signals() {
+  for (int signal = 1; signal <= 64; signal++) {
+    SignalAction action{};
+    install_action(signal, nullptr, &action);
+    if (is_ignored(action)) program().ignored |= bit_of(signal);
+  }
+}
+
 void take_over_signals() {
+  Program& mine = program();
   catch_reserved(SIGSYS, reinterpret_cast<void*>(trap_entry));
   catch_reserved(kPokeSignal, reinterpret_cast<void*>(ignore_signal));
   const SignalAction catcher = wrapped(SIGABRT, {});
-  for (uint64_t left = kDumpCore; left; left &= left - 1) {
+  mine.caught = kDumpCore & ~mine.ignored;
+  for (uint64_t left = mine.caught | mine.ignored; left; left &= left - 1) {
     const int signal = __builtin_ctzl(left) + 1;
-    SignalAction old;
-    install_action(signal, &catcher, &old);
-    if (is_ignored(old)) install_action(signal, &(program().actions[signal] = old));
+    if (mine.ignored & bit_of(signal)) {
+      mine.actions[signal].handler = reinterpret_cast<void*>(SIG_IGN);
+    } else {
+      install_action(signal, &catcher);
+    }
   }
-  program().known_actions = kDumpCore | kReservedSignals;
-  program().caught = kDumpCore;
 }
 
 long set_action(int signal, const SignalAction* action, SignalAction* old) {
-  if (signal < 1 || signal > 64) return -EINVAL;
+  if (signal < 1 || signal > 64 || (action && (signal == SIGKILL || signal == SIGSTOP)))
+    return -EINVAL;
   Program& mine = program();
   const uint64_t bit = bit_of(signal);
-  SignalAction before = mine.actions[signal];
-  if (!(bit & kReservedSignals)) {
-    const SignalAction real = action ? wrapped(signal, *action) : SignalAction{};
-    AHEAD_PASS(install_action(signal, action ? &real : nullptr,
-                              mine.known_actions & bit ? nullptr : &before));
-    if (action)
+  const SignalAction before = mine.actions[signal];
+  if (action) {
+    // posix_spawn sets every signal to its default, which most have.
+    if (!(bit & kReservedSignals) && !(is_default(before) && is_default(*action))) {
+      const SignalAction real = wrapped(signal, *action);
+      AHEAD_PASS(install_action(signal, &real));
       mine.caught = is_default(real) || is_ignored(real) ? mine.caught & ~bit : mine.caught | bit;
-  }
-  mine.actions[signal] = action ? *action : before;
-  mine.known_actions |= bit;
-  if (signal == SIGCHLD && action) {
-    mine.process->reaps_automatically = is_ignored(*action) || action->flags & SA_NOCLDWAIT;
+    }
+    mine.ignored = is_ignored(*action) ? mine.ignored | bit : mine.ignored & ~bit;
+    mine.actions[signal] = *action;
+    if (signal == SIGCHLD) {
+      mine.process->reaps_automatically = is_ignored(*action) || action->flags & SA_NOCLDWAIT;
+    }
   }
   if (old) *old = before;
   return 0;
@@ -194,23 +207,30 @@ void deliver_under_mask(uint64_t mask) {
 void lock_program() {
   if (program().lock.try_acquire(1)) return;
   // The holder may be waiting for us to freeze.
+  block_signals();
   prepare_for_nested_signals();
   set_signal_mask(~bit_of(kFreezeSignal));
   program().lock.acquire(1);
   set_signal_mask(kAllSignals);
 }
 
-void enter_runtime(Frame& frame) {
+static void enter(Frame& frame) {
   Thread& me = thread();
-  me.inside = true;
   me.interrupted = me.alternate_stack_off = me.cautious = false;
   me.frame = &frame;
   lock_program();
 }
 
+void enter_runtime(Frame& frame) {
+  thread().inside = thread().masked = true;
+  enter(frame);
+}
+
+void enter_runtime_fast() { enter(thread().fast_frame); }
+
 void leave_runtime() {
   program().lock.release();
-  thread().inside = false;
+  thread().inside = thread().masked = false;
 }
 
 }  // namespace ahead

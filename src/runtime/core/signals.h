@@ -18,10 +18,11 @@ inline constexpr uint64_t kReservedSignals =
 constexpr uint64_t real_mask(uint64_t wanted) {
   return (wanted & ~kReservedSignals) | bit_of(kPokeSignal);
 }
-inline uint64_t program_mask() { return thread().frame->mask; }
+inline uint64_t& program_mask() { return block_signals(), thread().frame->mask; }
 inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, 8); }
 
-// At the start of each program.
+// At the start of the job, and of each program.
+void learn_ignored_signals();
 void take_over_signals();
 void catch_reserved(int signal, void* handler);
 long set_action(int signal, const SignalAction* action, SignalAction* old);
@@ -37,6 +38,8 @@ siginfo_t describe_child(pid_t pid, int status);
 // Every entry to the runtime is between these.
 void enter_runtime(Frame& frame);
 void leave_runtime();
+// The fast path leaves the rest to entry.S.
+void enter_runtime_fast();
 void lock_program();
 
 }  // namespace ahead

@@ -15,6 +15,7 @@ namespace ahead {
 extern "C" {
 // The first Thread shares a page with the top of its stack.
 [[gnu::used]] alignas(64) char first_stack[STACK_BYTES + sizeof(Thread)];
+void fast_entry();
 long clone_thread(long flags, void* stack, void* parent_tid, void* child_tid, long tls, Thread*);
 }
 
@@ -27,6 +28,7 @@ Thread& lay_out(char* stack, char* scratch) {
   made->self = made;
   made->stack_top = stack + STACK_BYTES;
   made->scratch = scratch;
+  made->fast_entry = fast_entry;
   return *made;
 }
 
@@ -62,13 +64,17 @@ void on_freeze(int, siginfo_t*, Frame* frame) {
 extern "C" [[gnu::used, noreturn]] void begin_thread(Thread* me) {
   sys(SYS_arch_prctl, ARCH_SET_GS, me);
   restore_kernel_state(*me);
-  if (me->program->borrows_memory) begin_child();
+  if (me->program->borrows_memory) {
+    me->masked = true;
+    begin_child();
+    me->masked = false;
+  }
   return_through(me->frozen.frame);
 }
 
 void begin_first_thread(Program& program) {
   Thread& me = lay_out(first_stack, first_scratch);
-  me.inside = true;
+  me.inside = me.masked = true;
   me.program = &program;
   program.threads.push(me);
   sys(SYS_arch_prctl, ARCH_SET_GS, &me);
@@ -107,7 +113,9 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   if (flags & CLONE_THREAD && !program().is_threaded()) {
     catch_reserved(kFreezeSignal, reinterpret_cast<void*>(on_freeze));
   }
-  child.inside = child.interrupted = false;
+  child.inside = child.interrupted = child.masked = false;
+  child.alternate_stack = frame.alternate_stack.ss_sp;
+  child.alternate_bytes = frame.alternate_stack.ss_size;
   child.mask_after_handler.reset();
   child.clear_tid = flags & CLONE_CHILD_CLEARTID ? static_cast<int*>(child_tid) : nullptr;
   child.frozen = {.frame = &frame};

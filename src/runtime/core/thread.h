@@ -7,6 +7,7 @@
 
 #include <ucontext.h>
 
+#include <csignal>
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -59,6 +60,11 @@ struct Thread {
   uint32_t inside;
   uint32_t interrupted;   // a signal waits for us to leave
   uint64_t handler_mask;  // for the handler that is about to run
+  void (*fast_entry)();
+  void* alternate_stack;
+  size_t alternate_bytes;
+  bool masked;   // the fast path blocks signals only if it comes to need that
+  Frame* frame;  // the program's; on the fast path, `fast_frame`, which has only a mask
 
   Link<Thread> link;
   Program* program;
@@ -66,7 +72,7 @@ struct Thread {
   pid_t real_tid;
   int* clear_tid;
   char* scratch;
-  Frame* frame;   // the program's
+
   bool restarts;  // the signal that waits has SA_RESTART
   bool alternate_stack_off;
   bool waits_at_end;                           // this call has a Checkpoint::Kind::call
@@ -79,6 +85,7 @@ struct Thread {
     void* robust_list;
     size_t robust_list_bytes;
   } frozen;
+  Frame fast_frame;
   Need need;
 };
 
@@ -86,11 +93,27 @@ static_assert(offsetof(Thread, self) == THREAD_SELF && offsetof(Thread, stack_to
 static_assert(offsetof(Thread, inside) == THREAD_INSIDE);
 static_assert(offsetof(Thread, interrupted) == THREAD_INTERRUPTED);
 static_assert(offsetof(Thread, handler_mask) == THREAD_HANDLER_MASK);
+static_assert(offsetof(Thread, fast_entry) == THREAD_FAST_ENTRY);
+static_assert(offsetof(Thread, alternate_stack) == THREAD_ALTERNATE_STACK);
+static_assert(offsetof(Thread, alternate_bytes) == THREAD_ALTERNATE_BYTES);
+static_assert(offsetof(Thread, masked) == THREAD_MASKED && offsetof(Thread, frame) == THREAD_FRAME);
+static_assert(offsetof(Frame, mask) == FRAME_MASK);
 
 inline Thread& thread() {
   Thread* current;
   asm("mov %%gs:0, %0" : "=r"(current));
   return *current;
+}
+
+// Before taking the job's lock, and before the frame's mask is used.
+inline void block_signals() {
+  Thread& me = thread();
+  if (me.masked) return;
+  const uint64_t all = ~uint64_t{0};
+  uint64_t before;
+  sys(SYS_rt_sigprocmask, SIG_SETMASK, &all, &before, sizeof all);
+  if (!me.masked) me.frame->mask = before;  // else a signal came first, and has noted it
+  me.masked = true;
 }
 
 // Room for `count` items until the call ends; empty if that is too many. There is one such room.

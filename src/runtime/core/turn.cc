@@ -56,6 +56,12 @@ const char* reason_for(const Miss& miss) {
 
 }  // namespace
 
+void Turn::sleep_for_lock() {
+  const Time start = read_clock();
+  job().lock.acquire(program().real_pid);
+  job().statistics.waits["other processes of the job"].total += read_clock() - start;
+}
+
 long need_cached(const Miss& miss, std::string_view path) {
   Miss& kept = thread().need.miss = miss;
   if (path.size() > sizeof kept.path) path = path.substr(0, path.rfind('/', sizeof kept.path));

@@ -10,9 +10,15 @@ namespace ahead {
 
 class Turn {
  public:
-  Turn() { job().lock.acquire(program().real_pid); }
+  Turn() {
+    block_signals();
+    if (!job().lock.spin_to_acquire(program().real_pid)) sleep_for_lock();
+  }
   Turn(const Turn&) = delete;
   ~Turn() { unlock_job(); }
+
+ private:
+  static void sleep_for_lock();
 };
 
 // Each returns kAgain. Those with a bell or a reason need the job's lock.

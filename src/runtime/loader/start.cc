@@ -50,6 +50,7 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
   Launch launch;
   const bool continues = receive_handoff(launch);
   thread().tid = process().pid;
+  if (!continues) learn_ignored_signals();
   take_over_signals();
   Frame frame{.mask = continues ? launch.signal_mask : real_mask(job().settings.signal_mask)};
   enter_runtime(frame);

@@ -76,6 +76,18 @@ extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
   return &returning;
 }
 
+extern "C" [[gnu::used]] long handle_fast_call(const Words* call) {
+  enter_runtime_fast();
+  // A thread that is cancelled while it blocks must be unwound from the program's own code.
+  const bool transfers =
+      call->number == SYS_read || call->number == SYS_write || call->number == SYS_writev;
+  const bool may_be_cancelled =
+      transfers && program().is_threaded() && !is_file(static_cast<int>(call->arguments[0]));
+  const long result = may_be_cancelled ? kRestart : dispatch(*call);
+  program().lock.release();
+  return result;
+}
+
 long install_filter() {
   Filter filter;
   filter.load(offsetof(seccomp_data, arch));
