@@ -78,7 +78,8 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
   for (Line& line : lines_) {
     if (line.closed) continue;
     if (now - line.silent_since.value_or(now) > kAbandonAfter && &line != current_) close(line);
-    if (line.open && now - line.last_ping >= interval) ping(line);
+    // Only the others can tell of a new sequencer, and this one may be late because it is busy.
+    if (line.open && now - line.last_ping >= (&line == current_ ? 500ms : interval)) ping(line);
   }
   for (Server& server : servers_) {
     const bool has_hope = std::ranges::any_of(lines_, [&](const Line& line) {

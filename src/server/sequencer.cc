@@ -32,6 +32,12 @@ bool Sequencer::answers(const Request& request) {
          std::holds_alternative<Revoke>(request.question);
 }
 
+bool Sequencer::is_doomed(const Caller& caller, const Batch& batch) {
+  const auto found = caller.streams.find(batch.stream);
+  return found != caller.streams.end() && batch.after != 0 &&
+         batch.after == found->second.refused && batch.after != found->second.passed;
+}
+
 void Sequencer::prepare(std::span<const Batch* const> batches) {
   const auto expect = [this](Ino ino, std::string_view name = {}) {
     if (ino == Ino::none) return;
@@ -71,7 +77,7 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
   } else if (const auto* request = std::get_if<Request>(&message)) {
     answer(*caller, std::move(respond), reply_to(*caller, *request));
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
-    caller->passed.erase(end->stream);
+    caller->streams.erase(end->stream);
     sessions_.end_stream(*caller, end->stream);
     caller->waits_for = std::max(caller->waits_for, ledger_.take_seen());
   } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
@@ -105,10 +111,11 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
   };
   const LeaseRow* const lease = ledger_.find(lease_key(static_cast<uint64_t>(batch.stream)));
   if (!lease || lease->uid != caller.user.uid) return refuse("that stream is not this user's");
-  if (caller.passed.size() > kMaxStreamsPerSession) return refuse("too many streams");
+  if (caller.streams.size() > kMaxStreamsPerSession) return refuse("too many streams");
 
   const StreamRow* const stream = ledger_.find(stream_key(batch.stream));
   const uint64_t applied = stream ? stream->applied : 0;
+  Caller::Latest& latest = caller.streams[batch.stream];
   Judgement judgement{{batch.stream, batch.id, Outcome::passed}};
   if (batch.id <= applied) {
     explain_repeat(ledger_, caller.user, batch, judgement);
@@ -117,12 +124,13 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
     judgement.fenced = true;
     judgement.verdict.outcome = Outcome::failed;
     judgement.verdict.objections = {{0, ENOLCK}};
-  } else if (batch.after != 0 && batch.after != std::max(applied, caller.passed[batch.stream])) {
+  } else if (batch.after != 0 && batch.after != std::max(applied, latest.passed)) {
     judgement.verdict.outcome = Outcome::skipped;
     counters_.batches_skipped++;
   } else if (const Status tried = try_batch(caller, batch, judgement); !tried) {
     return refuse(tried.error().message);
   }
+  (judgement.verdict.outcome == Outcome::passed ? latest.passed : latest.refused) = batch.id;
   return judgement;
 }
 
@@ -146,7 +154,6 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     }
   }
   if (objections.empty()) {
-    caller.passed[batch.stream] = batch.id;
     counters_.batches_passed++;
     counters_.guesses_confirmed += trial.guesses();
     counters_.mutations_confirmed += trial.mutations();

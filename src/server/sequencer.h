@@ -37,6 +37,8 @@ class Sequencer {
   void handle(const std::shared_ptr<Caller>& caller, const ToServer& message, Respond respond);
   // Optional, and needs no confirmation: makes it quicker to handle these next.
   void prepare(std::span<const Batch* const> batches);
+  // Whether the batch follows one that did not pass, so that handling it costs next to nothing.
+  static bool is_doomed(const Caller& caller, const Batch& batch);
   static bool answers(const Request& request);
   void disconnect(Caller& caller) { sessions_.disconnect(caller); }
 

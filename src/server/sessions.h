@@ -16,6 +16,11 @@ using Respond = std::function<void(ToClient)>;
 // One connection, as the sequencer knows it. Its owner sets the first two, and touches nothing
 // else.
 struct Caller {
+  // The ids of a stream's last batches on this connection to pass, and not to.
+  struct Latest {
+    uint64_t passed = 0, refused = 0;
+  };
+
   Identity user;
   bool is_server = false;
   SessionId session{};
@@ -23,8 +28,8 @@ struct Caller {
   bool current = false;  // it has been welcomed, and has been neither replaced nor refused
   Time heard = 0;
   Respond dismiss;
-  absl::flat_hash_map<StreamId, uint64_t> passed;  // each stream's last batch to pass here
-  Position waits_for = 0;                          // the entry that its latest answer depends on
+  absl::flat_hash_map<StreamId, Latest> streams;
+  Position waits_for = 0;  // the entry that its latest answer depends on
 };
 
 // Which connection speaks for each session, and what becomes of a silent session's streams.

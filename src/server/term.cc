@@ -11,6 +11,10 @@ constexpr std::chrono::nanoseconds kTick = 100ms;
 // What is handled together, before commits are looked at again.
 constexpr size_t kGroupSize = 64, kGroupBytes = 256 * kKiB;
 
+bool follows(const Batch* next, const Batch& batch) {
+  return next && next->stream == batch.stream && next->after == batch.id;
+}
+
 }  // namespace
 
 Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counters,
@@ -103,13 +107,18 @@ void Term::take_turns(Sequencer& sequencer) {
   for (size_t bytes = 0; !turns_.empty() && group.size() < kGroupSize && bytes < kGroupBytes;) {
     const auto queue = queues_.find(turns_.front());
     turns_.pop_front();
-    group.splice(group.end(), queue->second, queue->second.begin());
-    queue->second.empty() ? queues_.erase(queue) : turns_.push_back(queue->first);
-    const std::optional<ToServer>& message = group.back().message;
-    if (const Batch* batch = message ? std::get_if<Batch>(&*message) : nullptr) {
+    std::list<Work>& waiting = queue->second;
+    const Batch* batch = waiting.front().batch();
+    auto end = std::next(waiting.begin());
+    if (batch && Sequencer::is_doomed(*queue->first, *batch)) {
+      // All that follow from it go in the same turn, or their retry would wait a round for each.
+      while (end != waiting.end() && follows(end->batch(), *batch)) batch = end++->batch();
+    } else if (batch) {
       batches.push_back(batch);
       bytes += batch->steps.size();
     }
+    group.splice(group.end(), waiting, waiting.begin(), end);
+    waiting.empty() ? queues_.erase(queue) : turns_.push_back(queue->first);
   }
   sequencer.prepare(batches);
   for (Work& work : group) {

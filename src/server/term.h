@@ -30,6 +30,8 @@ class Term {
   using Clock = std::chrono::steady_clock;
 
   struct Work {
+    const Batch* batch() const { return message ? std::get_if<Batch>(&*message) : nullptr; }
+
     std::shared_ptr<Caller> caller;
     std::optional<ToServer> message;
     Respond respond;
