@@ -25,8 +25,8 @@ void tell_parent(const Process& child, int status) {
   parent->last_child = child.pid;
   parent->last_child_status = status;
   parent->child_bell.ring();
-  // Under the lock, so that it cannot arrive after the child has been reaped.
-  if (parent->real_pid) sys(SYS_kill, parent->real_pid, SIGCHLD);
+  parent->owed_child_signal = true;
+  if (parent->real_pid) job().wakeups.signal_child_event(parent->real_pid);
 }
 
 void clear_job_status(Process& process) {

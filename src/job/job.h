@@ -23,7 +23,8 @@ inline constexpr size_t kJobBytes = 2 * kGiB;
 inline constexpr int kFirstHiddenFd = 1014;
 inline constexpr int kJobFd = 1014, kIndexFd = 1015, kNotesFd = 1016, kRuntimeFd = 1017;
 inline constexpr int kPlaceholderFd = 1018;  // duplicated for each open file of the share
-inline constexpr int kFirstSegmentFd = 1019, kHiddenFdEnd = 1024;
+inline constexpr int kOutletsFd = 1019;
+inline constexpr int kFirstSegmentFd = 1020, kHiddenFdEnd = 1024;
 
 // Signals that the program cannot have.
 inline constexpr int kPokeSignal = 63;    // ends a poll, or resumes a checkpoint
@@ -108,6 +109,7 @@ struct Job {
   alignas(64) Mutex lock;
   std::atomic<int> waking;  // how many have left the lock with wake-ups to send
   Wakeups wakeups;
+  std::atomic<int> child_signals[64];  // on their way, by the parent's real pid
   Journal journal;
   Heap heap;
   Process* first_process;

@@ -23,7 +23,7 @@ class Mutex {
     }
   }
   void release();
-  // After a waiter has been killed, perhaps just when its turn had come.
+  // After a process has been killed, perhaps between releasing it and waking the sleepers.
   void wake_everybody();
   pid_t holder() const { return static_cast<pid_t>(word_ & ~kContended); }
 
@@ -61,17 +61,22 @@ struct Wakeups {
 
   void wake(const void* futex);
   void poke(Thread thread);
+  void signal_child_event(pid_t parent);
   void send() const;
 
   int futex_count;
   int thread_count;
   bool supervisor;
+  pid_t parent;  // to get SIGCHLD
   const void* futexes[kMost];
   Thread threads[kMost];
 };
 
 // Releases the job's lock, and sends the wake-ups.
 void unlock_job();
+// Before a parent that catches SIGCHLD learns of a child by waiting: the signal must not come
+// later.
+void await_child_signal(pid_t parent);
 // Before killing a process: it may still owe some. Needs the lock.
 void await_wakeups();
 

@@ -6,19 +6,21 @@
 
 namespace ahead {
 
-long send_note(const Note& note, int fd) {
-  iovec bytes{const_cast<Note*>(&note), sizeof note};
+long send_note(const Note& note) {
+  return std::min(0L,
+                  sys(SYS_sendto, kNotesFd, &note, sizeof note, MSG_DONTWAIT | MSG_NOSIGNAL, 0, 0));
+}
+
+long send_outlet(Outlet* outlet, int fd) {
+  iovec bytes{&outlet, sizeof outlet};
   struct {
     size_t length;
     int level, type;
     int fd;
   } rights{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS, fd};
-  const msghdr message{.msg_iov = &bytes,
-                       .msg_iovlen = 1,
-                       .msg_control = &rights,
-                       .msg_controllen = fd < 0 ? 0 : sizeof rights};
-  const long sent = sys(SYS_sendmsg, kNotesFd, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-  return sent < 0 ? sent : 0;
+  const msghdr message{
+      .msg_iov = &bytes, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
+  return std::min(0L, sys(SYS_sendmsg, kOutletsFd, &message, MSG_DONTWAIT | MSG_NOSIGNAL));
 }
 
 }  // namespace ahead

@@ -27,14 +27,14 @@ struct Miss {
 
 struct Note {
   enum class Kind : uint8_t {
-    wake,       // look at the journal
-    outlet,     // comes with the descriptor for `outlet`
+    wake,  // look at the journal
+
     miss,       // a question
     set_group,  // a question: only the real parent may move `child` to `group`
   };
 
   Kind kind{};
-  Outlet* outlet = nullptr;
+
   pid_t asker = 0;        // whose Process::answer gets the reply
   uint64_t question = 0;  // unique in the job
   pid_t child = 0;
@@ -43,6 +43,8 @@ struct Note {
 };
 
 // Never blocks: -EAGAIN if the socket is full.
-long send_note(const Note& note, int fd = -1);
+long send_note(const Note& note);
+// The same, on a socket that wakes nobody, since this is done under the job's lock.
+long send_outlet(Outlet* outlet, int fd);
 
 }  // namespace ahead

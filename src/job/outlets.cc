@@ -34,7 +34,7 @@ uint64_t Outlets::held_bytes() const {
 Outlet* Outlets::open(int fd, Outlet::Kind kind, const struct stat& status) {
   if (count_ == kMaxOutlets) return nullptr;
   Outlet& outlet = job().heap.make<Outlet>();
-  if (send_note({.kind = Note::Kind::outlet, .outlet = &outlet}, fd) < 0) {
+  if (send_outlet(&outlet, fd) < 0) {
     job().heap.destroy(outlet);
     return nullptr;
   }
@@ -45,6 +45,7 @@ Outlet* Outlets::open(int fd, Outlet::Kind kind, const struct stat& status) {
   outlets_.add(outlet.id.key(), outlet);
   all_.push(outlet);
   count_++;
+  job().wakeups.supervisor = true;
   return &outlet;
 }
 

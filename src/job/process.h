@@ -103,6 +103,7 @@ struct Process {
   Bell child_bell;
   pid_t last_child = 0;  // for SIGCHLD's siginfo
   int last_child_status = 0;
+  bool owed_child_signal = false;
   List<Hold> holds;
   Handoff* handoff = nullptr;
   bool spawning = false;  // a vfork child that still borrows its parent's memory

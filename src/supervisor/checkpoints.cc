@@ -55,7 +55,7 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
 
 void Checkpoints::dismiss(pid_t pid) {
   dismissed_.insert(pid);
-  ::kill(pid, SIGKILL);
+  doomed_.push_back(pid);
 }
 
 void Checkpoints::note_death(pid_t pid, bool by_signal) {

@@ -17,8 +17,9 @@ class Checkpoints {
   // Makes it the process again, whose other real process is dead and whose effects are undone.
   void resume(Checkpoint& checkpoint, uint64_t signals);
 
-  // Kills a child that nobody will ask about.
+  // Nobody will ask about this child. It is for the caller to kill, once it has let go of the lock.
   void dismiss(pid_t pid);
+  std::vector<pid_t> take_dismissed() { return std::exchange(doomed_, {}); }
   // A child that is no process of the job has died.
   void note_death(pid_t pid, bool by_signal);
   // Clones that have been killed and may still hold what outsiders can see. Each is given once.
@@ -27,6 +28,7 @@ class Checkpoints {
  private:
   std::unordered_set<pid_t> dismissed_;
   std::vector<pid_t> lingering_;
+  std::vector<pid_t> doomed_;
 };
 
 }  // namespace ahead

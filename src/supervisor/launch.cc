@@ -30,14 +30,15 @@ Result<CacheView> map_cache() {
   return CacheView(index);
 }
 
-Result<Fd> open_notes() {
+// Returns our end.
+Result<Fd> open_socket(int theirs) {
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
     return system_error("socketpair");
   Fd ours(ends[0]);
   const int room = 4 * kMiB;
   ::setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
-  AHEAD_TRY(hide(Fd(ends[1]), kNotesFd));
+  AHEAD_TRY(hide(Fd(ends[1]), theirs));
   return ours;
 }
 
@@ -98,8 +99,9 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   AHEAD_TRY(hide(open_file(client.welcome.index_path, O_RDONLY), kIndexFd));
   AHEAD_TRY(hide(open_file(sibling_program("ahead-runtime"), O_PATH), kRuntimeFd));
   AHEAD_TRY(hide(open_file("/dev/null", O_PATH), kPlaceholderFd));
-  auto notes = open_notes();
+  auto notes = open_socket(kNotesFd), outlets = open_socket(kOutletsFd);
   AHEAD_TRY(notes);
+  AHEAD_TRY(outlets);
   auto cache = map_cache();
   AHEAD_TRY(cache);
   fill_settings(options, client, temp_folder, mask);
@@ -116,11 +118,11 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   job().processes.name(first);
 
   std::set<int> kept = keep;
-  kept.insert({STDERR_FILENO, kNotesFd, notes->get()});
+  kept.insert({STDERR_FILENO, kNotesFd, notes->get(), outlets->get()});
   close_all_but(std::move(kept));
   ::setpgid(0, 0);
   if (::chdir("/") < 0) return system_error("/");
-  return Launched{&first_cut, *cache, std::move(*notes)};
+  return Launched{&first_cut, *cache, std::move(*notes), std::move(*outlets)};
 }
 
 void execute(std::vector<std::string> command) {

@@ -12,6 +12,7 @@ struct Launched {
   Record* first_cut;
   CacheView cache;
   Fd notes;
+  Fd outlets;
 };
 
 // Sets up the job's memory, and starts its first process with the caller's descriptors and this

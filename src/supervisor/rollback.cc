@@ -1,5 +1,6 @@
 #include "supervisor/rollback.h"
 
+#include <csignal>
 #include <ranges>
 
 #include "job/handoff.h"
@@ -67,6 +68,7 @@ class Rollback {
   void kill_processes() {
     await_wakeups();
     for (std::vector<pid_t> dying; !(dying = kill_those_alive()).empty();) {
+      for (const pid_t pid : checkpoints_.take_dismissed()) ::kill(pid, SIGKILL);
       for (const pid_t pid : dying) await_death(pid);
     }
     job().lock.wake_everybody();

@@ -48,6 +48,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
     : options_(options),
       client_(std::move(client)),
       notes_(std::move(launched.notes)),
+      outlets_(std::move(launched.outlets)),
       front_(std::move(front)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       account_{.start = start},
@@ -72,14 +73,20 @@ void Supervisor::run() {
     ::ppoll(sources, std::size(sources), &timeout, nullptr);
     if (sources[0].revents) hear_daemon();
     if (sources[1].revents) hear_front();
+    if (sources[3].revents) hear_notes();
     eventfd_t count;
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
     const Time now = read_clock();
     cut_if_due(now);
     // After the cut, so that every descriptor that its output needs has arrived.
-    hear_notes();
+    receive_outlets();
     pipeline_.confirm_passed();
     if (now >= next_housekeeping_) keep_house(now);
+    if (auto spent = checkpoints_.take_dismissed(); !spent.empty()) {
+      killer_.post([spent = std::move(spent)] {
+        for (const pid_t pid : spent) ::kill(pid, SIGKILL);
+      });
+    }
     if (status_ != kRunning && !std::exchange(asked_for_totals_, true)) send(AskLink{});
     if (ended_ && !front_) ::_exit(0);
   }
@@ -133,10 +140,12 @@ void Supervisor::keep_house(Time now) {
     tell_user("waiting: " + trouble_);
     trouble_since_ = 0;
   }
-  const JobLock lock;
-  checkpoints_.collect(now);
-  send(report());
   if (status_ == kRunning) send(AskLink{});
+  send([&] {
+    const JobLock lock;
+    checkpoints_.collect(now);
+    return report();
+  }());
 }
 
 JobReport Supervisor::report() const {
@@ -167,7 +176,6 @@ void Supervisor::hear_daemon() {
   const auto message = client_.socket.receive();
   if (!message) abandon_job(message.error().message);
   if (const auto* verdict = std::get_if<Verdict>(&*message)) {
-    hear_notes();
     pipeline_.judge(*verdict, round_trip_);
   } else if (const auto* supplied = std::get_if<Supplied>(&*message)) {
     if (const auto asker = askers_.extract(supplied->id))
@@ -186,33 +194,32 @@ void Supervisor::hear_daemon() {
 }
 
 void Supervisor::hear_notes() {
+  for (Note note; ::recv(notes_.get(), &note, sizeof note, MSG_DONTWAIT) == sizeof note;) {
+    if (note.kind == Note::Kind::miss) {
+      askers_[note.question] = note.asker;
+      send(to_want(note));
+    } else if (note.kind == Note::Kind::set_group) {
+      answer(note.asker, note.question, set_group(note));
+    }
+  }
+}
+
+void Supervisor::receive_outlets() {
   for (;;) {
-    Note note;
-    iovec bytes{&note, sizeof note};
+    Outlet* outlet;
+    iovec bytes{&outlet, sizeof outlet};
     alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
     msghdr message{.msg_iov = &bytes,
                    .msg_iovlen = 1,
                    .msg_control = control,
                    .msg_controllen = sizeof control};
-    if (::recvmsg(notes_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) != sizeof note) return;
-    int fd = -1;
-    if (const cmsghdr* rights = CMSG_FIRSTHDR(&message))
-      std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
-    take(note, Fd(fd));
-  }
-}
-
-void Supervisor::take(const Note& note, Fd fd) {
-  if (note.kind == Note::Kind::outlet) {
-    if (!fd) abandon_job("the supervisor has too many files open");
+    if (::recvmsg(outlets_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) != sizeof outlet)
+      return;
+    const cmsghdr* rights = CMSG_FIRSTHDR(&message);
+    if (!rights) abandon_job("the supervisor has too many files open");
     const JobLock lock;
-    note.outlet->fd = fd.release();
+    std::memcpy(&outlet->fd, CMSG_DATA(rights), sizeof outlet->fd);
     job().outlets.arrivals.ring();
-  } else if (note.kind == Note::Kind::miss) {
-    askers_[note.question] = note.asker;
-    send(to_want(note));
-  } else if (note.kind == Note::Kind::set_group) {
-    answer(note.asker, note.question, set_group(note));
   }
 }
 

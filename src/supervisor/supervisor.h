@@ -26,7 +26,7 @@ class Supervisor {
   void hear_daemon();
   void hear_notes();
   void hear_front();
-  void take(const Note& note, Fd fd);
+  void receive_outlets();
   void answer(pid_t asker, uint64_t question, int error);
   int set_group(const Note& note);
   void send(ToDaemon message);
@@ -37,11 +37,13 @@ class Supervisor {
   const JobOptions options_;
   JobClient client_;
   Fd notes_;
+  Fd outlets_;
   Fd front_;
   Fd wake_;  // an eventfd for the releaser's news
   Account account_;
   Checkpoints checkpoints_;
   Worker sender_;
+  Worker killer_;
   Releaser releaser_;
   Pipeline pipeline_;
 

@@ -89,6 +89,8 @@ long wait_for(const Wanted& wanted, Report& report) {
     return 0;
   }));
   AHEAD_PASS(await_verdict());
+  if (report.pid && process().owed_child_signal && program().caught & bit_of(SIGCHLD))
+    await_child_signal(program().real_pid);
   if (reaped) {
     add(program().children, report.usage);
     process().children_usage = program().children;

@@ -122,6 +122,7 @@ void receive_signal(int signal, siginfo_t& info) {
   if (signal == SIGCHLD) {
     completely([&] {
       return step([&] {
+        process().owed_child_signal = false;
         info = describe_child(process().last_child, process().last_child_status);
         return process().child_exits.observe(actor()) ? 0 : need_checkpoint();
       });

@@ -12,6 +12,7 @@ class Turn {
  public:
   Turn() {
     block_signals();
+    job().journal.touch_tail();
     if (!job().lock.spin_to_acquire(program().real_pid)) sleep_for_lock();
   }
   Turn(const Turn&) = delete;
