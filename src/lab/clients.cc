@@ -6,17 +6,15 @@
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <fstream>
 #include <memory>
 
 #include "base/durable.h"
 #include "base/log.h"
+#include "base/program.h"
 #include "net/register.h"
 
 namespace ahead::lab {
 namespace {
-
-constexpr char kFakeClock[] = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1";
 
 // Touching the mount point itself could hang.
 bool is_mounted(const std::string& path) {
@@ -56,10 +54,9 @@ Status check_new_name(const Lab& lab, const std::string& name) {
 
 Status save_environment(const std::string& folder, std::chrono::seconds skew) {
   if (skew.count() == 0) return {};
-  if (::access(kFakeClock, F_OK) != 0) return Error{ENOENT, "--skew needs the package libfaketime"};
-  return replace_file(folder + "/environment", concat("LD_PRELOAD=", kFakeClock,
-                                                      "\nFAKETIME_DONT_FAKE_MONOTONIC=1\nFAKETIME=",
-                                                      std::showpos, skew.count(), "\n"));
+  return replace_file(folder + "/environment",
+                      concat("LD_PRELOAD=", sibling_program("ahead-skewed-clock.so"),
+                             "\nAHEAD_SKEW=", skew.count(), "\n"));
 }
 
 Status start(const Lab& lab, const std::string& name) {
@@ -70,10 +67,7 @@ Status start(const Lab& lab, const std::string& name) {
   const std::string folder = lab.path(name), mount = folder + "/mnt";
   AHEAD_TRY(unmount(mount));
 
-  std::vector<std::string> environment;
-  std::ifstream saved(folder + "/environment");
-  for (std::string line; std::getline(saved, line);) environment.push_back(line);
-  AHEAD_TRY(part.start({"ahead-client", "--config", folder + "/client.toml"}, environment));
+  AHEAD_TRY(part.start({"ahead-client", "--config", folder + "/client.toml"}));
   const auto patience = std::chrono::seconds(40) + 6 * std::chrono::nanoseconds(link->round_trip);
   return part.await("connect and mount", patience, [&] { return is_mounted(mount); });
 }

@@ -88,8 +88,10 @@ Status Part::start(const std::function<int()>& main, int keep) const {
   return await("start", kSignalPatience, [&] { return ::getpgid(child) == child; });
 }
 
-Status Part::start(const std::vector<std::string>& command,
-                   const std::vector<std::string>& environment) const {
+Status Part::start(const std::vector<std::string>& command) const {
+  std::vector<std::string> environment;
+  std::ifstream saved(folder_ + "/environment");
+  for (std::string line; std::getline(saved, line);) environment.push_back(line);
   return start([words = command, settings = environment]() mutable {
     for (std::string& setting : settings) ::putenv(setting.data());
     words[0] = sibling_program(words[0]);

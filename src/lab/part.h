@@ -20,9 +20,8 @@ class Part {
 
   // In a fork of this process, which keeps no descriptor but `keep`.
   Status start(const std::function<int()>& main, int keep = -1) const;
-  // One of our programs, with further "NAME=value"s in its environment.
-  Status start(const std::vector<std::string>& command,
-               const std::vector<std::string>& environment = {}) const;
+  // One of our programs, with any "NAME=value" lines of the folder's file `environment`.
+  Status start(const std::vector<std::string>& command) const;
 
   // Fails, with the end of the log, if the daemon exits or takes longer than `patience`.
   Status await(const std::string& what, std::chrono::nanoseconds patience,

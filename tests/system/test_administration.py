@@ -30,7 +30,7 @@ def test_the_doctor_finds_each_fault_and_no_other(lab):
 
 @pytest.mark.unsanitized
 def test_the_doctor_finds_a_wrong_clock(lab):
-    skewed = "LD_PRELOAD=/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1 FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=-300"
+    skewed = f"LD_PRELOAD={BIN}/ahead-skewed-clock.so AHEAD_SKEW=-300"
     assert re.search(r"warning +clock +(299|300)\.\d s behind", doctor(lab.client("client").folder / "client.toml", prefix=skewed))
 
 

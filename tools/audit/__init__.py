@@ -1,0 +1,1 @@
+"""An audit of the promises from outside: see docs/audit.md."""

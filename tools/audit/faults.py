@@ -1,0 +1,198 @@
+"""Each fault is a generator: it does the harm, yields how long that lasts, and mends it."""
+import shutil
+import time
+
+LOCK_LEASE = 4  # seconds: short, so that holders get fenced
+
+
+def _lasting(random):
+    return random.choice([0.1, 0.4, 1, 2, 3, LOCK_LEASE + 1])
+
+
+def _replace(folder, copy):
+    for entry in folder.iterdir():
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    for entry in copy.iterdir():
+        entry.rename(folder / entry.name)
+    copy.rmdir()
+
+
+def _copy(folder, copy):
+    shutil.rmtree(copy, ignore_errors=True)
+    shutil.copytree(folder, copy)
+
+
+class Faults:
+    """Its public methods are the faults. `note` is what the record will say of the present one."""
+    target = None
+
+    def __init__(self, site, witness, random):
+        self.site, self.witness, self.random, self.note = site, witness, random, {}
+
+    def kinds(self):
+        return [name for name in dir(self) if callable(getattr(self, name)) and name[0] != "_"
+                and not hasattr(Faults, name)]
+
+    def inflict(self, until, gap, only=None):
+        kinds = [kind for kind in self.kinds() if not only or kind in only]
+        while kinds and not until.wait(gap * self.random.uniform(0.5, 1.5)):
+            kind = self.random.choice(kinds)
+            self.note = {"kind": kind, "target": self.target, "start": time.time()}
+            for seconds in getattr(self, kind)():
+                time.sleep(seconds)
+            self.witness.record.add("faults", {**self.note, "end": time.time()})
+
+
+class ClientFaults(Faults):
+    def _client(self, silences=False):
+        self.note["target"] = name = self.random.choice(list(self.site.clients))
+        self.note["silences"] = silences and name
+        return self.site.clients[name]
+
+    def kill_daemon(self):
+        (client := self._client()).daemon("kill")
+        yield 0.2
+        client.daemon("start")
+
+    def kill_daemon_and_age_cache(self):
+        client, copy = self._client(), self.site.scratch / "old-cache"
+        client.daemon("pause")
+        _copy(client.folder / "state/cache", copy)
+        client.daemon("resume")
+        yield 2
+        client.daemon("kill")
+        _replace(client.folder / "state/cache", copy)
+        client.daemon("start")
+
+    def delete_cache(self):
+        shutil.rmtree(self._client().folder / "state/cache", ignore_errors=True)
+        yield 0
+
+    def pause_daemon(self):
+        (client := self._client(silences=True)).daemon("pause")
+        yield _lasting(self.random)
+        client.daemon("resume")
+
+    def kill_job(self):
+        for process, job in list(self.witness.running.items())[-1:]:
+            job["killed"] = True
+            process.kill()
+        yield 0
+
+    def kill_office_cache(self):
+        self.site.office.kill(wipe=self.random.random() < 0.5)
+        yield _lasting(self.random)
+        self.site.office.start()
+
+    def pause_office_cache(self):
+        self.site.office.pause(True)
+        yield _lasting(self.random)
+        self.site.office.pause(False)
+
+
+class LinkFaults(Faults):
+    _client = ClientFaults._client
+
+    def _cut(self, how):
+        (client := self._client(silences=True)).link(how)
+        yield _lasting(self.random)
+        client.link("--heal")
+
+    def cut_link(self):
+        return self._cut("--cut")
+
+    def cut_link_up(self):
+        return self._cut("--cut-up")
+
+    def cut_link_down(self):
+        return self._cut("--cut-down")
+
+    def slow_link(self):
+        (client := self._client()).link("--rtt", "600ms")
+        yield _lasting(self.random)
+        client.link("--rtt", self.site.round_trips[client.name])
+
+
+class ServerFaults(Faults):
+    target = "servers"
+
+    def _stop(self, which, action, mend):
+        self.site.lab.server(which, action)
+        yield _lasting(self.random)
+        self.site.lab.server(which, mend)
+        self.site.await_all()
+
+    def kill_all_servers(self):
+        return self._stop("all", "kill", "start")
+
+    def pause_all_servers(self):
+        self.note["silences"] = "all"
+        return self._stop("all", "pause", "resume")
+
+
+class LoneServerFaults(ServerFaults):
+    def lose_power(self):
+        self.site.lab.server("all", "kill")
+        self.site.drop_unsynced()
+        self.site.lab.server("all", "start")
+        yield 0
+
+
+class ClusterFaults(ServerFaults):
+    def _server(self):
+        return self.site.lab.leader() if self.random.random() < 0.6 else self.random.randint(1, 3)
+
+    def kill_server(self):
+        return self._stop(self._server(), "kill", "start")
+
+    def kill_two_servers(self):
+        return self._stop(",".join(map(str, self.random.sample([1, 2, 3], 2))), "kill", "start")
+
+    def pause_server(self):
+        return self._stop(self._server(), "pause", "resume")
+
+    def wipe_server(self):
+        self.site.scan_disks()
+        return self._stop(self._server(), "wipe", "start")
+
+    def restore_old_disk(self):
+        lab, server, copy = self.site.lab, self._server(), self.site.scratch / "old-disk"
+        lab.server(server, "pause")
+        _copy(self.site.disk(server), copy)
+        lab.server(server, "resume")
+        yield 3
+        self.site.scan_disks()
+        lab.server(server, "kill")
+        _replace(self.site.disk(server), copy)
+        lab.server(server, "start")
+        self.site.await_all()
+
+    def _partition(self, *flags):
+        self.site.lab.partition(self._server(), *flags)
+        yield _lasting(self.random)
+        self.site.lab.partition("all")
+        self.site.await_all()
+
+    def partition(self):
+        return self._partition()
+
+    def partition_mute(self):
+        return self._partition("--mute")
+
+    def partition_deaf(self):
+        return self._partition("--deaf")
+
+    def depose_unawares(self):
+        """A sequencer wakes, cut off from its successor, to questions from a client that has not heard the news."""
+        lab, name = self.site.lab, self.random.choice(list(self.site.clients))
+        self.note["silences"], leader = name, lab.leader()
+        self.site.clients[name].link("--cut-down")
+        lab.server(leader, "pause")
+        lab.partition(leader)
+        yield 2.5
+        lab.server(leader, "resume")
+        yield 0.2
+        self.site.clients[name].link("--heal")
+        yield 1
+        lab.partition("all")
+        self.site.await_all()

@@ -1,0 +1,160 @@
+"""Holds a record against the promises."""
+import multiprocessing
+import re
+from collections import Counter, defaultdict
+
+from . import plan
+from .model import steps_of
+from .programs.bystander import TICKS
+from .record import TOKEN
+from .search import TooHard, objection
+
+SLACK = 2  # seconds by which a fault's effects may outlast it
+
+
+def _overlapping(faults, start, end):
+    return [fault for fault in faults if fault["start"] - SLACK <= end and start <= fault["end"] + SLACK]
+
+
+class Room:
+    """Each check yields (kind of finding, text)."""
+
+    def __init__(self, room, final, faults, on_disk, at_peer):
+        self.room, self.jobs, self.final, self.on_disk, self.at_peer = room, room["jobs"], final, on_disk, at_peer
+        self.faults = _overlapping(faults, self.jobs[0]["started"], max(job["ended"] for job in self.jobs))
+        self.lanes = [(f"{name}{'ab'[number]}", job, lane)
+                      for name, job in enumerate(self.jobs) for number, lane in enumerate(job["lanes"])]
+        self.counts = Counter(rooms=1, jobs=len(self.jobs))
+
+    def findings(self):
+        if self.final is None:
+            return [("lost", "the room is gone")]
+        self.log = list(filter(None, self.final["survey"][-2].split(",")))
+        checks = (self._output, self._once, self._order, self._leaks, self._bystanders, self._errors)
+        return [finding for check in checks for finding in check()]
+
+    def _output(self):
+        for name, job, lane in self.lanes:
+            indexes = [report[0] for report in lane["reports"]]
+            self.counts.update({"operations": len(indexes), f"operations, {job['mode']}": len(indexes)})
+            if indexes != list(range(len(lane["operations"]) if job["status"] == 0 else len(indexes))):
+                yield "output", f"lane {name} reported {indexes}, and its job exited with {job['status']}"
+                lane["reports"] = [report for place, report in enumerate(lane["reports"]) if report[0] == place]
+        for name, job in enumerate(self.jobs):
+            if any(count > 1 or not line.startswith(("ready", "bystander"))
+                   for line, count in Counter(job["other_lines"]).items()):
+                yield "output", f"job {name} printed {job['other_lines']}"
+
+    def _once(self):
+        saved = Counter(entry.partition("=")[0] for entry in self.log)
+        yield from (("twice", f"append {number} is there {count} times") for number, count in saved.items() if count > 1)
+        for name, _, lane in self.lanes:
+            for (kind, number, *_), _ in zip(lane["operations"], lane["reports"]):
+                if kind in ("append", "derive") and number not in saved:
+                    yield "lost", f"append {number} of lane {name} was reported saved"
+        if self.final["large"] not in (1, plan.LARGE_LINES):
+            yield "lost", f"the large file has {self.final['large']} lines"
+
+    def _order(self):
+        at = self.final["at"]
+        last = {"operations": plan.survey(),
+                "reports": [[index, at, at, result] for index, result in enumerate(self.final["survey"])]}
+        lanes = [steps_of(lane, name, job["mode"] != "plain", job["started"], self.log) for name, job, lane in self.lanes]
+        try:
+            if text := objection(lanes + [steps_of(last, "final", False, at, self.log)], self.log):
+                yield "order", text
+        except TooHard:
+            self.counts["rooms too hard to order"] += 1
+
+    def _leaks(self):
+        """Of an operation's executions, only the one that was kept may have left its token anywhere."""
+        kept, reported, spans = {}, [], {}
+        for token in self.final["made"]:
+            kept.setdefault(re.fullmatch(TOKEN, token)[3], token)
+        for _, job, lane in self.lanes:
+            spans.update({operation[1]: (job["started"], job["ended"]) for operation in lane["operations"]})
+            for (kind, number, *_), (_, start, end, result) in zip(lane["operations"], lane["reports"]):
+                if kind == "derive":
+                    kept[number], spans[number] = result.split()[-1], (start, end)
+                    reported.append(kept[number])
+        self.counts.update({"tokens kept": len(reported), "tokens kept, seen on disk": len(self.on_disk & set(reported))})
+        for token in reported:
+            if self.final["made"].get(token) != token + "\n":
+                yield "lost", f"made/{token} was reported saved"
+            if self.room["ledger"].count(token) != 1 or token not in self.room["left"]:
+                yield "lost", f"{token} is not in the local files exactly once"
+        places = {"the share": self.final["made"], "a peer": self.at_peer, "a server's disk": self.on_disk,
+                  "a local file": {*self.room["glimpsed"], *self.room["ledger"], *self.room["left"]}}
+        for place, tokens in places.items():
+            for token in tokens:
+                number = re.fullmatch(TOKEN, token)[3]
+                if token == kept.get(number):
+                    continue
+                if place == "a server's disk" and self._cut_short(*spans[number]):
+                    self.counts["tokens of commits that a failover cut short"] += 1
+                elif number in kept or place == "a server's disk":
+                    yield "leak", f"{token} reached {place}, but {kept.get(number)} was kept"
+                else:
+                    yield "leak", f"{token} reached {place}, but the write before it was never saved"
+
+    def _cut_short(self, start, end):
+        """What passed its checks just before the sequencer fell is garbage, not a leak."""
+        return any(fault["target"] == "servers" for fault in _overlapping(self.faults, start, end))
+
+    def _bystanders(self):
+        for name, job in enumerate(self.jobs):
+            self.counts.update({key: job["stats"].get(key, 0)
+                                for key in ("guesses", "wrong_guesses", "processes_rolled_back")})
+            if not job["bystander"] or job["status"] != 0:
+                continue
+            undone = "bystander undone" in job["other_lines"]
+            if self.final["notes"].get(str(name), "").split() != list(map(str, range(TICKS))):
+                yield "bystander", f"the notes of job {name} are {self.final['notes'].get(str(name))!r}"
+            if job["mode"] == "chaos":
+                self.counts["bystanders that noticed chaos"] += undone
+            elif undone:
+                yield "bystander", f"job {name} rolled back a process that depended on no wrong guess"
+            else:
+                self.counts["bystanders spared by a rollback"] += job["stats"].get("processes_rolled_back", 0) > 0
+
+    def _errors(self):
+        """Only its daemon's death, or losing a lock while cut off, may fail a job."""
+        for name, job in enumerate(self.jobs):
+            faults = _overlapping(self.faults, job["started"], job["ended"])
+            locks = any(operation[0] == "tally" for lane in job["lanes"] for operation in lane["operations"])
+            mine = [fault for fault in faults if fault["target"] == job["client"]]
+            if job["hung"]:
+                yield "hang", f"job {name} ({job['mode']}) never ended: {job['errors']}"
+            elif job["status"] == 0:
+                continue
+            elif job["killed"] or any(fault["kind"].startswith("kill") for fault in mine):
+                self.counts["jobs killed, or with their daemon"] += 1
+            elif locks and any(fault.get("silences") in (job["client"], "all") for fault in faults):
+                self.counts["jobs fenced"] += 1
+            else:
+                yield "error", f"job {name} ({job['mode']}) exited with {job['status']}: {job['errors']}"
+
+
+def _judge(room):
+    return [(kind, f"room {room.room['room']}: {text}") for kind, text in room.findings()], room.counts
+
+
+def judge(record, processes=4):
+    """Returns the findings, and counts of what was checked."""
+    def by_room(kind):
+        tokens = defaultdict(set)
+        for token in record.all(kind):
+            tokens[int(re.fullmatch(TOKEN, token)[2])].add(token)
+        return tokens
+
+    finals, faults = {final["room"]: final for final in record.all("finals")}, record.all("faults")
+    on_disk, at_peer, outages = by_room("disk"), by_room("peer"), record.all("outages")
+    rooms = [Room(room, finals.get(room["room"]), faults + outages, on_disk[room["room"]], at_peer[room["room"]])
+             for room in record.all("rooms")]
+    findings = [("trouble", text) for text in record.all("troubles")]
+    counts = Counter(f"faults, {fault['kind']}" for fault in faults) + Counter(faults=len(faults))
+    with multiprocessing.get_context("spawn").Pool(processes) as pool:
+        for found, counted in pool.imap(_judge, rooms, 4):
+            findings += found
+            counts += counted
+    return findings, counts

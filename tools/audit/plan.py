@@ -1,0 +1,87 @@
+"""What the programs are told to do.
+
+A room is a fresh folder in which a few jobs race. A job has one or two lanes, and a lane is a
+program that does a list of operations in order. An operation is a list of words: its kind, a number
+that is unique in the room and is the value that it writes, and its arguments.
+"""
+OVERWRITTEN, RENAMED = ["over0", "over1"], ["swap0", "swap1"]
+REGISTERS = OVERWRITTEN + RENAMED
+COUNTERS = ["count", "tally"]  # behind a mkdir lock, and behind flock
+NAMES = ["n0", "n1", "n2"]
+FOLDERS = ["names", "made", "notes", "work"]
+LARGE, LARGE_LINES = "swap1", 20_000  # more than one block
+FIRST_VALUE, EMPTY = "000", "255"  # a value fits in an exit status
+LANE_LENGTH = 24
+
+CHANNELS = {"bash": ["pipe", "pipe", "status", "file", "fifo", "tcp"],
+            "python": ["pipe", "status", "thread", "socketpair", "mapping", "udp"]}
+PROFILES = {
+    "mixed": dict(get=6, log=1, probe=3, list=1, put=2, clobber=1, swap=3, append=2, create=2, remove=2, move=1,
+                  count=1, tally=0.3, derive=4),
+    "reader": dict(get=6, log=2, probe=4, list=2),
+    "writer": dict(put=2, swap=3, append=3, create=2, remove=2),
+    "deriver": dict(derive=3, probe=1, append=1),
+    "namer": dict(probe=5, create=2, remove=2, list=1),
+}
+MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB"], "wait": ["--wait"], "plain": None}
+
+
+def _operation(random, kind, number, language):
+    if kind == "move" and language == "bash":  # mv makes several calls
+        kind = "remove"
+    one = random.choice
+    arguments = {
+        "get": [one(REGISTERS)], "put": [one(OVERWRITTEN)], "clobber": [one(OVERWRITTEN)], "swap": [one(RENAMED)],
+        "probe": [one(NAMES)], "create": [one(NAMES)], "remove": [one(NAMES)], "move": random.sample(NAMES, 2),
+        "derive": [one(REGISTERS), one(CHANNELS[language])]}
+    return [kind, f"{number:03}", *arguments.get(kind, [])]
+
+
+def _lane(random, numbers, mode):
+    language = random.choice(list(CHANNELS))
+    profile = PROFILES[random.choice(["mixed", "mixed", *PROFILES])]
+    length = LANE_LENGTH // 3 if mode in ("plain", "wait") else LANE_LENGTH
+    kinds = random.choices(list(profile), list(profile.values()), k=length)
+    return {"language": language, "pace": random.choice([0, 0.01, 0.03, 0.03, 0.1]),
+            "operations": [_operation(random, kind, next(numbers), language) for kind in kinds]}
+
+
+def plan_room(random, clients):
+    """Programs on one mount see each other's unsaved writes, so each client gets one plain job at most."""
+    numbers, jobs = iter(range(1, int(EMPTY))), []
+    for _ in range(random.randint(3, 5)):
+        client = random.choice(clients)
+        mode = random.choices(list(MODES), [8, 3, 1, 1, 4])[0]
+        if mode == "plain" and any(job["client"] == client and job["mode"] == mode for job in jobs):
+            mode = "ahead"
+        lanes = 2 if mode != "plain" and random.random() < 0.25 else 1
+        jobs.append({"client": client, "mode": mode, "warm": random.random() < 0.8,
+                     "bystander": mode in ("ahead", "chaos") and random.random() < 0.5,
+                     "lanes": [_lane(random, numbers, mode) for _ in range(lanes)]})
+    return jobs
+
+
+def survey():
+    """Operations that read all of a room."""
+    return [["get", "-", name] for name in REGISTERS + COUNTERS] + [["log", "-"], ["list", "-"]]
+
+
+def plan_survey(random, clients):
+    return {"client": random.choice(clients), "mode": random.choice(["ahead", "plain"]), "warm": False,
+            "bystander": False, "lanes": [{"language": "python", "pace": 0, "operations": survey()}]}
+
+
+def furnish(folder):
+    """Makes a room as it is at the start."""
+    for name in FOLDERS:
+        (folder / name).mkdir(parents=True)
+    for name in REGISTERS + COUNTERS + ["calm"]:
+        (folder / name).write_text(FIRST_VALUE + "\n")
+    # Renames happen below, so that the room's own folder never changes.
+    for name in RENAMED:
+        (folder / name).rename(folder / "work" / name)
+    (folder / "log").touch()
+
+
+def path_of(name):
+    return f"work/{name}" if name in RENAMED else name

@@ -1,0 +1,132 @@
+"""As lane.sh, but in one long-lived process, with threads, sockets and shared memory."""
+import _socket
+import _thread
+import fcntl
+import mmap
+import os
+import sys
+import time
+
+ROOM, OUTSIDE, WITNESS = os.environ["ROOM"], os.environ["OUTSIDE"], ("127.0.0.1", int(os.environ["PORT"]))
+
+
+def read(path):
+    with open(path) as file:
+        return file.read().split()
+
+
+def write(path, text, flags=0):
+    descriptor = os.open(path, os.O_WRONLY | flags, 0o644)
+    assert os.write(descriptor, text.encode()) == len(text)
+    os.close(descriptor)
+    return "yes"
+
+
+def attempt(complaint, call, *arguments):
+    try:
+        call(*arguments)
+        return "yes"
+    except complaint:
+        return "no"
+
+
+def value_of(name):
+    return "+".join(sorted(set(read(f"work/{name}" if name.startswith("swap") else name)))) or "255"
+
+
+def increment(name):
+    value = f"{int(value_of(name)) + 1:03}"
+    write(name, value + "\n")
+    return value
+
+
+def swap(number, name):
+    write(f"work/new{number}", f"{number}\n" * (20_000 if name == "swap1" else 1), os.O_CREAT)
+    os.rename(f"work/new{number}", f"work/{name}")
+    return "yes"
+
+
+def count(_):
+    if attempt(FileExistsError, os.mkdir, "work/lock") == "no":
+        return "no"
+    value = increment("count")
+    os.rmdir("work/lock")
+    return value
+
+
+def tally(_):
+    with open("tally") as file:
+        if attempt(BlockingIOError, fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB) == "no":
+            return "no"
+        value = increment("tally")
+        fcntl.flock(file, fcntl.LOCK_UN)
+        return value
+
+
+def relay(name, channel):
+    """Another process or thread reads the file. Its value comes through that channel, and it is reaped later."""
+    def produce(send):
+        try:
+            value = value_of(name)
+        except OSError as error:
+            print(error, file=sys.stderr, flush=True)
+            value = "254"
+        send(value)
+
+    def in_child(send):
+        if (pid := os.fork()) == 0:
+            produce(send)
+            os._exit(0)
+        return pid
+
+    if channel == "status":
+        return f"{os.waitstatus_to_exitcode(os.waitpid(in_child(lambda value: os._exit(int(value))), 0)[1]):03}"
+    if channel in ("thread", "mapping"):
+        page = mmap.mmap(-1, 3) if channel == "mapping" else bytearray(3)
+        start = in_child if channel == "mapping" else lambda send: _thread.start_new_thread(produce, (send,))
+        start(lambda value: page.__setitem__(slice(3), value.encode()))
+        while not all(page[:3]):
+            time.sleep(0.002)
+        return page[:3].decode()
+    source, sink = [end.detach() for end in _socket.socketpair()] if channel == "socketpair" else os.pipe()
+    in_child(lambda value: os.write(sink, value.encode()))
+    os.close(sink)
+    value = os.read(source, 99).decode()
+    os.close(source)
+    return value
+
+
+def derive(number, name, channel):
+    value = relay(name, channel)
+    if value == "254":
+        sys.exit(3)
+    nonce = time.time_ns() // 1000
+    token = f"tok-{nonce}-{ROOM}-{number}-{value}-{nonce}."
+    for path in (f"made/{token}", f"{OUTSIDE}/{token}", f"{OUTSIDE}/ledger"):
+        write(path, token + "\n", os.O_CREAT | os.O_APPEND)
+    write("log", f"{number}={value}\n", os.O_APPEND)
+    if channel == "udp":
+        _socket.socket(type=_socket.SOCK_DGRAM).sendto(token.encode(), WITNESS)
+    return f"{value} {token}"
+
+
+KINDS = {
+    "get": lambda _, name: value_of(name),
+    "log": lambda _: ",".join(read("log")),
+    "list": lambda _: ",".join(sorted(os.listdir("names"))),
+    "probe": lambda _, name: attempt(FileNotFoundError, os.stat, f"names/{name}"),
+    "create": lambda _, name: attempt(FileExistsError, write, f"names/{name}", "", os.O_CREAT | os.O_EXCL),
+    "remove": lambda _, name: attempt(FileNotFoundError, os.unlink, f"names/{name}"),
+    "move": lambda _, old, new: attempt(FileNotFoundError, os.rename, f"names/{old}", f"names/{new}"),
+    "put": lambda number, name: write(name, number + "\n"),
+    "clobber": lambda number, name: write(name, number + "\n", os.O_TRUNC),
+    "append": lambda number: write("log", number + "\n", os.O_APPEND),
+    "swap": swap, "count": count, "tally": tally, "derive": derive}
+
+if __name__ == "__main__":
+    lane, pace, *operations = sys.argv[1:]
+    for index, operation in enumerate(operations):
+        kind, *arguments = operation.split(":")
+        start = time.time()
+        os.write(1, f"{lane} {index} {start:.6f} {KINDS[kind](*arguments)}\n".encode())
+        time.sleep(float(pace))

@@ -1,0 +1,99 @@
+#!/bin/bash
+# lane.sh LANE PACE OPERATION...: does each with ordinary tools, and prints "LANE INDEX START RESULT".
+# ROOM names the room, OUTSIDE is a local folder, and PORT is the witness's. Any surprise ends it.
+set -euo pipefail
+shopt -s inherit_errexit
+export LC_ALL=C
+lane=$1 pace=$2
+shift 2
+
+path_of() { [[ $1 == swap* ]] && path=work/$1 || path=$1; }
+overwrite() { dd of="$1" conv=notrunc status=none <<<"$2"; } # unlike `>`, it reports a failed close
+
+value_of() {
+  path_of "$1"
+  value=$(uniq "$path")
+  echo "${value:-255}" | paste -sd+
+}
+
+# attempt COMPLAINT COMMAND...: the result is "yes", or "no" if it fails with that complaint.
+attempt() {
+  local said
+  result=yes
+  said=$("${@:2}" 2>&1) && return
+  result=no
+  [[ $said == *"$1"* ]] || { echo "$said" >&2 && exit 3; }
+}
+
+increment() {
+  local n
+  n=$(cat "$1") && printf -v n %03d $((10#$n + 1)) && overwrite "$1" "$n" && echo "$n"
+}
+export -f increment overwrite
+
+# Spreads a token that is new in every execution, so that one from an undone execution stands out.
+spread() {
+  local nonce=${EPOCHREALTIME/./}
+  local token=tok-$nonce-$ROOM-$number-$1-$nonce.
+  tee "made/$token" "$OUTSIDE/$token" <<<"$token" >>"$OUTSIDE/ledger"
+  tee -a log <<<"$number=$1" >/dev/null
+  [[ $channel != tcp ]] || echo "$token" >"/dev/tcp/127.0.0.1/$PORT"
+  echo "$1 $token"
+}
+
+# The value reaches spread() through that channel alone.
+derive() {
+  local value status=0 relay=$OUTSIDE/relay$number
+  case $channel in
+  pipe | tcp) value_of "$1" | { read -r value && spread "$value"; } ;;
+  status)
+    (value=$(value_of "$1") && exit $((10#$value))) 2>"$relay" || status=$?
+    [[ ! -s $relay ]] || { cat "$relay" >&2 && exit 3; }
+    printf -v value %03d $status
+    spread "$value"
+    ;;
+  file)
+    { value_of "$1" || echo failed; } >"$relay" &
+    until [[ -s $relay ]]; do sleep 0.005; done
+    read -r value <"$relay" && [[ $value != failed ]] && spread "$value"
+    ;;
+  fifo)
+    mkfifo "$relay"
+    value_of "$1" >"$relay" &
+    read -r value <"$relay" && spread "$value"
+    ;;
+  esac
+}
+
+index=0
+for operation in "$@"; do
+  IFS=: read -r kind number name channel <<<"$operation"
+  start=$EPOCHREALTIME result=yes
+  case $kind in
+  get) result=$(value_of "$name") ;;
+  log) result=$(paste -sd, log) ;;
+  list) result=$(ls -m names) && result=${result// /} ;;
+  probe) attempt "No such file" stat "names/$name" ;;
+  create) attempt "File exists" dd if=/dev/null of="names/$name" conv=excl status=none ;;
+  remove) attempt "No such file" unlink "names/$name" ;;
+  put) overwrite "$name" "$number" ;;
+  clobber) tee "$name" <<<"$number" >/dev/null ;;
+  append) tee -a log <<<"$number" >/dev/null ;;
+  swap)
+    [[ $name == swap1 ]] && lines=20000 || lines=1
+    awk "BEGIN { while (n++ < $lines) print \"$number\" }" | dd of="work/new$number" bs=1M status=none
+    mv "work/new$number" "work/$name"
+    ;;
+  count)
+    attempt "File exists" mkdir work/lock
+    if [[ $result == yes ]]; then
+      result=$(increment count)
+      rmdir work/lock
+    fi
+    ;;
+  tally) result=$(flock -n -E 9 tally bash -c 'increment tally') || { (($? == 9)) && result=no; } || exit 3 ;;
+  derive) result=$(derive "$name") ;;
+  esac
+  echo "$lane $((index++)) $start $result"
+  [[ $pace == 0 ]] || sleep "$pace"
+done

@@ -1,0 +1,47 @@
+"""One audit: load and faults at once, then a last look at everything."""
+import threading
+import traceback
+from random import Random
+
+from harness import Lab
+
+from .faults import LOCK_LEASE
+from .sites import LabSite
+from .witness import Witness
+
+
+def audit(site, seconds, rooms=3, gap=2.0, only=None, seed=0):
+    """Works in that many rooms at once. Each kind of target gets `gap` seconds between its faults."""
+    calm, over, quiet = (threading.Event() for _ in range(3))
+
+    def begin(call, *arguments):
+        def guarded():
+            try:
+                call(*arguments)
+            except Exception:
+                site.record.add("troubles", traceback.format_exc())
+                calm.set()
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        return thread
+
+    try:
+        witness = Witness(site, site.record, seed)
+        load = [begin(witness.work, over) for _ in range(rooms)]
+        watch = [begin(site.watch_servers, quiet)]
+        harm = [begin(kind(site, witness, Random(f"{seed} {kind.__name__}")).inflict, calm, gap, only)
+                for kind in site.faults]
+        calm.wait(seconds)
+        for event, threads in ((calm, harm), (over, load), (quiet, watch)):
+            event.set()
+            for thread in threads:
+                thread.join()
+        begin(witness.read_finals).join()
+        site.inspect()
+    finally:
+        site.close()
+
+
+def audit_in_lab(record, seconds, servers=3, clients=6, **options):
+    with Lab(servers, "1ms" if servers > 1 else None, [f'lock_lease = "{LOCK_LEASE}s"']) as lab:
+        audit(LabSite(record, lab, clients), seconds, **options)

@@ -1,0 +1,171 @@
+"""Where an audit runs: in a lab, or with clients here and servers on other machines."""
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+from harness import BIN, Job, eventually, local
+
+from . import faults
+from .record import tokens_on_disk
+
+DEFECT = re.compile(r"internal error at|terminate called|Sanitizer|runtime error:")
+SKEWS = [0, 300, 0, -420]  # seconds, for each client in turn
+
+
+def _ahead(*words):
+    return subprocess.run([BIN / "ahead", *words], capture_output=True, text=True, timeout=1200)
+
+
+class OfficeCache:
+    def __init__(self, scratch):
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            self.setting = f'office_cache = "127.0.0.1:{free.getsockname()[1]}"'
+        self.scratch = scratch
+        (scratch / "office.toml").write_text(f'{self.setting.replace("office_cache", "listen")}\nfolder = "office"\n')
+        self.start()
+
+    def start(self):
+        self.job = Job(f"exec {BIN}/ahead office-cache --config office.toml", self.scratch)
+
+    def pause(self, paused):
+        self.job.process.send_signal(signal.SIGSTOP if paused else signal.SIGCONT)
+
+    def kill(self, wipe=False):
+        self.job.kill()
+        self.job.finish(None)
+        if wipe:
+            shutil.rmtree(self.scratch / "office", ignore_errors=True)
+
+
+class Site:
+    """Clients have skewed clocks, and every other one uses the office cache."""
+
+    def __init__(self, record, scratch, cluster, clients):
+        self.record, self.scratch, self.cluster = record, scratch, cluster
+        self.office = OfficeCache(scratch)
+        self.steady_mount = self._client("steady", 0, []).mount
+        self.clients = {f"c{n}": self._client(f"c{n}", SKEWS[n % len(SKEWS)], [self.office.setting] * (n % 2))
+                        for n in range(clients)}
+
+    def fresh_mount(self):
+        return self._client("fresh", 0, []).mount
+
+    def inspect(self):
+        fsck = _ahead("fsck", self.cluster)
+        self.record.add("troubles", *[f"fsck: {fsck.stdout}{fsck.stderr}"] * (fsck.returncode != 0))
+        for name, log in self._logs().items():
+            (self.record.folder / f"{name}.log").write_text(log)
+            self.record.add("troubles", *(f"{name}: {line}" for line in log.splitlines() if DEFECT.search(line)))
+
+    def close(self):
+        self.office.kill()
+
+
+class LabSite(Site):
+    def __init__(self, record, lab, clients):
+        self.lab, self._scanned = lab, set()
+        self.round_trips = {f"c{n}": ["60ms", "20ms", "2ms", "120ms"][n % 4] for n in range(clients)}
+        self.faults = [faults.ClientFaults, faults.LinkFaults,
+                       faults.ClusterFaults if lab.servers > 1 else faults.LoneServerFaults]
+        if lab.servers == 1:
+            self._watch_syncs()
+        super().__init__(record, lab.scratch, lab.folder, clients)
+
+    def _client(self, name, skew, settings):
+        return self.lab.client(name, self.round_trips.get(name, "0ms"), skew=f"{skew}s", settings=settings)
+
+    def _logs(self):
+        return self.lab.logs()
+
+    def disk(self, server):
+        return self.lab.folder / f"server-{server}/data"
+
+    def await_all(self):
+        if self.lab.servers > 1:
+            eventually(lambda: "1 more may fail" in _ahead("cluster", "status", self.cluster).stdout, 120)
+
+    def watch_servers(self, until):
+        while not until.wait(10):
+            self.scan_disks()
+        self.scan_disks()
+
+    def scan_disks(self):
+        found = tokens_on_disk(*self.lab.folder.glob("server-*/data"))
+        self.record.add("disk", *found - self._scanned)
+        self._scanned |= found
+
+    def _watch_syncs(self):
+        """Restarts the server under programs/synced.c."""
+        self._synced = self.lab.scratch / "synced"
+        self._synced.mkdir()
+        local(f"cc -shared -fPIC -o {self._synced}.so {Path(__file__).with_name('programs')}/synced.c")
+        self.lab.server(1, "stop")
+        for path in self.disk(1).rglob("*"):
+            os.setxattr(path, "user.synced", str(path.stat().st_size).encode())
+        (self.lab.folder / "server-1/environment").write_text(f"LD_PRELOAD={self._synced}.so\n")
+        self.lab.server(1, "start")
+
+    def drop_unsynced(self):
+        for path in filter(Path.is_file, self.disk(1).rglob("*")):
+            synced = int(os.getxattr(path, "user.synced")) if "user.synced" in os.listxattr(path) else 0
+            os.truncate(path, min(synced, path.stat().st_size))
+
+
+class Daemon:
+    """A client of real servers. It answers to the same calls as a lab's."""
+
+    def __init__(self, folder, user, skew, settings):
+        self.name, self.folder, self.mount = folder.name, folder, folder / "mnt"
+        self.mount.mkdir(parents=True)
+        shutil.copytree(user / "credentials", folder / "credentials")
+        servers = re.search(r"^servers = \[.*?\]", (user / "client.toml").read_text(), re.M | re.S)[0]
+        (folder / "client.toml").write_text("\n".join(
+            [servers, 'credentials = "credentials"', 'folder = "state"', 'mount = "mnt"', *settings, ""]))
+        self._clock = {"LD_PRELOAD": str(BIN / "ahead-skewed-clock.so"), "AHEAD_SKEW": str(skew)}
+        self.daemon("start")
+
+    def daemon(self, action):
+        if action == "start":
+            self._job = Job(f"exec {BIN}/ahead client --config client.toml 2>> log", self.folder, env=self._clock)
+            eventually(lambda: os.path.ismount(self.mount), 300)
+        elif action == "kill":
+            self._job.kill()
+            local(f"fusermount3 -uz {self.mount}", status=None)
+        else:
+            self._job.process.send_signal(signal.SIGSTOP if action == "pause" else signal.SIGCONT)
+
+
+class RemoteSite(Site):
+    """Somebody else harms the servers and the network, and scans the servers' disks."""
+    faults = [faults.ClientFaults]
+
+    def __init__(self, record, scratch, cluster, user, clients):
+        self._user, self._daemons = user, []
+        super().__init__(record, scratch, cluster, clients)
+
+    def _client(self, name, skew, settings):
+        self._daemons.append(Daemon(self.scratch / name, self._user, skew, settings))
+        return self._daemons[-1]
+
+    def watch_servers(self, until):
+        """Notes when the sequencer changed or was missing."""
+        before, asked = None, time.time()
+        while not until.wait(0.5):
+            since, asked = asked, time.time()
+            now = re.findall(r"^ *(\d+) .* sequencer$|epoch (\d+)", _ahead("cluster", "status", self.cluster).stdout, re.M)
+            if now != before or not now:
+                self.record.add("outages", {"kind": "outage", "target": "servers", "start": since, "end": time.time()})
+            before = now
+
+    def _logs(self):
+        return {daemon.name: (daemon.folder / "log").read_text(errors="replace") for daemon in self._daemons}
+
+    def close(self):
+        super().close()
+        for daemon in self._daemons:
+            daemon.daemon("kill")

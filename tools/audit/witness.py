@@ -1,0 +1,146 @@
+"""Runs rooms, and writes down what comes out of each job and when. It judges nothing."""
+import contextlib
+import itertools
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+from harness import BIN, Job, local
+
+from . import plan
+from .record import tokens_in
+
+PROGRAMS = Path(__file__).with_name("programs")
+PYTHON = f"{sys.executable} -ISB"
+HANG_SECONDS = 150
+
+
+def script_of(job, name):
+    """All guesses before "ready" are confirmed once it is answered, so a bystander inherits none."""
+    lines = [f": >> notes/{name}; cat calm > /dev/null"] if job["bystander"] else []
+    if job["warm"]:
+        lines.append("cat over? work/swap? log count tally > /dev/null; ls names made work > /dev/null")
+    lines.append("echo ready; read")
+    commands = [f"{PYTHON} {PROGRAMS}/bystander.py notes/{name}"] if job["bystander"] else []
+    for number, lane in enumerate(job["lanes"]):
+        program = f"bash {PROGRAMS}/lane.sh" if lane["language"] == "bash" else f"{PYTHON} {PROGRAMS}/lane.py"
+        commands.append(f"{program} {number} {lane['pace']} {' '.join(map(':'.join, lane['operations']))}")
+    lines += [f"{command} & children+=($!)" for command in commands]
+    return "\n".join(lines + ['for child in ${children[@]}; do wait $child || status=$?; done; exit ${status:-0}'])
+
+
+class Witness:
+    def __init__(self, site, record, seed):
+        self.site, self.record, self.seed = site, record, seed
+        self.running = {}  # Job: what is known of it
+        self._numbers = itertools.count(len(os.listdir(site.steady_mount)))  # a run may continue a record
+        self._template = site.scratch / "room"
+        plan.furnish(self._template)
+        self._listen()
+
+    def work(self, until):
+        while not until.is_set():
+            self._run_room(next(self._numbers))
+
+    def read_finals(self):
+        """A client with an empty cache copies everything out."""
+        copy = self.site.scratch / "copy"
+        local(f"{BIN}/ahead export {self.site.fresh_mount()} {copy}", timeout=1200)
+        for room in copy.iterdir():
+            words = {name: (room / plan.path_of(name)).read_text().split() for name in plan.REGISTERS + plan.COUNTERS}
+            results = ["+".join(sorted(set(found))) or plan.EMPTY for found in words.values()]
+            results += [",".join((room / "log").read_text().split()), ",".join(os.listdir(room / "names"))]
+            self.record.add("finals", {
+                "room": int(room.name), "at": time.time(), "survey": results, "large": len(words[plan.LARGE]),
+                **{folder: {path.name: path.read_text() for path in (room / folder).iterdir()}
+                   for folder in ("made", "notes")}})
+
+    def _run_room(self, number):
+        random, clients = Random(f"{self.seed} {number}"), list(self.site.clients)
+        outside, seen = self.site.scratch / f"outside{number}", set()
+        outside.mkdir()
+        local(f"cp -r {self._template} {self.site.steady_mount}/{number}", timeout=HANG_SECONDS)
+        jobs = plan.plan_room(random, clients)
+        together = threading.Barrier(len(jobs))
+        with ThreadPoolExecutor(len(jobs)) as pool:
+            runs = [pool.submit(self._run_job, job, name, number, outside, together) for name, job in enumerate(jobs)]
+            while not all(run.done() for run in runs):
+                seen |= self._tokens_outside(outside)
+                time.sleep(0.02)
+        for run in runs:
+            run.result()
+        jobs.append(plan.plan_survey(random, clients))
+        self._run_job(jobs[-1], len(jobs) - 1, number, outside, threading.Barrier(1))
+        self.record.add("rooms", {"room": number, "jobs": jobs, "glimpsed": sorted(seen), "ledger": self._ledger(outside),
+                                  "left": sorted(tokens_in(" ".join(os.listdir(outside))))})
+        shutil.rmtree(outside, ignore_errors=True)
+
+    def _run_job(self, job, name, room, outside, together):
+        stats, flags = self.site.scratch / f"stats{room}-{name}", plan.MODES[job["mode"]]
+        launcher = ["env", "-C", self.site.clients[job["client"]].mount / str(room)]
+        launcher += [] if flags is None else [BIN / "ahead", "run", "--stats", stats, *flags, "--"]
+        job.update(started=time.time(), other_lines=[], hung=False, killed=False)
+        for lane in job["lanes"]:
+            lane["reports"] = []
+        process = Job(script_of(job, name), "/", launcher, stdin=subprocess.PIPE,
+                      env={"ROOM": str(room), "OUTSIDE": str(outside), "PORT": str(self._port)})
+        self.running[process] = job
+        watchdog = threading.Timer(HANG_SECONDS, lambda: (job.update(hung=True), process.kill()))
+        watchdog.start()
+        for line in process.process.stdout:
+            self._hear(job, line.rstrip("\n"), time.time())
+            if line == "ready\n":
+                with contextlib.suppress(threading.BrokenBarrierError):
+                    together.wait(1)
+                with contextlib.suppress(BrokenPipeError):
+                    os.write(process.process.stdin.fileno(), b"go\n")
+        process.finish(None)
+        watchdog.cancel()
+        del self.running[process]
+        job.update(ended=time.time(), status=process.status, errors=process.errors[-1500:],
+                   stats=json.loads(stats.exists() and stats.read_text() or "{}"))
+        stats.unlink(missing_ok=True)
+
+    @staticmethod
+    def _hear(job, line, now):
+        try:
+            lane, index, start, result = line.split(" ", 3)
+            job["lanes"][int(lane)]["reports"].append([int(index), float(start), now, result])
+        except (ValueError, IndexError):
+            job["other_lines"].append(line)
+
+    @staticmethod
+    def _ledger(outside):
+        with contextlib.suppress(FileNotFoundError):
+            return (outside / "ledger").read_text().split()
+        return []
+
+    def _tokens_outside(self, outside):
+        return tokens_in(" ".join(os.listdir(outside) + self._ledger(outside)))
+
+    def _listen(self):
+        """Plays a network peer, by TCP and by UDP."""
+        stream = socket.create_server(("127.0.0.1", 0), backlog=256)
+        datagrams, self._port = socket.socket(type=socket.SOCK_DGRAM), stream.getsockname()[1]
+        datagrams.bind(stream.getsockname())
+
+        def hear(source):
+            self.record.add("peer", *tokens_in(source.recv(999).decode()))
+
+        def accept():
+            threading.Thread(target=hear, args=[stream.accept()[0]], daemon=True).start()
+
+        def repeat(call):
+            while True:
+                call()
+
+        for call in (accept, lambda: hear(datagrams)):
+            threading.Thread(target=repeat, args=[call], daemon=True).start()
