@@ -157,7 +157,7 @@ class RemoteSite(Site):
         before, asked = None, time.time()
         while not until.wait(0.5):
             since, asked = asked, time.time()
-            now = re.findall(r"^ *(\d+) .* sequencer$|epoch (\d+)", _ahead("cluster", "status", self.cluster).stdout, re.M)
+            now = re.findall(r"^ *(\d+) .* sequencer$", _ahead("cluster", "status", self.cluster).stdout, re.M)
             if now != before or not now:
                 self.record.add("outages", {"kind": "outage", "target": "servers", "start": since, "end": time.time()})
             before = now
