@@ -1,10 +1,10 @@
-"""What losing a server costs a client that writes all the time."""
+"""What losing a server costs a client that writes all the time, and what a long run costs the servers."""
 import statistics
 import time
 
 from measure import RTT, Figure, benchmark, milliseconds
 
-from harness import Job, Lab
+from harness import Job, Lab, local
 from harness.writer import Writer
 
 
@@ -45,3 +45,27 @@ def saturation(lab, options):
     writer.check(lab.client("reader"))
     changes = sum(log.count("ready: the sequencer") for log in lab.logs().values()) - 1
     yield Figure(f"False failovers in {20 * options.runs} s of saturation", changes, "", "0", changes == 0)
+
+
+@benchmark
+def long_run(_, options):
+    """Whether the servers' disk and memory stay flat while files are overwritten without end"""
+    with Lab(options.servers, settings=["sweep_every = '10s'", "cache_size = '64MiB'"]) as lab:
+        client = lab.client("writer", mbit=0)
+        loop = "while :; do dd if=/dev/urandom of=f$n bs=$size count=1 conv=fsync,notrunc status=none; done"
+        client.start_plain(f"for size in 1K 30K 50K 1M; do n=$((n + 1)); {loop} & done; wait")
+        pids = ",".join(str(lab.pid(f"server-{n + 1}")) for n in range(lab.servers))
+        gauges = {"Disk": f"du -sk {lab.folder}/server-*/data 2>/dev/null || true",
+                  "Memory, with etcd's": f"ps -o rss= -p {pids} --ppid {pids}"}
+        samples = {name: [] for name in gauges}
+        for _ in range(60 * options.runs):
+            time.sleep(2)
+            for name, script in gauges.items():
+                kilobytes = sum(int(line.split()[0]) for line in local(script).output.splitlines())
+                samples[name].append(kilobytes / 1e6 / lab.servers)
+        written = client.wire_bytes()[0] / 1e9
+        for name, values in samples.items():
+            third = len(values) // 3
+            middle, last = max(values[third:2 * third]), max(values[2 * third:])
+            yield Figure(f"{name}: a server's peak in the last third of writing {written:.1f} GB", last, "GB",
+                         f"{1.25 * middle:.2f}, a quarter over the middle third's", last <= 1.25 * middle)

@@ -26,6 +26,10 @@ Link::Link(asio::io_context& io, Options options)
   std::random_device random;
   session_id_ = SessionId{uint64_t{random()} << 32 | random()};
   for (const std::string& address : options_.servers) servers_.push_back({address});
+  if (options_.servers.size() > 1) {
+    replica_.emplace(io_, options_.tls, options_.servers[random() % options_.servers.size()],
+                     std::bind_front(&Link::ask_sequencer, this));
+  }
   tick_in(0s);
 }
 
@@ -35,6 +39,13 @@ void Link::submit(Batch batch, Session::OnJudgement done) {
 }
 
 void Link::ask(Request::Question question, Lane lane, Session::OnReply on_reply) {
+  if (replica_ && current_ && replica_->address() != sequencer() && replica_->takes(question)) {
+    return replica_->ask(std::move(question), lane, std::move(on_reply), round_trip() + 400ms);
+  }
+  ask_sequencer(std::move(question), lane, std::move(on_reply));
+}
+
+void Link::ask_sequencer(Request::Question question, Lane lane, Session::OnReply on_reply) {
   expect_answer();
   session_.ask(std::move(question), lane, std::move(on_reply));
 }
@@ -50,6 +61,7 @@ void Link::measure_round_trip() {
 void Link::stop(Error why) {
   if (std::exchange(stopped_, true)) return;
   for (Line& line : lines_) close(line);
+  if (replica_) replica_->close();
   give_up(std::move(why));
   set_trouble(failure_.message);
 }
@@ -57,13 +69,13 @@ void Link::stop(Error why) {
 std::string Link::sequencer() const { return current_ ? current_->server->address : ""; }
 
 uint64_t Link::bytes_sent() const {
-  uint64_t bytes = closed_sent_;
+  uint64_t bytes = closed_sent_ + (replica_ ? replica_->bytes_sent() : 0);
   for (const Line& line : lines_) bytes += line.connection->bytes_sent();
   return bytes;
 }
 
 uint64_t Link::bytes_received() const {
-  uint64_t bytes = closed_received_;
+  uint64_t bytes = closed_received_ + (replica_ ? replica_->bytes_received() : 0);
   for (const Line& line : lines_) bytes += line.connection->bytes_received();
   return bytes;
 }

@@ -9,6 +9,7 @@
 #include <asio/steady_timer.hpp>
 #include <list>
 
+#include "client/replica.h"
 #include "client/session.h"
 #include "client/timing.h"
 #include "net/connection.h"
@@ -68,6 +69,7 @@ class Link {
     bool open = false, said_hello = false, closed = false;
   };
 
+  void ask_sequencer(Request::Question question, Lane lane, Session::OnReply on_reply);
   void dial_server(Server& server);
   void ping(Line& line);
   void close(Line& line);
@@ -94,6 +96,7 @@ class Link {
   asio::steady_timer timer_;
   bool ticking_ = false;
 
+  std::optional<Replica> replica_;
   std::list<Server> servers_;
   std::list<Line> lines_;
   Line* current_ = nullptr;  // the sequencer's

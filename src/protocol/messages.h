@@ -283,6 +283,13 @@ struct Request {
   AHEAD_FIELDS(id, question, bulk)
 };
 
+// Such a request needs no Hello, and a follower takes it too. It then gets chunks alone, or an
+// error if the file has another root there, after which the sequencer is the one to ask.
+inline bool any_server_answers(const Request::Question& question) {
+  const auto* content = std::get_if<FetchContent>(&question);
+  return content && content->parts == FetchContent::Parts::leaves;
+}
+
 // A long answer comes as several, each of about kReplyTargetBytes.
 struct Reply {
   uint64_t id = 0;

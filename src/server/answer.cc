@@ -22,4 +22,16 @@ Answer begin_answer(const Store& store, const Identity& user, const Request::Que
   };
 }
 
+Answer as_replica(Answer answer, Hash root, bool in_touch) {
+  if (!in_touch) return [] { return Reply{.error = EAGAIN}; };
+  return [answer = std::move(answer), root] {
+    Reply reply = answer();
+    const auto other_root = [&](const Inode& inode) { return inode.content != root; };
+    if (reply.error || std::ranges::any_of(reply.facts.inodes, other_root)) {
+      return Reply{.error = ESTALE};
+    }
+    return Reply{.more = reply.more, .facts = {.chunks = std::move(reply.facts.chunks)}};
+  };
+}
+
 }  // namespace ahead

@@ -76,6 +76,9 @@ void Attendant::receive(std::string bytes) {
     pong(*ping);
   } else if (const auto* hello = std::get_if<Hello>(&*message)) {
     return greet(*hello, std::move(ticket));
+  } else if (auto* asked = std::get_if<Request>(&*message);
+             asked && !term_ && any_server_answers(asked->question)) {
+    return queue_fetch(std::move(*asked), std::move(ticket));
   } else if (!welcomed_) {
     return refuse("a message came before the welcome");
   } else if (const auto* abridged = std::get_if<AbridgedBatch>(&*message)) {
@@ -180,6 +183,10 @@ void Attendant::queue_fetch(Request request, Ticket ticket) {
   services_.counters.requests++;
   std::list<Job>& jobs = jobs_[request.bulk].all;
   const JobRef job = jobs.insert(jobs.end(), {std::move(request), std::move(ticket)});
+  if (!term_) {
+    job->as_replica = job->ready = true;
+    return run_fetches();
+  }
   services_.log.confirm(term_->epoch(), [self = weak_from_this(), job] {
     later(self, [job](Attendant& attendant) {
       job->ready = true;
@@ -204,7 +211,15 @@ void Attendant::run_fetches() {
 // On a reader's thread.
 void Attendant::read_reply(JobRef job) {
   const Request& request = job->request;
-  if (!job->answer) job->answer = begin_answer(services_.store, caller_->user, request.question);
+  if (!job->answer) {
+    job->answer = begin_answer(services_.store, caller_->user, request.question);
+    if (job->as_replica) {
+      const Standing standing = services_.standing();
+      job->answer =
+          as_replica(std::move(job->answer), std::get<FetchContent>(request.question).root,
+                     standing.term || !standing.guidance.sequencer.empty());
+    }
+  }
   Reply reply = job->answer();
   if (!services_.store.latest().sound()) return close();
   reply.id = request.id;

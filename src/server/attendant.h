@@ -29,7 +29,8 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
     Request request;
     Ticket ticket;
     Answer answer;
-    bool ready = false;  // the epoch is confirmed, and no reader has it
+    bool as_replica = false;  // asked without a Hello
+    bool ready = false;       // the epoch is confirmed, and no reader has it
   };
   struct Jobs {
     std::list<Job> all;  // oldest first
