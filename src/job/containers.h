@@ -56,14 +56,23 @@ struct Entry {
   T* next = nullptr;
 };
 
-// A hash table of items that have an Entry<T>. Only might_have() may be called without the lock.
+// Faults a page in, which is better done before taking the job's lock. All of the job's memory
+// stays mapped, so a stale pointer does no harm.
+inline void touch(const void* address) {
+  if (address) asm volatile("" : : "r"(*static_cast<const volatile char*>(address)));
+}
+
+// A hash table of items that have an Entry<T>. Only might_have() and touch() may be called without
+// the lock. It is small, since every process pays for the pages that it touches, so each bucket
+// also has a few bits that rule most keys out.
 template <class T, Entry<T> T::*entry = &T::entry>
 class Table {
  public:
-  bool might_have(Key key) const { return buckets_[key % kBuckets].load() != nullptr; }
+  bool might_have(Key key) const { return buckets_[key % kBuckets] & bit_for(key); }
+  void touch(Key key) const { ahead::touch(first(key)); }
 
   T* find(Key key, auto matches) const {
-    T* item = buckets_[key % kBuckets].load(std::memory_order_relaxed);
+    T* item = might_have(key) ? first(key) : nullptr;
     while (item && ((item->*entry).key != key || !matches(*item))) item = (item->*entry).next;
     return item;
   }
@@ -72,29 +81,43 @@ class Table {
   }
 
   void for_each(auto visit) const {
-    for (const auto& bucket : buckets_) {
-      for (T* item = bucket; item; item = (item->*entry).next) visit(*item);
+    for (size_t bucket = 0; bucket < kBuckets; bucket++) {
+      for (T* item = first(bucket); item; item = (item->*entry).next) visit(*item);
     }
   }
 
   void add(Key key, T& item) {
-    auto& bucket = buckets_[key % kBuckets];
-    item.*entry = {key, bucket.load(std::memory_order_relaxed)};
-    bucket.store(&item, std::memory_order_release);
+    item.*entry = {key, first(key)};
+    set(key, &item, (buckets_[key % kBuckets] & ~kAddressBits) | bit_for(key));
   }
   void remove(T& item) {
-    auto& bucket = buckets_[(item.*entry).key % kBuckets];
-    T* before = bucket.load(std::memory_order_relaxed);
-    if (before == &item) return bucket.store((item.*entry).next, std::memory_order_release);
-    while ((before->*entry).next != &item) before = (before->*entry).next;
-    (before->*entry).next = (item.*entry).next;
+    const Key key = (item.*entry).key;
+    T* head = first(key);
+    uint64_t bits = 0;
+    for (T** link = &head; *link;) {
+      Entry<T>& linked = (*link)->*entry;
+      if (*link == &item) {
+        *link = linked.next;
+      } else {
+        bits |= bit_for(linked.key);
+        link = &linked.next;
+      }
+    }
+    set(key, head, bits);
   }
 
  private:
-  // 64 KiB: the kernel maps that much for one page fault.
-  static constexpr size_t kBuckets = 8192;
+  static constexpr size_t kBuckets = 2048;
+  static constexpr uint64_t kAddressBits = (uint64_t{1} << 48) - 1;
 
-  std::atomic<T*> buckets_[kBuckets];
+  static uint64_t bit_for(Key key) { return uint64_t{1} << (48 + key / kBuckets % 16); }
+  T* first(Key key) const { return reinterpret_cast<T*>(buckets_[key % kBuckets] & kAddressBits); }
+  void set(Key key, T* head, uint64_t bits) {
+    buckets_[key % kBuckets].store(reinterpret_cast<uint64_t>(head) | bits,
+                                   std::memory_order_release);
+  }
+
+  std::atomic<uint64_t> buckets_[kBuckets];
 };
 
 }  // namespace ahead

@@ -32,6 +32,8 @@ class Processes {
   Process* find(pid_t pid) const { return by_pid_.find(pid); }
   // Also finds a newborn whose parent has not returned from clone.
   Process* find_real(pid_t real_pid);
+  // Needs no lock.
+  void touch_real(pid_t real_pid) const { by_real_pid_.touch(real_pid); }
 
   Process& bear_first();
   // Makes a child that holds what `parent` holds. `actor` is the parent, or its vfork parent.

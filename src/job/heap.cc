@@ -38,6 +38,10 @@ void* Heap::allocate(size_t bytes) {
   return small_ - bytes;
 }
 
+void Heap::touch_next(size_t bytes) const {
+  touch(__atomic_load_n(&free_[size_class(bytes)], __ATOMIC_RELAXED));
+}
+
 void Heap::free(void* block, size_t bytes) {
   Block*& first = free_[size_class(bytes)];
   first = new (block) Block{first};

@@ -12,6 +12,9 @@ class Heap {
   void* allocate(size_t bytes);
   void free(void* block, size_t bytes);
 
+  // Needs no lock: faults in the block that the next allocation of this size is likely to get.
+  void touch_next(size_t bytes) const;
+
   template <class T>
   T& make(size_t extra_bytes = 0) {
     return *new (allocate(sizeof(T) + extra_bytes)) T();

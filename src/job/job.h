@@ -73,7 +73,7 @@ class HotFacts {
   void remove(Key key) { count_ -= keys_[key % kSlots].compare_exchange_strong(key, 0); }
 
  private:
-  static constexpr size_t kSlots = 4093;
+  static constexpr size_t kSlots = 1021;
 
   std::atomic<int> count_;
   std::atomic<Key> keys_[kSlots];
@@ -126,8 +126,8 @@ struct Job {
   } space;  // of the share
   // Hashes of local folder paths that lead through no link into the share or /proc.
   alignas(64) std::atomic<uint64_t> plain_folders_generation;
-  std::atomic<uint64_t> plain_folders[2048];
-  PatchedCode patched_code[512];
+  std::atomic<uint64_t> plain_folders[1024];
+  PatchedCode patched_code[256];
   uint64_t patched_bytes;
   HotFacts hot;
   Processes processes;

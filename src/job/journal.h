@@ -75,10 +75,8 @@ class Journal {
   Urgency urgency() const { return urgency_; }
 
   Position tail() const { return tail_; }
-  // Faults in the page that the next record will be on, which is better done without the lock.
-  void touch_tail() const {
-    asm volatile("" : : "r"(__atomic_load_n(&newest_, __ATOMIC_RELAXED)->at));
-  }
+  // Needs no lock.
+  void touch_tail() const { touch(__atomic_load_n(&newest_, __ATOMIC_RELAXED)); }
   Position last_cut() const { return last_cut_; }
   uint64_t bytes() const { return bytes_; }
   uint64_t uncut_bytes() const { return uncut_bytes_; }

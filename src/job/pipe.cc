@@ -7,6 +7,12 @@
 
 namespace ahead {
 
+constexpr size_t kLargest = 16 * kKiB - sizeof(Piece);
+
+void Pipe::touch_room(size_t bytes) {
+  job().heap.touch_next(sizeof(Piece) + std::min(bytes, kLargest));
+}
+
 Pipe& Pipe::between(Description& reader, Description& writer) {
   Pipe& pipe = job().heap.make<Pipe>();
   reader.pipe = writer.pipe = &pipe;
@@ -49,7 +55,6 @@ bool Pipe::observe_readers_gone(Process& observer) {
 }
 
 void Pipe::write(Process& actor, std::span<const char> bytes) {
-  constexpr size_t kLargest = 16 * kKiB - sizeof(Piece);
   const bool was_empty = unread_ == 0;
   while (!bytes.empty()) {
     const size_t size = std::min(bytes.size(), kLargest);

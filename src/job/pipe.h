@@ -53,6 +53,10 @@ class Pipe {
   // Needs observe_contents() for as many bytes, and that many unread.
   void read(Process& actor, std::span<char> bytes);
 
+  // These need no lock.
+  void touch_unread() const { touch(__atomic_load_n(&newest_, __ATOMIC_RELAXED)); }
+  static void touch_room(size_t bytes);
+
   // Its reader hangs back, so let the writer get further ahead.
   void stretch();
 

@@ -54,11 +54,11 @@ void Process::guess(const Guess& guess, bool from_overlay) {
   buffer_guess(guess, journal.tail(), from_overlay);
 }
 
-// Without effects there is nothing for another process to see, so only a cut can end the
-// checkpoint's service. A cut clears `guessing` and then reads the buffer; we write the buffer and
-// then read `guessing`. One of us sees the other.
+// A cut clears `guessing` and then reads the buffer; we write the buffer and then read `guessing`.
+// One of us sees the other. A process that sees an effect of ours at this very moment finds us
+// speculative already, so the worst that can come of that is its being rolled back with us.
 bool Process::guess_without_lock(const Guess& guess, Position after, bool& raced) {
-  if (!guessing || first_effect != 0) return false;
+  if (!guessing || !may_guess()) return false;
   if (buffered + BufferedGuess::bytes_for(kMaxName) > kBufferBytes) return false;
   buffer_guess(guess, after, false);
   raced = !guessing;

@@ -92,6 +92,7 @@ long read_pipe(int fd, std::span<char> bytes) {
     return size;
   };
   touch_pages(bytes.first(1));
+  descriptor(fd).shared->pipe->touch_unread();
   const long result = with_pipe(fd, attempt);
   if (result != kWriterIsBusy) return result;
   const timespec pause = to_span(kHangBack);
@@ -102,6 +103,7 @@ long read_pipe(int fd, std::span<char> bytes) {
 
 long write_pipe(int fd, std::span<const char> bytes) {
   touch_pages(bytes);
+  Pipe::touch_room(bytes.size());
   const size_t least = bytes.size() <= kAtomicWrite ? bytes.size() : 1;
   size_t done = 0;
   long result = 0;

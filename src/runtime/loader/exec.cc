@@ -154,13 +154,23 @@ long sys_execveat(int base, const char* path, const char* const* given,
 
 bool receive_handoff(Launch& launch) {
   Program& mine = program();
+  job().processes.touch_real(mine.real_pid);
   {
     const Turn turn;
-    Process& me = *(mine.process = mine.actor = job().processes.find_real(mine.real_pid));
-    if (!me.handoff) return false;
-    const char* next = me.handoff->data();
-    handed_over(mine, launch,
-                [&](void* to, size_t bytes) { memcpy(to, next, bytes), next += bytes; });
+    mine.process = mine.actor = job().processes.find_real(mine.real_pid);
+  }
+  Process& me = process();
+  if (!me.handoff) return false;
+  const char* next = me.handoff->data();
+  handed_over(mine, launch,
+              [&](void* to, size_t bytes) { memcpy(to, next, bytes), next += bytes; });
+  // None of the job's memory is mapped in a new address space.
+  touch(me.parent);
+  for (const Hold& hold : me.holds) touch(hold.description);
+  job().heap.touch_next(sizeof(Checkpoint));
+  touch(job().checkpoints.last());
+  {
+    const Turn turn;
     discard_handoff(me);
     job().processes.wean(me);
     for (const Hold& hold : me.holds) {
