@@ -63,6 +63,7 @@ long sys_utimensat(int base, const char* path, const timespec* times, int flags)
     if (!special && (time.tv_nsec < 0 || time.tv_nsec >= kSecond)) return -EINVAL;
   }
   if (times[0].tv_nsec == UTIME_OMIT && times[1].tv_nsec == UTIME_OMIT) return 0;
+  if (!path && descriptor(base).flags() & O_PATH) return -EBADF;
   Target target;
   AHEAD_PASS(path || base == AT_FDCWD ? find(base, path, flags, target)
                                       : find_descriptor(base, target));
@@ -117,10 +118,10 @@ long sys_truncate(const char* path, int64_t size) {
 long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
   const Words call = words(SYS_fallocate, fd, mode, offset, length);
   const Descriptor& file = descriptor(fd);
+  if (offset < 0 || length <= 0) return -EINVAL;
+  if (file.is_ours() && !file.may_write()) return -EBADF;
   if (file.kind != Kind::share)
     return file.kind == Kind::pipe ? -ESPIPE : pass(call, "f", "fallocate");
-  if (offset < 0 || length <= 0) return -EINVAL;
-  if (!file.may_write()) return -EBADF;
   const uint64_t start = offset, end = start + length;
   if (mode == (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
     return change_bytes(

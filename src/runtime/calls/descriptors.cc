@@ -48,6 +48,7 @@ long get_status_flags(int fd) {
 
 long set_status_flags(int fd, int flags) {
   Descriptor& file = descriptor(fd);
+  if (file.flags() & O_PATH) return -EBADF;
   if (file.is_ours())
     return set_flags(file, (file.flags() & ~kChangeableFlags) | (flags & kChangeableFlags));
   const long now = sys(SYS_fcntl, fd, F_GETFL);

@@ -100,6 +100,13 @@ long write_ours(int fd, std::span<const char> bytes, Offset offset) {
     done += written;
     if (static_cast<size_t>(written) < part.size()) return done;
   }
+  // Finding where an append ended takes a guess, which one who only appends is spared. One who may
+  // read on from there must know now, before the file changes again.
+  const Descriptor& file = descriptor(fd);
+  if (!offset && file.kind != Kind::pipe && file.flags() & O_APPEND && file.may_read()) {
+    uint64_t end;
+    completely([&] { return current_offset(fd, end); });
+  }
   return bytes.size();
 }
 
@@ -221,9 +228,11 @@ long sys_lseek(int fd, int64_t offset, int whence) {
 }
 
 long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
-  if (is_file(from))
-    return descriptor(from).is_folder ? -EINVAL : copy(from, offset, to, nullptr, count);
-  return pass(words(SYS_sendfile, to, from, offset, count), "ff", "sendfile");
+  if (!is_file(from)) return pass(words(SYS_sendfile, to, from, offset, count), "ff", "sendfile");
+  const Descriptor &source = descriptor(from), &target = descriptor(to);
+  if (!source.may_read() || (target.is_ours() && !target.may_write())) return -EBADF;
+  if (source.is_folder || (is_file(to) && target.flags() & O_APPEND)) return -EINVAL;
+  return copy(from, offset, to, nullptr, count);
 }
 
 long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,

@@ -8,11 +8,6 @@
 namespace ahead {
 namespace {
 
-// Calls that change a name take no notice of a link there, even if a slash follows.
-long resolve_name(int base, const char* path, Target& target) {
-  return resolve(base, path, Follow::never, target);
-}
-
 long find_vacancy(int base, const char* path, bool for_folder, Target& target) {
   AHEAD_PASS(resolve_name(base, path, target));
   if (target.present) return -EEXIST;
@@ -76,6 +71,7 @@ long sys_unlinkat(int base, const char* path, int flags) {
   AHEAD_PASS(resolve_name(base, path, target));
   if (!target.present) return -ENOENT;
   if (!flags && target.is_folder()) return -EISDIR;
+  if (!flags && target.ends_in_slash) return -ENOTDIR;
   if (!flags && !target.in_share) return remove_local_file(target);
   if (target.in_share && !target.has_plain_name()) {
     return target.name == "." ? -EINVAL : target.name == ".." ? -ENOTEMPTY : -EBUSY;
@@ -100,7 +96,9 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
   }
   if (!old.present) return -ENOENT;
   if (fresh.present && flags == RENAME_NOREPLACE) return -EEXIST;
-  if (fresh.ends_in_slash && !old.is_folder() && !(flags & RENAME_EXCHANGE)) return -ENOTDIR;
+  if (!fresh.present && flags == RENAME_EXCHANGE) return -ENOENT;
+  if (old.ends_in_slash && !old.is_folder()) return -ENOTDIR;
+  if (fresh.ends_in_slash && !(flags == RENAME_EXCHANGE ? fresh : old).is_folder()) return -ENOTDIR;
   const Mutation rename{.verb = Verb::rename,
                         .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                  (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),

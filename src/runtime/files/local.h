@@ -9,6 +9,8 @@ namespace ahead {
 
 // Sets `held`, and then `present` and `status`, if the name's creation or removal is held.
 long find_held_name(Target& target);
+// The error, if there is no folder for the target's last name to be in.
+long require_local_folder(const Target& target);
 // Brings a status up to date with held writes.
 long add_held_writes(struct stat& status);
 // Waits for the held names in a folder, so that the kernel can list it.

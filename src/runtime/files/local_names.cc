@@ -101,6 +101,8 @@ long confirm_name(const Target& target, const Folder& folder) {
   });
 }
 
+[[gnu::noinline]] long require_local_folder(const Target& target) { return Folder(target).error; }
+
 long await_held_names(FileId folder) {
   if (job().journal.last_local <= job().journal.released) return 0;
   Position last;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "protocol/by_inode.h"
+#include "runtime/files/local.h"
 #include "runtime/files/walk.h"
 
 namespace ahead {
@@ -85,6 +86,16 @@ long resolve(int base, const char* path, Follow follow, Target& target, int at_f
     text = ".";
   }
   return Walk(target, follow).run(base, text);
+}
+
+long resolve_name(int base, const char* path, Target& target) {
+  if (!plausible(path)) return -EFAULT;
+  const std::string_view text = path, trimmed = text.substr(0, text.find_last_not_of('/') + 1);
+  const bool has_slash = !trimmed.empty() && trimmed.size() < text.size() && text.size() < kMaxPath;
+  if (has_slash) target.buffers[0].assign(trimmed);  // a walk uses the other one first
+  AHEAD_PASS(resolve(base, has_slash ? target.buffers[0].c_str() : path, Follow::no, target));
+  target.ends_in_slash = has_slash;
+  return target.in_share || target.present ? 0 : require_local_folder(target);
 }
 
 long find(int base, const char* path, int at_flags, Target& target) {

@@ -42,12 +42,15 @@ struct Target {
 };
 
 // Of a link at the end of a path. `no` still follows one that a slash comes after.
-enum class Follow : uint8_t { never, no, yes };
+enum class Follow : uint8_t { no, yes };
 inline Follow follow_unless(bool not_wanted) { return not_wanted ? Follow::no : Follow::yes; }
 
 // 0 even if the last name is absent. With AT_EMPTY_PATH in `at_flags`, an empty path means `base`.
 long resolve(int base, const char* path, Follow follow, Target& target, int at_flags = 0);
-// The same, but -ENOENT if it is absent, and with AT_SYMLINK_NOFOLLOW in `at_flags`.
+// For calls that change a name. They take no notice of a link there, even if a slash follows, and
+// the folder that holds the name must exist.
+long resolve_name(int base, const char* path, Target& target);
+// As resolve(), but -ENOENT if it is absent, and with AT_SYMLINK_NOFOLLOW in `at_flags`.
 long find(int base, const char* path, int at_flags, Target& target);
 long find_descriptor(int fd, Target& target);
 

@@ -79,9 +79,7 @@ long Walk::in_share() {
     }
     AHEAD_PASS(look_up(target_.inode, name));
     target_.ends_in_slash = !rest_.empty();
-    const bool is_last = rest_.find_first_not_of('/') == rest_.npos;
-    const bool follows = !is_last || (rest_.empty() ? follow_ : follow_before_slash_);
-    if (target_.present && target_.inode.is_symlink() && follows) {
+    if (target_.present && target_.inode.is_symlink() && (follow_ || !rest_.empty())) {
       folder_ = target_.folder;
       return follow_link(target_.inode);
     }

@@ -8,10 +8,7 @@ namespace ahead {
 // kGoOn once it has said where to go on from. `rest_` always ends in a zero byte.
 class Walk {
  public:
-  Walk(Target& target, Follow follow)
-      : target_(target),
-        follow_(follow == Follow::yes),
-        follow_before_slash_(follow != Follow::never) {}
+  Walk(Target& target, Follow follow) : target_(target), follow_(follow == Follow::yes) {}
 
   long run(int base, std::string_view path);
 
@@ -30,6 +27,7 @@ class Walk {
   long on_disk();
   long inspect_folders();
   long examine(std::string_view folder);
+  long examine_held_folders(std::string_view folder);
   long follow_local_link(std::string_view folder);
 
   // walk_proc.cc
@@ -39,7 +37,6 @@ class Walk {
 
   Target& target_;
   const bool follow_;
-  const bool follow_before_slash_;
   std::string_view rest_;
   Ino folder_{};  // where a relative path starts: this folder of the share, or else `base_`
   int base_ = AT_FDCWD;

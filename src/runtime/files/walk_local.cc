@@ -73,6 +73,18 @@ std::string_view last_name_of(std::string_view path) { return path.substr(path.r
   return go_on({link.text().starts_with('/') ? "" : folder, link.text()});
 }
 
+// Which error it is, if a file whose creation or removal is held stands where a folder should.
+long Walk::examine_held_folders(std::string_view folder) {
+  if (job().journal.last_local <= target_.released) return 0;
+  const std::string_view last = target_.name;
+  while (!(target_.name = next_name(folder)).empty()) {
+    if (job().outlets.might_have_name(target_.name)) AHEAD_PASS(find_held_name(target_));
+    if (target_.held) return target_.present ? -ENOTDIR : -ENOENT;
+  }
+  target_.name = last;
+  return 0;
+}
+
 long Walk::examine(std::string_view folder) {
   target_.base = base_;
   target_.path = rest_.data();
@@ -83,6 +95,7 @@ long Walk::examine(std::string_view folder) {
   const long result =
       sys(SYS_newfstatat, base_, rest_.data(), &target_.status, AT_SYMLINK_NOFOLLOW);
   target_.present = result == 0;
+  if (result == -ENOENT || result == -ENOTDIR) AHEAD_PASS(examine_held_folders(folder));
   if (!target_.present) return result == -ENOENT ? 0 : result;
   return follow_ && S_ISLNK(target_.status.st_mode) ? follow_local_link(folder) : 0;
 }

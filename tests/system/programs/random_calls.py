@@ -171,9 +171,15 @@ def set_append(c):
     return before
 
 
+def wrote(fd, count):
+    """See docs/posix.md on the offset of a descriptor that can only append."""
+    only_appends = fcntl.fcntl(fd, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY | os.O_APPEND
+    return (count, os.lseek(fd, 0, os.SEEK_CUR)) if only_appends else count
+
+
 @call(6)
 def write(c):
-    return os.write(c.file(), c.data())
+    return wrote(fd := c.file(), os.write(fd, c.data()))
 
 
 @call(3)
@@ -183,7 +189,7 @@ def pwrite(c):
 
 @call(1)
 def writev(c):
-    return os.writev(c.file(), [c.data(), c.data()])
+    return wrote(fd := c.file(), os.writev(fd, [c.data(), c.data()]))
 
 
 @call(4)
