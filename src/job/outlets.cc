@@ -1,5 +1,7 @@
 #include "job/outlets.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "job/job.h"
@@ -42,6 +44,10 @@ Outlet* Outlets::open(int fd, Outlet::Kind kind, const struct stat& status) {
   outlet.kind = kind;
   outlet.status = status;
   outlet.saved_size = status.st_size;
+  if (kind == Outlet::Kind::stream && S_ISREG(status.st_mode) &&
+      !(sys(SYS_fcntl, fd, F_GETFL) & O_APPEND)) {
+    outlet.saved_size = sys(SYS_lseek, fd, 0, SEEK_CUR);
+  }
   outlets_.add(outlet.id.key(), outlet);
   all_.push(outlet);
   count_++;
@@ -81,7 +87,10 @@ void Outlets::retire(Output& output) {
   Outlet& outlet = *output.outlet;
   const Patch& patch = output.patch;
   outlet.held_bytes -= patch.length;
-  if (outlet.kind == Outlet::Kind::stream) return;
+  if (outlet.kind == Outlet::Kind::stream) {
+    outlet.saved_size += patch.length;
+    return;
+  }
   outlet.body.remove(output.patch);
   const uint64_t end = patch.offset + patch.length;
   outlet.saved_size = patch.verb == Verb::resize ? end : std::max(outlet.saved_size, end);

@@ -35,8 +35,8 @@ struct Outlet {
   int diverted_to = -1;
   Position last_use = 0;
   uint64_t held_bytes = 0;
-  struct stat status {};  // as the job sees it
-  uint64_t saved_size = 0;
+  struct stat status {};    // as the job sees it
+  uint64_t saved_size = 0;  // of a stream, the kernel's offset
   Body body;
   Mark mark;
 };

@@ -23,7 +23,7 @@ Overlay::Name* Overlay::find(Ino folder, std::string_view text) const {
 
 Overlay::Node& Overlay::add(Ino ino) {
   Node& node = job().heap.make<Node>();
-  nodes_.add(static_cast<Key>(ino), node);
+  nodes_.add(key_of(ino, Aspect::attributes), node);
   all_.push(node);
   return node;
 }

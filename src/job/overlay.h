@@ -36,9 +36,9 @@ class Overlay {
     Mark mark;
   };
 
-  bool might_have(Ino ino) const { return nodes_.might_have(static_cast<Key>(ino)); }
+  bool might_have(Ino ino) const { return nodes_.might_have(key_of(ino, Aspect::attributes)); }
   bool might_have_name(Key key) const { return names_.might_have(key); }
-  Node* find(Ino ino) const { return nodes_.find(static_cast<Key>(ino)); }
+  Node* find(Ino ino) const { return nodes_.find(key_of(ino, Aspect::attributes)); }
   Name* find(Ino folder, std::string_view name) const;
 
   // Every inode that a change touches without creating it must be adopted first.

@@ -68,7 +68,7 @@ inline Ino subject_of(const Mutation& mutation) {
 struct Output : Writing {
   static constexpr Kind kKind = Kind::output;
 
-  enum class Action : uint8_t { patch, sync, create, remove };
+  enum class Action : uint8_t { patch, sync, create, remove, append_from_now };
 
   Action action;
   Outlet* outlet;  // null for a removal

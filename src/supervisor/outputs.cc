@@ -55,6 +55,11 @@ class Carrier {
     // Sockets keep the boundaries of their writes.
     if (outlet != stream_ || text_.size() > kMiB || (outlet && S_ISSOCK(outlet->status.st_mode)))
       AHEAD_TRY(flush());
+    if (output.action == Action::append_from_now) {
+      AHEAD_TRY(flush());
+      ::fcntl(outlet->fd, F_SETFL, ::fcntl(outlet->fd, F_GETFL) | O_APPEND);
+      return {};
+    }
     if (output.action == Action::create) return create(output);
     if (output.action == Action::remove) {
       return ::unlink(output.data()) == 0 || errno == ENOENT

@@ -9,6 +9,7 @@
 #include "runtime/calls/pipes.h"
 #include "runtime/calls/processes.h"
 #include "runtime/calls/status.h"
+#include "runtime/files/held.h"
 
 namespace ahead {
 namespace {
@@ -39,7 +40,7 @@ long set_cloexec(int fd, bool cloexec) {
 
 long get_status_flags(int fd) {
   Descriptor& file = descriptor(fd);
-  if (!file.is_ours()) return sys(SYS_fcntl, fd, F_GETFL);
+  if (!file.is_ours()) return sys(SYS_fcntl, fd, F_GETFL) | (file.own.flags & O_APPEND);
   if (file.shared) {
     AHEAD_PASS(step([&] { return file.shared->flagged.observe(actor()) ? 0 : need_checkpoint(); }));
   }
@@ -54,7 +55,12 @@ long set_status_flags(int fd, int flags) {
   const long now = sys(SYS_fcntl, fd, F_GETFL);
   if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT)))
     return std::min(now, 0L);
-  return pass(words(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl");
+  if (file.kind == Kind::inherited && flags == (now | O_APPEND) && !is_settled())
+    return hold_append_mode(fd, file);
+  AHEAD_PASS(pass(words(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl"));
+  if (file.kind == Kind::inherited)
+    file.own.flags = (file.own.flags & ~O_APPEND) | (flags & O_APPEND);
+  return 0;
 }
 
 long count_unread(int fd, int& count) {

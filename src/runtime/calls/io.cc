@@ -203,9 +203,10 @@ long sys_lseek(int fd, int64_t offset, int whence) {
   Descriptor& file = descriptor(fd);
   if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
   if (!file.is_ours()) {
-    const long at = sys(SYS_lseek, fd, 0, SEEK_CUR);
-    const bool only_asks = offset == 0 && whence == SEEK_CUR && !job().outlets.might_have(file.id);
-    return only_asks || at < 0 ? at : pass(call, "", "seeking outside");
+    if (file.kind == Kind::inherited && offset == 0 && whence == SEEK_CUR)
+      return stream_offset(fd, file);
+    AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_CUR));
+    return pass(call, "", "seeking outside");
   }
   if (file.flags() & O_PATH) return -EBADF;
   if (whence < 0 || whence > SEEK_HOLE) return -EINVAL;

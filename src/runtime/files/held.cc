@@ -63,6 +63,29 @@ void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bo
   }
 }
 
+long stream_offset(int fd, const Descriptor& stream) {
+  const long offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
+  if (offset < 0 || !job().outlets.might_have(stream.id)) return offset;
+  return step([&]() -> long {
+    Outlet* outlet = job().outlets.find(stream.id);
+    if (!outlet || outlet->kind != Outlet::Kind::stream) return sys(SYS_lseek, fd, 0, SEEK_CUR);
+    return outlet->mark.observe(actor())
+               ? static_cast<long>(outlet->saved_size + outlet->held_bytes)
+               : need_checkpoint();
+  });
+}
+
+long hold_append_mode(int fd, Descriptor& stream) {
+  AHEAD_PASS(step([&]() -> long {
+    Outlet* outlet;
+    AHEAD_PASS(find_outlet(fd, stream.id, Outlet::Kind::stream, outlet));
+    hold(Output::Action::append_from_now, outlet);
+    return 0;
+  }));
+  stream.own.flags |= O_APPEND;
+  return 0;
+}
+
 long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> bytes) {
   const bool inherited = stream.kind == Descriptor::Kind::inherited;
   FileId id = stream.id;

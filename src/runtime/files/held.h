@@ -12,6 +12,10 @@ Output& hold(Output::Action action, Outlet* outlet, std::string_view data = {});
 void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends,
                 Description* through);
 
+// Programs do these two to their standard output as they start, and must not wait for them.
+long stream_offset(int fd, const Descriptor& stream);
+long hold_append_mode(int fd, Descriptor& stream);
+
 // Holds a write to a terminal, pipe or socket. -EWOULDBLOCK if it is better done by waiting.
 long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> bytes);
 
