@@ -1,0 +1,52 @@
+# A server that comes back having forgotten
+
+**The problem.** The design's experiment: an etcd member restarted on an empty or old disk voted, and 5 of 10 acknowledged entries
+were lost. To etcd an old copy looks like a member that lags. Yet after a power cut every server comes back at once, and
+there is no working majority to ask.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Always rejoin as a new member | Needs a working majority of the others, so nothing recovers from a crash of two. |
+| Resume only when every server answers | Safe, but one machine that stays down after a power cut stops the share. Kept as `wait_for_all`. |
+| Peers count each server's starts | Misses a copy taken while the server ran. |
+| Peers remember a mark that rises as the log grows | Misses the case where the only witness was down while it mattered. |
+| A file that names its own inode and birth time | Misses a snapshot of the device. |
+
+Chosen: the last two together, since each covers most of the other's gap. What remains is a device rolled back to a moment
+after the only witness went down. That cannot be closed while two of three may restart: the two servers' disks are then, bit for bit,
+what they would be had all three lost power at that moment. docs/cluster.md says so, and what to set.
+
+Where the others do work, a returning server first has them commit an empty write without it. After that nothing rests on what it
+once acknowledged, whatever its disk.
+
+## What was seen
+
+- `test_a_server_that_has_forgotten_stays_out_while_another_is_down` builds the fatal case for an empty disk, a copy and a
+  rolled-back device. The server stays out, also after a restart, and nothing is lost once the third returns.
+- 468 random overlapping faults on one machine (kill, pause, cut one way or both, killed member, wipe, restore of a live copy, all
+  killed; at most one disk forgotten at a time), under two writers: no error, all 12,955 saved files there, once.
+- On separate machines a wiped server copied a store of 3.9 GB and voted again after 19 s, with a peak of 50 MB of memory. Writers
+  saw no gap over 0.25 s.
+- A new learner often answers only after 5.6 s instead of 0.2. That is etcd's request timeout, so it probably loses its first
+  proposal and waits. The cluster serves meanwhile; I did not find the cause.
+
+## Power loss
+
+On separate machines, with writes that had not been synced really dropped, while a client kept writing and recorded each
+acknowledgement. A new client then checked every file's checksum and every append.
+
+| Servers | Power cuts | Acknowledged | Lost or doubled | Errors |
+|---|---|---|---|---|
+| Three, all at once; after three of the cuts only two came back | 10 | 14,209 | 0 | 0 |
+| One | 4 | 13,426 | 0 | 0 |
+| One, with `fsync` made to do nothing, as a control | 4 | | the whole share | |
+
+The power was off for 2 s, and the longest gap at a client 60 ms away was 3.5 s.
+
+## Repair
+
+The first version answered any damage by copying a peer's whole store. That is absurd for one bit in a large store, and three
+stores with one different bad chunk each would copy each other for ever. A chunk is now fetched by its hash and written over the
+bad one; `test_a_flipped_bit_in_every_store_is_mended_and_never_served` is that case. Damage to RocksDB's tables still costs a full copy.
