@@ -123,6 +123,13 @@ void JobServer::handle(const JobPtr& job, MoreInos) {
   });
 }
 
+void JobServer::handle(const JobPtr& job, AskLock ask) {
+  ask.test.wanted.stream = job->stream.value_or(StreamId{});
+  engine_.fetcher().fetch({ask.test}, [job, id = ask.id](Fetcher::Outcome& outcome) {
+    job->send(LockReport{id, outcome.error, outcome.last.conflict});
+  });
+}
+
 void JobServer::handle(const JobPtr& job, AskLink) {
   const Link& link = engine_.link();
   job->send(LinkReport{.round_trip = link.timing().round_trip(),

@@ -42,6 +42,7 @@ class JobServer {
   void handle(const JobPtr& job, Want want);
   void handle(const JobPtr& job, MoreInos);
   void handle(const JobPtr& job, AskLink);
+  void handle(const JobPtr& job, AskLock ask);
   void handle(const JobPtr& job, JobReport report) { job->status.report = std::move(report); }
   void handle(const JobPtr& tool, AskStatus);
   void handle(const JobPtr& tool, Warm warm);

@@ -22,8 +22,9 @@ inline constexpr size_t kJobBytes = 2 * kGiB;
 // Descriptors that every process has and the program cannot touch.
 inline constexpr int kFirstHiddenFd = 1014;
 inline constexpr int kJobFd = 1014, kIndexFd = 1015, kNotesFd = 1016, kRuntimeFd = 1017;
-inline constexpr int kPlaceholderFd = 1018;  // duplicated for each open file of the share
-inline constexpr int kOutletsFd = 1019;
+inline constexpr int kOutletsFd = 1018;
+inline constexpr int kPlaceholderFd = 1019;  // duplicated for each open file of the share
+
 inline constexpr int kFirstSegmentFd = 1020, kHiddenFdEnd = 1024;
 
 // Signals that the program cannot have.

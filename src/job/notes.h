@@ -25,12 +25,21 @@ struct Miss {
   char path[2 * kMaxName];  // the name, and as much as fits of what follows it
 };
 
+struct LockRange {
+  Ino ino{};
+  uint64_t owner = 0;
+  uint32_t type = 0;  // F_RDLCK, F_WRLCK or F_UNLCK
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
 struct Note {
   enum class Kind : uint8_t {
     wake,  // look at the journal
 
     miss,       // a question
     set_group,  // a question: only the real parent may move `child` to `group`
+    test_lock,  // a question: what stands in the way of `lock`
   };
 
   Kind kind{};
@@ -39,6 +48,7 @@ struct Note {
   uint64_t question = 0;  // unique in the job
   pid_t child = 0;
   pid_t group = 0;
+  LockRange lock;
   Miss miss;
 };
 

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "job/mark.h"
+#include "job/notes.h"
 #include "job/statistics.h"
 
 namespace ahead {
@@ -95,7 +96,12 @@ struct Process {
   int job_status = 0;  // a stop or continue that wait() has not reported
   int unreported_children = 0;
   bool reaps_automatically = false;
-  int raised = 0;  // a signal that it sent to itself
+  // Sets of signals. A rollback may go back to before a handler was set, so what the handler took
+  // is
+  // owed until it has been set again.
+  uint64_t raised = 0;  // by itself or its timers
+  uint64_t handled = 0;
+  uint64_t owed = 0;
   rusage usage{};
   rusage children_usage{};
   Mark life;
@@ -133,10 +139,11 @@ struct Process {
   struct {
     uint64_t question = 0;
     int error = 0;
+    LockRange conflict;
     Bell bell;
   } answer;
   struct {
-    Ino ino{};
+    Key key = 0;
     int error = 0;
   } refusal;  // of the mutation that it was rolled back for
 

@@ -59,9 +59,13 @@ struct Change : Writing {
   bool is_guess;  // its process has a checkpoint to go back to, should the server refuse it
 };
 
-// What a refusal of this mutation is remembered by.
-inline Ino subject_of(const Mutation& mutation) {
-  return mutation.verb <= Verb::rename ? mutation.folder : mutation.ino;
+// What a refusal of this mutation is remembered by. On its way back to the refused call a process
+// may repeat others on the same file, which must not get the error.
+inline Key refusal_key(const Mutation& mutation) {
+  const Key subject = mutation.verb <= Verb::rename ? key_of(mutation.folder, mutation.name)
+                                                    : static_cast<Key>(mutation.ino);
+  return mix(mix(subject, static_cast<uint64_t>(mutation.verb)),
+             mix(mutation.mode, mutation.offset));
 }
 
 // Held output. The patch's bytes, or the path, follow it.

@@ -10,8 +10,9 @@
 #include <variant>
 
 #include "protocol/batch.h"
-#include "protocol/status.h"
 #include "protocol/by_inode.h"
+#include "protocol/messages.h"
+#include "protocol/status.h"
 
 namespace ahead {
 
@@ -83,6 +84,22 @@ struct Supplied {
   AHEAD_FIELDS(id, error)
 };
 
+// F_GETLK, for an owner within the job's stream.
+struct AskLock {
+  uint64_t id = 0;
+  TestLock test;
+
+  AHEAD_FIELDS(id, test)
+};
+
+struct LockReport {
+  uint64_t id = 0;
+  int32_t error = 0;
+  std::optional<Lock> conflict;
+
+  AHEAD_FIELDS(id, error, conflict)
+};
+
 // Asks for a LinkReport, which the daemon also sends whenever `trouble` changes.
 struct AskLink {
   AHEAD_FIELDS()
@@ -107,8 +124,9 @@ struct JobRefused {
 // Every Batch gets one Verdict, in order, across reconnects and failovers. By the time the job has
 // it, the cache shows a passed batch's names, inodes and bytes, and no longer shows the facts that
 // a failed batch was wrong about.
-using ToDaemon = std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm>;
+using ToDaemon =
+    std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm, AskLock>;
 using ToJob = std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused,
-                           ClientStatus, WarmProgress>;
+                           ClientStatus, WarmProgress, LockReport>;
 
 }  // namespace ahead

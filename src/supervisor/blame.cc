@@ -52,7 +52,7 @@ void blame_refusal(const Claim& step, int error, const Namer& namer, Blame& blam
   blame.causes.push_back(
       {file, mutation.verb == Verb::lock ? "was locked" : "was refused: " + reason});
   if (mutation.verb == Verb::lock) blame.stale_facts.push_back(key_of_locks(mutation.ino));
-  step.process->refusal = {subject_of(mutation), error};
+  step.process->refusal = {refusal_key(mutation), error};
 }
 
 }  // namespace

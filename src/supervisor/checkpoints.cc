@@ -48,6 +48,9 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   // Whoever killed the clone meant to kill the process.
   if (pid == kDied) return job().processes.exit(process, SIGKILL);
   job().processes.set_real_pid(process, pid);
+  job().processes.note_group(process);
+  process.owed |= signals & process.handled;
+  signals &= ~process.handled;
   if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);
   for (; signals; signals &= signals - 1) ::kill(pid, std::countr_zero(signals) + 1);
   job().wakeups.poke({pid, pid});

@@ -169,8 +169,8 @@ Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals
   theirs = Fd();
 
   const std::optional<int> status = await_status(ours, signals);
-  temp.remove();
   if (status) return skip_what_was_written(mount), *status;
+  temp.remove();
   int ending = 0;
   ::waitpid(supervisor, &ending, 0);
   if (WIFEXITED(ending)) return ending;  // it has said why

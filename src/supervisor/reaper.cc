@@ -15,7 +15,7 @@ constexpr uint64_t bit_of(int signal) { return uint64_t{1} << (signal - 1); }
 bool is_own_doing(const Process& process, int signal) {
   constexpr uint64_t kFaults = bit_of(SIGSEGV) | bit_of(SIGBUS) | bit_of(SIGFPE) | bit_of(SIGILL) |
                                bit_of(SIGTRAP) | bit_of(SIGSYS);
-  return signal == process.raised || bit_of(signal) & kFaults;
+  return bit_of(signal) & (process.raised | kFaults);
 }
 
 void record(Process& process, int status, const rusage& usage) {
@@ -25,8 +25,10 @@ void record(Process& process, int status, const rusage& usage) {
     to_repeat = WIFSTOPPED(status) ? to_repeat | bit_of(SIGSTOP) : to_repeat & ~bit_of(SIGSTOP);
     return job().processes.stop_or_continue(process, status);
   }
-  if (WIFSIGNALED(status) && !is_own_doing(process, WTERMSIG(status)))
+  if (WIFSIGNALED(status) && !is_own_doing(process, WTERMSIG(status))) {
     to_repeat |= bit_of(WTERMSIG(status));
+    process.handled &= ~bit_of(WTERMSIG(status));
+  }
   process.usage = usage;
   for (Poller& poller : job().pollers) {
     if (poller.process == &process) job().pollers.remove(poller), job().heap.destroy(poller);

@@ -5,6 +5,15 @@
 
 namespace ahead {
 
+namespace {
+
+bool is_stopped(pid_t child) {
+  siginfo_t info{};
+  return ::waitid(P_PID, child, &info, WSTOPPED | WNOWAIT | WNOHANG) == 0 && info.si_pid != 0;
+}
+
+}  // namespace
+
 Result<Fd> create_job_memory() {
   Fd memory(::memfd_create("ahead-job", MFD_CLOEXEC));
   if (!memory || ::ftruncate(memory.get(), kJobBytes) < 0 ||
@@ -21,13 +30,18 @@ JobLock::JobLock() {
   Mutex& lock = job().lock;
   const pid_t me = job().settings.supervisor;
   if (lock.spin_to_acquire(me)) return;
+  pid_t woken = 0;
   while (!lock.acquire(me, 100 * kMillisecond)) {
     const pid_t holder = lock.holder();
+    // Ctrl-Z or SIGSTOP caught it with the lock, so it goes on until it has let go.
+    if (holder != 0 && holder != me && !woken && is_stopped(holder))
+      ::kill(woken = holder, SIGCONT);
     if (holder != 0 && holder != me && is_dead(holder) && lock.holder() == holder) {
       abandon_job("process " + std::to_string(holder) +
                   " was killed while it was changing the job's records");
     }
   }
+  if (woken) ::kill(woken, SIGSTOP);
 }
 
 void await_death(pid_t child) {

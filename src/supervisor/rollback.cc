@@ -112,7 +112,7 @@ class Rollback {
       if (!rewind.checkpoint) continue;
       if (rewind.kills()) {
         discard_handoff(*process);
-        process->raised = 0;
+
         process->asleep = process->call_failed = false;
         process->waiting_for = nullptr;
         checkpoints_.resume(*rewind.checkpoint,

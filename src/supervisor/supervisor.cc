@@ -23,6 +23,26 @@ Time lazy_gap(Time round_trip) {
   return std::clamp(round_trip / 3, 5 * kMillisecond, 20 * kMillisecond);
 }
 
+// Not before the last background process has ended.
+void remove_temp_folder() { ::rmdir(job().settings.temp_folder.c_str()); }
+
+AskLock to_ask_lock(const Note& note) {
+  const LockRange& lock = note.lock;
+  return {note.question,
+          {lock.ino,
+           {.owner = lock.owner,
+            .exclusive = lock.type == F_WRLCK,
+            .offset = lock.offset,
+            .length = lock.length}}};
+}
+
+LockRange to_range(const std::optional<Lock>& lock) {
+  if (!lock) return {.type = F_UNLCK};
+  return {.type = static_cast<uint32_t>(lock->exclusive ? F_WRLCK : F_RDLCK),
+          .offset = lock->offset,
+          .length = lock->length};
+}
+
 Want to_want(const Note& note) {
   const Miss& miss = note.miss;
   const std::string_view path(miss.path, miss.path_length);
@@ -88,7 +108,7 @@ void Supervisor::run() {
       });
     }
     if (status_ != kRunning && !std::exchange(asked_for_totals_, true)) send(AskLink{});
-    if (ended_ && !front_) ::_exit(0);
+    if (ended_ && !front_) remove_temp_folder(), ::_exit(0);
   }
 }
 
@@ -180,6 +200,9 @@ void Supervisor::hear_daemon() {
   } else if (const auto* supplied = std::get_if<Supplied>(&*message)) {
     if (const auto asker = askers_.extract(supplied->id))
       answer(asker.mapped(), supplied->id, supplied->error);
+  } else if (const auto* report = std::get_if<LockReport>(&*message)) {
+    if (const auto asker = askers_.extract(report->id))
+      answer(asker.mapped(), report->id, report->error, to_range(report->conflict));
   } else if (const auto* range = std::get_if<InoRange>(&*message)) {
     const JobLock lock;
     job().inos.spare = {range->first, range->first + range->count};
@@ -198,6 +221,9 @@ void Supervisor::hear_notes() {
     if (note.kind == Note::Kind::miss) {
       askers_[note.question] = note.asker;
       send(to_want(note));
+    } else if (note.kind == Note::Kind::test_lock) {
+      askers_[note.question] = note.asker;
+      send(to_ask_lock(note));
     } else if (note.kind == Note::Kind::set_group) {
       answer(note.asker, note.question, set_group(note));
     }
@@ -228,18 +254,24 @@ int Supervisor::set_group(const Note& note) {
   Process* child = job().processes.find(note.child);
   if (!child || !child->parent || child->parent->pid != note.asker) return ESRCH;
   if (!child->real_pid) return 0;
+  // We cannot reach into a session that the job has made. Shells have the child move itself too.
+  if (::getsid(child->real_pid) != ::getsid(0)) return 0;
   if (::setpgid(child->real_pid, note.group) < 0) return errno;
+  for (Checkpoint* kept = child->checkpoint; kept; kept = kept->earlier) {
+    if (kept->pid > 0) ::setpgid(kept->pid, note.group ?: child->real_pid);
+  }
   job().processes.note_group(*child);
   return 0;
 }
 
-void Supervisor::answer(pid_t asker, uint64_t question, int error) {
+void Supervisor::answer(pid_t asker, uint64_t question, int error, const LockRange& conflict) {
   const JobLock lock;
   Process* process = job().processes.find(asker);
   // A process that has been rolled back may have asked something newer.
   if (!process || process->answer.question > question) return;
   process->answer.question = question;
   process->answer.error = error;
+  process->answer.conflict = conflict;
   process->answer.bell.ring();
 }
 

@@ -27,7 +27,7 @@ class Supervisor {
   void hear_notes();
   void hear_front();
   void receive_outlets();
-  void answer(pid_t asker, uint64_t question, int error);
+  void answer(pid_t asker, uint64_t question, int error, const LockRange& conflict = {});
   int set_group(const Note& note);
   void send(ToDaemon message);
 

@@ -139,11 +139,13 @@ long sys_fcntl(int fd, int command, long argument) {
       return get_status_flags(fd);
     case F_SETFL:
       return set_status_flags(fd, static_cast<int>(argument));
+    case F_GETLK:
+    case F_OFD_GETLK:
     case F_SETLK:
     case F_SETLKW:
     case F_OFD_SETLK:
     case F_OFD_SETLKW:
-      return lock_range(fd, command, reinterpret_cast<const struct flock*>(argument));
+      return lock_range(fd, command, reinterpret_cast<struct flock*>(argument));
     default:
       return pass(call, "f", "fcntl");
   }

@@ -45,6 +45,20 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   }
 }
 
+long test(const Descriptor& file, const Mutation& lock, bool by_process, struct flock& range) {
+  AHEAD_PASS(settle_files("testing a lock"));
+  const Description* owner = by_process ? find_process_locks(file.ino) : file.shared;
+  const LockRange wanted{file.ino, owner ? owner->opened_at : 0, lock.mode, lock.offset,
+                         lock.length};
+  AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
+  const LockRange& conflict = process().answer.conflict;
+  if (conflict.type == F_UNLCK) return range.l_type = F_UNLCK, 0;
+  range = {.l_type = static_cast<short>(conflict.type),
+           .l_start = static_cast<off_t>(conflict.offset),
+           .l_len = static_cast<off_t>(conflict.length)};
+  return 0;
+}
+
 long lock_on_disk(const Words& call) {
   program().touches_outside = true;
   return pass(call, "f", "a lock on local disk");
@@ -63,18 +77,20 @@ long sys_flock(int fd, int operation) {
               !(operation & LOCK_NB));
 }
 
-long lock_range(int fd, int command, const struct flock* range) {
-  const bool by_process = command == F_SETLK || command == F_SETLKW;
+long lock_range(int fd, int command, struct flock* range) {
+  const bool by_process = command == F_SETLK || command == F_SETLKW || command == F_GETLK;
+  const bool tests = command == F_GETLK || command == F_OFD_GETLK;
   const Descriptor& file = descriptor(fd);
   if (file.kind != Descriptor::Kind::share) {
     const long result = lock_on_disk(words(SYS_fcntl, fd, command, range));
-    program().holds_local_locks |= by_process && result == 0;
+    program().holds_local_locks |= by_process && !tests && result == 0;
     return result;
   }
   if (!plausible(range)) return -EFAULT;
   const short type = range->l_type;
   if (type != F_RDLCK && type != F_WRLCK && type != F_UNLCK) return -EINVAL;
-  if ((type == F_RDLCK && !file.may_read()) || (type == F_WRLCK && !file.may_write()))
+  if (tests && type == F_UNLCK) return -EINVAL;
+  if (!tests && ((type == F_RDLCK && !file.may_read()) || (type == F_WRLCK && !file.may_write())))
     return -EBADF;
   uint64_t from = 0;
   if (range->l_whence == SEEK_CUR) AHEAD_PASS(current_offset(fd, from));
@@ -91,6 +107,7 @@ long lock_range(int fd, int command, const struct flock* range) {
       .mode = static_cast<uint32_t>(type),
       .offset = static_cast<uint64_t>(start),
       .length = static_cast<uint64_t>(range->l_len < 0 ? -range->l_len : range->l_len)};
+  if (tests) return test(file, lock, by_process, *range);
   return take(fd, lock, by_process, command == F_SETLKW || command == F_OFD_SETLKW);
 }
 

@@ -7,6 +7,6 @@
 namespace ahead {
 
 long sys_flock(int fd, int operation);
-long lock_range(int fd, int command, const struct flock* range);
+long lock_range(int fd, int command, struct flock* range);
 
 }  // namespace ahead

@@ -4,6 +4,7 @@
 
 #include "runtime/calls/io.h"
 #include "runtime/calls/pass.h"
+#include "runtime/core/shared_memory.h"
 #include "runtime/files/content.h"
 #include "runtime/loader/patch.h"
 
@@ -14,14 +15,17 @@ using Kind = Descriptor::Kind;
 
 constexpr size_t kPage = 4096;
 
-// Stores to shared memory cannot be trapped, so a process that has any never depends on a guess.
 long map_shared(const Words& call, bool of_file) {
   const long address = pass(call, of_file ? "----f" : "", "shared memory");
-  if (address >= 0) program().unclonable = program().touches_outside = true;
+  AHEAD_PASS(address);
+  program().had_shared_memory = program().touches_outside = true;
+  // shares_memory() does not see this one, which mprotect may yet make writable.
+  program().unclonable |= !(call.arguments[2] & PROT_WRITE);
   return address;
 }
 
 long map_through_mount(const Words& call, Ino ino) {
+  shares_memory();  // now, rather than when it would release this one too
   AHEAD_PASS(step([&]() -> long {
     for (const Hold& hold : process().holds) {
       if (hold.description->mapped == ino) return 0;
@@ -36,11 +40,12 @@ long map_through_mount(const Words& call, Ino ino) {
 }
 
 long read_all(int fd, std::span<char> memory, uint64_t offset) {
-  for (long got = 1; got > 0 && !memory.empty(); memory = memory.subspan(got), offset += got) {
-    got = read_at(fd, memory, offset);
+  size_t done = 0;
+  for (long got = 1; got > 0 && done < memory.size(); done += got) {
+    got = read_at(fd, memory.subspan(done), offset + done);
     AHEAD_PASS(got);
   }
-  return 0;
+  return done > 0 ? back_by_file(memory.first(done)) : 0;
 }
 
 // A private copy of the file as the job sees it now.
@@ -93,6 +98,10 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   return map_copy(address, length, protection, flags, fd, offset);
 }
 
-long give_up_cloning(const Words& call) { return map_shared(call, false); }
+long give_up_cloning(const Words& call) {
+  const long result = pass(call, "", "giving up checkpoints");
+  if (result >= 0) program().unclonable = program().touches_outside = true;
+  return result;
+}
 
 }  // namespace ahead

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "runtime/core/signals.h"
 #include "runtime/files/content.h"
 #include "runtime/files/path.h"
 
@@ -120,7 +121,7 @@ long write_pipe(int fd, std::span<const char> bytes) {
   }
   if (result == -EPIPE) {
     AHEAD_PASS(await_verdict());
-    process().raised = SIGPIPE;
+    process().raised |= bit_of(SIGPIPE);
     sys(SYS_tgkill, program().real_pid, thread().real_tid, SIGPIPE);
   }
   return done > 0 ? static_cast<long>(done) : result;

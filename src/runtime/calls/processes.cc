@@ -67,7 +67,8 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   if (pid != 0) return finish_birth(*child, pid);
   Program& mine = program();
   mine.process = mine.actor = child;
-  mine.holds_local_locks = mine.has_interval_timers = mine.borrows_memory = false;
+  mine.holds_local_locks = mine.has_interval_timers = mine.leads_session = mine.borrows_memory =
+      false;
   mine.children = {};
   forget_other_threads();
   begin_child();
@@ -98,7 +99,7 @@ Thread* lend_thread() {
   copy.threads = copy.ended_threads = {};
   copy.threads.push(*spawn);
   copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
-  copy.holds_local_locks = copy.has_interval_timers = false;
+  copy.holds_local_locks = copy.has_interval_timers = copy.leads_session = false;
   copy.children = {};
   copy.borrows_memory = true;
   return spawn;
@@ -127,7 +128,6 @@ long spawn_child(void* stack) {
 }
 
 long change_group(const Words& call) {
-  AHEAD_PASS(settle("changing the process group"));
   const long result = call_now(call);
   AHEAD_PASS(result);
   const Turn turn;
@@ -191,10 +191,16 @@ long sys_getppid() {
 }
 
 long sys_setpgid(pid_t pid, pid_t group) {
-  if (pid == 0 || pid == process().pid) {
-    return change_group(words(SYS_setpgid, 0, group == process().pid ? 0 : real_group(group)));
+  const bool own = pid == 0 || pid == process().pid;
+  // A new group concerns nobody else yet, and a checkpoint stays behind in the old one.
+  if (own && (group == 0 || group == process().pid)) {
+    AHEAD_PASS(await_verdict());
+    return process().group == process().pid && !program().leads_session
+               ? 0
+               : change_group(words(SYS_setpgid, 0, 0));
   }
   AHEAD_PASS(settle("changing the process group"));
+  if (own) return change_group(words(SYS_setpgid, 0, real_group(group)));
   return ask_supervisor(
       {.kind = Note::Kind::set_group, .child = pid, .group = group == pid ? 0 : real_group(group)},
       "changing the process group");
@@ -207,7 +213,12 @@ long sys_getpgid(pid_t pid) {
   return group < 0 ? group : known_group(static_cast<pid_t>(group));
 }
 
-long sys_setsid() { return change_group(words(SYS_setsid)); }
+long sys_setsid() {
+  AHEAD_PASS(settle("changing the process group"));
+  const long session = change_group(words(SYS_setsid));
+  program().leads_session |= session > 0;
+  return session;
+}
 
 // A job is one user's, on the share and among its own processes.
 long sys_setresuid(uid_t real, uid_t effective, uid_t saved) {

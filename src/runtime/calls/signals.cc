@@ -13,7 +13,7 @@ constexpr uint64_t kStops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) 
 long signal_self(pid_t real_tid, int signal) {
   if (signal < 0 || signal > 64 || (signal && bit_of(signal) & kReservedSignals)) return -EINVAL;
   if (signal && bit_of(signal) & kStops) AHEAD_PASS(settle("stopping"));
-  process().raised = signal;
+  if (signal) process().raised |= bit_of(signal);
   const pid_t me = program().real_pid;
   return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
 }
@@ -77,6 +77,7 @@ long sys_rt_sigsuspend(const uint64_t* mask) { return sys_ppoll(nullptr, 0, null
 long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout) {
   if (!plausible(set)) return -EFAULT;
   const uint64_t wanted = *set & ~kReservedSignals;
+  repay_signals(wanted);
   siginfo_t got;
   const long signal = sleep_in(words(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8));
   AHEAD_PASS(signal);
@@ -117,6 +118,7 @@ long sys_tgkill(pid_t pid, pid_t tid, int signal) {
 
 long sys_set_timer(const Words& call) {
   program().has_interval_timers = true;
+  process().raised |= kTimerSignals;
   return call_now(call);
 }
 

@@ -184,6 +184,19 @@ long sys_read_xattrs(const Words& call) {
   return target.inode.has_xattrs ? pass(call, roles, "extended attributes") : none;
 }
 
+long sys_change_xattr(const Words& call) {
+  const long n = call.number;
+  const bool by_descriptor = n == SYS_fsetxattr || n == SYS_fremovexattr;
+  const bool follows = n == SYS_setxattr || n == SYS_removexattr;
+  const auto* name = reinterpret_cast<const char*>(call.arguments[1]);
+  Target target;
+  AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
+  // Tools that copy a file's mode try an access list first, which the share does not keep.
+  if (target.in_share && plausible(name) && std::string_view(name).starts_with("system."))
+    return -EOPNOTSUPP;
+  return pass(call, by_descriptor ? "f" : follows ? "p" : "l", "extended attributes");
+}
+
 long sys_statfs(const Words& call) {
   Target target;
   AHEAD_PASS(find_first_argument(call, call.number == SYS_fstatfs, 0, target));

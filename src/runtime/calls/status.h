@@ -17,6 +17,8 @@ long sys_chdir(const char* path);
 long sys_fchdir(int fd);
 // The six calls that get or list extended attributes.
 long sys_read_xattrs(const Words& call);
+// The six that set or remove one.
+long sys_change_xattr(const Words& call);
 // statfs and fstatfs.
 long sys_statfs(const Words& call);
 

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 #include <sys/time.h>
 
+#include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
 #include "runtime/core/turn.h"
 
@@ -26,10 +27,17 @@ uint64_t private_memory() {
   return (pages[1] - pages[2]) * 4096;
 }
 
+// The kernel hangs up a terminal when the leader of its session dies.
+bool controls_a_terminal() {
+  return program().leads_session &&
+         OwnedFd(sys(SYS_open, "/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)).get() >= 0;
+}
+
 bool can_be_cloned() {
   const Program& mine = program();
   return !mine.unclonable && !mine.holds_local_locks && !mine.borrows_memory &&
-         mine.calls_outside == 0 && !thread().cautious;
+         mine.calls_outside == 0 && !thread().cautious && !controls_a_terminal() &&
+         !shares_memory();
 }
 
 // Returns only if the supervisor makes this clone the process.
@@ -43,11 +51,16 @@ void park() {
   program().real_pid = process().real_pid;
 }
 
-// A clone inherits no timers.
-class IntervalTimers {
+// What a clone does not inherit: timers, and what is kept in the job's memory.
+class SignalState {
  public:
-  IntervalTimers() { each(SYS_getitimer); }
-  void restore() { each(SYS_setitimer); }
+  SignalState() { each(SYS_getitimer); }
+  void restore() {
+    each(SYS_setitimer);
+    process().raised = raised_;
+    process().reaps_automatically = reaps_automatically_;
+    repay_signals(0);
+  }
 
  private:
   void each(long call) {
@@ -57,15 +70,17 @@ class IntervalTimers {
   }
 
   itimerval timers_[3];
+  const uint64_t raised_ = process().raised;
+  const bool reaps_automatically_ = process().reaps_automatically;
 };
 
 bool clone_into(Checkpoint& checkpoint) {
-  IntervalTimers timers;
+  SignalState signals;
   freeze_other_threads();
   const long pid = sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &checkpoint.pid);
   if (pid == 0) {
     park();
-    timers.restore();
+    signals.restore();
     revive_threads();
   } else {
     thaw_other_threads();

@@ -12,6 +12,7 @@ namespace ahead {
 void begin_child() {
   Program& mine = program();
   sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+  if (sys(SYS_getppid) != job().settings.supervisor) sys(SYS_exit_group, 125);
   mine.real_pid = thread().real_tid = mine.process->real_pid;
   {
     const Turn turn;

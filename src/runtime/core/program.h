@@ -27,6 +27,7 @@ struct Lineage {
   mode_t umask = 0;
   bool holds_local_locks = false;  // a clone would not have them
   bool has_interval_timers = false;
+  bool leads_session = false;
   bool touches_outside = false;  // outsiders can tell when its descriptors close
   uint64_t ignored = 0;          // signals
   SharedFile executable;
@@ -51,10 +52,15 @@ struct Program : Lineage {
   } freezing;
   int calls_outside;    // of other threads, whose results a rollback would lose
   bool borrows_memory;  // a vfork child
-  bool unclonable;      // it has shared memory, or something else that a clone would not get right
+  bool unclonable;      // it has something that a clone would not get right
+  bool had_shared_memory;
   Position temp_horizon;  // its last held write in the job's temporary folder
   uint64_t caught;        // signals that have a handler
-
+  bool catches_endings;
+  struct {
+    Key name;
+    Ino file;
+  } hot_names[8];      // by inode number: where the last few led
   uint64_t local_cwd;  // a hash of its path, or 0 if not worked out
   std::optional<uint32_t> segments[kSegmentFds];
   struct {

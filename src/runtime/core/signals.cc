@@ -26,6 +26,11 @@ constexpr uint64_t kFaults =
 constexpr uint64_t kDumpCore =
     kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
 
+// One thread must not end the process while another has the job's lock.
+constexpr uint64_t kEndings = bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGTERM);
+
+uint64_t caught_by_default() { return kDumpCore | (program().catches_endings ? kEndings : 0); }
+
 bool is_default(const SignalAction& action) { return action.handler == nullptr; }
 bool is_ignored(const SignalAction& action) { return action.handler == reinterpret_cast<void*>(1); }
 
@@ -41,18 +46,31 @@ SignalAction ours(void* handler, unsigned long flags) {
 SignalAction wrapped(int signal, const SignalAction& action) {
   void* entry = reinterpret_cast<void*>(signal_entry);
   if (is_ignored(action)) return action;
-  if (is_default(action)) return bit_of(signal) & kDumpCore ? ours(entry, SA_ONSTACK) : action;
+  if (is_default(action))
+    return bit_of(signal) & caught_by_default() ? ours(entry, SA_ONSTACK) : action;
   return {entry, (action.flags | SA_SIGINFO) & ~SA_RESETHAND, action.restorer, kAllSignals};
 }
 
 bool from_outside(int signal, const siginfo_t& info) {
   if (signal == SIGCHLD || (bit_of(signal) & kFaults && info.si_code > 0)) return false;
+  // A rollback sets the timers back, and they ring again.
+  if (bit_of(signal) & kTimerSignals && info.si_code == SI_KERNEL) return false;
   return info.si_code > 0 || info.si_code == SI_TIMER || info.si_pid != program().real_pid;
 }
 
-void dump_core(int signal) {
-  completely([] { return settle("a crash"); });
-  completely([] { return enter_real_cwd(); });
+// Needs the job's lock.
+void note_taken(uint64_t signals) {
+  process().handled |= signals;
+  if (process().checkpoint) process().checkpoint->signals_taken |= signals;
+}
+
+// The signal comes again as we leave. The Program's lock is kept, so no other thread is inside
+// then.
+void die_of(int signal) {
+  if (bit_of(signal) & kDumpCore) {
+    completely([] { return settle("a crash"); });
+    completely([] { return enter_real_cwd(); });
+  }
   const SignalAction none{};
   install_action(signal, &none);
   sys(SYS_tgkill, program().real_pid, thread().real_tid, signal);
@@ -78,9 +96,8 @@ extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame*
   Thread& me = thread();
   enter_runtime(*frame);
   const SignalAction action = program().actions[signal];
-  if (is_default(action) && bit_of(signal) & kDumpCore) {
-    dump_core(signal);
-  } else if (is_default(action)) {  // another thread has just changed it
+  if (is_default(action) && bit_of(signal) & caught_by_default()) return die_of(signal), nullptr;
+  if (is_default(action)) {  // another thread has just changed it
     sys(SYS_tgkill, program().real_pid, me.real_tid, signal);
   }
   if (is_default(action) || is_ignored(action)) return leave_runtime(), nullptr;
@@ -129,7 +146,7 @@ void receive_signal(int signal, siginfo_t& info) {
     });
   } else if (from_outside(signal, info)) {
     const Turn turn;
-    if (process().checkpoint) process().checkpoint->signals_taken |= bit_of(signal);
+    note_taken(bit_of(signal));
     const bool sent = info.si_code <= 0 && info.si_code != SI_TIMER;
     if (const Process* sender = sent ? job().processes.find_real(info.si_pid) : nullptr) {
       info.si_pid = sender->pid;
@@ -188,7 +205,30 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
     }
   }
   if (old) *old = before;
+  if (action) repay_signals(0);
   return 0;
+}
+
+void catch_endings() {
+  Program& mine = program();
+  mine.catches_endings = true;
+  for (uint64_t left = kEndings & ~mine.ignored; left; left &= left - 1) {
+    const int signal = __builtin_ctzl(left) + 1;
+    const SignalAction real = wrapped(signal, mine.actions[signal]);
+    install_action(signal, &real);
+    mine.caught |= bit_of(signal);
+  }
+}
+
+void repay_signals(uint64_t awaited) {
+  for (uint64_t left = process().owed; left; left &= left - 1) {
+    const int signal = __builtin_ctzl(left) + 1;
+    if (is_default(program().actions[signal]) && !(awaited & bit_of(signal))) continue;
+    const Turn turn;
+    process().owed &= ~bit_of(signal);
+    note_taken(bit_of(signal));
+    sys(SYS_kill, program().real_pid, signal);
+  }
 }
 
 // The trap's frame may be at the top of the alternate stack, where the kernel, seeing us on another

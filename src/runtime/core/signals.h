@@ -14,6 +14,8 @@ inline constexpr uint64_t kAllSignals = ~uint64_t{0};
 inline constexpr uint64_t kReservedSignals =
     bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
 
+inline constexpr uint64_t kTimerSignals = bit_of(SIGALRM) | bit_of(SIGVTALRM) | bit_of(SIGPROF);
+
 // The mask that a thread really has when the program asks for `wanted`.
 constexpr uint64_t real_mask(uint64_t wanted) {
   return (wanted & ~kReservedSignals) | bit_of(kPokeSignal);
@@ -26,6 +28,11 @@ void learn_ignored_signals();
 void take_over_signals();
 void catch_reserved(int signal, void* handler);
 long set_action(int signal, const SignalAction* action, SignalAction* old);
+
+// Before the second thread starts.
+void catch_endings();
+// Delivers those of Process::owed that the program has a handler for again, or waits for.
+void repay_signals(uint64_t awaited);
 
 // Before any signal is unblocked inside the runtime.
 void prepare_for_nested_signals();

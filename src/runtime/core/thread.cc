@@ -32,6 +32,13 @@ Thread& lay_out(char* stack, char* scratch) {
   return *made;
 }
 
+// The kernel wakes whoever joins a thread only at the very end of it.
+bool is_gone(Thread& ended) {
+  if (ended.real_tid && sys(SYS_tgkill, program().real_pid, ended.real_tid, 0) == -ESRCH)
+    ended.real_tid = 0;
+  return ended.real_tid == 0;
+}
+
 void save_kernel_state(Thread& me) {
   sys(SYS_arch_prctl, ARCH_GET_FS, &me.frozen.tls);
   sys(SYS_get_robust_list, 0, &me.frozen.robust_list, &me.frozen.robust_list_bytes);
@@ -83,7 +90,7 @@ void begin_first_thread(Program& program) {
 Thread* make_thread() {
   Program& mine = program();
   for (Thread& ended : mine.ended_threads) {
-    if (sys(SYS_tgkill, mine.process->real_pid, ended.real_tid, 0) != -ESRCH) continue;
+    if (!is_gone(ended)) continue;
     mine.ended_threads.remove(ended);
     return &ended;
   }
@@ -112,6 +119,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
                   long tls) {
   if (flags & CLONE_THREAD && !program().is_threaded()) {
     catch_reserved(kFreezeSignal, reinterpret_cast<void*>(on_freeze));
+    catch_endings();
   }
   child.inside = child.interrupted = child.masked = false;
   child.alternate_stack = frame.alternate_stack.ss_sp;
@@ -124,6 +132,13 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
 }
 
 void end_this_thread() {
+  // The first thread lingers until the process ends, so nobody could tell when it has been joined.
+  if (Thread& me = thread(); me.real_tid == program().real_pid && me.clear_tid) {
+    sys(SYS_set_tid_address, 0);
+    *me.clear_tid = 0;
+    sys(SYS_futex, me.clear_tid, FUTEX_WAKE, 1);
+  }
+
   program().threads.remove(thread());
   program().ended_threads.push(thread());
 }
@@ -148,6 +163,9 @@ void forget_other_threads() {
 void freeze_other_threads() {
   Program& mine = program();
   save_kernel_state(thread());
+  for (Thread& ended : mine.ended_threads) {
+    while (ended.real_tid != mine.real_pid && !is_gone(ended)) sys(SYS_sched_yield);
+  }
   for (const Thread& other : mine.threads) {
     if (&other == &thread()) continue;
     mine.freezing.awaited++;

@@ -27,8 +27,7 @@ long with_segment(uint32_t segment, auto use) {
     const OwnedFd opened(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
     AHEAD_PASS(opened.get());
     kept.reset();
-    if (sys(SYS_dup3, opened.get(), kFirstSegmentFd + slot, O_CLOEXEC) < 0)
-      return use(opened.get());
+    if (sys(SYS_dup3, opened.get(), kFirstSegmentFd + slot, 0) < 0) return use(opened.get());
     kept = segment;
   }
   return use(kFirstSegmentFd + slot);
@@ -90,7 +89,10 @@ class Mapper {
  public:
   long add(const ChunkPlace& place, uint64_t offset, std::span<char> memory) {
     if (place.length <= offset) return 0;
-    if (place.offset % kPage != 0) return read_chunk(place, offset, memory);
+    if (place.offset % kPage != 0) {
+      AHEAD_PASS(read_chunk(place, offset, memory));
+      return back_by_file(memory);
+    }
     const uint64_t stored = std::min<uint64_t>(memory.size(), place.length - offset);
     if (place.segment != segment_ || place.offset + offset != offset_ + length_ ||
         memory.data() != memory_ + length_) {
@@ -185,7 +187,7 @@ long read_symlink(const Inode& link, Path& target) {
 
 long map_share(Ino ino, std::optional<Version>& vouched, std::span<char> memory, uint64_t offset) {
   std::optional<Hash> started_with;
-  return with_content(ino, vouched, memory, offset, [&](const Tree& tree) -> long {
+  const long copied = with_content(ino, vouched, memory, offset, [&](const Tree& tree) -> long {
     // Part of another version is in place, so the memory is no longer fresh.
     if (std::exchange(started_with, tree.root).value_or(tree.root) != tree.root) return kRestart;
     Mapper mapper;
@@ -200,6 +202,16 @@ long map_share(Ino ino, std::optional<Version>& vouched, std::span<char> memory,
                         .offset = offset,
                         .length = memory.size()});
   });
+  return copied > 0 ? back_by_file(memory.first(copied)) : copied;
+}
+
+long back_by_file(std::span<char> memory) {
+  const OwnedFd file(sys(SYS_memfd_create, "ahead-copy", MFD_CLOEXEC));
+  AHEAD_PASS(file.get());
+  if (sys(SYS_write, file.get(), memory.data(), memory.size()) != static_cast<long>(memory.size()))
+    return -ENOMEM;
+  return std::min(0L, sys(SYS_mmap, memory.data(), memory.size(), PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_FIXED, file.get(), 0));
 }
 
 void touch_pages(std::span<const char> bytes) {

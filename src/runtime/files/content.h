@@ -12,6 +12,9 @@ long read_symlink(const Inode& link, Path& target);
 // Fills fresh, writable memory with a private copy of the file, mapping the cache where it can.
 long map_share(Ino ino, std::optional<Version>& vouched, std::span<char> memory, uint64_t offset);
 
+// Makes a copy in anonymous memory outlast MADV_DONTNEED, as a mapped file does.
+long back_by_file(std::span<char> memory);
+
 // Faults in memory that will be read or written under the job's lock.
 void touch_pages(std::span<const char> bytes);
 

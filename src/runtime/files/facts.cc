@@ -31,6 +31,17 @@ bool guess_quickly(const Guess& guess, Key key, Position after) {
   return me.keep_or_retract_guess();
 }
 
+auto& hot_name_slot(Ino file) {
+  return program().hot_names[static_cast<uint64_t>(file) % std::size(program().hot_names)];
+}
+
+// A file that keeps being replaced is a new inode each time, whose own facts never get hot. They
+// would fail just as often, since its removal changes them.
+bool is_behind_hot_name(Ino file) {
+  const auto& slot = hot_name_slot(file);
+  return slot.file == file && job().hot.has(slot.name);
+}
+
 long need_inode(Ino ino) { return need_cached({.kind = Miss::Kind::inode, .ino = ino}); }
 
 // A change to one aspect does not tie those who rely on another to its maker.
@@ -112,7 +123,7 @@ long peek(Ino ino, Inode& inode) {
 
 long know(Ino ino, Aspect aspect, Inode& inode) {
   const Key key = key_of(ino, aspect);
-  const bool hot = job().hot.has(key);
+  const bool hot = job().hot.has(key) || is_behind_hot_name(ino);
   if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
   const Position after = job().journal.published();
   if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) {
@@ -130,6 +141,7 @@ long know_name(Ino folder, std::string_view name, std::string_view path, Ino& fo
   if (!overlay_might_have(folder, name, key)) {
     if (const std::optional<Ino> cached = cached_name(folder, name)) {
       found = *cached;
+      if (hot) hot_name_slot(found) = {key, found};
       const Guess guess{Aspect::name, folder, name, static_cast<uint64_t>(found)};
       if (hot || guess_quickly(guess, key, after)) return 0;
     }

@@ -20,7 +20,11 @@ uint64_t room_in(int fd, const struct stat& status) {
     socklen_t length = sizeof peer;
     return sys(SYS_getpeername, fd, &peer, &length) == 0 ? 4 * kKiB : 0;
   }
-  return S_ISFIFO(status.st_mode) || S_ISCHR(status.st_mode) ? 4 * kKiB : 0;
+  // Other devices, such as /dev/ptmx, are one inode for many streams.
+  constexpr dev_t kPseudoTerminals = 136;
+  const bool is_terminal =
+      S_ISCHR(status.st_mode) && (status.st_rdev >> 8 & 0xfff) == kPseudoTerminals;
+  return S_ISFIFO(status.st_mode) || is_terminal ? 4 * kKiB : 0;
 }
 
 }  // namespace

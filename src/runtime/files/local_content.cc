@@ -91,6 +91,8 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
 long write_local(int fd, Descriptor& file, std::span<const char> bytes,
                  std::optional<uint64_t> offset) {
   AHEAD_PASS(await_verdict());
+  // It may have the file mapped, where a held write would not show.
+  if (program().had_shared_memory && must_hold(file)) AHEAD_PASS(settle_files("shared memory"));
   if (!must_hold(file)) return write_now(fd, file, bytes, offset);
   const bool appends = file.flags() & O_APPEND;
   Description* through = offset ? nullptr : file.shared;

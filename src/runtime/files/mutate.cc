@@ -61,7 +61,7 @@ long await_local_copies(const Mutation& mutation, const Plan& plan) {
 // The server's reason for the rollback that brought us back here.
 long take_refusal(const Mutation& mutation) {
   auto& refusal = actor().refusal;
-  if (refusal.error == 0 || refusal.ino != subject_of(mutation)) return 0;
+  if (refusal.error == 0 || refusal.key != refusal_key(mutation)) return 0;
   return -std::exchange(refusal.error, 0);
 }
 

@@ -5,6 +5,7 @@
 #include "job/handoff.h"
 #include "runtime/calls/io.h"
 #include "runtime/calls/open.h"
+#include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
 #include "runtime/files/local.h"
 #include "runtime/loader/elf.h"
@@ -173,10 +174,7 @@ bool receive_handoff(Launch& launch) {
     const Turn turn;
     discard_handoff(me);
     job().processes.wean(me);
-    for (const Hold& hold : me.holds) {
-      if (hold.description->role == Description::Role::shared_mapping)
-        hold.description->release(me, me);
-    }
+    release_mappings();
   }
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     if (mine.descriptors[fd].cloexec) forget(fd);

@@ -75,7 +75,7 @@ constexpr Rule kRules[] = {
     UNTRAPPED(msync), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), UNTRAPPED(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), UNTRAPPED(pkey_mprotect),
-    OWN(undoable, mmap), BY(waits, madvise, give_up_cloning), BY(waits, shmat, give_up_cloning),
+    OWN(undoable, mmap), BY(harmless, madvise, ignore_advice), BY(waits, shmat, give_up_cloning),
     OWN(undoable, memfd_create), REFUSED(userfaultfd),
 
     // Reading and writing.
@@ -120,8 +120,10 @@ constexpr Rule kRules[] = {
     OWN(undoable, fchmodat), OWN(undoable, fchmodat2), OWN(undoable, chown), OWN(undoable, lchown),
     OWN(undoable, fchown), OWN(undoable, fchownat), OWN(undoable, utime), OWN(undoable, utimes),
     OWN(undoable, futimesat), OWN(undoable, utimensat), OWN(harmless, umask),
-    WAITS(setxattr, "p"), WAITS(lsetxattr, "l"), WAITS(fsetxattr, "f"), WAITS(removexattr, "p"),
-    WAITS(lremovexattr, "l"), WAITS(fremovexattr, "f"),
+    BY(waits, setxattr, sys_change_xattr), BY(waits, lsetxattr, sys_change_xattr),
+    BY(waits, fsetxattr, sys_change_xattr), BY(waits, removexattr, sys_change_xattr),
+    BY(waits, lremovexattr, sys_change_xattr), BY(waits, fremovexattr, sys_change_xattr),
+   
     REFUSED(setxattrat), REFUSED(removexattrat), REFUSED(file_setattr),
 
     // Sockets.
