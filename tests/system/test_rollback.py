@@ -1,0 +1,187 @@
+"""A wrong guess undoes what depends on it, and nothing else, and nothing of it gets out."""
+import os
+import select
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import eventually, local
+from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, processes
+
+PROGRAMS = Path(__file__).with_name("programs")
+PYTHON = "/usr/bin/python3 -BIS"
+
+
+@pytest.mark.parametrize("way", """pipe fifo socket_pair event closing shared_name temporary_name shared_file temporary_file
+                                   offset exit_status signals mapping lock thread""".split())
+def test_one_bit_is_undone_at_every_hop(lab, way):
+    job = Stale(lab, f"exec {PYTHON} {PROGRAMS}/relay.py {way}").heal()
+    assert job.output == "1\n"
+
+
+@pytest.mark.parametrize("mishap", ["kill -SEGV $BASHPID", "kill -KILL $BASHPID", "exit 3", "while :; do :; done",
+                                    f"exec {PYTHON} -c 'import ctypes; ctypes.string_at(0)'"],
+                         ids=["raises", "kills itself", "exits", "spins", "crashes"])
+def test_a_process_that_a_stale_value_ruined_comes_back(lab, mishap):
+    job = Stale(lab, f"cd {lab.scratch}; ulimit -c unlimited; {PAUSE}; (read v <$OLDPWD/header; [ $v = {NEW} ] || {mishap}; echo $v)",
+                spinning=int("while" in mishap)).heal()
+    assert (job.output, job.errors) == (f"{NEW}\n", "")
+    assert not list(lab.scratch.glob("core*"))
+
+
+def test_nothing_leaks(lab):
+    tcp, udp = socket.create_server(("127.0.0.1", 0)), socket.socket(type=socket.SOCK_DGRAM)
+    udp.bind(("127.0.0.1", 0))
+    unix = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    unix.bind(str(lab.scratch / "socket"))
+    master, terminal = os.openpty()
+    os.mkfifo(lab.scratch / "fifo")
+    fifo = os.open(lab.scratch / "fifo", os.O_RDWR)
+    outside = lab.scratch / "outside"
+    outside.mkdir()
+    for name in "existing", "doomed", OLD + ".gone", NEW + ".gone":
+        (outside / name).touch()
+    victims = {value: subprocess.Popen(["sleep", "200"]) for value in (OLD, NEW)}
+    unique = os.getpid()
+    ways = {
+        "tcp": "echo $v >&3", "udp": f"echo $v >/dev/udp/127.0.0.1/{udp.getsockname()[1]}",
+        "terminal": "echo $v >&4", "fifo": "echo $v >&5", "stdout": "echo $v",
+        "share": "echo $v >>log; echo $v >$v",
+        "files": f"cd {outside}; echo $v >>existing; echo $v >$v; rm $v.gone; mkdir $v.folder",
+        "rename": f"mv {outside}/doomed {outside}/$v.moved", "link": f"ln -s nowhere {outside}/$v.link",
+        "shm": f"echo $v >/dev/shm/{unique}$v", "signal": f"[ $v = {OLD} ] && kill {victims[OLD].pid} || kill {victims[NEW].pid}",
+        "ipc": f"perl -e 'msgget {unique * 2} + ($ARGV[0] eq \"{NEW}\"), 01600' $v",
+        "passed": f"""{PYTHON} -c 'import socket, os; s = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM); s.connect("{unix.getsockname()}")
+socket.send_fds(s, [b"file"], [os.open("header", os.O_RDONLY)])'""",
+        "sendfile": f"""{PYTHON} -c 'import os; os.sendfile(5, os.open("header", os.O_RDONLY), 0, 99)'""",
+        "splice": f"""cat header | {PYTHON} -c 'import os; os.splice(0, 5, 99)'""",
+    }
+    stale = Stale(lab, f"""exec 3>/dev/tcp/127.0.0.1/{tcp.getsockname()[1]} 4>{os.ttyname(terminal)} 5>{lab.scratch}/fifo; {PAUSE}
+                           {"".join(f"(read v <header; {way}) & " for way in ways.values())} wait""")
+    peer = tcp.accept()[0]
+    names, queues = sorted(os.listdir(outside)), Path("/proc/sysvipc/msg")
+
+    def keys():
+        return {int(line.split()[0]) - unique * 2 for line in queues.read_text().splitlines()[1:]} & {0, 1}
+
+    try:
+        assert select.select([peer, udp, unix, master, fifo, stale.job.process.stdout], [], [], 0)[0] == []
+        assert names == sorted(["existing", "doomed", OLD + ".gone", NEW + ".gone"]) and not (outside / "existing").read_text()
+        assert not list(Path("/dev/shm").glob(f"{unique}*")) and not keys()
+        assert stale.centre.plain("ls; cat log").output == "calm\nheader\nlog\n"
+        job = stale.heal()
+        line = f"{NEW}\n".encode()
+        assert (job.output.encode(), peer.recv(99), udp.recv(99), os.read(fifo, 99)) == (line, line, line, line * 3)
+        assert os.read(master, 99).strip() == line.strip() == os.read(socket.recv_fds(unix, 9, 1)[1][0], 99).strip()
+        assert set(os.listdir(outside)) == {"existing", OLD + ".gone", NEW, NEW + ".folder", NEW + ".moved", NEW + ".link"}
+        assert (outside / "existing").read_bytes() == line
+        assert keys() == {1} and victims[NEW].wait() and victims[OLD].poll() is None
+        assert stale.office.plain(f"ls; cat log {NEW}").output == f"calm\n{NEW}\nheader\nlog\n{NEW}\n{NEW}\n"
+    finally:
+        local(f"ipcrm -Q {unique * 2}; ipcrm -Q {unique * 2 + 1}; rm /dev/shm/{unique}*-value", status=None)
+        for victim in victims.values():
+            victim.kill()
+
+
+def test_a_wrong_guess_reaches_neither_the_mount_nor_another_job_nor_the_server(lab):
+    stale = Stale(lab, f"{PAUSE}; rev header >>log")
+    office = stale.office.mount
+    plain = subprocess.Popen(["cat", office / "log"], stdout=subprocess.PIPE, text=True)
+    other = subprocess.Popen(["sh", "-c", f"cd {office}; exec {stale.job.process.args[0]} run cat log"], stdout=subprocess.PIPE, text=True)
+    stale.heal()
+    assert {plain.communicate()[0], other.communicate()[0]} <= {"", NEW[::-1] + "\n"}
+    assert stale.centre.plain("cat log").output == NEW[::-1] + "\n"
+    assert lab.on_server_disk(NEW[::-1]) and not lab.on_server_disk(OLD[::-1])
+
+
+def test_bystanders_keep_running_and_keep_their_writes(lab):
+    """$SRANDOM differs each time that a process runs, and only /proc shows it before it is confirmed."""
+    stale = Stale(lab, f"""exec 3>>{lab.scratch}/log; {PAUSE}
+        for name in calm header calm; do
+          (read v <$name; echo $v >>log; echo $v >&3; echo $v >made$BASHPID; exec -a "$v $SRANDOM" /usr/bin/tail -f /dev/null) &
+        done >/dev/null; read; kill $(jobs -p); wait""")
+
+    def calm():
+        return {(pid, line) for pid in processes(stale.job) if (line := Path(f"/proc/{pid}/cmdline").read_text()).startswith("calm")}
+
+    before = calm()
+    stale.office.link("--heal")
+    eventually(lambda: NEW in (lab.scratch / "log").read_text())
+    await_rest(stale.job)
+    assert before and calm() <= before and len({line for _, line in calm()}) == 2
+    stale.go_on()
+    assert stale.heal().stats["processes_rolled_back"] == 1
+    for files in "log", "made*", lab.scratch / "log":
+        assert stale.centre.plain(f"sort {files}").output == f"calm\ncalm\n{NEW}\n"
+
+
+def test_an_effect_between_a_right_guess_and_a_wrong_one_stands(lab):
+    job = Stale(lab, f"""{PAUSE}
+        (read v <calm; n=$SRANDOM; echo $n; until [ -e seen ]; do :; done; read v <header; echo $n $v >mine) |
+          (read n; echo $n >seen)
+        cat seen mine""").heal()
+    seen, mine, value = job.output.split()
+    assert (seen, value) == (mine, NEW)
+    assert job.stats["processes_rolled_back"] <= 3  # the reader, the shell that waited for it, and cat
+
+
+def test_consumed_input_is_delivered_again_once(lab):
+    stale = Stale(lab, f"""{PAUSE}; seq 3 | (read one; read v <header; read two; echo $one $v $two; cat)
+                           read v <header; read typed; echo $v $typed; cat""")
+    stale.go_on(text="first\nsecond\n")
+    assert stale.heal().output == f"1 {NEW} 2\n3\n{NEW} first\nsecond\n"
+
+
+def test_a_signal_is_delivered_again_once_its_handler_is_back(lab):
+    stale = Stale(lab, f"""{PAUSE}; read v <header; trap 'echo $v; exit' USR1; while :; do sleep 100 >/dev/null & wait; done""")
+    stale.job.process.send_signal(signal.SIGUSR1)
+    await_rest(stale.job)
+    assert stale.heal().output == f"{NEW}\n"
+    for pid in processes(stale.job):
+        os.kill(pid, signal.SIGKILL)
+
+
+def test_a_timer_that_a_stale_value_set_does_not_ring(lab):
+    script = f"""{PAUSE}; perl -e '$_ = <>; if (/stale/) {{ alarm 1; sleep }} print' header"""
+    stale = Stale(lab, script)
+    running = len(processes(stale.job))
+    eventually(lambda: len(processes(stale.job)) < running)
+    assert stale.heal().output == f"{NEW}\n"
+
+
+def test_only_the_readers_of_a_header_restart(lab):
+    stale = Stale(lab, f"""{PAUSE}; exec perl -e '
+        for $n (1 .. 500) {{ fork or open(F, $n % 10 ? "calm" : "header"), print(<F>), exit }} 1 while wait > 0'""")
+    job = stale.heal()
+    assert sorted(job.output.split()) == ["calm"] * 450 + [NEW] * 50
+    assert job.stats["processes_rolled_back"] == 51  # with their parent
+
+
+def test_a_move_to_local_disk_never_loses_both_copies(lab):
+    client = lab.client("client", rtt="20ms")
+    client.plain("for n in $(seq 30); do echo $n >file$n; done")
+    job = client.start(f"ls >/dev/null; mv file* {lab.scratch}")
+    eventually(lambda: list(lab.scratch.glob("file*")))
+    job.kill()
+    job.finish(None)
+    eventually(lambda: not processes(job))
+    kept = client.plain(f"cat file* {lab.scratch}/file* || :").output.split()
+    assert set(kept) == {str(n) for n in range(1, 31)}
+
+
+def test_a_local_copy_that_cannot_be_written_keeps_the_original(lab):
+    stale = Stale(lab, f"""mkdir {lab.scratch}/there; {PAUSE}; read v <calm; echo $v >{lab.scratch}/there/copy; rm calm""", change=":")
+    (lab.scratch / "there").rmdir()
+    stale.office.link("--heal")
+    assert "cannot create" in stale.job.finish(125).errors
+    assert stale.centre.plain("cat calm").output == "calm\n"
+
+
+def test_a_header_that_never_stops_changing_does_not_starve_a_build(lab):
+    office, centre = lab.client("office", rtt="100ms"), lab.client("centre")
+    centre.plain("echo '#define N 0' >n.h; echo '#include \"n.h\"\nint n = N;' >n.c")
+    centre.start_plain("for ((n = 0;; n++)); do echo \"#define N $n\" >new; mv new n.h; sleep 0.05; done")
+    job = office.run("for n in 1 2 3 4; do cc -c n.c -o $n.o; done; ls *.o | wc -l", timeout=60)
+    assert job.output == "4\n" and job.stats["wrong_guesses"] > 0

@@ -1,0 +1,68 @@
+"""Makes a job guess wrong, and watches it from outside, without relying on the clock."""
+import subprocess
+import time
+from pathlib import Path
+
+from .job import eventually
+
+OLD, NEW = "stale-value", "fresh-value"
+PAUSE = "echo ready; read"
+
+
+def processes(job):
+    """The state letter of each real process in the job's session, checkpoints too."""
+    states = {}
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        try:
+            fields = path.read_text().rpartition(")")[2].split()
+        except OSError:
+            continue
+        if int(fields[3]) == job.process.pid and fields[0] != "Z":
+            states[int(path.parent.name)] = fields[0]
+    return states
+
+
+def supervisor_of(job):
+    children = Path(f"/proc/{job.process.pid}/task/{job.process.pid}/children")
+    return int(eventually(children.read_text))
+
+
+def await_rest(job, spinning=0):
+    """Returns once the job has gone as far as it can: the same processes, asleep, at several looks."""
+    looks = []
+
+    def at_rest():
+        looks.append(processes(job))
+        time.sleep(0.01)
+        return looks[-4:] == [looks[-1]] * 4 and sum(state != "S" for state in looks[-1].values()) == spinning
+
+    eventually(at_rest)
+
+
+class Stale:
+    """A client that has not heard that `header` now holds NEW, and a job on it that believes OLD.
+
+    The script runs up to PAUSE while all is well. Then the link is cut, and it goes on as far as it can."""
+
+    def __init__(self, lab, script, *flags, change=f"echo {NEW} >header", spinning=0, **options):
+        self.office, self.centre = lab.client("office"), lab.client("centre")
+        self.office.plain(f"echo {OLD} >header; echo calm >calm; : >log")
+        self.office.run("ls -lR; cat header calm")
+        self.job = self.office.start(script, *flags, stdin=subprocess.PIPE, **options)
+        assert self.job.read_line() == "ready\n", self.job.errors
+        self.office.link("--cut")
+        self.centre.plain(change)
+        self.go_on(spinning)
+
+    def go_on(self, spinning=0, text="\n"):
+        """Gives the job a line of input."""
+        self.job.process.stdin.write(text)
+        self.job.process.stdin.flush()
+        await_rest(self.job, spinning)
+
+    def heal(self, status=0):
+        self.office.link("--heal")
+        self.job.finish(status, timeout=60)
+        waited = "a process that cannot be checkpointed" in self.job.stats["waits"]
+        assert self.job.stats["wrong_guesses"] > 0 or waited, "the job never relied on the stale value"
+        return self.job
