@@ -71,6 +71,7 @@ inline constexpr size_t kMaxWatches = 100'000;    // of one client
 inline constexpr size_t kMaxRanges = 64 * 1024;   // in one FetchContent
 inline constexpr size_t kMaxQueuedChanges = 200'000;
 inline constexpr uint64_t kChangeBytesPerSecond = 64 * kMiB;  // to all clients together
+inline constexpr uint64_t kFolderChangeBytesPerSecond = 6 * kMiB;
 inline constexpr uint64_t kFlushAfterBytes = 64 * kMiB;  // bounds the log that a restart replays
 
 // Connections.

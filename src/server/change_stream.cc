@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 
 // What a message costs the budget, whatever it holds, and for each inode or name in it.
 constexpr uint64_t kMessageCost = 1024, kItemCost = 100;
-constexpr size_t kMostItems = 20'000;  // in one message
+constexpr uint64_t kMostCost = 16 * kMiB;  // of one message to all its watchers
+constexpr size_t kMostItems = 20'000;      // in one message
 
 }  // namespace
 
@@ -21,7 +22,7 @@ ChangeStream::ChangeStream(Store& store, Counters& counters)
 void ChangeStream::publish(Change change) {
   std::lock_guard lock(mutex_);
   inbox_.weight += change.inodes.size();
-  // Dropping all that follows keeps the versions of a folder's changes contiguous within a round.
+  // Dropping all that follows keeps the versions of a folder's changes contiguous.
   inbox_.overflowed = inbox_.weight > kMaxQueuedChanges;
   if (!inbox_.overflowed) inbox_.changes.push_back(std::move(change));
   changed_.notify_one();
@@ -50,7 +51,7 @@ void ChangeStream::run() {
     Inbox inbox;
     {
       std::unique_lock lock(mutex_);
-      changed_.wait_for(lock, 1s,
+      changed_.wait_for(lock, news_.empty() ? 1s : 5ms,
                         [&] { return stopping_ || inbox_.weight > 0 || !inbox_.watches.empty(); });
       if (stopping_) return;
       std::swap(inbox, inbox_);
@@ -59,14 +60,14 @@ void ChangeStream::run() {
     if (start >= second + 1s) {
       second = start;
       spent_ = 0;
-      spent_on_.clear();
+      absl::erase_if(resting_until_, [&](const auto& item) { return item.second < start; });
       tell_missed();
     }
     for (const auto& [watcher, folders] : inbox.watches) update_watches(watcher, folders);
-    Round round;
-    for (Change& change : inbox.changes) merge(change, round);
-    if (!round.empty()) announce(round);
+    for (Change& change : inbox.changes) merge(change);
+    announce_due(start);
     if (inbox.overflowed) {
+      news_.clear();
       for (const auto& watcher : watchers_) note_missed(watcher.get());
     }
     // The busier it is, the more each round merges.
@@ -86,18 +87,20 @@ void ChangeStream::update_watches(const std::shared_ptr<Watcher>& watcher,
   for (const Ino folder : std::exchange(watcher->folders, {})) {
     const auto audience = audiences_.find(folder);
     audience->second.erase(watcher.get());
-    if (audience->second.empty()) audiences_.erase(audience);
+    if (!audience->second.empty()) continue;
+    audiences_.erase(audience);
+    news_.erase(folder);
   }
   missed_.erase(watcher.get());
   watchers_.erase(watcher);
 }
 
-void ChangeStream::merge(Change& change, Round& round) {
+void ChangeStream::merge(Change& change) {
   const auto news_of = [&](Ino folder) -> News* {
     if (!audiences_.contains(folder)) return nullptr;
-    const auto [at, added] = round.try_emplace(folder, News{change.author});
+    const auto [at, added] = news_.try_emplace(folder, News{change.author});
     if (at->second.sole_author != change.author) at->second.sole_author.reset();
-    return &at->second;
+    return at->second.items() > kMostItems ? nullptr : &at->second;
   };
   for (Names& names : change.names) {
     News* const news = news_of(names.folder);
@@ -114,30 +117,37 @@ void ChangeStream::merge(Change& change, Round& round) {
   }
 }
 
-void ChangeStream::announce(Round& round) {
-  const auto state = store_.snapshot();
-  for (auto& [folder, news] : round) announce(*state, folder, news);
+void ChangeStream::announce_due(Clock::time_point now) {
+  std::unique_ptr<State> state;
+  absl::erase_if(news_, [&](auto& item) {
+    auto& [folder, news] = item;
+    Clock::time_point& until = resting_until_[folder];
+    if (until > now) return false;
+    if (!state) state = store_.snapshot();
+    until =
+        now + Clock::duration(1s) * announce(*state, folder, news) / kFolderChangeBytesPerSecond;
+    return true;
+  });
 }
 
-void ChangeStream::announce(const State& state, Ino folder, News& news) {
+uint64_t ChangeStream::announce(const State& state, Ino folder, News& news) {
   std::vector<Watcher*> audience;
   for (Watcher* const watcher : audiences_.at(folder)) {
     if (watcher->session != news.sole_author) audience.push_back(watcher);
   }
-  if (audience.empty()) return;
+  if (audience.empty()) return 0;
 
-  const size_t items = news.inodes.size() + news.names.names.size();
-  // One hot folder may not use up the budget of the others.
-  uint64_t& spent_here = spent_on_[folder];
-  const double credit = std::min(kChangeBytesPerSecond / 4.0 - spent_here,
-                                 static_cast<double>(kChangeBytesPerSecond) - spent_);
-  const double spare = credit / audience.size() - (kMessageCost + items * kItemCost);
-  if (spare < 0 || items > kMostItems) {
+  const uint64_t left = kChangeBytesPerSecond - std::min(spent_, kChangeBytesPerSecond);
+  const uint64_t allowed = std::min(left, kMostCost) / audience.size();
+  const uint64_t least = kMessageCost + news.items() * kItemCost;
+  if (least > allowed || news.items() > kMostItems) {
     for (Watcher* const watcher : audience) note_missed(watcher);
-    return;
+    // Resting as long as if it had been sent keeps a folder that is this hot from sending scraps.
+    return std::min(least * audience.size(), kFolderChangeBytesPerSecond);
   }
   Bulletin bulletin(state, folder, std::move(news.names), news.inodes,
-                    std::min<uint64_t>(spare, kReplyTargetBytes));
+                    std::min<uint64_t>(allowed - least, kReplyTargetBytes));
+  uint64_t cost = 0;
   for (Watcher* const watcher : audience) {
     const Message* const message = bulletin.for_user(watcher->connection->peer().user);
     if (!message) continue;
@@ -146,10 +156,11 @@ void ChangeStream::announce(const State& state, Ino folder, News& news) {
       continue;
     }
     watcher->connection->send(*message);
-    const uint64_t cost = kMessageCost + message->payload().size();
-    spent_ += cost, spent_here += cost;
+    cost += kMessageCost + message->payload().size();
     counters_.changes_sent++;
   }
+  spent_ += cost;
+  return cost;
 }
 
 void ChangeStream::note_missed(Watcher* watcher) {

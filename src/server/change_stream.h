@@ -15,9 +15,10 @@
 
 namespace ahead {
 
-// Tells those who watch a folder what changed in it. It works in rounds, on a thread of its own:
-// a round merges each folder's changes into one message, which its watchers share. Nobody waits for
-// it, and what does not fit a watcher's backlog or the common budget is dropped.
+// Tells those who watch a folder what changed in it, on a thread of its own. A folder's changes
+// are merged into one message, which its watchers share; the more that cost, the longer the folder
+// then rests. Nobody waits for it, and what does not fit a watcher's backlog or a budget is
+// dropped.
 class ChangeStream {
  public:
   struct Watcher {
@@ -45,19 +46,21 @@ class ChangeStream {
     size_t weight = 0;
     bool overflowed = false;
   };
-  // One folder's changes in one round.
+  // One folder's changes since its last message.
   struct News {
+    size_t items() const { return names.names.size() + inodes.size(); }
+
     std::optional<SessionId> sole_author;
     Names names;                        // in order, so the last of a name holds
     absl::btree_map<Ino, bool> inodes;  // and whether the content changed
   };
-  using Round = absl::flat_hash_map<Ino, News>;
 
   void run();
   void update_watches(const std::shared_ptr<Watcher>& watcher, const std::vector<Ino>& folders);
-  void merge(Change& change, Round& round);
-  void announce(Round& round);
-  void announce(const State& state, Ino folder, News& news);
+  void merge(Change& change);
+  void announce_due(Clock::time_point now);
+  // Returns what it cost.
+  uint64_t announce(const State& state, Ino folder, News& news);
   void note_missed(Watcher* watcher);
   void tell_missed();
 
@@ -73,9 +76,9 @@ class ChangeStream {
   absl::flat_hash_set<std::shared_ptr<Watcher>> watchers_;
   absl::flat_hash_map<Ino, absl::flat_hash_set<Watcher*>> audiences_;
   absl::flat_hash_set<Watcher*> missed_;
-  // What this second has cost so far.
-  uint64_t spent_ = 0;
-  absl::flat_hash_map<Ino, uint64_t> spent_on_;
+  absl::flat_hash_map<Ino, News> news_;
+  absl::flat_hash_map<Ino, Clock::time_point> resting_until_;
+  uint64_t spent_ = 0;  // in this second
   std::thread thread_;
 };
 
