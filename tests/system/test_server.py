@@ -1,5 +1,6 @@
 """One server's disk, its backups and its monitoring; and many clients at once."""
 import json
+import os
 import resource
 import subprocess
 import urllib.request
@@ -101,6 +102,21 @@ def test_a_backup_is_of_one_moment_and_restores_into_a_new_cluster(lab):
         assert restored.plain(listing).output == client.plain(listing).output
         counted = sorted(map(int, restored.plain("ls count").output.split()))
         assert len(counted) >= 20 and counted == list(range(1, len(counted) + 1))
+
+
+def test_a_client_that_stops_reading_is_sent_little_and_delays_nobody(lab):
+    client, file = lab.client("client", mbit=0), lab.scratch / "backup"
+    client.plain("head -c 64M /dev/urandom >big")
+    os.mkfifo(f"{file}.partial")
+    stuck = subprocess.Popen([BIN / "ahead", "backup", lab.folder, file])
+    try:
+        with open(f"{file}.partial"):  # and never read
+            eventually(lambda: metric(lab, "fetched_bytes_total") > 4e6)
+            assert client.plain("for i in {1..300}; do echo $i >f; done; cat f").output == "300\n"
+            assert metric(lab, "fetched_bytes_total") < 32e6
+    finally:
+        stuck.kill()
+        stuck.wait()
 
 
 def test_metrics_and_health(lab):
