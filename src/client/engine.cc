@@ -58,6 +58,8 @@ Status Engine::on_welcome(const Welcome& welcome) {
   in_pieces(folders, [&](auto piece) { link_.tell(Watch{std::move(piece)}); });
   if (!folders.empty()) prefetcher_.missed_changes();
   cache_.index().put_inode(welcome.root);
+  // Every path starts there, so an empty cache need not wait for the first miss.
+  prefetcher_.missed({.kind = Want::Kind::listing, .ino = Ino::root}, 0);
   keep_open_every_ = std::chrono::nanoseconds(welcome.orphan_grace / 4);
   keep_open();
   return {};
@@ -102,7 +104,7 @@ void Engine::note_uses(const Batch& batch, Usage* usage) {
       cache_.segments().touch(root->segment);
     }
   }
-  prefetcher_.pump();
+  prefetcher_.end_of_uses();
 }
 
 void Engine::note_wrong(const Batch& batch, const Verdict& verdict) {

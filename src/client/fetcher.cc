@@ -17,7 +17,9 @@ void Fetcher::fetch(Order order, Done done) {
   chunks_.insert(progress->chunks.begin(), progress->chunks.end());
   trees_.insert(progress->trees.begin(), progress->trees.end());
 
-  route_.ask(std::move(order), [this, progress](Reply reply) {
+  const bool bulk = order.lane == Lane::bulk;
+  open_bulk_fetches_ += bulk;
+  route_.ask(std::move(order), [this, progress, bulk](Reply reply) {
     Outcome& outcome = progress->outcome;
     const uint64_t before = intake_.content_bytes();
     const Status taken = intake_.take(reply.facts, progress->pages);
@@ -32,6 +34,7 @@ void Fetcher::fetch(Order order, Done done) {
     outcome.inodes += reply.facts.inodes.size();
     outcome.bytes += content + reply.facts.inodes.size() * kBytesPerInode;
     if (!reply.more) {
+      open_bulk_fetches_ -= bulk;
       for (const Hash& hash : progress->chunks) chunks_.erase(chunks_.find(hash));
       for (const Ino folder : progress->trees) trees_.erase(trees_.find(folder));
       reply.facts = {};

@@ -51,6 +51,7 @@ class Fetcher {
   // Whether a tree that holds the folder is on its way. Its budget may not reach that far.
   bool is_coming(Ino folder) const;
 
+  size_t open_bulk_fetches() const { return open_bulk_fetches_; }
   bool is_shared() const { return route_.is_shared(); }
   Cache& cache() const { return cache_; }
   const Intake& intake() const { return intake_; }
@@ -62,6 +63,7 @@ class Fetcher {
   std::function<void()> on_arrival_;
   std::unordered_multiset<Hash> chunks_;
   std::unordered_multiset<Ino> trees_;
+  size_t open_bulk_fetches_ = 0;
 };
 
 // Calls `visit(parent, child)` for each step from `folder` up to the root, as far as is cached.

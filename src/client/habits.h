@@ -1,8 +1,9 @@
 // What earlier runs of a command used. They are kept beside the cache, which they outlast.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <string>
-#include <unordered_set>
 #include <vector>
 
 #include "cache/index.h"
@@ -29,7 +30,7 @@ class Usage {
 
  private:
   Habit habit_;
-  std::unordered_set<Ino> seen_;
+  absl::flat_hash_set<Ino> seen_;
 };
 
 class Habits {

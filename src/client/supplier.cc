@@ -36,19 +36,11 @@ void Supplier::want(Want want, Done done) {
   if (!waiter->want.fresh) {
     const bool content = waiter->want.kind == Want::Kind::content;
     if (content ? !first_missing(waiter->want) : has_metadata(waiter->want)) return waiter->done(0);
-    note_miss(waiter->want);
+    misses_++;
+    prefetcher_.missed(waiter->want, waiters_.size());
   }
   if (const auto outcome = advance(waiter)) return waiter->done(*outcome);
   waiters_.push_back(waiter);
-}
-
-void Supplier::note_miss(const Want& want) {
-  misses_++;
-  if (want.kind == Want::Kind::content) {
-    if (want.size <= kPrefetchedFileBytes) prefetcher_.missed_content(want.ino);
-  } else if (want.kind != Want::Kind::inode) {
-    prefetcher_.missed_names(want.ino);
-  }
 }
 
 void Supplier::look_again() {

@@ -39,7 +39,6 @@ class Supplier {
   std::optional<int> advance(const std::shared_ptr<Waiter>& waiter);
   std::optional<int> advance_content(const std::shared_ptr<Waiter>& waiter);
 
-  void note_miss(const Want& want);
   bool has_metadata(const Want& want) const;
   std::optional<TreeNode> first_missing(Want& want);
   Request::Question question_for(const Want& want) const;

@@ -7,10 +7,12 @@
 namespace ahead {
 namespace {
 
-constexpr size_t kMaxInFlight = 48;
+// Enough to fill the link. With more, what is asked for next would wait behind older guesses.
+constexpr size_t kMaxInFlight = 32;
 constexpr int64_t kRequestBytes = 2 * kMiB;
 constexpr size_t kRequestFiles = 1000;
 constexpr size_t kMaxNeighbours = 3000;
+constexpr size_t kMaxEntered = 64;
 constexpr int64_t kLeastBudget = 128 * kKiB;
 constexpr uint64_t kNamesBudget = 256 * kKiB;  // they cost the server more for their size
 
@@ -35,6 +37,25 @@ SmallFiles take_small_files(const Fetcher& fetcher, std::deque<Ino>& files, uint
   }
   taken.order.question = std::move(question);
   return taken;
+}
+
+Sweep::Sweep(Fetcher& fetcher, const Identity& user, Ino top, Policy policy)
+    : fetcher_(fetcher),
+      index_(fetcher.cache().index()),
+      user_(user),
+      top_(top),
+      policy_(std::move(policy)) {
+  if (top != Ino::none) unvisited_.emplace("", top);
+}
+
+void Sweep::enter(Ino subfolder) {
+  index_.for_each_name(top_, [&](const NameFact& name) {
+    if (name.ino != subfolder) return;
+    std::string path = std::string(1, '\0').append(name.name);
+    std::erase(entered_, path);
+    entered_.push_back(std::move(path));
+  });
+  if (entered_.size() > kMaxEntered) entered_.erase(entered_.begin());
 }
 
 // The names last until the index changes.
@@ -68,90 +89,116 @@ void Sweep::add_neighbours(Ino file, Ino area, uint64_t bytes) {
   if (neighbours_.size() > 10 * kMaxNeighbours) neighbours_.resize(10 * kMaxNeighbours);
 }
 
-void Sweep::fetch_now(Ino folder, uint64_t budget) {
-  grant(budget);
-  fetch_trees({folder}, credit_, budget, false);
+void Sweep::add_namesakes(const std::string& name) {
+  namesakes_.push_back(name);
+  for (const Ino folder : visited_) add_named(folder, name);
 }
 
-void Sweep::reset() {
-  credit_ = name_credit_ = content_bytes_ = 0;
-  folders_ = neighbours_ = files_ = {};
-  parked_ = {};
-  seen_ = {};
+void Sweep::add_named(Ino folder, std::string_view name) {
+  const auto file = fetcher_.cache().view().find_name(folder, name);
+  if (file && lacking_content(fetcher_, *file)) neighbours_.push_front(*file);
+}
+
+void Sweep::fetch_now(std::vector<Ino> folders, uint64_t budget) {
+  grant(budget);
+  fetch_trees(std::move(folders), credit_, budget, {});
 }
 
 void Sweep::pump() {
-  while ((credit_ > 0 || name_credit_ > 0) && in_flight_ < kMaxInFlight) {
+  std::erase_if(parked_, [&](const auto& parked) {
+    return !fetcher_.is_coming(parked.second) && unvisited_.insert(parked).second;
+  });
+  while ((credit_ > 0 || name_credit_ > 0) && fetcher_.open_bulk_fetches() < kMaxInFlight) {
     if (credit_ > 0 && fetch_files(neighbours_)) continue;
-    if (credit_ > 0 && policy_.wants_content() && fetch_files(files_)) continue;
+    if (credit_ > 0 && fetch_unfilled()) continue;
     if (!fetch_folders()) return;
   }
 }
 
-void Sweep::visit(Ino folder) {
-  const std::vector<Entry> entries = entries_of(folder);
-  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
-    if (entry->is_folder) folders_.push_front(entry->ino);
+Sweep::Folders::node_type Sweep::take_next(Folders& folders) const {
+  auto next = folders.begin();
+  for (const std::string& path : entered_) {
+    next = folders.lower_bound(path);
+    if (next == folders.end() || !next->first.starts_with(path)) continue;
+    if (next->first[path.size()] == '\0') break;
   }
-  for (const Entry& entry : entries) {
-    if (lacking_content(fetcher_, entry.ino)) files_.push_back(entry.ino);
-  }
+  return folders.extract(next == folders.end() ? folders.begin() : next);
 }
 
-// False if there is nothing to do.
+void Sweep::visit(const std::string& path, Ino folder) {
+  if (!visited_.insert(folder).second) return;  // a stale cache can hold a cycle
+  for (const std::string& name : namesakes_) add_named(folder, name);
+  bool lacking = false;
+  index_.for_each_name(folder, [&](const NameFact& name) {
+    if (name.type == DT_DIR) unvisited_.emplace((path + '\0').append(name.name), name.ino);
+    lacking = lacking || lacking_content(fetcher_, name.ino);
+  });
+  if (lacking) unfilled_.emplace(path, folder);
+}
+
 bool Sweep::fetch_folders() {
-  if (folders_.empty()) return false;
+  if (unvisited_.empty()) return false;
   int64_t& purse = credit_ > 0 ? credit_ : name_credit_;
+  Folders planned;
   std::vector<Ino> roots;
-  while (!folders_.empty() && roots.size() < 3 + folders_.size() / 16 && roots.size() < 64) {
-    const Ino folder = folders_.front();
-    folders_.pop_front();
-    if (seen_.contains(folder) || std::ranges::count(roots, folder)) continue;
+  while (!unvisited_.empty() && roots.size() < std::min<size_t>(3 + unvisited_.size() / 16, 64)) {
+    auto next = take_next(unvisited_);
+    const Ino folder = next.mapped();
     const auto inode = index_.last_known(folder);
     if (fetcher_.is_coming(folder)) {
-      parked_.push_back(folder);
+      parked_.insert(std::move(next));
     } else if (index_.was_listed(folder)) {
-      seen_.insert(folder);
-      visit(folder);
+      visit(next.key(), folder);
     } else if (!inode || (may_list(*inode) &&
                           inode->size * kBytesPerInode <= uint64_t(purse + kRequestBytes))) {
       roots.push_back(folder);
+      planned.insert(std::move(next));
     }
   }
   const uint64_t budget = std::clamp(purse, kLeastBudget, kRequestBytes);
-  if (!roots.empty()) fetch_trees(std::move(roots), purse, budget, true);
+  if (!roots.empty()) fetch_trees(std::move(roots), purse, budget, std::move(planned));
   return true;
 }
 
-void Sweep::fetch_trees(std::vector<Ino> folders, int64_t& purse, uint64_t budget, bool planned) {
+bool Sweep::fetch_unfilled() {
+  if ((files_.empty() && unfilled_.empty()) || !policy_.wants_content()) return false;
+  while (!unfilled_.empty() && files_.size() < kRequestFiles) {
+    for (const Entry& entry : entries_of(take_next(unfilled_).mapped())) {
+      if (lacking_content(fetcher_, entry.ino)) files_.push_back(entry.ino);
+    }
+  }
+  fetch_files(files_);
+  return true;
+}
+
+void Sweep::fetch_trees(std::vector<Ino> folders, int64_t& purse, uint64_t budget,
+                        Folders planned) {
   const bool with_content =
       &purse == &credit_ && policy_.wants_content() && policy_.expects_new_content();
   if (!with_content) budget = std::min(budget, kNamesBudget);
   const uint64_t content_reserved = with_content ? budget : 0;
-  in_flight_++;
   purse -= budget;
   content_bytes_ += content_reserved;
   const FetchTree question{folders, with_content ? kPrefetchedFileBytes : 0, budget};
-  fetcher_.fetch({question, Lane::bulk}, [=, this, &purse](auto& outcome) {
-    purse += budget - outcome.bytes;
-    folders_.insert(folders_.begin(), parked_.begin(), parked_.end());
-    parked_.clear();
-    for (auto folder = folders.rbegin(); planned && folder != folders.rend(); ++folder) {
-      const bool put_off = std::ranges::count(outcome.last.unvisited, *folder);
-      if (put_off || index_.was_listed(*folder)) folders_.push_front(*folder);
-    }
-    settle(content_reserved, outcome);
-  });
+  fetcher_.fetch({question, Lane::bulk},
+                 [=, this, &purse, alive = weak_from_this()](auto& outcome) {
+                   if (alive.expired()) return;
+                   purse += budget - outcome.bytes;
+                   for (const auto& [path, folder] : planned) {
+                     const bool put_off = std::ranges::count(outcome.last.unvisited, folder);
+                     if (put_off || index_.was_listed(folder)) unvisited_.emplace(path, folder);
+                   }
+                   settle(content_reserved, outcome);
+                 });
 }
 
-// False if there is nothing to do.
 bool Sweep::fetch_files(std::deque<Ino>& files) {
   auto [order, bytes] = take_small_files(fetcher_, files, std::min(credit_, kRequestBytes));
   if (order.chunks.empty()) return false;
-  in_flight_++;
   credit_ -= bytes;
   content_bytes_ += bytes;
-  fetcher_.fetch(std::move(order), [this, bytes](auto& outcome) {
+  fetcher_.fetch(std::move(order), [this, bytes, alive = weak_from_this()](auto& outcome) {
+    if (alive.expired()) return;
     credit_ += bytes - outcome.bytes;
     settle(bytes, outcome);
   });
@@ -159,11 +206,11 @@ bool Sweep::fetch_files(std::deque<Ino>& files) {
 }
 
 void Sweep::settle(uint64_t content_reserved, const Fetcher::Outcome& outcome) {
-  in_flight_--;
   content_bytes_ = std::max<int64_t>(0, content_bytes_ + outcome.content_bytes - content_reserved);
   // A file or folder that has gone or closed meanwhile is simply left out.
-  if (outcome.error && outcome.error != ESTALE && outcome.error != EACCES) reset();
-  pump();
+  if (outcome.error && outcome.error != ESTALE && outcome.error != EACCES)
+    credit_ = name_credit_ = 0;
+  policy_.on_fetched();
 }
 
 }  // namespace ahead
