@@ -13,6 +13,9 @@ using Operations = google::protobuf::RepeatedPtrField<api::Operation>;
 
 constexpr auto kUnhurried = 1s;
 constexpr int kPiecesPerRead = 64;
+// etcd commits nothing else while it deletes.
+constexpr int kPiecesPerTrim = 256;
+constexpr Position kEntriesPerTrim = 16384;
 
 api::Range& get(Operations* operations, const std::string& key) {
   api::Range& range = *operations->Add()->mutable_range();
@@ -210,19 +213,37 @@ Result<uint64_t> Ledger::retained_bytes(const Control& control) {
   });
 }
 
-Status Ledger::trim(Epoch epoch, Position position) {
+Result<Position> Ledger::trim(Epoch epoch, Position trimmed, Position goal) {
+  api::TxnRequest look;
+  const Position reach = std::min(goal, trimmed + kEntriesPerTrim);
+  api::Range& range = get(look.mutable_success(), piece_key(trimmed + 1));
+  range.set_range_end(piece_key(reach + 1));
+  range.set_limit(kPiecesPerTrim);
+  range.set_keys_only(true);
+  range.set_serializable(true);
+  const auto step = run<Position>(look, kUnhurried, [&](const api::TxnResponse& response) {
+    const auto& pairs = Reader(response).range().pairs();
+    if (pairs.size() < kPiecesPerTrim) return reach;
+    const char* digits = pairs.rbegin()->key().c_str() + key("log/").size();
+    return std::clamp<Position>(std::strtoull(digits, nullptr, 10), trimmed + 1, reach);
+  });
+  AHEAD_TRY(step);
+
   api::TxnRequest request;
   require_epoch(request, epoch);
-  put(request, key("trimmed"), position);
+  require_value(request, key("trimmed"), trimmed);
+  put(request, key("trimmed"), *step);
   api::Delete& erase = *request.add_success()->mutable_erase();
-  erase.set_key(piece_key(0));
-  erase.set_range_end(piece_key(position + 1));
-  return client_.any([&](etcd::Endpoint& member) -> Status {
-    const auto response = member.txn(request, kUnhurried);
-    AHEAD_TRY(response);
-    if (home_.empty() || !response->succeeded()) return {};
-    return member.compact(response->header().revision(), kUnhurried);
-  });
+  erase.set_key(piece_key(trimmed + 1));
+  erase.set_range_end(piece_key(*step + 1));
+  const auto response = client_.any([&](auto& member) { return member.txn(request, kUnhurried); });
+  AHEAD_TRY(response);
+  if (!response->succeeded()) return Error{EAGAIN, "the log has been trimmed meanwhile"};
+  if (*step == goal && !home_.empty()) {
+    const int64_t revision = response->header().revision();
+    AHEAD_TRY(client_.any([&](auto& member) { return member.compact(revision, kUnhurried); }));
+  }
+  return step;
 }
 
 Status Ledger::barrier() {

@@ -17,7 +17,7 @@ namespace ahead::cluster {
 
 struct Head {
   Position position = 0;
-  uint64_t offset = 0;  // how many bytes of entries the log has ever held
+  uint64_t offset = 0;  // how many bytes the log has ever held
 
   bool operator==(const Head&) const = default;
   AHEAD_FIELDS(position, offset)
@@ -72,8 +72,9 @@ class Ledger {
 
   // The bytes between the first piece that is kept and the head.
   Result<uint64_t> retained_bytes(const Control& control);
-  // Also drops etcd's history, if the members are our own.
-  Status trim(Epoch epoch, Position position);
+  // Takes one short step from `trimmed` towards `goal`, and returns where it got to. At the goal it
+  // also drops etcd's history, if the members are our own.
+  Result<Position> trim(Epoch epoch, Position trimmed, Position goal);
 
   // Commits a write that changes nothing.
   Status barrier();

@@ -103,7 +103,7 @@ struct Node::Parts {
   Status keep_tidy(std::stop_token stop) {
     Trimmer trimmer(context);
     while (rest(stop, kUpkeepInterval)) {
-      std::ignore = trimmer.turn();  // it fails while etcd does, which others report
+      std::ignore = trimmer.turn(stop);  // it fails while etcd does, which others report
       lender.take_back_abandoned();
     }
     return {};

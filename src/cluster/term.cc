@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr size_t kGroupsInFlight = 6;
+constexpr uint64_t kPieceOverheadBytes = 1 * kKiB;  // about what a key costs etcd
 constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
 // A store that takes no entries for this long has hung, and another server had better lead.
 constexpr auto kHungStore = 20s;
@@ -104,7 +105,7 @@ Term::Entries Term::take_entries() {
 
 Term::Group Term::pack(Entries entries, Head after) {
   std::string body = encode(entries);
-  const Head end{after.position + entries.size(), after.offset + body.size()};
+  const Head end{after.position + entries.size(), after.offset + body.size() + kPieceOverheadBytes};
   Group group{.entries = std::move(entries), .piece = {.first = after.position + 1, .end = end}};
   if (body.size() <= kInlinePieceBytes) {
     group.piece.body = std::move(body);

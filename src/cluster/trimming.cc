@@ -21,7 +21,7 @@ Position trim_point(const PeerView& view, const std::map<ServerId, Position>& la
   return std::min(wanted, held[view.roster().majority() - 1]);
 }
 
-Status Trimmer::turn() {
+Status Trimmer::turn(std::stop_token stop) {
   const PeerView view = context_.peers.view();
   for (const Report& peer : view.heard) last_released_[peer.id] = peer.released;
   const auto control = context_.ledger.control(500ms);
@@ -39,7 +39,12 @@ Status Trimmer::turn() {
   AHEAD_TRY(retained);
   const Position point =
       trim_point(view, last_released_, *retained, context_.config.retained_bytes);
-  return point > control->trimmed ? context_.ledger.trim(view.self.epoch, point) : Status{};
+  for (Position trimmed = control->trimmed; trimmed < point && rest(stop, 5ms);) {
+    const auto reached = context_.ledger.trim(view.self.epoch, trimmed, point);
+    AHEAD_TRY(reached);
+    trimmed = *reached;
+  }
+  return {};
 }
 
 }  // namespace ahead::cluster

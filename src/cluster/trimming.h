@@ -16,7 +16,7 @@ class Trimmer {
   explicit Trimmer(const Context& context) : context_(context) {}
 
   // Every server hears etcd's news and drops its old parcels, and the sequencer trims etcd.
-  Status turn();
+  Status turn(std::stop_token stop);
 
  private:
   const Context context_;

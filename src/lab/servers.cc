@@ -78,7 +78,8 @@ bool is_settled(const std::vector<cluster::Report>& reports, cluster::ServerId s
   return (able < own->roster.majority() || stuck) && !own->trouble.empty();
 }
 
-Status await_ready(const Lab& lab, int server) {
+// After `late`, a cluster in which nobody votes is taken to be waiting for some other server.
+Status await_ready(const Lab& lab, int server, std::chrono::steady_clock::time_point late) {
   const Part part = lab.server(server);
   if (lab.servers == 1) {
     return part.await("become ready", kStartPatience,
@@ -87,7 +88,6 @@ Status await_ready(const Lab& lab, int server) {
   const auto tls = peer_tls(lab);
   AHEAD_TRY(tls);
   cluster::Caller caller(*tls);
-  const auto late = std::chrono::steady_clock::now() + kElectionPatience;
   return part.await("get its vote", kStartPatience, [&] {
     const auto reports = survey(lab, caller);
     return reports && is_settled(*reports, server, std::chrono::steady_clock::now() > late);
@@ -117,8 +117,9 @@ Status start(const Lab& lab, const std::vector<int>& servers) {
     const std::string config = lab.server_folder(server) + "/server.toml";
     AHEAD_TRY(lab.server(server).start({"ahead-server", "--config", config}));
   }
+  const auto late = std::chrono::steady_clock::now() + kElectionPatience;
   for (const int server : servers) {
-    if (!lab.server(server).is_paused()) AHEAD_TRY(await_ready(lab, server));
+    if (!lab.server(server).is_paused()) AHEAD_TRY(await_ready(lab, server, late));
   }
   return {};
 }

@@ -35,6 +35,9 @@ void ClusterConfig::read(ConfigFile& file) {
   if (id == 0 || id > servers.size() || address().empty()) {
     file.reject("cluster.id", "must be this server's place in cluster.servers, counting from 1");
   }
+  if (retained_bytes > kEtcdQuotaBytes / 8) {
+    file.reject("cluster.retained_log", "must be at most 1GiB, so that etcd cannot fill up");
+  }
   if (failure_timeout < 100ms || failure_timeout > 30s) {
     file.reject("cluster.failure_timeout", "must be between 100ms and 30s");
   }
