@@ -52,6 +52,7 @@ long set_status_flags(int fd, int flags) {
   if (file.flags() & O_PATH) return -EBADF;
   if (file.is_ours())
     return set_flags(file, (file.flags() & ~kChangeableFlags) | (flags & kChangeableFlags));
+  if (file.kind == Kind::harmless) return sys(SYS_fcntl, fd, F_SETFL, flags);
   const long now = sys(SYS_fcntl, fd, F_GETFL);
   if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT)))
     return std::min(now, 0L);
