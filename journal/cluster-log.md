@@ -1,0 +1,59 @@
+# What goes through etcd, and what goes beside it
+
+## etcd, not a Raft library
+
+Decided in the design, from experiments before this code: Debian's libraft had about twice etcd's throughput, but broke safety in 110 of
+1,000 simulated schedules and lost acknowledged entries in a kill loop. etcd took conditional appends at 27 MB/s in pieces of 64 KB and
+85 MB/s in pieces of 1 MB, and lost none of 20,808 entries in 127 kills. So etcd orders the log, and bulk has to go round it.
+
+## Entries are opaque
+
+The design had the server replicate chunks and then log references to them. That puts two kinds of durability into the sequencer, and
+makes the collection of dead chunks race with writers on other machines. Instead an entry is one string that holds its effects *and* its
+new chunks, and the log hands every server the whole of it. Inside, a piece over 64 KiB is cut into parcels that reach a majority's disks
+before etcd names them. The sequencer cannot tell the two backends apart, the store needs no write-ahead log, and each server collects
+its own garbage.
+
+The price: content is written twice on each server, and every server holds all of it.
+
+| Writing incompressible data through the mount, MB/s | One server | Three |
+|---|---|---|
+| 1 GB over 1 Gbit/s and 60 ms, one machine at a load of 20 to 35 | | 112, 116, 116 |
+| 1.5 GB, the same, at a load of 60 | 118 | 65 |
+| 1.5 GB, no link, at a load of 55 to 70 | 197 | 122, 178 |
+| Separate machines of 2 cores, whose tunnels use those cores (1 GB; 2 GB) | 104 | 69 |
+
+On one machine the three servers share a disk that takes 243 MB/s of synced writes from one writer. I guessed that the slow runs were the
+8 MiB that a client may have unanswered; with 32 MiB the first row was 116, 114, 116, but the load had fallen by then, so that shows
+only that 8 is enough on a quiet machine. The threshold of 64 KiB was not tuned: a commit just above it costs 0.1 ms more than one of 40 KB.
+
+## Followers poll; nobody watches
+
+etcd's watches stall silently on a frozen member and break at compaction. Pieces never change, so a follower can read them from any
+member with a plain, local read, whenever a peer's report says that the head has moved. It lags by about 40 ms, which a takeover reads in one call.
+
+## Trimming
+
+The log is trimmed to what all stores hold durably, or, once 512 MiB has piled up for a server that is away, to what a majority hold.
+
+The first version deleted all that was due in one transaction. With 30,000 small pieces kept for an absent server, its return stopped every
+write for 0.32 s; a day's absence would have stopped them for many seconds. It now deletes 256 at a time, and the same run shows no
+gap at that moment. A piece also counts 1 KiB more than its size, which bounds the number of keys.
+
+Overwriting four files for six minutes, 7.1 GB in all (`./dev bench long-run`), a server's peak on disk was 0.49 GB in the middle third and 0.54 GB in
+the last, and its memory with etcd's 0.41 and 0.40 GB. Nothing longer has been run. etcd's file never grew enough to be
+defragmented, so that code has not been exercised. Idle, a server takes about 2% of a core and its member 4%.
+
+## More servers
+
+Each client picks one server at random for the blocks of large files. Blocks are named by their hashes, so a follower that lags can
+be unhelpful but not wrong. Eighteen cold clients each read a file of 200 MB, on one machine:
+
+| Servers | Share of the bytes that each served, the sequencer's first, % | `mkdir`, ms, on a busy machine |
+|---|---|---|
+| 3 | 17, 52, 31 | 3.2 |
+| 6 | 18, 10, 10, 21, 16, 26 | 9.8 |
+| 9 | 12, 5, 16, 5, 5, 5, 15, 15, 21 | 5.2 |
+
+Small files, listings and the change stream still all come from the sequencer, and content is not divided among servers. That would
+need a client that takes metadata from a server that may be behind, and a store that may lack a chunk.
