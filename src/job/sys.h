@@ -11,6 +11,10 @@
 
 namespace ahead {
 
+#ifdef AHEAD_SIMULATED_KERNEL  // see docs/simulator.md
+long raw_syscall(long number, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0,
+                 long f = 0);
+#else
 inline long raw_syscall(long number, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0,
                         long f = 0) {
   register long r10 asm("r10") = d;
@@ -22,6 +26,7 @@ inline long raw_syscall(long number, long a = 0, long b = 0, long c = 0, long d 
                : "rcx", "r11", "memory");
   return number;
 }
+#endif
 
 template <class T>
 long as_word(T value) {

@@ -4,7 +4,6 @@
 #include <deque>
 #include <functional>
 #include <mutex>
-#include <thread>
 
 namespace ahead {
 
@@ -12,27 +11,12 @@ namespace ahead {
 // process.
 class Worker {
  public:
-  Worker() {
-    std::thread([this] { run(); }).detach();
-  }
+  Worker();
 
-  void post(std::function<void()> task) {
-    const std::lock_guard lock(mutex_);
-    tasks_.push_back(std::move(task));
-    posted_.notify_one();
-  }
+  void post(std::function<void()> task);
 
  private:
-  void run() {
-    for (;;) {
-      std::unique_lock lock(mutex_);
-      posted_.wait(lock, [this] { return !tasks_.empty(); });
-      const auto task = std::move(tasks_.front());
-      tasks_.pop_front();
-      lock.unlock();
-      task();
-    }
-  }
+  void run();
 
   std::mutex mutex_;
   std::condition_variable posted_;

@@ -1,0 +1,126 @@
+// Everything that the simulator puts in place of the real thing. CMakeLists.txt leaves the real
+// ones out, or has the linker wrap them.
+#include "simulator/job/seams.h"
+
+#include "runtime/core/turn.h"
+#include "simulator/job/daemon.h"
+#include "simulator/job/kernel.h"
+#include "supervisor/outputs.h"
+#include "supervisor/region.h"
+#include "supervisor/worker.h"
+
+namespace ahead {
+
+using sim::Daemon;
+using sim::expect;
+using sim::Kernel;
+
+// The kernel.
+
+long raw_syscall(long number, long a, long b, long c, long d, long e, long f) {
+  return Kernel::instance().call(number, std::array{a, b, c, d, e, f});
+}
+
+extern "C" long guarded_syscall(const Words* call) {
+  return Kernel::instance().call(call->number, call->arguments);
+}
+
+extern "C" int __wrap_kill(pid_t pid, int signal) {
+  return sys(SYS_kill, pid, signal) < 0 ? -1 : 0;
+}
+
+void real_unlock_job() asm("__real__ZN5ahead10unlock_jobEv");
+void wrapped_unlock_job() asm("__wrap__ZN5ahead10unlock_jobEv");
+
+void wrapped_unlock_job() {
+  const Journal& journal = job().journal;
+  if (journal.published() != journal.tail()) Kernel::instance().last_addition() = journal.tail();
+  real_unlock_job();
+  Kernel::instance().maybe_preempt();
+}
+
+// The supervisor's processes and threads.
+
+JobLock::JobLock() {
+  expect(job().lock.try_acquire(job().settings.supervisor), "the job's lock was never released");
+}
+
+void await_death(pid_t) {}
+
+void abandon_job(const std::string& why) { sim::fail_with("the job was abandoned: " + why); }
+
+Worker::Worker() = default;
+
+void Worker::post(std::function<void()> task) {
+  static sim::Channel thread;
+  thread.send(sim::delay_of(sim::kMilli), std::move(task));
+}
+
+Status carry_out(std::span<Output* const> outputs) {
+  for (const Output* output : outputs) sim::show_output({output->patch.data, output->patch.length});
+  return {};
+}
+
+// The cache.
+
+namespace {
+
+auto between_preemptions(auto look) {
+  Kernel::instance().maybe_preempt();
+  const auto found = look(Daemon::instance());
+  Kernel::instance().maybe_preempt();
+  return found;
+}
+
+}  // namespace
+
+bool CacheView::find_inode(Ino ino, Inode& inode) const {
+  return between_preemptions([&](const Daemon& daemon) {
+    return daemon.inodes.contains(ino) && (inode = daemon.inodes.at(ino), true);
+  });
+}
+
+std::optional<Ino> CacheView::find_name(Ino, std::string_view name) const {
+  return between_preemptions([&](const Daemon& daemon) {
+    const auto found = daemon.names.find(name);
+    return found == daemon.names.end() ? std::nullopt : std::optional(found->second);
+  });
+}
+
+std::optional<ChunkPlace> CacheView::find_chunk(const Hash& hash, Ino) const {
+  return between_preemptions([&](const Daemon& daemon) {
+    const auto [offset, length] = sim::Share::place_of(hash);
+    const ChunkPlace place{.length = length, .offset = offset};
+    return daemon.chunks.contains(offset) ? std::optional(place) : std::nullopt;
+  });
+}
+
+// The job's heap is real, but watched. What is freed is overwritten, so that a late use shows.
+
+void* real_allocate(Heap*, size_t) asm("__real__ZN5ahead4Heap8allocateEm");
+void* wrapped_allocate(Heap*, size_t) asm("__wrap__ZN5ahead4Heap8allocateEm");
+void real_free(Heap*, void*, size_t) asm("__real__ZN5ahead4Heap4freeEPvm");
+void wrapped_free(Heap*, void*, size_t) asm("__wrap__ZN5ahead4Heap4freeEPvm");
+
+namespace {
+
+std::map<void*, size_t> blocks;
+
+}  // namespace
+
+void* wrapped_allocate(Heap* heap, size_t bytes) {
+  void* block = real_allocate(heap, bytes);
+  expect(blocks.emplace(block, bytes).second, "a block was handed out twice");
+  return block;
+}
+
+void wrapped_free(Heap* heap, void* block, size_t bytes) {
+  const auto known = blocks.extract(block);
+  expect(known && known.mapped() == bytes, "a block was freed twice, or with another size");
+  std::memset(block, 0xdb, bytes);
+  real_free(heap, block, bytes);
+}
+
+size_t sim::blocks_in_use() { return blocks.size(); }
+
+}  // namespace ahead

@@ -1,0 +1,34 @@
+"""The deterministic simulators: see docs/simulator.md."""
+import subprocess
+
+import pytest
+from harness import BIN
+
+pytestmark = pytest.mark.unsanitized
+
+
+def simulate(name, *arguments):
+    done = subprocess.run([BIN.parent / "tests" / f"simulate-{name}", *map(str, arguments)],
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace")
+    assert done.returncode == 0, f"replay with: build/tests/simulate-{name} SEED\n{done.stdout[-6000:]}"
+    return done.stdout
+
+
+def totals(output):
+    return {name: int(amount) for amount, name in (line.split(maxsplit=1) for line in output.splitlines())}
+
+
+@pytest.mark.parametrize("name, seeds, exercised", [
+    ("servers", 400, ["batches failed", "batches recognised as repeats", "batches from zombies", "streams fenced",
+                      "messages to a deposed sequencer", "appends lost to an election", "server crashes"]),
+    ("job", 600, ["rollbacks", "hot facts asked of the server", "calls that waited on the mount", "clones refused"]),
+])
+def test_hundreds_of_seeds(name, seeds, exercised):
+    counts = totals(simulate(name, 1, seeds))
+    assert [what for what in exercised if not counts.get(what)] == []
+
+
+@pytest.mark.parametrize("name", ["servers", "job"])
+def test_a_seed_replays(name):
+    assert simulate(name, 1, 20) == simulate(name, 1, 20, 3)
+    assert simulate(name, 7) == simulate(name, 7) != simulate(name, 8)
