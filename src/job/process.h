@@ -145,6 +145,7 @@ struct Process {
   struct {
     Key key = 0;
     int error = 0;
+    bool is_fresh = false;  // the call that is being made waited for it
   } refusal;  // of the mutation that it was rolled back for
 
  private:

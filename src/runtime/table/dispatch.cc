@@ -59,7 +59,9 @@ class Filter {
 
 long dispatch(const Words& call) {
   const long result = follow_rule(call);
-  return await_verdict() < 0 ? kRestart : result;
+  if (await_verdict() < 0 || result == kRestart) return kRestart;
+  if (actor().refusal.is_fresh) actor().refusal = {};
+  return result;
 }
 
 extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
