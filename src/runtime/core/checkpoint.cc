@@ -116,7 +116,10 @@ long take_checkpoint() {
         checkpoint = reserve(cost);
         return checkpoint ? 0 : need_progress("the cap on unconfirmed state");
       }));
-      if (complete(*checkpoint)) return 0;
+      const pid_t before = program().real_pid;
+      // What the call had found out so far, such as that a fact was not hot, may be why we are
+      // back.
+      if (complete(*checkpoint)) return program().real_pid == before ? 0 : kRestart;
     }
   }
   const Turn turn;

@@ -4,7 +4,7 @@
 
 namespace ahead {
 
-// Makes may_guess() true. After a rollback this returns a second time, in the clone.
+// Makes may_guess() true. After a rollback this returns a second time, in the clone, with kRestart.
 long take_checkpoint();
 
 // One that may be needed soon and is cheap now: taken only if that means no waiting.

@@ -125,6 +125,8 @@ long know(Ino ino, Aspect aspect, Inode& inode) {
   const Key key = key_of(ino, aspect);
   const bool hot = job().hot.has(key) || is_behind_hot_name(ino);
   if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
+  // We have settled, so any change that the overlay still has can count as later than this look.
+  if (hot && aspect == Aspect::attributes && program().cache.find_inode(ino, inode)) return 0;
   const Position after = job().journal.published();
   if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) {
     const Guess guess{.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)};
