@@ -1,0 +1,61 @@
+"""With no server, a job fills its cap and stops. Everything is measured from outside."""
+import re
+from pathlib import Path
+
+import pytest
+from harness.stale import NEW, PAUSE, Stale, processes
+
+CAP, MIB = 8, 1 << 20
+DIRTIES_ITS_PAGES = """exec /usr/bin/python3 -BISc 'import os
+pages = bytearray(%d << 20)
+for n in range(10**9):
+    pages[::4096] = bytes([n %% 256]) * (len(pages) // 4096)
+    os.stat("header"), os.write(1, b"."), os.wait() if os.fork() else os._exit(0)'"""
+ENDLESS = {
+    "forks": "while :; do (read v <header; :); done",
+    "output": "read v <header; exec yes",
+    "pipe": "read v <header; yes | cat >/dev/null",
+    "creates": "for ((n = 0;; n++)); do : >f$n; done",
+    "local creates": "read v <header; for ((n = 0;; n++)); do : >$SCRATCH/f$n; done",
+    "writes": "exec cat /dev/zero >big",
+    "small and dirty": DIRTIES_ITS_PAGES % 1,
+    "large and dirty": DIRTIES_ITS_PAGES % 64,
+}
+
+
+def memory_of(pids):
+    def anonymous_and_shared(pid):
+        return sum(map(int, re.findall(r"Pss_(?:Anon|Shmem): +(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())))
+    return sum(map(anonymous_and_shared, pids)) << 10
+
+
+@pytest.mark.parametrize("work", ENDLESS)
+def test_endless_work_comes_to_rest_at_the_cap(lab, work):
+    """Stale() returns only once every process is asleep, so a longer outage could take no more."""
+    cap = 32 if "dirty" in work else CAP
+    job = Stale(lab, f"{PAUSE}; {ENDLESS[work]}", "--max-undo", f"{cap}MiB", env={"SCRATCH": str(lab.scratch)}).job
+    running = processes(job)
+    own = 64 if "large" in work else 0
+    assert len(running) <= cap * MIB // (64 << 10)
+    assert memory_of(running) < (3 * cap + own + 16) * MIB  # a batch is also in the supervisor, encoded
+    assert not list(lab.scratch.glob("f*"))
+
+
+def test_a_write_larger_than_the_cap_goes_through(lab):
+    client = lab.client("client", rtt="2ms")
+    write = "dd if=/dev/zero bs=6M count=1 status=none"
+    job = client.run(f"ls; {write} >big; {write} >{lab.scratch}/big; {write} | wc -c; cat big {lab.scratch}/big", "--max-undo", "1MiB")
+    assert job.output == f"{6 * MIB}\n" + "\0" * 12 * MIB
+    assert job.stats["peak_undo_bytes"] < 3 * MIB
+
+
+def test_the_oldest_guess_can_fail_at_the_cap(lab):
+    stale = Stale(lab, f"{PAUSE}; read v <header; for n in $(seq 40); do yes $v | head -c 240000 >f$n || :; done; sort -u f*",
+                  "--max-undo", "4MiB")
+    job = stale.heal()
+    assert job.output == f"{NEW}\n" and "the cap on unconfirmed state" in job.stats["waits"]
+
+
+def test_the_smallest_cap_only_slows_a_job(lab):
+    job = lab.client("client").run("for n in 1 2 3; do seq 30000 | tee f$n | tail -1 & done; wait; cat f* | wc -l", "--max-undo", "1MiB", "--chaos", "5")
+    assert job.output == "30000\n" * 3 + "90000\n"

@@ -1,0 +1,161 @@
+"""`ahead run` itself: running ahead, one order, locks, and how a job ends."""
+import os
+import resource
+import shutil
+import signal
+import subprocess
+
+import pytest
+from harness import BIN, ROOT, eventually, local
+from harness.stale import NEW, PAUSE, Stale, await_rest, processes, supervisor_of
+
+PYTHON = "/usr/bin/python3 -BIS"
+
+
+def test_a_serial_script_runs_to_its_end_with_no_server(lab):
+    stale = Stale(lab, f"""{PAUSE}; echo 0 >n; for i in $(seq 40); do xargs expr 1 + <n >new; mv new n; done; cat header
+                           exec -a "reached $(cat n)" /usr/bin/head -1""")
+    assert any(open(f"/proc/{pid}/cmdline").read().startswith("reached 40") for pid in processes(stale.job))
+    assert stale.heal().output == f"{NEW}\n"
+    assert stale.centre.plain("cat n").output == "40\n"
+
+
+def test_of_two_who_write_and_then_look_one_sees_the_other(lab):
+    clients = {name: lab.client(name, rtt="10ms") for name in ("east", "west")}
+    jobs = [clients[me].start(f"ls >/dev/null; {PAUSE}; : >{me}; if [ -e {other} ]; then echo saw; fi", stdin=subprocess.PIPE)
+            for me, other in (("east", "west"), ("west", "east"))]
+    for job, client in zip(jobs, clients.values()):
+        job.read_line()
+        client.link("--cut")
+        print(file=job.process.stdin, flush=True)
+        await_rest(job)
+    for client in clients.values():
+        client.link("--heal")
+    assert sorted(job.finish().output for job in jobs) == ["", "saw\n"]
+
+
+COUNTERS = {
+    "mkdir": "for i in $(seq 8); do until mkdir lock 2>/dev/null; do sleep 0.01; done; n=$(($(cat count) + 1)); echo $n >count; rmdir lock; echo $n; done",
+    "flock": "for i in $(seq 8); do flock lock sh -c 'n=$(($(cat count) + 1)); echo $n >count; echo $n'; done",
+    "fcntl": f"""{PYTHON} -c 'import fcntl
+for _ in range(8):
+    with open("lock", "w") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        n = int(open("count").read()) + 1
+        print(n, file=open("count", "w"), flush=True)
+    print(n)'""",
+    "sqlite": "for i in $(seq 8); do echo 'update t set n = n + 1 returning n;'; done | sqlite3 -cmd '.timeout 100000' db",
+}
+
+
+@pytest.mark.parametrize("lock", COUNTERS)
+def test_a_lock_has_one_holder_across_clients(lab, lock):
+    east, west = lab.client("east", rtt="6ms"), lab.client("west", rtt="6ms")
+    east.run("echo 0 >count; sqlite3 db 'create table t(n); insert into t values(0)'")
+    jobs = east.start(COUNTERS[lock]), west.start(COUNTERS[lock]), west.start(COUNTERS[lock], "--chaos", "10")
+    assert sorted(int(n) for job in jobs for n in job.finish(timeout=60).output.split()) == list(range(1, 25))
+
+
+def test_a_lock_test_sees_the_locks_of_others_only(lab):
+    script = f"""{PYTHON} -c 'import fcntl, os, struct
+file = open("file", "w")
+fcntl.lockf(file, fcntl.LOCK_EX, 5, 10)
+def test():
+    kind, _, start, length = struct.unpack("hhqq8x", fcntl.fcntl(file, fcntl.F_GETLK, struct.pack("hhqq8x", fcntl.F_WRLCK, 0, 0, 0)))
+    print(kind, start, length, flush=True)
+test()
+os.wait() if os.fork() else test()'"""
+    assert lab.client("client").run(script).output == local(script, lab.scratch).output
+
+
+@pytest.mark.lab(settings=['lock_lease = "1s"'])
+def test_a_holder_that_was_cut_off_is_fenced(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    holder = office.start(f"exec 3>>data; flock 3; {PAUSE}; echo late >&3; echo saved", stdin=subprocess.PIPE)
+    holder.read_line()
+    office.link("--cut")
+    print(file=holder.process.stdin, flush=True)
+    centre.run("flock data sh -c 'echo next >>data'")
+    office.link("--heal")
+    assert holder.finish(125).output == "" and "lock" in holder.errors
+    assert centre.plain("cat data").output == "next\n"
+
+
+@pytest.mark.parametrize("victim", ["supervisor", "daemon", "ahead run"])
+def test_a_job_ends_with_its_supervisor_or_daemon_and_drops_held_output(lab, victim):
+    stale = Stale(lab, f"{PAUSE}; cat header | tee {lab.scratch}/copy log; sleep 1000 & sleep 1000")
+    job = stale.job
+    if victim == "daemon":
+        stale.office.daemon("kill")
+    else:
+        os.kill(supervisor_of(job) if victim == "supervisor" else job.process.pid, signal.SIGKILL)
+    assert job.finish(None, timeout=60).status != 0 and job.output == ""
+    assert "may not be saved" in job.errors or victim == "ahead run"
+    eventually(lambda: not processes(job))
+    assert not (lab.scratch / "copy").exists()
+
+
+def test_bad_input_gets_a_message_and_a_status(lab):
+    client = lab.client("client", settings=['patience = "1s"'])
+
+    def fails(words, status, message, cwd=client.mount):
+        job = local(f"{BIN}/ahead run {words}", cwd, status=None)
+        assert job.status == status if status else job.status != 0, words
+        assert message in job.errors and job.output == "", words
+
+    client.plain("touch data")
+    fails("--no-such-option -- true", None, "--no-such-option")
+    fails("--max-undo plenty -- true", None, "plenty")
+    fails("-- no-such-program", 127, "no-such-program: command not found")
+    fails("-- ./data", 126, "permission denied")
+    fails("-- true", None, "mount", cwd=lab.scratch)
+    job = client.start(f"{PAUSE}; cat data; echo unconfirmed", stdin=subprocess.PIPE)
+    job.read_line()
+    lab.server("all", "kill")
+    print(file=job.process.stdin, flush=True)
+    assert job.finish(125).output == "" and "server" in job.errors
+
+
+def test_held_output_that_does_not_fit_on_local_disk_fails_the_job(lab):
+    stale = Stale(lab, f"{PAUSE}; cat calm >/dev/null; seq 10000 >{lab.scratch}/file; echo saved")
+    resource.prlimit(supervisor_of(stale.job), resource.RLIMIT_FSIZE, (4096, 4096))
+    stale.office.link("--heal")
+    assert stale.job.finish(125).output == "" and "cannot write held output" in stale.job.errors
+
+
+def test_status_and_streams_are_the_commands_own(lab):
+    client = lab.client("client", rtt="5ms")
+    run = f"{BIN}/ahead run --chaos 30 --"
+    assert client.run("ls; exit 7", status=7) and client.run("ls; kill -TERM $$", status=-signal.SIGTERM)
+    tell = f"{PYTHON} -c 'import os; print(os.lseek(1, 0, os.SEEK_CUR))'"
+    for log in "log", lab.scratch / "log":
+        client.plain(f"""seq 3 >input; {{ echo before; {run} bash -c "cat input; echo error >&2; {tell}; cat"; echo after; }} <input >{log} 2>&1""")
+        assert client.plain(f"cat {log}").output.split() == "before 1 2 3 error 19 1 2 3 after".split()
+
+
+def test_a_background_process_outlives_the_command(lab):
+    client = lab.client("client")
+    job = client.run(f"(until [ -e {lab.scratch}/go ]; do sleep 0.02; done; echo late >$TMPDIR/x; mv $TMPDIR/x result) &>/dev/null & echo $TMPDIR")
+    (lab.scratch / "go").touch()
+    eventually(lambda: not processes(job))
+    assert client.plain("cat result").output == "late\n" and not os.path.exists(job.output.strip())
+
+
+def test_a_debugger_says_what_to_do(lab):
+    client, debug = lab.client("client"), "gdb -nx -batch -ex run /bin/true"
+    assert "--wait" in client.run(debug, status=None).errors
+    assert "exited normally" in client.run(debug, "--wait").output
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a program away")
+def test_a_setuid_program_says_what_to_do(lab):
+    client, program = lab.client("client"), shutil.copy("/usr/bin/id", lab.scratch)
+    os.chown(program, 1234, 0)
+    os.chmod(program, 0o4755)
+    assert "--wait" in client.run(f"{program} -u", status=126).errors
+    assert client.run(f"{program} -u", "--wait").output == local(f"{program} -u").output
+
+
+def test_the_table_of_system_calls_is_current():
+    document = (ROOT / "docs/system-calls.md").read_text()
+    assert local(f"{BIN}/ahead-runtime --list-calls").output in document
