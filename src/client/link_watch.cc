@@ -62,7 +62,8 @@ void Link::tick() {
   const bool outlasted = now - last_contact_ > options_.patience + kShortPatience;
   if (waited > options_.patience || (outlasted && waited > kShortPatience)) {
     if (current_) close(*current_);  // the next Hello then keeps its late batches from applying
-    give_up({EIO, "gave up after " + format_duration(now - last_contact_) + ": " + trouble_});
+    give_up({EIO, "gave up after " + format_duration(now - last_contact_) + ": " +
+                      (trouble_.empty() ? "no server answers" : trouble_)});
   }
   if (session_.waiting() || (!current_ && lost_for < 10s)) return tick_in(kBusyTick);
   tick_in(current_ ? kIdlePing : 1s);

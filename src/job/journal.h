@@ -89,6 +89,7 @@ class Journal {
 
   Position last_change = 0;  // of the share
   Position last_local = 0;   // of a local file
+  Position last_sent = 0;    // of a stream that the job opened itself
   Position last_rollback = 0;
   Bell progress;  // rings when either of the next two rises
   alignas(64) std::atomic<Position> confirmed;

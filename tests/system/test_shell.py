@@ -28,11 +28,10 @@ class Terminal:
             self.unread += os.read(self.master, 4096).decode()
         self.unread = self.unread.partition(text)[2]
 
-    def await_foreground(self, name):
-        def leader():
-            with open(f"/proc/{os.tcgetpgrp(self.master)}/comm") as comm:
-                return comm.read().strip()
-        eventually(lambda: name == leader())
+    def resume(self):
+        shell = os.tcgetpgrp(self.master)
+        self.type("fg\n")
+        eventually(lambda: os.tcgetpgrp(self.master) != shell)
 
 
 @pytest.mark.parametrize("chaos", ["0", "30"])
@@ -53,25 +52,24 @@ def test_job_control(lab, shell, chaos):
     terminal.type("one\n", "<one>")
     terminal.type(CONTROL_Z, "ready> ")
     command("jobs", "sed -un")
-    terminal.type("fg\n", "sed -un")
+    terminal.resume()
     terminal.type("two\n", "<two>")
     terminal.type(CONTROL_C, "ready> ")
-    command("echo status $?", "status 130")
+    command("fg", "current")  # there is no such job any more
 
     # Threads that are in and out of the runtime all the time, when the signal comes.
     busy = "perl -Mthreads -e '$| = 1; async { open F, q(>>log) while 1 } for 1 .. 3; print 6 * 7, qq(\\n); sleep'"
     for _ in range(3):
         terminal.type(busy + "\n", "42\r")
         terminal.type(CONTROL_Z, "ready> ")
-        terminal.type("fg\n", "async")
-        terminal.await_foreground("perl")
+        terminal.resume()
         terminal.type(CONTROL_C, "ready> ")
 
-    command("sleep 100 &")
-    command("kill %1; wait")
+    terminal.type("sh -c 'echo ni | rev; exec sleep 100' &\n", "in\r")
+    terminal.type("kill %1; wait; echo enod | rev\n", "done")
     terminal.type("rm -i numbers\n", "remove regular file")
     command("y")
-    terminal.type("script -qc 'ls; sleep 0.1; ls | wc -l | sed s/$/-file/' /dev/null\n", "1-file")
+    terminal.type("script -qc 'ls; sleep 0.1; ls | rev' /dev/null\n", "gol")
     terminal.expect("ready> ")
     terminal.type("exit 3\n")
     assert os.waitstatus_to_exitcode(os.waitpid(terminal.pid, 0)[1]) == 3

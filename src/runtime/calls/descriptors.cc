@@ -175,6 +175,7 @@ long sys_ioctl(int fd, unsigned request, long argument) {
     const pid_t group = real_group(*number);
     return pass(words(SYS_ioctl, fd, request, &group), "", "changing the process group");
   }
+  if (request == FIONREAD) AHEAD_PASS(await_held_streams());
   if (only_asks(request) || kind == Kind::harmless) return call_now(call);
   return pass(call, kind == Kind::local ? "f" : "", "ioctl");
 }

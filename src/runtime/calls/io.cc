@@ -5,6 +5,7 @@
 
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
+#include "runtime/calls/signals.h"
 #include "runtime/calls/status.h"
 #include "runtime/files/content.h"
 #include "runtime/files/held.h"
@@ -123,6 +124,17 @@ std::span<char> join(std::span<iovec> parts, bool copy) {
   return room.first(size);
 }
 
+long write_stream_now(const Words& call, const Descriptor& stream) {
+  const FileId id = stream.id;
+  const long written = pass(call, "", "writing outside");
+  if (written <= 0 || !job().outlets.might_have(id)) return written;
+  // Others have output held for it, and stream_offset() counts from there.
+  const Turn turn;
+  Outlet* outlet = job().outlets.find(id);
+  if (outlet && outlet->kind == Outlet::Kind::stream) outlet->saved_size += written;
+  return written;
+}
+
 long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count) {
   const Descriptor& source = descriptor(from);
   if (!source.may_read()) return -EBADF;
@@ -168,6 +180,7 @@ long sys_read(const Words& call) {
   const int fd = call.arguments[0];
   if (is_hidden(fd)) return -EBADF;
   if (descriptor(fd).kind == Kind::harmless) return sleep_in(call);
+  if (descriptor(fd).reads_signals && call.number == SYS_read) return read_signals(call);
   if (!descriptor(fd).is_ours()) return take_input(call, "reading from outside");
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
@@ -188,14 +201,14 @@ long sys_write(const Words& call) {
   const Descriptor& to = descriptor(fd);
   if (is_hidden(fd)) return -EBADF;
   if (to.kind == Kind::harmless) return call_now(call);
-  if (!to.is_ours() && is_settled()) return pass(call, "", "writing outside");
+  if (!to.is_ours() && is_settled()) return write_stream_now(call, to);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
   const std::span<const char> bytes = join(transfer.parts, true);
   if (to.is_ours()) return write_ours(fd, bytes, transfer.offset);
   const bool small = !transfer.offset && bytes.size() <= kLargestWrite;
   const long held = small ? hold_stream_write(fd, to, bytes) : -EWOULDBLOCK;
-  return held == -EWOULDBLOCK ? pass(call, "", "writing outside") : held;
+  return held == -EWOULDBLOCK ? write_stream_now(call, to) : held;
 }
 
 long sys_lseek(int fd, int64_t offset, int whence) {

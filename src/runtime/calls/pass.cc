@@ -9,6 +9,7 @@
 #include "runtime/calls/pipes.h"
 #include "runtime/calls/poll.h"
 #include "runtime/calls/signals.h"
+#include "runtime/files/held.h"
 #include "runtime/files/path.h"
 
 namespace ahead {
@@ -117,6 +118,7 @@ bool times_out(int fd) {
 
 // 0 once there is something to read.
 long await_input(int fd, bool nonblocking) {
+  AHEAD_PASS(await_held_streams());
   pollfd input{.fd = fd, .events = POLLIN};
   if (sys(SYS_poll, &input, 1, 0) != 0) return 0;
   const long flags = sys(SYS_fcntl, fd, F_GETFL);

@@ -2,6 +2,7 @@
 
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
+#include "runtime/files/held.h"
 
 namespace ahead {
 namespace {
@@ -68,6 +69,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask) {
     any_pipe |= kind == Kind::pipe;
     any_theirs |= theirs[i].fd >= 0;
   }
+  if (any_theirs) AHEAD_PASS(await_held_streams());
   const bool may_sleep = ready == 0 && !has_passed(timeout);
   const long pipes = any_pipe ? check_pipes(fds, may_sleep) : 0;
   AHEAD_PASS(pipes);

@@ -1,5 +1,6 @@
 #include "runtime/calls/signals.h"
 
+#include <sys/signalfd.h>
 #include "runtime/calls/pass.h"
 #include "runtime/calls/poll.h"
 #include "runtime/calls/processes.h"
@@ -84,6 +85,29 @@ long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* t
   receive_signal(static_cast<int>(signal), got);
   if (info) *info = got;
   return signal;
+}
+
+long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags) {
+  if (!plausible(set)) return -EFAULT;
+  const uint64_t wanted = *set & ~kReservedSignals;
+  const Words call = words(SYS_signalfd4, fd, &wanted, size, flags);
+  if (fd != -1) return pass(call, "", "signalfd");
+  OwnedFd made(call_now(call));
+  return install(made, {.cloexec = (flags & SFD_CLOEXEC) != 0, .reads_signals = true});
+}
+
+long read_signals(const Words& call) {
+  const long bytes = take_input(call, "signalfd");
+  AHEAD_PASS(bytes);
+  auto* records = reinterpret_cast<signalfd_siginfo*>(call.arguments[1]);
+  for (signalfd_siginfo& record : std::span(records, bytes / sizeof *records)) {
+    siginfo_t info{.si_code = record.ssi_code};
+    info.si_pid = record.ssi_pid;
+    receive_signal(record.ssi_signo, info);
+    record.ssi_code = info.si_code, record.ssi_pid = info.si_pid;
+    if (record.ssi_signo == SIGCHLD) record.ssi_status = info.si_status;
+  }
+  return bytes;
 }
 
 // Returning from the trap installs what the frame holds.

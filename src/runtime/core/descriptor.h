@@ -29,6 +29,7 @@ struct Descriptor {
   Kind kind{};
   bool cloexec = false;
   bool is_folder = false;
+  bool reads_signals = false;
   bool is_temporary = false;      // in the job's temporary folder
   bool met_end = false;           // the last read was at the end of the file
   Description* shared = nullptr;  // once it has been duplicated or inherited

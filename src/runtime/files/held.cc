@@ -67,6 +67,12 @@ void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bo
   }
 }
 
+long await_held_streams() {
+  return job().journal.last_sent > job().journal.released
+             ? settle("held output to a socket, FIFO or terminal")
+             : 0;
+}
+
 long stream_offset(int fd, const Descriptor& stream) {
   const long offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
   if (offset < 0 || !job().outlets.might_have(stream.id)) return offset;
@@ -111,6 +117,7 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
     AHEAD_PASS(find_outlet(fd, id, Outlet::Kind::stream, outlet));
     outlet->inherited |= inherited;
     hold_write(*outlet, bytes, 0, false, nullptr);
+    if (!inherited) job().journal.last_sent = job().journal.tail();
     return bytes.size();
   });
 }

@@ -12,6 +12,9 @@ Output& hold(Output::Action action, Outlet* outlet, std::string_view data = {});
 void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends,
                 Description* through);
 
+// Before a look at such a stream that may find nothing. What the process knows to have been written
+// must have left, since it may be the very reader, or about to time the answer.
+long await_held_streams();
 // Programs do these two to their standard output as they start, and must not wait for them.
 long stream_offset(int fd, const Descriptor& stream);
 long hold_append_mode(int fd, Descriptor& stream);

@@ -161,6 +161,7 @@ constexpr Rule kRules[] = {
     OWN(harmless, rt_sigaction), OWN(harmless, rt_sigprocmask), OWN(harmless, rt_sigpending),
     OWN(harmless, sigaltstack), UNTRAPPED(rt_sigreturn), UNTRAPPED(restart_syscall),
     OWN(undoable, rt_sigsuspend), OWN(undoable, pause), OWN(undoable, rt_sigtimedwait),
+    OWN(harmless, signalfd4),
     OWN(waits, kill), OWN(waits, tgkill), OWN(waits, tkill), WAITS(rt_sigqueueinfo, "i"),
     WAITS(rt_tgsigqueueinfo, "ii"), OWN(harmless, nanosleep), OWN(harmless, clock_nanosleep),
     UNTRAPPED(time), UNTRAPPED(gettimeofday), UNTRAPPED(clock_gettime), UNTRAPPED(clock_getres),

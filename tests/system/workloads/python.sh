@@ -5,7 +5,7 @@ def square(n):
     return int(Path(f"square{n}").read_text())
 END
 cat >main.py <<'END'
-import asyncio, concurrent.futures, mmap, multiprocessing, os, pty, resource, shutil, signal, subprocess, tempfile, time
+import asyncio, concurrent.futures, mmap, multiprocessing, os, pty, resource, shutil, signal, socket, subprocess, tempfile, time
 from module import square
 
 async def shout(text):
@@ -27,12 +27,15 @@ signal.setitimer(signal.ITIMER_REAL, 0.01)
 while signal.getitimer(signal.ITIMER_REAL)[0]:
     time.sleep(0.002)
 with tempfile.TemporaryDirectory() as folder:
-    shutil.copytree(".", folder + "/copy")
+    shutil.copytree("__pycache__", folder + "/copy")
     print(len(os.listdir(folder + "/copy")))
 terminals = [pty.openpty() for _ in range(2)]
 for n, (master, _) in enumerate(terminals):
     os.write(master, b"%d\n" % square(n))
 print([os.read(slave, 9) for _, slave in terminals])
+ours, theirs = socket.socketpair()
+subprocess.run(["cat", "square5"], stdout=theirs)
+print(ours.recv(9, socket.MSG_DONTWAIT))
 resource.setrlimit(resource.RLIMIT_NOFILE, (1200, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
 many = [open(f"square{n % 100}") for n in range(1100)]
 print(sum(int(file.read()) for file in many))
