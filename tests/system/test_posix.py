@@ -10,7 +10,7 @@ PROGRAM = Path(__file__).with_name("programs") / "random_calls.py"
 SEEDS, STEPS = range(int(os.environ.get("AHEAD_SEEDS", 3))), 1000
 
 
-@pytest.mark.parametrize("flags", [None], ids=["mount"])
+@pytest.mark.parametrize("flags", [None, [], ["--chaos", "5"]], ids=["mount", "ahead", "chaos"])
 def test_random_calls_match_local_disk(lab, flags):
     client = lab.client("client")
 

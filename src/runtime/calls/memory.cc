@@ -79,9 +79,13 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   if (flags & MAP_ANONYMOUS) return shared ? map_shared(call, false) : call_now(call);
   if (is_hidden(fd)) return -EBADF;
   const Descriptor& file = descriptor(fd);
+  // The real descriptor may allow more than the program asked for.
+  if (file.flags() & O_PATH) return -EBADF;
+  if (file.is_ours() &&
+      (!file.may_read() || (shared && protection & PROT_WRITE && !file.may_write())))
+    return -EACCES;
   if (file.kind == Kind::share) {
-    if (shared && file.may_write())
-      return file.may_read() ? map_through_mount(call, file.ino) : -EACCES;
+    if (shared && file.may_write()) return map_through_mount(call, file.ino);
     if (shared && job().overlay.is_mapped(file.ino)) return map_through_mount(call, file.ino);
     if (length > kMaxCopiedMapping) return pass(call, "----f", "a very large mapping");
   } else if (shared && (file.kind != Kind::local || file.may_write())) {

@@ -90,8 +90,8 @@ long open_on_disk(Target& target, int flags, mode_t mode) {
     if ((same.kind == Kind::pipe || same.kind == Kind::inherited) && fits)
       return reopen(target.fd, flags);
   }
-  if (flags & O_CREAT && target.is_folder()) return -EISDIR;
   if (is_unnamed(flags)) return create_unnamed_local_file(target, flags, mode);
+  if (flags & (O_CREAT | O_TRUNC) && target.is_folder()) return -EISDIR;
   const Kind kind =
       flags & O_PATH || S_ISLNK(target.status.st_mode) ? Kind::local : kind_of(target.status);
   if (kind == Kind::local && !(writes(flags) && is_control_file(target)))

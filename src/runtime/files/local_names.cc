@@ -114,14 +114,15 @@ long await_held_names(FileId folder) {
 }
 
 long open_local_file(Target& target, int flags) {
-  const int real_flags = (flags & ~kOurFlags) | (target.kernel_follows ? 0 : O_NOFOLLOW);
+  int real_flags = (flags & ~kOurFlags) | (target.kernel_follows ? 0 : O_NOFOLLOW);
+  if (flags & O_TRUNC && (flags & O_ACCMODE) == O_RDONLY) real_flags |= O_RDWR;  // Linux truncates
   OwnedFd opened(target.held ? open_held(target, real_flags)
                              : sys(SYS_openat, target.base, target.path, real_flags));
   AHEAD_PASS(opened.get());
   // What we looked at may have been replaced since, which matters only if we hold writes for it.
-  if (!target.held && (flags & O_ACCMODE) != O_RDONLY)
+  if (!target.held && (real_flags & O_ACCMODE) != O_RDONLY)
     AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
-  if (flags & O_TRUNC && (flags & O_ACCMODE) != O_RDONLY && S_ISREG(target.status.st_mode)) {
+  if (flags & O_TRUNC && S_ISREG(target.status.st_mode)) {
     // A temporary file is often made by one process and truncated by the next, which need not
     // count.
     if (target.held) AHEAD_PASS(add_held_writes(target.status));
