@@ -121,6 +121,8 @@ class Rollback {
       } else {
         process->remove_checkpoint(*rewind.checkpoint);
         process->call_failed = true;
+        // It was killed while it waited, and there is no clone to take its place.
+        if (!process->real_pid) job().processes.exit(*process, process->status);
       }
     }
     job().journal.progress.ring();

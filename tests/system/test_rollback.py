@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import eventually, local
+from harness import BIN, eventually, local
 from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, processes
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -185,3 +185,23 @@ def test_a_header_that_never_stops_changing_does_not_starve_a_build(lab):
     centre.start_plain("for ((n = 0;; n++)); do echo \"#define N $n\" >new; mv new n.h; sleep 0.05; done")
     job = office.run("for n in 1 2 3 4; do cc -c n.c -o $n.o; done; ls *.o | wc -l", timeout=60)
     assert job.output == "4\n" and job.stats["wrong_guesses"] > 0
+
+
+def test_a_process_killed_while_it_waits_for_a_wrong_guess_stays_dead(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    office.plain("echo old > header")
+    job = office.start("""exec /usr/bin/python3 -Iuc "
+import mmap, os
+shared = mmap.mmap(-1, 1)
+print()
+input()
+os.stat('header')" """, stdin=subprocess.PIPE)
+    job.read_line()
+    office.link("--cut")
+    centre.plain("echo newer > header")
+    print(file=job.process.stdin, flush=True)
+    eventually(lambda: "cannot be checkpointed" in local(f"{BIN}/ahead status {office.mount}").output)
+    job.process.terminate()
+    eventually(lambda: "0 processes," in local(f"{BIN}/ahead status {office.mount}").output)
+    office.link("--heal")
+    assert job.finish(None, timeout=20).status in (-signal.SIGTERM, 128 + signal.SIGTERM)

@@ -239,16 +239,30 @@ def sendfile(c):
     return os.sendfile(target, source, c.number(), c.number() + 1)
 
 
+def in_child(work):
+    sys.stdout.flush()
+    if child := os.fork():
+        return os.waitpid(child, 0)[1]
+    try:
+        work()
+    except OSError as error:
+        print(" ", errno.errorcode[error.errno])
+    sys.stdout.flush()
+    os._exit(0)
+
+
 @call(2)
 def map_(c):
+    """In a child, since a process with a shared mapping waits rather than being rolled back."""
     fd, kind = c.regular_file(), c.pick(mmap.ACCESS_READ, mmap.ACCESS_COPY, mmap.ACCESS_WRITE)
-    if os.fstat(fd).st_size == 0:
-        return "empty"
-    with mmap.mmap(fd, 0, access=kind) as mapped:
-        before = summary(mapped)
-        if kind != mmap.ACCESS_READ:
-            mapped[c.number() % len(mapped)] ^= 0xff
-    return before
+    at = c.number()
+
+    def work():
+        with mmap.mmap(fd, 0, access=kind) as mapped:
+            print(" ", summary(mapped))
+            if kind != mmap.ACCESS_READ:
+                mapped[at % len(mapped)] ^= 0xff
+    return in_child(work) if os.fstat(fd).st_size else "empty"
 
 
 @call(6)
@@ -388,16 +402,12 @@ def getcwd(c):
 def fork(c):
     """The child shares offsets with its parent, and nothing else."""
     seed = c.random.random()
-    if c.forked:
-        return None
-    sys.stdout.flush()
-    if child := os.fork():
-        return os.waitpid(child, 0)[1]
-    c.forked, c.random = True, random.Random(seed)
-    for step in range(8):
-        c.step(f"  child {step}")
-    sys.stdout.flush()
-    os._exit(0)
+
+    def work():
+        c.forked, c.random = True, random.Random(seed)
+        for step in range(8):
+            c.step(f"  child {step}")
+    return None if c.forked else in_child(work)
 
 
 def print_tree(caller, path):
