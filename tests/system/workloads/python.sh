@@ -27,7 +27,7 @@ signal.setitimer(signal.ITIMER_REAL, 0.01)
 while signal.getitimer(signal.ITIMER_REAL)[0]:
     time.sleep(0.002)
 with tempfile.TemporaryDirectory() as folder:
-    shutil.copytree("__pycache__", folder + "/copy")
+    shutil.copytree(".", folder + "/copy", ignore=shutil.ignore_patterns("square??", "__*"))
     print(len(os.listdir(folder + "/copy")))
 terminals = [pty.openpty() for _ in range(2)]
 for n, (master, _) in enumerate(terminals):
