@@ -19,8 +19,6 @@ void PlainSocket::start(Handlers handlers) {
 void PlainSocket::deliver() {
   uint32_t length = 0;
   while (filled_ - taken_ >= sizeof length) {
-    paused_ = handlers_.paced && out_.size() > kSendBacklogBytes;
-    if (paused_) return;
     std::memcpy(&length, &in_[taken_], sizeof length);
     if (length > kMaxMessageBytes) return finish();
     if (filled_ - taken_ - sizeof length < length) break;
@@ -62,7 +60,7 @@ void PlainSocket::write() {
                       writing_.clear();
                       if (error) out_.clear();
                       if (!out_.empty()) write();
-                      if (std::exchange(paused_, false)) deliver();
+                      if (!error && handlers_.on_sent) handlers_.on_sent();
                     });
 }
 

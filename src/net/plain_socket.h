@@ -14,14 +14,14 @@ class PlainSocket : public std::enable_shared_from_this<PlainSocket> {
   struct Handlers {
     std::function<bool(std::string_view)> on_message;  // false closes the socket
     std::function<void()> on_close;  // once, after every whole message that arrived
-    // Takes no message while much is unsent. Only one end may do this.
-    bool paced = false;
+    std::function<void()> on_sent;   // some of what was unsent has left
   };
 
   explicit PlainSocket(Socket socket) : socket_(std::move(socket)) {}
 
   void start(Handlers handlers);
   void send(std::string_view message);
+  size_t unsent_bytes() const { return out_.size() + writing_.size(); }
   void close();
 
  private:
@@ -34,7 +34,6 @@ class PlainSocket : public std::enable_shared_from_this<PlainSocket> {
   std::string in_;
   size_t taken_ = 0, filled_ = 0;
   std::string out_, writing_;
-  bool paused_ = false;
 };
 
 }  // namespace ahead

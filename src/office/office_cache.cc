@@ -1,7 +1,5 @@
 #include "office/office_cache.h"
 
-#include <set>
-
 #include "net/address.h"
 
 namespace ahead::office {
@@ -11,7 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr auto kHeartbeat = 250ms;
 constexpr auto kClaimLasts = 5s;
-constexpr size_t kMaxOpenLabels = 200'000;  // claimed or awaited by one client
+constexpr size_t kMaxOpenLabels = 300'000;  // claimed or awaited by one client
+constexpr size_t kUnsentBytes = 1 * kMiB;
 
 }  // namespace
 
@@ -46,7 +45,8 @@ void OfficeCache::accept() {
       flush();
       return sound;
     };
-    peer->socket->start({on_message, [peer] { peer->closed = true; }, true});
+    peer->socket->start(
+        {on_message, [peer] { peer->closed = true; }, [this, peer] { send_ready(*peer); }});
     accept();
   });
 }
@@ -54,14 +54,16 @@ void OfficeCache::accept() {
 bool OfficeCache::handle(const PeerPtr& peer, const Get& get) {
   if (get.version != kVersion || get.labels.size() > kMaxLabels) return false;
   for (uint32_t index = 0; index < get.labels.size(); index++) {
-    const Asker asker{peer, get.id, index};
-    if (auto sealed = cache_.read_chunk(get.labels[index])) {
-      answer(asker, std::move(*sealed));
-      continue;
-    }
+    const Hash& label = get.labels[index];
+    const Asker asker{peer, {get.id, index, label}};
     peer->open_labels++;
-    const auto [claim, first] = claims_.try_emplace(get.labels[index], Claim{peer, Clock::now()});
-    first ? answer(asker, "") : claim->second.waiting.push_back(asker);
+    if (cache_.view().find_chunk(label)) {
+      answer(asker);
+    } else if (const auto [claim, first] = claims_.try_emplace(label); first) {
+      assign(claim->second, asker);
+    } else {
+      claim->second.waiting.push_back(asker);
+    }
   }
   if (!reviewing_) review_claims();
   return peer->open_labels <= kMaxOpenLabels;
@@ -72,7 +74,10 @@ bool OfficeCache::handle(const PeerPtr&, const std::vector<Put>& puts) {
   std::vector<ChunkBytes> blobs;
   for (const Put& put : puts) {
     if (put.sealed.size() > kMaxBlobBytes) return false;
-    if (auto claim = claims_.extract(put.label)) settle(claim.mapped(), put.sealed);
+    if (const auto claim = claims_.extract(put.label)) {
+      claim.mapped().holder->open_labels--;
+      for (const Asker& asker : claim.mapped().waiting) answer(asker);
+    }
     if (put.sealed.empty()) continue;
     cache_.index().forget_chunk(put.label);
     blobs.push_back({put.label, put.sealed});
@@ -81,26 +86,35 @@ bool OfficeCache::handle(const PeerPtr&, const std::vector<Put>& puts) {
   return true;
 }
 
-void OfficeCache::settle(Claim& claim, const std::string& sealed) {
-  claim.holder->open_labels--;
-  for (const Asker& asker : claim.waiting) {
-    asker.peer->open_labels--;
-    answer(asker, sealed);
-  }
+void OfficeCache::answer(const Asker& asker) {
+  asker.peer->ready.push_back(asker.question);
+  answered_.insert(asker.peer);
 }
 
-void OfficeCache::answer(const Asker& asker, std::string sealed) {
-  Peer& peer = *asker.peer;
-  if (peer.answers.empty()) answered_.push_back(asker.peer);
-  peer.answers[asker.id].found.push_back({asker.index, std::move(sealed)});
+void OfficeCache::assign(Claim& claim, const Asker& asker) {
+  claim.holder = asker.peer;
+  claim.since = Clock::now();
+  asker.peer->open_labels++;
+  asker.peer->ready.push_front({asker.question.id, asker.question.index});
+  answered_.insert(asker.peer);
 }
 
 void OfficeCache::flush() {
-  for (const PeerPtr& peer : std::exchange(answered_, {})) {
-    for (auto& [id, got] : std::exchange(peer->answers, {})) {
-      got.id = id;
-      peer->socket->send(encode(got));
+  for (const PeerPtr& peer : std::exchange(answered_, {})) send_ready(*peer);
+}
+
+void OfficeCache::send_ready(Peer& peer) {
+  while (!peer.closed && !peer.ready.empty() && peer.socket->unsent_bytes() < kUnsentBytes) {
+    Got got{peer.ready.front().id};
+    size_t bytes = 0;
+    for (; !peer.ready.empty() && peer.ready.front().id == got.id && bytes < kUnsentBytes;
+         peer.ready.pop_front()) {
+      auto sealed = cache_.read_chunk(peer.ready.front().label);
+      got.found.push_back({peer.ready.front().index, sealed ? std::move(*sealed) : ""});
+      bytes += got.found.back().sealed.size();
+      peer.open_labels--;
     }
+    peer.socket->send(encode(got));
   }
 }
 
@@ -122,9 +136,7 @@ void OfficeCache::review_claims() {
         continue;
       }
       if (lapsed) {
-        claim.holder = claim.waiting.back().peer;
-        claim.since = now;
-        answer(claim.waiting.back(), "");
+        assign(claim, claim.waiting.back());
         claim.waiting.pop_back();
       }
       for (const Asker& asker : claim.waiting) waiting.insert(asker.peer);

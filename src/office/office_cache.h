@@ -4,6 +4,8 @@
 
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
+#include <deque>
+#include <set>
 #include <unordered_map>
 
 #include "cache/cache.h"
@@ -23,18 +25,23 @@ class OfficeCache {
  private:
   using Clock = std::chrono::steady_clock;
 
+  struct Question {
+    uint64_t id = 0;
+    uint32_t index = 0;
+    Hash label;  // empty: the answer is to fetch it
+  };
+
   struct Peer {
     std::shared_ptr<PlainSocket> socket;
     bool closed = false;
     size_t open_labels = 0;
-    std::map<uint64_t, Got> answers;  // not yet sent
+    std::deque<Question> ready;  // their blobs are read only when the socket has room
   };
   using PeerPtr = std::shared_ptr<Peer>;
 
   struct Asker {
     PeerPtr peer;
-    uint64_t id = 0;
-    uint32_t index = 0;
+    Question question;
   };
 
   // One client is fetching the blob, and the others wait for it.
@@ -47,9 +54,10 @@ class OfficeCache {
   void accept();
   bool handle(const PeerPtr& peer, const Get& get);
   bool handle(const PeerPtr& peer, const std::vector<Put>& puts);
-  void answer(const Asker& asker, std::string sealed);
-  void settle(Claim& claim, const std::string& sealed);
+  void answer(const Asker& asker);
+  void assign(Claim& claim, const Asker& asker);
   void flush();
+  void send_ready(Peer& peer);
   void review_claims();
 
   Cache& cache_;
@@ -57,7 +65,7 @@ class OfficeCache {
   asio::steady_timer timer_;
   bool reviewing_ = false;
   std::unordered_map<Hash, Claim> claims_;
-  std::vector<PeerPtr> answered_;
+  std::set<PeerPtr> answered_;
 };
 
 }  // namespace ahead::office

@@ -12,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kLongestSilence = 2s;
+constexpr auto kLongestSilence = 2000ms;
 constexpr auto kLongestWait = 60s;
 constexpr auto kConnectEvery = 5s;
 

@@ -2,6 +2,7 @@
 import os
 import random
 import shutil
+import time
 
 import pytest
 from harness import BIN, eventually, local
@@ -154,3 +155,38 @@ def test_a_skewed_clock_is_corrected(lab):
     office = lab.client("office", skew="-5m")
     made, now = map(int, office.plain("touch file; stat -c %Y file; date +%s").output.split())
     assert abs(made - now) < 60
+
+
+def test_a_command_gets_what_it_used_before_with_its_first_miss(lab):
+    centre, _ = share_tree(lab, folders=20, files=10, size=20_000)
+    centre.plain("echo > first")
+    # It reads the files only the first time, so only the habit can bring them again.
+    script = f"cat first; if [ ! -e {lab.scratch}/ran ]; then cat tree/d*/src/f[13]; fi | cksum"
+    office = lab.client("office")
+    office.run(script)
+    eventually(lambda: list((office.folder / "state").glob("habits/*")))
+    (lab.scratch / "ran").touch()
+    centre.plain("head -c 300000 /dev/urandom > first")
+    office.daemon("stop")
+    shutil.rmtree(office.folder / "state/cache")
+    office.daemon("start")
+    office.run(script)
+    used = [path.read_bytes() for path in (lab.scratch / "tree").glob("d*/src/f[13]")]
+
+    def all_cached():
+        cached = b"".join(path.read_bytes() for path in (office.folder / "state/cache").glob("[0-9]*"))
+        return all(content in cached for content in used)
+    eventually(all_cached, 20)
+
+
+@pytest.mark.parametrize("cache", ["deleted", "small"])
+def test_a_job_reads_right_whatever_becomes_of_the_cache(lab, cache):
+    centre, _ = share_tree(lab, size=40_000)
+    script = f"{DIGEST}; cp -r d1 copy; cmp big copy/../big; cat copy/src/* | cksum; rm -r copy"
+    centre.plain("head -c 10M /dev/urandom > big", cwd="tree")
+    office = lab.client("office", settings=['cache_size = "4MiB"'] if cache == "small" else [])
+    job = office.start(script, cwd="tree")
+    while cache == "deleted" and job.process.poll() is None:
+        shutil.rmtree(office.folder / "state/cache", ignore_errors=True)
+        time.sleep(0.02)
+    assert job.finish().output == centre.plain(script, cwd="tree").output
