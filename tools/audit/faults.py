@@ -34,7 +34,7 @@ class Faults:
                 and not hasattr(Faults, name)]
 
     def inflict(self, until, gap, only=None):
-        kinds = [kind for kind in self.kinds() if not only or kind in only]
+        kinds = [kind for kind in self.kinds() if only is None or kind in only]
         while kinds and not until.wait(gap * self.random.uniform(0.5, 1.5)):
             kind = self.random.choice(kinds)
             self.note = {"kind": kind, "target": self.target, "start": time.time()}

@@ -1,0 +1,93 @@
+"""Shows that the audit can fail: plants each bug in a scratch copy of the source, builds that, and audits it.
+
+    PYTHONPATH=tools python3 -m audit.plant [BUG...]
+"""
+import os
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass
+
+from harness import ROOT
+
+COPY = ROOT / "build-planted"
+
+
+@dataclass
+class Bug:
+    edits: list  # (file under src, text, what replaces it)
+    shows_as: tuple  # the kinds of finding that count as catching it
+    options: str = "--only"  # no faults
+
+
+BUGS = {
+    "output-released-early": Bug([
+        ("supervisor/releaser.h", " private:", " public:"),
+        ("supervisor/releaser.cc", "    let_out(stretch);\n", ""),
+        ("supervisor/pipeline.cc", "  batch.guesses = claims.size();\n",
+         "  batch.guesses = claims.size();\n  if (first_time) parts_.releaser.let_out(batch.stretch);\n")],
+        ("leak", "output", "order")),
+    "pipe-dependency-dropped": Bug([
+        ("job/pipe.cc", "return !pending || pending->mark.observe(observer);", "return true;")],
+        ("leak", "order")),
+    "exit-status-dependency-dropped": Bug([
+        ("runtime/calls/wait.cc", "if (!child->life.observe(actor())) return need_checkpoint();", "")],
+        ("leak", "order")),
+    "local-file-dependency-dropped": Bug([
+        ("runtime/files/local_content.cc", "return outlet->mark.observe(actor()) ? 0 : need_checkpoint();", "return 0;")],
+        ("leak", "order")),
+    "bystander-rolled-back": Bug([
+        ("speculation/dependents.cc", "  std::vector<Moment> wrong{{process, at}};\n",
+         """  std::vector<Moment> wrong{{process, at}};
+            for (const auto& [other, history] : histories_)
+              for (const Position later : history.checkpoints)
+                if (later > at) wrong.push_back({other, later});\n""")],
+        ("bystander",)),
+    "failed-look-up-not-validated": Bug([
+        ("server/trial.cc", "return found == Ino{guess.value};", "return guess.value == 0 || found == Ino{guess.value};")],
+        ("order",)),
+    "acknowledged-before-fsync": Bug([
+        ("log/local_log.cc", "if (::fdatasync(tail_.get()) != 0)", "if (last_ % 64 == 0 && ::fdatasync(tail_.get()) != 0)")],
+        ("lost", "order"), "--servers 1 --only lose_power"),
+    "retry-applied-twice": Bug([
+        ("server/sequencer.cc", "if (batch.id <= applied)", "if (batch.id < applied)")],
+        ("twice", "order", "leak"), "--only kill_server kill_all_servers"),
+    "deposed-sequencer-answers": Bug([
+        ("cluster/term.cc", "void Term::confirm(std::function<void()> done) {\n",
+         "void Term::confirm(std::function<void()> done) {\n  return done();\n")],
+        ("order",), "--only depose_unawares pause_server partition --gap 0.5 --rooms 6"),
+    "failed-batch-written-to-disk": Bug([
+        ("server/sequencer.cc", "  ledger_.undo();\n  judgement.verdict.outcome = Outcome::failed;\n",
+         """  ledger_.undo();
+            ledger_.change(name_key(Ino{2}, batch.steps.substr(0, 4000))).emplace();
+            ledger_.keep();
+            judgement.verdict.outcome = Outcome::failed;\n""")],
+        ("leak",)),
+}
+
+
+def build(bug):
+    """Returns the folder of its programs."""
+    subprocess.run(["rsync", "-rc", "--delete", "CMakeLists.txt", "cmake", "dev", "src", "tests", "tools", COPY],
+                   cwd=ROOT, check=True)
+    for file, text, replacement in bug.edits:
+        source = (COPY / "src" / file).read_text()
+        assert source.count(text) == 1, f"{file} has changed: update this bug"
+        (COPY / "src" / file).write_text(source.replace(text, replacement))
+    subprocess.run(["bash", COPY / "dev", "build"], check=True, stdout=subprocess.DEVNULL)
+    return COPY / "build/bin"
+
+
+def is_caught(name, bug):
+    record = COPY / "records" / name
+    shutil.rmtree(record, ignore_errors=True)
+    done = subprocess.run([sys.executable, "-m", "audit", "--seconds", "45", "--record", record, *bug.options.split()],
+                          env={**os.environ, "AHEAD_BIN": str(build(bug))}, capture_output=True, text=True)
+    lines = done.stdout.splitlines()
+    proof = [line for line in lines if line.partition(":")[0].lower() in bug.shows_as]
+    print(f"{name}: {'caught' if proof else 'MISSED'}; {lines[-1]}", *proof[:1], done.stderr, sep="\n    ", flush=True)
+    return bool(proof)
+
+
+if __name__ == "__main__":
+    sys.exit(not all([is_caught(name, BUGS[name]) for name in sys.argv[1:] or BUGS]))
