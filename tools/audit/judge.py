@@ -121,7 +121,7 @@ class Room:
         """Only its daemon's death, or losing a lock while cut off, may fail a job."""
         for name, job in enumerate(self.jobs):
             faults = _overlapping(self.faults, job["started"], job["ended"])
-            locks = any(operation[0] == "tally" for lane in job["lanes"] for operation in lane["operations"])
+            locks = any(operation[0] in ("tally", "stock") for lane in job["lanes"] for operation in lane["operations"])
             mine = [fault for fault in faults if fault["target"] == job["client"]]
             if job["hung"]:
                 yield "hang", f"job {name} ({job['mode']}) never ended: {job['errors']}"

@@ -5,7 +5,7 @@ from math import inf
 from . import plan
 
 START = {**dict.fromkeys(plan.REGISTERS, plan.FIRST_VALUE),
-         "log": (), "names": frozenset(), "count": (0, None), "tally": (0, None)}  # a number, and who has its lock
+         "log": (), "names": frozenset(), **dict.fromkeys(plan.COUNTERS, (0, None))}  # a number, and its holder
 
 
 @dataclass(frozen=True)
@@ -21,7 +21,7 @@ class Step:
 
     @property
     def only_looks(self):
-        return self.action in ("read", "probe") or self.result == "no"
+        return self.action in ("read", "probe", "size") or self.result == "no"
 
 
 def apply(step, state):
@@ -32,6 +32,8 @@ def apply(step, state):
             return state, f"{state[0]:03}"
         case "read":
             return state, state
+        case "size":
+            return state, str(sum(len(entry) + 1 for entry in state))
         case "write":
             return argument, "yes"
         case "append":
@@ -62,9 +64,11 @@ def _calls(operation, result, derived):
             return [(name, "read", None, result)]
         case "log":
             return [("log", "read", None, items)]
+        case "size":
+            return [("log", "size", None, result)]
         case "list":
             return [("names", "read", None, None if items is None else frozenset(items))]
-        case "put" | "swap":
+        case "put" | "swap" | "set":
             return [(name, "write", number, result)]
         case "clobber":
             return [(name, "write", plan.EMPTY, result), (name, "write", number, result)]
@@ -79,8 +83,8 @@ def _calls(operation, result, derived):
         case "count":
             return [("count", "lock", number, result and "yes"), ("count", "increment", number, result),
                     ("count", "unlock", number, None)]
-        case "tally":  # a dead holder's lock lingers, so "no" says nothing; and an unreported one may have got "no"
-            return [] if result == "no" else [("tally", "increment", None, result)]
+        case "tally" | "stock":  # a dead holder's lock lingers, so "no" says nothing
+            return [] if result == "no" else [(kind, "increment", None, result)]
         case "derive":
             value = result.split()[0] if result else derived.get(number, "?")
             return [(name, "read", None, value), ("log", "append", f"{number}={value}", None)]

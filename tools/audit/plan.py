@@ -4,10 +4,13 @@ A room is a fresh folder in which a few jobs race. A job has one or two lanes, a
 program that does a list of operations in order. An operation is a list of words: its kind, a number
 that is unique in the room and is the value that it writes, and its arguments.
 """
+import os
+
 OVERWRITTEN, RENAMED = ["over0", "over1"], ["swap0", "swap1"]
-REGISTERS = OVERWRITTEN + RENAMED
-COUNTERS = ["count", "tally"]  # behind a mkdir lock, and behind flock
-NAMES = ["n0", "n1", "n2"]
+OTHERS = ["stamp", "length", "pointer"]  # the value is a time, a size, and behind a symlink to a folder
+REGISTERS = OVERWRITTEN + RENAMED + OTHERS
+COUNTERS = ["count", "tally", "stock"]  # behind a mkdir lock, flock, and an fcntl lock
+NAMES = [["file0", "file1"], ["folder0", "folder1"]]
 FOLDERS = ["names", "made", "notes", "work"]
 LARGE, LARGE_LINES = "swap1", 20_000  # more than one block
 FIRST_VALUE, EMPTY = "000", "255"  # a value fits in an exit status
@@ -16,23 +19,25 @@ LANE_LENGTH = 24
 CHANNELS = {"bash": ["pipe", "pipe", "status", "file", "fifo", "tcp"],
             "python": ["pipe", "status", "thread", "socketpair", "mapping", "udp"]}
 PROFILES = {
-    "mixed": dict(get=6, log=1, probe=3, list=1, put=2, clobber=1, swap=3, append=2, create=2, remove=2, move=1,
-                  count=1, tally=0.3, derive=4),
-    "reader": dict(get=6, log=2, probe=4, list=2),
-    "writer": dict(put=2, swap=3, append=3, create=2, remove=2),
+    "mixed": dict(get=6, log=1, size=1, probe=3, list=1, put=2, clobber=1, swap=2, set=3, append=2, create=2, remove=2,
+                  move=1, count=1, tally=0.3, stock=0.3, derive=4),
+    "reader": dict(get=8, log=1, size=1, probe=4, list=2),
+    "writer": dict(put=2, swap=2, set=3, append=3, create=2, remove=2),
     "deriver": dict(derive=3, probe=1, append=1),
-    "namer": dict(probe=5, create=2, remove=2, list=1),
+    "namer": dict(probe=5, create=2, remove=2, move=1, list=1),
+    "locker": dict(count=1, tally=1, stock=1),
 }
 MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB"], "wait": ["--wait"], "plain": None}
 
 
 def _operation(random, kind, number, language):
-    if kind == "move" and language == "bash":  # mv makes several calls
-        kind = "remove"
+    if language == "bash":  # mv makes several calls, and no ordinary tool takes an fcntl lock
+        kind = {"move": "remove", "stock": "tally"}.get(kind, kind)
     one = random.choice
+    names = random.sample(one(NAMES), 2)
     arguments = {
         "get": [one(REGISTERS)], "put": [one(OVERWRITTEN)], "clobber": [one(OVERWRITTEN)], "swap": [one(RENAMED)],
-        "probe": [one(NAMES)], "create": [one(NAMES)], "remove": [one(NAMES)], "move": random.sample(NAMES, 2),
+        "set": [one(OTHERS)], "probe": names[:1], "create": names[:1], "remove": names[:1], "move": names,
         "derive": [one(REGISTERS), one(CHANNELS[language])]}
     return [kind, f"{number:03}", *arguments.get(kind, [])]
 
@@ -72,16 +77,13 @@ def plan_survey(random, clients):
 
 
 def furnish(folder):
-    """Makes a room as it is at the start."""
+    """Makes a room as it is at the start. Names change only further down."""
     for name in FOLDERS:
         (folder / name).mkdir(parents=True)
-    for name in REGISTERS + COUNTERS + ["calm"]:
+    (folder / "work/first").mkdir()
+    (folder / "work/pointer").symlink_to("first")
+    for name in OVERWRITTEN + COUNTERS + ["calm", "work/first/value"] + [f"work/{name}" for name in RENAMED]:
         (folder / name).write_text(FIRST_VALUE + "\n")
-    # Renames happen below, so that the room's own folder never changes.
-    for name in RENAMED:
-        (folder / name).rename(folder / "work" / name)
-    (folder / "log").touch()
-
-
-def path_of(name):
-    return f"work/{name}" if name in RENAMED else name
+    for name in ("log", "stamp", "length"):
+        (folder / name).touch()
+    os.utime(folder / "stamp", (0, 0))

@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from harness import ROOT
@@ -66,7 +67,7 @@ BUGS = {
 }
 
 
-def build(bug):
+def build(name, bug):
     """Returns the folder of its programs."""
     subprocess.run(["rsync", "-rc", "--delete", "CMakeLists.txt", "cmake", "dev", "src", "tests", "tools", COPY],
                    cwd=ROOT, check=True)
@@ -75,14 +76,14 @@ def build(bug):
         assert source.count(text) == 1, f"{file} has changed: update this bug"
         (COPY / "src" / file).write_text(source.replace(text, replacement))
     subprocess.run(["bash", COPY / "dev", "build"], check=True, stdout=subprocess.DEVNULL)
-    return COPY / "build/bin"
+    shutil.rmtree(COPY / name, ignore_errors=True)
+    return shutil.copytree(COPY / "build/bin", COPY / name / "bin")
 
 
-def is_caught(name, bug):
-    record = COPY / "records" / name
-    shutil.rmtree(record, ignore_errors=True)
-    done = subprocess.run([sys.executable, "-m", "audit", "--seconds", "45", "--record", record, *bug.options.split()],
-                          env={**os.environ, "AHEAD_BIN": str(build(bug))}, capture_output=True, text=True)
+def is_caught(name, bug, programs):
+    options = ["--seconds", "45", "--record", COPY / name / "record", *bug.options.split()]
+    done = subprocess.run([sys.executable, "-m", "audit", *options],
+                          env={**os.environ, "AHEAD_BIN": str(programs)}, capture_output=True, text=True)
     lines = done.stdout.splitlines()
     proof = [line for line in lines if line.partition(":")[0].lower() in bug.shows_as]
     print(f"{name}: {'caught' if proof else 'MISSED'}; {lines[-1]}", *proof[:1], done.stderr, sep="\n    ", flush=True)
@@ -90,4 +91,6 @@ def is_caught(name, bug):
 
 
 if __name__ == "__main__":
-    sys.exit(not all([is_caught(name, BUGS[name]) for name in sys.argv[1:] or BUGS]))
+    with ThreadPoolExecutor(3) as pool:
+        audits = [pool.submit(is_caught, name, BUGS[name], build(name, BUGS[name])) for name in sys.argv[1:] or BUGS]
+    sys.exit(not all(audit.result() for audit in audits))

@@ -22,7 +22,7 @@ class Record:
     """Lists of JSON values: rooms, faults, finals, troubles, and the tokens seen on disks and by peers."""
 
     def __init__(self, folder):
-        self.folder, self._lock = Path(folder), threading.Lock()
+        self.folder, self._lock = Path(folder).resolve(), threading.Lock()
         self.folder.mkdir(parents=True, exist_ok=True)
 
     def add(self, kind, *values):

@@ -68,7 +68,7 @@ class Search:
                 continue
             moved = places[:lane] + (places[lane] + 1,) + places[lane + 1:]
             yield moved, state[:slot] + (after,) + state[slot + 1:]
-            if step.thing == "tally" and step.result is None:
+            if step.action == "increment" and step.argument is None and step.result is None:  # the lock was taken
                 yield moved, state
 
     def _hopeless(self, step, places, before, after):

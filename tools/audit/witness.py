@@ -16,6 +16,7 @@ from random import Random
 from harness import BIN, Job, local
 
 from . import plan
+from .programs.lane import KINDS
 from .record import tokens_in
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -27,7 +28,7 @@ def script_of(job, name):
     """All guesses before "ready" are confirmed once it is answered, so a bystander inherits none."""
     lines = [f": >> notes/{name}; cat calm > /dev/null"] if job["bystander"] else []
     if job["warm"]:
-        lines.append("cat over? work/swap? log count tally > /dev/null; ls names made work > /dev/null")
+        lines.append("cat over? work/swap? work/pointer/value stamp length log count tally > /dev/null; ls names made work > /dev/null")
     lines.append("echo ready; read")
     commands = [f"{PYTHON} {PROGRAMS}/bystander.py notes/{name}"] if job["bystander"] else []
     for number, lane in enumerate(job["lanes"]):
@@ -55,11 +56,11 @@ class Witness:
         copy = self.site.scratch / "copy"
         local(f"{BIN}/ahead export {self.site.fresh_mount()} {copy}", timeout=1200)
         for room in copy.iterdir():
-            words = {name: (room / plan.path_of(name)).read_text().split() for name in plan.REGISTERS + plan.COUNTERS}
-            results = ["+".join(sorted(set(found))) or plan.EMPTY for found in words.values()]
-            results += [",".join((room / "log").read_text().split()), ",".join(os.listdir(room / "names"))]
+            with contextlib.chdir(room):
+                results = [KINDS[kind](*arguments) for kind, *arguments in plan.survey()]
+            large = len((room / "work" / plan.LARGE).read_text().split())
             self.record.add("finals", {
-                "room": int(room.name), "at": time.time(), "survey": results, "large": len(words[plan.LARGE]),
+                "room": int(room.name), "at": time.time(), "survey": results, "large": large,
                 **{folder: {path.name: path.read_text() for path in (room / folder).iterdir()}
                    for folder in ("made", "notes")}})
 
@@ -67,7 +68,7 @@ class Witness:
         random, clients = Random(f"{self.seed} {number}"), list(self.site.clients)
         outside, seen = self.site.scratch / f"outside{number}", set()
         outside.mkdir()
-        local(f"cp -r {self._template} {self.site.steady_mount}/{number}", timeout=HANG_SECONDS)
+        local(f"cp -dr --preserve=timestamps {self._template} {self.site.steady_mount}/{number}", timeout=HANG_SECONDS)
         jobs = plan.plan_room(random, clients)
         together = threading.Barrier(len(jobs))
         with ThreadPoolExecutor(len(jobs)) as pool:

@@ -7,7 +7,7 @@ import os
 import sys
 import time
 
-ROOM, OUTSIDE, WITNESS = os.environ["ROOM"], os.environ["OUTSIDE"], ("127.0.0.1", int(os.environ["PORT"]))
+ROOM, OUTSIDE, PORT = map(os.environ.get, ("ROOM", "OUTSIDE", "PORT"))
 
 
 def read(path):
@@ -31,7 +31,34 @@ def attempt(complaint, call, *arguments):
 
 
 def value_of(name):
-    return "+".join(sorted(set(read(f"work/{name}" if name.startswith("swap") else name)))) or "255"
+    if name in ("stamp", "length"):
+        status = os.stat(name)
+        return f"{int(status.st_mtime if name == 'stamp' else status.st_size):03}"
+    path = {"pointer": "work/pointer/value", "swap0": "work/swap0", "swap1": "work/swap1"}.get(name, name)
+    return "+".join(sorted(set(read(path)))) or "255"
+
+
+def set_value(number, name):
+    if name == "stamp":
+        os.utime(name, (int(number), int(number)))
+    elif name == "length":
+        os.truncate(name, int(number))
+    else:
+        os.mkdir(f"work/{number}")
+        write(f"work/{number}/value", number + "\n", os.O_CREAT)
+        os.symlink(number, f"work/new{number}")
+        os.rename(f"work/new{number}", "work/pointer")
+    return "yes"
+
+
+def create(_, name):
+    if name.startswith("folder"):
+        return attempt(FileExistsError, os.mkdir, f"names/{name}")
+    return attempt(FileExistsError, write, f"names/{name}", "", os.O_CREAT | os.O_EXCL)
+
+
+def remove(_, name):
+    return attempt(FileNotFoundError, os.rmdir if name.startswith("folder") else os.unlink, f"names/{name}")
 
 
 def increment(name):
@@ -60,6 +87,18 @@ def tally(_):
             return "no"
         value = increment("tally")
         fcntl.flock(file, fcntl.LOCK_UN)
+        return value
+
+
+def stock(_):
+    """Reads through a descriptor that was open, and read, before the lock was taken."""
+    with open("stock", "r+b", buffering=0) as file:
+        file.read()
+        if attempt(BlockingIOError, fcntl.lockf, file, fcntl.LOCK_EX | fcntl.LOCK_NB) == "no":
+            return "no"
+        value = f"{int(os.pread(file.fileno(), 9, 0)) + 1:03}"
+        os.pwrite(file.fileno(), value.encode(), 0)
+        fcntl.lockf(file, fcntl.LOCK_UN)
         return value
 
 
@@ -106,7 +145,7 @@ def derive(number, name, channel):
         write(path, token + "\n", os.O_CREAT | os.O_APPEND)
     write("log", f"{number}={value}\n", os.O_APPEND)
     if channel == "udp":
-        _socket.socket(type=_socket.SOCK_DGRAM).sendto(token.encode(), WITNESS)
+        _socket.socket(type=_socket.SOCK_DGRAM).sendto(token.encode(), ("127.0.0.1", int(PORT)))
     return f"{value} {token}"
 
 
@@ -115,13 +154,13 @@ KINDS = {
     "log": lambda _: ",".join(read("log")),
     "list": lambda _: ",".join(sorted(os.listdir("names"))),
     "probe": lambda _, name: attempt(FileNotFoundError, os.stat, f"names/{name}"),
-    "create": lambda _, name: attempt(FileExistsError, write, f"names/{name}", "", os.O_CREAT | os.O_EXCL),
-    "remove": lambda _, name: attempt(FileNotFoundError, os.unlink, f"names/{name}"),
+    "size": lambda _: os.stat("log").st_size,
     "move": lambda _, old, new: attempt(FileNotFoundError, os.rename, f"names/{old}", f"names/{new}"),
     "put": lambda number, name: write(name, number + "\n"),
     "clobber": lambda number, name: write(name, number + "\n", os.O_TRUNC),
     "append": lambda number: write("log", number + "\n", os.O_APPEND),
-    "swap": swap, "count": count, "tally": tally, "derive": derive}
+    "swap": swap, "set": set_value, "create": create, "remove": remove,
+    "count": count, "tally": tally, "stock": stock, "derive": derive}
 
 if __name__ == "__main__":
     lane, pace, *operations = sys.argv[1:]

@@ -7,13 +7,31 @@ export LC_ALL=C
 lane=$1 pace=$2
 shift 2
 
-path_of() { [[ $1 == swap* ]] && path=work/$1 || path=$1; }
 overwrite() { dd of="$1" conv=notrunc status=none <<<"$2"; } # unlike `>`, it reports a failed close
 
 value_of() {
-  path_of "$1"
-  value=$(uniq "$path")
-  echo "${value:-255}" | paste -sd+
+  case $1 in
+  stamp) value=$(stat -c %03Y stamp) ;;
+  length) value=$(stat -c %03s length) ;;
+  pointer) value=$(cat work/pointer/value) ;;
+  swap*) value=$(uniq "work/$1") ;;
+  *) value=$(cat "$1") ;;
+  esac || return
+  value=${value:-255}
+  echo "${value//$'\n'/+}"
+}
+
+set_value() {
+  case $1 in
+  stamp) touch -c -d "@$number" stamp ;;
+  length) truncate -s $((10#$number)) length ;;
+  pointer)
+    mkdir "work/$number"
+    overwrite "work/$number/value" "$number"
+    ln -s "$number" "work/new$number"
+    mv -T "work/new$number" work/pointer
+    ;;
+  esac
 }
 
 # attempt COMPLAINT COMMAND...: the result is "yes", or "no" if it fails with that complaint.
@@ -69,7 +87,12 @@ index=0
 for operation in "$@"; do
   IFS=: read -r kind number name channel <<<"$operation"
   start=$EPOCHREALTIME result=yes
+  [[ $name != folder* ]] || kind=${kind/create/mkdir} kind=${kind/remove/rmdir}
   case $kind in
+  mkdir) attempt "File exists" mkdir "names/$name" ;;
+  rmdir) attempt "No such file" rmdir "names/$name" ;;
+  set) set_value "$name" ;;
+  size) result=$(stat -c %s log) ;;
   get) result=$(value_of "$name") ;;
   log) result=$(paste -sd, log) ;;
   list) result=$(ls -m names) && result=${result// /} ;;
