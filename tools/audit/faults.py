@@ -183,16 +183,19 @@ class ClusterFaults(ServerFaults):
         return self._partition("--deaf")
 
     def depose_unawares(self):
-        """A sequencer wakes, cut off from its successor, to questions from a client that has not heard the news."""
-        lab, name = self.site.lab, self.random.choice(list(self.site.clients))
-        self.note["silences"], leader = name, lab.leader()
-        self.site.clients[name].link("--cut-down")
+        """A sequencer wakes, cut off from its successor, to questions from clients that have not heard the news."""
+        lab, clients = self.site.lab, list(self.site.clients.values())
+        unaware, leader = self.random.sample(clients, len(clients) // 2), lab.leader()
+        self.note["silences"] = "all"
+        for client in unaware:
+            client.link("--cut-down")
         lab.server(leader, "pause")
         lab.partition(leader)
         yield 2.5
         lab.server(leader, "resume")
         yield 0.2
-        self.site.clients[name].link("--heal")
+        for client in unaware:
+            client.link("--heal")
         yield 1
         lab.partition("all")
         self.site.await_all()

@@ -4,6 +4,7 @@ A room is a fresh folder in which a few jobs race. A job has one or two lanes, a
 program that does a list of operations in order. An operation is a list of words: its kind, a number
 that is unique in the room and is the value that it writes, and its arguments.
 """
+import itertools
 import os
 
 OVERWRITTEN, RENAMED = ["over0", "over1"], ["swap0", "swap1"]
@@ -17,7 +18,7 @@ FIRST_VALUE, EMPTY = "000", "255"  # a value fits in an exit status
 LANE_LENGTH = 24
 
 CHANNELS = {"bash": ["pipe", "pipe", "status", "file", "fifo", "tcp"],
-            "python": ["pipe", "status", "thread", "socketpair", "mapping", "udp"]}
+            "python": ["pipe", "status", "file", "thread", "socketpair", "mapping", "udp"]}
 PROFILES = {
     "mixed": dict(get=6, log=1, size=1, probe=3, list=1, put=2, clobber=1, swap=2, set=3, append=2, create=2, remove=2,
                   move=1, count=1, tally=0.3, stock=0.3, derive=4),
@@ -42,9 +43,9 @@ def _operation(random, kind, number, language):
     return [kind, f"{number:03}", *arguments.get(kind, [])]
 
 
-def _lane(random, numbers, mode):
+def _lane(random, numbers, mode, profile=None):
     language = random.choice(list(CHANNELS))
-    profile = PROFILES[random.choice(["mixed", "mixed", *PROFILES])]
+    profile = PROFILES[profile or random.choice(["mixed", "mixed", *PROFILES])]
     length = LANE_LENGTH // 3 if mode in ("plain", "wait") else LANE_LENGTH
     kinds = random.choices(list(profile), list(profile.values()), k=length)
     return {"language": language, "pace": random.choice([0, 0.01, 0.03, 0.03, 0.1]),
@@ -63,6 +64,9 @@ def plan_room(random, clients):
         jobs.append({"client": client, "mode": mode, "warm": random.random() < 0.8,
                      "bystander": mode in ("ahead", "chaos") and random.random() < 0.5,
                      "lanes": [_lane(random, numbers, mode) for _ in range(lanes)]})
+    if random.random() < 0.4:  # a slow reader, which gets through an outage on its cache alone
+        jobs.append({"client": random.choice(clients), "mode": "ahead", "warm": True, "bystander": False,
+                     "lanes": [{**_lane(random, itertools.repeat(0), "ahead", "reader"), "pace": 0.15}]})
     return jobs
 
 

@@ -23,13 +23,17 @@ class Bug:
 
 BUGS = {
     "output-released-early": Bug([
-        ("supervisor/releaser.h", " private:", " public:"),
-        ("supervisor/releaser.cc", "    let_out(stretch);\n", ""),
+        ("supervisor/releaser.h", " private:", " public:\n  static inline thread_local bool early = false;"),
+        ("supervisor/releaser.cc", "record.as<Output>()) outputs.push_back(output);",
+         "record.as<Output>(); output && early == (output->outlet && output->outlet->kind == Outlet::Kind::stream))"
+         "  outputs.push_back(output);"),
         ("supervisor/pipeline.cc", "  batch.guesses = claims.size();\n",
-         "  batch.guesses = claims.size();\n  if (first_time) parts_.releaser.let_out(batch.stretch);\n")],
+         "  batch.guesses = claims.size();\n  if ((Releaser::early = first_time)) parts_.releaser.let_out(batch.stretch);\n")],
         ("leak", "output", "order")),
     "pipe-dependency-dropped": Bug([
-        ("job/pipe.cc", "return !pending || pending->mark.observe(observer);", "return true;")],
+        ("job/pipe.cc", "return !pending || pending->mark.observe(observer);", "return true;"),
+        ("job/pipe.cc", "  unread_ -= piece.size;\n",  # or the bug is a plain crash
+         "  unread_ -= std::min<uint64_t>(unread_, piece.size);\n  if (cursor_.piece == &piece) cursor_.offset = 0;\n")],
         ("leak", "order")),
     "exit-status-dependency-dropped": Bug([
         ("runtime/calls/wait.cc", "if (!child->life.observe(actor())) return need_checkpoint();", "")],

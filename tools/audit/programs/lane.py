@@ -102,7 +102,7 @@ def stock(_):
         return value
 
 
-def relay(name, channel):
+def relay(number, name, channel):
     """Another process or thread reads the file. Its value comes through that channel, and it is reaped later."""
     def produce(send):
         try:
@@ -127,6 +127,12 @@ def relay(name, channel):
         while not all(page[:3]):
             time.sleep(0.002)
         return page[:3].decode()
+    if channel == "file":
+        with open(f"{OUTSIDE}/relay{number}", "w+b") as file:
+            in_child(lambda value: os.write(file.fileno(), value.encode()))
+            while not (value := os.pread(file.fileno(), 9, 0)):
+                time.sleep(0.002)
+        return value.decode()
     source, sink = [end.detach() for end in _socket.socketpair()] if channel == "socketpair" else os.pipe()
     in_child(lambda value: os.write(sink, value.encode()))
     os.close(sink)
@@ -136,7 +142,7 @@ def relay(name, channel):
 
 
 def derive(number, name, channel):
-    value = relay(name, channel)
+    value = relay(number, name, channel)
     if value == "254":
         sys.exit(3)
     nonce = time.time_ns() // 1000

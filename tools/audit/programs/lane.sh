@@ -71,7 +71,7 @@ derive() {
     spread "$value"
     ;;
   file)
-    { value_of "$1" || echo failed; } >"$relay" &
+    ({ value_of "$1" || echo failed; } &) >"$relay" # an orphan, whose exit tells us nothing
     until [[ -s $relay ]]; do sleep 0.005; done
     read -r value <"$relay" && [[ $value != failed ]] && spread "$value"
     ;;
