@@ -14,8 +14,10 @@ int size_class(size_t bytes) { return std::bit_width(std::max(bytes, kSmallest) 
 
 }  // namespace
 
+size_t Heap::end() const { return (sizeof(Job) + kSlab - 1) / kSlab * kSlab + used_; }
+
 void* Heap::carve(size_t bytes) {
-  const size_t start = (sizeof(Job) + kSlab - 1) / kSlab * kSlab + used_;
+  const size_t start = end();
   used_ += bytes;
   // The caps keep a job far below this. Dying with the lock held ends the job, and loses nothing.
   if (start + bytes > kJobBytes) __builtin_trap();

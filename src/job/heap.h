@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <new>
 
 #include "base/limits.h"
@@ -11,6 +12,8 @@ class Heap {
  public:
   void* allocate(size_t bytes);
   void free(void* block, size_t bytes);
+  // How much of the job's memory has ever been used. Needs no lock.
+  size_t end() const;
 
   // Needs no lock: faults in the block that the next allocation of this size is likely to get.
   void touch_next(size_t bytes) const;
@@ -32,7 +35,7 @@ class Heap {
   void* carve(size_t bytes);
 
   Block* free_[32];
-  size_t used_;
+  std::atomic<size_t> used_;
   char* small_;  // small blocks share pages, so that a process faults in few
   char* small_end_;
 };

@@ -18,6 +18,7 @@ namespace ahead {
 // Where no program, loader or sanitizer puts anything.
 inline constexpr uintptr_t kJobAddress = 0x5500'0000'0000;
 inline constexpr size_t kJobBytes = 2 * kGiB;
+inline constexpr uintptr_t kIndexAddress = kJobAddress + kJobBytes;
 
 // Descriptors that every process has and the program cannot touch.
 inline constexpr int kFirstHiddenFd = 1014;

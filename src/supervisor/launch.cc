@@ -25,7 +25,8 @@ Result<CacheView> map_cache() {
   struct stat status;
   ::fstat(kIndexFd, &status);
   job().settings.index_bytes = status.st_size;
-  const void* index = ::mmap(nullptr, status.st_size, PROT_READ, MAP_SHARED, kIndexFd, 0);
+  const void* index = ::mmap(reinterpret_cast<void*>(kIndexAddress), status.st_size, PROT_READ,
+                             MAP_SHARED | MAP_FIXED_NOREPLACE, kIndexFd, 0);
   if (index == MAP_FAILED) return system_error("cannot map the client's cache");
   return CacheView(index);
 }
@@ -120,7 +121,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   job().processes.name(first);
 
   std::set<int> kept = keep;
-  kept.insert({STDERR_FILENO, kNotesFd, notes->get(), outlets->get()});
+  kept.insert({STDERR_FILENO, kNotesFd, kIndexFd, notes->get(), outlets->get()});
   close_all_but(std::move(kept));
   ::setpgid(0, 0);
   if (::chdir("/") < 0) return system_error("/");

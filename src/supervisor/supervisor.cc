@@ -150,6 +150,7 @@ void Supervisor::cut_if_due(Time now) {
   last_cut_ = now;
   due_since_ = 0;
   pipeline_.admit(cut);
+  huge_pages_.keep_up(account_.processes);
 }
 
 void Supervisor::keep_house(Time now) {

@@ -5,6 +5,7 @@
 #include <poll.h>
 
 #include "job/notes.h"
+#include "supervisor/huge_pages.h"
 #include "supervisor/launch.h"
 #include "supervisor/pipeline.h"
 
@@ -44,6 +45,7 @@ class Supervisor {
   Checkpoints checkpoints_;
   Worker sender_;
   Worker killer_;
+  HugePages huge_pages_{Fd(kIndexFd)};
   Releaser releaser_;
   Pipeline pipeline_;
 

@@ -20,7 +20,7 @@ bool attach_to_job(Program& mine) {
   const long shared = sys(SYS_mmap, kJobAddress, kJobBytes, PROT_READ | PROT_WRITE,
                           MAP_SHARED | MAP_FIXED_NOREPLACE, kJobFd, 0);
   if (shared < 0) return false;
-  const long index = sys(SYS_mmap, kJobAddress + kJobBytes, job().settings.index_bytes, PROT_READ,
+  const long index = sys(SYS_mmap, kIndexAddress, job().settings.index_bytes, PROT_READ,
                          MAP_SHARED | MAP_FIXED_NOREPLACE, kIndexFd, 0);
   mine.cache = CacheView(reinterpret_cast<void*>(index));
   return index >= 0;
