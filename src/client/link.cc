@@ -172,8 +172,8 @@ void Link::on_refusal(Line& line, const Refusal& refusal) {
 void Link::on_close(Line& line, const Error& why) {
   Server& server = *line.server;
   if (!line.closed) {
-    if (&line == current_) log_warning("lost ", server.address, ": ", why.message);
-    server.problem = why.message;
+    if (&line == current_) log_warning("lost ", why.message);
+    server.problem = why.message.substr(server.address.size() + std::strlen(": "));
     server.refuses_us = why.code == EACCES;
     close(line);
   }

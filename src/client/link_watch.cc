@@ -60,7 +60,8 @@ void Link::tick() {
     report(now);
   }
   const bool outlasted = now - last_contact_ > options_.patience + kShortPatience;
-  if (waited > options_.patience || (outlasted && waited > kShortPatience)) {
+  const bool shut_out = !current_ && std::ranges::all_of(servers_, &Server::refuses_us);
+  if (waited > options_.patience || ((outlasted || shut_out) && waited > kShortPatience)) {
     if (current_) close(*current_);  // the next Hello then keeps its late batches from applying
     give_up({EIO, "gave up after " + format_duration(now - last_contact_) + ": " +
                       (trouble_.empty() ? "no server answers" : trouble_)});

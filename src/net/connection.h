@@ -30,6 +30,7 @@ class Connection {
     std::function<void()> on_drained;
     // Called once, last, also after close(). EACCES: credentials were refused, ours or theirs.
     // EPROTO: a malformed or oversized message. ECANCELED: close().
+    // The message is "<peer_address()>: <reason>".
     std::function<void(Error why)> on_close;
   };
 

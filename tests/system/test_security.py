@@ -9,7 +9,6 @@ import pytest
 from harness import BIN, eventually, local
 
 ALICE, BOB, NOBODY = "1001:1001:500", "1002:1002", 65534
-PATIENCE = ['patience = "3s"']
 
 
 def ahead(arguments, status=0):
@@ -83,7 +82,7 @@ def test_a_user_cannot_reach_etcd_or_pose_as_a_peer(lab):
 
 @pytest.mark.lab(servers=3)
 def test_a_revoked_user_is_kept_out_of_every_server_for_good(lab):
-    stayer, leaver = lab.client("stayer"), lab.client("leaver", settings=PATIENCE)
+    stayer, leaver = lab.client("stayer"), lab.client("leaver")
     leaver.plain("echo before >file; cat file")
     idle = [connect(address_of(lab, server), leaver.folder / "credentials") for server in (1, 2, 3)]
     for connection in idle:
@@ -94,6 +93,7 @@ def test_a_revoked_user_is_kept_out_of_every_server_for_good(lab):
     assert [connection.recv(1000) for connection in idle] == [b""] * 3
     assert local(f"cat {leaver.mount}/file", status=1).output == ""
     local(f"echo after >{leaver.mount}/file", status=1)
+    assert "our credentials have been revoked" in lab.logs()["leaver"]
     assert "revoked" in ahead(f"doctor --config {leaver.folder}/client.toml", status=1).output
     standing = {line.split()[0]: line.split()[2] for line in ahead(f"user list {lab.folder}").output.splitlines()}
     assert standing == {"stayer": "until", "leaver": "revoked"}
@@ -103,7 +103,7 @@ def test_a_revoked_user_is_kept_out_of_every_server_for_good(lab):
     assert stayer.plain("cat file").output == "before\n"
     sequencer = address_of(lab, lab.leader())
     assert not answers(sequencer, leaver.folder / "credentials")
-    for server in 1, 2, 3:  # a follower knows once it has caught up, and until then answers only Pings
+    for server in 1, 2, 3:  # a follower knows once it has caught up, and cannot lead before
         eventually(lambda: answers(address_of(lab, server), stayer.folder / "credentials")
                    and not answers(address_of(lab, server), leaver.folder / "credentials"))
 
