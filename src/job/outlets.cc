@@ -131,6 +131,7 @@ void Outlets::drop(LocalName& name) {
 }
 
 void Outlets::drop(Outlet& outlet) {
+  if (outlet.kind == Outlet::Kind::file) files_dropped++;
   outlets_.remove(outlet);
   all_.remove(outlet);
   job().heap.destroy(outlet);

@@ -92,6 +92,8 @@ class Outlets {
   void set_broken(FileId id) { broken_[broken_count_++ % kMaxBroken] = id; }
 
   Bell arrivals;
+  // Rises just before a file is forgotten, after which only the kernel knows of its held writes.
+  std::atomic<uint64_t> files_dropped;
 
  private:
   static constexpr int kMaxBroken = 8;

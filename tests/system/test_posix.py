@@ -26,3 +26,17 @@ def test_random_calls_match_local_disk(lab, flags):
         assert len(expected) > STEPS
         for theirs, ours in zip(found, expected, strict=True):
             assert theirs == ours, f"seed {seed}"
+
+
+def test_a_local_file_keeps_its_size_while_its_held_writes_leave(lab):
+    client = lab.client("client")
+    job = client.run(f"""seq 4 | xargs -P 4 -n 1 /usr/bin/python3 -Ic "
+import os, sys, time
+fd = os.open('{lab.scratch}/' + sys.argv[1], os.O_CREAT | os.O_WRONLY)
+for size in range(1, 120):
+    os.path.exists('guess')
+    os.write(fd, b'x')
+    until = time.monotonic() + 0.02
+    while time.monotonic() < until:
+        assert os.fstat(fd).st_size == size" """)
+    assert job.stats["guesses"] > 0

@@ -13,7 +13,7 @@ namespace {
 
 // Leaves it in target.status.
 long get_status(Target& target) {
-  if (!target.in_share) return add_held_writes(target.status);
+  if (!target.in_share) return add_held_writes(target);
   if (job().overlay.is_mapped(target.inode.ino)) {
     AHEAD_PASS(settle_files("a mapped file"));
     target.use_mount();

@@ -12,7 +12,7 @@ long find_held_name(Target& target);
 // The error, if there is no folder for the target's last name to be in.
 long require_local_folder(const Target& target);
 // Brings a status up to date with held writes.
-long add_held_writes(struct stat& status);
+long add_held_writes(Target& target);
 // Waits for the held names in a folder, so that the kernel can list it.
 long await_held_names(FileId folder);
 

@@ -49,12 +49,19 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes,
 
 }  // namespace
 
-long add_held_writes(struct stat& status) {
-  if (!S_ISREG(status.st_mode) || !job().outlets.might_have(FileId::of(status))) return 0;
+long add_held_writes(Target& target) {
+  struct stat& status = target.status;
+  if (!S_ISREG(status.st_mode)) return 0;
+  // They may have been carried out, and forgotten, since the kernel gave this status.
+  const auto nothing_held = [&] {
+    return job().outlets.files_dropped == target.files_dropped ? 0 : kRestart;
+  };
+  if (!job().outlets.might_have(FileId::of(status))) return nothing_held();
   return step([&]() -> long {
     Outlet* outlet = job().outlets.find(FileId::of(status));
+    if (!outlet) return nothing_held();
     // Programs ask for the status of their standard output to choose a buffer, and must not wait.
-    if (!outlet || outlet->kind == Outlet::Kind::stream) return 0;
+    if (outlet->kind == Outlet::Kind::stream) return 0;
     AHEAD_PASS(observe_file(outlet->id, outlet));
     status.st_size = outlet->status.st_size;
     status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);

@@ -125,7 +125,7 @@ long open_local_file(Target& target, int flags) {
   if (flags & O_TRUNC && S_ISREG(target.status.st_mode)) {
     // A temporary file is often made by one process and truncated by the next, which need not
     // count.
-    if (target.held) AHEAD_PASS(add_held_writes(target.status));
+    if (target.held) AHEAD_PASS(add_held_writes(target));
     if (!target.held || target.status.st_size > 0) {
       AHEAD_PASS(resize_local(opened.get(), {.id = FileId::of(target.status)}, 0));
     }
