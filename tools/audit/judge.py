@@ -16,13 +16,17 @@ def _overlapping(faults, start, end):
     return [fault for fault in faults if fault["start"] - SLACK <= end and start <= fault["end"] + SLACK]
 
 
+def _operation_of(token):
+    return token.split("-")[3]
+
+
 class Room:
     """Each check yields (kind of finding, text)."""
 
     def __init__(self, room, final, faults, on_disk, at_peer):
         self.room, self.jobs, self.final, self.on_disk, self.at_peer = room, room["jobs"], final, on_disk, at_peer
         self.faults = _overlapping(faults, self.jobs[0]["started"], max(job["ended"] for job in self.jobs))
-        self.lanes = [(f"{name}{'ab'[number]}", job, lane)
+        self.lanes = [(f"{name}{'abcd'[number]}", job, lane)
                       for name, job in enumerate(self.jobs) for number, lane in enumerate(job["lanes"])]
         self.counts = Counter(rooms=1, jobs=len(self.jobs))
 
@@ -50,8 +54,12 @@ class Room:
         yield from (("twice", f"append {number} is there {count} times") for number, count in saved.items() if count > 1)
         for name, _, lane in self.lanes:
             for (kind, number, *_), _ in zip(lane["operations"], lane["reports"]):
-                if kind in ("append", "derive") and number not in saved:
+                if kind in ("append", "derive", "haul") and number not in saved:
                     yield "lost", f"append {number} of lane {name} was reported saved"
+            for kind, number, *_ in lane["operations"]:
+                copies = (self.room["cargo"].get(f"cargo{number}"), self.final["cargo"].get(f"cargo{number}"))
+                if kind == "haul" and number in saved and number + "\n" not in copies:
+                    yield "lost", f"moving cargo{number} from the share to local disk left {copies}"
         if self.final["large"] not in (1, plan.LARGE_LINES):
             yield "lost", f"the large file has {self.final['large']} lines"
 
@@ -68,9 +76,7 @@ class Room:
 
     def _leaks(self):
         """Of an operation's executions, only the one that was kept may have left its token anywhere."""
-        kept, reported, spans = {}, [], {}
-        for token in self.final["made"]:
-            kept.setdefault(re.fullmatch(TOKEN, token)[3], token)
+        kept, reported, spans = {_operation_of(token): token for token in self.final["made"]}, [], {}
         for _, job, lane in self.lanes:
             spans.update({operation[1]: (job["started"], job["ended"]) for operation in lane["operations"]})
             for (kind, number, *_), (_, start, end, result) in zip(lane["operations"], lane["reports"]):
@@ -87,7 +93,7 @@ class Room:
                   "a local file": {*self.room["glimpsed"], *self.room["ledger"], *self.room["left"]}}
         for place, tokens in places.items():
             for token in tokens:
-                number = re.fullmatch(TOKEN, token)[3]
+                number = _operation_of(token)
                 if token == kept.get(number):
                     continue
                 if place == "a server's disk" and self._cut_short(*spans[number]):
@@ -132,7 +138,8 @@ class Room:
             elif locks and any(fault.get("silences") in (job["client"], "all") for fault in faults):
                 self.counts["jobs fenced"] += 1
             else:
-                yield "error", f"job {name} ({job['mode']}) exited with {job['status']}: {job['errors']}"
+                kind = "order" if "No such file" in job["errors"] else "error"  # that is an answer, and a wrong one
+                yield kind, f"job {name} ({job['mode']}) exited with {job['status']}: {job['errors']}"
 
 
 def _judge(room):

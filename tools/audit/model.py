@@ -72,7 +72,7 @@ def _calls(operation, result, derived):
             return [(name, "write", number, result)]
         case "clobber":
             return [(name, "write", plan.EMPTY, result), (name, "write", number, result)]
-        case "append":
+        case "append" | "haul":
             return [("log", "append", number, result)]
         case "probe" | "create" | "remove":
             return [("names", kind, name, result)]

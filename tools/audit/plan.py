@@ -1,6 +1,6 @@
 """What the programs are told to do.
 
-A room is a fresh folder in which a few jobs race. A job has one or two lanes, and a lane is a
+A room is a fresh folder in which a few jobs race. A job has a few lanes, and a lane is a
 program that does a list of operations in order. An operation is a list of words: its kind, a number
 that is unique in the room and is the value that it writes, and its arguments.
 """
@@ -21,52 +21,57 @@ CHANNELS = {"bash": ["pipe", "pipe", "status", "file", "fifo", "tcp"],
             "python": ["pipe", "status", "file", "thread", "socketpair", "mapping", "udp"]}
 PROFILES = {
     "mixed": dict(get=6, log=1, size=1, probe=3, list=1, put=2, clobber=1, swap=2, set=3, append=2, create=2, remove=2,
-                  move=1, count=1, tally=0.3, stock=0.3, derive=4),
+                  move=1, count=1, tally=0.3, stock=0.3, derive=4, haul=0.5),
     "reader": dict(get=8, log=1, size=1, probe=4, list=2),
     "writer": dict(put=2, swap=2, set=3, append=3, create=2, remove=2),
-    "deriver": dict(derive=3, probe=1, append=1),
+    "deriver": dict(derive=3, probe=1, append=1, haul=0.5),
     "namer": dict(probe=5, create=2, remove=2, move=1, list=1),
     "locker": dict(count=1, tally=1, stock=1),
 }
 MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB"], "wait": ["--wait"], "plain": None}
 
 
-def _operation(random, kind, number, language):
+def _operation(random, kind, number, language, focus):
     if language == "bash":  # mv makes several calls, and no ordinary tool takes an fcntl lock
         kind = {"move": "remove", "stock": "tally"}.get(kind, kind)
-    one = random.choice
+
+    def one(choices):
+        return choices[0] if random.random() < focus else random.choice(choices)
+
     names = random.sample(one(NAMES), 2)
     arguments = {
         "get": [one(REGISTERS)], "put": [one(OVERWRITTEN)], "clobber": [one(OVERWRITTEN)], "swap": [one(RENAMED)],
         "set": [one(OTHERS)], "probe": names[:1], "create": names[:1], "remove": names[:1], "move": names,
-        "derive": [one(REGISTERS), one(CHANNELS[language])]}
+        "derive": [one(REGISTERS), random.choice(CHANNELS[language])]}
     return [kind, f"{number:03}", *arguments.get(kind, [])]
 
 
-def _lane(random, numbers, mode, profile=None):
+def _lane(random, numbers, mode, focus, profile=None):
     language = random.choice(list(CHANNELS))
     profile = PROFILES[profile or random.choice(["mixed", "mixed", *PROFILES])]
     length = LANE_LENGTH // 3 if mode in ("plain", "wait") else LANE_LENGTH
     kinds = random.choices(list(profile), list(profile.values()), k=length)
     return {"language": language, "pace": random.choice([0, 0.01, 0.03, 0.03, 0.1]),
-            "operations": [_operation(random, kind, next(numbers), language) for kind in kinds]}
+            "operations": [_operation(random, kind, next(numbers), language, focus) for kind in kinds]}
 
 
 def plan_room(random, clients):
     """Programs on one mount see each other's unsaved writes, so each client gets one plain job at most."""
     numbers, jobs = iter(range(1, int(EMPTY))), []
-    for _ in range(random.randint(3, 5)):
+    focus = random.choice([0, 0, 0.8])  # how much of the work is on one file of each kind
+    most_lanes = random.choice([1, 2, 2, 4])
+    for _ in range(random.randint(3, 5) if most_lanes < 4 else 2):
         client = random.choice(clients)
         mode = random.choices(list(MODES), [8, 3, 1, 1, 4])[0]
         if mode == "plain" and any(job["client"] == client and job["mode"] == mode for job in jobs):
             mode = "ahead"
-        lanes = 2 if mode != "plain" and random.random() < 0.25 else 1
+        lanes = 1 if mode == "plain" else random.randint(most_lanes // 2 or 1, most_lanes)
         jobs.append({"client": client, "mode": mode, "warm": random.random() < 0.8,
                      "bystander": mode in ("ahead", "chaos") and random.random() < 0.5,
-                     "lanes": [_lane(random, numbers, mode) for _ in range(lanes)]})
+                     "lanes": [_lane(random, numbers, mode, focus) for _ in range(lanes)]})
     if random.random() < 0.4:  # a slow reader, which gets through an outage on its cache alone
         jobs.append({"client": random.choice(clients), "mode": "ahead", "warm": True, "bystander": False,
-                     "lanes": [{**_lane(random, itertools.repeat(0), "ahead", "reader"), "pace": 0.15}]})
+                     "lanes": [{**_lane(random, itertools.repeat(0), "ahead", focus, "reader"), "pace": 0.15}]})
     return jobs
 
 

@@ -18,7 +18,7 @@ COPY = ROOT / "build-planted"
 class Bug:
     edits: list  # (file under src, text, what replaces it)
     shows_as: tuple  # the kinds of finding that count as catching it
-    options: str = "--only"  # no faults
+    options: str = "--only cut_link_down --gap 0.2"  # caches go stale
 
 
 BUGS = {
@@ -28,7 +28,10 @@ BUGS = {
          "record.as<Output>(); output && early == (output->outlet && output->outlet->kind == Outlet::Kind::stream))"
          "  outputs.push_back(output);"),
         ("supervisor/pipeline.cc", "  batch.guesses = claims.size();\n",
-         "  batch.guesses = claims.size();\n  if ((Releaser::early = first_time)) parts_.releaser.let_out(batch.stretch);\n")],
+         """  batch.guesses = claims.size();
+            if (first_time) parts_.releaser.worker_.post([&releaser = parts_.releaser, stretch = batch.stretch] {
+              Releaser::early = true, releaser.let_out(stretch), Releaser::early = false;
+            });\n""")],
         ("leak", "output", "order")),
     "pipe-dependency-dropped": Bug([
         ("job/pipe.cc", "return !pending || pending->mark.observe(observer);", "return true;"),
@@ -60,14 +63,13 @@ BUGS = {
     "deposed-sequencer-answers": Bug([
         ("cluster/term.cc", "void Term::confirm(std::function<void()> done) {\n",
          "void Term::confirm(std::function<void()> done) {\n  return done();\n")],
-        ("order",), "--only depose_unawares pause_server partition --gap 0.5 --rooms 6"),
+        ("order",), "--only depose_unawares --gap 1"),
     "failed-batch-written-to-disk": Bug([
-        ("server/sequencer.cc", "  ledger_.undo();\n  judgement.verdict.outcome = Outcome::failed;\n",
-         """  ledger_.undo();
-            ledger_.change(name_key(Ino{2}, batch.steps.substr(0, 4000))).emplace();
-            ledger_.keep();
-            judgement.verdict.outcome = Outcome::failed;\n""")],
-        ("leak",)),
+        ("server/sequencer.cc", "namespace ahead {", "#include <filesystem>\n#include <fstream>\nnamespace ahead {"),
+        ("server/sequencer.cc", "  counters_.batches_failed++;\n",  # a lab keeps the data beside the log
+         """  std::ofstream(std::filesystem::read_symlink("/proc/self/fd/2").parent_path() / "data/failed", std::ios::app)
+                << batch.steps;\n""")],
+        ("leak",), "--only"),
 }
 
 
@@ -85,7 +87,7 @@ def build(name, bug):
 
 
 def is_caught(name, bug, programs):
-    options = ["--seconds", "45", "--record", COPY / name / "record", *bug.options.split()]
+    options = ["--seconds", "60", "--rooms", "6", "--record", COPY / name / "record", *bug.options.split()]
     done = subprocess.run([sys.executable, "-m", "audit", *options],
                           env={**os.environ, "AHEAD_BIN": str(programs)}, capture_output=True, text=True)
     lines = done.stdout.splitlines()

@@ -9,6 +9,10 @@ from .faults import LOCK_LEASE
 from .sites import LabSite
 from .witness import Witness
 
+# So that fencing, the collection of dead content and the copying of stores all happen within a run.
+HURRIED = [f'lock_lease = "{LOCK_LEASE}s"', 'orphan_grace = "20s"', 'sweep_every = "2s"']
+SHORT_LOG = 'cluster.retained_log = "1MiB"'
+
 
 def audit(site, seconds, rooms=3, gap=2.0, only=None, seed=0):
     """Works in that many rooms at once. Each kind of target gets `gap` seconds between its faults."""
@@ -43,5 +47,5 @@ def audit(site, seconds, rooms=3, gap=2.0, only=None, seed=0):
 
 
 def audit_in_lab(record, seconds, servers=3, clients=6, **options):
-    with Lab(servers, "1ms" if servers > 1 else None, [f'lock_lease = "{LOCK_LEASE}s"']) as lab:
+    with Lab(servers, "1ms" if servers > 1 else None, HURRIED + [SHORT_LOG] * (servers > 1)) as lab:
         audit(LabSite(record, lab, clients), seconds, **options)

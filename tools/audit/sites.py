@@ -43,13 +43,14 @@ class OfficeCache:
 
 
 class Site:
-    """Clients have skewed clocks, and every other one uses the office cache."""
+    """Clients have skewed clocks, some use the office cache, and some have little room."""
 
     def __init__(self, record, scratch, cluster, clients):
         self.record, self.scratch, self.cluster = record, scratch, cluster
         self.office = OfficeCache(scratch)
         self.steady_mount = self._client("steady", 0, []).mount
-        self.clients = {f"c{n}": self._client(f"c{n}", SKEWS[n % len(SKEWS)], [self.office.setting] * (n % 2))
+        settings = [[], [self.office.setting], ['cache_size = "4MiB"']]
+        self.clients = {f"c{n}": self._client(f"c{n}", SKEWS[n % len(SKEWS)], settings[n % len(settings)])
                         for n in range(clients)}
 
     def fresh_mount(self):

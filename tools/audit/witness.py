@@ -24,6 +24,10 @@ PYTHON = f"{sys.executable} -ISB"
 HANG_SECONDS = 150
 
 
+def contents(folder, pattern):
+    return {path.name: path.read_text() for path in folder.glob(pattern)}
+
+
 def script_of(job, name):
     """All guesses before "ready" are confirmed once it is answered, so a bystander inherits none."""
     lines = [f": >> notes/{name}; cat calm > /dev/null"] if job["bystander"] else []
@@ -61,8 +65,7 @@ class Witness:
             large = len((room / "work" / plan.LARGE).read_text().split())
             self.record.add("finals", {
                 "room": int(room.name), "at": time.time(), "survey": results, "large": large,
-                **{folder: {path.name: path.read_text() for path in (room / folder).iterdir()}
-                   for folder in ("made", "notes")}})
+                "made": contents(room, "made/*"), "notes": contents(room, "notes/*"), "cargo": contents(room, "work/cargo*")})
 
     def _run_room(self, number):
         random, clients = Random(f"{self.seed} {number}"), list(self.site.clients)
@@ -81,7 +84,8 @@ class Witness:
         jobs.append(plan.plan_survey(random, clients))
         self._run_job(jobs[-1], len(jobs) - 1, number, outside, threading.Barrier(1))
         self.record.add("rooms", {"room": number, "jobs": jobs, "glimpsed": sorted(seen), "ledger": self._ledger(outside),
-                                  "left": sorted(tokens_in(" ".join(os.listdir(outside))))})
+                                  "left": sorted(tokens_in(" ".join(os.listdir(outside)))),
+                                  "cargo": contents(outside, "cargo*")})
         shutil.rmtree(outside, ignore_errors=True)
 
     def _run_job(self, job, name, room, outside, together):

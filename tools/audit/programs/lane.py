@@ -73,6 +73,14 @@ def swap(number, name):
     return "yes"
 
 
+def haul(number):
+    write(f"work/cargo{number}", number + "\n", os.O_CREAT)
+    write("log", number + "\n", os.O_APPEND)
+    write(f"{OUTSIDE}/cargo{number}", read(f"work/cargo{number}")[0] + "\n", os.O_CREAT)
+    os.unlink(f"work/cargo{number}")
+    return "yes"
+
+
 def count(_):
     if attempt(FileExistsError, os.mkdir, "work/lock") == "no":
         return "no"
@@ -166,7 +174,7 @@ KINDS = {
     "clobber": lambda number, name: write(name, number + "\n", os.O_TRUNC),
     "append": lambda number: write("log", number + "\n", os.O_APPEND),
     "swap": swap, "set": set_value, "create": create, "remove": remove,
-    "count": count, "tally": tally, "stock": stock, "derive": derive}
+    "count": count, "tally": tally, "stock": stock, "derive": derive, "haul": haul}
 
 if __name__ == "__main__":
     lane, pace, *operations = sys.argv[1:]

@@ -102,6 +102,11 @@ for operation in "$@"; do
   put) overwrite "$name" "$number" ;;
   clobber) tee "$name" <<<"$number" >/dev/null ;;
   append) tee -a log <<<"$number" >/dev/null ;;
+  haul)
+    overwrite "work/cargo$number" "$number"
+    tee -a log <<<"$number" >/dev/null
+    mv "work/cargo$number" "$OUTSIDE"
+    ;;
   swap)
     [[ $name == swap1 ]] && lines=20000 || lines=1
     awk "BEGIN { while (n++ < $lines) print \"$number\" }" | dd of="work/new$number" bs=1M status=none
