@@ -86,7 +86,8 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
 void Engine::note_uses(const Batch& batch, Usage* usage) {
   Ino last_folder{};
   StepReader reader(batch.steps);
-  while (const auto step = reader.next()) {
+  std::optional<Step> next = reader.next();
+  while (const std::optional<Step> step = std::exchange(next, reader.next())) {
     if (const auto* mutation = std::get_if<Mutation>(&*step)) {
       if (usage && mutation->verb == Verb::create) usage->exclude(mutation->ino);
       continue;
@@ -94,17 +95,25 @@ void Engine::note_uses(const Batch& batch, Usage* usage) {
     const Guess& guess = std::get<Guess>(*step);
     if (guess.aspect == Aspect::name && std::exchange(last_folder, guess.ino) == guess.ino)
       continue;
-    cache_.index().mark_used(guess.ino);
-    Inode inode;
-    if (guess.aspect == Aspect::access || !cache_.view().find_inode(guess.ino, inode)) continue;
-    prefetcher_.used(inode, guess.aspect);
-    if (guess.aspect == Aspect::attributes) continue;
-    if (usage) usage->add(inode);
-    if (const auto root = cache_.view().find_chunk(inode.content, inode.ino)) {
-      cache_.segments().touch(root->segment);
-    }
+    const bool for_mutation = next && std::holds_alternative<Mutation>(*next);
+    if (guess.aspect != Aspect::access || !for_mutation) note_use(guess.ino, guess.aspect, usage);
   }
   prefetcher_.end_of_uses();
+}
+
+void Engine::note_use(Ino ino, Aspect aspect, Usage* usage) {
+  Inode inode;
+  if (!cache_.view().find_inode(ino, inode)) return;
+  cache_.index().mark_used(ino);
+  // Opening a file guesses its access. Reading it may guess nothing more, as after an fstat.
+  if (aspect == Aspect::access && !inode.is_file()) return;
+  if (aspect == Aspect::access) aspect = Aspect::content;
+  prefetcher_.used(inode, aspect);
+  if (aspect == Aspect::attributes) return;
+  if (usage) usage->add(inode);
+  if (const auto root = cache_.view().find_chunk(inode.content, ino)) {
+    cache_.segments().touch(root->segment);
+  }
 }
 
 void Engine::note_wrong(const Batch& batch, const Verdict& verdict) {

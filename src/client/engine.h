@@ -42,6 +42,7 @@ class Engine {
   Status on_welcome(const Welcome& welcome);
   void on_changes(Changes changes);
   void note_uses(const Batch& batch, Usage* usage);
+  void note_use(Ino ino, Aspect aspect, Usage* usage);
   void note_wrong(const Batch& batch, const Verdict& verdict);
   void serve_takers();
   void keep_open();
