@@ -41,8 +41,9 @@ write for 0.32 s; a day's absence would have stopped them for many seconds. It n
 gap at that moment. A piece also counts 1 KiB more than its size, which bounds the number of keys.
 
 Overwriting four files for six minutes, 7.1 GB in all (`./dev bench long-run`), a server's peak on disk was 0.49 GB in the middle third and 0.54 GB in
-the last, and its memory with etcd's 0.41 and 0.40 GB. Nothing longer has been run. etcd's file never grew enough to be
-defragmented, so that code has not been exercised. Idle, a server takes about 2% of a core and its member 4%.
+the last, and its memory with etcd's 0.41 and 0.40 GB. Nothing longer has been run. etcd's worst case is a server that is away while every piece is just small
+enough to ride in it: 5,500 writes of 60 KB grew its file to 322 MB and its resident memory to 716 MB. After the return the followers defragmented
+to 26 MB, with no gap over 0.11 s; the sequencer's member keeps its file, and reuses it, for as long as it leads. Idle, a server takes about 2% of a core and its member 4%.
 
 ## More servers
 
