@@ -27,7 +27,8 @@ since it would skip the check.
 
 Random bytes rarely get past the decoder to a real inode. So `intruder_fuzzer.cc` builds well-formed messages from the numbers,
 names and hashes of another user's files, and after each input asks three things: did the secret appear in any answer, did those
-files change, and does `fsck` pass?
+files change, and does `fsck` pass? It found nothing in 390,000 inputs. To see that it can, we made each of the server's two access
+checks always say yes, in turn; it caught each within 3,400 inputs.
 
 ## Sanitizers on uninstrumented libraries
 
