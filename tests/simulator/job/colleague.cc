@@ -11,7 +11,7 @@ namespace ahead::sim {
 using Kind = Call::Kind;
 
 Colleague::Colleague(Share& share, Daemon& daemon) : share_(share), daemon_(daemon) {
-  create(kLockName);
+  expect(create(kLockName) == kLockIno, "the lock file has another number");
   if (percent(80)) {
     for (const char* name : {"a", "b", "c", "s", "t", "x", "y", kLockName}) daemon_.hint(name);
   }
@@ -52,7 +52,7 @@ void Colleague::act() {
   } else {
     call.name = call.kind == Kind::replace ? one_of(kReplacedNames) : one_of(kAppendedNames);
     call.bytes = concat("(", call.start, ")");
-    Ino ino = share_.find(call.name);
+    Ino& ino = call.ino = share_.find(call.name);
     if (call.kind == Kind::replace || ino == Ino::none) ino = create(call.name);
     share_.make(kOtherStream,
                 {.verb = Verb::write, .flags = Mutation::kAppend, .ino = ino, .data = call.bytes});

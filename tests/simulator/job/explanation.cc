@@ -13,6 +13,16 @@ namespace {
 
 constexpr size_t kMostStates = 100'000;
 
+struct Tactic {
+  // A call also comes after those of other processes that ended before it began. That is not
+  // promised, but is nearly always so, and leaves far fewer orders to try.
+  bool in_real_time = false;
+  uint64_t (*rank)(const Call&) = nullptr;  // the lowest is tried first
+};
+
+uint64_t by_journal(const Call& call) { return call.likely_place; }
+uint64_t by_end(const Call& call) { return call.kind == Call::Kind::exit ? call.start : call.end; }
+
 class Search {
  public:
   explicit Search(const Share& share) : share_(share) {
@@ -33,9 +43,8 @@ class Search {
     expect(prints == lines_.size(), "a line was shown that came of a wrong guess");
   }
 
-  // `in_real_time`: a call also comes after those of other processes that ended before it began.
-  bool succeeds(bool in_real_time) {
-    in_real_time_ = in_real_time;
+  bool succeeds(Tactic tactic) {
+    tactic_ = tactic;
     seen_.clear();
     return goes_on(WaitingRun(), 0);
   }
@@ -65,7 +74,7 @@ class Search {
     for (Track& track : tracks_) {
       const bool is_colleague = track.life == kColleague;
       if (!track.next() || !(is_colleague || run.is_born(track.life))) continue;
-      if (is_colleague || in_real_time_) limit = std::min(limit, track.next()->end);
+      if (is_colleague || tactic_.in_real_time) limit = std::min(limit, track.next()->end);
       found.push_back(&track);
     }
     std::erase_if(found, [&](const Track* track) {
@@ -73,7 +82,7 @@ class Search {
     });
     std::ranges::stable_sort(found, {}, [&](const Track* track) {
       const Call& call = *track->next();
-      return std::tuple(!run.is_private(track->life, call), call.likely_place, call.start);
+      return std::tuple(!run.is_private(track->life, call), tactic_.rank(call), call.start);
     });
     return found;
   }
@@ -83,7 +92,7 @@ class Search {
     for (const Track& track : tracks_) key = (key ^ key >> 31 ^ track.done) * 0xd1b54a32d192ed03;
     if (gave_up() || !seen_.insert(key).second) return false;
     const std::vector<Track*> choices = candidates(run);
-    if (in_real_time_ && depth >= deepest_) note_obstacle(choices, depth);
+    if (tactic_.in_real_time && depth >= deepest_) note_obstacle(choices, depth);
     if (choices.empty()) return ends_right(run);
     for (Track* track : choices) {
       const Call& call = *track->next();
@@ -91,12 +100,16 @@ class Search {
       const size_t line = call.kind == Call::Kind::print ? lines_.at(call.bytes) : 0;
       if (!(track->life == kColleague ? next.make_as_colleague(call)
                                       : next.make(track->life, call, line))) {
+        if (!backtracked_ && !run.is_private(track->life, call))
+          trace("    cannot ", track->life, ": ", describe(call));
         continue;
       }
+      if (!backtracked_) trace("tries ", track->life, ": ", describe(call));
       track->done++;
       const bool succeeded = goes_on(next, depth + 1);
       track->done--;
       if (succeeded) return true;
+      backtracked_ = true;
       // If it can come now, nothing is gained by its coming later.
       if (run.is_private(track->life, call)) return false;
     }
@@ -123,8 +136,9 @@ class Search {
   const Share& share_;
   std::vector<Track> tracks_;
   std::map<std::string, size_t> lines_;
-  bool in_real_time_ = true;
+  Tactic tactic_;
   std::unordered_set<uint64_t> seen_;
+  bool backtracked_ = false;
   size_t deepest_ = 0;
   std::vector<std::pair<Life, const Call*>> furthest_;
 };
@@ -133,8 +147,10 @@ class Search {
 
 void demand_explanation(const Share& share) {
   Search search(share);
-  if (search.succeeds(true)) return count("jobs explained in real-time order");
-  if (search.succeeds(false)) return count("jobs explained in another order");
+  if (search.succeeds({true, by_journal}) || search.succeeds({true, by_end})) {
+    return count("jobs explained in real-time order");
+  }
+  if (search.succeeds({false, by_journal})) return count("jobs explained in another order");
   fail_with(concat(search.gave_up() ? "the search gave up" : "no waiting run explains the job",
                    "; it gets as far as", search.obstacle()));
 }

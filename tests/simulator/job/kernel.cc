@@ -129,6 +129,7 @@ long Kernel::change_on_mount(Verb verb, std::string_view path, std::string_view 
                              wake(pid, 0);
                            });
   leave();
+  note_place(2 * job().journal.confirmed + 1);
   return current().result;
 }
 

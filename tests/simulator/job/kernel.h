@@ -40,8 +40,11 @@ class Kernel {
   long call(long number, std::span<const long, 6> arguments);
   void maybe_preempt();
   void sleep(Time time);
-  // The tail of the journal after the running process last added to it.
-  Position& last_addition() { return running_ ? current().last_addition : supervisors_; }
+  // Where the running process last added to the journal or looked at the share: see Call.
+  void note_place(uint64_t place) {
+    if (running_) current().place = place;
+  }
+  uint64_t place() { return current().place; }
   size_t processes() const { return tasks_.size(); }
 
  private:
@@ -53,7 +56,7 @@ class Kernel {
     bool parked = false;
     bool poked = false;
     long result = 0;
-    Position last_addition = 0;
+    uint64_t place = 0;
   };
 
   Task& current() { return tasks_.at(running_); }
@@ -78,7 +81,6 @@ class Kernel {
   pid_t last_pid_ = 1 << 23;  // no real process has such a one
   pid_t running_ = 0;
   pid_t in_place_ = 0;
-  Position supervisors_ = 0;
   void* own_stack_pointer_ = nullptr;
   std::function<void()> then_;
 };

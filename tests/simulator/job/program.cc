@@ -1,6 +1,7 @@
 #include "simulator/job/program.h"
 
 #include <sys/file.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
@@ -43,11 +44,11 @@ class Script {
 
   [[noreturn]] void run() {
     for (int left = 2 + below(depth_ == 0 ? 24 : 8); left > 0; left--) act();
-    for (bool patient = percent(70); patient && wait() > 0;) {
+    for (bool patient = percent(70); patient && wait(0) > 0;) {
     }
     print();
     const long status = below(256);
-    start_ = witness().tick(), tail_at_start_ = job().journal.tail();
+    begin_call();
     note({.kind = Kind::exit, .argument = status});
     witness().calls.back().end = INT64_MAX;
     invoke(SYS_exit_group, status);
@@ -62,7 +63,7 @@ class Script {
     if (choice < 60) return change_a_name();
     if (choice < 64) return look_up(own_name());
     if (choice < 70) return print();
-    if (choice < 74) return void(wait());
+    if (choice < 74) return void(wait(percent(50) ? WNOHANG : 0));
     if (choice < 86) return bystander_ ? open(own_name()) : visit_an_appended_file();
     if (choice < 89) return bystander_ ? print() : lock();
     if (depth_ == kDeepest || forks_ >= 4 - depth_) return;
@@ -83,7 +84,11 @@ class Script {
 
   int open(const char* name, int flags, Use use) {
     const int fd = static_cast<int>(invoke(SYS_openat, AT_FDCWD, name, flags, 0666));
-    note({.kind = Kind::open, .name = name, .argument = flags, .result = fd});
+    note({.kind = Kind::open,
+          .name = name,
+          .argument = flags,
+          .result = fd,
+          .ino = descriptor(fd).ino});
     if (fd >= 0 && flags & O_TRUNC) note({.kind = Kind::truncate, .fd = fd});
     if (fd >= 0) uses_[fd] = use;
     return fd;
@@ -98,6 +103,7 @@ class Script {
     const int fd = open_ones[below(count)];
     const Use use = uses_[fd];
     if (use == Use::lock || percent(10)) return close(fd);
+    if (percent(4)) return duplicate(fd);
     if (use == Use::pipe_in) return read(fd, 1 + below(8));
     if (use == Use::pipe_out || use == Use::append) return write(fd);
     if (use == Use::read_write && percent(45)) return write(fd);
@@ -141,7 +147,7 @@ class Script {
   // Its writers are the children made here and theirs, who never wait for a later process.
   void start_pipeline() {
     int ends[2];
-    expect(invoke(SYS_pipe2, ends, 0) == 0, "pipe2 failed");
+    expect(invoke(SYS_pipe2, ends, percent(25) ? O_NONBLOCK : 0) == 0, "pipe2 failed");
     note({.kind = Kind::pipe, .fd = ends[0], .argument = ends[1]});
     for (int writers = 1 + below(2); writers > 0; writers--) {
       if (fork() != 0) continue;
@@ -166,9 +172,9 @@ class Script {
     return 0;
   }
 
-  long wait() {
+  long wait(int options) {
     int status = 0;
-    const long pid = invoke(SYS_wait4, -1, &status, 0, 0);
+    const long pid = invoke(SYS_wait4, -1, &status, options, 0);
     note({.kind = Kind::wait, .argument = status >> 8, .result = pid});
     return pid;
   }
@@ -193,6 +199,12 @@ class Script {
     note({.kind = Kind::size, .fd = fd, .result = result < 0 ? result : status.st_size});
   }
 
+  void duplicate(int fd) {
+    const long copy = invoke(SYS_dup, fd);
+    note({.kind = Kind::dup, .fd = fd, .result = copy});
+    uses_[copy] = uses_[fd];
+  }
+
   void close(int fd) {
     const long result = invoke(SYS_close, fd);
     note({.kind = Kind::close, .fd = fd, .result = result});
@@ -206,9 +218,13 @@ class Script {
     note({.kind = Kind::print, .bytes = line.str(), .result = result});
   }
 
-  long invoke(long number, auto... arguments) {
+  void begin_call() {
     start_ = witness().tick();
-    tail_at_start_ = job().journal.tail();
+    Kernel::instance().note_place(2 * job().journal.tail() + 1);
+  }
+
+  long invoke(long number, auto... arguments) {
+    begin_call();
     witness().is_bystander[process().pid] = bystander_;
     for (;;) {
       enter_runtime(*thread().frame);
@@ -220,7 +236,7 @@ class Script {
 
   void note(Call call) {
     call.start = start_, call.end = witness().tick(), call.previous = last_call_;
-    call.likely_place = std::max(2 * tail_at_start_ + 1, 2 * Kernel::instance().last_addition());
+    call.likely_place = Kernel::instance().place();
     trace("process ", life_, ": ", describe(call));
     witness().last_calls[life_] = last_call_ = static_cast<int>(witness().calls.size());
     witness().calls.push_back(std::move(call));
@@ -229,7 +245,6 @@ class Script {
   Life life_ = 0;
   int last_call_ = -1;
   Time start_ = 0;  // of the current call
-  Position tail_at_start_ = 0;
   int depth_ = 0;
   int forks_ = 0;
   bool bystander_ = false;

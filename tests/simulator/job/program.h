@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "files/inode.h"
+
 namespace ahead::sim {
 
 // A colleague puts new files under the first kind of name, and writes in place under the second.
@@ -11,6 +13,7 @@ namespace ahead::sim {
 inline constexpr std::array kReplacedNames{"a", "b", "c"};
 inline constexpr std::array kAppendedNames{"s", "t"};
 inline constexpr char kLockName[] = "lock";
+inline constexpr Ino kLockIno{2};
 // Only the bystanders use these, and they use no others. No guess of theirs is ever wrong.
 inline constexpr std::array kBystanderNames{"x", "y"};
 

@@ -34,7 +34,7 @@ void wrapped_unlock_job() asm("__wrap__ZN5ahead10unlock_jobEv");
 
 void wrapped_unlock_job() {
   const Journal& journal = job().journal;
-  if (journal.published() != journal.tail()) Kernel::instance().last_addition() = journal.tail();
+  if (journal.published() != journal.tail()) Kernel::instance().note_place(2 * journal.tail());
   real_unlock_job();
   Kernel::instance().maybe_preempt();
 }
@@ -67,6 +67,7 @@ namespace {
 
 auto between_preemptions(auto look) {
   Kernel::instance().maybe_preempt();
+  Kernel::instance().note_place(2 * job().journal.tail() + 1);
   const auto found = look(Daemon::instance());
   Kernel::instance().maybe_preempt();
   return found;

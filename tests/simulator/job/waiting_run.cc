@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "simulator/job/program.h"
 
@@ -11,7 +12,7 @@ namespace ahead::sim {
 using Kind = Call::Kind;
 
 WaitingRun::WaitingRun()
-    : names_{{kLockName, kLockFile}}, files_{{kLockFile, ""}}, processes_{{0, {}}} {}
+    : names_{{kLockName, Id(kLockIno)}}, files_{{Id(kLockIno), ""}}, processes_{{0, {}}} {}
 
 bool WaitingRun::make(Life life, const Call& call, size_t line) {
   Process& process = processes_.at(life);
@@ -20,6 +21,9 @@ bool WaitingRun::make(Life life, const Call& call, size_t line) {
   switch (call.kind) {
     case Kind::open:
       return open(process, call) == std::min(call.result, 0L);
+    case Kind::dup:
+      description().holders++;
+      return process.descriptors.emplace(call.result, id()).second;
     case Kind::close:
       release(process.descriptors.extract(call.fd).mapped());
       return call.result == 0;
@@ -65,9 +69,10 @@ bool WaitingRun::make(Life life, const Call& call, size_t line) {
 bool WaitingRun::make_as_colleague(const Call& call) {
   switch (call.kind) {
     case Kind::replace:
-      return files_[names_[call.name] = call.start] = call.bytes, true;
+      return files_[names_[call.name] = Id(call.ino)] = call.bytes, true;
     case Kind::append:
-      return files_[names_.try_emplace(call.name, call.start).first->second] += call.bytes, true;
+      files_[Id(call.ino)] += call.bytes;
+      return names_.try_emplace(call.name, Id(call.ino)).first->second == Id(call.ino);
     case Kind::take_lock:
       return std::exchange(lock_, kColleague) == kNobody;
     case Kind::drop_lock:
@@ -78,12 +83,13 @@ bool WaitingRun::make_as_colleague(const Call& call) {
 }
 
 bool WaitingRun::is_private(Life life, const Call& call) const {
-  constexpr Kind kAlways[] = {Kind::look_up, Kind::size, Kind::print,
-                              Kind::pipe,    Kind::fork, Kind::wait};
+  constexpr Kind kAlways[] = {Kind::dup,  Kind::look_up, Kind::size, Kind::print,
+                              Kind::pipe, Kind::fork,    Kind::wait};
   if (call.result < 0 || std::ranges::count(kAlways, call.kind)) return true;
+  if (call.kind == Kind::open) return files_.contains(Id(call.ino));
   if (call.kind != Kind::read && call.kind != Kind::seek && call.kind != Kind::close) return false;
   const Description& used = descriptions_.at(processes_.at(life).descriptors.at(call.fd));
-  if (call.kind == Kind::close) return !used.is_pipe && used.object != kLockFile;
+  if (call.kind == Kind::close) return !used.is_pipe && used.object != Id(kLockIno);
   const bool moves = call.kind == Kind::seek ? call.argument >= 0 : call.result > 0;
   return !moves || (!used.is_pipe && used.holders == 1);
 }
@@ -92,27 +98,34 @@ long WaitingRun::open(Process& process, const Call& call) {
   const bool present = names_.contains(call.name);
   if (present && call.argument & O_EXCL) return -EEXIST;
   if (!present && !(call.argument & O_CREAT)) return -ENOENT;
-  if (!present) files_[names_[call.name] = call.start] = "";
+  const Id file = Id(call.ino);
+  if (present ? names_.at(call.name) != file : !files_.emplace(file, "").second) return -ESTALE;
+  names_[call.name] = file;
   process.descriptors[int(call.result)] = call.start;
-  descriptions_[call.start] = {names_.at(call.name), int(call.argument)};
+  descriptions_[call.start] = {file, int(call.argument)};
   return 0;
 }
 
 bool WaitingRun::read(Process& process, Description& from, const Call& call) {
-  if (call.result < 0) return false;
   if (!from.is_pipe) {
+    if (call.result < 0) return false;
     const std::string& file = files_.at(from.object);
     const size_t offset = std::exchange(from.offset, from.offset + call.result);
     return call.bytes == file.substr(std::min(offset, file.size()), call.argument);
   }
   auto& [bytes, lines] = pipes_.at(from.object);
   if (call.bytes != bytes.substr(0, call.argument)) return false;
+  if (call.result <= 0) {
+    const bool has_writers = std::ranges::any_of(descriptions_, [&](const auto& other) {
+      return other.second.is_pipe && other.second.object == from.object &&
+             other.second.flags == O_WRONLY;
+    });
+    return call.result == (has_writers ? -EAGAIN : 0);
+  }
   for (long i = 0; i < call.result; i++) process.line = std::max(process.line, lines[i]);
   bytes.erase(0, call.result);
   lines.erase(lines.begin(), lines.begin() + call.result);
-  return call.result > 0 || std::ranges::none_of(descriptions_, [&](const auto& other) {
-           return other.second.object == from.object && other.second.flags == O_WRONLY;
-         });
+  return true;
 }
 
 long WaitingRun::write(const Process& process, Description& to, const std::string& bytes) {
@@ -132,6 +145,12 @@ long WaitingRun::write(const Process& process, Description& to, const std::strin
 }
 
 bool WaitingRun::wait(Life life, const Call& call) {
+  if (call.result == 0) {
+    auto children = processes_ | std::views::values |
+                    std::views::filter([&](const Process& it) { return it.parent == life; });
+    return !children.empty() &&
+           std::ranges::none_of(children, [](const Process& it) { return it.status.has_value(); });
+  }
   const auto child = std::ranges::find_if(processes_, [&](const auto& other) {
     return other.second.parent == life && (call.result < 0 || other.second.pid == call.result);
   });

@@ -25,9 +25,8 @@ class WaitingRun {
   uint64_t hash() const;
 
  private:
-  // Files, pipes and descriptions are named by the start of the call that made them.
+  // A file is named by its inode number, and the rest by the start of the call that made them.
   using Id = Time;
-  static constexpr Id kLockFile = 0;
   static constexpr Id kNobody = INT64_MAX, kColleague = INT64_MIN;
 
   struct Description {

@@ -5,10 +5,10 @@
 namespace ahead::sim {
 
 std::string describe(const Call& call) {
-  constexpr const char* kKinds[] = {"open",     "close",   "read",   "write",     "seek",
-                                    "truncate", "size",    "lock",   "look_up",   "unlink",
-                                    "rename",   "pipe",    "fork",   "wait",      "exit",
-                                    "print",    "replace", "append", "take_lock", "drop_lock"};
+  constexpr const char* kKinds[] = {
+      "open", "dup",  "close",   "read",    "write",  "seek",      "truncate",
+      "size", "lock", "look_up", "unlink",  "rename", "pipe",      "fork",
+      "wait", "exit", "print",   "replace", "append", "take_lock", "drop_lock"};
   std::string bytes = call.bytes;
   std::ranges::replace_if(
       bytes, [](char c) { return c < ' '; }, '_');

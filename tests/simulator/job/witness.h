@@ -12,6 +12,7 @@ namespace ahead::sim {
 struct Call {
   enum class Kind : uint8_t {
     open,      // name, argument: its flags
+    dup,       // fd
     close,     // fd
     read,      // fd, argument: how much; bytes
     write,     // fd, bytes
@@ -24,7 +25,7 @@ struct Call {
     rename,    // name, to_name
     pipe,      // fd, argument: the end for writing
     fork,      // argument: the child's Life
-    wait,      // argument: the status
+    wait,      // argument: the status; with WNOHANG it may give 0
     exit,      // argument: the status
     print,     // bytes
     // By a colleague, each at one moment.
@@ -40,6 +41,7 @@ struct Call {
   long argument = 0;
   std::string bytes;
   long result = 0;
+  Ino ino{};                  // that was opened, or that the colleague wrote
   Time start = 0, end = 0;    // in Witness::tick()s
   uint64_t likely_place = 0;  // twice a position in the journal; it only guides the search
   int previous = -1;
