@@ -103,8 +103,11 @@ void Server::reply(Guest& guest, const ToClient& message) {
   if (guest.closed) return;
   guest.wire.down.send(encode(message));
   if (!std::holds_alternative<Refusal>(message)) return;
-  guest.closed = true;
-  if (leads()) pass_on(guest, std::nullopt);
+  if (!leads()) return void(guest.closed = true);
+  // The connection's thread may be slow to act on it, and meanwhile passes on what arrives.
+  after(up_to(2 * kWholeSecond), [this, &guest] {
+    if (!std::exchange(guest.closed, true)) pass_on(guest, std::nullopt);
+  });
 }
 
 void Server::wake() {
