@@ -81,7 +81,6 @@ long Kernel::send_signal(pid_t pid, int signal) {
   const auto found = tasks_.find(pid);
   if (found == tasks_.end()) return -ESRCH;
   if (signal == SIGKILL) {
-    outside_.dies(pid);
     tasks_.erase(found);
   } else if (signal == kPokeSignal) {
     found->second.poked = true;

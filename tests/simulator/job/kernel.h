@@ -20,7 +20,6 @@ class Outside {
   virtual void hear(const Note& note) = 0;
   virtual void receive(Outlet& outlet) = 0;
   virtual void show(std::string_view output) = 0;
-  virtual void dies(pid_t pid) = 0;
   // The cache's one segment.
   virtual std::string_view segment() const = 0;
   // A call on the plain mount.

@@ -34,7 +34,12 @@ class Script {
  public:
   // Starts the bystanders, if any, before it has guessed anything.
   [[noreturn]] void run_first() {
-    if (percent(50) && fork() == 0) bystander_ = true;
+    expect(!witness().has_bystanders, "the bystanders' birth was undone");
+    if (percent(50)) {
+      const long pid = fork();
+      bystander_ = pid == 0;
+      witness().has_bystanders |= pid >= 0;
+    }
     run();
   }
 
@@ -225,11 +230,16 @@ class Script {
 
   long invoke(long number, auto... arguments) {
     begin_call();
-    witness().is_bystander[process().pid] = bystander_;
     for (;;) {
       enter_runtime(*thread().frame);
       const long result = dispatch(words(number, arguments...));
       leave_runtime();
+      const bool is_newborn = number == SYS_clone && result == 0;
+      const bool is_clone = std::exchange(real_pid_, program().real_pid) != program().real_pid;
+      if (result == kRestart || (is_clone && !is_newborn)) {
+        trace("process ", life_, " has been rolled back");
+        expect(!bystander_, "a bystander was rolled back");
+      }
       if (result != kRestart) return result;
     }
   }
@@ -245,6 +255,7 @@ class Script {
   Life life_ = 0;
   int last_call_ = -1;
   Time start_ = 0;  // of the current call
+  pid_t real_pid_ = program().real_pid;
   int depth_ = 0;
   int forks_ = 0;
   bool bystander_ = false;

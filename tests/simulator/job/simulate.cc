@@ -120,13 +120,6 @@ class Supervisor final : private Outside {
     witness().lines.emplace_back(line);
   }
 
-  void dies(pid_t pid) override {
-    const Process* process = job().processes.find_real(pid);
-    if (!process) return;
-    trace("pid ", process->pid, " is rolled back");
-    expect(!witness().is_bystander[process->pid], "a bystander was rolled back");
-  }
-
   std::string_view segment() const override { return Share::segment(); }
 
   void change_on_mount(Mutation mutation, std::function<void(int)> done) override {

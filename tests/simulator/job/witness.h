@@ -62,7 +62,7 @@ struct Witness {
   std::map<Life, int> last_calls;
   std::vector<Call> colleague;
   std::vector<std::string> lines;  // of the job's output
-  std::map<pid_t, bool> is_bystander;
+  bool has_bystanders = false;
 };
 
 inline Witness& witness() {
