@@ -11,12 +11,15 @@ SHORT_LOG = ["cluster.retained_log = '1MiB'"]
 
 
 def save_big_file(lab, megabytes):
-    """Returns a function that checks it through a new client."""
+    """Returns a function that checks it through a new client, in the sequencer's own store."""
     script = f"head -c {megabytes}M /dev/urandom | tee big | md5sum"
     digest = fresh_client(lab).plain(script).output
 
     def check():
-        assert fresh_client(lab).plain("md5sum < big").output == digest
+        # With more servers in its list, the client might read the blocks from a follower.
+        only = lab.server_config(lab.leader())["listen"]
+        reader = fresh_client(lab, settings=[f"servers = ['{only}']", "discover_servers = true"])
+        assert reader.plain("md5sum < big").output == digest
     return check
 
 
