@@ -1,0 +1,49 @@
+# Filling a cold cache
+
+**Problem.** 60,000 misses of 60 ms are an hour, but a small job in a huge tree must not download the tree. A round trip
+is worth 7.5 MB of a 1 Gbit/s link, so each miss justifies megabytes; the question is which.
+
+**How it was measured.** On a machine shared with heavy work, where a real build's time varied twofold. So the counts of
+misses and bytes are the evidence, with a throwaway model of the main job: the same look-ups and reads through the
+daemon's socket, and a sleep for each compile. With a warm cache it takes 2.02 s at 32 jobs. All at 60 ms and 1 Gbit/s.
+
+## The versions
+
+1. **One credit, one queue.** The nth miss earns n × 128 KiB, up to 4 MiB; a folder with misses in three subfolders is
+   swept. The model took 2.18 s and 22 MB, close to the 23 MB of the whole workspace. A serial `stat` of all files took
+   3.9 s, since content ate the credit.
+2. **Names on credit of their own**, earned by use: that `stat` took 0.78 s and 6 MB.
+3. **Evicted neighbours come back together.** With a cache of half the workspace, a second build at 8 jobs went from 12.5 s
+   and 1,244 misses to 7.2 s and 192; with a whole cache and cold it takes 6.9 s.
+4. Then Linux (tinyconfig) showed that it was tuned to a job that reads everything. It had 346 misses and took 177 MB;
+   130 and 103 MB on a second run. The log of misses showed one `Kconfig` or `Makefile` wanted in each of hundreds of
+   folders, and each miss buying 8 MB of drivers. Hence **names that recur** are fetched everywhere, and content stops when
+   too little of it is read. That gave 32 MB, but with Linux beside the workspace a serial `cat` of the workspace took
+   **97 s**: one weak guess had put Linux at the head of the one queue, where it used up the one allowance.
+5. **Scopes**: each swept folder has its own queue, credit and allowance, so a wrong guess starves only itself. Two more
+   faults showed. Reads were credited only to the innermost scope, so the one above never got going. And answers arrive in
+   any order, which shuffled the queue; it is now sorted by path. Sweeping on from the latest miss then cost the 32-job model
+   0.35 s, as it left the other 31 jobs' folders for last; folders that have been entered now come first.
+
+| Version 5 | Time | Misses | MB down |
+|---|---|---|---|
+| Model, 32 jobs (2.02 s warm) | 2.35 s | 240 | 22.6 |
+| Model, 8 jobs | 6.9 s | 57 | 23.9 |
+| Model, one block of the hundred | 0.87 s | 10 | 0.5 |
+| Serial `cat` of all | 1.6 s | 84 | 25.4 |
+| Serial `stat` of all | 1.1 s | 41 | 6.0 |
+| Python importing five large modules | 1.35 s | 22 | 5.1 |
+LINUXROWS
+
+The 32-job model and the serial `cat` (1.0 s in version 2) are slower than in the early versions, which were measured with
+the workspace alone on the share. That is the price of not downloading Linux.
+
+`ahead warm` of the workspace takes 0.75 to 0.9 s, and replaying a habit for all of it 0.5 s. At 100 Mbit/s, in version 2, the
+32-job model took 2.7 s.
+
+## What is left
+
+The daemon's one thread takes in about 250 MB/s, and so is the limit here, not the link: a fifth each for zstd, for hashing
+with TLS, and for the kernel. Moving the first two to other threads would save a 32-core build perhaps 60 ms, and add a
+hop to every call on the mount. It was not built. The rest of the cold cost is the chain of misses before there is any
+evidence; an empty cache now fetches the top of the share when it mounts, which is not in the figures above.
