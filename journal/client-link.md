@@ -16,6 +16,11 @@ trips (pong, welcome, verdict), of which an eager `Hello` could save one. An idl
 A jump to 5 s keeps the connection (a test). A 2 GiB file of random bytes through the mount, at 1 Gbit/s and 60 ms,
 took 18.0 s to write and 17.4 s to read, where the link alone needs 17.2 s; one run each.
 
+**Clocks.** A skew was at first corrected once pings bounded it beyond 10 ms. On separate machines, whose clocks
+agreed within tens of milliseconds, make then warned in two builds of three of a file 0.05 s in the future: it
+compares with the uncorrected clock. That is the likely cause, and up to 250 ms is now left alone; the builds on
+those machines were not repeated.
+
 ## Not sending what the server has
 
 Considered: naming the file and offset that the bytes come from, which the server can check against the user's

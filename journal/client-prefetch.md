@@ -33,7 +33,8 @@ daemon's socket, and a sleep for each compile. With a warm cache it takes 2.02 s
 | Serial `cat` of all | 1.6 s | 84 | 25.4 |
 | Serial `stat` of all | 1.1 s | 41 | 6.0 |
 | Python importing five large modules | 1.35 s | 22 | 5.1 |
-LINUXROWS
+| Linux, tinyconfig | | 87 | 39.3 |
+| The same, with the cache deleted but the habit kept | | 6 | 9.6 |
 
 The 32-job model and the serial `cat` (1.0 s in version 2) are slower than in the early versions, which were measured with
 the workspace alone on the share. That is the price of not downloading Linux.

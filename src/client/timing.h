@@ -15,19 +15,22 @@ class Timing {
     const Time known = round_trip_;
     round_trip_ = known == 0 || round_trip < known ? round_trip : (known + round_trip) / 2;
 
-    // Files made here and on local disk are compared by time, so a doubtful skew is no skew.
     const Time least = server_now - our_now, most = least + round_trip;
-    const auto possible = [&](Time offset) {
-      return least - kTolerance <= offset && offset <= most + kTolerance;
+    const auto within = [&](Time offset, Time margin) {
+      return least - margin <= offset && offset <= most + margin;
     };
-    if (!possible(clock_offset_)) clock_offset_ = possible(0) ? 0 : least + round_trip / 2;
+    if (within(clock_offset_, clock_offset_ == 0 ? kIgnoredSkew : kJitter)) return;
+    clock_offset_ = within(0, kIgnoredSkew) ? 0 : least + round_trip / 2;
   }
 
   Time round_trip() const { return round_trip_; }
   Time clock_offset() const { return clock_offset_; }
 
  private:
-  static constexpr Time kTolerance = 10'000'000;  // well-kept clocks differ by this much
+  // Programs compare files' times with this machine's clock, and make complains of one in the
+  // future. So a small or doubtful skew is better left alone.
+  static constexpr Time kIgnoredSkew = 250'000'000;
+  static constexpr Time kJitter = 10'000'000;
 
   std::atomic<Time> round_trip_ = 0;
   std::atomic<Time> clock_offset_ = 0;
