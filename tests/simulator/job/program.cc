@@ -236,7 +236,8 @@ class Script {
       leave_runtime();
       const bool is_newborn = number == SYS_clone && result == 0;
       const bool is_clone = std::exchange(real_pid_, program().real_pid) != program().real_pid;
-      if (result == kRestart || (is_clone && !is_newborn)) {
+      // An open also starts again when another process has just made the file.
+      if ((result == kRestart && number != SYS_openat) || (is_clone && !is_newborn)) {
         trace("process ", life_, " has been rolled back");
         expect(!bystander_, "a bystander was rolled back");
       }
