@@ -48,8 +48,10 @@ std::vector<Claim> claims_in(const Stretch& stretch) {
 std::vector<Claim> steps_of(std::vector<Claim> claims, const BufferedGuess* spoiled) {
   Seen seen(claims.size());
   std::erase_if(claims, [&](const Claim& claim) {
-    return claim.guess && claim.guess != spoiled &&
-           !seen.add(mix(key_of(claim.guess->guess()), claim.guess->value));
+    if (!claim.guess || claim.guess == spoiled) return false;
+    // The same version before a change and after it is two guesses, of which one is wrong.
+    BufferedGuess& guess = *claim.guess;
+    return !seen.add(mix(mix(key_of(guess.guess()), guess.value), guess.from_overlay));
   });
   return claims;
 }

@@ -205,3 +205,15 @@ os.stat('header')" """, stdin=subprocess.PIPE)
     eventually(lambda: "0 processes," in local(f"{BIN}/ahead status {office.mount}").output)
     office.link("--heal")
     assert job.finish(None, timeout=20).status in (-signal.SIGTERM, 128 + signal.SIGTERM)
+
+
+def test_a_predicted_version_is_not_taken_for_the_servers(lab):
+    """A reader learns from the server of version N, while its sibling's append is predicted to make another N."""
+    office, centre = lab.client("office", "100ms"), lab.client("centre")
+    office.run(": >log")
+    colleague = centre.start_plain("for ((i = 0; ; i++)); do echo c$i >>log; sleep 0.1; done")
+    job = office.run("""exec 3>>log; for i in {1..50}; do echo j$i >&3; sleep 0.11; done &
+                        for i in {1..40}; do echo $(cat log); sleep 0.02; done; wait""")
+    colleague.kill()
+    log = " ".join(centre.plain("cat log").output.split())
+    assert [line for line in job.output.splitlines() if not log.startswith(line)] == []

@@ -55,7 +55,7 @@ long read_sequentially(int fd, std::span<char> bytes) {
     uint64_t offset;
     AHEAD_PASS(current_offset(fd, offset));
     // Who reads again at the end is waiting for the file to grow, and wants a new answer.
-    if (file.met_end) file.vouched.reset();
+    if (file.met_end) file.vouched = {};
     const long got = read_at(fd, bytes, offset);
     file.met_end = got == 0;
     if (got <= 0) return got;

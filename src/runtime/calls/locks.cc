@@ -31,7 +31,7 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   }));
   // What was read before the lock says nothing about what is there under it.
   for (int other = 0; other < program().descriptor_end; other++) {
-    if (program().descriptors[other].ino == lock.ino) program().descriptors[other].vouched.reset();
+    if (program().descriptors[other].ino == lock.ino) program().descriptors[other].vouched = {};
   }
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
     // A lock that is often taken is not worth running ahead of.

@@ -23,7 +23,7 @@ long get_status(Target& target) {
   target.status = to_stat(target.inode, job().settings.device);
   if (target.fd < 0) return 0;
   AHEAD_PASS(await_verdict());
-  descriptor(target.fd).vouched = target.inode.content_version;
+  descriptor(target.fd).vouched = {target.inode.content_version};
   return 0;
 }
 

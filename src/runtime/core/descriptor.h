@@ -11,6 +11,13 @@
 
 namespace ahead {
 
+// A version of a file's content that can be read without a further guess. The overlay counts on
+// from what may be stale, so its version N need not be the server's N.
+struct Vouched {
+  std::optional<Version> version;
+  bool in_overlay = false;
+};
+
 struct Descriptor {
   enum class Kind : uint8_t {
     outside,    // a socket, a terminal, or anything else that is the kernel's alone; or closed
@@ -37,8 +44,7 @@ struct Descriptor {
   FileId id;                      // local or inherited
   Ino ino{};
   Ino folder{};  // where it was found
-  // Reading this version of its content takes no further guess.
-  std::optional<Version> vouched;
+  Vouched vouched;
 };
 
 // Closes a real descriptor unless it is kept.

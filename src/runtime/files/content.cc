@@ -130,27 +130,30 @@ long read_patched(const Overlay::Node& node, std::span<char> bytes, uint64_t off
 }
 
 // Calls `use_saved(tree)` if the job has not changed the file, and otherwise reads it into `bytes`.
-long with_content(Ino ino, std::optional<Version>& vouched, std::span<char> bytes, uint64_t offset,
+long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset,
                   auto use_saved) {
   // Each try after the first follows a fetch, which a cache too small or too sick keeps losing.
   constexpr int kMaxTries = 1000;
   uint64_t stuck_at = 0;
   int tries = 0;
-  std::optional<Version> version = vouched;
+  std::optional<Version> version = vouched.version;
+  bool in_overlay = vouched.in_overlay;
   const long result = patiently([&]() -> long {
     if (thread().need.miss.offset != stuck_at) tries = 0, stuck_at = thread().need.miss.offset;
     if (++tries > kMaxTries) return -EIO;
     Inode inode;
     AHEAD_PASS(peek(ino, inode));
-    if (version != inode.content_version) AHEAD_PASS(know(ino, Aspect::content, inode));
-    version = inode.content_version;
+    if (version != inode.content_version) {
+      AHEAD_PASS(know(ino, Aspect::content, inode));
+      version = inode.content_version, in_overlay = false;
+    }
     if (job().overlay.might_have(ino)) {
       touch_pages(clipped(bytes, offset, inode.size));
       const Turn turn;
       if (const Overlay::Node* node = job().overlay.find(ino)) {
-        if (version != node->now.content_version)
+        if (!in_overlay || version != node->now.content_version)
           AHEAD_PASS(know_in_turn(ino, Aspect::content, inode));
-        version = node->now.content_version;
+        version = node->now.content_version, in_overlay = true;
         return read_patched(*node, bytes, offset);
       }
     }
@@ -162,13 +165,13 @@ long with_content(Ino ino, std::optional<Version>& vouched, std::span<char> byte
   });
   AHEAD_PASS(result);
   AHEAD_PASS(await_verdict());
-  vouched = version;
+  vouched = {version, in_overlay};
   return result;
 }
 
 }  // namespace
 
-long read_share(Ino ino, std::optional<Version>& vouched, std::span<char> bytes, uint64_t offset) {
+long read_share(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset) {
   return with_content(ino, vouched, bytes, offset, [&](const Tree& tree) -> long {
     const std::span<char> part = clipped(bytes, offset, tree.size);
     AHEAD_PASS(for_each_block(tree, part, offset, read_chunk));
@@ -178,14 +181,14 @@ long read_share(Ino ino, std::optional<Version>& vouched, std::span<char> bytes,
 
 long read_symlink(const Inode& link, Path& target) {
   // A link's target never changes, so the guess that led here covers it.
-  std::optional<Version> vouched = link.content_version;
+  Vouched vouched{link.content_version, true};
   const long length = read_share(link.ino, vouched, {target.bytes, kMaxPath - 1}, 0);
   AHEAD_PASS(length);
   target.cut_to(length);
   return 0;
 }
 
-long map_share(Ino ino, std::optional<Version>& vouched, std::span<char> memory, uint64_t offset) {
+long map_share(Ino ino, Vouched& vouched, std::span<char> memory, uint64_t offset) {
   std::optional<Hash> started_with;
   const long copied = with_content(ino, vouched, memory, offset, [&](const Tree& tree) -> long {
     // Part of another version is in place, so the memory is no longer fresh.

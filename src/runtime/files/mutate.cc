@@ -114,15 +114,16 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     write.offset = through && !appends ? through->state.offset : start;
     write.data = {bytes.data(), bytes.size()};
     AHEAD_PASS(-plan(view, job().settings.user, write, planned));
+    const bool comparable = file.vouched.in_overlay || !job().overlay.find(file.ino);
     AHEAD_PASS(adopt_inodes(planned));
     const Inode& inode = job().overlay.find(file.ino)->now;
-    const bool up_to_date = file.vouched == inode.content_version;
+    const bool up_to_date = comparable && file.vouched.version == inode.content_version;
     for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
       write.offset = appends ? 0 : start + done;
       write.data = {bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData)};
       record_change(actor(), write, planned, through);
     }
-    if (up_to_date && !thread().waits_at_end) file.vouched = inode.content_version;
+    if (up_to_date && !thread().waits_at_end) file.vouched = {inode.content_version, true};
     return 0;
   }));
   if (!offset && !through) file.own.offset = appends ? Description::kAtEnd : start + bytes.size();
