@@ -16,7 +16,7 @@ void Daemon::evict() {
   const auto drop_one = [](auto& items) {
     if (!items.empty() && percent(50)) items.erase(std::next(items.begin(), below(items.size())));
   };
-  drop_one(inodes), drop_one(names), drop_one(chunks);
+  drop_one(inodes), drop_one(names), drop_one(listing), drop_one(chunks);
 }
 
 void Daemon::submit(Batch batch, std::function<void(const Verdict&)> done) {
@@ -97,6 +97,7 @@ void Daemon::hint(const std::string& name) {
 void Daemon::add(Ino ino, Facts& facts) const {
   if (!share_.has(ino)) return;
   const Inode& inode = facts.inodes[ino] = share_.inode(ino);
+  if (ino == Ino::root) facts.listing[inode.content_version] = share_.names();
   if (!inode.content.empty()) facts.chunks.insert(Share::place_of(inode.content).first);
 }
 
@@ -108,6 +109,7 @@ void Daemon::answer(Facts facts, Event done) {
   down_.send(delay_of(latency_), [this, facts = std::move(facts), done = std::move(done)] {
     for (const auto& [ino, inode] : facts.inodes) inodes[ino] = inode;
     for (const auto& [name, ino] : facts.names) names[name] = ino;
+    if (!facts.listing.empty()) listing = facts.listing;
     chunks.insert(facts.chunks.begin(), facts.chunks.end());
     to_job_.send(delay_of(200 * kMicro), done);
   });

@@ -30,13 +30,15 @@ class Daemon {
   const std::multiset<std::string>& saved_writes() const { return saved_writes_; }
 
   std::map<Ino, Inode> inodes;
-  std::map<std::string, Ino, std::less<>> names;
-  std::set<uint64_t> chunks;  // by offset
+  Share::Names names;
+  std::map<Version, Share::Names> listing;  // at most one
+  std::set<uint64_t> chunks;                // by offset
 
  private:
   struct Facts {
     std::map<Ino, Inode> inodes;
-    std::map<std::string, Ino> names;
+    Share::Names names;
+    std::map<Version, Share::Names> listing;
     std::set<uint64_t> chunks;
   };
 

@@ -26,6 +26,7 @@ namespace {
 // The descriptors come last in a Program, and few are used.
 struct Memory {
   alignas(64) char stack[256 * kKiB];
+  alignas(64) char listing[2 * kKiB];
   alignas(64) char thread[sizeof(Thread)];
   alignas(64) char program[sizeof(Program)];
 } memory;
@@ -38,6 +39,7 @@ void* make_fresh_memory(void (*main)()) {
   auto* first = reinterpret_cast<Thread*>(memory.thread);
   first->self = first;
   first->program = reinterpret_cast<Program*>(memory.program);
+  first->program->listing = {.bytes = memory.listing, .capacity = sizeof memory.listing};
   first->program->threads.push(*first);
   expect(::syscall(SYS_arch_prctl, ARCH_SET_GS, first) == 0, "cannot set %gs");
 

@@ -1,9 +1,11 @@
 #include "simulator/job/program.h"
 
+#include <dirent.h>
 #include <sys/file.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <set>
 
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/signals.h"
@@ -29,6 +31,18 @@ struct Text {
   char bytes[48];
   size_t size = 0;
 };
+
+std::string sorted_names(std::span<const char> entries) {
+  std::multiset<std::string> names;
+  while (!entries.empty()) {
+    const auto& entry = *reinterpret_cast<const dirent64*>(entries.data());
+    names.emplace(entry.d_name);
+    entries = entries.subspan(entry.d_reclen);
+  }
+  std::string text;
+  for (const std::string& name : names) text += name + " ";
+  return text;
+}
 
 class Script {
  public:
@@ -66,6 +80,7 @@ class Script {
     if (choice < 12) return open(own_name());
     if (choice < 52) return use_a_descriptor();
     if (choice < 60) return change_a_name();
+    if (choice < 62 && !bystander_) return list();
     if (choice < 64) return look_up(own_name());
     if (choice < 70) return print();
     if (choice < 74) return void(wait(percent(50) ? WNOHANG : 0));
@@ -141,6 +156,14 @@ class Script {
   void look_up(const char* name) {
     const long result = invoke(SYS_access, name, F_OK);
     note({.kind = Kind::look_up, .name = name, .result = result});
+  }
+
+  void list() {
+    alignas(dirent64) char entries[1024];
+    const long fd = invoke(SYS_openat, AT_FDCWD, ".", O_RDONLY | O_DIRECTORY, 0);
+    const long size = invoke(SYS_getdents64, fd, entries, sizeof entries);
+    note({.kind = Kind::list, .bytes = sorted_names({entries, size_t(std::max(size, 0L))})});
+    invoke(SYS_close, fd);
   }
 
   void lock() {

@@ -2,6 +2,8 @@
 // ones out, or has the linker wrap them.
 #include "simulator/job/seams.h"
 
+#include <dirent.h>
+
 #include "runtime/core/turn.h"
 #include "simulator/job/daemon.h"
 #include "simulator/job/kernel.h"
@@ -85,6 +87,21 @@ std::optional<Ino> CacheView::find_name(Ino, std::string_view name) const {
   return between_preemptions([&](const Daemon& daemon) {
     const auto found = daemon.names.find(name);
     return found == daemon.names.end() ? std::nullopt : std::optional(found->second);
+  });
+}
+
+std::optional<Listing> CacheView::list(Ino, std::span<char> buffer) const {
+  return between_preemptions([&](const Daemon& daemon) -> std::optional<Listing> {
+    if (daemon.listing.empty()) return std::nullopt;
+    const auto& [version, names] = *daemon.listing.begin();
+    Listing listing{version};
+    for (const auto& [name, ino] : names) {
+      if (ino == Ino::none) continue;
+      auto* listed = new (&buffer[listing.bytes]) ListedName{ino, DT_REG, uint8_t(name.size())};
+      name.copy(reinterpret_cast<char*>(listed + 1), name.size());
+      listing.bytes += listed->bytes();
+    }
+    return listing;
   });
 }
 

@@ -18,6 +18,10 @@ class Share final : private View {
   int make(StreamId stream, const Mutation& mutation);
 
   Ino find(std::string_view name) const;
+  using Names = std::map<std::string, Ino, std::less<>>;
+
+  // Those that have been removed lead to Ino::none.
+  const Names& names() const { return names_; }
   bool has(Ino ino) const { return inodes_.contains(ino); }
   const Inode& inode(Ino ino) const { return inodes_.at(ino); }
   std::string_view bytes_of(Ino ino) const;
@@ -36,7 +40,7 @@ class Share final : private View {
   Hash new_content(const Mutation& mutation) const;
 
   std::map<Ino, Inode> inodes_;
-  std::map<std::string, Ino, std::less<>> names_;
+  Names names_;
   std::map<Ino, std::pair<StreamId, uint64_t>> locks_;
 };
 

@@ -42,6 +42,11 @@ bool WaitingRun::make(Life life, const Call& call, size_t line) {
       return lock_ == kNobody ? lock_ = id(), call.result == 0 : call.result == -EAGAIN;
     case Kind::look_up:
       return call.result == (names_.contains(call.name) ? 0 : -ENOENT);
+    case Kind::list: {
+      std::string listing = ". .. ";
+      for (const auto& [name, file] : names_) listing += name + " ";
+      return call.bytes == listing;
+    }
     case Kind::unlink:
     case Kind::rename:
       return change_name(call) == call.result;
@@ -83,8 +88,8 @@ bool WaitingRun::make_as_colleague(const Call& call) {
 }
 
 bool WaitingRun::is_private(Life life, const Call& call) const {
-  constexpr Kind kAlways[] = {Kind::dup,  Kind::look_up, Kind::size, Kind::print,
-                              Kind::pipe, Kind::fork,    Kind::wait};
+  constexpr Kind kAlways[] = {Kind::list,  Kind::dup,  Kind::look_up, Kind::size,
+                              Kind::print, Kind::pipe, Kind::fork,    Kind::wait};
   if (call.result < 0 || std::ranges::count(kAlways, call.kind)) return true;
   if (call.kind == Kind::open) return files_.contains(Id(call.ino));
   if (call.kind != Kind::read && call.kind != Kind::seek && call.kind != Kind::close) return false;

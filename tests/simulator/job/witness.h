@@ -21,6 +21,7 @@ struct Call {
     size,      // fd
     lock,      // fd
     look_up,   // name
+    list,      // bytes: the names in order, each with a space after it
     unlink,    // name
     rename,    // name, to_name
     pipe,      // fd, argument: the end for writing
