@@ -4,7 +4,8 @@ import threading
 import pytest
 from harness import Lab
 
-DEFECT = re.compile(r"internal error at|terminate called|Sanitizer|runtime error:")
+# TSan loses count, and says so, when libfuse cancels its threads as the daemon stops.
+DEFECT = re.compile(r"internal error at|terminate called|runtime error:|Sanitizer(?!: thread T\d+ +finished with ignores)")
 
 
 @pytest.fixture

@@ -146,7 +146,7 @@ struct Process {
     Key key = 0;
     int error = 0;
     bool is_fresh = false;  // the call that is being made waited for it
-  } refusal;  // of the mutation that it was rolled back for
+  } refusal;                // of the mutation that it was rolled back for
 
  private:
   void buffer_guess(const Guess& guess, Position after, bool from_overlay);

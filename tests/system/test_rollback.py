@@ -1,4 +1,5 @@
 """A wrong guess undoes what depends on it, and nothing else, and nothing of it gets out."""
+import contextlib
 import os
 import select
 import signal
@@ -140,7 +141,8 @@ def test_a_signal_is_delivered_again_once_its_handler_is_back(lab):
     await_rest(stale.job)
     assert stale.heal().output == f"{NEW}\n"
     for pid in processes(stale.job):
-        os.kill(pid, signal.SIGKILL)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
 
 
 def test_a_timer_that_a_stale_value_set_does_not_ring(lab):

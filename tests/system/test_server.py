@@ -59,14 +59,18 @@ def test_a_disk_that_refuses_writes_never_yields_saved(lab):
 
 
 def test_a_flipped_bit_stops_a_lone_server_and_is_never_served(lab):
-    lab.client("writer").plain("head -c 50000 /dev/urandom >file")
+    # A client that starts later prefetches the file, and so stops the server before it has mounted.
+    reader = lab.client("reader", settings=PATIENCE)
+    reader.link("--cut")
+    lab.client("writer").plain("mkdir unwatched; head -c 50000 /dev/urandom >unwatched/file")
     lab.server(1, "stop")
     blob, = (lab.folder / "server-1/data").glob("**/*.blob")
     flipped = bytearray(blob.read_bytes())
     flipped[25000] ^= 1
     blob.write_bytes(flipped)
     lab.server(1, "start")
-    assert lab.client("reader", settings=PATIENCE).plain("cat file", status=1).output == ""
+    reader.link("--heal")
+    assert local(f"cat {reader.mount}/unwatched/file", status=1).output == ""
     assert "Corruption" in lab.logs()["server-1"]
 
 
