@@ -33,11 +33,17 @@ HandleId open_handle(Request& request, const Inode& inode, fuse_file_info& file)
   return id;
 }
 
+// The caller was interrupted, so the kernel will neither release the handle nor drop old pages.
+void undo_open(Handles& handles, HandleId id, Ino ino) {
+  handles.close(id);
+  handles.forget_pages(ino);
+}
+
 Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
   const Result<Inode> inode = admit(request, ino_of(node), file->flags);
   AHEAD_TRY(inode);
   const HandleId id = open_handle(request, *inode, *file);
-  if (!request.reply(fuse_reply_open, file)) request.mount.handles.close(id);
+  if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, id, inode->ino);
   return {};
 }
 
@@ -61,7 +67,8 @@ Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t
   const auto entry = entry_of(request, folder, *inode);
   AHEAD_TRY(entry);
   const HandleId id = open_handle(request, *inode, *file);
-  if (!request.reply(fuse_reply_create, &*entry, file)) request.mount.handles.close(id);
+  if (!request.reply(fuse_reply_create, &*entry, file))
+    undo_open(request.mount.handles, id, inode->ino);
   return {};
 }
 

@@ -110,6 +110,16 @@ def test_inodes_are_reached_by_number(lab):
         rm f; cat $top/.ahead-inodes/$file; test ! -e $top/.ahead-inodes/12345""").output == "a\n\nf\n/a/b\nkept\n"
 
 
+def test_what_a_job_has_saved_shows_at_once(lab):
+    client = lab.client("client", rtt="20ms")
+    client.plain("printf old > f; touch -d 2001-01-01 f; cat f; test ! -e g")
+    client.run("printf new 1<> f; touch -d 2001-01-01 f; touch g")
+    assert client.plain("cat f g").output == "new"
+    with open(client.mount / "f", "rb", buffering=0) as held:
+        client.run("printf newer > f")
+        assert held.read() == b"newer"
+
+
 def test_modes_are_enforced_for_the_certified_user(lab):
     owner, other = lab.client("owner"), lab.client("other", user="4242:4242")
     owner.plain("""mkdir -m 700 closed; mkdir -m 1777 open; echo x > closed/f; echo x > open/theirs

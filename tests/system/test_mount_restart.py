@@ -6,6 +6,7 @@ import pytest
 from harness import BIN, eventually
 
 
+@pytest.mark.unsanitized  # TSan objects to the way in which libfuse cancels its threads
 def test_a_killed_daemon_frees_its_callers_and_starts_again(lab):
     client = lab.client("client")
     client.plain("echo saved > f")
