@@ -80,7 +80,9 @@ inline constexpr int kUnsentSocketBytes = 64 * kKiB;   // what an urgent message
 inline constexpr int kHandshakeSeconds = 60;           // three round trips of 10 s, with slack
 
 // Jobs.
+inline constexpr uint64_t kLeastMaxUndo = 1 * kMiB;
 inline constexpr uint64_t kDefaultMaxUndo = 2 * kGiB;
+inline constexpr uint64_t kDefaultClientMaxUndo = 8 * kGiB;  // of all its jobs together
 inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the rest is for checkpoints
 inline constexpr uint64_t kMaxUncutBytes = 4 * kBatchTargetBytes;
 inline constexpr uint64_t kMaxRecordData = 64 * kKiB;

@@ -10,8 +10,6 @@
 namespace ahead {
 namespace {
 
-constexpr uint64_t kLeastUndo = 1 * kMiB;
-
 Status set_option(std::string_view name, std::string_view value, JobOptions& options) {
   if (name == "--stats" || name == "--trace") {
     std::error_code ignored;
@@ -20,8 +18,8 @@ Status set_option(std::string_view name, std::string_view value, JobOptions& opt
   } else if (name == "--max-undo") {
     const auto size = parse_size(value);
     if (!size) return Error{EINVAL, "--max-undo: " + size.error().message};
-    if (*size < kLeastUndo)
-      return Error{EINVAL, "--max-undo must be at least " + format_size(kLeastUndo)};
+    if (*size < kLeastMaxUndo)
+      return Error{EINVAL, "--max-undo must be at least " + format_size(kLeastMaxUndo)};
     options.max_undo = *size;
   } else {
     double percent = -1;

@@ -14,6 +14,7 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
   file->require_path("credentials", config.credentials);
   file->read("office_cache", config.office_cache);
   file->read_size("cache_size", config.cache_bytes);
+  file->read_size("max_undo", config.max_undo);
   file->read("discover_servers", config.discover_servers);
   file->read("patience", config.patience);
   if (config.servers.empty()) file->reject("servers", "must name at least one server");

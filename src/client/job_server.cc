@@ -1,6 +1,7 @@
 #include "client/job_server.h"
 
 #include <fcntl.h>
+#include <bit>
 
 #include "base/log.h"
 
@@ -59,6 +60,7 @@ void JobServer::serve(asio::local::stream_protocol::socket socket, pid_t pid) {
   const auto on_close = [this, place] {
     finish(**place);
     jobs_.erase(place);
+    share_undo();
   };
   job->socket->start({on_message, on_close});
 }
@@ -70,6 +72,17 @@ void JobServer::finish(Job& job) {
   engine_.link().end_stream(*job.stream);
   if (job.status.misses > 0 || !habits_.knows(job.hello)) {
     habits_.learn(job.hello, std::move(job.usage), engine_.cache().index());
+  }
+}
+
+void JobServer::share_undo() {
+  const auto runs = [](const JobPtr& job) { return job->stream.has_value(); };
+  const uint64_t count = std::ranges::count_if(jobs_, runs);
+  for (const JobPtr& job : jobs_) {
+    if (!runs(job)) continue;
+    // In powers of two, so that most arrivals change nothing.
+    const uint64_t bytes = max_undo_ / std::bit_ceil(count);
+    if (std::exchange(job->undo_share, bytes) != bytes) job->send(UndoShare{bytes});
   }
 }
 
@@ -90,6 +103,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                          .segments_folder = engine_.cache().segments().folder(),
                          .clock_offset = link.timing().clock_offset(),
                          .round_trip = link.timing().round_trip()});
+    share_undo();
     job->send(InoRange{numbers->first + 1, numbers->count - 1});
     if (!link.trouble().empty()) handle(job, AskLink{});
   });

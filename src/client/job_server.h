@@ -11,8 +11,12 @@ namespace ahead {
 
 class JobServer {
  public:
-  JobServer(asio::io_context& io, Engine& engine, std::string habits_folder)
-      : engine_(engine), habits_(std::move(habits_folder)), acceptor_(io), retry_(io) {}
+  JobServer(asio::io_context& io, Engine& engine, std::string habits_folder, uint64_t max_undo)
+      : engine_(engine),
+        max_undo_(max_undo),
+        habits_(std::move(habits_folder)),
+        acceptor_(io),
+        retry_(io) {}
 
   // `folder` is the client's, which the caller has locked.
   Status listen(const Fd& folder);
@@ -29,6 +33,7 @@ class JobServer {
     bool greeted = false;
     std::optional<StreamId> stream;
     uint64_t sent_before = 0, received_before = 0;
+    uint64_t undo_share = 0;
 
     void send(const ToJob& message) const { socket->send(encode(message)); }
   };
@@ -37,6 +42,7 @@ class JobServer {
   void accept();
   void serve(asio::local::stream_protocol::socket socket, pid_t pid);
   void finish(Job& job);
+  void share_undo();
   void handle(const JobPtr& job, JobHello hello);
   void handle(const JobPtr& job, Batch batch);
   void handle(const JobPtr& job, Want want);
@@ -48,6 +54,7 @@ class JobServer {
   void handle(const JobPtr& tool, Warm warm);
 
   Engine& engine_;
+  const uint64_t max_undo_;
   Habits habits_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;

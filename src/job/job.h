@@ -57,7 +57,7 @@ struct Settings {
   pid_t supervisor;
   Identity user;
   Time clock_offset;
-  uint64_t max_undo;
+  uint64_t max_undo;  // but this follows the client's other jobs
   bool patches_code;
   uint64_t index_bytes;
   uint64_t signal_mask;  // for the first program

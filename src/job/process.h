@@ -123,6 +123,7 @@ struct Process {
   bool has_own_dependencies = false;
   Checkpoint* checkpoint = nullptr;  // the newest
   uint32_t checkpoints_taken = 0;
+  uint32_t setbacks = 0;  // rollbacks, less the checkpoints that it has got past since
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
   std::atomic<const Waits::Reason*> waiting_for = nullptr;

@@ -100,6 +100,13 @@ struct LockReport {
   AHEAD_FIELDS(id, error, conflict)
 };
 
+// The job's share of the client's cap on unconfirmed state. It changes as jobs come and go.
+struct UndoShare {
+  uint64_t bytes = 0;
+
+  AHEAD_FIELDS(bytes)
+};
+
 // Asks for a LinkReport, which the daemon also sends whenever `trouble` changes.
 struct AskLink {
   AHEAD_FIELDS()
@@ -127,6 +134,6 @@ struct JobRefused {
 using ToDaemon =
     std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm, AskLock>;
 using ToJob = std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused,
-                           ClientStatus, WarmProgress, LockReport>;
+                           ClientStatus, WarmProgress, LockReport, UndoShare>;
 
 }  // namespace ahead

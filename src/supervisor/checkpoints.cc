@@ -9,6 +9,7 @@ namespace ahead {
 namespace {
 
 constexpr pid_t kDied = -1;
+constexpr uint32_t kMostSetbacks = 8;  // by then a checkpoint serves only until the next cut
 
 // Going back further than this would redo too much, and the clone's pages diverge meanwhile.
 constexpr Time kLongestService = 2 * kSecond, kServiceWhenShortOfRoom = 20 * kMillisecond;
@@ -26,11 +27,15 @@ void Checkpoints::collect(Time now) {
     if (checkpoint.noticed == 0) checkpoint.noticed = now;
     if (&checkpoint == process.checkpoint) {
       if (process.guessing) continue;
-      if (now - checkpoint.noticed > service || process.state != Process::State::running)
+      // One that keeps going back keeps its progress in ever smaller steps.
+      if (now - checkpoint.noticed >= service >> 4 * process.setbacks ||
+          process.state != Process::State::running)
         process.seal();
       if (process.may_guess()) continue;
     }
-    if (checkpoint.last_dependency <= job().journal.confirmed) discard(checkpoint);
+    if (checkpoint.last_dependency > job().journal.confirmed) continue;
+    if (process.setbacks > 0) process.setbacks--;
+    discard(checkpoint);
   }
   if (short_of_room && job().checkpoint_bytes < bytes_before) job().journal.progress.ring();
 }
@@ -49,6 +54,7 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   if (pid == kDied) return job().processes.exit(process, SIGKILL);
   job().processes.set_real_pid(process, pid);
   job().processes.note_group(process);
+  process.setbacks = std::min(process.setbacks + 1, kMostSetbacks);
   process.owed |= signals & process.handled;
   signals &= ~process.handled;
   if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);

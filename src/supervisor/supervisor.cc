@@ -176,7 +176,7 @@ JobReport Supervisor::report() const {
                    .processes_rolled_back = account_.processes_rolled_back,
                    .held_output_bytes = job().outlets.held_bytes(),
                    .undo_bytes = job().undo_bytes(),
-                   .max_undo_bytes = options_.max_undo};
+                   .max_undo_bytes = job().settings.max_undo};
   std::map<std::string, uint32_t> waiting;
   job().processes.for_each([&](const Process& process) {
     if (process.state != Process::State::running) return;
@@ -204,6 +204,10 @@ void Supervisor::hear_daemon() {
   } else if (const auto* report = std::get_if<LockReport>(&*message)) {
     if (const auto asker = askers_.extract(report->id))
       answer(asker.mapped(), report->id, report->error, to_range(report->conflict));
+  } else if (const auto* share = std::get_if<UndoShare>(&*message)) {
+    const JobLock lock;
+    job().settings.max_undo = std::clamp(share->bytes, kLeastMaxUndo, options_.max_undo);
+    job().journal.progress.ring();
   } else if (const auto* range = std::get_if<InoRange>(&*message)) {
     const JobLock lock;
     job().inos.spare = {range->first, range->first + range->count};

@@ -1,9 +1,10 @@
 """With no server, a job fills its cap and stops. Everything is measured from outside."""
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
-from harness.stale import NEW, PAUSE, Stale, processes
+from harness.stale import NEW, PAUSE, Stale, await_rest, processes
 
 CAP, MIB = 8, 1 << 20
 DIRTIES_ITS_PAGES = """exec /usr/bin/python3 -BISc 'import os
@@ -59,3 +60,16 @@ def test_the_oldest_guess_can_fail_at_the_cap(lab):
 def test_the_smallest_cap_only_slows_a_job(lab):
     job = lab.client("client").run("for n in 1 2 3; do seq 30000 | tee f$n | tail -1 & done; wait; cat f* | wc -l", "--max-undo", "1MiB", "--chaos", "5")
     assert job.output == "30000\n" * 3 + "90000\n"
+
+
+def test_the_jobs_of_a_client_share_its_cap(lab):
+    client = lab.client("client", settings=[f'max_undo = "{CAP}MiB"'])
+    client.run("ls")
+    jobs = [client.start(f"{PAUSE}; exec head -c 20M /dev/zero >big{n}", stdin=subprocess.PIPE) for n in range(4)]
+    assert all(job.read_line() for job in jobs)
+    client.link("--cut")
+    for job in jobs:
+        print(file=job.process.stdin, flush=True)
+        await_rest(job)
+    client.link("--heal")
+    assert sum(job.finish().stats["peak_undo_bytes"] for job in jobs) < 1.5 * CAP * MIB

@@ -83,8 +83,16 @@ long lock_range(int fd, int command, struct flock* range) {
   const Descriptor& file = descriptor(fd);
   if (file.kind != Descriptor::Kind::share) {
     const long result = lock_on_disk(words(SYS_fcntl, fd, command, range));
-    program().holds_local_locks |= by_process && !tests && result == 0;
-    return result;
+    if (result < 0 || !by_process || tests) return result;
+    const bool frees_all = range->l_type == F_UNLCK && range->l_whence == SEEK_SET &&
+                           range->l_start == 0 && range->l_len == 0;
+    if (fd < program().descriptor_end)
+      descriptor(fd).took_local_lock = !frees_all;
+    else
+      program().unclonable = true;
+    program().took_local_locks = true;
+
+    return 0;
   }
   if (!plausible(range)) return -EFAULT;
   const short type = range->l_type;

@@ -67,7 +67,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   if (pid != 0) return finish_birth(*child, pid);
   Program& mine = program();
   mine.process = mine.actor = child;
-  mine.holds_local_locks = mine.has_interval_timers = mine.leads_session = mine.borrows_memory =
+  mine.took_local_locks = mine.has_interval_timers = mine.leads_session = mine.borrows_memory =
       false;
   mine.children = {};
   forget_other_threads();
@@ -99,7 +99,7 @@ Thread* lend_thread() {
   copy.threads = copy.ended_threads = {};
   copy.threads.push(*spawn);
   copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
-  copy.holds_local_locks = copy.has_interval_timers = copy.leads_session = false;
+  copy.took_local_locks = copy.has_interval_timers = copy.leads_session = false;
   copy.children = {};
   copy.borrows_memory = true;
   return spawn;

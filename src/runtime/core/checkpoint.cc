@@ -27,6 +27,14 @@ uint64_t private_memory() {
   return (pages[1] - pages[2]) * 4096;
 }
 
+// A clone would not have them.
+bool holds_local_locks() {
+  const Program& mine = program();
+  return mine.took_local_locks &&
+         std::ranges::any_of(std::span(mine.descriptors, mine.descriptor_end),
+                             &Descriptor::took_local_lock);
+}
+
 // The kernel hangs up a terminal when the leader of its session dies.
 bool controls_a_terminal() {
   return program().leads_session &&
@@ -35,7 +43,7 @@ bool controls_a_terminal() {
 
 bool can_be_cloned() {
   const Program& mine = program();
-  return !mine.unclonable && !mine.holds_local_locks && !mine.borrows_memory &&
+  return !mine.unclonable && !holds_local_locks() && !mine.borrows_memory &&
          mine.calls_outside == 0 && !thread().cautious && !controls_a_terminal() &&
          !shares_memory();
 }

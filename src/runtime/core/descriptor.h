@@ -37,6 +37,7 @@ struct Descriptor {
   bool cloexec = false;
   bool is_folder = false;
   bool reads_signals = false;
+  bool took_local_lock = false;   // with fcntl, and may still have it
   bool is_temporary = false;      // in the job's temporary folder
   bool met_end = false;           // the last read was at the end of the file
   Description* shared = nullptr;  // once it has been duplicated or inherited

@@ -25,7 +25,7 @@ struct SharedFile {
 struct Lineage {
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
   mode_t umask = 0;
-  bool holds_local_locks = false;  // a clone would not have them
+  bool took_local_locks = false;
   bool has_interval_timers = false;
   bool leads_session = false;
   bool touches_outside = false;  // outsiders can tell when its descriptors close

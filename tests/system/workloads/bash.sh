@@ -18,4 +18,4 @@ seq 20 | xargs -P4 -I{} sh -c 'echo {} >>log'; sort -n log | cksum
 folder=$(mktemp -d); cp -a a numbers "$folder"; mv "$folder/numbers" "$folder/moved"; ln -s moved "$folder/link"
 chmod 600 "$folder/link"; mv "$folder" back; find back -printf '%p %y %m\n' | sort
 printf '#!/bin/sh\necho script "$@"\n' >script; chmod +x script; ./script ran
-truncate -s 1G sparse; echo end >>sparse; cp sparse copy; tail -c 4 copy; rm sparse copy
+truncate -s 8M sparse; echo end >>sparse; cp sparse copy; tail -c 4 copy; rm sparse copy
