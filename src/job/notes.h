@@ -37,9 +37,10 @@ struct Note {
   enum class Kind : uint8_t {
     wake,  // look at the journal
 
-    miss,       // a question
-    set_group,  // a question: only the real parent may move `child` to `group`
-    test_lock,  // a question: what stands in the way of `lock`
+    miss,          // a question
+    set_group,     // a question: only the real parent may move `child` to `group`
+    signal_group,  // a question: the asker is in `group`, and must not die with the lock
+    test_lock,     // a question: what stands in the way of `lock`
   };
 
   Kind kind{};
@@ -48,6 +49,7 @@ struct Note {
   uint64_t question = 0;  // unique in the job
   pid_t child = 0;
   pid_t group = 0;
+  int signal = 0;
   LockRange lock;
   Miss miss;
 };

@@ -148,7 +148,7 @@ class Rollback {
     std::vector<pid_t> dying;
     for (auto& [process, rewind] : rewinds_) {
       if (!rewind.kills() || rewind.killed || !process->real_pid) continue;
-      if (rewind.checkpoint) rewind.signals = pending_signals(process->real_pid);
+      if (rewind.checkpoint) rewind.signals = pending_signals(process->real_pid) & ~process->raised;
       rewind.killed = true;
       dying.push_back(process->real_pid);
       checkpoints_.dismiss(process->real_pid);

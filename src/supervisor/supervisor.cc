@@ -26,6 +26,12 @@ Time lazy_gap(Time round_trip) {
 // Not before the last background process has ended.
 void remove_temp_folder() { ::rmdir(job().settings.temp_folder.c_str()); }
 
+int signal_group(const Note& note) {
+  const JobLock lock;
+  await_wakeups();
+  return ::kill(-note.group, note.signal) < 0 ? errno : 0;
+}
+
 AskLock to_ask_lock(const Note& note) {
   const LockRange& lock = note.lock;
   return {note.question,
@@ -229,6 +235,8 @@ void Supervisor::hear_notes() {
     } else if (note.kind == Note::Kind::test_lock) {
       askers_[note.question] = note.asker;
       send(to_ask_lock(note));
+    } else if (note.kind == Note::Kind::signal_group) {
+      answer(note.asker, note.question, signal_group(note));
     } else if (note.kind == Note::Kind::set_group) {
       answer(note.asker, note.question, set_group(note));
     }

@@ -131,7 +131,7 @@ long sys_fcntl(int fd, int command, long argument) {
       return duplicate(fd, command == F_DUPFD_CLOEXEC, [&] { return call_now(call); });
     case F_GETFD:
     case F_GETPIPE_SZ:
-    case F_SETPIPE_SZ:
+
     case F_GET_SEALS:
       return call_now(call);
     case F_SETFD:

@@ -41,9 +41,13 @@ long signal_other(pid_t pid, int signal) {
 long signal_group(pid_t group, int signal) {
   if (signal != 0) AHEAD_PASS(settle("a signal"));
   group = real_group(group);
-  const bool includes_us = group == 0 || group == 1 || group == sys(SYS_getpgid, 0);
-  if (includes_us && (signal == SIGKILL || signal == SIGSTOP)) return sys(SYS_kill, -group, signal);
+  const auto own = static_cast<pid_t>(sys(SYS_getpgid, 0));
+  const bool includes_us = group == 0 || group == own;
+  if (includes_us && (signal == SIGKILL || signal == SIGSTOP))
+    return ask_supervisor({.kind = Note::Kind::signal_group, .group = own, .signal = signal},
+                          "a signal");
   const Turn turn;
+  if (signal != 0) await_wakeups();
   return sys(SYS_kill, -group, signal);
 }
 

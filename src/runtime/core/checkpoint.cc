@@ -59,12 +59,24 @@ void park() {
   program().real_pid = process().real_pid;
 }
 
-// What a clone does not inherit: timers, and what is kept in the job's memory.
+// What a clone does not inherit: timers, the signals that the process has brought on itself and not
+// yet taken, and what is kept in the job's memory.
 class SignalState {
  public:
-  SignalState() { each(SYS_getitimer); }
+  SignalState() {
+    each(SYS_getitimer);
+    if (raised_) sys(SYS_rt_sigpending, &pending_, sizeof pending_);
+    pending_ &= program().is_threaded() ? raised_ & kTimerSignals : raised_;
+  }
+
   void restore() {
+    for (itimerval& timer : timers_) {
+      // One that has just rung shows as stopped until its signal is taken.
+      if (!timerisset(&timer.it_value)) timer.it_value = timer.it_interval;
+    }
     each(SYS_setitimer);
+    for (; pending_; pending_ &= pending_ - 1)
+      sys(SYS_kill, program().real_pid, __builtin_ctzl(pending_) + 1);
     process().raised = raised_;
     process().reaps_automatically = reaps_automatically_;
     repay_signals(0);
@@ -77,7 +89,8 @@ class SignalState {
     }
   }
 
-  itimerval timers_[3];
+  itimerval timers_[3] = {};
+  uint64_t pending_ = 0;
   const uint64_t raised_ = process().raised;
   const bool reaps_automatically_ = process().reaps_automatically;
 };
