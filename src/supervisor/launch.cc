@@ -99,12 +99,15 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   AHEAD_TRY(hide(create_job_memory(), kJobFd));
   AHEAD_TRY(hide(open_file(client.welcome.index_path, O_RDONLY), kIndexFd));
   AHEAD_TRY(hide(open_file(sibling_program("ahead-runtime"), O_PATH), kRuntimeFd));
-  // The segments' numbers too are taken from the start, so that the program never gets them.
-  for (int fd = kPlaceholderFd; fd < kHiddenFdEnd; fd++)
-    AHEAD_TRY(hide(open_file("/dev/null", O_PATH), fd));
+
   auto notes = open_socket(kNotesFd), outlets = open_socket(kOutletsFd);
   AHEAD_TRY(notes);
   AHEAD_TRY(outlets);
+  // A socket's path, so that whoever opens a placeholder through /proc gets an error. The segments'
+  // numbers too are taken from the start, so that the program never gets them.
+  const std::string unopenable = "/proc/self/fd/" + std::to_string(kNotesFd);
+  for (int fd = kPlaceholderFd; fd < kHiddenFdEnd; fd++)
+    AHEAD_TRY(hide(open_file(unopenable, O_PATH), fd));
   auto cache = map_cache();
   AHEAD_TRY(cache);
   fill_settings(options, client, temp_folder, mask);

@@ -23,6 +23,8 @@ long sys_ptrace();
 // A call that sets something of the process that its first argument names, 0 being the caller.
 long sys_set_own(const Words& call);
 
+long sys_setpriority(const Words& call);
+
 // See GroupNames.
 pid_t real_group(pid_t group);
 pid_t known_group(pid_t real);

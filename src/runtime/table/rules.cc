@@ -142,7 +142,7 @@ constexpr Rule kRules[] = {
     OWN(harmless, arch_prctl), OWN(harmless, getrusage), OWN(harmless, times),
     UNTRAPPED(futex), UNTRAPPED(set_robust_list), UNTRAPPED(sched_yield), UNTRAPPED(getcpu),
     UNTRAPPED(getrlimit), UNTRAPPED(setrlimit), BY(harmless, prlimit64, sys_set_own),
-    UNTRAPPED(personality), UNTRAPPED(getpriority), HARMLESS(setpriority, "-i"), UNTRAPPED(ioprio_get),
+    UNTRAPPED(personality), UNTRAPPED(getpriority), OWN(harmless, setpriority), UNTRAPPED(ioprio_get),
     UNTRAPPED(sched_get_priority_max), UNTRAPPED(sched_get_priority_min),
     HARMLESS(sched_getaffinity, "i"), HARMLESS(sched_getparam, "i"), HARMLESS(sched_getscheduler, "i"),
     HARMLESS(sched_getattr, "i"), BY(harmless, sched_setaffinity, sys_set_own),

@@ -1,0 +1,57 @@
+# What real programs found in rollback
+
+The first `ahead run` built the workspace correctly and passed the outside checks. This is what was wrong with
+it all the same, and how each fault was found. Three things did the finding: reading the code with the question
+"what does a clone not inherit, and what does a rollback not restore?"; the scripts in `tests/system/workloads`,
+compared with local disk under `--chaos`; and `tools/harness/stale.py`, which cuts a client's link, changes a
+header behind its back, and waits until every process of the job is asleep. That last trick makes a wrong guess
+certain, and needs no timing.
+
+## Found by running
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A header replaced every 50 ms starved four compilations: 100 s and not done | A process went back to a checkpoint taken *inside* a call, after the call had checked that the fact was not hot. It guessed again, for ever | A call starts over after a rollback. Now 4 s over 100 ms |
+| Python hung writing to two terminals | Every pty master is the inode `/dev/ptmx`, so both had one outlet | Only pty slaves are held |
+| `script` lost its last output | Its child's output was still held when it polled and found nothing | A poll waits for held output to streams that the job opened |
+| `script` never ended | `signalfd` showed SIGCHLD as sent by `kill` | Its records are translated |
+| Python made no progress at `--chaos 50` | A checkpoint serves for 2 s, and the process never survived that many batches | Each rollback cuts the service sixteenfold; each checkpoint passed restores it |
+| A program with a 2 ms timer died of SIGALRM, or never got another | Pending signals were carried back to before the handler. And a timer that has just rung reads as stopped | A process's own signals are saved with the checkpoint, and not carried back |
+
+My first guess at the starvation was that each new header is a new inode, whose own facts never get hot. I fixed
+that (a file behind a hot name is not guessed either) and the test still failed. Printing whether the failed fact
+was hot at the time showed the real cause in one run. I kept both, and did not measure the first alone.
+
+## Found by reading
+
+I fixed these before seeing them fail, so their tests guard the fix but do not prove the fault.
+
+- A refused lock was remembered by inode, so on the way back an earlier `open(O_TRUNC)` of that file got `EAGAIN`.
+- A checkpoint taken while a thread was ending lost the kernel's wake-up of whoever joined it.
+- A caught signal was delivered again at the checkpoint, where its handler might not exist yet. It is now owed until it does.
+- Ctrl-C, Ctrl-Z or `kill -9 0` could catch a thread holding the job's lock, and end or freeze the whole shell.
+- Rolling back the leader of a session would have hung up its terminal. It waits instead.
+- Small mapped files were anonymous copies, which `MADV_DONTNEED` turns to zeros.
+- A program with over a thousand files open was handed the numbers that the runtime uses for the cache.
+- `$TMPDIR` was removed under background processes.
+
+## Needless waits
+
+| Program | Wait | Change | Before and after, 10 ms link, `--chaos 20`, busy machine |
+|---|---|---|---|
+| ninja | `setpgid` in every child, with ninja blocked | Making a new group needs no wait: the checkpoint stays in the old one | 0.15 to 0.24 s of waits, none |
+| node | `MADV_DONTFORK` made it unclonable | Ignored | 6.0 s, 1.6 s |
+| cargo | One `fcntl` lock on local disk made it unclonable for life | Until it is released | 5.9 s, 1.6 s (the latter at 1 ms) |
+| linkers | The same for one shared mapping | `/proc/self/maps` says whether it is still there | 0.2 s of waits, none |
+| `sed -i`, `cp -p` | An access list, which the share refuses | Refused at once | one round trip each, none |
+
+Still waiting, at 60 ms: SQLite in WAL mode and Java, whose shared mappings last, pay a round trip for each call on
+the share; node pays one for each asynchronous operation, which ends in a write to an eventfd. Holding `chmod` and
+times on local disk was considered and left: `cp` and `tar` create with `O_EXCL`, which waits anyway.
+
+## Not bugs
+
+- Two bystanders were rolled back in a test of bystanders. Bash's search of `$PATH` calls `stat(".")`, so they had seen
+  the folder's time after the wrong process's file was made in it.
+- Bash 5.2 spun after `kill %1` on a pipeline that had partly ended. It made no system call while it did, and I
+  took it for bash's own loop; I did not reproduce it on local disk.
