@@ -130,7 +130,7 @@ void Processes::set_real_pid(Process& process, pid_t real_pid) {
 void Processes::wean(Process& child) {
   if (!child.spawning) return;
   child.spawning = false;
-  spawning--;
+  if (--spawning == 0 && cut_waits) job().wakeups.supervisor = true;
   Process& parent = *child.parent;
   parent.seal();
   child.horizon = std::max(child.horizon, parent.horizon);

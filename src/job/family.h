@@ -64,7 +64,12 @@ class Processes {
 
   GroupNames groups;
   Process* guessing;  // those with buffered guesses
-  uint32_t spawning;  // how many vfork children have not been weaned
+  // A vfork child cannot take a checkpoint, and would have to wait for the server if a cut ended
+  // the service of its parent's. So a cut lets those that are under way finish, and new ones wait
+  // for it.
+  uint32_t spawning;
+  bool cut_waits;
+  Bell cut_done;
 
  private:
   struct Newborn {

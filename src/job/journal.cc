@@ -51,6 +51,8 @@ Record& Journal::cut() {
   last_cut_ = record.at;
   uncut_bytes_ = 0;
   urgency_ = Urgency::idle;
+  job().processes.cut_waits = false;
+  job().processes.cut_done.ring();
   return record;
 }
 

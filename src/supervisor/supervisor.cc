@@ -15,7 +15,7 @@ using Urgency = Journal::Urgency;
 
 constexpr Time kMicrosecond = 1000;
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
-constexpr Time kUrgentGap = 300 * kMicrosecond;
+constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
 
 // Every cut costs each process that writes and then guesses a new checkpoint, so unless somebody
 // waits, cuts are as far apart as is small beside the round trip.
@@ -121,27 +121,26 @@ void Supervisor::run() {
 Time Supervisor::next_deadline() const {
   const Urgency urgency = job().journal.urgency();
   if (urgency == Urgency::idle) return next_housekeeping_;
-  const Time cut = urgency == Urgency::urgent
-                       ? last_cut_ + kUrgentGap
-                       : std::max(due_since_ + lazy_gap(round_trip_), retry_cut_at_);
+  if (put_off_since_) return put_off_since_ + kLongestPutOff;
+  const Time cut =
+      urgency == Urgency::urgent ? last_cut_ + kUrgentGap : due_since_ + lazy_gap(round_trip_);
   return std::min(cut, next_housekeeping_);
 }
 
 void Supervisor::cut_if_due(Time now) {
   const Urgency urgency = job().journal.urgency();
-  if (urgency == Urgency::idle) return;
+  if (urgency == Urgency::idle) return void(due_since_ = put_off_since_ = 0);
   if (due_since_ == 0) due_since_ = now;
-  const Time late = now - due_since_ - lazy_gap(round_trip_);
-  if (urgency == Urgency::urgent ? now < last_cut_ + kUrgentGap : late < 0) return;
+  if (!put_off_since_ && now < (urgency == Urgency::urgent ? last_cut_ + kUrgentGap
+                                                           : due_since_ + lazy_gap(round_trip_)))
+    return;
   Position cut;
   {
     const JobLock lock;
-    // A vfork child cannot take a checkpoint, and would have to wait if its parent's were cut
-    // short.
-    if (urgency == Urgency::due && job().processes.spawning > 0 && late < 2 * kMillisecond) {
-      retry_cut_at_ = now + 50 * kMicrosecond;
-      return;
-    }
+    if (put_off_since_ == 0) put_off_since_ = now;
+    job().processes.cut_waits =
+        job().processes.spawning > 0 && now < put_off_since_ + kLongestPutOff;
+    if (job().processes.cut_waits) return;
     cut = job().journal.cut().at;
     checkpoints_.collect(now);
     const Process* first = job().first_process;
@@ -154,7 +153,7 @@ void Supervisor::cut_if_due(Time now) {
       send(MoreInos{});
   }
   last_cut_ = now;
-  due_since_ = 0;
+  due_since_ = put_off_since_ = 0;
   pipeline_.admit(cut);
   huge_pages_.keep_up(account_.processes);
 }

@@ -52,8 +52,8 @@ class Supervisor {
   std::unordered_map<uint64_t, pid_t> askers_;  // by question
   Time round_trip_;
   Time last_cut_ = 0;
-  Time due_since_ = 0;  // 0 if nothing awaits a cut
-  Time retry_cut_at_ = 0;
+  Time due_since_ = 0;      // 0 if nothing awaits a cut
+  Time put_off_since_ = 0;  // for the sake of vfork children
   Time next_housekeeping_;
   bool asked_for_inos_ = true;
   std::string trouble_;

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "runtime/core/checkpoint.h"
 #include "runtime/core/signals.h"
 #include "runtime/files/content.h"
 #include "runtime/files/path.h"
@@ -82,6 +83,7 @@ long sys_pipe2(int* ends, int flags) {
 
 long read_pipe(int fd, std::span<char> bytes) {
   if (bytes.empty()) return 0;
+  if (program().forked_lately) checkpoint_while_idle();
   bool hung_back = false;
   const auto attempt = [&](Pipe& pipe, bool nonblocking) -> long {
     if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking) return need_bell(pipe.bell);

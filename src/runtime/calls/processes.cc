@@ -38,13 +38,26 @@ long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* c
 }
 
 long bear_child(bool borrows_memory, Process*& child) {
-  return step([&] {
+  int tries = 0;
+  bool wants_checkpoint = false;
+  return patiently([&]() -> long {
+    // Until it calls execve a vfork child runs in our memory, where a wrong guess could leave its
+    // mark. So its guesses are ours, and go back to our checkpoint.
+    if (std::exchange(wants_checkpoint, false)) checkpoint_in_advance(false);
+    const Turn turn;
+    AHEAD_PASS(admit_step());
+    Processes& processes = job().processes;
+    if (borrows_memory && processes.cut_waits)
+      return need_progress("a cut between spawns", processes.cut_done);
+    wants_checkpoint = borrows_memory && !actor().may_guess() && tries++ < 2;
+    if (wants_checkpoint) return need_nothing();
     for (int fd = 0; fd < program().descriptor_end; fd++)
       share_description(program().descriptors[fd]);
     child = &job().processes.bear(process(), actor());
     child->spawning = borrows_memory;
     job().processes.spawning += borrows_memory;
     if (!borrows_memory) actor().seal();
+    program().forked_lately = !borrows_memory;
     return 0;
   });
 }
@@ -70,6 +83,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   mine.took_local_locks = mine.has_interval_timers = mine.leads_session = mine.borrows_memory =
       false;
   mine.children = {};
+  mine.forked_lately = false;
   forget_other_threads();
   begin_child();
   thread().clear_tid = flags & CLONE_CHILD_CLEARTID ? child_tid : nullptr;
@@ -105,15 +119,7 @@ Thread* lend_thread() {
   return spawn;
 }
 
-// Until it calls execve the child runs in our memory, where a wrong guess could leave its mark. So
-// its guesses are ours, and go back to our checkpoint.
 long spawn_child(void* stack) {
-  bool ready;
-  {
-    const Turn turn;
-    ready = actor().may_guess();
-  }
-  if (!ready) checkpoint_in_advance(false);
   Process* child;
   if (!lend_thread()) return -ENOMEM;
   AHEAD_PASS(bear_child(true, child));

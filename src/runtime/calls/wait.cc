@@ -1,6 +1,7 @@
 #include <sys/wait.h>
 
 #include "runtime/calls/processes.h"
+#include "runtime/core/checkpoint.h"
 #include "runtime/core/signals.h"
 
 namespace ahead {
@@ -64,6 +65,7 @@ void add(rusage& sum, const rusage& more) {
 
 long wait_for(const Wanted& wanted, Report& report) {
   bool reaped = false;
+  if (!(wanted.options & WNOHANG)) checkpoint_while_idle();
   AHEAD_PASS(step([&]() -> long {
     Process& me = process();
     bool any;

@@ -149,13 +149,21 @@ long take_checkpoint() {
   return 0;
 }
 
+void checkpoint_while_idle() {
+  program().forked_lately = false;
+  if (!actor().speculative() || program().is_threaded() || thread().waits_at_end) return;
+  if (const Turn turn; actor().may_guess() || process().children.empty()) return;
+  checkpoint_in_advance(false);
+}
+
 void checkpoint_in_advance(bool before_loading) {
   if (!can_be_cloned()) return;
   const uint64_t cost = (before_loading ? kProcessCost : private_memory()) + kProcessCost;
+  if (cost > job().settings.max_undo / 2) return;
   Checkpoint* checkpoint;
   {
     const Turn turn;
-    checkpoint = reserve(cost);
+    checkpoint = actor().may_guess() ? nullptr : reserve(cost);
   }
   if (checkpoint) complete(*checkpoint);
 }

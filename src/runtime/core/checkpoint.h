@@ -11,4 +11,8 @@ long take_checkpoint();
 // A program that has not been loaded yet has next to no memory.
 void checkpoint_in_advance(bool before_loading);
 
+// A parent that is about to sleep will need a checkpoint to hear from its child. Taken now, it is
+// made while the child runs rather than after.
+void checkpoint_while_idle();
+
 }  // namespace ahead

@@ -3,8 +3,9 @@
 #include <dirent.h>
 
 #include "runtime/calls/open.h"
-#include "runtime/calls/status.h"
+
 #include "runtime/core/checkpoint.h"
+#include "runtime/files/cwd.h"
 #include "runtime/table/table.h"
 
 namespace ahead {
@@ -60,6 +61,17 @@ void adopt_descriptors() {
   }
 }
 
+// The kernel knows which folder it is, so this takes neither a guess nor a round trip.
+void adopt_cwd() {
+  struct statx status;
+  if (sys(SYS_statx, AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) < 0) {
+    die("the current folder is gone from the share");
+  }
+  get_cwd(program().cwd_path);
+  program().cwd = Ino{status.stx_ino};
+  sys(SYS_chdir, "/");
+}
+
 std::string_view search_path(const char** environment) {
   for (; *environment; environment++) {
     const std::string_view entry = *environment;
@@ -106,11 +118,7 @@ void start_first_program(const InitialStack& stack) {
     die("this kernel does not allow seccomp filters; use `ahead run --wait`");
   checkpoint_in_advance(true);
 
-  Path cwd;
-  absolute_local_path(AT_FDCWD, "", cwd);
-  if (completely([&] { return sys_chdir(cwd.c_str()); }) < 0)
-    die("the current folder is gone from the share");
-  sys(SYS_chdir, "/");
+  adopt_cwd();
 
   const char* command = stack.arguments[1];
   const long error = search_and_execute(command, stack);
