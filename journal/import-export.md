@@ -16,3 +16,5 @@ refusal to overwrite something else.
 **Measured** once each on a busy 32-core machine, three servers, 60 ms, 1 Gbit/s, with 61,516 entries
 of 115 MiB, verification included: import 3.3 s (19 MB up, 7 MB down); the same again, with nothing to
 copy, 2.8 s; export through an empty cache 6.5 s.
+One file of 1 GB that does not compress: import 10.3 s, export 15.9 s (110 and 104 MiB/s while copying;
+the rest is syncing and verifying). `cp` to the plain mount took 9.1 s, and reading it cold 8.4 s.
