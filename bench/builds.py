@@ -44,6 +44,19 @@ def slow_link(lab, options):
     yield from four_builds(lab, options, 100, [None] * 4)
 
 
+@benchmark
+def small_cache(lab, options):
+    """A full build with a cache of half the workspace's size"""
+    twin = workspace(lab, options.size)
+    size = sum(path.stat().st_size for path in twin.folder.rglob("*") if path.is_file())
+    office = lab.client("office", milliseconds(RTT), settings=[f"cache_size = {size // 2}"])
+    row = Times("Workspace, with a cache of half its size: full")
+    for counted in [Times("first")] + [row] * options.runs:
+        twin.both(f"rm -rf out; {edit(shared_header(0), random.getrandbits(30))}")
+        twin.time(counted, office, options.make, check=DIGEST)
+    yield row
+
+
 RARE_HEADERS = [shared_header(number) for number in range(SHARED_HEADERS - 40, SHARED_HEADERS)]
 
 

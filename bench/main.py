@@ -61,7 +61,7 @@ def main():
     for name in options.names or BENCHMARKS:
         try:
             run(name, options)
-        except AssertionError as why:
+        except (AssertionError, OSError) as why:
             failed.append(name)
             print(f"{name} FAILED: {why}", file=sys.stderr, flush=True)
     return f"Failed: {', '.join(failed)}; the logs are in {options.out}" if failed else None
