@@ -1,0 +1,45 @@
+# From the baseline towards local speed
+
+The tag `baseline` (bba6160) is the first commit that does the main job. Figures are from the acceptance check: 60,000
+files, 60 ms, three servers on the same quiet 32-core machine, as a multiple of local disk, three alternating runs.
+They include two round trips: one to enter the folder, one to confirm.
+
+| | Cold | Warm | Incremental | No-op |
+|---|---|---|---|---|
+| Local, s | 3.8 to 4.1 | 3.8 to 4.0 | 2.1 to 2.2 | 0.55 to 0.58 |
+| `baseline` | 2.06, 2.10, 2.09 | 2.07, 1.95, 2.07 | 1.49, 1.50, 1.50 | 1.45, 1.48, 1.53 |
+| Fast path and the first lock fixes (two runs) | 1.44, 1.32 | 1.37, 1.38 | 1.24, 1.28 | 1.31, 1.29 |
+
+The link is not what costs: no process waits for it in a warm build. It is all processor time on the client.
+
+## The job's lock
+
+The baseline used 1.27 times local's CPU and took twice as long. I had assumed that a lock held for a microsecond or
+two would not matter. Counting the time slept on it, on a machine with other work, gave 120 s in a 10 s build.
+
+| Change | Slept on the lock, s |
+|---|---|
+| At first | 115 to 131 |
+| Wake nobody while holding it (SIGCHLD, killing checkpoints, sending descriptors): the woken preempted the holder. Wake all sleepers at once | 41 to 43 |
+| Guess without it even after an effect; touch pages before taking it | 30 |
+| Hash inode numbers: consecutive ones collided in the overlay's filter, and sent 339,000 look-ups to the lock | 25 |
+| Huge pages for the job's memory and the cache's index | 9 to 11 |
+
+Half of the time under the lock was page faults: each new process maps the job's memory afresh, 33 faults at several
+microseconds each. I had expected tables and copying. `MADV_COLLAPSE` gives shared memory huge pages even where the
+system's setting is `never`; it takes milliseconds, so a thread does it beside the job.
+
+## Waits that hid in start-up code
+
+`make` sets `O_APPEND` on its output, and most programs ask for its offset. Each waited a round trip: 5 s in all in a
+build whose output was a file. Both now run ahead. Entering the first folder was a guess, so even `ahead run true`
+took a round trip; the kernel already knows which folder it is.
+
+## What is left
+
+By a profile of the whole machine, before the huge pages, in CPU-seconds over local's 95: checkpoints in `gcc` and `make`
+9, starting the runtime 4, pipes 3, the three servers and their etcd 4, the supervisor 1.4. No one thing is large.
+Profiling the job alone with `perf` misleads: it makes every fork several times dearer.
+
+Not tried: letting a parent keep its checkpoint across one short child (about 1%); checkpoints of small processes by copying
+their memory rather than forking; a lock for each pipe.
