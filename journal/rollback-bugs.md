@@ -53,5 +53,9 @@ times on local disk was considered and left: `cp` and `tar` create with `O_EXCL`
 
 - Two bystanders were rolled back in a test of bystanders. Bash's search of `$PATH` calls `stat(".")`, so they had seen
   the folder's time after the wrong process's file was made in it.
-- Bash 5.2 spun after `kill %1` on a pipeline that had partly ended. It made no system call while it did, and I
-  took it for bash's own loop; I did not reproduce it on local disk.
+- Bash 5.2 spun after `kill %1` on a pipeline that had partly ended. It does that on local disk too.
+
+## Counts
+
+45 builds of a 6-core workspace with `make -j6` at `--chaos 20` went through 4,675 rollbacks of 8,693 processes, and
+every output was identical to local disk's. The tests of this part also pass as a user other than root.

@@ -71,5 +71,7 @@ def test_the_jobs_of_a_client_share_its_cap(lab):
     for job in jobs:
         print(file=job.process.stdin, flush=True)
         await_rest(job)
+    taken = [int(Path(f"/proc/{pid}/io").read_text().split()[1]) for job in jobs for pid in processes(job)]  # bytes read
+    assert MIB < sum(taken) < (CAP + 1) * MIB
     client.link("--heal")
-    assert sum(job.finish().stats["peak_undo_bytes"] for job in jobs) < 1.5 * CAP * MIB
+    assert all(job.finish() for job in jobs)

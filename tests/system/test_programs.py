@@ -17,6 +17,13 @@ def test_the_same_as_on_local_disk(lab, workload):
         assert client.run(f"mkdir {chaos}; cd {chaos}\n{script}", "--chaos", chaos).output == expected
 
 
+@pytest.mark.parametrize("name", ["signals", "threads"])
+def test_the_same_without_patched_call_sites(lab, name):
+    script = WORKLOADS[0].with_stem(name).read_text()
+    job = lab.client("client", rtt="4ms").run(script, "--chaos", "25", env={"AHEAD_NO_FAST_PATH": "1"})
+    assert job.output == local(script, lab.scratch).output
+
+
 def test_a_parallel_build_is_identical_under_thousands_of_rollbacks(lab):
     write_workspace(lab.scratch / "tree", cores=3, models=8, modules=10)
     client = lab.client("client", rtt="2ms")

@@ -1,4 +1,5 @@
 """Makes a job guess wrong, and watches it from outside, without relying on the clock."""
+import os
 import subprocess
 import time
 from pathlib import Path
@@ -12,13 +13,13 @@ PAUSE = "echo ready; read"
 def processes(job):
     """The state letter of each real process in the job's session, checkpoints too."""
     states = {}
-    for path in Path("/proc").glob("[0-9]*/stat"):
+    for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
-            fields = path.read_text().rpartition(")")[2].split()
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         except OSError:
             continue
         if int(fields[3]) == job.process.pid and fields[0] != "Z":
-            states[int(path.parent.name)] = fields[0]
+            states[int(pid)] = fields[0]
     return states
 
 
