@@ -110,54 +110,65 @@ def stock(_):
         return value
 
 
+def mint(number, value):
+    nonce = time.time_ns() // 1000
+    token = f"tok-{nonce}-{ROOM}-{number}-{value}-{nonce}."
+    for folder in ("made", OUTSIDE):
+        write(f"{folder}/{token}", token + "\n", os.O_CREAT)
+    return f"{value} {token}".encode()
+
+
+def in_child(main):
+    """It is not waited for, since that would be a second channel."""
+    if (pid := os.fork()) == 0:
+        os._exit(main() or 0)
+    return pid
+
+
+def poll(look):
+    while not (message := look()).endswith((b".", b"!")):
+        time.sleep(0.002)
+    return message
+
+
 def relay(number, name, channel):
-    """Another process or thread reads the file. Its value comes through that channel, and it is reaped later."""
-    def produce(send):
+    """Another process or thread reads the file, and what it makes of it comes through that channel alone."""
+    def attempted(make, failure):
         try:
-            value = value_of(name)
+            return make(value_of(name))
         except OSError as error:
             print(error, file=sys.stderr, flush=True)
-            value = "254"
-        send(value)
+            return failure
 
-    def in_child(send):
-        if (pid := os.fork()) == 0:
-            produce(send)
-            os._exit(0)
-        return pid
+    def produce(send):
+        send(attempted(lambda value: mint(number, value), b"!"))
 
     if channel == "status":
-        return f"{os.waitstatus_to_exitcode(os.waitpid(in_child(lambda value: os._exit(int(value))), 0)[1]):03}"
-    if channel in ("thread", "mapping"):
-        page = mmap.mmap(-1, 3) if channel == "mapping" else bytearray(3)
-        start = in_child if channel == "mapping" else lambda send: _thread.start_new_thread(produce, (send,))
-        start(lambda value: page.__setitem__(slice(3), value.encode()))
-        while not all(page[:3]):
-            time.sleep(0.002)
-        return page[:3].decode()
+        status = os.waitstatus_to_exitcode(os.waitpid(in_child(lambda: attempted(int, 254)), 0)[1])
+        return b"!" if status == 254 else mint(number, f"{status:03}")
+    if channel == "thread":
+        box = bytearray()
+        _thread.start_new_thread(produce, (box.extend,))
+        return poll(lambda: box)
+    if channel == "mapping":
+        with mmap.mmap(-1, 99) as page:
+            in_child(lambda: produce(page.write))
+            return poll(lambda: page[:].partition(b"\0")[0])
     if channel == "file":
-        with open(f"{OUTSIDE}/relay{number}", "w+b") as file:
-            in_child(lambda value: os.write(file.fileno(), value.encode()))
-            while not (value := os.pread(file.fileno(), 9, 0)):
-                time.sleep(0.002)
-        return value.decode()
+        with open(f"{OUTSIDE}/relay{number}", "w+b", buffering=0) as file:
+            in_child(lambda: produce(file.write))
+            return poll(lambda: os.pread(file.fileno(), 99, 0))
     source, sink = [end.detach() for end in _socket.socketpair()] if channel == "socketpair" else os.pipe()
-    in_child(lambda value: os.write(sink, value.encode()))
+    in_child(lambda: produce(lambda message: os.write(sink, message)))
     os.close(sink)
-    value = os.read(source, 99).decode()
-    os.close(source)
-    return value
+    with open(source, "rb", buffering=0) as file:
+        return file.read(99)
 
 
 def derive(number, name, channel):
-    value = relay(number, name, channel)
-    if value == "254":
-        sys.exit(3)
-    nonce = time.time_ns() // 1000
-    token = f"tok-{nonce}-{ROOM}-{number}-{value}-{nonce}."
-    for path in (f"made/{token}", f"{OUTSIDE}/{token}", f"{OUTSIDE}/ledger"):
-        write(path, token + "\n", os.O_CREAT | os.O_APPEND)
+    value, token = relay(number, name, channel).decode().split()
     write("log", f"{number}={value}\n", os.O_APPEND)
+    write(f"{OUTSIDE}/ledger", token + "\n", os.O_CREAT | os.O_APPEND)
     if channel == "udp":
         _socket.socket(type=_socket.SOCK_DGRAM).sendto(token.encode(), ("127.0.0.1", int(PORT)))
     return f"{value} {token}"

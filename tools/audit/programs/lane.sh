@@ -49,36 +49,43 @@ increment() {
 }
 export -f increment overwrite
 
-# Spreads a token that is new in every execution, so that one from an undone execution stands out.
-spread() {
+# Leaves a token that is new in every execution, so that one from an undone execution stands out.
+mint() {
   local nonce=${EPOCHREALTIME/./}
   local token=tok-$nonce-$ROOM-$number-$1-$nonce.
-  tee "made/$token" "$OUTSIDE/$token" <<<"$token" >>"$OUTSIDE/ledger"
-  tee -a log <<<"$number=$1" >/dev/null
-  [[ $channel != tcp ]] || echo "$token" >"/dev/tcp/127.0.0.1/$PORT"
-  echo "$1 $token"
+  tee "made/$token" "$OUTSIDE/$token" <<<"$token" >/dev/null && echo "$1 $token"
 }
 
-# The value reaches spread() through that channel alone.
+produce() { value=$(value_of "$name") && mint "$value" || echo failed; }
+
+consume() {
+  local value token
+  read -r value token && [[ $token ]] || exit 3
+  tee -a log <<<"$number=$value" >/dev/null
+  echo "$token" >>"$OUTSIDE/ledger"
+  [[ $channel != tcp ]] || echo "$token" >"/dev/tcp/127.0.0.1/$PORT"
+  echo "$value $token"
+}
+
+# The value reaches consume() through that channel alone.
 derive() {
   local value status=0 relay=$OUTSIDE/relay$number
   case $channel in
-  pipe | tcp) value_of "$1" | { read -r value && spread "$value"; } ;;
+  pipe | tcp) produce | consume ;;
   status)
-    (value=$(value_of "$1") && exit $((10#$value))) 2>"$relay" || status=$?
-    [[ ! -s $relay ]] || { cat "$relay" >&2 && exit 3; }
-    printf -v value %03d $status
-    spread "$value"
+    (value=$(value_of "$name") || exit 254 && exit $((10#$value))) || status=$?
+    ((status != 254)) || exit 3
+    mint "$(printf %03d $status)" | consume
     ;;
   file)
-    ({ value_of "$1" || echo failed; } &) >"$relay" # an orphan, whose exit tells us nothing
+    (produce &) >"$relay" # an orphan, whose exit tells us nothing
     until [[ -s $relay ]]; do sleep 0.005; done
-    read -r value <"$relay" && [[ $value != failed ]] && spread "$value"
+    consume <"$relay"
     ;;
   fifo)
     mkfifo "$relay"
-    value_of "$1" >"$relay" &
-    read -r value <"$relay" && spread "$value"
+    produce >"$relay" &
+    consume <"$relay"
     ;;
   esac
 }
@@ -120,7 +127,7 @@ for operation in "$@"; do
     fi
     ;;
   tally) result=$(flock -n -E 9 tally bash -c 'increment tally') || { (($? == 9)) && result=no; } || exit 3 ;;
-  derive) result=$(derive "$name") ;;
+  derive) result=$(derive) ;;
   esac
   echo "$lane $((index++)) $start $result"
   [[ $pace == 0 ]] || sleep "$pace"
