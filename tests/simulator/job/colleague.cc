@@ -39,6 +39,7 @@ int Colleague::lock(uint32_t mode) {
 void Colleague::act() {
   Call call{.kind = one_of({Kind::replace, Kind::replace, Kind::append, Kind::append, Kind::unlink,
                             holds_lock_ ? Kind::drop_lock : Kind::take_lock})};
+  if (has_busy_log()) call.kind = Kind::append;
   call.start = call.end = witness().tick();
   call.likely_place = UINT64_MAX;
   if (call.kind == Kind::take_lock || call.kind == Kind::drop_lock) {
@@ -51,6 +52,7 @@ void Colleague::act() {
     }
   } else {
     call.name = call.kind == Kind::replace ? one_of(kReplacedNames) : one_of(kAppendedNames);
+    if (has_busy_log()) call.name = kAppendedNames[0];
     call.bytes = concat("(", call.start, ")");
     Ino& ino = call.ino = share_.find(call.name);
     if (call.kind == Kind::replace || ino == Ino::none) ino = create(call.name);

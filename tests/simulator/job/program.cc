@@ -76,6 +76,7 @@ class Script {
 
   void act() {
     if (percent(30)) Kernel::instance().sleep(delay_of(2 * kMilli));
+    while (has_busy_log() && !bystander_ && percent(50)) visit_an_appended_file(kAppendedNames[0]);
     const uint64_t choice = below(100);
     if (choice < 12) return open(own_name());
     if (choice < 52) return use_a_descriptor();
@@ -84,7 +85,8 @@ class Script {
     if (choice < 64) return look_up(own_name());
     if (choice < 70) return print();
     if (choice < 74) return void(wait(percent(50) ? WNOHANG : 0));
-    if (choice < 86) return bystander_ ? open(own_name()) : visit_an_appended_file();
+    if (choice < 86)
+      return bystander_ ? open(own_name()) : visit_an_appended_file(one_of(kAppendedNames));
     if (choice < 89) return bystander_ ? print() : lock();
     if (depth_ == kDeepest || forks_ >= 4 - depth_) return;
     if (choice < 95) return start_pipeline();
@@ -134,13 +136,22 @@ class Script {
     note({.kind = Kind::seek, .fd = fd, .argument = to, .result = result});
   }
 
-  void visit_an_appended_file() {
+  void visit_an_appended_file(const char* name) {
     const bool appends = percent(50);
     const int flags = appends ? O_WRONLY | O_CREAT | O_APPEND : O_RDONLY;
-    const int fd = open(one_of(kAppendedNames), flags, Use::append);
+    const int fd = open(name, flags, Use::append);
     if (fd < 0) return;
-    appends ? write(fd) : percent(70) ? read(fd, 4096) : size(fd);
-    if (!appends || percent(70)) close(fd);
+    appends ? write(fd) : read_whole(fd);
+    if (!appends || has_busy_log() || percent(70)) close(fd);
+  }
+
+  // As stdio does. The read need be no fresher than the fstat.
+  void read_whole(int fd) {
+    if (percent(50)) size(fd);
+    const Time start = start_;
+    if (percent(50)) Kernel::instance().sleep(delay_of(2 * kMilli));
+    read(fd, 4096);
+    witness().calls.back().start = start;
   }
 
   void change_a_name() {
@@ -288,6 +299,11 @@ class Script {
 };
 
 }  // namespace
+
+bool has_busy_log() {
+  static const bool has = percent(25);
+  return has;
+}
 
 void run_first_program() {
   Frame frame{};

@@ -17,6 +17,9 @@ inline constexpr Ino kLockIno{2};
 // Only the bystanders use these, and they use no others. No guess of theirs is ever wrong.
 inline constexpr std::array kBystanderNames{"x", "y"};
 
+// In some seeds everybody is mostly busy with the first appended file.
+bool has_busy_log();
+
 // The job's first process.
 [[noreturn]] void run_first_program();
 
