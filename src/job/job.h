@@ -54,6 +54,7 @@ struct Path {
 
 // Fixed before the first process starts.
 struct Settings {
+  size_t job_size;  // tells the runtime that it was built with this supervisor
   pid_t supervisor;
   Identity user;
   Time clock_offset;
@@ -117,6 +118,7 @@ struct Job {
   Process* first_process;
   List<Checkpoint> checkpoints;
   uint64_t checkpoint_bytes;
+  uint64_t dearest_checkpoint;  // of those that the last cut has made necessary
   List<Description> unheld;
   List<Poller> pollers;
   InoSupply inos;

@@ -77,6 +77,9 @@ void Process::flush_guesses() {
 }
 
 Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
+  if (first_effect != 0 && first_effect <= job().journal.last_cut()) {
+    job().dearest_checkpoint = std::max(job().dearest_checkpoint, cost);
+  }
   Checkpoint& added = job().heap.make<Checkpoint>();
   added = {.earlier = checkpoint,
            .process = this,

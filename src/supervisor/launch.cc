@@ -46,6 +46,7 @@ Result<Fd> open_socket(int theirs) {
 void fill_settings(const JobOptions& options, const JobClient& client,
                    const std::string& temp_folder, const sigset_t& mask) {
   Settings& settings = job().settings;
+  settings.job_size = sizeof(Job);
   settings.supervisor = ::getpid();
   settings.user = client.welcome.user;
   settings.clock_offset = client.welcome.clock_offset;

@@ -17,12 +17,6 @@ constexpr Time kMicrosecond = 1000;
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
 constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
 
-// Every cut costs each process that writes and then guesses a new checkpoint, so unless somebody
-// waits, cuts are as far apart as is small beside the round trip.
-Time lazy_gap(Time round_trip) {
-  return std::clamp(round_trip / 3, 5 * kMillisecond, 20 * kMillisecond);
-}
-
 // Not before the last background process has ended.
 void remove_temp_folder() { ::rmdir(job().settings.temp_folder.c_str()); }
 
@@ -118,12 +112,21 @@ void Supervisor::run() {
   }
 }
 
+// Every cut costs each process that writes and then guesses a new checkpoint. So unless somebody
+// waits, cuts are as far apart as is small beside the round trip, and further if that keeps a large
+// process from spending more than a twentieth of its time on them.
+Time Supervisor::lazy_gap() const {
+  constexpr Time kCheckpointTimePerMiB = 100 * kMicrosecond;
+  const Time for_large = 20 * kCheckpointTimePerMiB * static_cast<Time>(dearest_checkpoint_ / kMiB);
+  return std::max(std::clamp(round_trip_ / 3, 5 * kMillisecond, 20 * kMillisecond),
+                  std::min(for_large, 150 * kMillisecond));
+}
+
 Time Supervisor::next_deadline() const {
   const Urgency urgency = job().journal.urgency();
   if (urgency == Urgency::idle) return next_housekeeping_;
   if (put_off_since_) return put_off_since_ + kLongestPutOff;
-  const Time cut =
-      urgency == Urgency::urgent ? last_cut_ + kUrgentGap : due_since_ + lazy_gap(round_trip_);
+  const Time cut = urgency == Urgency::urgent ? last_cut_ + kUrgentGap : due_since_ + lazy_gap();
   return std::min(cut, next_housekeeping_);
 }
 
@@ -131,8 +134,8 @@ void Supervisor::cut_if_due(Time now) {
   const Urgency urgency = job().journal.urgency();
   if (urgency == Urgency::idle) return void(due_since_ = put_off_since_ = 0);
   if (due_since_ == 0) due_since_ = now;
-  if (!put_off_since_ && now < (urgency == Urgency::urgent ? last_cut_ + kUrgentGap
-                                                           : due_since_ + lazy_gap(round_trip_)))
+  if (!put_off_since_ &&
+      now < (urgency == Urgency::urgent ? last_cut_ + kUrgentGap : due_since_ + lazy_gap()))
     return;
   Position cut;
   {
@@ -142,6 +145,8 @@ void Supervisor::cut_if_due(Time now) {
         job().processes.spawning > 0 && now < put_off_since_ + kLongestPutOff;
     if (job().processes.cut_waits) return;
     cut = job().journal.cut().at;
+    dearest_checkpoint_ =
+        std::max(std::exchange(job().dearest_checkpoint, 0), dearest_checkpoint_ / 2);
     checkpoints_.collect(now);
     const Process* first = job().first_process;
     if (first && first->state == Process::State::running) account_.command_end = 0;

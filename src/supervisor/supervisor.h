@@ -20,6 +20,7 @@ class Supervisor {
   [[noreturn]] void run();
 
  private:
+  Time lazy_gap() const;
   Time next_deadline() const;
   void cut_if_due(Time now);
   void keep_house(Time now);
@@ -52,6 +53,7 @@ class Supervisor {
   std::unordered_map<uint64_t, pid_t> askers_;  // by question
   Time round_trip_;
   Time last_cut_ = 0;
+  uint64_t dearest_checkpoint_ = 0;
   Time due_since_ = 0;      // 0 if nothing awaits a cut
   Time put_off_since_ = 0;  // for the sake of vfork children
   Time next_housekeeping_;

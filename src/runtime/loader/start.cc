@@ -19,7 +19,7 @@ Program& first_program() {
 bool attach_to_job(Program& mine) {
   const long shared = sys(SYS_mmap, kJobAddress, kJobBytes, PROT_READ | PROT_WRITE,
                           MAP_SHARED | MAP_FIXED_NOREPLACE, kJobFd, 0);
-  if (shared < 0) return false;
+  if (shared < 0 || job().settings.job_size != sizeof(Job)) return false;
   const long index = sys(SYS_mmap, kIndexAddress, job().settings.index_bytes, PROT_READ,
                          MAP_SHARED | MAP_FIXED_NOREPLACE, kIndexFd, 0);
   mine.cache = CacheView(reinterpret_cast<void*>(index));
@@ -32,7 +32,8 @@ bool attach_to_job(Program& mine) {
     sys(SYS_exit_group, 0);
   }
   constexpr std::string_view kWhy =
-      "ahead-runtime: cannot map the job's memory. Only `ahead run` starts this program, and it "
+      "ahead-runtime: cannot map the job's memory. Only `ahead run` of the same version starts "
+      "this program, and it "
       "needs 4 GiB of address space.\n";
   sys(SYS_write, 2, kWhy.data(), kWhy.size());
   sys(SYS_exit_group, 126);
