@@ -21,6 +21,18 @@ Result<std::string> Ledger::chunk(const Hash& hash) const {
   return pending == pending_chunks_.end() ? store_.chunk(hash) : pending->second.bytes;
 }
 
+void Ledger::load_expected() {
+  // The folders above an inode are needed too, to see who can reach it.
+  for (bool more = true; std::exchange(more, false);) {
+    for (const auto* slot : cache<InodeRow>().load_expected(store_)) {
+      if (!slot->row || slot->row->homes.empty()) continue;
+      expect(inode_key(slot->row->homes.front().folder));
+      more = true;
+    }
+  }
+  each_cache([this](auto& cache) { cache.load_expected(store_); });
+}
+
 void Ledger::add_chunk(const Hash& hash, std::string bytes) {
   tentative_bytes_ += bytes.size();
   if (tentative_bytes_ <= kMaxBatchChunkBytes) {

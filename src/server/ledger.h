@@ -28,9 +28,7 @@ class Ledger {
   void expect(const Key<Row>& key) {
     cache<Row>().expect(key);
   }
-  void load_expected() {
-    each_cache([this](auto& cache) { cache.load_expected(store_); });
-  }
+  void load_expected();
 
   // Tentative changes.
   template <class Row>

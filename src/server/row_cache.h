@@ -43,7 +43,8 @@ class RowCache {
     expected_keys_ += bytes;
   }
 
-  void load_expected(const State& store) {
+  // Returns those that had to be read.
+  std::vector<Slot*> load_expected(const State& store) {
     std::vector<std::string> keys;
     std::vector<Slot*> slots;
     for (const auto& [hash, start, size] : expected_) {
@@ -61,6 +62,7 @@ class RowCache {
     for (size_t i = 0; i < slots.size(); i++) {
       if (values[i]) slots[i]->row = store.parse<Value>(*values[i]);
     }
+    return slots;
   }
 
   void write_changes(EntryWriter& entry) {

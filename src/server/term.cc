@@ -9,10 +9,10 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::nanoseconds kTick = 100ms;
 // What is handled together, before commits are looked at again.
-constexpr size_t kGroupSize = 64, kGroupBytes = 256 * kKiB;
+constexpr size_t kGroupTurns = 128, kGroupBytes = 256 * kKiB;
 
-bool follows(const Batch* next, const Batch& batch) {
-  return next && next->stream == batch.stream && next->after == batch.id;
+bool follows(const Batch& next, const Batch* batch) {
+  return batch && next.stream == batch->stream && next.after == batch->id;
 }
 
 }  // namespace
@@ -104,18 +104,25 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
 void Term::take_turns(Sequencer& sequencer) {
   std::list<Work> group;
   std::vector<const Batch*> batches;
-  for (size_t bytes = 0; !turns_.empty() && group.size() < kGroupSize && bytes < kGroupBytes;) {
+  for (size_t turns = 0, bytes = 0; !turns_.empty() && turns < kGroupTurns && bytes < kGroupBytes;
+       turns++) {
     const auto queue = queues_.find(turns_.front());
     turns_.pop_front();
+    // Pings and doomed batches cost next to nothing, so they do not use up the caller's turn.
     std::list<Work>& waiting = queue->second;
-    const Batch* batch = waiting.front().batch();
-    auto end = std::next(waiting.begin());
-    if (batch && Sequencer::is_doomed(*queue->first, *batch)) {
-      // All that follow from it go in the same turn, or their retry would wait a round for each.
-      while (end != waiting.end() && follows(end->batch(), *batch)) batch = end++->batch();
-    } else if (batch) {
+    auto end = waiting.begin();
+    for (const Batch* doomed = nullptr; end != waiting.end();) {
+      const Work& work = *end++;
+      const Batch* const batch = work.batch();
+      if (work.message && std::holds_alternative<Ping>(*work.message)) continue;
+      if (!batch) break;
+      if (follows(*batch, doomed) || Sequencer::is_doomed(*work.caller, *batch)) {
+        doomed = batch;
+        continue;
+      }
       batches.push_back(batch);
       bytes += batch->steps.size();
+      break;
     }
     group.splice(group.end(), waiting, waiting.begin(), end);
     waiting.empty() ? queues_.erase(queue) : turns_.push_back(queue->first);
