@@ -40,6 +40,10 @@ the daemon 40 MB in all.
   none goes back.
 - *A failed write to the cache can pass on its errno.* With the folder being deleted between `mkdir` and `open`,
   `cat` was told that its own file did not exist. Only the slower sanitizer build hit it.
+- *Evicting on `ENOSPC` handles a small disk.* With 12 MB of disk and the default size, a read of 80 MB never ended,
+  presumably because the one segment filled the disk and went whole, and read-ahead filled the next before the reader got there. The
+  capacity now follows the free space. The test for that then hung on a disk with no room at all: each try
+  evicted only the empty segment that it had just begun.
 - *Content guesses show what a job reads.* After an `fstat` the runtime guesses no content, since the attributes
   cover it, and compilers always `fstat`. So hot headers looked unused, and habits held no files. A model of the
   build had hidden this; the first test with a real job showed it. The access guess of `open` is the signal now.

@@ -14,7 +14,8 @@ when it was paused. All 530 appends were there once. The election is most of it;
 trips (pong, welcome, verdict), of which an eager `Hello` could save one. An idle daemon used no clock tick in 5 s.
 
 A jump to 5 s keeps the connection (a test). A 2 GiB file of random bytes through the mount, at 1 Gbit/s and 60 ms,
-took 18.0 s to write and 17.4 s to read, where the link alone needs 17.2 s; one run each.
+took 18.0 s to write and 17.4 s to read, where the link alone needs 17.2 s; one run each. While a download or an upload
+filled a 100 Mbit/s link, a call on the mount took 79 ms (at most 99) against 61 ms when idle.
 
 **Clocks.** A skew was at first corrected once pings bounded it beyond 10 ms. On separate machines, whose clocks
 agreed within tens of milliseconds, make then warned in two builds of three of a file 0.05 s in the future: it

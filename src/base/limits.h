@@ -31,6 +31,7 @@ inline constexpr uint64_t kEtcdQuotaBytes = 8 * kGiB;
 // The client's cache.
 inline constexpr uint64_t kMaxIndexLiveBytes = 256 * kMiB;  // about a million files
 inline constexpr uint32_t kMaxSegments = 512;
+inline constexpr uint64_t kMinCacheBytes = 4 * kMiB;
 
 // The mount.
 inline constexpr size_t kMaxUnsavedMountBytes = 64 * kMiB;  // writers wait above this

@@ -1,6 +1,7 @@
 #include "cache/segments.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -17,10 +18,7 @@ uint64_t to_page_end(uint64_t offset) { return -offset % kPageBytes; }
 }  // namespace
 
 Segments::Segments(std::string folder, uint64_t capacity, Index& index)
-    : folder_(std::move(folder)),
-      capacity_(capacity),
-      segment_bytes_(std::max(capacity / 64, 128 * kKiB)),
-      index_(index) {}
+    : folder_(std::move(folder)), limit_(capacity), capacity_(capacity), index_(index) {}
 
 std::string Segments::path_of(uint32_t number) const {
   return folder_ + "/" + std::to_string(number);
@@ -48,12 +46,22 @@ void Segments::adopt(std::span<const SegmentSize> saved) {
       if (!segments_.contains(number)) unlink(path_of(number).c_str());
     }
   }
+  fit_to_disk();
   while (bytes_ > capacity_) evict_least_used();
   index_.compact();  // forgets the chunks of segments whose numbers may now be used again
 }
 
+// Read-ahead and prefetch go by the capacity, and would otherwise evict what is about to be read.
+void Segments::fit_to_disk() {
+  struct statvfs disk;
+  if (statvfs(folder_.c_str(), &disk) < 0) return;
+  const uint64_t room = (bytes_ + disk.f_bavail * disk.f_frsize) / 4 * 3;
+  capacity_ = std::min(limit_, std::max(room, kMinCacheBytes));
+}
+
 Status Segments::start_segment() {
   head_ = 0;
+  fit_to_disk();
   while (segments_.size() >= kMaxSegments / 2) evict_least_used();
   const auto shares_its_slot = [&](const auto& other) {
     return other.first % kMaxSegments == last_number_ % kMaxSegments;
@@ -78,13 +86,13 @@ Status Segments::start_segment() {
 
 // Writes some of `chunks` with one call, and takes them off its front.
 Status Segments::append(std::span<const ChunkBytes>& chunks) {
-  if (!head_ || segments_.at(head_).size >= segment_bytes_) AHEAD_TRY(start_segment());
+  if (!head_ || segments_.at(head_).size >= segment_bytes()) AHEAD_TRY(start_segment());
   Segment& head = segments_.at(head_);
   std::vector<layout::PlacedChunk> placed;
   buffer_.clear();
   size_t taken = 0;
   const auto end = [&] { return head.size + buffer_.size(); };
-  while (taken < chunks.size() && buffer_.size() < kWriteBytes && end() < segment_bytes_) {
+  while (taken < chunks.size() && buffer_.size() < kWriteBytes && end() < segment_bytes()) {
     const ChunkBytes& chunk = chunks[taken++];
     if (chunk.hash.empty()) continue;
     if (const auto cached = index_.view().find_chunk(chunk.hash)) {
@@ -113,9 +121,14 @@ Status Segments::append(std::span<const ChunkBytes>& chunks) {
 
 Status Segments::store(std::span<const ChunkBytes> chunks) {
   while (!chunks.empty()) {
+    const uint64_t before = bytes_;
     if (Status appended = append(chunks); !appended) {
       const int code = appended.error().code;
-      if ((code != ENOSPC && code != EDQUOT) || !evict_least_used()) return appended;
+      if (code != ENOSPC && code != EDQUOT) return appended;
+      // Each try starts with less than the last, so that they end.
+      while (bytes_ >= before) {
+        if (!evict_least_used()) return appended;
+      }
     }
     while (bytes_ > capacity_ && segments_.size() > 1) evict_least_used();
   }

@@ -45,6 +45,7 @@ class Segments {
 
   const std::string& folder() const { return folder_; }
   uint64_t bytes() const { return bytes_; }
+  // Less than was asked for while the disk is nearly full.
   uint64_t capacity() const { return capacity_; }
   std::vector<SegmentSize> sizes() const;
 
@@ -56,14 +57,16 @@ class Segments {
   };
 
   std::string path_of(uint32_t number) const;
+  uint64_t segment_bytes() const { return std::max(capacity_ / 64, 128 * kKiB); }
+  void fit_to_disk();
   Status start_segment();
   Status append(std::span<const ChunkBytes>& chunks);
   void evict(uint32_t number);
   bool evict_least_used();
 
   std::string folder_;
+  uint64_t limit_;
   uint64_t capacity_;
-  uint64_t segment_bytes_;
   Index& index_;
   uint64_t bytes_ = 0;
   uint32_t last_number_ = 0;

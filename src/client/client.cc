@@ -16,7 +16,7 @@ namespace ahead {
 namespace {
 
 constexpr uint64_t kMountInos = 4096;
-constexpr uint64_t kMinCacheBytes = 4 * kMiB;
+constexpr int kMaxReadTries = 1000;
 
 // Calls `start` with a function that takes the outcome, and waits for that.
 template <class T>
@@ -178,9 +178,10 @@ class Daemon final : public Client {
   }
 
   Status read_piece(const Inode& file, uint64_t offset, std::span<char> buffer) {
-    for (bool wanted = false; !cache_->read(file, offset, buffer); wanted = true) {
+    for (int tries = 0; !cache_->read(file, offset, buffer); tries++) {
+      if (tries == kMaxReadTries) return Error{ENOSPC, "the cache keeps losing what it fetches"};
       Inode now;
-      if (wanted && cache().find_inode(file.ino, now) && now.content != file.content) {
+      if (tries > 0 && cache().find_inode(file.ino, now) && now.content != file.content) {
         return Error{ESTALE, "the file has changed"};
       }
       AHEAD_TRY(want({.kind = Want::Kind::content,

@@ -93,7 +93,7 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
 }
 
 void Link::report(Clock::time_point now) {
-  std::string trouble = "waiting for the servers";
+  std::string trouble = "no answer from the servers";
   const char* separator = " (";
   for (const Server& server : servers_) {
     const bool answers = std::ranges::any_of(lines_, [&](const Line& line) {

@@ -72,7 +72,8 @@ void Session::advance(StreamId id) {
 void Session::send_batch(Stream& stream, OpenBatch& open) {
   const Batch& batch = open.batch;
   const bool first_time = !std::exchange(open.was_sent, true);
-  const auto abridged = first_time && server_has_ ? abridge(batch, server_has_) : std::nullopt;
+  const auto abridged =
+      first_time && stream.abridges && server_has_ ? abridge(batch, server_has_) : std::nullopt;
   open.abridged = abridged.has_value();
   const bool bulk = batch.steps.size() > kUrgentBatchBytes || stream.last_bulk != 0;
   if (bulk) stream.last_bulk = batch.id;
@@ -104,6 +105,7 @@ void Session::receive(Judgement judgement) {
   } else if (judgement.verdict.outcome == Verdict::Outcome::skipped &&
              stream.open.front().abridged) {
     stream.obsolete = std::exchange(stream.sent, 0) - 1;
+    stream.abridges = false;
   } else {
     if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;
     finish_first(stream, std::move(judgement));

@@ -62,6 +62,7 @@ class Session {
     uint64_t last_bulk = 0;    // and of the latest in the bulk lane, which none may overtake
     std::optional<Error> broken;
     bool ended = false;
+    bool abridges = true;  // until the server has lacked a chunk, as it then will others
   };
 
   struct OpenRequest {

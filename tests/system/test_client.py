@@ -131,7 +131,7 @@ def test_an_outage_is_explained_then_fails_clearly_and_is_outlived(lab):
     office.link("--cut")
     writer = local(f"echo lost > {office.mount}/file", status=1)
     assert "Input/output error" in writer.errors
-    assert "no answer" in local(status, status=1).output
+    assert ": no answer" in local(status, status=1).output
     office.link("--heal")
     eventually(lambda: local(f"echo kept > {office.mount}/file", status=None).status == 0)
     assert lab.client("other").plain("cat file").output == "kept\n"
@@ -190,3 +190,22 @@ def test_a_job_reads_right_whatever_becomes_of_the_cache(lab, cache):
         shutil.rmtree(office.folder / "state/cache", ignore_errors=True)
         time.sleep(0.02)
     assert job.finish().output == centre.plain(script, cwd="tree").output
+
+
+def test_a_disk_smaller_than_the_cache_serves_reads_and_a_full_one_says_so(lab):
+    expected = lab.client("centre").plain("head -c 40M /dev/urandom | tee big | cksum").output
+    office = lab.client("office")
+    office.daemon("stop")
+    cache = office.folder / "state/cache"
+    if local(f"mount -t tmpfs -o size=12m small {cache}", status=None).status != 0:
+        pytest.skip("making a small disk needs root")
+    try:
+        office.daemon("start")
+        assert office.run("cksum < big").output == office.plain("cksum < big").output == expected
+        office.daemon("stop")
+        local(f"rm -f {cache}/*; cat /dev/zero > {cache}/junk", status=1)
+        office.daemon("start")
+        assert "No space left" in office.plain("echo kept > new; cat big", status=1).errors
+        assert lab.client("other").plain("cat new").output == "kept\n"
+    finally:
+        local(f"umount -l {cache}")
