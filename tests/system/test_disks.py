@@ -15,10 +15,10 @@ def save_big_file(lab, megabytes):
     script = f"head -c {megabytes}M /dev/urandom | tee big | md5sum"
     digest = fresh_client(lab).plain(script).output
 
-    def check():
+    def check(any_server=False):
         # With more servers in its list, the client might read the blocks from a follower.
         only = lab.server_config(lab.leader())["listen"]
-        reader = fresh_client(lab, settings=[f"servers = ['{only}']", "discover_servers = true"])
+        reader = fresh_client(lab, settings=[] if any_server else [f"servers = ['{only}']", "discover_servers = true"])
         assert reader.plain("md5sum < big").output == digest
     return check
 
@@ -124,6 +124,7 @@ def test_a_flipped_bit_in_every_store_is_mended_and_never_served(lab):
     check = save_big_file(lab, 4)
     for server in (1, 2, 3):
         damage_store(lab, server, "store/*.blob", start=server / 4)
+    check(any_server=True)
     for server in (1, 2, 3):
         make_leader(lab, server)
         check()

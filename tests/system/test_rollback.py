@@ -219,3 +219,14 @@ def test_a_predicted_version_is_not_taken_for_the_servers(lab):
     colleague.kill()
     log = " ".join(centre.plain("cat log").output.split())
     assert [line for line in job.output.splitlines() if not log.startswith(line)] == []
+
+
+def test_memory_that_a_fork_should_wipe_survives_a_rollback(lab):
+    (lab.scratch / "wipe.py").write_text("""import contextlib, mmap
+page = mmap.mmap(-1, 1, mmap.MAP_PRIVATE)
+page[0], MADV_WIPEONFORK = 7, 18
+with contextlib.suppress(OSError):
+    page.madvise(MADV_WIPEONFORK)
+input("ready\\n")
+print(open("header").read().strip(), page[0])""")
+    assert Stale(lab, f"exec {PYTHON} {lab.scratch}/wipe.py").heal().output == f"{NEW} 7\n"

@@ -102,8 +102,10 @@ long install_filter() {
     filter.when(rule.number, 1);
     filter.give(SECCOMP_RET_ALLOW);
   }
-  filter.when(SYS_madvise, 3);
+  filter.when(SYS_madvise, 5);
   filter.load(offsetof(seccomp_data, args[2]));
+  filter.when(MADV_WIPEONFORK, 1);  // it would wipe checkpoints too
+  filter.give(SECCOMP_RET_ERRNO | EINVAL);
   filter.unless(MADV_DONTFORK, 1);
   filter.give(SECCOMP_RET_ALLOW);
   filter.when(SYS_mmap, 4);

@@ -70,7 +70,7 @@ using enum Rule::Treatment;
 
 // clang-format off
 constexpr Rule kRules[] = {
-    // Memory. The filter lets private anonymous mmap through, and madvise but for MADV_DONTFORK.
+    // Memory. The filter lets private anonymous mmap through, and madvise unless it is about fork.
     UNTRAPPED(brk), UNTRAPPED(munmap), UNTRAPPED(mprotect), UNTRAPPED(mremap), UNTRAPPED(mincore),
     UNTRAPPED(msync), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), UNTRAPPED(get_mempolicy),
