@@ -26,6 +26,7 @@ PROFILES = {
     "writer": dict(put=2, swap=2, set=3, append=3, create=2, remove=2),
     "deriver": dict(derive=3, probe=1, append=1, haul=0.5),
     "namer": dict(probe=5, create=2, remove=2, move=1, list=1),
+    "sharer": dict(get=8, log=1, size=1, probe=4, list=2, swap=3, set=3, create=2, remove=2, move=1, count=1, tally=1, stock=1),
     "locker": dict(count=1, tally=1, stock=1),
 }
 MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB"], "wait": ["--wait"], "plain": None}
@@ -46,7 +47,7 @@ def _operation(random, kind, number, language, focus):
     return [kind, f"{number:03}", *arguments.get(kind, [])]
 
 
-def _lane(random, numbers, mode, focus, profile=None):
+def _lane(random, numbers, mode, focus, profile):
     language = random.choice(list(CHANNELS))
     profile = PROFILES[profile or random.choice(["mixed", "mixed", *PROFILES])]
     length = LANE_LENGTH // 3 if mode in ("plain", "wait") else LANE_LENGTH
@@ -56,7 +57,8 @@ def _lane(random, numbers, mode, focus, profile=None):
 
 
 def plan_room(random, clients):
-    """Programs on one mount see each other's unsaved writes, so each client gets one plain job at most."""
+    """Programs on one mount may see each other's unsaved writes, which no one order explains. So a client
+    gets one plain job at most, and if that has several lanes, they write in place only under a lock."""
     numbers, jobs = iter(range(1, int(EMPTY))), []
     focus = random.choice([0, 0, 0.8])  # how much of the work is on one file of each kind
     most_lanes = random.choice([1, 2, 2, 4])
@@ -65,10 +67,11 @@ def plan_room(random, clients):
         mode = random.choices(list(MODES), [8, 3, 1, 1, 4])[0]
         if mode == "plain" and any(job["client"] == client and job["mode"] == mode for job in jobs):
             mode = "ahead"
-        lanes = 1 if mode == "plain" else random.randint(most_lanes // 2 or 1, most_lanes)
+        lanes = random.choice([1, 1, 3]) if mode == "plain" else random.randint(most_lanes // 2 or 1, most_lanes)
+        profile = "sharer" if mode == "plain" and lanes > 1 else None
         jobs.append({"client": client, "mode": mode, "warm": random.random() < 0.8,
                      "bystander": mode in ("ahead", "chaos") and random.random() < 0.5,
-                     "lanes": [_lane(random, numbers, mode, focus) for _ in range(lanes)]})
+                     "lanes": [_lane(random, numbers, mode, focus, profile) for _ in range(lanes)]})
     if random.random() < 0.4:  # a slow reader, which gets through an outage on its cache alone
         jobs.append({"client": random.choice(clients), "mode": "ahead", "warm": True, "bystander": False,
                      "lanes": [{**_lane(random, itertools.repeat(0), "ahead", focus, "reader"), "pace": 0.15}]})
