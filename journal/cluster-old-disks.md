@@ -9,14 +9,25 @@ there is no working majority to ask.
 | Option | Why not |
 |---|---|
 | Always rejoin as a new member | Needs a working majority of the others, so nothing recovers from a crash of two. |
-| Resume only when every server answers | Safe, but one machine that stays down after a power cut stops the share. Kept as `wait_for_all`. |
+| Resume only when every server answers | One machine that stays down after a power cut stops the share. At first only a setting; see below. |
 | Peers count each server's starts | Misses a copy taken while the server ran. |
 | Peers remember a mark that rises as the log grows | Misses the case where the only witness was down while it mattered. |
 | A file that names its own inode and birth time | Misses a snapshot of the device. |
 
-Chosen: the last two together, since each covers most of the other's gap. What remains is a device rolled back to a moment
-after the only witness went down. That cannot be closed while two of three may restart: the two servers' disks are then, bit for bit,
-what they would be had all three lost power at that moment. docs/cluster.md says so, and what to set.
+First chosen: the last two together, since each covers most of the other's gap, and any two such disks of three could resume.
+That was wrong. It left a known way to lose saved writes: a device rolled back to a moment after the only witness went down, after
+which just those two restart. Their disks are then, bit for bit, what they would be had all three lost power at that moment, so
+no check can close it. Now the cluster waits for every server (`wait_for_all`), and going on without one takes the operator's word.
+
+Two further ideas turned out to be unsound:
+
+- *Every server answers and none accuses, so all may resume.* Marks are up to a second stale. A disk that forgot only its last
+  second, and a server that lagged, could elect a leader before the one with the writes stood. So each server reads where its
+  member's write-ahead log ends (etcd tells that only once it has a majority), and only a bare majority resumes, the longest log
+  first. Raft's own rule for votes does the rest. The price is that we read one of etcd's file formats.
+- *A sequencer that stayed up while two were killed holds everything, so one of them may join it.* It holds everything of its own
+  epoch. But to it, two dead peers look the same as two that cut it off, chose another sequencer and saved more. Refused
+  connections are no proof, since firewalls and proxies refuse too. So this case waits as well.
 
 Where the others do work, a returning server first has them commit an empty write without it. After that nothing rests on what it
 once acknowledged, whatever its disk.
@@ -25,6 +36,8 @@ once acknowledged, whatever its disk.
 
 - `test_a_server_that_has_forgotten_stays_out_while_another_is_down` builds the fatal case for an empty disk, a copy and a
   rolled-back device. The server stays out, also after a restart, and nothing is lost once the third returns.
+- `test_a_rollback_that_nobody_can_see_loses_nothing` builds the case that shows neither sign, with the third server down or paused.
+- The runs below were made under the first rule, with `wait_for_all` off.
 - 468 random overlapping faults on one machine (kill, pause, cut one way or both, killed member, wipe, restore of a live copy, all
   killed; at most one disk forgotten at a time), under two writers: no error, all 12,955 saved files there, once.
 - On separate machines a wiped server copied a store of 3.9 GB and voted again after 19 s, with a peak of 50 MB of memory. Writers

@@ -13,6 +13,25 @@ const Report* accuser(const PeerView& view) {
   return peer == view.heard.end() ? nullptr : &*peer;
 }
 
+// Every server answers, but one may have forgotten its last moments without anyone knowing. So only
+// a bare majority resumes, the longest log first: whoever they elect needs that one's vote. The
+// rest come in once these work.
+Admission take_turn(const PeerView& view) {
+  const auto merit = [](const Report& r) { return std::tuple(r.tip_term, r.tip_index, r.id); };
+  size_t admitted = 0;
+  for (const Report& peer : view.heard) {
+    if (!peer.trusted || !view.roster().votes(peer.id)) continue;
+    admitted += peer.admitted;
+    if (!peer.admitted && merit(peer) > merit(view.self)) {
+      return {wait, concat("server ", peer.id, " may have more of the log, and goes first")};
+    }
+  }
+  if (view.roster().votes(view.self.id) && admitted <= view.roster().seats.size() / 2) {
+    return {resume};
+  }
+  return {wait, "the others must first work without it"};
+}
+
 }  // namespace
 
 bool others_work(const PeerView& view) {
@@ -33,9 +52,16 @@ Admission judge_return(const PeerView& view, bool wait_for_all) {
     witnesses += view.find(seat.id) && view.find(seat.id)->trusted;
   }
   const std::string silent = view.silent_servers();
-  if (witnesses > seats / 2 && (!wait_for_all || silent.empty())) return {resume};
-  if (silent.empty()) return {wait, "too few servers have the disk that they had"};
-  return {wait, "it needs server " + silent + " to tell that its disk is not old"};
+  if (witnesses <= seats / 2) {
+    return {wait, silent.empty() ? "too few servers have the disk that they had"
+                                 : "no answer from server " + silent};
+  }
+  if (!wait_for_all) return {resume};
+  if (silent.empty()) return take_turn(view);
+  return {wait, concat("it needs server ", silent,
+                       " to tell that its disk is not old; if you know that the disk was not "
+                       "rolled back, create the file '",
+                       kVouchFile, "' in server ", view.self.id, "'s data folder")};
 }
 
 Admission judge_founding(const PeerView& view, bool runs_member) {

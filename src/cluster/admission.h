@@ -18,7 +18,8 @@ struct Admission {
   std::string reason;  // to wait or to rejoin
 };
 
-// For a server whose disk shows no sign of being old.
+// For a server whose disk shows no sign of being old. Without `wait_for_all`, that is taken as
+// proof.
 Admission judge_return(const PeerView& view, bool wait_for_all);
 
 // For a server that is told to found a cluster.

@@ -58,8 +58,9 @@ Status Membership::admit(std::stop_token stop) {
 
   do {
     const PeerView view = context_.peers.view();
+    const bool wait_for_all = context_.config.wait_for_all && !exists(vouch);
     const Admission admission = founding_ ? judge_founding(view, context_.config.runs_member())
-                                          : judge_return(view, context_.config.wait_for_all);
+                                          : judge_return(view, wait_for_all);
     if (admission.verdict == Admission::Verdict::rejoin) {
       set_founding(false);
       doubt_ = admission.reason;
@@ -104,6 +105,10 @@ Status Membership::keep_member(std::stop_token stop) {
       }
     }
     say("its etcd member is starting, or has no majority");
+    context_.peers.publish([&](Report& self) {
+      self.admitted = failures_ < kFailuresToRebuild;
+      self.tip_term = self.tip_index = 0;  // so that nobody waits for a member that keeps failing
+    });
     const auto began = Clock::now();
     auto process = etcd::Process::start(member_options(members));
     AHEAD_TRY(process);
@@ -170,6 +175,8 @@ Status Membership::watch(etcd::Process& process, std::stop_token stop) {
       log_error("its etcd member ", *ending);
       return {};
     }
+    // The operator's word must not linger until some later start.
+    AHEAD_TRY(remove_tree(places_.data + "/" + kVouchFile));
     if (founding_ && !etcd::Process::has_state(places_.member)) continue;
     context_.peers.publish([](Report& self) { self.member_made = true; });
     if (context_.ledger.take_home_damage() && others_work(context_.peers.view())) {
@@ -187,7 +194,10 @@ Status Membership::watch(etcd::Process& process, std::stop_token stop) {
     silences = 0;
     if (!std::exchange(doubt_, {}).empty()) AHEAD_TRY(memory_.trust());
     const uint64_t id = status->header().member_id();
-    context_.peers.publish([&](Report& self) { self.member = status->is_learner() ? 0 : id; });
+    context_.peers.publish([&](Report& self) {
+      self.admitted = true;
+      self.member = status->is_learner() ? 0 : id;
+    });
     AHEAD_TRY(take_seat(status->is_learner() ? id : 0, status->leader() != 0));
     tend(*status);
   }

@@ -7,6 +7,7 @@
 #include "cluster/seats.h"
 #include "cluster/snapshots.h"
 #include "cluster/trimming.h"
+#include "etcd/tip.h"
 
 namespace ahead::cluster {
 namespace {
@@ -128,6 +129,9 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
       .id = config.id, .client_address = public_address(options), .roster = config.roster()};
   const auto doubt = Memory::recall(folder + "/memory", self);
   AHEAD_TRY(doubt);
+  std::tie(self.tip_term, self.tip_index) = etcd::read_tip(folder + "/etcd");
+  if (self.tip_index > 0)
+    log_info("its etcd member's log ends at ", self.tip_index, ", in term ", self.tip_term);
   const auto credentials = Credentials::load(
       config.etcd_credentials.empty() ? options.credentials : config.etcd_credentials);
   AHEAD_TRY(credentials);

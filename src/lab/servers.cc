@@ -70,6 +70,8 @@ bool is_settled(const std::vector<cluster::Report>& reports, cluster::ServerId s
   const auto own = std::ranges::find(reports, server, &cluster::Report::id);
   if (own == reports.end()) return false;
   if (own->votes && own->store_open && own->sequencer) return true;
+  const bool needs_operator = own->trouble.find(cluster::kVouchFile) != std::string::npos;
+  if (needs_operator && reports.size() < own->roster.seats.size()) return true;
   // A server whose disk is in doubt can only be taken in by a majority of the others.
   const size_t able = std::ranges::count_if(reports, [&](const cluster::Report& report) {
     return (report.trusted || report.founding) && own->roster.votes(report.id);

@@ -35,8 +35,8 @@ struct ClusterConfig {
 
   // A server that is silent for this long is taken to have failed.
   std::chrono::milliseconds failure_timeout{300};
-  // Ask every other server, not just a majority, whether this one's disk is old.
-  bool wait_for_all = false;
+  // False is the operator's standing word that no device is ever rolled back.
+  bool wait_for_all = true;
   // How much log is kept for a server that is away, to spare it a copy of the whole store.
   uint64_t retained_bytes = 512 * kMiB;
 

@@ -31,6 +31,10 @@ struct Report {
   uint64_t mark = 0;
   std::vector<Sighting> sightings;
 
+  uint64_t tip_term = 0;  // where its etcd member's log ended when the server started
+  uint64_t tip_index = 0;
+  bool admitted = false;  // its member may run, and does not keep failing
+
   bool member_made = false;
   uint64_t member = 0;  // its etcd member's id, while that runs and is not a learner
   bool votes = false;   // it has caught up, and is part of a working majority
@@ -53,9 +57,9 @@ struct Report {
     return seen == sightings.end() ? 0 : seen->mark;
   }
 
-  AHEAD_FIELDS(id, client_address, roster, trusted, founding, mark, sightings, member_made, member,
-               votes, informed, epoch, leading, sequencer, full, store_open, head, applied,
-               released, trouble)
+  AHEAD_FIELDS(id, client_address, roster, trusted, founding, mark, sightings, tip_term, tip_index,
+               admitted, member_made, member, votes, informed, epoch, leading, sequencer, full,
+               store_open, head, applied, released, trouble)
 };
 
 struct Nothing {

@@ -69,6 +69,14 @@ def data(lab, server):
     return lab.folder / f"server-{server}/data"
 
 
+def vouch(lab, *servers):
+    """The operator's word that these servers, which wait for a dead one, have their latest disks."""
+    for server in servers:
+        eventually(lambda: "create the file 'vouch'" in state(lab.folder, server))
+    for server in servers:
+        (data(lab, server) / "vouch").touch()
+
+
 def log(lab, server):
     return lab.logs()[f"server-{server}"]
 

@@ -1,5 +1,6 @@
 """Servers come back with empty, old, damaged and failing disks."""
 import os
+import re
 import shutil
 import subprocess
 
@@ -29,6 +30,10 @@ def flip_bits(path, start=0.5, count=1):
         flipped = bytes(byte ^ 0x10 for byte in file.read(count))
         file.seek(-len(flipped), os.SEEK_CUR)
         file.write(flipped)
+
+
+def tip(lab, server):
+    return int(re.findall(r"log ends at (\d+)", log(lab, server))[-1])
 
 
 def assert_stays_out(lab, server, why):
@@ -85,13 +90,51 @@ def test_a_server_that_has_forgotten_stays_out_while_another_is_down(lab, disk, 
         make_leader(lab, 1)
 
 
-@pytest.mark.lab(servers=3, settings=["cluster.wait_for_all = true"])
-def test_wait_for_all_wants_every_server_after_a_crash_of_all(lab):
+@pytest.mark.lab(servers=3)
+@pytest.mark.parametrize("witness", ["down", "paused"])
+def test_a_rollback_that_nobody_can_see_loses_nothing(lab, witness):
+    """Only 1 and 2 have the last writes, and 1 forgets them. It keeps its mark, so not even 2 can tell."""
+    backup = lab.scratch / "backup"
+    hasty = lab.client("hasty", settings=["patience = '3s'"])
+    with load(lab) as work:
+        lab.server(3, "kill" if witness == "down" else "pause")
+        work.goes_on()
+        lab.server(1, "pause")
+        local(f"cp -a {data(lab, 1)} {backup}")
+        lab.server(1, "resume")
+        work.goes_on()
+        lab.server("1,2", "kill")
+        for part in ("store", "cluster/etcd", "cluster/parcels"):
+            shutil.rmtree(data(lab, 1) / part)
+            (backup / part).rename(data(lab, 1) / part)
+
+        if witness == "paused":
+            lab.server(3, "resume")
+        lab.server("1,3", "start")
+        assert_stays_out(lab, 1, "needs server 2")
+        local(f"mkdir {hasty.mount}/d", status=1)
+        assert "create the file 'vouch'" in lab.logs()["hasty"]
+
+        lab.server(2, "start")
+        await_spare(lab.folder, 1)
+        assert tip(lab, 2) > tip(lab, 1)
+        make_leader(lab, 1)
+
+
+@pytest.mark.lab(servers=3)
+def test_by_default_every_server_is_wanted_after_a_crash_of_all(lab):
     lab.server("all", "kill")
     lab.server("1,2", "start")
     assert_stays_out(lab, 1, "needs server 3")
     lab.server(3, "start")
     await_spare(lab.folder, 1)
+
+
+@pytest.mark.lab(servers=3, settings=["cluster.wait_for_all = false"])
+def test_without_wait_for_all_a_majority_is_enough(lab):
+    with load(lab):
+        lab.server("all", "kill")
+        lab.server("1,2", "start")
 
 
 @pytest.mark.lab(servers=3)

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster_rig import await_spare, load, members, roles
+from cluster_rig import await_spare, load, members, roles, vouch
 from harness import Job, eventually, local
 
 
@@ -81,14 +81,17 @@ def test_without_a_majority_clients_wait_then_fail_and_say_why(lab):
         assert "Input/output error" in local(f"mkdir {hasty.mount}/d", status=1).errors
         assert "no majority" in lab.logs()["hasty"]
         lab.server(second, "start")
+        vouch(lab, second)
 
 
 @pytest.mark.lab(servers=3)
-def test_a_majority_is_enough_to_start_again_after_all_have_crashed(lab):
+def test_a_majority_and_the_operators_word_are_enough_to_start_again_after_all_have_crashed(lab):
     with load(lab) as work:
         for survivors in ("all", "1,2", "2,3", "1,3"):
             lab.server("all", "kill")
             lab.server(survivors, "start")
+            if survivors != "all":
+                vouch(lab, *survivors.split(","))
             work.goes_on()
 
 

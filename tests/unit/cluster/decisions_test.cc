@@ -35,6 +35,21 @@ TEST(Admission, NeedsAMajorityOfSoundDisks) {
   EXPECT_EQ(judge_return(view_of(3, {witness(2, 7)}), true).verdict, wait);
 }
 
+TEST(Admission, TheLongestLogResumesFirstAndOnlyABareMajority) {
+  PeerView view = view_of(3, {witness(2, 7), witness(3, 7)});
+  view.self.tip_term = 2, view.self.tip_index = 10;
+  view.heard[1].tip_term = 1, view.heard[1].tip_index = 99;
+  EXPECT_EQ(judge_return(view, true).verdict, resume);
+  view.heard[0].tip_term = 2, view.heard[0].tip_index = 11;
+  EXPECT_EQ(judge_return(view, true).verdict, wait);
+  view.heard[0].admitted = true;
+  EXPECT_EQ(judge_return(view, true).verdict, resume);
+  view.heard[1].admitted = true;
+  EXPECT_EQ(judge_return(view, true).verdict, wait);
+  view.heard[0].votes = view.heard[1].votes = true;
+  EXPECT_EQ(judge_return(view, true).verdict, resume);
+}
+
 TEST(Admission, OneWitnessOfALaterDiskIsEnough) {
   EXPECT_EQ(judge_return(view_of(3, {witness(2, 7), witness(3, 8)}), false).verdict, rejoin);
 }
