@@ -12,6 +12,7 @@ certain, and needs no timing.
 | Symptom | Cause | Fix |
 |---|---|---|
 | A header replaced every 50 ms starved four compilations: 100 s and not done | A process went back to a checkpoint taken *inside* a call, after the call had checked that the fact was not hot. It guessed again, for ever | A call starts over after a rollback. Now 4 s over 100 ms |
+| Two clients on one SQLite database in WAL mode kept 15 rows of 30 | The job's locks bypassed the mount, so nothing refreshed its shared mapping | Each lock does. That run keeps 30, but WAL across machines stays unsafe |
 | Python hung writing to two terminals | Every pty master is the inode `/dev/ptmx`, so both had one outlet | Only pty slaves are held |
 | `script` lost its last output | Its child's output was still held when it polled and found nothing | A poll waits for held output to streams that the job opened |
 | `script` never ended | `signalfd` showed SIGCHLD as sent by `kill` | Its records are translated |
@@ -20,7 +21,13 @@ certain, and needs no timing.
 
 My first guess at the starvation was that each new header is a new inode, whose own facts never get hot. I fixed
 that (a file behind a hot name is not guessed either) and the test still failed. Printing whether the failed fact
-was hot at the time showed the real cause in one run. I kept both, and did not measure the first alone.
+was hot at the time showed the real cause in one run. 
+Later I tried a dozen other ways for a colleague to keep changing things, and three more starved or crawled. A link that keeps
+moving to a new folder (30 s for five reads) has new facts each time, so now a process that has gone back three times asks
+for its next facts, whatever they are (5 s). Truncating a file whose mode keeps changing never got through, and now
+trusts the right that `open` has just confirmed. Reading a log that a sibling and a colleague both keep appending to still starves;
+reading it through the mount only made `cat` chase its end for ever, so I dropped that. With the general rule in place I took the
+first fix out again: 40 compilations against a replaced header went from 4.9 s and 9 rollbacks to 8.1 s and 58, so it is back.
 
 ## Found by reading
 

@@ -124,6 +124,9 @@ struct Process {
   Checkpoint* checkpoint = nullptr;  // the newest
   uint32_t checkpoints_taken = 0;
   uint32_t setbacks = 0;  // rollbacks, less the checkpoints that it has got past since
+  // It guesses none of its next few facts. They may be new ones each time, and never get hot, as
+  // when a link keeps moving to a new folder.
+  uint32_t wary_for = 0;
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
   std::atomic<const Waits::Reason*> waiting_for = nullptr;

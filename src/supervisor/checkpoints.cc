@@ -9,7 +9,6 @@ namespace ahead {
 namespace {
 
 constexpr pid_t kDied = -1;
-constexpr uint32_t kMostSetbacks = 8;  // by then a checkpoint serves only until the next cut
 
 // Going back further than this would redo too much, and the clone's pages diverge meanwhile.
 constexpr Time kLongestService = 2 * kSecond, kServiceWhenShortOfRoom = 20 * kMillisecond;
@@ -54,7 +53,7 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   if (pid == kDied) return job().processes.exit(process, SIGKILL);
   job().processes.set_real_pid(process, pid);
   job().processes.note_group(process);
-  process.setbacks = std::min(process.setbacks + 1, kMostSetbacks);
+
   process.owed |= signals & process.handled;
   signals &= ~process.handled;
   if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);

@@ -102,6 +102,10 @@ void Pipeline::fail(const Pending& batch, const Verdict& verdict, Time round_tri
   const Stretch unconfirmed{batch.stretch.after, last_cut_};
   Blame blame = find_blame(verdict, steps, batch.spoiled, claims_in(unconfirmed));
   for (const Key fact : blame.stale_facts) heat_.note_failure(fact, start, round_trip);
+  for (const Claim& claim : blame.wrong) {
+    if (!blame.stale_facts.empty() && claim.guess && claim.process->setbacks >= kSetbacksUntilWary)
+      claim.process->wary_for = kWaryFacts;
+  }
   parts_.account.wrong_guesses += blame.wrong.size();
   const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints);
   parts_.account.add({start, read_clock(), processes, std::move(blame.causes)});

@@ -110,6 +110,7 @@ class Rollback {
         checkpoints_.discard(*process->checkpoint);
       }
       if (!rewind.checkpoint) continue;
+      process->setbacks = std::min(process->setbacks + 1, kMostSetbacks);
       process->refusal.is_fresh = process->refusal.error && !rewind.kills();
       if (rewind.kills()) {
         discard_handoff(*process);

@@ -181,11 +181,22 @@ def test_a_local_copy_that_cannot_be_written_keeps_the_original(lab):
     assert stale.centre.plain("cat calm").output == "calm\n"
 
 
-def test_a_header_that_never_stops_changing_does_not_starve_a_build(lab):
+COMPILE = "cc -c n.c -o $n.o"
+RESTLESS = {
+    "rewritten": ('echo "#define N $n" >n.h', COMPILE),
+    "replaced": ('echo "#define N $n" >new; mv new n.h', COMPILE),
+    "relinked": ('mkdir d$n; echo "#define N $n" >d$n/n.h; ln -s d$n/n.h new; mv new n.h', COMPILE),
+    "mode": ("chmod 64$((n % 2 * 4)) n.h", "echo >n.h; : >$n.o"),
+}
+
+
+@pytest.mark.parametrize("way", RESTLESS)
+def test_a_header_that_never_stops_changing_does_not_starve_a_build(lab, way):
+    change, step = RESTLESS[way]
     office, centre = lab.client("office", rtt="100ms"), lab.client("centre")
-    centre.plain("echo '#define N 0' >n.h; echo '#include \"n.h\"\nint n = N;' >n.c")
-    centre.start_plain("for ((n = 0;; n++)); do echo \"#define N $n\" >new; mv new n.h; sleep 0.05; done")
-    job = office.run("for n in 1 2 3 4; do cc -c n.c -o $n.o; done; ls *.o | wc -l", timeout=60)
+    centre.plain("echo '#define N 0' >n.h; echo '#include \"n.h\"\nint n;' >n.c")
+    centre.start_plain(f"for ((n = 0;; n++)); do {change}; sleep 0.05; done")
+    job = office.run(f"for n in 1 2 3 4; do {step}; done; ls *.o | wc -l", timeout=60)
     assert job.output == "4\n" and job.stats["wrong_guesses"] > 0
 
 

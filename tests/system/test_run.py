@@ -44,6 +44,14 @@ for _ in range(8):
         n = int(open("count").read()) + 1
         print(n, file=open("count", "w"), flush=True)
     print(n)'""",
+    "mapping": f"""{PYTHON} -c 'import fcntl, mmap
+file = open("count", "r+")
+memory = mmap.mmap(file.fileno(), 0)
+for _ in range(8):
+    fcntl.lockf(file, fcntl.LOCK_EX)
+    memory[0] = n = memory[0] + 1
+    fcntl.lockf(file, fcntl.LOCK_UN)
+    print(n - ord("0"))'""",
     "sqlite": "for i in $(seq 8); do echo 'update t set n = n + 1 returning n;'; done | sqlite3 -cmd '.timeout 100000' db",
 }
 

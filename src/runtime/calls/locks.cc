@@ -6,6 +6,7 @@
 #include "runtime/calls/pass.h"
 #include "runtime/calls/status.h"
 #include "runtime/files/mutate.h"
+#include "runtime/files/path.h"
 
 namespace ahead {
 namespace {
@@ -16,6 +17,22 @@ Description& process_locks_on(Ino ino) {
   if (!locks) locks = &Description::open(actor(), process(), {});
   locks->role = Description::Role::process_locks;
   return *locks;
+}
+
+// A lock covers the process's shared mappings too. Opening a file on the mount drops pages that
+// another client has changed, and fsync saves those that we have.
+long refresh_mappings() {
+  if (!program().had_shared_memory) return 0;
+  for (const Hold& hold : process().holds) {
+    if (hold.description->mapped == Ino::none) continue;
+    AHEAD_PASS(settle_files("a mapped file"));
+    Path path;
+    set_path_by_inode(path, hold.description->mapped);
+    const OwnedFd file(sys(SYS_open, path.c_str(), O_RDWR | O_CLOEXEC));
+    AHEAD_PASS(file.get());
+    AHEAD_PASS(sys(SYS_fsync, file.get()));
+  }
+  return 0;
 }
 
 long take(int fd, Mutation lock, bool by_process, bool waits) {
@@ -33,11 +50,13 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   for (int other = 0; other < program().descriptor_end; other++) {
     if (program().descriptors[other].ino == lock.ino) program().descriptors[other].vouched = {};
   }
+  if (lock.mode != F_WRLCK) AHEAD_PASS(refresh_mappings());
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
     // A lock that is often taken is not worth running ahead of.
     thread().cautious = lock.mode != F_UNLCK && job().hot.has(key_of_locks(lock.ino));
     if (thread().cautious) AHEAD_PASS(settle("a lock that is taken"));
     const long result = completely([&] { return mutate(lock, true); });
+    if (result == 0 && lock.mode != F_UNLCK) return completely(refresh_mappings);
     if (result != -EAGAIN || !waits) return result;
     timespec left = to_span(pause);
     const long slept = sleep_in(words(SYS_nanosleep, &left, &left));

@@ -109,6 +109,12 @@ long know_name_in_turn(Ino folder, std::string_view name, std::string_view path,
   return guess_in_turn({Aspect::name, folder, name, static_cast<uint64_t>(found)}, mark);
 }
 
+bool must_ask(Key key) {
+  if (actor().wary_for == 0) return job().hot.has(key);
+  actor().wary_for--;
+  return true;
+}
+
 long fetch_fresh(Miss miss, std::string_view path) {
   AHEAD_PASS(settle("a file that keeps changing"));
   miss.fresh = true;
@@ -123,7 +129,7 @@ long peek(Ino ino, Inode& inode) {
 
 long know(Ino ino, Aspect aspect, Inode& inode) {
   const Key key = key_of(ino, aspect);
-  const bool hot = job().hot.has(key) || is_behind_hot_name(ino);
+  const bool hot = must_ask(key) || is_behind_hot_name(ino);
   if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
   // We have settled, so any change that the overlay still has can count as later than this look.
   if (hot && aspect == Aspect::attributes && program().cache.find_inode(ino, inode)) return 0;
@@ -137,7 +143,7 @@ long know(Ino ino, Aspect aspect, Inode& inode) {
 
 long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found) {
   const Key key = key_of(folder, name);
-  const bool hot = job().hot.has(key) && name != "..";
+  const bool hot = name != ".." && must_ask(key);
   if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::name, .ino = folder}, name));
   const Position after = job().journal.published();
   if (!overlay_might_have(folder, name, key)) {

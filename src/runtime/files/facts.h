@@ -18,6 +18,8 @@ long know_in_turn(Ino ino, Aspect aspect, Inode& inode);
 long know_name_in_turn(Ino folder, std::string_view name, std::string_view path, Ino& found);
 long guess_in_turn(const Guess& guess, const Mark* overlay_mark);
 
+// True if the fact is hot, or the process is wary.
+bool must_ask(Key key);
 // For a fact that keeps changing: waits, and then asks the server, so that it need not be guessed.
 long fetch_fresh(Miss miss, std::string_view path = {});
 

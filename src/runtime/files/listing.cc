@@ -128,7 +128,7 @@ long append_path_of_folder(Ino folder, Path& path, size_t depth) {
 
 long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries) {
   if (afresh || program().listing.folder != folder) {
-    const bool hot = job().hot.has(key_of(folder, Aspect::content));
+    const bool hot = must_ask(key_of(folder, Aspect::content));
     if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::listing, .ino = folder}));
     Inode inode;
     AHEAD_PASS(peek(folder, inode));

@@ -20,7 +20,7 @@ class GuessingView final : public View {
   int parent_of(Ino folder, Ino& parent) override { return find(folder, "..", parent); }
 
  private:
-  bool is_hot(Key key) const { return !insist_ && job().hot.has(key); }
+  bool is_hot(Key key) const { return !insist_ && must_ask(key); }
 
   bool insist_;
 };
@@ -84,7 +84,13 @@ long mutate(Mutation& mutation, bool insist) {
     }
     GuessingView view(insist);
     Plan planned;
-    AHEAD_PASS(-plan(view, job().settings.user, mutation, planned));
+    // open() has just asked the server for a right that keeps changing, and a guess of it would
+    // fail.
+    TrustingView trusting;
+    const bool just_asked = insist && mutation.verb == Verb::resize &&
+                            job().hot.has(key_of(mutation.ino, Aspect::access));
+    AHEAD_PASS(-plan(just_asked ? static_cast<View&>(trusting) : view, job().settings.user,
+                     mutation, planned));
     if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;
     AHEAD_PASS(await_local_copies(mutation, planned));
     if (!actor().may_guess()) return need_checkpoint();
