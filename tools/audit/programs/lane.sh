@@ -53,7 +53,7 @@ export -f increment overwrite
 mint() {
   local nonce=${EPOCHREALTIME/./}
   local token=tok-$nonce-$ROOM-$number-$1-$nonce.
-  tee "made/$token" "$OUTSIDE/$token" <<<"$token" >/dev/null && echo "$1 $token"
+  overwrite "made/$token" "$token" && overwrite "$OUTSIDE/$token" "$token" && echo "$1 $token"
 }
 
 produce() { value=$(value_of "$name") && mint "$value" || echo failed; }
