@@ -26,7 +26,8 @@ PROFILES = {
     "writer": dict(put=2, swap=2, set=3, append=3, create=2, remove=2),
     "deriver": dict(derive=3, probe=1, append=1, haul=0.5),
     "namer": dict(probe=5, create=2, remove=2, move=1, list=1),
-    "sharer": dict(get=8, log=1, size=1, probe=4, list=2, swap=3, set=3, create=2, remove=2, move=1, count=1, tally=1, stock=1),
+    "sharer": dict(get=8, log=1, size=1, probe=4, list=2, swap=3, set=3, create=2, remove=2, move=1,
+                   count=1, tally=1, stock=1),
     "locker": dict(count=1, tally=1, stock=1),
 }
 MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB"], "wait": ["--wait"], "plain": None}

@@ -32,7 +32,8 @@ def script_of(job, name):
     """All guesses before "ready" are confirmed once it is answered, so a bystander inherits none."""
     lines = [f": >> notes/{name}; cat calm > /dev/null"] if job["bystander"] else []
     if job["warm"]:
-        lines.append("cat over? work/swap? work/pointer/value stamp length log count tally > /dev/null; ls names made work > /dev/null")
+        lines += ["cat over? work/swap? work/pointer/value stamp length log count tally > /dev/null",
+                  "ls names made work > /dev/null"]
     lines.append("echo ready; read")
     commands = [f"{PYTHON} {PROGRAMS}/bystander.py notes/{name}"] if job["bystander"] else []
     for number, lane in enumerate(job["lanes"]):
@@ -64,8 +65,8 @@ class Witness:
                 results = [KINDS[kind](*arguments) for kind, *arguments in plan.survey()]
             large = len((room / "work" / plan.LARGE).read_text().split())
             self.record.add("finals", {
-                "room": int(room.name), "at": time.time(), "survey": results, "large": large,
-                "made": contents(room, "made/*"), "notes": contents(room, "notes/*"), "cargo": contents(room, "work/cargo*")})
+                "room": int(room.name), "at": time.time(), "survey": results, "large": large, "made": contents(room, "made/*"),
+                "notes": contents(room, "notes/*"), "cargo": contents(room, "work/cargo*")})
 
     def _run_room(self, number):
         random, clients = Random(f"{self.seed} {number}"), list(self.site.clients)
