@@ -19,14 +19,11 @@ bool is_own_doing(const Process& process, int signal) {
 }
 
 void record(Process& process, int status, const rusage& usage) {
-  uint64_t none = 0;
-  uint64_t& to_repeat = process.checkpoint ? process.checkpoint->signals_taken : none;
   if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
-    to_repeat = WIFSTOPPED(status) ? to_repeat | bit_of(SIGSTOP) : to_repeat & ~bit_of(SIGSTOP);
     return job().processes.stop_or_continue(process, status);
   }
   if (WIFSIGNALED(status) && !is_own_doing(process, WTERMSIG(status))) {
-    to_repeat |= bit_of(WTERMSIG(status));
+    if (process.checkpoint) process.checkpoint->signals_taken |= bit_of(WTERMSIG(status));
     process.handled &= ~bit_of(WTERMSIG(status));
   }
   process.usage = usage;

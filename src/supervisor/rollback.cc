@@ -30,11 +30,14 @@ void add_history(Record& record, Dependents& dependents) {
   }
 }
 
-// Signals that were sent to it and are still blocked.
+// Signals that were sent to it and are still blocked, and SIGSTOP if it is stopped now. The
+// reaper's news of that may be behind.
 uint64_t pending_signals(pid_t pid) {
   const auto status = read_file("/proc/" + std::to_string(pid) + "/status");
   const size_t at = status ? status->find("ShdPnd:") : std::string::npos;
-  return at == std::string::npos ? 0 : std::strtoull(status->c_str() + at + 7, nullptr, 16);
+  if (at == std::string::npos) return 0;
+  const uint64_t stopped = status->find("\nState:\tT") != std::string::npos;
+  return std::strtoull(status->c_str() + at + 7, nullptr, 16) | stopped << (SIGSTOP - 1);
 }
 
 Writing* as_writing(Record& record) {

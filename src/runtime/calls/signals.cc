@@ -1,6 +1,7 @@
 #include "runtime/calls/signals.h"
 
 #include <sys/signalfd.h>
+#include <sys/wait.h>
 #include "runtime/calls/pass.h"
 #include "runtime/calls/poll.h"
 #include "runtime/calls/processes.h"
@@ -19,6 +20,12 @@ long signal_self(pid_t real_tid, int signal) {
   return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
 }
 
+// SIGCONT withdraws a stop that has not been waited for, before the reaper hears of it. A stopped
+// process that is rolled back stops a second time, which must not look like a new stop after `fg`.
+void withdraw_stop(Process& process) {
+  if (WIFSTOPPED(process.job_status)) job().processes.stop_or_continue(process, __W_CONTINUED);
+}
+
 // A signal is sent under the job's lock, so that no process dies or stops while holding it.
 long signal_other(pid_t pid, int signal) {
   for (;;) {
@@ -32,6 +39,7 @@ long signal_other(pid_t pid, int signal) {
       if (target->state == Process::State::reaped) return -ESRCH;
       if (signal && bit_of(signal) & kReservedSignals) return -EINVAL;
       if (signal != 0) await_wakeups();
+      if (signal == SIGCONT) withdraw_stop(*target);
       return target->real_pid ? sys(SYS_kill, target->real_pid, signal) : 0;
     });
     if (result != kUnsettled) return result;
@@ -48,6 +56,12 @@ long signal_group(pid_t group, int signal) {
                           "a signal");
   const Turn turn;
   if (signal != 0) await_wakeups();
+  if (signal == SIGCONT) {
+    const pid_t known = job().processes.groups.known(group ?: own);
+    job().processes.for_each([&](Process& member) {
+      if (member.group == known) withdraw_stop(member);
+    });
+  }
   return sys(SYS_kill, -group, signal);
 }
 
