@@ -26,8 +26,8 @@ was hot at the time showed the real cause in one run.
 Later I tried a dozen other ways for a colleague to keep changing things, and three more starved or crawled. A link that keeps
 moving to a new folder (30 s for five reads) has new facts each time, so now a process that has gone back three times asks
 for its next facts, whatever they are (5 s). Truncating a file whose mode keeps changing never got through, and now
-trusts the right that `open` has just confirmed. Reading a log that a sibling and a colleague both keep appending to still starves;
-reading it through the mount only made `cat` chase its end for ever, so I dropped that. With the general rule in place I took the
+trusts the right that `open` has just confirmed. Reading a log that a sibling and a colleague both keep appending to starved, and
+reading it through the mount only made `cat` chase its end for ever; the reader now keeps the content that the server last gave it. With the general rule in place I took the
 first fix out again: 40 compilations against a replaced header went from 4.9 s and 9 rollbacks to 8.1 s and 58, so it is back.
 
 ## Found by reading

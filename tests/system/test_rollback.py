@@ -200,6 +200,15 @@ def test_a_header_that_never_stops_changing_does_not_starve_a_build(lab, way):
     assert job.output == "4\n" and job.stats["wrong_guesses"] > 0
 
 
+def test_a_log_that_a_sibling_and_a_colleague_keep_appending_to_can_be_read(lab):
+    office, centre = lab.client("office", rtt="100ms"), lab.client("centre")
+    centre.plain("echo first >log")
+    centre.start_plain("while :; do echo colleague >>log; sleep 0.02; done")
+    job = office.run("""(while :; do echo sibling >>log; sleep 0.02; done) &
+        for n in 1 2 3 4; do echo mine$n >>log; cat log | grep -c mine; done; kill $!""", timeout=60)
+    assert job.output == "1\n2\n3\n4\n" and job.stats["wrong_guesses"] > 0
+
+
 def test_a_process_killed_while_it_waits_for_a_wrong_guess_stays_dead(lab):
     office, centre = lab.client("office"), lab.client("centre")
     office.plain("echo old > header")

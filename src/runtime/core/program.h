@@ -70,6 +70,14 @@ struct Program : Lineage {
     size_t capacity;
     size_t count;
   } listing;  // the last folder of the share to be read
+  // A file that keeps changing, as the server last gave it. Close-to-open lets a reader go on with
+  // that, and so reach its end, until the reader does something that could tell it of a later
+  // write.
+  struct {
+    Ino ino;
+    Hash root;
+    uint64_t size;
+  } still;
   int descriptor_end;
 
   // The rest is large, and touched sparsely.

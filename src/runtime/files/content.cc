@@ -129,6 +129,29 @@ long read_patched(const Overlay::Node& node, std::span<char> bytes, uint64_t off
   return bytes.size();
 }
 
+long read_saved(const Tree& tree, std::span<char> bytes, uint64_t offset) {
+  bytes = clipped(bytes, offset, tree.size);
+  AHEAD_PASS(for_each_block(tree, bytes, offset, read_chunk));
+  return bytes.size();
+}
+
+// See Program::still. Having settled, we may count any change that the overlay has as later than
+// this look. kAgain if the bytes cannot be had this way.
+long read_still(Ino ino, std::span<char> bytes, uint64_t offset) {
+  auto& still = program().still;
+  if (still.ino != ino) {
+    Inode inode;
+    AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
+    if (!program().cache.find_inode(ino, inode)) return kAgain;
+    still = {ino, inode.content, inode.size};
+  }
+  const Tree tree{ino, still.root, still.size};
+  long got = read_saved(tree, bytes, offset);
+  if (got == kAgain && satisfy_need() == 0) got = read_saved(tree, bytes, offset);
+  if (got <= 0 || program().unclonable) still.ino = Ino::none;
+  return got;
+}
+
 // Calls `use_saved(tree)` if the job has not changed the file, and otherwise reads it into `bytes`.
 long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset,
                   auto use_saved) {
@@ -172,11 +195,11 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
 }  // namespace
 
 long read_share(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset) {
-  return with_content(ino, vouched, bytes, offset, [&](const Tree& tree) -> long {
-    const std::span<char> part = clipped(bytes, offset, tree.size);
-    AHEAD_PASS(for_each_block(tree, part, offset, read_chunk));
-    return part.size();
-  });
+  const auto read = [&](const Tree& tree) { return read_saved(tree, bytes, offset); };
+  if (program().still.ino == ino || job().hot.has(key_of(ino, Aspect::content))) {
+    if (const long got = read_still(ino, bytes, offset); got != kAgain) return got;
+  }
+  return with_content(ino, vouched, bytes, offset, read);
 }
 
 long read_symlink(const Inode& link, Path& target) {

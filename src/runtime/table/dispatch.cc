@@ -17,6 +17,17 @@ using enum Rule::Treatment;
 
 constexpr long kFirstX32Call = 0x4000'0000;
 
+// Whether the call reads Program::still or writes elsewhere, and so learns nothing new.
+bool only_copies_still(const Words& call) {
+  const Ino still = program().still.ino;
+  if (still == Ino::none) return true;
+  const auto is_still = [&](int argument) {
+    return descriptor(static_cast<int>(call.arguments[argument])).ino == still;
+  };
+  if (call.number == SYS_copy_file_range) return is_still(0) && !is_still(2);
+  return call.number == SYS_read ? is_still(0) : call.number == SYS_write && !is_still(0);
+}
+
 long follow_rule(const Words& call) {
   if (call.number == kInsideJobCall) return 0;
   const Rule* rule = rule_for(call.number);
@@ -58,6 +69,7 @@ class Filter {
 }  // namespace
 
 long dispatch(const Words& call) {
+  if (!only_copies_still(call)) program().still.ino = Ino::none;
   const long result = follow_rule(call);
   if (await_verdict() < 0 || result == kRestart) return kRestart;
   if (actor().refusal.is_fresh) actor().refusal = {};
