@@ -24,7 +24,7 @@ long Walk::in_own_proc(std::string_view path) {
   if (path.empty() && !follow_) {
     if (name == "cwd") target_.own_link = OwnLink::cwd;
     if (name == "exe") target_.own_link = OwnLink::executable;
-    if (in_share) target_.own_link = OwnLink::descriptor, target_.fd = *fd;
+    if (in_share) target_.own_link = OwnLink::descriptor, target_.fd = fd.value_or(0);
   } else if (name == "root") {
     return go_on({"/.", path});
   } else if (name == "cwd" || (fd && !path.empty())) {
