@@ -65,8 +65,9 @@ class Witness:
                 results = [KINDS[kind](*arguments) for kind, *arguments in plan.survey()]
             large = len((room / "work" / plan.LARGE).read_text().split())
             self.record.add("finals", {
-                "room": int(room.name), "at": time.time(), "survey": results, "large": large, "made": contents(room, "made/*"),
-                "notes": contents(room, "notes/*"), "cargo": contents(room, "work/cargo*")})
+                "room": int(room.name), "at": time.time(), "survey": results, "large": large,
+                "made": contents(room, "made/*"), "notes": contents(room, "notes/*"),
+                "cargo": contents(room, "work/cargo*")})
 
     def _run_room(self, number):
         random, clients = Random(f"{self.seed} {number}"), list(self.site.clients)

@@ -1,0 +1,55 @@
+# An independent audit
+
+**The problem.** Each fault test sets up one situation that its author thought of. Nothing asked whether *all* that
+racing clients saw fits one run in which each call waited. The checker was designed and first run from the promises and
+the documents alone. The source was read afterwards, to plant bugs and to diagnose.
+
+## Choosing a checker
+
+Checking each file alone for linearizability is the usual way, and is not enough. A job's calls overlap in real time, since
+each ends only when its held output leaves, so the program's own order must be added; and with that, "each file is fine" no
+longer means that all are. Two clients that each write one file and look at the other's pass file by file.
+
+A graph of dependencies, as in Elle, was considered and not built: overwrites and failed look-ups do not reveal the order of
+versions, so it would miss some histories. Instead a search (Wing and Gong's) runs over a whole room. It stays small because a room
+has at most 250 operations, a look that fits is taken at once, a value that somebody has yet to read is not overwritten, and the
+final log prunes appends. It has not yet given up on a room.
+
+Two checks needed a trick:
+
+- **Leaks.** A value from a wrong guess was true a moment earlier, so finding it on a disk proves nothing. Instead each *execution* makes a
+  token with the time in it. Only one execution is kept, so any other token is a leak. Every kept token was also found on the servers'
+  disks, which shows that the search would find one.
+- **Bystanders.** A gap in a process's timestamps would be noise on a loaded machine. But a resumed checkpoint is a clone, whose CPU
+  clock starts at zero. Under `--chaos` bystanders notice this, and otherwise they must not.
+
+## Planted bugs: the first try missed four of ten
+
+| Missed | Why | What changed |
+|---|---|---|
+| A dependency through a local file | A read that is half a round trip stale overlaps the write that it missed, and is *legal*. Under `--chaos` the value is not even wrong | Cutting links was not enough. Now the reader makes the token and sends it along, so any rollback of one side alone shows |
+| A deposed sequencer | It needs a batch with no write, made after the successor's writes, by a client that has not heard. Blocked programs make none | A slow reader that lives on its cache, and half the clients deaf during the fault. And ENOENT for a folder that exists now counts as a wrong answer, not as an error |
+| A dependency through a pipe | The planted runtime crashed, which was reported, but as errors | The planted bug was made quiet |
+| Output released early | Caught once; then the planted supervisor only hung | Planted again, for streams only |
+
+## The wrong answer
+
+It came in the fourth run with faults on three servers, once in 122 rooms, and then three times in 786 on separate machines. A program read a log as
+`… 112 134`, which was saved as `… 112 037 134`. 134 was its sibling's append, and 037 another client's.
+
+The first thought was that close-to-open allows this: the file as of `open`, and this client's writes. But `read` does guess, so
+it should have failed. The file was hot, so `fstat` had asked the server and learned of version N, with 037. The overlay, on a base
+from before 037, had predicted N for the sibling's append. The descriptor remembered "N needs no guess", and the numbers matched.
+
+Predicted versions are safe only because the server checks them, so one must never be compared with a version from the cache. A
+descriptor now remembers which kind it has. The merging of equal guesses in a batch had the same flaw, and would have swallowed the new
+guess. A test aimed at it failed 3 times of 3 before the fix. It needs no fault at all, only two processes in one job and a busy file, and the
+tests and the simulator had passed.
+
+## False alarms
+
+- The first client with its clock ahead never connected. That was libfaketime, which also shifts timers on the monotonic clock. The lab
+  now has a shim of its own.
+- One *leak* on separate machines was `tee`, under `--wait`, writing its second file after the dead mount had refused the first. The load
+  now stops at the first error. The judge was not changed.
+- The first run on separate machines was thrown away, after an unrelated test killed its servers and took their ports.
