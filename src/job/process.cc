@@ -85,7 +85,8 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
            .process = this,
            .kind = kind,
            .at = job().journal.tick(),
-           .cost = cost};
+           .cost = cost,
+           .follows_guesses = speculative()};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;
   checkpoint = &added;

@@ -27,8 +27,9 @@ struct Checkpoint {
   Position last_dependency = 0;  // the last that could send the process back here
   Time noticed = 0;              // by the supervisor
   uint64_t cost = 0;
-  uint64_t signals_taken = 0;  // from outside since then, to be delivered again
-  bool holds_outside = false;  // others can tell when its descriptors close
+  uint64_t signals_taken = 0;    // from outside since then, to be delivered again
+  bool follows_guesses = false;  // its process was speculative when it was taken
+  bool holds_outside = false;    // others can tell when its descriptors close
 };
 
 struct Hold {
@@ -149,7 +150,7 @@ struct Process {
   struct {
     Key key = 0;
     int error = 0;
-    bool is_fresh = false;  // the call that is being made waited for it
+    bool is_fresh = false;  // the current call waited for it, and it rests on nothing unconfirmed
   } refusal;                // of the mutation that it was rolled back for
 
  private:

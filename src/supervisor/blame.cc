@@ -36,7 +36,8 @@ class Namer {
 };
 
 // With no wrong guess before it, the server's refusal is the true result of the call.
-void blame_refusal(const Claim& step, int error, const Namer& namer, Blame& blame) {
+void blame_refusal(const Claim& step, std::span<const Claim> earlier, int error, const Namer& namer,
+                   Blame& blame) {
   const std::string reason = std::strerror(error);
   if (!step.change) abandon_job("the server refuses this job's work: " + reason);
   const Mutation& mutation = step.change->mutation;
@@ -52,7 +53,12 @@ void blame_refusal(const Claim& step, int error, const Namer& namer, Blame& blam
   blame.causes.push_back(
       {file, mutation.verb == Verb::lock ? "was locked" : "was refused: " + reason});
   if (mutation.verb == Verb::lock) blame.stale_facts.push_back(key_of_locks(mutation.ino));
-  step.process->refusal = {refusal_key(mutation), error};
+  // The lock in its way may be one of this batch, which can still be undone.
+  const auto locks_it = [&](const Claim& other) {
+    return other.change && other.change->mutation.verb == Verb::lock &&
+           other.change->mutation.ino == mutation.ino;
+  };
+  step.process->refusal = {refusal_key(mutation), error, std::ranges::none_of(earlier, locks_it)};
 }
 
 }  // namespace
@@ -68,7 +74,9 @@ Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
       abandon_job("the server objects to a step that was not sent");
     const Claim& step = steps[objection.step];
     if (objection.error != 0 || !step.guess) {
-      if (verdict.objections.size() == 1) blame_refusal(step, objection.error ?: EIO, namer, blame);
+      if (verdict.objections.size() == 1)
+        blame_refusal(step, std::span(steps).first(objection.step), objection.error ?: EIO, namer,
+                      blame);
       continue;
     }
     const Guess guess = step.guess->guess();

@@ -114,7 +114,7 @@ class Rollback {
       }
       if (!rewind.checkpoint) continue;
       process->setbacks = std::min(process->setbacks + 1, kMostSetbacks);
-      process->refusal.is_fresh = process->refusal.error && !rewind.kills();
+      process->refusal.is_fresh &= !rewind.kills() && !rewind.checkpoint->follows_guesses;
       if (rewind.kills()) {
         discard_handoff(*process);
 

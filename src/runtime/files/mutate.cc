@@ -58,13 +58,15 @@ long await_local_copies(const Mutation& mutation, const Plan& plan) {
   return copies > job().journal.released ? need_progress("saving a local copy first") : 0;
 }
 
-// The server's reason for the rollback that brought us back here. After going back to a clone this
-// may be another call, or follow news that the obstacle has gone; so it asks again, and waits.
+// The server's reason for the rollback that brought us back here. By now this may be another call,
+// or what came before it may be saved only after the obstacle has gone; so it asks again, and
+// waits.
 long take_refusal(const Mutation& mutation) {
   auto& refusal = actor().refusal;
   if (refusal.error == 0 || refusal.key != refusal_key(mutation)) return 0;
-  const int error = std::exchange(refusal.error, 0);
-  if (refusal.is_fresh) return -error;
+  if (refusal.is_fresh) return -std::exchange(refusal, {}).error;
+  if (actor().speculative()) return need_progress("a change that was refused");
+  refusal = {};
   thread().cautious = true;
   actor().seal();
   return 0;
