@@ -1,4 +1,9 @@
 # See docs/simulator.md. They are built with the unit tests, and are no part of any package.
+# Sanitizers cannot follow stacks that are copied.
+if(CMAKE_CXX_FLAGS MATCHES "sanitize")
+  return()
+endif()
+
 function(ahead_simulator name)
   file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cc)
   add_executable(simulate-${name} EXCLUDE_FROM_ALL main.cc world.cc ${sources} ${ARGN})
