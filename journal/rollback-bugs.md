@@ -14,6 +14,7 @@ certain, and needs no timing.
 | A header replaced every 50 ms starved four compilations: 100 s and not done | A process went back to a checkpoint taken *inside* a call, after the call had checked that the fact was not hot. It guessed again, for ever | A call starts over after a rollback. Now 4 s over 100 ms |
 | Two clients on one SQLite database in WAL mode kept 15 rows of 30 | The job's locks bypassed the mount, so nothing refreshed its shared mapping | Each lock does. That run keeps 30, but WAL across machines stays unsafe |
 | After `fg`, a job was at once "Stopped" again, in 7 of 60 runs under chaos | A stopped process that was rolled back stopped a second time, and the shell heard of that after its SIGCONT | The rollback asks the kernel whether it is stopped, and SIGCONT withdraws unreported stops |
+| Ctrl-C was lost, in 3 of 300 runs | The signal had left the process's queue for one thread's when the rollback came | It is noted in the job's memory until it is taken |
 | Python hung writing to two terminals | Every pty master is the inode `/dev/ptmx`, so both had one outlet | Only pty slaves are held |
 | `script` lost its last output | Its child's output was still held when it polled and found nothing | A poll waits for held output to streams that the job opened |
 | `script` never ended | `signalfd` showed SIGCHLD as sent by `kill` | Its records are translated |

@@ -103,6 +103,7 @@ struct Process {
   uint64_t raised = 0;  // by itself or its timers
   uint64_t handled = 0;
   uint64_t owed = 0;
+  std::atomic<uint64_t> put_back = 0;  // from outside: out of the shared queue, not yet taken
   rusage usage{};
   rusage children_usage{};
   Mark life;

@@ -117,6 +117,7 @@ class Rollback {
       process->refusal.is_fresh &= !rewind.kills() && !rewind.checkpoint->follows_guesses;
       if (rewind.kills()) {
         discard_handoff(*process);
+        rewind.signals |= process->put_back.exchange(0);
 
         process->asleep = process->call_failed = false;
         process->waiting_for = nullptr;

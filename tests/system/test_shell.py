@@ -72,4 +72,5 @@ def test_job_control(lab, shell, chaos):
     terminal.type("script -qc 'ls; sleep 0.1; ls | rev' /dev/null\n", "gol")
     terminal.expect("ready> ")
     terminal.type("exit 3\n")
+    eventually(lambda: os.waitid(os.P_PID, terminal.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT))
     assert os.waitstatus_to_exitcode(os.waitpid(terminal.pid, 0)[1]) == 3

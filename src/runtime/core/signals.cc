@@ -61,6 +61,7 @@ bool from_outside(int signal, const siginfo_t& info) {
 // Needs the job's lock.
 void note_taken(uint64_t signals) {
   process().handled |= signals;
+  process().put_back &= ~signals;
   if (process().checkpoint) process().checkpoint->signals_taken |= signals;
 }
 
@@ -80,6 +81,7 @@ void die_of(int signal) {
 
 extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
+  if (from_outside(signal, *info)) process().put_back |= bit_of(signal);
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   me.interrupted = true;
   me.restarts = me.program->actions[signal].flags & SA_RESTART;
@@ -94,12 +96,14 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
 // Returns the program's handler, or null if there is none to run.
 extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
+  if (from_outside(signal, *info)) process().put_back |= bit_of(signal);
   enter_runtime(*frame);
   const SignalAction action = program().actions[signal];
   if (is_default(action) && bit_of(signal) & caught_by_default()) return die_of(signal), nullptr;
   if (is_default(action)) {  // another thread has just changed it
     sys(SYS_tgkill, program().real_pid, me.real_tid, signal);
   }
+  if (is_ignored(action)) process().put_back &= ~bit_of(signal);
   if (is_default(action) || is_ignored(action)) return leave_runtime(), nullptr;
 
   receive_signal(signal, *info);
