@@ -15,6 +15,7 @@ certain, and needs no timing.
 | Two clients on one SQLite database in WAL mode kept 15 rows of 30 | The job's locks bypassed the mount, so nothing refreshed its shared mapping | Each lock does. That run keeps 30, but WAL across machines stays unsafe |
 | After `fg`, a job was at once "Stopped" again, in 7 of 60 runs under chaos | A stopped process that was rolled back stopped a second time, and the shell heard of that after its SIGCONT | The rollback asks the kernel whether it is stopped, and SIGCONT withdraws unreported stops |
 | Ctrl-C was lost, in 3 of 300 runs | The signal had left the process's queue for one thread's when the rollback came | It is noted in the job's memory until it is taken |
+| Ctrl-Z was lost, in 1 of 600 | Probably a rollback when only some threads had stopped | Any stopped thread counts. Then none of 600 failed, too few to be sure |
 | Python hung writing to two terminals | Every pty master is the inode `/dev/ptmx`, so both had one outlet | Only pty slaves are held |
 | `script` lost its last output | Its child's output was still held when it polled and found nothing | A poll waits for held output to streams that the job opened |
 | `script` never ended | `signalfd` showed SIGCHLD as sent by `kill` | Its records are translated |

@@ -1,6 +1,7 @@
 #include "supervisor/rollback.h"
 
 #include <csignal>
+#include <filesystem>
 #include <ranges>
 
 #include "job/handoff.h"
@@ -30,13 +31,28 @@ void add_history(Record& record, Dependents& dependents) {
   }
 }
 
+// Threads stop one after another, so any one tells.
+bool is_stopping(pid_t pid, const std::string& status) {
+  const auto says_stopped = [](const std::string& text) {
+    return text.find("\nState:\tT") != text.npos;
+  };
+  if (status.find("\nThreads:\t1\n") != status.npos) return says_stopped(status);
+  std::error_code error;
+  std::filesystem::directory_iterator task("/proc/" + std::to_string(pid) + "/task", error), end;
+  for (; task != end; task.increment(error)) {
+    const auto text = read_file(task->path() / "status");
+    if (text && says_stopped(*text)) return true;
+  }
+  return false;
+}
+
 // Signals that were sent to it and are still blocked, and SIGSTOP if it is stopped now. The
 // reaper's news of that may be behind.
 uint64_t pending_signals(pid_t pid) {
   const auto status = read_file("/proc/" + std::to_string(pid) + "/status");
   const size_t at = status ? status->find("ShdPnd:") : std::string::npos;
   if (at == std::string::npos) return 0;
-  const uint64_t stopped = status->find("\nState:\tT") != std::string::npos;
+  const uint64_t stopped = is_stopping(pid, *status);
   return std::strtoull(status->c_str() + at + 7, nullptr, 16) | stopped << (SIGSTOP - 1);
 }
 
