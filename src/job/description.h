@@ -35,6 +35,7 @@ struct Description {
   Position opened_at = 0;  // also names it as the owner of a lock
   Position last_use = 0;
   State state;
+  std::atomic<uint32_t> seeks = 0;  // how many have begun; see read_sequentially
   Mark flagged;
   Mark moved;
   Mark written;  // writers do not learn the offset, so they do not depend on each other

@@ -49,9 +49,15 @@ struct Transfer {
 // Something that has been moved counts for more than the error that came after.
 long partly(size_t done, long error) { return done > 0 ? static_cast<long>(done) : error; }
 
+// The bytes are taken first and the offset moved after. If somebody seeks in between, they have
+// seen that the read has not happened yet, so it starts again: but not for ever, should they seek
+// without pause.
 long read_sequentially(int fd, std::span<char> bytes) {
-  for (;;) {
+  constexpr int kMostTries = 100;
+  for (int tries = 1;; tries++) {
     Descriptor& file = descriptor(fd);
+    std::optional<uint32_t> seeks;
+    if (file.shared && tries < kMostTries) seeks = file.shared->seeks;
     uint64_t offset;
     AHEAD_PASS(current_offset(fd, offset));
     // Who reads again at the end is waiting for the file to grow, and wants a new answer.
@@ -59,7 +65,8 @@ long read_sequentially(int fd, std::span<char> bytes) {
     const long got = read_at(fd, bytes, offset);
     file.met_end = got == 0;
     if (got <= 0) return got;
-    const long moved = set_offset(file, offset + got, file.shared ? Offset(offset) : std::nullopt);
+    const long moved =
+        set_offset(file, offset + got, file.shared ? Offset(offset) : std::nullopt, seeks);
     if (moved != -EBUSY) return moved < 0 ? moved : got;
   }
 }
@@ -225,6 +232,7 @@ long sys_lseek(int fd, int64_t offset, int whence) {
   if (whence < 0 || whence > SEEK_HOLE) return -EINVAL;
   if (whence >= SEEK_DATA) return pass(call, "f", "looking for holes");
   for (;;) {
+    if (file.shared) file.shared->seeks++;
     uint64_t from = 0;
     if (whence == SEEK_CUR) AHEAD_PASS(current_offset(fd, from));
     if (whence == SEEK_END) {

@@ -89,7 +89,8 @@ long get_offset(Descriptor& what, uint64_t& offset) {
   });
 }
 
-long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expected) {
+long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expected,
+                std::optional<uint32_t> seeks) {
   if (!what.shared) {
     AHEAD_PASS(await_verdict());
     what.own.offset = offset;
@@ -97,7 +98,8 @@ long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expec
   }
   return step([&]() -> long {
     const Description::State state = what.shared->state;
-    if (expected && state.offset != *expected) return -EBUSY;
+    if ((expected && state.offset != *expected) || (seeks && what.shared->seeks != *seeks))
+      return -EBUSY;
     AHEAD_PASS(observe_state(*what.shared));
     if (offset != state.offset) what.shared->move(actor(), {offset, state.flags});
     return 0;

@@ -83,8 +83,9 @@ void forget(int fd);
 
 // The offset; an append leaves Description::kAtEnd.
 long get_offset(Descriptor& what, uint64_t& offset);
-// -EBUSY if the offset is no longer `expected`.
-long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expected = {});
+// -EBUSY if the offset is no longer `expected`, or the count of seeks no longer `seeks`.
+long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expected = {},
+                std::optional<uint32_t> seeks = {});
 long set_flags(Descriptor& what, int flags);
 
 }  // namespace ahead
