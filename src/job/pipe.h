@@ -75,6 +75,7 @@ class Pipe {
   // Frees the pipe with its second end.
   void forget(const Description& end);
 
+  uint64_t inode = 0;  // of the real pipe
   Nature nature{};
   bool polled = false;
   Bell bell;

@@ -149,6 +149,11 @@ def test_a_background_process_outlives_the_command(lab):
     assert client.plain("cat result").output == "late\n" and not os.path.exists(job.output.strip())
 
 
+def test_another_processes_pipe_can_be_written_through_proc(lab):
+    script = "(me=$BASHPID; echo first; sh -c \"echo second >/proc/$me/fd/1\" >/dev/null; echo third) | cat"
+    assert lab.client("office", rtt="20ms").run(script).output == "first\nsecond\nthird\n"
+
+
 def test_a_debugger_says_what_to_do(lab):
     client, debug = lab.client("client"), "gdb -nx -batch -ex run /bin/true"
     assert "--wait" in client.run(debug, status=None).errors

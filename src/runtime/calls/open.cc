@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "runtime/calls/pipes.h"
 #include "runtime/files/local.h"
 #include "runtime/files/mutate.h"
 
@@ -37,6 +38,9 @@ long open_outside(Target& target, int flags, mode_t mode) {
   AHEAD_PASS(settle_files("opening a FIFO or device"));
   program().touches_outside = true;
   OwnedFd opened(call_outside(words(SYS_openat, target.base, target.path, flags, mode)));
+  if (opened.get() >= 0 && target.kernel_follows && S_ISFIFO(target.status.st_mode)) {
+    AHEAD_PASS(make_reopened_pipe_real(static_cast<int>(opened.get()), target.status.st_ino));
+  }
   return install(opened, {});
 }
 

@@ -56,6 +56,20 @@ long move_into_kernel(int fd, Pipe& pipe) {
   return sys(SYS_write, real.get(), bytes.data(), bytes.size());
 }
 
+long turn_real(int fd, auto find_pipe) {
+  AHEAD_PASS(settle("a pipe that the kernel must know"));
+  return step([&]() -> long {
+    Pipe* pipe = find_pipe();
+    if (!pipe || pipe->nature == Pipe::Nature::real) return 0;
+    if (pipe->nature == Pipe::Nature::ours) pipe->begin_turning_real();
+    if (!pipe->may_turn_real()) return need_progress("a pipe that the kernel must know");
+    AHEAD_PASS(move_into_kernel(fd, *pipe));
+    pipe->nature = Pipe::Nature::real;
+    pipe->announce();
+    return 0;
+  });
+}
+
 }  // namespace
 
 long sys_pipe2(int* ends, int flags) {
@@ -67,12 +81,14 @@ long sys_pipe2(int* ends, int flags) {
   if (flags & O_DIRECT) {  // packets are the kernel's business
     from = to = {};
   } else {
+    struct stat real;
+    AHEAD_PASS(sys(SYS_fstat, made[0], &real));
     AHEAD_PASS(step([&] {
       from.shared =
           &Description::open(actor(), process(), {.flags = O_RDONLY | (flags & O_NONBLOCK)});
       to.shared =
           &Description::open(actor(), process(), {.flags = O_WRONLY | (flags & O_NONBLOCK)});
-      Pipe::between(*from.shared, *to.shared);
+      Pipe::between(*from.shared, *to.shared).inode = real.st_ino;
       return 0;
     }));
   }
@@ -151,18 +167,21 @@ long pipe_events(const Descriptor& end, short wanted) {
 }
 
 long make_pipe_real(int fd) {
-  AHEAD_PASS(settle("a pipe that the kernel must know"));
-  return step([&]() -> long {
+  return turn_real(fd, [&]() -> Pipe* {
     const Descriptor& end = program().descriptors[fd];
-    if (end.kind != Descriptor::Kind::pipe) return 0;
-    Pipe& pipe = *end.shared->pipe;
-    if (pipe.nature == Pipe::Nature::real) return 0;
-    if (pipe.nature == Pipe::Nature::ours) pipe.begin_turning_real();
-    if (!pipe.may_turn_real()) return need_progress("a pipe that the kernel must know");
-    AHEAD_PASS(move_into_kernel(fd, pipe));
-    pipe.nature = Pipe::Nature::real;
-    pipe.announce();
-    return 0;
+    return end.kind == Descriptor::Kind::pipe ? end.shared->pipe : nullptr;
+  });
+}
+
+long make_reopened_pipe_real(int fd, uint64_t inode) {
+  return turn_real(fd, [&] {
+    Pipe* found = nullptr;
+    job().processes.for_each([&](const Process& holder) {
+      for (const Hold& hold : holder.holds) {
+        if (Pipe* pipe = hold.description->pipe; pipe && pipe->inode == inode) found = pipe;
+      }
+    });
+    return found;
   });
 }
 

@@ -13,5 +13,7 @@ long unread_in_pipe(int fd);
 long pipe_events(const Descriptor& end, short wanted);
 // Hands the pipe to the kernel, for a call that only the kernel can make on it.
 long make_pipe_real(int fd);
+// The same for one that `fd` has been opened on through /proc, if it is the job's.
+long make_reopened_pipe_real(int fd, uint64_t inode);
 
 }  // namespace ahead

@@ -17,18 +17,19 @@ long Walk::in_own_proc(std::string_view path) {
   using OwnLink = Target::OwnLink;
   const Program& mine = program();
   const std::string_view name = next_name(path);
-  const std::optional<uint64_t> fd = name == "fd" ? parse_decimal(next_name(path)) : std::nullopt;
-  if (fd && (*fd > kMaxDescriptors || is_hidden(*fd))) return -ENOENT;
-  const bool in_share = fd && descriptor(*fd).kind == Descriptor::Kind::share;
+  const int64_t number = name == "fd" ? parse_decimal(next_name(path)).value_or(-1) : -1;
+  const int fd = static_cast<int>(std::clamp<int64_t>(number, -1, kMaxDescriptors));
+  if (fd == kMaxDescriptors || is_hidden(fd)) return -ENOENT;
+  const bool in_share = descriptor(fd).kind == Descriptor::Kind::share;
 
   if (path.empty() && !follow_) {
     if (name == "cwd") target_.own_link = OwnLink::cwd;
     if (name == "exe") target_.own_link = OwnLink::executable;
-    if (in_share) target_.own_link = OwnLink::descriptor, target_.fd = fd.value_or(0);
+    if (in_share) target_.own_link = OwnLink::descriptor, target_.fd = fd;
   } else if (name == "root") {
     return go_on({"/.", path});
-  } else if (name == "cwd" || (fd && !path.empty())) {
-    start_at(fd ? static_cast<int>(*fd) : AT_FDCWD);
+  } else if (name == "cwd" || (fd >= 0 && !path.empty())) {
+    start_at(fd >= 0 ? fd : AT_FDCWD);
     return go_on({".", path});
   } else if (name == "exe" && mine.executable.ino == Ino::none) {
     return go_on({mine.executable_path.text(), path});
@@ -36,8 +37,8 @@ long Walk::in_own_proc(std::string_view path) {
     target_.in_share = target_.present = true;
     target_.folder = mine.executable.folder;
     return peek(mine.executable.ino, target_.inode);
-  } else if (fd) {
-    const long result = find_descriptor(*fd, target_);
+  } else if (fd >= 0) {
+    const long result = find_descriptor(fd, target_);
     return result == -EBADF ? -ENOENT : result;
   }
   return leave_to_kernel();
