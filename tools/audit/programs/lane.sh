@@ -102,7 +102,7 @@ for operation in "$@"; do
   size) result=$(stat -c %s log) ;;
   get) result=$(value_of "$name") ;;
   log) result=$(paste -sd, log) ;;
-  list) result=$(ls -m names) && result=${result// /} ;;
+  list) result=$(ls -m names | tr -d ' ') ;;
   probe) attempt "No such file" stat "names/$name" ;;
   create) attempt "File exists" dd if=/dev/null of="names/$name" conv=excl status=none ;;
   remove) attempt "No such file" unlink "names/$name" ;;
