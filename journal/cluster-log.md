@@ -45,6 +45,22 @@ the last, and its memory with etcd's 0.41 and 0.40 GB. Nothing longer has been r
 enough to ride in it: 5,500 writes of 60 KB grew its file to 322 MB and its resident memory to 716 MB. After the return the followers defragmented
 to 26 MB, with no gap over 0.11 s; the sequencer's member keeps its file, and reuses it, for as long as it leads. Idle, a server takes about 2% of a core and its member 4%.
 
+## What etcd's members cost
+
+Three members together, on a busy machine, two runs each. The job is 250 small appends in 4.5 s.
+
+| | Idle, cores | Job, CPU-s | Peak MB each |
+|---|---|---|---|
+| `GOGC=25`, database committed every 10 ms (four runs) | 0.13 | 2.0 to 2.3 | 36 |
+| `GOGC=100` | 0.14 to 0.15 | 1.8 to 1.9 | 47 |
+| `GOMAXPROCS=2` | 0.13 to 0.14 | 1.8 to 1.9 | 33 |
+| Heartbeats every 250 ms instead of 25 | 0.09 | 1.8 to 2.0 | 35 |
+| **Database committed every 100 ms, etcd's default** | 0.10 to 0.11 | 1.6 to 1.7 | 35 |
+
+The guess was Go's collector; it is about a tenth. The largest part found was committing the database for nearly every append, which
+bought no latency (journal/cluster-failover.md) and no safety, since the write-ahead log is what is synced before an answer.
+Slower heartbeats would slow failover, and fewer processors were not tried at peak load, so both stay.
+
 ## More servers
 
 Each client picks one server at random for the blocks of large files. Blocks are named by their hashes, so a follower that lags can

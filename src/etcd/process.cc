@@ -50,7 +50,6 @@ std::vector<std::string> arguments_for(const Process::Options& o) {
       "--snapshot-count=1000",
       "--max-snapshots=2",
       "--max-wals=2",
-      "--backend-batch-interval=10ms",
       concat("--quota-backend-bytes=", kEtcdQuotaBytes),
       // It would refuse a change for 5 s after any start. We count the voters ourselves.
       "--strict-reconfig-check=false",
