@@ -13,7 +13,7 @@ SHORT_LOG = ["cluster.retained_log = '1MiB'"]
 
 def save_big_file(lab, megabytes):
     """Returns a function that checks it through a new client, in the sequencer's own store."""
-    script = f"head -c {megabytes}M /dev/urandom | tee big | md5sum"
+    script = f"head -c {megabytes}M /dev/urandom | tee big {lab.scratch}/big | md5sum"
     digest = fresh_client(lab).plain(script).output
 
     def check(any_server=False):
@@ -152,13 +152,22 @@ def test_disks_that_were_all_moved_need_the_operators_word(lab):
     check()
 
 
+def live_place(lab, blobs, start):
+    """The file and place where a block of the big file ends. Chunks of its earlier lengths are never read."""
+    content = (lab.scratch / "big").read_bytes()
+    end = int(len(content) * start) >> 16 << 16  # a block is stored without its trailing zeros
+    [(blob, at)] = [(blob, at) for blob in blobs if (at := blob.read_bytes().find(content[end - 64:end - 32])) >= 0]
+    return blob, (at + 16) / blob.stat().st_size
+
+
 def damage_store(lab, server, files, start=0.5):
-    """Flips a bit in the largest of them, once the server has applied all that there is."""
+    """Flips a bit in a live block, or else in the largest of them, once the server has applied all that there is."""
     def applied():
         return {row.split()[2] for row in ahead("cluster", "status", lab.folder, status=None).splitlines()[1:4]}
     eventually(lambda: len(applied()) == 1)
     lab.server(server, "stop")
-    flip_bits(max(data(lab, server).glob(files), key=lambda path: path.stat().st_size), start)
+    paths = sorted(data(lab, server).glob(files), key=lambda path: path.stat().st_size)
+    flip_bits(*live_place(lab, paths, start) if files.endswith(".blob") else (paths[-1], start))
     lab.server(server, "start")
 
 
