@@ -114,8 +114,8 @@ class Room:
             if not job["bystander"] or job["status"] != 0:
                 continue
             undone = "bystander undone" in job["other_lines"]
-            if self.final["notes"].get(str(name), "").split() != list(map(str, range(TICKS))):
-                yield "bystander", f"the notes of job {name} are {self.final['notes'].get(str(name))!r}"
+            if (notes := self.final["notes"].get(str(name), "").split()) != list(map(str, range(TICKS))):
+                yield "twice" if len(set(notes)) < len(notes) else "bystander", f"the notes of job {name} are {notes}"
             if job["mode"] == "chaos":
                 self.counts["bystanders that noticed chaos"] += undone
             elif undone:
