@@ -1,4 +1,5 @@
 import re
+import signal
 import threading
 
 import pytest
@@ -6,6 +7,11 @@ from harness import Lab
 
 # TSan loses count, and says so, when libfuse cancels its threads as the daemon stops.
 DEFECT = re.compile(r"internal error at|terminate called|runtime error:|Sanitizer(?!: thread T\d+ +finished with ignores)")
+
+# A shell that starts the tests in the background leaves these ignored, and every job would inherit that.
+for number in signal.SIGINT, signal.SIGQUIT, signal.SIGHUP:
+    if signal.getsignal(number) == signal.SIG_IGN:
+        signal.signal(number, lambda *_: None)
 
 
 @pytest.fixture
