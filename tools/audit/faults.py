@@ -57,6 +57,7 @@ class ClientFaults(Faults):
     def kill_daemon_and_age_cache(self):
         client, copy = self._client(), self.site.scratch / "old-cache"
         client.daemon("pause")
+        (client.folder / "state/cache").mkdir(0o700, exist_ok=True)  # delete_cache may have come just before
         _copy(client.folder / "state/cache", copy)
         client.daemon("resume")
         yield 2
