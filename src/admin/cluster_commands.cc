@@ -158,6 +158,7 @@ std::string state_of(const Report* report) {
   if (!report) return "down";
   if (!report->trouble.empty()) return "waiting: " + report->trouble;
   if (!report->store_open) return "copying a store";
+  if (!report->votes) return "waiting: it does not vote yet";
   return concat(report->leading ? "sequencer" : "follower",
                 report->full ? "; disk nearly full" : "");
 }

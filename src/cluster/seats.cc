@@ -35,26 +35,30 @@ Result<Roster> add_server(const Context& context, const std::string& address) {
 }
 
 Result<Roster> remove_server(const Context& context, ServerId id) {
-  std::string url;
-  const auto check = [&](Roster& roster) -> Status {
-    if (id == 0 || id >= roster.next_id) return Error{EINVAL, concat("there is no server ", id)};
-    if (roster.find(id)) url = etcd_peer_url(*roster.find(id));
+  const auto unseat = [&](Roster& roster) -> Status {
     std::erase_if(roster.seats, [&](const Seat& seat) { return seat.id == id; });
-    PeerView after = context.peers.view();
-    after.self.roster = roster;
-    if (after.majority(&Report::votes)) return {};
-    return Error{EINVAL, concat("without server ", id, ", those that are up are no majority")};
+    return {};
   };
   auto control = context.ledger.control(kCallTimeout);
   AHEAD_TRY(control);
-  AHEAD_TRY(check(control->roster));
+  if (id == 0 || id >= control->roster.next_id)
+    return Error{EINVAL, concat("there is no server ", id)};
+  const Seat* seat = control->roster.find(id);
+  const std::string url = seat ? etcd_peer_url(*seat) : "";
+  // This is asked only now: without the member, the others may have to hold an election, and
+  // refusing then would leave the removal half done.
+  PeerView after = context.peers.view();
+  after.self.roster = control->roster;
+  AHEAD_TRY(unseat(after.self.roster));
+  if (!after.majority(&Report::votes))
+    return Error{EINVAL, concat("without server ", id, ", those that are up are no majority")};
   // The member goes first, while its server still helps to make the majority that this needs.
   const auto drop_member = [&]() -> Status {
     if (!context.config.runs_member()) return {};
     return remove_members(context, [&](const std::string& other) { return other == url; });
   };
   AHEAD_TRY(drop_member());
-  auto roster = change_roster(context, check);
+  auto roster = change_roster(context, unseat);
   AHEAD_TRY(roster);
   AHEAD_TRY(drop_member());  // in case it rejoined in between
   return roster;
