@@ -60,7 +60,8 @@ class Witness:
         """A client with an empty cache copies everything out."""
         copy = self.site.scratch / "copy"
         local(f"{BIN}/ahead export {self.site.fresh_mount()} {copy}", timeout=1200)
-        for room in copy.iterdir():
+        recorded = {copy / str(room["room"]) for room in self.record.all("rooms")}  # a killed run leaves others
+        for room in recorded & set(copy.iterdir()):
             with contextlib.chdir(room):
                 results = [KINDS[kind](*arguments) for kind, *arguments in plan.survey()]
             large = len((room / "work" / plan.LARGE).read_text().split())
