@@ -9,6 +9,7 @@ They include two round trips: one to enter the folder, one to confirm.
 | Local, s | 3.8 to 4.1 | 3.8 to 4.0 | 2.1 to 2.2 | 0.55 to 0.58 |
 | `baseline` | 2.06, 2.10, 2.09 | 2.07, 1.95, 2.07 | 1.49, 1.50, 1.50 | 1.45, 1.48, 1.53 |
 | Fast path and the first lock fixes (two runs) | 1.44, 1.32 | 1.37, 1.38 | 1.24, 1.28 | 1.31, 1.29 |
+| All that follows (two runs, on a busier host, not alternated) | 1.41, 1.32 | 1.28, 1.41 | 1.28, 1.24 | 1.08, 1.45 |
 
 The link is not what costs: no process waits for it in a warm build. It is all processor time on the client.
 
@@ -29,6 +30,19 @@ Half of the time under the lock was page faults: each new process maps the job's
 microseconds each. I had expected tables and copying. `MADV_COLLAPSE` gives shared memory huge pages even where the
 system's setting is `never`; it takes milliseconds, so a thread does it beside the job.
 
+The last three rows were measured beside other work, which makes the lock dearer. On a quiet machine their gain is lost
+in the noise of the table above.
+
+Then I tried the scheduler, two or three runs each: yielding instead of sleeping on the lock, spinning ten times as long,
+`SCHED_BATCH` or `SCHED_IDLE` for dying checkpoints, and reaping in batches. Yielding halved the time slept (12 s to 6), and none
+of them moved the build's time (4.9 to 5.1 s as it was; 4.8 to 5.6 with yielding). None was kept. So the lock no longer sets the pace.
+
+## The link at the end
+
+`ld` was 170 ms slower than on local disk, on the build's critical path. It reads back what it writes, and each read scanned
+thousands of pending patches; and it is large, and took a checkpoint at every cut. Reads now skip runs of patches, and cuts are rarer
+while a large process needs checkpoints. The link gained about 60 ms, and lost 30 of them to a larger last batch.
+
 ## Waits that hid in start-up code
 
 `make` sets `O_APPEND` on its output, and most programs ask for its offset. Each waited a round trip: 5 s in all in a
@@ -40,6 +54,10 @@ took a round trip; the kernel already knows which folder it is.
 By a profile of the whole machine, before the huge pages, in CPU-seconds over local's 95: checkpoints in `gcc` and `make`
 9, starting the runtime 4, pipes 3, the three servers and their etcd 4, the supervisor 1.4. No one thing is large.
 Profiling the job alone with `perf` misleads: it makes every fork several times dearer.
+
+Outside the main job: a serial script pays about 1.5 ms a process, for two checkpoints and the runtime's start. The threads of one
+process enter the runtime one at a time, which I suspect is why `git status`, with twenty, is so far off; spinning before
+sleeping on that lock took 52,000 threaded look-ups from 172 ms to 145. `git checkout` and Linux's no-op build have not been profiled.
 
 Not tried: letting a parent keep its checkpoint across one short child (about 1%); checkpoints of small processes by copying
 their memory rather than forking; a lock for each pipe.

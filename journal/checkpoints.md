@@ -20,9 +20,9 @@ each child that it hears from.
 - **`gcc` took three, where I expected two.** It learns of a failed exec from a pipe that both it and its child close, and a
   mark could not tell that the earlier closer was the reader itself. Remembering who took `gcc`'s from 6,200 to 4,700.
 - **vfork.** The child runs in its parent's memory, so it cannot have its own. Its guesses are the parent's. If a cut falls
-  between the vfork and the guess, the child has to wait a round trip: 6 s in all in a cold kernel build. Putting the cut
-  off until no child was in that state did not work on a busy machine, where one nearly always is. Now new spawns also wait for
-  the cut.
+  between the vfork and the guess, the child has to wait a round trip: 6 s in all in a cold kernel build. The cut was
+  already put off for up to 2 ms, but on a busy machine some child is nearly always in that state. Now new spawns also wait for
+  the cut. That kernel build went from 1.41 to 1.33 times local, one run each and among other changes.
 - **Serial scripts.** A shell needs a checkpoint to hear from each child, and took it after the child had ended. It now
   takes it while the child runs, and a child that already has one takes no second at exec.
 - **What cannot be cloned** (shared memory, local `fcntl` locks, half the cap in size) goes back to the start of its system call, and

@@ -14,6 +14,8 @@ bool is_stopped(pid_t child) {
 
 }  // namespace
 
+static bool has_job_memory = false;
+
 Result<Fd> create_job_memory() {
   Fd memory(::memfd_create("ahead-job", MFD_CLOEXEC));
   if (!memory || ::ftruncate(memory.get(), kJobBytes) < 0 ||
@@ -23,6 +25,7 @@ Result<Fd> create_job_memory() {
   }
   // A page that exists is mapped along with its neighbours, which saves every process many faults.
   std::memset(static_cast<void*>(&job()), 0, sizeof(Job));
+  has_job_memory = true;
   return memory;
 }
 
@@ -58,9 +61,14 @@ void tell_user(const std::string& line) {
   static_cast<void>(write_all(STDERR_FILENO, "ahead: " + line + "\n"));
 }
 
+void end_supervisor(int status) {
+  if (has_job_memory) ::rmdir(job().settings.temp_folder.c_str());
+  ::_exit(status);
+}
+
 void abandon_job(const std::string& why) {
   tell_user(why + ". The job has been ended; what it had not shown may not be saved.");
-  ::_exit(125);
+  end_supervisor(125);
 }
 
 }  // namespace ahead

@@ -23,6 +23,8 @@ class JobLock {
 void await_death(pid_t child);
 bool is_dead(pid_t child);
 
+// Removes the job's temporary folder, if it is empty, and exits.
+[[noreturn]] void end_supervisor(int status);
 // Ends the job at once. Every process dies with the supervisor, and held output is dropped.
 [[noreturn]] void abandon_job(const std::string& why);
 // Tells the user something, ahead of any held output.

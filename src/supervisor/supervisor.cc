@@ -17,9 +17,6 @@ constexpr Time kMicrosecond = 1000;
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
 constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
 
-// Not before the last background process has ended.
-void remove_temp_folder() { ::rmdir(job().settings.temp_folder.c_str()); }
-
 int signal_group(const Note& note) {
   const JobLock lock;
   await_wakeups();
@@ -108,7 +105,7 @@ void Supervisor::run() {
       });
     }
     if (status_ != kRunning && !std::exchange(asked_for_totals_, true)) send(AskLink{});
-    if (ended_ && !front_) remove_temp_folder(), ::_exit(0);
+    if (ended_ && !front_) end_supervisor(0);
   }
 }
 
@@ -294,7 +291,7 @@ void Supervisor::answer(pid_t asker, uint64_t question, int error, const LockRan
 
 void Supervisor::hear_front() {
   int signal;
-  if (::read(front_.get(), &signal, sizeof signal) != sizeof signal) ::_exit(125);
+  if (::read(front_.get(), &signal, sizeof signal) != sizeof signal) end_supervisor(125);
   const JobLock lock;
   const Process* first = job().first_process;
   if (first && first->real_pid) {

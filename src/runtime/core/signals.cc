@@ -250,7 +250,7 @@ void deliver_under_mask(uint64_t mask) {
 }
 
 void lock_program() {
-  if (program().lock.try_acquire(1)) return;
+  if (program().lock.spin_to_acquire(1)) return;
   // The holder may be waiting for us to freeze.
   block_signals();
   prepare_for_nested_signals();
