@@ -50,6 +50,8 @@ tests and the simulator had passed.
 
 - The first client with its clock ahead never connected. That was libfaketime, which also shifts timers on the monotonic clock. The lab
   now has a shim of its own.
-- One *leak* on separate machines was `tee`, under `--wait`, writing its second file after the dead mount had refused the first. The load
-  now stops at the first error. The judge was not changed.
-- The first run on separate machines was thrown away, after an unrelated test killed its servers and took their ports.
+- Three *leaks* were `tee` writing its second file after a dead mount had refused the first, and two wrong *orders* were a failed `ls`
+  reported as an empty listing. Each job's own error output shows it, at the moment when its daemon was killed. The load now stops at
+  the first error. The judge was not changed.
+- One run ended when a fault tried to copy a cache that the fault before had deleted.
+- The first run on separate machines was thrown away, after another test killed its servers and took their ports.
