@@ -9,7 +9,7 @@ They include two round trips: one to enter the folder, one to confirm.
 | Local, s | 3.8 to 4.1 | 3.8 to 4.0 | 2.1 to 2.2 | 0.55 to 0.58 |
 | `baseline` | 2.06, 2.10, 2.09 | 2.07, 1.95, 2.07 | 1.49, 1.50, 1.50 | 1.45, 1.48, 1.53 |
 | Fast path and the first lock fixes (two runs) | 1.44, 1.32 | 1.37, 1.38 | 1.24, 1.28 | 1.31, 1.29 |
-| All that follows (two runs, on a busier host, not alternated) | 1.41, 1.32 | 1.28, 1.41 | 1.28, 1.24 | 1.08, 1.45 |
+| All that follows (the baseline beside it gave 2.04, 1.97, 2.03 warm) | 1.25, 1.34, 1.36 | 1.35, 1.27, 1.32 | 1.25, 1.28, 1.26 | 1.30, 1.32, 1.26 |
 
 The link is not what costs: no process waits for it in a warm build. It is all processor time on the client.
 
@@ -30,8 +30,8 @@ Half of the time under the lock was page faults: each new process maps the job's
 microseconds each. I had expected tables and copying. `MADV_COLLAPSE` gives shared memory huge pages even where the
 system's setting is `never`; it takes milliseconds, so a thread does it beside the job.
 
-The last three rows were measured beside other work, which makes the lock dearer. On a quiet machine their gain is lost
-in the noise of the table above.
+These were measured beside other work, which makes the lock dearer. On a quiet machine the gain of the last three is small:
+1.37 to 1.32.
 
 Then I tried the scheduler, two or three runs each: yielding instead of sleeping on the lock, spinning ten times as long,
 `SCHED_BATCH` or `SCHED_IDLE` for dying checkpoints, and reaping in batches. Yielding halved the time slept (12 s to 6), and none

@@ -32,7 +32,7 @@ Status Trimmer::turn(std::stop_token stop) {
 
   // Until its own store holds them, this server may need the parcels for a peer's sake.
   const Position sweepable = std::min(control->trimmed, view.self.released);
-  if (std::exchange(swept_, sweepable) != sweepable) context_.parcels.sweep(sweepable);
+  context_.parcels.sweep(sweepable);  // at every turn, since a parcel may arrive after its trimming
 
   if (!view.self.leading || control->trimmed == control->head.position) return {};
   const auto retained = context_.ledger.retained_bytes(*control);

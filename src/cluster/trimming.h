@@ -21,7 +21,6 @@ class Trimmer {
  private:
   const Context context_;
   std::map<ServerId, Position> last_released_;
-  Position swept_ = 0;
 };
 
 }  // namespace ahead::cluster
