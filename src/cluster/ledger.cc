@@ -208,8 +208,13 @@ Result<uint64_t> Ledger::retained_bytes(const Control& control) {
   return run<uint64_t>(request, kUnhurried, [&](const api::TxnResponse& response) {
     Reader reader(response);
     const auto& pairs = reader.range().pairs();
-    const Head first = pairs.empty() ? control.head : reader.value<Piece>(pairs[0]).end;
-    return reader.finish(control.head.offset - std::min(first.offset, control.head.offset));
+    const Piece first = pairs.empty() ? Piece{.end = control.head} : reader.value<Piece>(pairs[0]);
+    // A piece records only where it ends, so the first counts for the least that it can be.
+    const uint64_t least = first.parcels.empty()
+                               ? first.body.size()
+                               : (first.parcels.size() - 1) * kParcelBytes + kInlinePieceBytes;
+    return reader.finish(least + control.head.offset -
+                         std::min(first.end.offset, control.head.offset));
   });
 }
 
