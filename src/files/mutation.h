@@ -54,6 +54,7 @@ struct Mutation {
   std::string_view data;
 
   bool has(Flag flag) const { return flags & flag; }
+  bool is_append() const { return verb == Verb::write && has(kAppend); }
   bool changes_bytes() const {
     return verb == Verb::write || verb == Verb::resize || verb == Verb::zero;
   }

@@ -11,8 +11,11 @@ class Pipe;
 // checkpoints too, so the offset and flags are kept here, where they can be undone.
 // Everything here needs the job's lock.
 struct Description {
-  // The offset after an append, until somebody asks what it is.
+  // The offset after an append, until somebody asks what it is. Finding out takes a guess, which
+  // one who only appends is spared.
   static constexpr uint64_t kAtEnd = ~uint64_t{0};
+  // For `appended.end`: the verdict was lost with a connection; the real descriptor's offset tells.
+  static constexpr uint64_t kEndLost = kAtEnd - 1, kEndInKernel = kAtEnd - 2;
 
   struct State {
     uint64_t offset = 0;
@@ -35,7 +38,13 @@ struct Description {
   Position opened_at = 0;  // also names it as the owner of a lock
   Position last_use = 0;
   State state;
-  std::atomic<uint32_t> seeks = 0;  // how many have begun; see read_sequentially
+  struct {
+    uint64_t end = kEndLost;  // of the last append that has been released
+    Version version = 0;      // of the share's file, that the last of all should have given it
+  } appended;
+  // See read_sequentially.
+  std::atomic<uint32_t> seeks = 0;  // how many have begun
+  std::atomic<uint32_t> spoiled_reads = 0;
   Mark flagged;
   Mark moved;
   Mark written;  // writers do not learn the offset, so they do not depend on each other

@@ -72,6 +72,8 @@ void Overlay::apply(Change& change) {
     }
     edit(node->now, touch, mutation);
     stamp(node->mark, change);
+    if (change.appends && change.description)
+      change.description->appended.version = node->now.content_version;
   }
   if (plan.sets_name) set_name(change, mutation.folder, mutation.name, plan.name_leads_to);
   if (plan.sets_to_name) {

@@ -40,7 +40,7 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   } else if (mutation.changes_bytes()) {
     change.patch = {.verb = mutation.verb, .offset = mutation.offset, .length = mutation.length};
   }
-  change.appends = mutation.has(Mutation::kAppend);
+  change.appends = mutation.is_append();
   if (through) change.write_through(*through);
 
   actor.note_effect(change);

@@ -43,6 +43,7 @@ struct Writing : Record {
   // If set, the write starts at its offset, which is worked out again after a rollback.
   Description* description;
   uint64_t offset_before;
+  uint64_t append_end;  // once it has really been made
 
   bool has_patch() const { return patch.verb != Verb::create; }
   void write_through(Description& through);
@@ -88,6 +89,11 @@ struct Output : Writing {
 
   char* data() { return reinterpret_cast<char*>(this + 1); }
 };
+
+inline Writing* as_writing(Record& record) {
+  if (auto* change = record.as<Change>()) return change;
+  return record.as<Output>();
+}
 
 struct Move : RecordOf<Record::Kind::move> {
   Description* description;

@@ -42,8 +42,10 @@ struct Verdict {
   std::vector<Objection> objections;
   // Passed: each inode that the batch touched, as it left them or newer.
   std::vector<Inode> inodes;
+  // Passed: where each append ended, in order. Empty if the batch had been judged before.
+  std::vector<uint64_t> append_ends;
 
-  AHEAD_FIELDS(stream, id, outcome, objections, inodes)
+  AHEAD_FIELDS(stream, id, outcome, objections, inodes, append_ends)
 };
 
 }  // namespace ahead

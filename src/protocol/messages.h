@@ -12,7 +12,7 @@
 
 namespace ahead {
 
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 
 // Random, and new each time a client starts.
 enum class SessionId : uint64_t {};

@@ -134,6 +134,7 @@ void Trial::touch(const Touch& touch, const Mutation& mutation) {
   }
   if (inode.links == 0 && touch.links > 0) row.homes.clear();
   edit(inode, touch, mutation);
+  if (mutation.is_append()) append_ends_.push_back(inode.size);
   row.changed_by = user_.uid;
   if (inode.links > 0) return;
   if (created) row.homes = {{mutation.folder}};
@@ -174,6 +175,7 @@ Status Trial::finish() {
 
 Change Trial::describe(Judgement& judgement) {
   Change change;
+  judgement.verdict.append_ends = std::move(append_ends_);
   for (const auto& [ino, touched] : touched_) {
     const InodeRow& row = *ledger_.find(ino);
     judgement.verdict.inodes.push_back(shown_to(user_, row.inode));

@@ -61,6 +61,7 @@ class Trial final : private View {
   uint32_t mutations_ = 0;
   uint32_t last_mutation_ = 0;
   absl::btree_map<Ino, Touched> touched_;
+  std::vector<uint64_t> append_ends_;
   absl::flat_hash_map<Ino, Draft> drafts_;
   absl::btree_map<std::pair<Ino, std::string_view>, NameRow> names_;
   absl::btree_map<Ino, bool> locked_;

@@ -23,17 +23,19 @@ Error failure(const Outlet& outlet, Error cause) {
                           std::strerror(cause.code)};
 }
 
-Status patch_file(int fd, const Output& output) {
+Status patch_file(int fd, Output& output) {
   const Patch& patch = output.patch;
   if (patch.verb == Verb::resize)
     return ::ftruncate(fd, static_cast<off_t>(patch.offset)) == 0 ? Status() : system_error("");
   for (uint64_t done = 0; done < patch.length;) {
     const iovec rest{const_cast<char*>(patch.data + done), patch.length - done};
-    const ssize_t written = ::pwritev2(fd, &rest, 1, static_cast<off_t>(patch.offset + done),
-                                       output.appends ? RWF_APPEND : 0);
+    const ssize_t written = output.appends
+                                ? ::pwritev2(fd, &rest, 1, -1, RWF_APPEND)
+                                : ::pwritev(fd, &rest, 1, static_cast<off_t>(patch.offset + done));
     if (written < 0) return system_error("");
     done += written;
   }
+  if (output.appends) output.append_end = ::lseek(fd, 0, SEEK_CUR);
   return {};
 }
 

@@ -58,7 +58,7 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   batch->flight.passed = batch->passed = verdict.outcome == Verdict::Outcome::passed;
   parts_.account.add(batch->flight);
   if (batch->passed) {
-    batch->saved = verdict.inodes;
+    batch->verdict = verdict;
     if (unanswered_id_ == verdict.id) unanswered_id_ = 0;
     return;
   }
@@ -75,7 +75,12 @@ void Pipeline::confirm_passed() {
 
 void Pipeline::confirm(const Pending& batch) {
   std::vector<Record*> settled;
+  size_t appends = 0;
   for_each_record(*batch.stretch.after, *batch.stretch.cut, [&](Record& record) {
+    if (auto* change = record.as<Change>(); change && change->mutation.is_append()) {
+      const std::vector<uint64_t>& ends = batch.verdict.append_ends;
+      change->append_end = appends < ends.size() ? ends[appends++] : Description::kEndLost;
+    }
     if (record.as<Change>() || record.as<PipeRead>()) settled.push_back(&record);
   });
   std::vector<pid_t> lingering;
@@ -85,7 +90,7 @@ void Pipeline::confirm(const Pending& batch) {
       if (auto* change = record->as<Change>()) job().overlay.confirm(*change);
       if (auto* read = record->as<PipeRead>()) read->pipe->retire_read(read->reached);
     }
-    for (const Inode& inode : batch.saved) job().overlay.confirm(inode);
+    for (const Inode& inode : batch.verdict.inodes) job().overlay.confirm(inode);
     job().journal.confirmed = batch.stretch.cut->at;
     job().journal.progress.ring();
     parts_.checkpoints.collect(read_clock());

@@ -45,7 +45,7 @@ class Pipeline {
     bool passed = false;
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;
-    std::vector<Inode> saved;
+    Verdict verdict;
     Account::Flight flight;
   };
 

@@ -23,12 +23,15 @@ void Releaser::let_out(const Stretch& stretch) {
 
 void Releaser::retire(const Stretch& stretch) {
   std::vector<Output*> outputs;
+  std::vector<Writing*> appends;
   std::optional<int> status;
   for (Record* record = stretch.after; record != stretch.cut;) {
     record = record->next;
     if (auto* birth = record->as<Birth>(); birth && birth->undone) ended_.push_back(birth->child);
     if (record->undone) continue;
     if (auto* output = record->as<Output>()) outputs.push_back(output);
+    if (auto* write = as_writing(*record); write && write->appends && write->description)
+      appends.push_back(write);
     if (!record->as<Exit>()) continue;
     ended_.push_back(record->process);
     if (record->process == job().first_process) status = record->process->status;
@@ -39,6 +42,7 @@ void Releaser::retire(const Stretch& stretch) {
   {
     const JobLock lock;
     for (Output* output : outputs) job().outlets.retire(*output);
+    for (Writing* append : appends) append->description->appended.end = append->append_end;
     job().outlets.sweep(stretch.cut->at,
                         [&](const Outlet& outlet) { closing.emplace_back(outlet.fd); });
     job().journal.release_through(*stretch.cut);

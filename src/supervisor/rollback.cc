@@ -56,11 +56,6 @@ uint64_t pending_signals(pid_t pid) {
   return std::strtoull(status->c_str() + at + 7, nullptr, 16) | stopped << (SIGSTOP - 1);
 }
 
-Writing* as_writing(Record& record) {
-  if (auto* change = record.as<Change>()) return change;
-  return record.as<Output>();
-}
-
 class Rollback {
  public:
   Rollback(const Stretch& unconfirmed, Checkpoints& checkpoints) : checkpoints_(checkpoints) {
@@ -183,8 +178,9 @@ class Rollback {
     if (auto* move = record.as<Move>()) move->description->state = move->before;
     if (auto* output = record.as<Output>()) job().outlets.take_back(*output);
     const Writing* writing = as_writing(record);
-    if (writing && writing->description)
-      writing->description->state.offset = writing->offset_before;
+    if (!writing || !writing->description) return;
+    writing->description->state.offset = writing->offset_before;
+    writing->description->appended.version = 0;
   }
 
   static void make_again(Record& record) {

@@ -4,6 +4,7 @@
 
 #include "runtime/calls/io.h"
 #include "runtime/calls/locks.h"
+#include "runtime/calls/offsets.h"
 #include "runtime/calls/open.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"

@@ -3,6 +3,7 @@
 #include <linux/fs.h>
 #include <sys/uio.h>
 
+#include "runtime/calls/offsets.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
 #include "runtime/calls/signals.h"
@@ -50,14 +51,12 @@ struct Transfer {
 long partly(size_t done, long error) { return done > 0 ? static_cast<long>(done) : error; }
 
 // The bytes are taken first and the offset moved after. If somebody seeks in between, they have
-// seen that the read has not happened yet, so it starts again: but not for ever, should they seek
-// without pause.
+// seen that the read has not happened yet, so it starts again, and asks them to leave it time.
 long read_sequentially(int fd, std::span<char> bytes) {
-  constexpr int kMostTries = 100;
-  for (int tries = 1;; tries++) {
+  for (uint32_t tries = 1;; tries++) {
     Descriptor& file = descriptor(fd);
     std::optional<uint32_t> seeks;
-    if (file.shared && tries < kMostTries) seeks = file.shared->seeks;
+    if (file.shared) seeks = file.shared->seeks;
     uint64_t offset;
     AHEAD_PASS(current_offset(fd, offset));
     // Who reads again at the end is waiting for the file to grow, and wants a new answer.
@@ -68,6 +67,7 @@ long read_sequentially(int fd, std::span<char> bytes) {
     const long moved =
         set_offset(file, offset + got, file.shared ? Offset(offset) : std::nullopt, seeks);
     if (moved != -EBUSY) return moved < 0 ? moved : got;
+    file.shared->spoiled_reads = tries;
   }
 }
 
@@ -81,11 +81,7 @@ long read_ours(int fd, std::span<char> bytes, Offset offset) {
 long write_part(int fd, std::span<const char> bytes, Offset offset) {
   Descriptor& file = descriptor(fd);
   if (file.kind == Kind::pipe) return offset ? -ESPIPE : write_pipe(fd, bytes);
-  if (!offset && !(file.flags() & O_APPEND) &&
-      (file.shared ? file.shared->state : file.own).offset == Description::kAtEnd) {
-    uint64_t end;
-    AHEAD_PASS(current_offset(fd, end));
-  }
+  if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));
   if (file.kind == Kind::local) return write_local(fd, file, bytes, offset);
   if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
   const long number = offset ? SYS_pwrite64 : SYS_write;
@@ -107,13 +103,6 @@ long write_ours(int fd, std::span<const char> bytes, Offset offset) {
     if (written < 0) return partly(done, written);
     done += written;
     if (static_cast<size_t>(written) < part.size()) return done;
-  }
-  // Finding where an append ended takes a guess, which one who only appends is spared. One who may
-  // read on from there must know now, before the file changes again.
-  const Descriptor& file = descriptor(fd);
-  if (!offset && file.kind != Kind::pipe && file.flags() & O_APPEND && file.may_read()) {
-    uint64_t end;
-    completely([&] { return current_offset(fd, end); });
   }
   return bytes.size();
 }
@@ -163,14 +152,6 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
 
 }  // namespace
 
-long current_offset(int fd, uint64_t& offset) {
-  AHEAD_PASS(get_offset(descriptor(fd), offset));
-  if (offset != Description::kAtEnd) return 0;
-  struct stat status;
-  AHEAD_PASS(sys_fstat(fd, &status));
-  return set_offset(descriptor(fd), offset = status.st_size);
-}
-
 long read_at(int fd, std::span<char> bytes, uint64_t offset) {
   Descriptor& file = descriptor(fd);
   if (file.is_folder) return -EISDIR;
@@ -216,37 +197,6 @@ long sys_write(const Words& call) {
   const bool small = !transfer.offset && bytes.size() <= kLargestWrite;
   const long held = small ? hold_stream_write(fd, to, bytes) : -EWOULDBLOCK;
   return held == -EWOULDBLOCK ? write_stream_now(call, to) : held;
-}
-
-long sys_lseek(int fd, int64_t offset, int whence) {
-  const Words call = words(SYS_lseek, fd, offset, whence);
-  Descriptor& file = descriptor(fd);
-  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
-  if (!file.is_ours()) {
-    if (file.kind == Kind::inherited && offset == 0 && whence == SEEK_CUR)
-      return stream_offset(fd, file);
-    AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_CUR));
-    return pass(call, "", "seeking outside");
-  }
-  if (file.flags() & O_PATH) return -EBADF;
-  if (whence < 0 || whence > SEEK_HOLE) return -EINVAL;
-  if (whence >= SEEK_DATA) return pass(call, "f", "looking for holes");
-  for (;;) {
-    if (file.shared) file.shared->seeks++;
-    uint64_t from = 0;
-    if (whence == SEEK_CUR) AHEAD_PASS(current_offset(fd, from));
-    if (whence == SEEK_END) {
-      struct stat status;
-      AHEAD_PASS(sys_fstat(fd, &status));
-      from = status.st_size;
-    }
-    int64_t to;
-    if (__builtin_add_overflow(from, offset, &to) || to < 0) return -EINVAL;
-    const long moved =
-        set_offset(file, to, whence == SEEK_CUR && file.shared ? Offset(from) : std::nullopt);
-    file.met_end &= whence == SEEK_CUR;
-    if (moved != -EBUSY) return moved < 0 ? moved : to;
-  }
 }
 
 long sys_sendfile(int to, int from, int64_t* offset, size_t count) {

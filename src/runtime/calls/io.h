@@ -8,7 +8,6 @@ namespace ahead {
 // read, pread64, readv, preadv and preadv2; likewise for writing.
 long sys_read(const Words& call);
 long sys_write(const Words& call);
-long sys_lseek(int fd, int64_t offset, int whence);
 long sys_getdents64(int fd, char* buffer, unsigned size);
 long sys_sendfile(int to, int from, int64_t* offset, size_t count);
 long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
@@ -16,7 +15,5 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
 
 long read_at(int fd, std::span<char> bytes, uint64_t offset);
 long write_bytes(int fd, std::span<const char> bytes);
-// The offset, with the end of the file in place of Description::kAtEnd.
-long current_offset(int fd, uint64_t& offset);
 
 }  // namespace ahead

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "runtime/calls/io.h"
+#include "runtime/calls/offsets.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/status.h"
 #include "runtime/files/mutate.h"

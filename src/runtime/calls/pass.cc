@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include "runtime/calls/io.h"
+#include "runtime/calls/offsets.h"
 #include "runtime/calls/pipes.h"
 #include "runtime/calls/poll.h"
 #include "runtime/calls/signals.h"

@@ -4,6 +4,7 @@
 #include <sys/un.h>
 
 #include "runtime/calls/io.h"
+#include "runtime/calls/offsets.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
 #include "runtime/files/cwd.h"

@@ -14,12 +14,6 @@ bool held_elsewhere(const Description& description, int except) {
   return false;
 }
 
-long observe_state(Description& description) {
-  return description.moved.observe(actor()) && description.written.observe(actor())
-             ? 0
-             : need_checkpoint();
-}
-
 }  // namespace
 
 Descriptor& descriptor(int fd) {
@@ -78,6 +72,12 @@ void forget(int fd) {
     }
   }
   closed = {};
+}
+
+long observe_state(Description& description) {
+  return description.moved.observe(actor()) && description.written.observe(actor())
+             ? 0
+             : need_checkpoint();
 }
 
 long get_offset(Descriptor& what, uint64_t& offset) {

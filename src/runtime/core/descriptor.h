@@ -81,6 +81,8 @@ Description* find_process_locks(Ino ino);
 // The real descriptor is being closed.
 void forget(int fd);
 
+// Part of a step: before using its offset.
+long observe_state(Description& description);
 // The offset; an append leaves Description::kAtEnd.
 long get_offset(Descriptor& what, uint64_t& offset);
 // -EBUSY if the offset is no longer `expected`, or the count of seeks no longer `seeks`.

@@ -24,24 +24,34 @@ void note_local_copy(const Descriptor& file) {
   (file.is_temporary ? program().temp_horizon : actor().local_horizon) = actor().horizon;
 }
 
+long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
+  AHEAD_PASS(settle("writing a local file"));
+  const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
+  const long written = sys(SYS_pwritev2, fd, &part, 1, -1, 0, RWF_APPEND);
+  AHEAD_PASS(written);
+  file.shared->appended.end = Description::kEndInKernel;
+  completely([&] { return set_offset(file, Description::kAtEnd); });
+  return written;
+}
+
 long write_now(int fd, Descriptor& file, std::span<const char> bytes,
                std::optional<uint64_t> offset) {
   const bool appends = file.flags() & O_APPEND;
+  if (appends && !offset) return append_now(fd, file, bytes);
   uint64_t at = offset.value_or(0);
   if (!offset) {
     long claimed;
     do {
-      if (!appends) AHEAD_PASS(get_offset(file, at));
+      AHEAD_PASS(get_offset(file, at));
       if (!is_settled()) return kRestart;  // the offset itself depends on a guess
-      claimed =
-          appends ? set_offset(file, Description::kAtEnd) : set_offset(file, at + bytes.size(), at);
+      claimed = set_offset(file, at + bytes.size(), at);
     } while (claimed == -EBUSY);
     AHEAD_PASS(claimed);
   }
   AHEAD_PASS(settle("writing a local file"));
   const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
   const long written = sys(SYS_pwritev2, fd, &part, 1, at, 0, appends ? RWF_APPEND : 0);
-  if (!offset && !appends && static_cast<size_t>(written) != bytes.size()) {
+  if (!offset && static_cast<size_t>(written) != bytes.size()) {
     completely([&] { return set_offset(file, at + std::max(written, 0L), at + bytes.size()); });
   }
   return written;
@@ -113,7 +123,7 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
     note_local_copy(file);
     return 0;
   }));
-  if (!offset && !through) file.own.offset = appends ? Description::kAtEnd : start + bytes.size();
+  if (!offset && !through) file.own.offset = start + bytes.size();
   return bytes.size();
 }
 

@@ -6,6 +6,7 @@
 #include "runtime/calls/locks.h"
 #include "runtime/calls/memory.h"
 #include "runtime/calls/names.h"
+#include "runtime/calls/offsets.h"
 #include "runtime/calls/open.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"

@@ -1,0 +1,118 @@
+#include "runtime/calls/offsets.h"
+
+#include "runtime/calls/pass.h"
+#include "runtime/calls/status.h"
+#include "runtime/files/facts.h"
+#include "runtime/files/held.h"
+
+namespace ahead {
+namespace {
+
+using Kind = Descriptor::Kind;
+using Offset = std::optional<uint64_t>;
+
+constexpr long kWrittenSince = -ENODATA;
+
+// Part of a step: the file's size, if the last append through its description is its last change.
+long size_after_append(const Descriptor& file) {
+  const Description& description = *file.shared;
+  if (file.kind == Kind::local) {
+    Outlet* outlet = job().outlets.find(file.id);
+    const Position append = description.written.at();
+    if (!outlet || outlet->mark.at() != append || append <= job().journal.last_rollback)
+      return kWrittenSince;
+    return outlet->mark.observe(actor()) ? outlet->status.st_size : need_checkpoint();
+  }
+  Inode inode;
+  AHEAD_PASS(peek_in_turn(file.ino, inode));
+  if (inode.content_version != description.appended.version) return kWrittenSince;
+  // A predicted version is never above the true one, so if it is right nobody has come between.
+  AHEAD_PASS(know_in_turn(file.ino, Aspect::content, inode));
+  return inode.size;
+}
+
+// Part of a step.
+long end_of_append(int fd, const Descriptor& file) {
+  const uint64_t end = file.shared->appended.end;
+  const bool released = file.shared->written.at() <= job().journal.released;
+  if (released && end == Description::kEndInKernel) return sys(SYS_lseek, fd, 0, SEEK_CUR);
+  if (released && end != Description::kEndLost) return end;
+  const bool hot = !released && job().hot.has(key_of(file.ino, Aspect::content));
+  const long size = hot ? kWrittenSince : size_after_append(file);
+  if (size != kWrittenSince) return size;
+  return released ? -EIO : need_progress("where an append ended");
+}
+
+void begin_seek(Description& description) {
+  constexpr Time kPauseForEachTry = 20'000;
+  if (const uint32_t tries = description.spoiled_reads.exchange(0); tries > 1) {
+    const timespec pause = to_span(tries * kPauseForEachTry);
+    sys(SYS_nanosleep, &pause, 0);
+  }
+  description.seeks++;
+}
+
+}  // namespace
+
+long current_offset(int fd, uint64_t& offset) {
+  const Descriptor& file = descriptor(fd);
+  offset = file.own.offset;
+  if (!file.shared) return 0;
+  return step([&]() -> long {
+    Description& description = *file.shared;
+    AHEAD_PASS(observe_state(description));
+    if (description.state.offset == Description::kAtEnd) {
+      const long end = end_of_append(fd, file);
+      AHEAD_PASS(end);
+      description.move(actor(), {static_cast<uint64_t>(end), description.state.flags});
+    }
+    offset = description.state.offset;
+    return 0;
+  });
+}
+
+long prepare_offset_for_write(int fd) {
+  Descriptor& file = descriptor(fd);
+  if (file.flags() & O_APPEND && !file.shared) {
+    // The supervisor needs somewhere to note where the append ended.
+    AHEAD_PASS(await_verdict());
+    const Turn turn;
+    share_description(file);
+  }
+  const bool unknown = file.shared && file.shared->state.offset == Description::kAtEnd;
+  uint64_t offset;
+  return unknown && !(file.flags() & O_APPEND) ? current_offset(fd, offset) : 0;
+}
+
+long sys_lseek(int fd, int64_t offset, int whence) {
+  const Words call = words(SYS_lseek, fd, offset, whence);
+  Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
+  if (!file.is_ours()) {
+    if (file.kind == Kind::inherited && offset == 0 && whence == SEEK_CUR)
+      return stream_offset(fd, file);
+    AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_CUR));
+    return pass(call, "", "seeking outside");
+  }
+  if (file.flags() & O_PATH) return -EBADF;
+  if (whence < 0 || whence > SEEK_HOLE) return -EINVAL;
+  if (whence >= SEEK_DATA) return pass(call, "f", "looking for holes");
+  for (;;) {
+    if (file.shared) begin_seek(*file.shared);
+    uint64_t from = 0;
+    if (whence == SEEK_CUR) AHEAD_PASS(current_offset(fd, from));
+    if (whence == SEEK_END) {
+      struct stat status;
+      AHEAD_PASS(sys_fstat(fd, &status));
+      from = status.st_size;
+    }
+    int64_t to;
+    if (__builtin_add_overflow(from, offset, &to) || to < 0) return -EINVAL;
+    const long moved =
+        set_offset(file, to, whence == SEEK_CUR && file.shared ? Offset(from) : std::nullopt);
+    file.met_end &= whence == SEEK_CUR;
+    if (moved != -EBUSY) return moved < 0 ? moved : to;
+  }
+}
+
+}  // namespace ahead

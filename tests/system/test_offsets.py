@@ -1,0 +1,49 @@
+"""File offsets, which the runtime keeps in place of the kernel."""
+import pytest
+
+PYTHON = "/usr/bin/python3 -BIS"
+
+# Each record is found again where the offset says that it ended.
+APPENDER = """import os, sys, time
+log = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+ends = {}
+for i in range(30):
+    record = b"%d %d\\n" % (os.getpid(), i)
+    os.path.exists("guess%d" % i)
+    os.write(log, record)
+    time.sleep(i % 4 * 0.01)
+    ends[record] = os.lseek(log, 0, os.SEEK_CUR)
+text = open(sys.argv[1], "rb").read()
+print(sum(text[:end].endswith(record) for record, end in ends.items()))
+"""
+
+
+@pytest.mark.parametrize("place", ["share", "local"])
+def test_the_offset_after_an_append_is_where_it_ended(lab, place):
+    clients = [lab.client(name, "10ms") for name in "ab"]
+    (lab.scratch / "appender.py").write_text(APPENDER)
+    jobs = []
+    for client in clients:
+        log = "log" if place == "share" else lab.scratch / f"{client.name}.log"
+        appender = f"{PYTHON} {lab.scratch}/appender.py {log}"
+        jobs.append(client.start(f"{appender} & {appender}; wait"))
+    assert [job.finish().output.split() for job in jobs] == [["30", "30"]] * 2
+
+
+def test_a_read_gets_through_while_another_process_seeks_without_pause(lab):
+    """The seeker stamps whichever block it has seen to be unread. Only its last stamp may come too late."""
+    (lab.scratch / "race.py").write_text("""import os
+SIZE, BLOCKS = 1 << 20, 20
+file = os.open("/tmp", os.O_RDWR | os.O_TMPFILE)
+os.pwrite(file, b"0" * BLOCKS * SIZE, 0)
+if os.fork() == 0:
+    stamps = {}
+    while (offset := os.lseek(file, 0, os.SEEK_CUR)) < BLOCKS * SIZE:
+        stamps[offset] = stamps.get(offset, 0) + 1
+        os.pwrite(file, b"%08d" % stamps[offset], offset)
+    os._exit(0)
+seen = [int(os.read(file, SIZE)[:8]) for _ in range(BLOCKS)]
+os.wait()
+print(sum(int(os.pread(file, 8, i * SIZE)) <= stamp + 1 for i, stamp in enumerate(seen)))
+""")
+    assert lab.client("a", "10ms").run(f"{PYTHON} {lab.scratch}/race.py").output == "20\n"
