@@ -40,3 +40,14 @@ for size in range(1, 120):
     while time.monotonic() < until:
         assert os.fstat(fd).st_size == size" """)
     assert job.stats["guesses"] > 0
+
+
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_wild_pointers_give_efault(lab, linking):
+    client, program = lab.client("client", "2ms"), lab.scratch / "wild_pointers"
+    local(f"gcc -w {linking} {PROGRAM.with_name('wild_pointers.c')} -o {program}; mkdir twin", lab.scratch)
+    prepare = "echo saved >saved; echo '#!/bin/sh' >script; chmod +x script"
+    expected = local(f"{prepare}; {program} {lab.scratch}", lab.scratch / "twin").output
+    assert expected.count("EFAULT") > 2000
+    client.run(prepare)
+    assert client.run(f"{program} {lab.scratch}").output.splitlines() == expected.splitlines()

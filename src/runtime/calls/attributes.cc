@@ -5,6 +5,7 @@
 #include "runtime/calls/names.h"
 #include "runtime/calls/open.h"
 #include "runtime/calls/pass.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/local.h"
 
 namespace ahead {
@@ -57,7 +58,7 @@ long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags) {
 long sys_utimensat(int base, const char* path, const timespec* times, int flags) {
   constexpr timespec kNow[2] = {{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_NOW}};
   if (!times) times = kNow;
-  if (!plausible(times)) return -EFAULT;
+  if (!readable(times, 2)) return -EFAULT;
   for (const timespec& time : std::span(times, 2)) {
     const bool special = time.tv_nsec == UTIME_NOW || time.tv_nsec == UTIME_OMIT;
     if (!special && (time.tv_nsec < 0 || time.tv_nsec >= kSecond)) return -EINVAL;
@@ -79,6 +80,7 @@ long sys_utimensat(int base, const char* path, const timespec* times, int flags)
 
 long sys_futimesat(int base, const char* path, const timeval* times) {
   if (!times) return sys_utimensat(base, path, nullptr, 0);
+  if (!readable(times, 2)) return -EFAULT;
   const timespec finer[2] = {{times[0].tv_sec, times[0].tv_usec * 1000},
                              {times[1].tv_sec, times[1].tv_usec * 1000}};
   return sys_utimensat(base, path, finer, 0);
@@ -86,6 +88,7 @@ long sys_futimesat(int base, const char* path, const timeval* times) {
 
 long sys_utime(const char* path, const utimbuf* times) {
   if (!times) return sys_utimensat(AT_FDCWD, path, nullptr, 0);
+  if (!readable(times)) return -EFAULT;
   const timespec finer[2] = {{times->actime, 0}, {times->modtime, 0}};
   return sys_utimensat(AT_FDCWD, path, finer, 0);
 }

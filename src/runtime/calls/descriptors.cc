@@ -10,6 +10,7 @@
 #include "runtime/calls/pipes.h"
 #include "runtime/calls/processes.h"
 #include "runtime/calls/status.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/held.h"
 
 namespace ahead {
@@ -65,17 +66,17 @@ long set_status_flags(int fd, int flags) {
   return 0;
 }
 
-long count_unread(int fd, int& count) {
+long count_unread(int fd, int* count) {
   if (descriptor(fd).kind == Kind::pipe) {
     const long unread = unread_in_pipe(fd);
     AHEAD_PASS(unread);
-    return count = static_cast<int>(unread), 0;
+    return give(count, static_cast<int>(unread));
   }
   uint64_t offset;
   struct stat status;
   AHEAD_PASS(current_offset(fd, offset));
   AHEAD_PASS(sys_fstat(fd, &status));
-  return count = static_cast<int>(status.st_size - offset), 0;
+  return give(count, static_cast<int>(status.st_size - offset));
 }
 
 bool only_asks(unsigned request) {
@@ -162,17 +163,18 @@ long sys_ioctl(int fd, unsigned request, long argument) {
   if (request == FIONBIO) {
     const long flags = get_status_flags(fd);
     AHEAD_PASS(flags);
+    if (!readable(number)) return -EFAULT;
     return set_status_flags(fd,
                             static_cast<int>(*number ? flags | O_NONBLOCK : flags & ~O_NONBLOCK));
   }
-  if (request == FIONREAD && descriptor(fd).is_ours()) return count_unread(fd, *number);
+  if (request == FIONREAD && descriptor(fd).is_ours()) return count_unread(fd, number);
   if (request == FICLONE || request == FICLONERANGE) return -EOPNOTSUPP;
   if (kind == Kind::share || kind == Kind::pipe) return -ENOTTY;
   if (request == TIOCGPGRP) {
     AHEAD_PASS(call_now(call));
     return *number = known_group(*number), 0;
   }
-  if (request == TIOCSPGRP && plausible(number)) {
+  if (request == TIOCSPGRP && readable(number)) {
     const pid_t group = real_group(*number);
     return pass(words(SYS_ioctl, fd, request, &group), "", "changing the process group");
   }

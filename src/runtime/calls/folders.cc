@@ -1,6 +1,7 @@
 #include <dirent.h>
 
 #include "runtime/calls/io.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/listing.h"
 #include "runtime/files/local.h"
 
@@ -20,12 +21,16 @@ long read_shared_folder(Ino folder, std::span<char> buffer, uint64_t& offset) {
   }
   std::span<const FolderEntry> entries;
   AHEAD_PASS(list_folder(folder, offset == 0, entries));
-  size_t used = 0;
+  Room room(buffer);
+  size_t used = 0, good = 0;
   auto next = std::ranges::upper_bound(entries, offset, {}, &FolderEntry::cookie);
   for (; next != entries.end(); ++next) {
     const std::string_view name = next->listed->name();
     const size_t size = (kNameAt + name.size() + 8) & ~size_t{7};
     if (used + size > buffer.size()) return used > 0 ? static_cast<long>(used) : -EINVAL;
+    // A page at a time.
+    if (used + size > good) good = std::max(room.fit(used + 4096), 0L);
+    if (used + size > good) return used > 0 ? static_cast<long>(used) : -EFAULT;
     auto* entry = reinterpret_cast<dirent64*>(buffer.data() + used);
     entry->d_ino = static_cast<uint64_t>(next->listed->ino);
     entry->d_off = offset = next + 1 == entries.end() ? kLastCookie : next->cookie;

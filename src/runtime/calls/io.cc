@@ -8,6 +8,7 @@
 #include "runtime/calls/pipes.h"
 #include "runtime/calls/signals.h"
 #include "runtime/calls/status.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/content.h"
 #include "runtime/files/held.h"
 #include "runtime/files/local.h"
@@ -36,10 +37,9 @@ struct Transfer {
     if (!sequential) offset = arguments[3];
     single = {reinterpret_cast<void*>(arguments[1]), static_cast<size_t>(arguments[2])};
     if (!plain && single.iov_len > 1024) return -EINVAL;
-    if (single.iov_len > 0 && !plausible(single.iov_base)) return -EFAULT;
     parts = plain ? std::span(&single, 1)
                   : std::span(static_cast<iovec*>(single.iov_base), single.iov_len);
-    return 0;
+    return plain || readable(parts.data(), parts.size()) ? 0 : -EFAULT;
   }
 
   iovec single;
@@ -92,7 +92,9 @@ long write_part(int fd, std::span<const char> bytes, Offset offset) {
 long write_ours(int fd, std::span<const char> bytes, Offset offset) {
   if (!descriptor(fd).may_write()) return -EBADF;
   for (size_t done = 0; done < bytes.size();) {
-    const auto part = bytes.subspan(done, std::min(bytes.size() - done, kLargestWrite));
+    auto part = bytes.subspan(done, std::min(bytes.size() - done, kLargestWrite));
+    part = part.first(readable_bytes(part.data(), part.size()));
+    if (part.empty()) return partly(done, -EFAULT);
     const auto write = [&] {
       return write_part(fd, part, offset ? Offset(*offset + done) : offset);
     };
@@ -107,17 +109,23 @@ long write_ours(int fd, std::span<const char> bytes, Offset offset) {
   return bytes.size();
 }
 
-// In the scratch room, unless there is only one part. Cut short if it is too large for that.
-std::span<char> join(std::span<iovec> parts, bool copy) {
-  if (parts.size() == 1) return {static_cast<char*>(parts[0].iov_base), parts[0].iov_len};
+// In the scratch room, unless there is only one part. Cut short if it is too large for that, or at
+// a bad pointer.
+long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
+  if (parts.size() == 1)
+    return bytes = {static_cast<char*>(parts[0].iov_base), parts[0].iov_len}, 0;
   const std::span<char> room = scratch<char>(Thread::kScratchBytes);
   size_t size = 0;
   for (const iovec& part : parts) {
-    const size_t taken = std::min(part.iov_len, room.size() - size);
+    const size_t wanted = std::min(part.iov_len, room.size() - size);
+    const size_t taken =
+        copy ? readable_bytes(part.iov_base, wanted) : writable_bytes(part.iov_base, wanted);
     if (copy) memcpy(room.data() + size, part.iov_base, taken);
     size += taken;
+    if (taken < wanted && size == 0) return -EFAULT;
+    if (taken < wanted) break;
   }
-  return room.first(size);
+  return bytes = room.first(size), 0;
 }
 
 long write_stream_now(const Words& call, const Descriptor& stream) {
@@ -134,6 +142,8 @@ long write_stream_now(const Words& call, const Descriptor& stream) {
 long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count) {
   const Descriptor& source = descriptor(from);
   if (!source.may_read()) return -EBADF;
+  if ((from_offset && !writable(from_offset)) || (to_offset && !writable(to_offset)))
+    return -EFAULT;
   if ((from_offset && *from_offset < 0) || (to_offset && *to_offset < 0)) return -EINVAL;
   uint64_t offset = from_offset ? *from_offset : 0;
   if (!from_offset) AHEAD_PASS(current_offset(from, offset));
@@ -172,7 +182,8 @@ long sys_read(const Words& call) {
   if (!descriptor(fd).is_ours()) return take_input(call, "reading from outside");
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
-  std::span<char> bytes = join(transfer.parts, false);
+  std::span<char> bytes;
+  AHEAD_PASS(join(transfer.parts, false, bytes));
   const long got = read_ours(fd, bytes, transfer.offset);
   if (got <= 0 || transfer.parts.size() == 1) return got;
   bytes = bytes.first(got);
@@ -192,7 +203,8 @@ long sys_write(const Words& call) {
   if (!to.is_ours() && is_settled()) return write_stream_now(call, to);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
-  const std::span<const char> bytes = join(transfer.parts, true);
+  std::span<char> bytes;
+  AHEAD_PASS(join(transfer.parts, true, bytes));
   if (to.is_ours()) return write_ours(fd, bytes, transfer.offset);
   const bool small = !transfer.offset && bytes.size() <= kLargestWrite;
   const long held = small ? hold_stream_write(fd, to, bytes) : -EWOULDBLOCK;

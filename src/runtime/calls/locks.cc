@@ -6,6 +6,7 @@
 #include "runtime/calls/offsets.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/status.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/mutate.h"
 #include "runtime/files/path.h"
 
@@ -114,7 +115,7 @@ long lock_range(int fd, int command, struct flock* range) {
 
     return 0;
   }
-  if (!plausible(range)) return -EFAULT;
+  if (!(tests ? writable(range) : readable(range))) return -EFAULT;
   const short type = range->l_type;
   if (type != F_RDLCK && type != F_WRLCK && type != F_UNLCK) return -EINVAL;
   if (tests && type == F_UNLCK) return -EINVAL;

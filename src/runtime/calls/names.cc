@@ -3,6 +3,7 @@
 #include <linux/fs.h>
 
 #include "runtime/calls/change.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/local.h"
 
 namespace ahead {
@@ -39,12 +40,14 @@ long sys_mknodat(int base, const char* path, mode_t mode, unsigned device) {
 }
 
 long sys_symlinkat(const char* text, int base, const char* path) {
-  if (!plausible(text)) return -EFAULT;
-  if (!*text) return -ENOENT;
+  const std::optional<std::string_view> given = readable_text(text);
+  if (!given) return -EFAULT;
+  if (given->empty()) return -ENOENT;
+  if (given->size() >= kMaxPath) return -ENAMETOOLONG;
   Target target;
   AHEAD_PASS(find_vacancy(base, path, false, target));
   Mutation link = creation(target, S_IFLNK | 0777);
-  link.data = text;
+  link.data = *given;
   return change(link, {&target}, "a link on local disk",
                 [&] { return words(SYS_symlinkat, text, target.base, target.path); });
 }

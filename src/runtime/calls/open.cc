@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "runtime/calls/pipes.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/local.h"
 #include "runtime/files/mutate.h"
 
@@ -131,7 +132,7 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   if (flags & O_CREAT && flags & O_DIRECTORY) return -EINVAL;
   const bool exclusive = flags & O_CREAT && flags & O_EXCL;
   Target target;
-  if (flags & O_CREAT && plausible(path) && std::string_view(path).ends_with('/'))
+  if (flags & O_CREAT && readable_text(path).value_or("").ends_with('/'))
     return resolve_name(base, path, target) ?: -EISDIR;
   AHEAD_PASS(resolve(base, path, follow_unless(flags & O_NOFOLLOW || exclusive), target));
   if (flags & O_CREAT && target.ends_in_slash) return -EISDIR;

@@ -5,8 +5,8 @@
 #include <csignal>
 
 #include "runtime/core/checkpoint.h"
+#include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
-#include "runtime/files/content.h"
 #include "runtime/files/path.h"
 
 namespace ahead {
@@ -73,7 +73,7 @@ long turn_real(int fd, auto find_pipe) {
 }  // namespace
 
 long sys_pipe2(int* ends, int flags) {
-  if (!plausible(ends)) return -EFAULT;
+  if (!writable(ends, 2)) return -EFAULT;
   int made[2];
   AHEAD_PASS(sys(SYS_pipe2, made, flags));
   OwnedFd reader(made[0]), writer(made[1]);
@@ -101,16 +101,18 @@ long read_pipe(int fd, std::span<char> bytes) {
   if (bytes.empty()) return 0;
   if (program().forked_lately) checkpoint_while_idle();
   bool hung_back = false;
+  Room room(bytes);
   const auto attempt = [&](Pipe& pipe, bool nonblocking) -> long {
     if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking) return need_bell(pipe.bell);
     if (!hung_back && !nonblocking && writer_is_busy(pipe)) return pipe.stretch(), kWriterIsBusy;
     const size_t size = std::min<uint64_t>(bytes.size(), pipe.unread());
     if (!pipe.observe_contents(actor(), size)) return need_checkpoint();
+    if (room.fit(size) != static_cast<long>(size)) return -EFAULT;
     if (size == 0) return pipe.has_writers() ? -EAGAIN : 0;
     pipe.read(actor(), bytes.first(size));
     return size;
   };
-  touch_pages(bytes.first(1));
+  room.fit(std::max<uint64_t>(descriptor(fd).shared->pipe->unread(), kAtomicWrite));
   descriptor(fd).shared->pipe->touch_unread();
   const long result = with_pipe(fd, attempt);
   if (result != kWriterIsBusy) return result;
@@ -121,7 +123,6 @@ long read_pipe(int fd, std::span<char> bytes) {
 }
 
 long write_pipe(int fd, std::span<const char> bytes) {
-  touch_pages(bytes);
   Pipe::touch_room(bytes.size());
   const size_t least = bytes.size() <= kAtomicWrite ? bytes.size() : 1;
   size_t done = 0;

@@ -2,6 +2,7 @@
 
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/held.h"
 
 namespace ahead {
@@ -100,7 +101,8 @@ std::optional<timespec> from_milliseconds(int milliseconds) {
 
 long sys_ppoll(pollfd* fds, size_t count, timespec* timeout, const uint64_t* mask) {
   if (count > kMostPolled) return -EINVAL;
-  if (count > 0 && !plausible(fds)) return -EFAULT;
+  if (!writable(fds, count) || (timeout && !readable(timeout)) || (mask && !readable(mask)))
+    return -EFAULT;
   for (;;) {
     const bool last_look = has_passed(timeout);
     const long ready = poll_once({fds, count}, timeout, mask);
@@ -123,6 +125,10 @@ long sys_pselect6(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, time
               {out, POLLOUT, POLLOUT | POLLERR},
               {urgent, POLLPRI, POLLPRI}};
   count = std::min(count, kMaxDescriptors);
+  for (const auto& set : sets) {
+    if (set.bits && !writable(set.bits, (count + 63) / 64)) return -EFAULT;
+  }
+  if (mask && !readable(mask)) return -EFAULT;
   pollfd* fds = scratch<pollfd>(2 * kMostPolled).data() + kMostPolled;
   size_t used = 0;
   for (int fd = 0; fd < count; fd++) {
@@ -149,6 +155,7 @@ long sys_pselect6(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, time
 
 long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeval* timeout) {
   if (!timeout) return sys_pselect6(count, in, out, urgent, nullptr, nullptr);
+  if (!writable(timeout)) return -EFAULT;
   timespec left{timeout->tv_sec + timeout->tv_usec / 1'000'000,
                 timeout->tv_usec % 1'000'000 * 1000};
   const long result = sys_pselect6(count, in, out, urgent, &left, nullptr);
@@ -167,6 +174,7 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
 // Events are input that cannot be put back, but waiting for them is harmless.
 long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec* timeout,
                       const uint64_t* mask) {
+  if (timeout && !readable(timeout)) return -EFAULT;
   timespec left = timeout ? *timeout : timespec{};
   for (;;) {
     pollfd ready{.fd = epoll, .events = POLLIN};
@@ -189,10 +197,10 @@ long sys_epoll_wait(int epoll, epoll_event* events, int count, int milliseconds)
 
 // These are trapped only so that freezing a thread does not cut its sleep short.
 long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
-  if (!plausible(time)) return -EFAULT;
+  if (!readable(time)) return -EFAULT;
   timespec rest = *time;
   const long result = sleep_in(words(SYS_clock_nanosleep, clock, flags, &rest, &rest));
-  if (left && result == -EINTR && !(flags & TIMER_ABSTIME)) *left = rest;
+  if (result == -EINTR && !(flags & TIMER_ABSTIME)) AHEAD_PASS(give_if_wanted(left, rest));
   return result;
 }
 

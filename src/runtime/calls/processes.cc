@@ -8,6 +8,7 @@
 #include "runtime/calls/pass.h"
 #include "runtime/calls/signals.h"
 #include "runtime/core/checkpoint.h"
+#include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
 
 namespace ahead {
@@ -87,7 +88,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   forget_other_threads();
   begin_child();
   thread().clear_tid = flags & CLONE_CHILD_CLEARTID ? child_tid : nullptr;
-  if (flags & CLONE_CHILD_SETTID) *child_tid = child->pid;
+  if (flags & CLONE_CHILD_SETTID) give(child_tid, child->pid);
   if (stack) (*thread().frame)[REG_RSP] = as_word(stack);
   return 0;
 }
@@ -159,7 +160,7 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
   if (sharing != 0 && !(sharing == CLONE_VM && flags & CLONE_VFORK)) return -EINVAL;
   const long pid = sharing && !program().borrows_memory ? spawn_child(stack)
                                                         : fork_child(flags, stack, child_tid);
-  if (pid > 0 && flags & CLONE_PARENT_SETTID) *parent_tid = static_cast<pid_t>(pid);
+  if (pid > 0 && flags & CLONE_PARENT_SETTID) give(parent_tid, static_cast<pid_t>(pid));
   return pid;
 }
 

@@ -5,6 +5,7 @@
 #include "runtime/calls/pass.h"
 #include "runtime/calls/poll.h"
 #include "runtime/calls/processes.h"
+#include "runtime/core/pointers.h"
 
 namespace ahead {
 namespace {
@@ -69,18 +70,19 @@ long signal_group(pid_t group, int signal) {
 
 long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* old, size_t size) {
   if (size != 8) return -EINVAL;
-  if ((action && !plausible(action)) || (old && !plausible(old))) return -EFAULT;
+  if ((action && !readable(action)) || (old && !writable(old))) return -EFAULT;
   return set_action(signal, action, old);
 }
 
 long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size) {
   if (size != 8) return -EINVAL;
-  if ((set && !plausible(set)) || (old && !plausible(old))) return -EFAULT;
+  if ((set && !readable(set)) || (old && !writable(old))) return -EFAULT;
   if (set && how != SIG_BLOCK && how != SIG_UNBLOCK && how != SIG_SETMASK) return -EINVAL;
   uint64_t& mask = program_mask();
   const uint64_t before = mask;
   if (set)
     mask = real_mask(how == SIG_BLOCK ? mask | *set : how == SIG_UNBLOCK ? mask & ~*set : *set);
+  note_signal_mask(thread(), mask);
   if (old) *old = before & ~kReservedSignals;
   return 0;
 }
@@ -94,19 +96,18 @@ long sys_rt_sigpending(uint64_t* set) {
 long sys_rt_sigsuspend(const uint64_t* mask) { return sys_ppoll(nullptr, 0, nullptr, mask); }
 
 long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout) {
-  if (!plausible(set)) return -EFAULT;
+  if (!readable(set)) return -EFAULT;
   const uint64_t wanted = *set & ~kReservedSignals;
   repay_signals(wanted);
   siginfo_t got;
   const long signal = sleep_in(words(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8));
   AHEAD_PASS(signal);
   receive_signal(static_cast<int>(signal), got);
-  if (info) *info = got;
-  return signal;
+  return give_if_wanted(info, got) ?: signal;
 }
 
 long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags) {
-  if (!plausible(set)) return -EFAULT;
+  if (!readable(set)) return -EFAULT;
   const uint64_t wanted = *set & ~kReservedSignals;
   const Words call = words(SYS_signalfd4, fd, &wanted, size, flags);
   if (fd != -1) return pass(call, "", "signalfd");
@@ -141,8 +142,7 @@ long sys_sigaltstack(const stack_t* stack, stack_t* old) {
     thread().alternate_stack = frame.alternate_stack.ss_sp;
     thread().alternate_bytes = frame.alternate_stack.ss_size;
   }
-  if (old) *old = before;
-  return 0;
+  return give_if_wanted(old, before);
 }
 
 long sys_kill(pid_t pid, int signal) {

@@ -7,6 +7,7 @@
 #include "runtime/calls/offsets.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/cwd.h"
 #include "runtime/files/held.h"
 
@@ -17,7 +18,9 @@ namespace {
 long prepare_address(long pointer, size_t length, bool must_exist) {
   const auto* address = reinterpret_cast<const sockaddr_un*>(pointer);
   constexpr size_t kPathAt = offsetof(sockaddr_un, sun_path);
-  if (!plausible(address) || length <= kPathAt || length > sizeof *address) return 0;
+  if (length <= kPathAt || length > sizeof *address || !address ||
+      readable_bytes(address, length) < length)
+    return 0;
   if (address->sun_family != AF_UNIX || address->sun_path[0] == '\0') return 0;
   char path[sizeof address->sun_path + 1] = {};
   memcpy(path, address->sun_path, length - kPathAt);
@@ -110,13 +113,14 @@ long sys_sendto(const Words& call) {
 
 long sys_sendmsg(int fd, const msghdr* message, int flags) {
   AHEAD_PASS(not_a_socket(fd));
-  if (!plausible(message)) return -EFAULT;
+  if (!readable(message)) return -EFAULT;
   AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen, true));
   alignas(cmsghdr) char control[2048];  // more than the most descriptors that one message takes
   int to_close[sizeof control / sizeof(int)];
   size_t closing = 0;
   msghdr copy = *message;
   if (copy.msg_controllen > sizeof control) return -ENOBUFS;
+  if (readable_bytes(copy.msg_control, copy.msg_controllen) < copy.msg_controllen) return -EFAULT;
   copy.msg_control = memcpy(control, copy.msg_control, copy.msg_controllen);
   long result = make_all_passable({control, copy.msg_controllen}, to_close, closing);
   if (result == 0) result = pass(words(SYS_sendmsg, fd, &copy, flags), "", "a socket");

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "runtime/calls/pass.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/content.h"
 #include "runtime/files/cwd.h"
 #include "runtime/files/listing.h"
@@ -80,7 +81,9 @@ long read_own_link(const Target& link, Path& text) {
 [[gnu::noinline]] long read_link(const Target& link, std::span<char> buffer) {
   Path text;
   AHEAD_PASS(link.in_share ? read_symlink(link.inode, text) : read_own_link(link, text));
-  return text.text().copy(buffer.data(), buffer.size());
+  const size_t size = std::min<size_t>(text.length, buffer.size());
+  return writable(buffer.data(), size) ? static_cast<long>(text.text().copy(buffer.data(), size))
+                                       : -EFAULT;
 }
 
 // For a call whose first argument is a path, or else a descriptor.
@@ -96,8 +99,7 @@ long sys_fstat(int fd, struct stat* status) {
   Target target;
   AHEAD_PASS(find_descriptor(fd, target));
   AHEAD_PASS(get_status(target));
-  if (!plausible(status)) return -EFAULT;
-  return *status = target.status, 0;
+  return give(status, target.status);
 }
 
 long sys_newfstatat(int base, const char* path, struct stat* status, int flags) {
@@ -106,8 +108,7 @@ long sys_newfstatat(int base, const char* path, struct stat* status, int flags) 
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   AHEAD_PASS(get_status(target));
-  if (!plausible(status)) return -EFAULT;
-  return *status = target.status, 0;
+  return give(status, target.status);
 }
 
 long sys_statx(int base, const char* path, int flags, unsigned mask, struct statx* status) {
@@ -118,8 +119,7 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
                (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
   }
   AHEAD_PASS(get_status(target));
-  if (!plausible(status)) return -EFAULT;
-  return *status = to_statx(target.status), 0;
+  return give(status, to_statx(target.status));
 }
 
 long sys_faccessat2(int base, const char* path, int rights, int flags) {
@@ -142,7 +142,6 @@ long sys_readlinkat(int base, const char* path, char* buffer, int size) {
       find(base, path, AT_SYMLINK_NOFOLLOW | (base == AT_FDCWD ? 0 : AT_EMPTY_PATH), target));
   if (!S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode))
     return *path ? -EINVAL : -ENOENT;
-  if (!plausible(buffer)) return -EFAULT;
   if (target.in_share || target.own_link != Target::OwnLink::none)
     return read_link(target, {buffer, static_cast<size_t>(size)});
   return *path ? sys(SYS_readlinkat, target.base, target.path, buffer, size)
@@ -153,7 +152,7 @@ long sys_getcwd(char* buffer, size_t size) {
   Path path;
   AHEAD_PASS(get_cwd(path));
   if (path.length >= size) return -ERANGE;
-  if (!plausible(buffer)) return -EFAULT;
+  if (!writable(buffer, path.length + 1)) return -EFAULT;
   memcpy(buffer, path.bytes, path.length + 1);
   return path.length + 1;
 }
@@ -192,7 +191,7 @@ long sys_change_xattr(const Words& call) {
   Target target;
   AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
   // Tools that copy a file's mode try an access list first, which the share does not keep.
-  if (target.in_share && plausible(name) && std::string_view(name).starts_with("system."))
+  if (target.in_share && readable_text(name).value_or("").starts_with("system."))
     return -EOPNOTSUPP;
   return pass(call, by_descriptor ? "f" : follows ? "p" : "l", "extended attributes");
 }
@@ -206,7 +205,7 @@ long sys_statfs(const Words& call) {
   constexpr Time kFreshFor = 5 * kSecond;
   auto& space = job().space;
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
-  if (!plausible(answer)) return -EFAULT;
+  if (!writable(answer)) return -EFAULT;
   if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor)
     return *answer = space.answer, 0;
   AHEAD_PASS(sys(SYS_statfs, job().settings.mount.c_str(), answer));

@@ -2,6 +2,7 @@
 
 #include "runtime/calls/processes.h"
 #include "runtime/core/checkpoint.h"
+#include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
 
 namespace ahead {
@@ -106,9 +107,8 @@ long sys_wait4(pid_t pid, int* status, int options, rusage* usage) {
   const pid_t group = pid == 0 ? process().group : pid < -1 ? -pid : 0;
   Report report;
   AHEAD_PASS(wait_for({std::max(pid, 0), group, options | WEXITED}, report));
-  if (report.pid && status) *status = report.status;
-  if (report.pid && usage) *usage = report.usage;
-  return report.pid;
+  if (!report.pid) return 0;
+  return give_if_wanted(status, report.status) ?: give_if_wanted(usage, report.usage) ?: report.pid;
 }
 
 long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage) {
@@ -121,9 +121,8 @@ long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage)
                                       : process().group,
                        options},
                       report));
-  if (info) *info = report.pid ? describe_child(report.pid, report.status) : siginfo_t{};
-  if (usage) *usage = report.usage;
-  return 0;
+  AHEAD_PASS(give_if_wanted(usage, report.usage));
+  return give_if_wanted(info, report.pid ? describe_child(report.pid, report.status) : siginfo_t{});
 }
 
 long sys_getrusage(int who, rusage* usage) {

@@ -115,6 +115,22 @@ FUNCTION(fast_entry):
   lea RED_ZONE(%rsp), %rsp
   jmp *%rcx
 
+// try_touch(address, to_write): false if it faults, or if signals are blocked and it cannot tell.
+FUNCTION(try_touch):
+  cmpb $0, %gs:THREAD_MASKED
+  jne try_touch_failed
+  mov $1, %eax
+  test %sil, %sil
+  jnz 1f
+  cmpb $0, (%rdi)
+  ret
+1:
+  orb $0, (%rdi)
+  ret
+FUNCTION(try_touch_failed):
+  xor %eax, %eax
+  ret
+
 FUNCTION(ignore_signal):
   ret
 

@@ -54,7 +54,15 @@ int memcmp(const void* first, const void* second, size_t size) {
 }
 
 void* memchr(const void* bytes, int wanted, size_t size) {
-  for (const auto* at = static_cast<const char*>(bytes); size > 0; size--, at++) {
+  constexpr uint64_t kOnes = 0x0101010101010101;
+  const auto* at = static_cast<const char*>(bytes);
+  for (; size >= 8; size -= 8, at += 8) {
+    const uint64_t differences =
+        *reinterpret_cast<const Word*>(at) ^ static_cast<uint8_t>(wanted) * kOnes;
+    const uint64_t matches = (differences - kOnes) & ~differences & 0x80 * kOnes;
+    if (matches) return const_cast<char*>(at) + __builtin_ctzl(matches) / 8;
+  }
+  for (; size > 0; size--, at++) {
     if (*at == static_cast<char>(wanted)) return const_cast<char*>(at);
   }
   return nullptr;

@@ -116,10 +116,4 @@ class Decimal {
 
 std::optional<uint64_t> parse_decimal(std::string_view text);
 
-// False for the pointers that programs pass to see EFAULT. Other bad ones crash.
-inline bool plausible(const void* pointer) {
-  const auto address = reinterpret_cast<uintptr_t>(pointer);
-  return address >= 4096 && address < uintptr_t{1} << 56;
-}
-
 }  // namespace ahead

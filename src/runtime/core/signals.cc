@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include "runtime/core/pointers.h"
 #include "runtime/core/turn.h"
 #include "runtime/files/cwd.h"
 
@@ -20,8 +21,7 @@ namespace {
 constexpr unsigned long kHasRestorer = 0x04000000;
 
 // What a process brings on itself, and does again after a rollback if it should.
-constexpr uint64_t kFaults =
-    bit_of(SIGSEGV) | bit_of(SIGBUS) | bit_of(SIGFPE) | bit_of(SIGILL) | bit_of(SIGTRAP);
+constexpr uint64_t kFaults = kMemoryFaults | bit_of(SIGFPE) | bit_of(SIGILL) | bit_of(SIGTRAP);
 // A core file is output like any other, so these are caught even when the program leaves them be.
 constexpr uint64_t kDumpCore =
     kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
@@ -81,6 +81,7 @@ void die_of(int signal) {
 
 extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
+  if (abandon_touch(signal, *info, *frame)) return;
   if (from_outside(signal, *info)) process().put_back |= bit_of(signal);
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   me.interrupted = true;
@@ -115,6 +116,8 @@ extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame*
       real_mask(frame->mask | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal)));
   frame->mask = me.mask_after_handler.value_or(frame->mask);
   me.mask_after_handler.reset();
+  me.may_block_faults_unseen |= (frame->mask & kMemoryFaults) != 0;
+  note_signal_mask(me, me.handler_mask);
   if (me.alternate_stack_off) {
     const stack_t on{.ss_sp = frame->alternate_stack.ss_sp,
                      .ss_size = frame->alternate_stack.ss_size};

@@ -14,6 +14,7 @@ inline constexpr uint64_t kAllSignals = ~uint64_t{0};
 inline constexpr uint64_t kReservedSignals =
     bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
 
+inline constexpr uint64_t kMemoryFaults = bit_of(SIGSEGV) | bit_of(SIGBUS);
 inline constexpr uint64_t kTimerSignals = bit_of(SIGALRM) | bit_of(SIGVTALRM) | bit_of(SIGPROF);
 
 // The mask that a thread really has when the program asks for `wanted`.

@@ -7,6 +7,7 @@
 
 #include <climits>
 
+#include "runtime/core/pointers.h"
 #include "runtime/core/program.h"
 #include "runtime/core/signals.h"
 
@@ -125,6 +126,8 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.alternate_stack = frame.alternate_stack.ss_sp;
   child.alternate_bytes = frame.alternate_stack.ss_size;
   child.mask_after_handler.reset();
+  child.may_block_faults_unseen = false;
+  note_signal_mask(child, frame.mask);
   child.clear_tid = flags & CLONE_CHILD_CLEARTID ? static_cast<int*>(child_tid) : nullptr;
   child.frozen = {.frame = &frame};
   return clone_thread(flags, reinterpret_cast<char*>(&frame) - 128, parent_tid, child_tid, tls,
@@ -135,7 +138,7 @@ void end_this_thread() {
   // The first thread lingers until the process ends, so nobody could tell when it has been joined.
   if (Thread& me = thread(); me.real_tid == program().real_pid && me.clear_tid) {
     sys(SYS_set_tid_address, 0);
-    *me.clear_tid = 0;
+    give(me.clear_tid, 0);
     sys(SYS_futex, me.clear_tid, FUTEX_WAKE, 1);
   }
 

@@ -75,6 +75,8 @@ struct Thread {
 
   bool restarts;  // the signal that waits has SA_RESTART
   bool alternate_stack_off;
+  bool blocks_faults;
+  bool may_block_faults_unseen;                // by returning from a handler
   bool waits_at_end;                           // this call has a Checkpoint::Kind::call
   bool cautious;                               // this call must not run ahead
   std::optional<uint64_t> mask_after_handler;  // as after sigsuspend

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "files/blocks.h"
+#include "runtime/core/pointers.h"
 
 namespace ahead {
 namespace {
@@ -80,8 +81,8 @@ long for_each_block(const Tree& tree, std::span<char> bytes, uint64_t offset, au
   return 0;
 }
 
-std::span<char> clipped(std::span<char> bytes, uint64_t offset, uint64_t file_size) {
-  return bytes.first(std::min(bytes.size(), file_size - std::min(file_size, offset)));
+uint64_t bytes_from(uint64_t offset, uint64_t file_size) {
+  return file_size - std::min(file_size, offset);
 }
 
 // Maps runs of neighbouring chunks in one piece.
@@ -119,8 +120,10 @@ class Mapper {
   char* memory_ = nullptr;
 };
 
-long read_patched(const Overlay::Node& node, std::span<char> bytes, uint64_t offset) {
-  bytes = clipped(bytes, offset, node.now.size);
+long read_patched(const Overlay::Node& node, Room& room, uint64_t offset) {
+  const long size = room.fit(bytes_from(offset, node.now.size));
+  AHEAD_PASS(size);
+  const std::span<char> bytes = room.first(size);
   const uint64_t saved = node.body.showing_through(offset, bytes.size(), node.root_size);
   AHEAD_PASS(for_each_block({node.now.ino, node.root, node.root_size}, bytes.first(saved), offset,
                             read_chunk));
@@ -130,9 +133,10 @@ long read_patched(const Overlay::Node& node, std::span<char> bytes, uint64_t off
 }
 
 long read_saved(const Tree& tree, std::span<char> bytes, uint64_t offset) {
-  bytes = clipped(bytes, offset, tree.size);
-  AHEAD_PASS(for_each_block(tree, bytes, offset, read_chunk));
-  return bytes.size();
+  const long size = Room(bytes).fit(bytes_from(offset, tree.size));
+  AHEAD_PASS(size);
+  AHEAD_PASS(for_each_block(tree, bytes.first(size), offset, read_chunk));
+  return size;
 }
 
 // See Program::still. Having settled, we may count any change that the overlay has as later than
@@ -171,13 +175,14 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
       version = inode.content_version, in_overlay = false;
     }
     if (job().overlay.might_have(ino)) {
-      touch_pages(clipped(bytes, offset, inode.size));
+      Room room(bytes);
+      room.fit(bytes_from(offset, inode.size));
       const Turn turn;
       if (const Overlay::Node* node = job().overlay.find(ino)) {
         if (!in_overlay || version != node->now.content_version)
           AHEAD_PASS(know_in_turn(ino, Aspect::content, inode));
         version = node->now.content_version, in_overlay = true;
-        return read_patched(*node, bytes, offset);
+        return read_patched(*node, room, offset);
       }
     }
     // What we saw may have been the overlay's, which has no root; it has been confirmed since.
@@ -217,7 +222,8 @@ long map_share(Ino ino, Vouched& vouched, std::span<char> memory, uint64_t offse
     // Part of another version is in place, so the memory is no longer fresh.
     if (std::exchange(started_with, tree.root).value_or(tree.root) != tree.root) return kRestart;
     Mapper mapper;
-    AHEAD_PASS(for_each_block(tree, clipped(memory, offset, tree.size), offset,
+    const size_t size = std::min(memory.size(), bytes_from(offset, tree.size));
+    AHEAD_PASS(for_each_block(tree, memory.first(size), offset,
                               [&](auto... block) { return mapper.add(block...); }));
     const long result = mapper.flush();
     if (result != -ENOENT) return result;
@@ -238,11 +244,6 @@ long back_by_file(std::span<char> memory) {
     return -ENOMEM;
   return std::min(0L, sys(SYS_mmap, memory.data(), memory.size(), PROT_READ | PROT_WRITE,
                           MAP_PRIVATE | MAP_FIXED, file.get(), 0));
-}
-
-void touch_pages(std::span<const char> bytes) {
-  for (size_t at = 0; at < bytes.size(); at += kPage) asm volatile("" : : "r"(bytes[at]));
-  if (!bytes.empty()) asm volatile("" : : "r"(bytes.back()));
 }
 
 }  // namespace ahead

@@ -15,7 +15,4 @@ long map_share(Ino ino, Vouched& vouched, std::span<char> memory, uint64_t offse
 // Makes a copy in anonymous memory outlast MADV_DONTNEED, as a mapped file does.
 long back_by_file(std::span<char> memory);
 
-// Faults in memory that will be read or written under the job's lock.
-void touch_pages(std::span<const char> bytes);
-
 }  // namespace ahead

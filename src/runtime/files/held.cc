@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "runtime/files/content.h"
+#include "runtime/core/pointers.h"
 
 namespace ahead {
 namespace {
@@ -107,8 +107,7 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
     id = FileId::of(status);
     room = room_in(fd, status);
   }
-  if (bytes.size() > room) return -EWOULDBLOCK;
-  touch_pages(bytes);
+  if (bytes.size() > room || !readable(bytes.data(), bytes.size())) return -EWOULDBLOCK;
   return step([&]() -> long {
     const Outlet* known = job().outlets.find(id);
     if (job().outlets.is_broken(id) || (known && known->held_bytes > room - bytes.size()))

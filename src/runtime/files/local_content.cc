@@ -1,7 +1,7 @@
 #include <linux/fs.h>
 #include <sys/uio.h>
 
-#include "runtime/files/content.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/held.h"
 #include "runtime/files/local.h"
 
@@ -85,14 +85,16 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
   constexpr long kNothingHeld = -ENODATA;
   if (job().outlets.might_have(file.id)) {
     bytes = bytes.first(std::min<size_t>(bytes.size(), kMiB));
-    touch_pages(bytes);
+    Room room(bytes);
+    room.fit(64 * kKiB);
     const long result = step([&]() -> long {
       Outlet* outlet;
       AHEAD_PASS(observe_file(file.id, outlet));
       if (!outlet) return kNothingHeld;
       const uint64_t size = outlet->status.st_size;
-      const std::span<char> part =
-          bytes.first(std::min(bytes.size(), size - std::min(size, offset)));
+      const long fitting = room.fit(size - std::min(size, offset));
+      AHEAD_PASS(fitting);
+      const std::span<char> part = room.first(fitting);
       const uint64_t saved = outlet->body.showing_through(offset, part.size(), outlet->saved_size);
       const long got = saved ? sys(SYS_pread64, fd, part.data(), saved, offset) : 0;
       AHEAD_PASS(got);
@@ -114,7 +116,6 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
   const bool appends = file.flags() & O_APPEND;
   Description* through = offset ? nullptr : file.shared;
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
-  touch_pages(bytes);
   AHEAD_PASS(step([&]() -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     Outlet* outlet;

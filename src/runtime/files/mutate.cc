@@ -1,7 +1,5 @@
 #include "runtime/files/mutate.h"
 
-#include "runtime/files/content.h"
-
 namespace ahead {
 namespace {
 
@@ -113,7 +111,6 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
                  .time = share_time(),
                  .ino = file.ino};
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
-  touch_pages(bytes);
   AHEAD_PASS(await_verdict());
   AHEAD_PASS(step([&]() -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "protocol/by_inode.h"
+#include "runtime/core/pointers.h"
 #include "runtime/files/local.h"
 #include "runtime/files/walk.h"
 
@@ -77,8 +78,9 @@ void Target::use_mount() {
 
 long resolve(int base, const char* path, Follow follow, Target& target, int at_flags) {
   if (!path && at_flags & AT_EMPTY_PATH) path = "";
-  if (!plausible(path)) return -EFAULT;
-  std::string_view text = path;
+  const std::optional<std::string_view> given = readable_text(path);
+  if (!given) return -EFAULT;
+  std::string_view text = *given;
   if (text.size() >= kMaxPath) return -ENAMETOOLONG;
   if (text.empty()) {
     if (!(at_flags & AT_EMPTY_PATH)) return -ENOENT;
@@ -89,8 +91,9 @@ long resolve(int base, const char* path, Follow follow, Target& target, int at_f
 }
 
 long resolve_name(int base, const char* path, Target& target) {
-  if (!plausible(path)) return -EFAULT;
-  const std::string_view text = path, trimmed = text.substr(0, text.find_last_not_of('/') + 1);
+  const std::optional<std::string_view> given = readable_text(path);
+  if (!given) return -EFAULT;
+  const std::string_view text = *given, trimmed = text.substr(0, text.find_last_not_of('/') + 1);
   const bool has_slash = !trimmed.empty() && trimmed.size() < text.size() && text.size() < kMaxPath;
   if (has_slash) target.buffers[0].assign(trimmed);  // a walk uses the other one first
   AHEAD_PASS(resolve(base, has_slash ? target.buffers[0].c_str() : path, Follow::no, target));

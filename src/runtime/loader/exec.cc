@@ -5,6 +5,7 @@
 #include "job/handoff.h"
 #include "runtime/calls/io.h"
 #include "runtime/calls/open.h"
+#include "runtime/core/pointers.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
 #include "runtime/files/local.h"
@@ -72,7 +73,10 @@ class Arguments {
     if (depth_ == kMaxInterpreters) return -ELOOP;
     if (depth_ == 0) {
       size_t count = 0;
-      while (list_ && list_[count]) count++;
+      for (; list_; count++) {
+        if (!readable(&list_[count])) return -EFAULT;
+        if (!list_[count]) break;
+      }
       const std::span<const char*> room = scratch<const char*>(count + 2 * kMaxInterpreters + 2);
       if (room.empty()) return -E2BIG;
       first_ = &room[2 * kMaxInterpreters];
@@ -123,6 +127,7 @@ long sys_execveat(int base, const char* path, const char* const* given,
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   Launch launch;
+  if (!path) return -EFAULT;
   launch.name.assign(path);
   if (base != AT_FDCWD && *path != '/') {
     launch.name.assign("/dev/fd/"), launch.name.append(Decimal(base));

@@ -7,6 +7,7 @@
 #include "runtime/calls/io.h"
 #include "runtime/calls/memory.h"
 #include "runtime/calls/open.h"
+#include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
 #include "runtime/loader/elf.h"
 
@@ -122,6 +123,7 @@ void load_and_enter(const Launch& launch, const InitialStack& stack) {
         PROT_READ | PROT_WRITE | PROT_EXEC | PROT_GROWSDOWN);
   }
   const Loaded& first = dynamic ? linker : main;
+  note_signal_mask(thread(), launch.signal_mask);
   program().lock.release();
   enter_program(first.bias + first.image.entry, top, &launch.signal_mask);
 }

@@ -27,6 +27,8 @@ extern "C" long guarded_syscall(const Words* call) {
   return Kernel::instance().call(call->number, call->arguments);
 }
 
+extern "C" bool try_touch(uintptr_t, bool) { return true; }
+
 extern "C" int __wrap_kill(pid_t pid, int signal) {
   return sys(SYS_kill, pid, signal) < 0 ? -1 : 0;
 }
