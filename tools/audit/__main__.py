@@ -10,13 +10,15 @@ from .judge import judge
 from .record import Record, tokens_on_disk
 from .run import audit, audit_in_lab
 from .sites import RemoteSite
+from .twins import twins_in_lab
 
 
 def parse():
     parser = argparse.ArgumentParser("./dev audit", description=__doc__)
     add = parser.add_argument
-    add("action", nargs="?", default="run", choices=["run", "judge", "scan"],
-        help="run and judge; judge a record again; or add the tokens on a server's disk to a record")
+    add("action", nargs="?", default="run", choices=["run", "judge", "scan", "twins"],
+        help="run and judge; judge a record again; add the tokens on a server's disk to a record; "
+             "or compare random programs under wrong guesses with their twins on local disk")
     add("--record", type=Path, help="the record's folder (default: a new one)")
     add("--seconds", type=float, default=600)
     add("--servers", type=int, default=3, choices=[1, 3], help="a lone server also loses power")
@@ -37,8 +39,11 @@ def main():
     if given.action == "scan":
         record.add("disk", *tokens_on_disk(given.disk) - set(record.all("disk")))
         return 0
-    if given.action == "run":
+    if given.action != "judge":
         print(f"seed {given.seed}, recording in {record.folder}", flush=True)
+    if given.action == "twins":
+        return report(*twins_in_lab(record, given.seconds, given.rooms, given.seed))
+    if given.action == "run":
         options = {name: getattr(given, name) for name in ("rooms", "gap", "only", "seed")}
         if given.cluster:
             with tempfile.TemporaryDirectory() as scratch:
@@ -46,7 +51,10 @@ def main():
                 audit(site, given.seconds, **options)
         else:
             audit_in_lab(record, given.seconds, given.servers, given.clients, **options)
-    findings, counts = judge(record)
+    return report(*judge(record))
+
+
+def report(findings, counts):
     for name, count in sorted(counts.items()):
         print(f"{count:>12,}  {name.replace('_', ' ')}")
     shown = Counter()

@@ -1,0 +1,185 @@
+"""wanderer.py NAME TURNS: a family of processes and threads, of which one acts at a time and prints all that it sees.
+
+Each turn reads a header, which is a guess, and then throws dice that are seeded by the clock. So no two executions of a
+turn do the same, and whatever an undone one leaves behind shows. With REPLAY, the dice fall as they did in that output.
+"""
+import _socket
+import _thread
+import errno
+import os
+import signal
+import sys
+import time
+import zlib
+from random import Random
+
+sys.path.insert(0, os.path.dirname(__file__))
+from errands import ERRANDS, QUEUES, ROOTS, SIGNALS, SLOTS, path  # noqa: E402
+
+HEADERS, CHOSEN, SCRATCH = os.environ["HEADERS"], os.environ["CHOSEN"].split(), os.environ["SCRATCH"]
+GO, DONE = signal.SIGRTMIN, signal.SIGRTMIN + 1
+SEEDS = {}
+if "REPLAY" in os.environ:
+    with open(os.environ["REPLAY"]) as replay:
+        SEEDS = {words[0]: words[2] for words in map(str.split, replay) if words[1:2] == ["throws"]}
+SHELL = """read -r _ <$HEADERS/$3; seed=${2:-${EPOCHREALTIME/./}}; echo "$1 throws $seed"; token=tok-$seed-0-000-000-$seed.
+           { %s; } 2>/dev/null; exit $((seed %% 100))"""
+SCRIPTS = ['echo $token >>"$4"', 'echo $token | cat - $HEADERS/1 >"$4"', 'mkdir "$4" && echo $token >"$4/a"', 'cp -T "$4" "$5"',
+           'mv -T "$4" "$5"', 'cksum <"$4"', 'echo $token >&100', 'head -c 9 <&101 | cksum', 'rm -r "$4"', 'umask',
+           'exec sh -c "cat $HEADERS/2; echo $token >>$4"', 'sleep 99 & kill -9 $!; wait $!; echo $?',
+           'cat $HEADERS/3 $HEADERS/4 | (read -r x; echo $token$x; cat) | tee "$4"', 'cat $HEADERS/5 - $HEADERS/6 <&102 | cksum']
+
+
+class Bell:
+    """One rings and another waits, through one kind of channel."""
+
+    def __init__(self, kind, name, number):
+        self.kind, self.number, self.name = kind, number, f"{SCRATCH}/{name}-{number}"
+        if kind == "fifo":
+            os.mkfifo(self.name)
+        makers = {"pipe": os.pipe, "stream": lambda: [end.detach() for end in _socket.socketpair()],
+                  "eventfd": lambda: [os.eventfd(0)], "fifo": lambda: [os.open(self.name, os.O_RDWR)]}
+        self.ends = makers.get(kind, list)()
+        self.lock = _thread.allocate_lock()
+        self.lock.acquire()
+
+    def ring(self, pid, value):
+        match self.kind:
+            case "lock":
+                self.value = value
+                self.lock.release()
+            case "signal":
+                os.kill(pid, self.number if value == 1 else signal.SIGUSR2)
+            case "name":
+                os.mkdir(f"{self.name}-{value}")
+            case _:
+                os.write(self.ends[-1], value.to_bytes(8, "little"))
+
+    def wait(self):
+        match self.kind:
+            case "lock":
+                self.lock.acquire()
+                return self.value
+            case "signal":
+                return 1 if signal.sigwait([self.number, signal.SIGUSR2]) == self.number else 2
+            case "name":
+                while not (found := [value for value in (1, 2) if os.path.exists(f"{self.name}-{value}")]):
+                    time.sleep(0.002)
+                os.rmdir(f"{self.name}-{found[0]}")
+                return found[0]
+        return int.from_bytes(os.read(self.ends[0], 8), "little")
+
+
+def in_thread(call):
+    """Returns what waits for it."""
+    (done := _thread.allocate_lock()).acquire()
+    _thread.start_new_thread(lambda: (call(), done.release()), ())
+    return done.acquire
+
+
+class Wanderer:
+    def __init__(self, name):
+        self.name, self.count, self.memory, self.helpers = name, 0, 0, []
+
+    def say(self, what, seen):
+        seen = repr(seen)
+        self.memory = zlib.crc32(seen.encode(), self.memory)
+        os.write(1, f"{self.name} {what} {self.memory:08x} {seen[:70]}\n".encode())
+
+    def next_name(self):
+        self.count += 1
+        return f"{self.name}.{self.count}"
+
+    def turn(self):
+        name = self.next_name()
+        with open(f"{HEADERS}/{zlib.crc32(name.encode()) % 64}") as header:
+            header.read()
+        seed = SEEDS[name] if SEEDS else time.time_ns() // 1000
+        os.write(1, f"{name} throws {seed}\n".encode())
+        dice, token = Random(int(seed)), f"tok-{seed}-0-000-000-{seed}."
+        for kind in dice.choices(CHOSEN, k=dice.choice([1, 3, 9])):
+            if kind in ERRANDS or dice.random() < 0.5 ** self.name.count("."):
+                try:
+                    self.say(kind, ERRANDS[kind](dice, token) if kind in ERRANDS else getattr(self, kind)(dice, token))
+                except OSError as error:
+                    self.say(kind, errno.errorcode[error.errno])
+
+    def wander(self, turns):
+        for _ in range(turns):
+            self.turn()
+        for ask, join in self.helpers:
+            ask(2)
+            self.say("dismissed", join())
+        return self.memory % 100
+
+    def fork(self, dice, _):
+        child, turns = Wanderer(self.next_name()), dice.choice([1, 2])
+        return os.waitpid(os.fork() or os._exit(child.wander(turns)), 0)[1]
+
+    def execute(self, dice, _):
+        command = [sys.executable, "-ISB", __file__, self.next_name(), "1"]
+        pid = os.posix_spawn(command[0], command, os.environ) if dice.random() < 0.5 else os.fork() or os.execv(command[0], command)
+        return os.waitpid(pid, 0)[1]
+
+    def shell(self, dice, token):
+        name = self.next_name()
+        command = ["bash", "-c", SHELL % dice.choice(SCRIPTS), "-", name, SEEDS.get(name, ""), str(dice.randrange(64)),
+                   path(dice, token), path(dice, token)]
+        return os.waitpid(os.posix_spawn("/bin/bash", command, os.environ), 0)[1]
+
+    def thread(self, *_):
+        child = Wanderer(self.next_name())
+        return in_thread(lambda: child.wander(1))()
+
+    def victim(self, dice, _):
+        pid, how = os.fork() or os._exit(time.sleep(999) or 0), dice.choice([signal.SIGTERM, signal.SIGKILL])
+        if dice.random() < 0.3:
+            os.kill(pid, signal.SIGSTOP)
+            self.say("stopped", os.waitpid(pid, os.WUNTRACED)[1])
+            os.kill(pid, signal.SIGCONT)
+        self.turn() if dice.random() < 0.3 else None
+        os.kill(pid, how)
+        return os.waitpid(pid, 0)[1]
+
+    def helper(self, dice, _):
+        """A process or thread that stays, and takes a turn whenever it is rung."""
+        if len(self.helpers) < 2:
+            self.helpers.append(self._hire(dice.choice(os.environ["BELLS"].split())))
+        return dice.choice(self.helpers)[0](1)
+
+    def _hire(self, kind):
+        child, me = Wanderer(self.next_name()), os.getpid()
+        go, done = Bell(kind, child.name, GO), Bell(kind, child.name, DONE)
+
+        def serve():
+            while go.wait() == 1:
+                child.turn()
+                done.ring(me, 1)
+            status = child.wander(0)
+            done.ring(me, 1)
+            return status
+
+        pid = None if kind == "lock" else os.fork() or os._exit(serve())
+        return lambda value: (go.ring(pid, value), done.wait()), (lambda: os.waitpid(pid, 0)[1]) if pid else in_thread(serve)
+
+
+def found_the_family():
+    os.environ["FIRST"] = str(os.getpid())
+    signal.pthread_sigmask(signal.SIG_BLOCK, [*SIGNALS, GO, DONE, signal.SIGUSR2])
+    for folder in (*ROOTS, SCRATCH):
+        os.makedirs(folder, exist_ok=True)
+    os.mkfifo(f"{SCRATCH}/fifo")
+    pairs = [_socket.socketpair(_socket.AF_UNIX, kind) for kind in (_socket.SOCK_STREAM, _socket.SOCK_DGRAM)]
+    ends = [os.pipe(), *([end.detach() for end in pair] for pair in pairs), [os.eventfd(0)] * 2,
+            [os.open(f"{SCRATCH}/fifo", os.O_RDWR)] * 2]
+    for number, (source, sink) in zip(QUEUES.values(), ends):
+        os.set_blocking(os.dup2(source, number), False)
+        os.set_blocking(os.dup2(sink, number + 1), False)
+    for slot in SLOTS:
+        os.dup2(os.open(f"{ROOTS[slot % len(ROOTS)]}/slot{slot}", os.O_RDWR | os.O_CREAT, 0o644), slot)
+
+
+if __name__ == "__main__":
+    if "FIRST" not in os.environ:
+        found_the_family()
+    sys.exit(Wanderer(sys.argv[1]).wander(int(sys.argv[2])))
