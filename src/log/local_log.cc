@@ -26,7 +26,9 @@ Result<std::unique_ptr<LocalLog>> LocalLog::open(const std::string& folder) {
     if (rest == std::string_view(".log")) segments.push_back(first);
   }
   std::ranges::sort(segments);
-  return std::unique_ptr<LocalLog>(new LocalLog(folder, std::move(segments)));
+  auto saved = SavedMark::open(folder + "/saved");
+  AHEAD_TRY(saved);
+  return std::unique_ptr<LocalLog>(new LocalLog(folder, std::move(segments), std::move(*saved)));
 }
 
 void LocalLog::start(Position applied, LogListener& listener) {
@@ -95,6 +97,7 @@ Status LocalLog::replay(Position applied, LogListener& listener) {
 
     // After a kill or a failed fsync the file may read well without being on the disk.
     if (first == segments_.back()) {
+      AHEAD_TRY(check_reaches_mark(std::max(last_, first - 1 + contents->entries.size())));
       AHEAD_TRY(replace_file(path, std::string_view(*bytes).substr(0, contents->sound_bytes)));
     }
     auto& entries = contents->entries;
@@ -104,7 +107,15 @@ Status LocalLog::replay(Position applied, LogListener& listener) {
     last_ += entries.size();
     listener.committed(next, std::move(entries));
   }
-  return {};
+  AHEAD_TRY(check_reaches_mark(last_));
+  // Clients that send these again will now be told that they are saved.
+  return saved_.raise(last_);
+}
+
+Status LocalLog::check_reaches_mark(Position end) const {
+  if (end >= saved_.position()) return {};
+  return Error{EIO, folder_ + ": entry " + std::to_string(end + 1) +
+                        " is damaged or missing, and had been saved: see docs/log-format.md"};
 }
 
 Status LocalLog::write(const std::vector<std::string>& entries) {
@@ -123,7 +134,7 @@ Status LocalLog::write(const std::vector<std::string>& entries) {
   }
   AHEAD_TRY(write_all(tail_.get(), pending));
   if (::fdatasync(tail_.get()) != 0) return system_error("fsync in " + folder_);
-  return {};
+  return saved_.raise(last_);
 }
 
 Status LocalLog::begin_segment() {

@@ -10,6 +10,7 @@
 #include "base/durable.h"
 #include "base/fd.h"
 #include "log/log.h"
+#include "log/saved_mark.h"
 
 namespace ahead {
 
@@ -27,11 +28,12 @@ class LocalLog final : public Log {
   void release(Position position) override;
 
  private:
-  LocalLog(std::string folder, std::deque<Position> segments)
-      : folder_(std::move(folder)), segments_(std::move(segments)) {}
+  LocalLog(std::string folder, std::deque<Position> segments, SavedMark saved)
+      : folder_(std::move(folder)), segments_(std::move(segments)), saved_(std::move(saved)) {}
 
   Status run(Position applied, LogListener& listener);
   Status replay(Position applied, LogListener& listener);
+  Status check_reaches_mark(Position end) const;
   Status write(const std::vector<std::string>& entries);
   Status begin_segment();
   void drop_segments(Position released);
@@ -41,6 +43,7 @@ class LocalLog final : public Log {
 
   // The writer thread's.
   std::deque<Position> segments_;  // the first position of each
+  SavedMark saved_;
   Fd tail_;
   uint64_t tail_bytes_ = 0;
   Position last_ = 0;

@@ -135,6 +135,57 @@ TEST_F(LocalLogTest, DamageAtTheEndOfAnEarlierSegmentIsNoticed) {
   EXPECT_TRUE(Life(folder, 0).failure);
 }
 
+TEST_F(LocalLogTest, NoFlippedBitInTheLastWriteLosesItSilently) {
+  Life(folder, 0).append({"last"});
+  const std::string path = folder + "/1.log", sound = *read_file(path);
+  for (size_t at = 0; at < sound.size(); at++) {
+    std::string damaged = sound;
+    damaged[at] ^= 1 << at % 8;
+    ASSERT_TRUE(replace_file(path, damaged));
+    EXPECT_THAT(Life(folder, 0).failure.value().message, HasSubstr("entry 1 is damaged"));
+    EXPECT_EQ(*read_file(path), damaged) << "the evidence was cut off";
+  }
+}
+
+TEST_F(LocalLogTest, ALastFileThatIsShortOrGoneIsNoticed) {
+  Life(folder, 0).append({"last"});
+  ASSERT_TRUE(replace_file(folder + "/1.log", ""));
+  EXPECT_TRUE(Life(folder, 0).failure);
+  ASSERT_TRUE(remove_tree(folder + "/1.log"));
+  EXPECT_TRUE(Life(folder, 0).failure);
+  EXPECT_FALSE(Life(folder, 1).failure) << "the store has it";
+}
+
+TEST_F(LocalLogTest, AnEntryThatWasReplayedCountsAsSaved) {
+  ASSERT_TRUE(replace_file(folder + "/1.log", record_header(1, 0, "one") + "one"));
+  EXPECT_THAT(Life(folder, 0).heard, ElementsAre("one"));
+  ASSERT_TRUE(remove_tree(folder + "/2.log"));
+  flip("1.log", "one");
+  EXPECT_TRUE(Life(folder, 0).failure);
+}
+
+TEST_F(LocalLogTest, TheMarkSurvivesDamageToEitherHalf) {
+  Life(folder, 0).append({"one"});
+  const std::string path = folder + "/saved", sound = *read_file(path);
+  for (const size_t at : {size_t{0}, sound.size() / 2}) {
+    ASSERT_TRUE(replace_file(path, std::string(sound).replace(at, 4, "torn")));
+    EXPECT_THAT(Life(folder, 0).heard, ElementsAre("one"));
+  }
+  ASSERT_TRUE(replace_file(path, std::string(sound.size(), '\0')));
+  EXPECT_FALSE(LocalLog::open(folder));
+}
+
+TEST_F(LocalLogTest, WithoutTheMarkTheLastWriteIsGivenUp) {
+  {
+    Life life(folder, 0);
+    life.append({"first"});
+    life.append({"second"});
+  }
+  flip("1.log", "second");
+  ASSERT_TRUE(remove_tree(folder + "/saved"));
+  EXPECT_THAT(Life(folder, 0).heard, ElementsAre("first"));
+}
+
 TEST_F(LocalLogTest, AFailedFsyncCommitsNothing) {
   Life life(folder, 0);
   sync_fails = true;
@@ -151,7 +202,7 @@ TEST_F(LocalLogTest, ReleasedSegmentsAreDropped) {
     life.append({"kept"});
     life.append({"also"});
   }
-  EXPECT_THAT(*list_folder(folder), ElementsAre("2.log"));
+  EXPECT_THAT(*list_folder(folder), testing::UnorderedElementsAre("2.log", "saved"));
   EXPECT_THAT(Life(folder, 1).heard, ElementsAre("kept", "also"));
   EXPECT_TRUE(Life(folder, 0).failure);
 }
