@@ -154,9 +154,12 @@ void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
       continue;
     }
     if (found->pong.epoch != 0) sequencer = *found;
+    const std::string& trouble = found->pong.reason;
     findings.fine("server",
                   concat(servers[i], " is ", format_duration(found->round_trip), " away; ",
-                         found->pong.epoch ? "it is the sequencer" : found->pong.reason));
+                         found->pong.epoch ? "it is the sequencer"
+                         : trouble.empty() ? "it is a follower"
+                                           : trouble));
   }
   if (sequencer) return check_clock(findings, *sequencer);
   findings.fault("cluster", "no server that answers is the sequencer",

@@ -125,7 +125,7 @@ void Link::receive(Line& line, const std::string& bytes) {
 
 void Link::on_pong(Line& line, const Pong& pong) {
   Server& server = *line.server;
-  server = {.address = server.address, .problem = pong.reason};
+  server = {.address = server.address, .reason = pong.reason};
   for (Line& other : lines_) {
     if (other.server == &server && &other != &line && &other != current_ && !other.said_hello) {
       close(other);
@@ -163,7 +163,7 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
 }
 
 void Link::on_refusal(Line& line, const Refusal& refusal) {
-  line.server->problem = refusal.reason;
+  line.server->reason = refusal.reason;
   if (refusal.final) return stop({EIO, line.server->address + ": " + refusal.reason});
   note_hint(refusal.sequencer);
   close(line);

@@ -58,7 +58,8 @@ class Link {
     Clock::time_point next_dial;
     int failures = 0;
     bool refuses_us = false;
-    std::string problem;
+    std::string problem;  // with the last connection to it
+    std::string reason;   // the last that it gave for not serving, which outlives the connection
   };
 
   struct Line {

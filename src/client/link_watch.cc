@@ -62,9 +62,9 @@ void Link::tick() {
   const bool outlasted = now - last_contact_ > options_.patience + kShortPatience;
   const bool shut_out = !current_ && std::ranges::all_of(servers_, &Server::refuses_us);
   if (waited > options_.patience || ((outlasted || shut_out) && waited > kShortPatience)) {
+    report(now);                     // even if patience is shorter than the wait for a report
     if (current_) close(*current_);  // the next Hello then keeps its late batches from applying
-    give_up({EIO, "gave up after " + format_duration(now - last_contact_) + ": " +
-                      (trouble_.empty() ? "no server answers" : trouble_)});
+    give_up({EIO, "gave up after " + format_duration(now - last_contact_) + ": " + trouble_});
   }
   if (session_.waiting() || (!current_ && lost_for < 10s)) return tick_in(kBusyTick);
   tick_in(current_ ? kIdlePing : 1s);
@@ -101,12 +101,13 @@ void Link::report(Clock::time_point now) {
              now - line.connection->last_heard() < kTroubleAfter;
     });
     const bool leads = current_ && current_->server == &server;
-    const bool explained = !server.problem.empty() && (answers || server.failures > 0);
+    const std::string state = !answers ? (server.problem.empty() ? "no answer" : server.problem)
+                              : leads  ? "busy"
+                                       : "not the sequencer";
     trouble += separator + server.address + ": ";
-    trouble += explained  ? server.problem
-               : !answers ? "no answer"
-               : leads    ? "busy"
-                          : "not the sequencer";
+    trouble += server.reason.empty() ? state
+               : answers             ? server.reason
+                                     : state + ", after it said: " + server.reason;
     separator = "; ";
   }
   set_trouble(trouble + ")");

@@ -38,6 +38,18 @@ bool others_work(const PeerView& view) {
   return view.majority([&](const Report& voter) { return voter.votes && &voter != &view.self; });
 }
 
+std::string why_no_majority(const PeerView& view) {
+  if (!view.hears_majority()) return "no majority: no answer from server " + view.silent_servers();
+  if (view.majority(&Report::votes)) return {};
+  const auto blame = [](const Report& r) { return r.trouble.empty() ? 0 : r.admitted ? 1 : 2; };
+  const Report* culprit = &view.self;
+  for (const Report& peer : view.heard) {
+    if (blame(peer) > blame(*culprit)) culprit = &peer;
+  }
+  if (culprit->trouble.empty()) return {};
+  return concat("no majority: server ", culprit->id, ": ", culprit->trouble);
+}
+
 Admission judge_return(const PeerView& view, bool wait_for_all) {
   if (const Report* peer = accuser(view)) {
     return {rejoin, concat("its disk is older than server ", peer->id, " has seen it")};

@@ -28,4 +28,8 @@ Admission judge_founding(const PeerView& view, bool runs_member);
 // Whether the others have a working majority without this server.
 bool others_work(const PeerView& view);
 
+// For a person; empty if a majority works. A server that stays out is named before one that only
+// waits for it.
+std::string why_no_majority(const PeerView& view);
+
 }  // namespace ahead::cluster

@@ -1,6 +1,7 @@
 #include "cluster/cluster_log.h"
 
 #include "base/log.h"
+#include "cluster/admission.h"
 
 namespace ahead::cluster {
 
@@ -109,8 +110,9 @@ void ClusterLog::deliver(std::vector<std::string> entries) {
 bool ClusterLog::should_claim(const PeerView& view) {
   const auto now = Clock::now();
   const auto patience = context_.config.failure_timeout;
-  const bool vacant = view.self.sequencer == 0 && view.roster().votes(view.self.id) &&
-                      view.majority([](const Report& voter) { return voter.sequencer == 0; });
+  const bool vacant =
+      view.self.sequencer == 0 && view.roster().votes(view.self.id) &&
+      view.majority([](const Report& voter) { return voter.admitted && voter.sequencer == 0; });
   if (!vacant || std::exchange(watched_epoch_, view.self.epoch) != view.self.epoch) {
     vacant_since_.reset();
   }
@@ -190,16 +192,12 @@ void ClusterLog::guide() {
       guidance.sequencer = server->client_address;
     }
   }
-  if (guidance.sequencer.empty()) {
-    guidance.trouble = !view.hears_majority()
-                           ? "no majority: no answer from server " + view.silent_servers()
-                       : !view.self.trouble.empty() ? view.self.trouble
-                       : !obstacle_.empty()         ? obstacle_
-                                                    : "the servers are choosing a sequencer";
-    for (const Report& peer : view.heard) {
-      if (peer.trouble.empty() || view.majority(&Report::votes)) continue;
-      guidance.trouble = concat("no majority: server ", peer.id, ": ", peer.trouble);
-    }
+  // Said even if some server still calls itself the sequencer, since that one can save nothing.
+  guidance.trouble = why_no_majority(view);
+  if (guidance.trouble.empty() && guidance.sequencer.empty()) {
+    guidance.trouble = !view.self.trouble.empty() ? view.self.trouble
+                       : !obstacle_.empty()       ? obstacle_
+                                                  : "the servers are choosing a sequencer";
   }
   if (std::exchange(guidance_, guidance) != guidance) listener_->follow(guidance);
 }

@@ -27,6 +27,7 @@ std::string name_of(ServerId id) { return concat("server-", id); }
 Status Membership::run(std::stop_token stop) {
   AHEAD_TRY(admit(stop));
   if (context_.config.runs_member()) return keep_member(stop);
+  context_.peers.publish([](Report& self) { self.admitted = true; });
   while (rest(stop, context_.peers.view().self.votes ? 500ms : 20ms)) {
     const auto control = context_.ledger.control(kCallTimeout);
     if (control) context_.peers.learn(control->roster);

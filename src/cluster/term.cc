@@ -14,6 +14,7 @@ constexpr uint64_t kPieceOverheadBytes = 1 * kKiB;  // about what a key costs et
 constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
 // A store that takes no entries for this long has hung, and another server had better lead.
 constexpr auto kHungStore = 20s;
+constexpr const char* kAlone = "too many servers are silent, or stay out";
 
 }  // namespace
 
@@ -170,8 +171,8 @@ void Term::confirm_loop() {
 const char* Term::reason_to_resign(std::chrono::milliseconds elapsed) {
   const PeerView view = context_.peers.view();
   // An etcd that is not the cluster's own can keep its majority when the servers have lost theirs.
-  alone_for_ = view.hears_majority() ? 0ms : alone_for_ + elapsed;
-  if (alone_for_ > 4 * context_.config.failure_timeout) return "it hears no majority";
+  alone_for_ = view.majority(&Report::admitted) ? 0ms : alone_for_ + elapsed;
+  if (alone_for_ > 4 * context_.config.failure_timeout) return kAlone;
   if (view.self.full && view.majority_has_room()) return "its disk is nearly full";
   std::lock_guard lock(shared_->mutex);
   if (undelivered_for_ && (*undelivered_for_ += elapsed) > kHungStore) return "its store has hung";
@@ -191,8 +192,8 @@ bool Term::persist(const std::function<Result<bool>(etcd::Timeout)>& attempt) {
     std::this_thread::sleep_for(5ms);
     // Capped, so that a pause of this process is not held against etcd.
     spent += std::min(timeout, duration_cast<etcd::Timeout>(Clock::now() - began));
-    if (spent > patience && !context_.peers.view().hears_majority()) {
-      end({ECANCELED, "it hears no majority"});
+    if (spent > patience && !context_.peers.view().majority(&Report::admitted)) {
+      end({ECANCELED, kAlone});
     }
     if (spent > 20 * patience) end({ECANCELED, current.error().message});
     std::lock_guard lock(shared_->mutex);

@@ -65,8 +65,8 @@ struct Pong {
   Time now = 0;
   // Clients find the sequencer by pinging every server, and say Hello only to one that claims it.
   uint64_t epoch = 0;     // as in its Welcome, which is never 0; 0 if it is not the sequencer
-  std::string sequencer;  // otherwise, these two are as in a Refusal
-  std::string reason;
+  std::string sequencer;  // otherwise, as in a Refusal
+  std::string reason;     // why the cluster does not work, if this server knows
 
   AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
 };

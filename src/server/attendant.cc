@@ -119,7 +119,7 @@ void Attendant::pong(const Ping& ping) {
     pong.epoch = static_cast<uint64_t>(standing.term->epoch());
   } else {
     pong.sequencer = standing.guidance.sequencer;
-    pong.reason = why_not(standing.guidance);
+    pong.reason = standing.guidance.trouble;
   }
   connection_->send(encode(ToClient{pong}));
 }

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster_rig import await_spare, load, members, roles, vouch
+from cluster_rig import await_spare, load, members, roles, state, vouch
 from harness import Job, eventually, local
 
 
@@ -82,6 +82,21 @@ def test_without_a_majority_clients_wait_then_fail_and_say_why(lab):
         assert "no majority" in lab.logs()["hasty"]
         lab.server(second, "start")
         vouch(lab, second)
+
+
+@pytest.mark.lab(servers=3, settings=["cluster.failure_timeout = '1s'"])
+def test_a_sequencer_left_with_a_server_that_stays_out_says_what_that_one_waits_for(lab):
+    leader, second, third = roles(lab)
+    only = lab.server_config(leader)["listen"]
+    hasty = lab.client("hasty", settings=["patience = '5s'", f"servers = ['{only}']"])
+    # Paused, it never notices that it was alone.
+    lab.server(leader, "pause")
+    lab.server(f"{second},{third}", "wipe")
+    lab.server(second, "start")
+    lab.server(leader, "resume")
+    eventually(lambda: "its disk is empty" in state(lab.folder, second))
+    local(f"mkdir {hasty.mount}/d", status=1)
+    assert f"server {second}: its disk is empty" in lab.logs()["hasty"].split("gave up")[1]
 
 
 @pytest.mark.lab(servers=3)

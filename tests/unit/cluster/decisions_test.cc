@@ -50,6 +50,15 @@ TEST(Admission, TheLongestLogResumesFirstAndOnlyABareMajority) {
   EXPECT_EQ(judge_return(view, true).verdict, resume);
 }
 
+TEST(Admission, TheServerThatStaysOutIsNamedBeforeThoseThatWaitForIt) {
+  PeerView view = view_of(3, {{.id = 2, .admitted = true, .trouble = "no leader"}});
+  view.self.trouble = "needs 3";
+  EXPECT_EQ(why_no_majority(view), "no majority: server 1: needs 3");
+  std::swap(view.self.admitted, view.heard[0].admitted);
+  std::swap(view.self.trouble, view.heard[0].trouble);
+  EXPECT_EQ(why_no_majority(view), "no majority: server 2: needs 3");
+}
+
 TEST(Admission, OneWitnessOfALaterDiskIsEnough) {
   EXPECT_EQ(judge_return(view_of(3, {witness(2, 7), witness(3, 8)}), false).verdict, rejoin);
 }
