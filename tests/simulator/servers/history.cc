@@ -64,7 +64,7 @@ void History::replay(StreamId id, const std::optional<StreamRow>& row) {
     return state.unlock_all(id);
   }
   if (row->fenced && !std::exchange(stream.fenced, true)) {
-    const Silence& silence = silences_[row->session];
+    const Silence& silence = silence_of(row->session);
     // The sequencer counts in ticks of a tenth of a second.
     expect(std::max(silence.longest, now() - silence.since) >= kLockLease - 100 * kMilli,
            "a session lost its locks within its lease");
@@ -183,9 +183,20 @@ void History::leased(Ino first) {
   expect(bool(store_.get(lease_key(uint64_t(first)))), "a lease was told before it had committed");
 }
 
+// A lease starts afresh with each sequencer.
+void History::elected(Epoch epoch) {
+  epoch_ = epoch;
+  elected_ = now();
+  silences_.clear();
+}
+
+History::Silence& History::silence_of(SessionId session) {
+  return silences_.try_emplace(session, Silence{elected_}).first->second;
+}
+
 void History::heard(Epoch epoch, SessionId session) {
   if (epoch != epoch_) return;
-  Silence& silence = silences_.try_emplace(session, Silence{now()}).first->second;
+  Silence& silence = silence_of(session);
   silence.longest = std::max(silence.longest, now() - std::exchange(silence.since, now()));
 }
 

@@ -19,7 +19,7 @@ class History {
   void answered(const Batch& batch, const Result<Judgement>& answer);
   void ending(StreamId stream) { streams_[stream].ending = true; }
   void leased(Ino first);
-  void elected(Epoch epoch) { epoch_ = epoch; }
+  void elected(Epoch epoch);
   // That epoch's sequencer has had a message from this session.
   void heard(Epoch epoch, SessionId session);
 
@@ -50,6 +50,7 @@ class History {
     Time longest = 0;
   };
 
+  Silence& silence_of(SessionId session);
   void replay(StreamId id, const std::optional<StreamRow>& row);
   void collect(Ino ino);
   void check_store() const;
@@ -62,6 +63,7 @@ class History {
   std::vector<Model> states_{1};
   MemoryStore store_;
   Epoch epoch_{};
+  Time elected_ = 0;
   std::map<StreamId, Stream> streams_;
   std::set<Ino> leases_;
   std::map<SessionId, Silence> silences_;
