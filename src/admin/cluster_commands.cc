@@ -7,6 +7,7 @@
 #include <iostream>
 #include <set>
 
+#include "admin/cluster_folder.h"
 #include "admin/commands.h"
 #include "base/durable.h"
 #include "base/log.h"
@@ -38,7 +39,7 @@ Status write_server(const std::string& cluster, const Authority& authority, Serv
                     const std::vector<std::string>& addresses) {
   const std::string folder = concat(cluster, "/server-", id);
   Address address = *Address::parse(addresses[id - 1]);
-  const auto credentials = authority.issue_server(concat("server-", id), {address.host});
+  const auto credentials = authority.issue_server(id, {address.host});
   AHEAD_TRY(credentials);
   AHEAD_TRY(make_folder(folder + "/data"));
   AHEAD_TRY(credentials->save(folder + "/credentials"));
@@ -101,7 +102,9 @@ class Survey {
       for (const Seat& seat : config.roster().seats) survey.addresses_.insert(seat.address);
     }
     if (credentials.empty()) return Error{ENOENT, folder + " has no server.toml of a cluster"};
-    const auto tls = Tls::load(credentials);
+    // A server's credentials are the second choice, since it may have been removed.
+    auto tls = administrator_tls(folder + "/authority");
+    if (!tls) tls = Tls::load(credentials);
     AHEAD_TRY(tls);
     survey.caller_ = std::make_unique<Caller>(*tls);
     AHEAD_TRY(survey.refresh());
@@ -219,7 +222,8 @@ Status remove(const Arguments& arguments) {
   }
   AHEAD_TRY(survey->change(RemoveServer{id}, id));
   AHEAD_TRY(remove_tree(concat(arguments.text("DIR"), "/addresses/", id)));
-  std::cout << "Server " << id << " is out of the cluster, and stops by itself.\n";
+  std::cout << "Server " << id
+            << " is out of the cluster, and stops by itself. Its certificate is revoked.\n";
   return {};
 }
 

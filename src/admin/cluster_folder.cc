@@ -25,16 +25,20 @@ Result<std::vector<std::string>> client_addresses(const Arguments& arguments) {
   return servers;
 }
 
+Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_folder) {
+  const auto authority = Authority::load(authority_folder);
+  AHEAD_TRY(authority);
+  const auto credentials = authority->issue_administrator();
+  AHEAD_TRY(credentials);
+  return Tls::create(*credentials);
+}
+
 Result<std::unique_ptr<DirectLink>> reach_as_administrator(const Arguments& arguments) {
   const auto servers = client_addresses(arguments);
   AHEAD_TRY(servers);
   const auto patience = arguments.duration("--patience");
   AHEAD_TRY(patience);
-  const auto authority = Authority::load(authority_of(arguments));
-  AHEAD_TRY(authority);
-  const auto credentials = authority->issue_server("administrator", {});
-  AHEAD_TRY(credentials);
-  const auto tls = Tls::create(*credentials);
+  const auto tls = administrator_tls(authority_of(arguments));
   AHEAD_TRY(tls);
   return DirectLink::connect(*tls, *servers, *patience);
 }

@@ -7,6 +7,7 @@
 namespace ahead {
 
 std::string authority_of(const Arguments& arguments);
+Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_folder);
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments);
 
 // With a server's credentials, and so as root. The command must have --patience.

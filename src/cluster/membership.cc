@@ -159,6 +159,7 @@ etcd::Process::Options Membership::member_options(std::string members) const {
           .name = name_of(config.id),
           .folder = places_.member,
           .credentials = places_.credentials,
+          .revoked = places_.revoked,
           .peer_url = "https://" + peer.text(),
           .peer_listen_url = "https://" + listening(config.local(peer)).text(),
           .client_url = "https://" + client.text(),

@@ -15,6 +15,7 @@ class Membership {
     std::string data;  // where the operator leaves kFoundFile or kVouchFile
     std::string member;
     std::string credentials;
+    std::string revoked;
   };
 
   // `doubt` is why the disk is not trusted, if it is not.

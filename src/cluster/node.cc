@@ -50,11 +50,13 @@ struct Node::Parts {
   Options options;
   Report recalled;
   std::string doubt;
-  Credentials etcd_credentials;
+  Credentials credentials, etcd_credentials;
+  // Unlike the one for clients, it lets a removed server connect, to be told so.
+  std::shared_ptr<Tls> peer_tls;
 
   const ClusterConfig& config = options.config;
   const std::string folder = options.data + "/cluster";
-  Peers peers{config, options.tls, recalled};
+  Peers peers{config, peer_tls, recalled};
   etcd::Client etcd{etcd_credentials, [this] { return live_members(config, peers.view()); }};
   Ledger ledger{etcd, config.etcd_prefix, config.runs_member() ? config.own_member() : ""};
   Parcels parcels{folder + "/parcels", peers};
@@ -62,6 +64,7 @@ struct Node::Parts {
   Memory memory{folder + "/memory", peers};
   Lender lender{folder + "/passing"};
   ServerId last_source = 0;
+  std::optional<std::vector<ServerId>> revoked;
   std::vector<std::jthread> threads;
 
   Result<std::string> serve(const AskReport&) { return encode(peers.view().self); }
@@ -84,8 +87,19 @@ struct Node::Parts {
     return encoded(remove_server(context, remove.id));
   }
 
+  Status revoke_removed_servers() {
+    const std::vector<ServerId> removed = peers.view().roster().removed();
+    if (std::exchange(revoked, removed) == removed) return {};
+    std::vector<Serial> serials;
+    for (const ServerId id : removed) options.tls->revoke(serials.emplace_back(Serial{id}));
+    const auto list = credentials.revocation_list(serials);
+    AHEAD_TRY(list);
+    return replace_file(folder + "/revoked", *list);
+  }
+
   Status keep_membership(std::stop_token stop) {
-    const Membership::Places places{options.data, folder + "/etcd", options.credentials};
+    const Membership::Places places{options.data, folder + "/etcd", options.credentials,
+                                    folder + "/revoked"};
     return Membership(context, memory, places, doubt).run(stop);
   }
 
@@ -97,6 +111,7 @@ struct Node::Parts {
       if (peers.view().roster().was_removed(config.id)) {
         return Error{ENOENT, concat("server ", config.id, " has been removed from the cluster")};
       }
+      AHEAD_TRY(revoke_removed_servers());
     }
     return {};
   }
@@ -132,11 +147,16 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   std::tie(self.tip_term, self.tip_index) = etcd::read_tip(folder + "/etcd");
   if (self.tip_index > 0)
     log_info("its etcd member's log ends at ", self.tip_index, ", in term ", self.tip_term);
-  const auto credentials = Credentials::load(
-      config.etcd_credentials.empty() ? options.credentials : config.etcd_credentials);
+  const auto credentials = Credentials::load(options.credentials);
   AHEAD_TRY(credentials);
+  const auto for_etcd =
+      config.etcd_credentials.empty() ? credentials : Credentials::load(config.etcd_credentials);
+  AHEAD_TRY(for_etcd);
+  const auto peer_tls = Tls::create(*credentials);
+  AHEAD_TRY(peer_tls);
 
-  Parts* const parts = new Parts{std::move(options), self, *doubt, *credentials};
+  Parts* const parts =
+      new Parts{std::move(options), self, *doubt, *credentials, *for_etcd, *peer_tls};
   std::unique_ptr<Node> node(new Node(std::unique_ptr<Parts>(parts)));
   AHEAD_TRY(parts->peers.start([parts](const PeerRequest& request) {
     return std::visit([parts](const auto& asked) { return parts->serve(asked); }, request);
@@ -144,6 +164,7 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   // Holding the peer port shows that no other process is this server.
   AHEAD_TRY(remove_tree(folder + "/passing"));
   AHEAD_TRY(make_folder(folder + "/passing"));
+  AHEAD_TRY(parts->revoke_removed_servers());
   for (const auto duty : {&Parts::keep_membership, &Parts::keep_memory, &Parts::keep_tidy}) {
     parts->threads.emplace_back([parts, duty](std::stop_token stop) {
       if (const Status done = (parts->*duty)(stop); !done) parts->options.failed(done.error());

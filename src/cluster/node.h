@@ -3,6 +3,7 @@
 //
 //   <data>/cluster/memory     see memory.h
 //                  etcd/      its member's files
+//                  revoked    the removed servers' certificates, for its member
 //                  parcels/   see parcels.h
 //                  passing/   stores on their way in or out; emptied at each start
 #pragma once

@@ -172,10 +172,18 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
                                         kPeerProtocolVersion, ", not ", call->version)};
     return connection->send(encode(reply_with(call->id, mismatch)));
   }
-  if (std::holds_alternative<AskReport>(call->request)) {
-    std::lock_guard lock(mutex_);
-    return connection->send(encode(reply_with(call->id, encode(self_))));
+  const bool wants_report = std::holds_alternative<AskReport>(call->request);
+  std::unique_lock lock(mutex_);
+  const auto serial = static_cast<uint64_t>(connection->peer().serial);
+  if (serial < self_.roster.next_id && self_.roster.was_removed(serial)) {
+    // The roster is all that it gets, so that it stops by itself.
+    const Error refusal{EINVAL, concat("server ", serial, "'s credentials have been revoked")};
+    const Report bare{.id = self_.id, .roster = self_.roster, .trouble = refusal.message};
+    return connection->send(
+        encode(wants_report ? reply_with(call->id, encode(bare)) : reply_with(call->id, refusal)));
   }
+  if (wants_report) return connection->send(encode(reply_with(call->id, encode(self_))));
+  lock.unlock();
   asio::post(threads_->workers, [=, this, borrowed = bytes] {
     const PeerReply reply = reply_with(call->id, service_(call->request));
     connection->send(encode(reply), reply.body.size() > kKiB ? Lane::bulk : Lane::urgent);

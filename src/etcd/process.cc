@@ -55,6 +55,8 @@ std::vector<std::string> arguments_for(const Process::Options& o) {
       "--strict-reconfig-check=false",
       // The authority's signature is what admits a peer, whichever address it calls from.
       "--experimental-peer-skip-client-san-verification",
+      "--client-crl-file=" + o.revoked,
+      "--peer-crl-file=" + o.revoked,
       "--enable-grpc-gateway=false",
       "--logger=zap",
       "--log-level=error",

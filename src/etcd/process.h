@@ -19,6 +19,7 @@ class Process {
     std::string name;
     std::string folder;
     std::string credentials;  // a folder
+    std::string revoked;      // a list of certificates, which it reads for each new connection
     std::string peer_url, peer_listen_url;
     std::string client_url, client_listen_url;
     std::chrono::milliseconds election_timeout{};

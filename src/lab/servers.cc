@@ -18,7 +18,7 @@ Status create_server(const Lab& lab, int server, const Authority& authority,
                      const std::vector<std::string>& settings) {
   const std::string folder = lab.server_folder(server);
   const auto credentials =
-      authority.issue_server(concat("server-", server), {lab.host(server), lab.peer_host(server)});
+      authority.issue_server(server, {lab.host(server), lab.peer_host(server)});
   AHEAD_TRY(credentials);
   AHEAD_TRY(credentials->save(folder + "/credentials"));
   AHEAD_TRY(make_folder(folder + "/data"));
@@ -63,7 +63,11 @@ Result<std::vector<cluster::Report>> survey(const Lab& lab, cluster::Caller& cal
 }
 
 Result<std::shared_ptr<Tls>> peer_tls(const Lab& lab) {
-  return Tls::load(lab.server_folder(1) + "/credentials");
+  const auto authority = Authority::load(lab.path("authority"));
+  AHEAD_TRY(authority);
+  const auto credentials = authority->issue_administrator();
+  AHEAD_TRY(credentials);
+  return Tls::create(*credentials);
 }
 
 bool is_settled(const std::vector<cluster::Report>& reports, cluster::ServerId server, bool late) {

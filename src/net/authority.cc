@@ -21,6 +21,12 @@ using Signer = Authority::Signer;
 constexpr days kAuthorityLifetime(20 * 365), kServerLifetime(10 * 365);
 constexpr int kBackdatedDays = 1;  // for machines whose clocks are slow
 
+uint64_t random_serial() {
+  uint64_t bits = 0;
+  AHEAD_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&bits), sizeof bits) == 1);
+  return bits >> 2 | uint64_t{1} << 62;
+}
+
 struct Extension {
   int id;
   std::string value;
@@ -31,6 +37,7 @@ struct Request {
   std::string description;
   days lifetime;
   std::vector<Extension> extensions;
+  uint64_t serial = random_serial();
 };
 
 bool add_field(X509_NAME* subject, int id, const std::string& text) {
@@ -38,18 +45,12 @@ bool add_field(X509_NAME* subject, int id, const std::string& text) {
   return X509_NAME_add_entry_by_NID(subject, id, MBSTRING_UTF8, bytes, -1, -1, 0) == 1;
 }
 
-uint64_t random_serial() {
-  uint64_t bits = 0;
-  AHEAD_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&bits), sizeof bits) == 1);
-  return bits >> 2 | uint64_t{1} << 62;
-}
-
 Result<Certificate> draft(const Request& request, const Key& key) {
   Certificate certificate(X509_new());
   X509* x = certificate.get();
   X509_set_version(x, X509_VERSION_3);
   X509_set_pubkey(x, key.get());
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(x), random_serial());
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(x), request.serial);
   X509_time_adj_ex(X509_getm_notBefore(x), -kBackdatedDays, 0, nullptr);
   X509_time_adj_ex(X509_getm_notAfter(x), static_cast<int>(request.lifetime.count()), 0, nullptr);
   if (!add_field(X509_get_subject_name(x), NID_commonName, request.name) ||
@@ -150,16 +151,25 @@ Status Authority::save(const std::string& folder) const {
   return save_signer(users_, folder + "/users-ca");
 }
 
-Result<Credentials> Authority::issue_server(const std::string& name,
+Result<Credentials> Authority::issue_server(uint32_t number,
                                             const std::vector<std::string>& hosts) const {
   std::string names = "DNS:localhost,IP:127.0.0.1";
   for (const std::string& host : hosts) names += (is_ip_address(host) ? ",IP:" : ",DNS:") + host;
+  return issue(
+      {servers_.certificate, users_.certificate}, servers_,
+      {.name = concat("server-", number),
+       .description = "server",
+       .lifetime = kServerLifetime,
+       .extensions = {{NID_ext_key_usage, "serverAuth,clientAuth"}, {NID_subject_alt_name, names}},
+       .serial = number});
+}
+
+Result<Credentials> Authority::issue_administrator() const {
   return issue({servers_.certificate, users_.certificate}, servers_,
-               {.name = name,
+               {.name = "administrator",
                 .description = "server",
                 .lifetime = kServerLifetime,
-                .extensions = {{NID_ext_key_usage, "serverAuth,clientAuth"},
-                               {NID_subject_alt_name, names}}});
+                .extensions = {{NID_ext_key_usage, "clientAuth"}}});
 }
 
 Result<Credentials> Authority::issue_user(const std::string& name, const Identity& user,

@@ -18,8 +18,9 @@ class Authority {
 
   // Good for both ends of a connection, etcd's too. `hosts` are the DNS names and IP addresses at
   // which etcd members reach this server; localhost and 127.0.0.1 are always included.
-  Result<Credentials> issue_server(const std::string& name,
-                                   const std::vector<std::string>& hosts) const;
+  Result<Credentials> issue_server(uint32_t number, const std::vector<std::string>& hosts) const;
+  // With a server's powers, for one command. It is never written down.
+  Result<Credentials> issue_administrator() const;
   Result<Credentials> issue_user(const std::string& name, const Identity& user,
                                  std::chrono::days lifetime = std::chrono::days(730)) const;
 

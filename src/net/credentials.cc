@@ -55,4 +55,25 @@ Result<Principal> Credentials::holder() const {
   return principal_of(own->get());
 }
 
+Result<std::string> Credentials::revocation_list(const std::vector<Serial>& revoked) const {
+  auto own = parse_certificate(certificate);
+  AHEAD_TRY(own);
+  auto own_key = parse_key(key);
+  AHEAD_TRY(own_key);
+  const RevocationList list(X509_CRL_new());
+  const Owned<ASN1_TIME, ASN1_TIME_free> now(X509_gmtime_adj(nullptr, 0));
+  X509_CRL_set_issuer_name(list.get(), X509_get_issuer_name(own->get()));
+  X509_CRL_set1_lastUpdate(list.get(), now.get());
+  for (const Serial serial : revoked) {
+    const Owned<ASN1_INTEGER, ASN1_INTEGER_free> number(ASN1_INTEGER_new());
+    ASN1_INTEGER_set_uint64(number.get(), static_cast<uint64_t>(serial));
+    X509_REVOKED* const entry = X509_REVOKED_new();
+    X509_REVOKED_set_serialNumber(entry, number.get());
+    X509_REVOKED_set_revocationDate(entry, now.get());
+    X509_CRL_add0_revoked(list.get(), entry);
+  }
+  AHEAD_CHECK(X509_CRL_sign(list.get(), own_key->get(), EVP_sha256()) > 0);
+  return to_pem(list);
+}
+
 }  // namespace ahead

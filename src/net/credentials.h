@@ -4,13 +4,15 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "files/inode.h"
 
 namespace ahead {
 
-// Names one certificate, for revocation. Random, and never 0.
+// Names a certificate, for revocation. That of a cluster's server is the server's number, so that
+// the roster says which are revoked. Every other is random, and larger.
 enum class Serial : uint64_t {};
 
 // What a verified certificate says of its holder.
@@ -44,6 +46,9 @@ struct Credentials {
 
   // Fails unless one of the authorities signed the certificate and it is valid now.
   Result<Principal> holder() const;
+
+  // As etcd reads one. It checks no signature, so the holder's serves in place of the authority's.
+  Result<std::string> revocation_list(const std::vector<Serial>& revoked) const;
 };
 
 }  // namespace ahead

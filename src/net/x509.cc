@@ -57,6 +57,10 @@ std::string to_pem(const Key& key) {
   });
 }
 
+std::string to_pem(const RevocationList& list) {
+  return written([&](BIO* out) { return PEM_write_bio_X509_CRL(out, list.get()); });
+}
+
 Result<TrustStore> trust_store(const Credentials& credentials) {
   TrustStore store(X509_STORE_new());
   for (const std::string* pem : {&credentials.servers_authority, &credentials.users_authority}) {

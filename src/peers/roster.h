@@ -31,6 +31,13 @@ struct Roster {
   }
   bool votes(ServerId id) const { return find(id) && find(id)->votes; }
   bool was_removed(ServerId id) const { return id < next_id && !find(id); }
+  std::vector<ServerId> removed() const {
+    std::vector<ServerId> ids;
+    for (ServerId id = 1; id < next_id; id++) {
+      if (!find(id)) ids.push_back(id);
+    }
+    return ids;
+  }
   size_t voters() const { return std::ranges::count(seats, true, &Seat::votes); }
   size_t majority() const { return voters() / 2 + 1; }
 

@@ -108,6 +108,29 @@ def test_a_revoked_user_is_kept_out_of_every_server_for_good(lab):
                    and not answers(address_of(lab, server), leaver.folder / "credentials"))
 
 
+@pytest.mark.lab(servers=3)
+def test_a_removed_server_is_kept_out(lab):
+    removed, kept = (lab.folder / f"server-{server}/credentials" for server in (1, 2))
+    http = b"GET /version HTTP/1.0\r\n\r\n"
+
+    def open_doors(credentials):
+        return [answers(address_of(lab, server, offset), credentials, question)
+                for server in (2, 3) for offset, question in ((0, frame(b"\1\0")), (2, http), (3, http))]
+
+    assert all(open_doors(removed))
+    lab.server(1, "kill")
+    ahead(f"cluster remove {lab.folder} 1")
+    eventually(lambda: not any(open_doors(removed)))
+    assert all(open_doors(kept))
+    assert "revoked" in ahead(f"cluster status {removed.parent}", status=1).output
+    ahead(f"cluster remove {removed.parent} 2", status=1)
+
+    for action in "kill", "start":
+        lab.server("2,3", action)
+    assert all(open_doors(kept)) and not any(open_doors(removed))
+    assert "has been removed" in ahead(f"server --config {removed.parent}/server.toml", status=1).errors
+
+
 def test_the_certificate_decides_what_a_user_may_do(lab):
     """Every daemon here runs as the same user of this machine, who may well be root."""
     lab.client("owner").plain("chmod 1777 .")

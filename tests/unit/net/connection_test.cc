@@ -64,7 +64,7 @@ class ConnectionTest : public testing::Test {
   Authority authority = Authority::create();
   Credentials alice =
       *authority.issue_user("alice", {.uid = 1000, .gid = 100, .group_count = 2, .groups = {7, 9}});
-  std::shared_ptr<Tls> server_tls = *Tls::create(*authority.issue_server("one", {}));
+  std::shared_ptr<Tls> server_tls = *Tls::create(*authority.issue_server(1, {}));
   std::unique_ptr<Listener> listener;
   End client, server;
 };
