@@ -1,7 +1,9 @@
 """Promises in docs/ for which the audit found no other test."""
+import struct
 import subprocess
 
 import pytest
+from harness import BIN, local
 from harness.stale import PAUSE, await_rest
 
 PYTHON = "/usr/bin/python3 -BIS"
@@ -50,3 +52,26 @@ def test_a_chmod_fails_the_guesses_that_relied_on_the_old_mode(lab):
     other.link("--heal")
     assert job.finish(1).output == "" and "Permission denied" in job.errors
     assert job.stats["wrong_guesses"] > 0
+
+
+def test_a_32_bit_program_is_refused_with_advice(lab):
+    client, program = lab.client("client"), lab.scratch / "old"
+    header = struct.pack("<4s3B9x2H5I6H", b"\x7fELF", 1, 1, 1, 2, 3, 1, 0x8048054, 52, 0, 0, 52, 32, 1, 0, 0, 0)
+    segment = struct.pack("<8I", 1, 0, 0x8048000, 0x8048000, 256, 256, 5, 4096)
+    program.write_bytes((header + segment + b"\x31\xc0\x40\xcd\x80").ljust(256, b"\0"))  # exit(0)
+    program.chmod(0o755)
+    assert "32-bit program and cannot run ahead" in client.run(str(program), status=126).errors
+
+
+def test_a_client_refuses_servers_that_come_back_with_another_share(lab):
+    client = lab.client("client")
+    client.plain("echo old >f")
+    lab.server(1, "wipe")
+    lab.server(1, "start")
+    lab.client("newcomer").plain("echo new >f")
+    with pytest.raises(OSError):
+        (client.mount / "f").write_text("mixed up")
+    assert "another share" in local(f"{BIN}/ahead status {client.mount}", status=1).output
+    client.daemon("kill")
+    client.daemon("start")
+    assert client.run("cat f").output == "new\n"

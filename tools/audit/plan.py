@@ -8,7 +8,8 @@ import itertools
 import os
 
 OVERWRITTEN, RENAMED = ["over0", "over1"], ["swap0", "swap1"]
-OTHERS = ["stamp", "length", "pointer"]  # the value is a time, a size, and behind a symlink to a folder
+# The value is a time, a size, a mode, behind a symlink to a folder, and behind another of a file's hard links.
+OTHERS = ["stamp", "length", "mode", "pointer", "alias"]
 REGISTERS = OVERWRITTEN + RENAMED + OTHERS
 COUNTERS = ["count", "tally", "stock"]  # behind a mkdir lock, flock, and an fcntl lock
 NAMES = [["file0", "file1"], ["folder0", "folder1"]]
@@ -18,7 +19,7 @@ FIRST_VALUE, EMPTY = "000", "255"  # a value fits in an exit status
 LANE_LENGTH = 24
 
 CHANNELS = {"bash": ["pipe", "pipe", "status", "file", "fifo", "tcp"],
-            "python": ["pipe", "status", "file", "thread", "socketpair", "mapping", "udp"]}
+            "python": ["pipe", "status", "file", "thread", "socketpair", "mapping", "udp", "eventfd", "signal", "name"]}
 PROFILES = {
     "mixed": dict(get=6, log=1, size=1, probe=3, list=1, put=2, clobber=1, swap=2, set=3, append=2, create=2, remove=2,
                   move=1, count=1, tally=0.3, stock=0.3, derive=4, haul=0.5),
@@ -95,8 +96,10 @@ def furnish(folder):
         (folder / name).mkdir(parents=True)
     (folder / "work/first").mkdir()
     (folder / "work/pointer").symlink_to("first")
-    for name in OVERWRITTEN + COUNTERS + ["calm", "work/first/value"] + [f"work/{name}" for name in RENAMED]:
+    for name in OVERWRITTEN + COUNTERS + ["calm", "alias", "work/first/value"] + [f"work/{name}" for name in RENAMED]:
         (folder / name).write_text(FIRST_VALUE + "\n")
-    for name in ("log", "stamp", "length"):
+    for name in ("log", "stamp", "length", "mode"):
         (folder / name).touch()
+    (folder / "mode").chmod(0o400)
+    os.link(folder / "alias", folder / "work/first/alias")
     os.utime(folder / "stamp", (0, 0))

@@ -17,7 +17,7 @@ from .record import tokens_in, tokens_on_disk
 from .witness import HANG_SECONDS, PROGRAMS, PYTHON
 
 ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder pipe stream datagrams "
-           "eventfd fifo epoll signals settings nap fork execute shell thread victim helper").split()
+           "eventfd fifo epoll signals settings standard_input nap fork execute shell thread crowd victim helper").split()
 BELLS = "pipe stream eventfd fifo signal name lock".split()
 MODES = [["--chaos", "30"], ["--chaos", "10"], ["--chaos", "10", "--max-undo", "16MiB"], []]
 TURNS = 40
@@ -47,6 +47,13 @@ def script(random, base, share):
             f"BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/wanderer.py w {TURNS}")
 
 
+def standard_input():
+    source, sink = os.pipe()
+    os.write(sink, " ".join(map(str, range(9999))).encode())
+    os.close(sink)
+    return open(source)
+
+
 class Twins:
     def __init__(self, lab, record, seed):
         self.lab, self.record, self.seed = lab, record, seed
@@ -74,7 +81,7 @@ class Twins:
         office, flags, plan = random.choice(self.offices), random.choice(MODES), random.random()
         for folder in (ahead / "tmp", waiting / "tmp"):
             folder.mkdir(parents=True)
-        job = office.start(script(Random(plan), ahead, office.mount / str(number)), *flags,
+        job = office.start(script(Random(plan), ahead, office.mount / str(number)), *flags, stdin=standard_input(),
                            env={"HEADERS": str(office.mount / "headers"), "TMPDIR": str(ahead / "tmp")})
         glimpsed, output = self._watch(job, ahead / "local")
         (replay := self.record.folder / f"{number}.ahead").write_text(f"# {flags} {job.script}\n{output}")
@@ -83,7 +90,7 @@ class Twins:
         if job.status is None or not job.stats_file.exists() or job.errors:
             yield "hang" if job.status is None else "error", f"status {job.status}: {job.errors[-600:]}"
             return
-        twin = local(script(Random(plan), waiting, waiting / "share"), waiting, None,
+        twin = local(script(Random(plan), waiting, waiting / "share"), waiting, None, stdin=standard_input(),
                      env={"HEADERS": str(self.lab.scratch / "headers"), "TMPDIR": str(waiting / "tmp"), "REPLAY": str(replay)})
         counts.update({key: job.stats[key] for key in ("guesses", "wrong_guesses", "processes_rolled_back")},
                       twins=1, operations=output.count("\n"))

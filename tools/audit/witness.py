@@ -32,7 +32,7 @@ def script_of(job, name):
     """All guesses before "ready" are confirmed once it is answered, so a bystander inherits none."""
     lines = [f": >> notes/{name}; cat calm > /dev/null"] if job["bystander"] else []
     if job["warm"]:
-        lines += ["cat over? work/swap? work/pointer/value stamp length log count tally > /dev/null",
+        lines += ["cat over? work/swap? work/pointer/value stamp length mode alias log count tally > /dev/null",
                   "ls names made work > /dev/null"]
     lines.append("echo ready; read")
     commands = [f"{PYTHON} {PROGRAMS}/bystander.py notes/{name}"] if job["bystander"] else []
@@ -74,7 +74,7 @@ class Witness:
         random, clients = Random(f"{self.seed} {number}"), list(self.site.clients)
         outside, seen = self.site.scratch / f"outside{number}", set()
         outside.mkdir()
-        local(f"cp -dr --preserve=timestamps {self._template} {self.site.steady_mount}/{number}", timeout=HANG_SECONDS)
+        local(f"cp -dr --preserve=timestamps,mode,links {self._template} {self.site.steady_mount}/{number}", timeout=HANG_SECONDS)
         jobs = plan.plan_room(random, clients)
         together = threading.Barrier(len(jobs))
         with ThreadPoolExecutor(len(jobs)) as pool:

@@ -179,5 +179,10 @@ def settings(dice, _):
 
 
 @errand
+def standard_input(dice, _):
+    return os.read(0, dice.choice([1, 30]))
+
+
+@errand
 def nap(dice, _):
     time.sleep(dice.choice([0.001, 0.006, 0.03]))

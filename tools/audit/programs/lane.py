@@ -1,4 +1,5 @@
 """As lane.sh, but in one long-lived process, with threads, sockets and shared memory."""
+import _signal
 import _socket
 import _thread
 import fcntl
@@ -31,9 +32,9 @@ def attempt(complaint, call, *arguments):
 
 
 def value_of(name):
-    if name in ("stamp", "length"):
+    if name in ("stamp", "length", "mode"):
         status = os.stat(name)
-        return f"{int(status.st_mtime if name == 'stamp' else status.st_size):03}"
+        return f"{dict(stamp=int(status.st_mtime), length=status.st_size, mode=status.st_mode & 255)[name]:03}"
     path = {"pointer": "work/pointer/value", "swap0": "work/swap0", "swap1": "work/swap1"}.get(name, name)
     return "+".join(sorted(set(read(path)))) or "255"
 
@@ -43,6 +44,10 @@ def set_value(number, name):
         os.utime(name, (int(number), int(number)))
     elif name == "length":
         os.truncate(name, int(number))
+    elif name == "mode":
+        os.chmod(name, 0o400 + int(number))
+    elif name == "alias":
+        write("work/first/alias", number + "\n")
     else:
         os.mkdir(f"work/{number}")
         write(f"work/{number}/value", number + "\n", os.O_CREAT)
@@ -131,6 +136,30 @@ def poll(look):
     return message
 
 
+def by_signals(_, find):
+    """One real-time signal for each bit that is set, and a later one for the end."""
+    me, first, value = os.getpid(), _signal.SIGRTMIN, 0
+    signals = range(first, first + 9)
+    _signal.pthread_sigmask(_signal.SIG_BLOCK, signals)
+
+    def send(bits):
+        for signal in signals:
+            if bits >> (signal - first) & 1:
+                os.kill(me, signal)
+
+    in_child(lambda: send(find() | 256))
+    while value < 256:
+        value += 1 << (_signal.sigwait(signals) - first)
+    return value - 256
+
+
+def by_name(number, find):
+    """A local folder is made, and renamed to the value."""
+    os.mkdir(box := f"{OUTSIDE}/box{number}")
+    in_child(lambda: os.mkdir(f"{box}/new") or os.rename(f"{box}/new", f"{box}/{find()}."))
+    return int(poll(lambda: "".join(os.listdir(box)).encode())[:-1])
+
+
 def relay(number, name, channel):
     """Another process or thread reads the file, and what it makes of it comes through that channel alone."""
     def attempted(make, failure):
@@ -143,9 +172,17 @@ def relay(number, name, channel):
     def produce(send):
         send(attempted(lambda value: mint(number, value), b"!"))
 
+    def of_number(value):
+        return b"!" if value == 254 else mint(number, f"{value:03}")
+
     if channel == "status":
-        status = os.waitstatus_to_exitcode(os.waitpid(in_child(lambda: attempted(int, 254)), 0)[1])
-        return b"!" if status == 254 else mint(number, f"{status:03}")
+        return of_number(os.waitstatus_to_exitcode(os.waitpid(in_child(lambda: attempted(int, 254)), 0)[1]))
+    if channel == "eventfd":
+        bell = os.eventfd(0)
+        in_child(lambda: os.eventfd_write(bell, attempted(int, 254) + 1))
+        return of_number(os.eventfd_read(bell) - 1)
+    if channel in ("signal", "name"):
+        return of_number((by_signals if channel == "signal" else by_name)(number, lambda: attempted(int, 254)))
     if channel == "thread":
         box = bytearray()
         _thread.start_new_thread(produce, (box.extend,))

@@ -13,6 +13,7 @@ value_of() {
   case $1 in
   stamp) value=$(stat -c %03Y stamp) ;;
   length) value=$(stat -c %03s length) ;;
+  mode) value=$(stat -c %a mode) && printf -v value %03d $((8#$value - 256)) ;;
   pointer) value=$(cat work/pointer/value) ;;
   swap*) value=$(uniq "work/$1") ;;
   *) value=$(cat "$1") ;;
@@ -25,6 +26,8 @@ set_value() {
   case $1 in
   stamp) touch -c -d "@$number" stamp ;;
   length) truncate -s $((10#$number)) length ;;
+  mode) chmod "$(printf %o $((10#$number + 256)))" mode ;;
+  alias) overwrite work/first/alias "$number" ;;
   pointer)
     mkdir "work/$number"
     overwrite "work/$number/value" "$number"

@@ -131,6 +131,34 @@ class Wanderer:
         child = Wanderer(self.next_name())
         return in_thread(lambda: child.wander(1))()
 
+    def crowd(self, dice, token):
+        """Several threads and processes at once, each with files of its own, and all with one pipe and one log."""
+        root, results, (source, sink) = dice.choice(ROOTS), {}, os.pipe()
+
+        def work(member):
+            own, memory = f"{root}/{token}{member}", 0
+            for step in range(6):
+                with open(f"{HEADERS}/{(zlib.crc32(own[-9:].encode()) + step) % 64}") as header, open(own, "a+") as file:
+                    file.write(header.read() + token)
+                    file.seek(0)
+                    memory = zlib.crc32(f"{file.read()} {os.stat(own).st_size}".encode(), memory)
+                with open(f"{root}/{token}log", "a") as log:
+                    log.write(f"{member}{step} ")
+                os.write(sink, bytes([member]))
+            os.unlink(own)
+            results[member] = memory
+            return memory % 100
+
+        children = [os.fork() or os._exit(work(member)) for member in range(dice.randrange(3))]
+        for join in [in_thread(lambda member=member: work(member)) for member in range(3, dice.randrange(3, 8))]:
+            join()
+        statuses = [os.waitpid(child, 0)[1] for child in children]
+        os.close(sink)
+        with open(source, "rb") as pipe, open(f"{root}/{token}log", "a+") as log:
+            os.unlink(log.name)
+            log.seek(0)
+            return statuses, sorted(results.items()), sorted(pipe.read()), sorted(log.read().split())
+
     def victim(self, dice, _):
         pid, how = os.fork() or os._exit(time.sleep(999) or 0), dice.choice([signal.SIGTERM, signal.SIGKILL])
         if dice.random() < 0.3:
