@@ -20,6 +20,8 @@ struct Description {
   struct State {
     uint64_t offset = 0;
     int flags = 0;
+
+    bool operator==(const State&) const = default;
   };
 
   // `actor` is the process whose rollback undoes the step: the holder, or its vfork parent.

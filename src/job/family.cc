@@ -70,7 +70,7 @@ Birth& Processes::record_birth(Process* actor) {
   count_++;
   Birth& birth = job().journal.append<Birth>(actor);
   birth.child = &child;
-  child.last_record = birth.at;
+  child.last_record = child.born_at = birth.at;
   return birth;
 }
 
@@ -132,7 +132,7 @@ void Processes::wean(Process& child) {
   child.spawning = false;
   if (--spawning == 0 && cut_waits) job().wakeups.supervisor = true;
   Process& parent = *child.parent;
-  parent.seal();
+  parent.seal(child, job().journal.tail());
   child.horizon = std::max(child.horizon, parent.horizon);
   child.local_horizon = parent.local_horizon;
 }
@@ -153,6 +153,7 @@ void Processes::exit(Process& process, int status) {
   process.note_effect(record);
   process.life.affect(record);
   process.status = status;
+  process.rest_bell.ring();
   clear_job_status(process);
   Process* parent = process.parent;
   enter_state(process, parent && parent->reaps_automatically ? State::reaped : State::exited);
@@ -174,6 +175,7 @@ void Processes::reap(Process& parent, Process& child) {
   parent.note_effect(record);
   child.life.supersede(record);
   child.last_record = record.at;
+  child.was_waited_for = true;
   enter_state(child, State::reaped);
 }
 
@@ -207,6 +209,9 @@ void Processes::undo_birth(Process& child) {
 
 void Processes::undo_exit(Process& process) { enter_state(process, State::running); }
 
-void Processes::undo_reap(Process& child) { enter_state(child, State::exited); }
+void Processes::undo_reap(Process& child) {
+  child.was_waited_for = false;
+  enter_state(child, State::exited);
+}
 
 }  // namespace ahead

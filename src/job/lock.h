@@ -46,6 +46,8 @@ class Bell {
     return {&rings_, rings_};
   }
   void ring();
+  // Needs no lock, and may be out of date.
+  bool is_awaited() const { return __atomic_load_n(&heard_, __ATOMIC_RELAXED); }
 
  private:
   uint32_t rings_ = 0;

@@ -10,7 +10,7 @@ Process* Mark::maker() const { return at_ > job().journal.confirmed ? by_ : null
 
 void Mark::seal(const Process& observer) const {
   Process* process = maker();
-  if (process && process != &observer) process->seen_at = std::max(process->seen_at, at_);
+  if (process && process != &observer) process->seal(observer, at_);
 }
 
 void Mark::affect(Record& record) {
@@ -38,21 +38,29 @@ bool Mark::observe(Process& observer) {
   const Position confirmed = journal.confirmed;
   const Process* process = maker();
   // After a rollback the last effect may be gone, and with it all we knew of those before.
-  const bool others_matter = others_at_ > confirmed && other_ != &observer;
-  const bool depends = others_matter || (process && at_ <= journal.last_rollback) ||
-                       (process && process->speculative() && !process->shares_fate_of(observer));
-  if (depends && !observer.may_guess()) return false;
+  const bool lost_track = process && at_ <= journal.last_rollback;
+  const Position known = knower_ == &observer && known_at_ > journal.last_rollback ? known_at_ : 0;
+  const bool others = others_at_ > std::max(confirmed, known);
+  bool depends = lost_track || (others && !other_);
+  bool needs_checkpoint = depends;
+  for (const Process* one : {process, others ? other_ : nullptr}) {
+    if (!one || !one->speculative() || one->shares_fate_of(observer)) continue;
+    depends = true;
+    needs_checkpoint |= observer.may_hear_from() != one;
+  }
+  if (needs_checkpoint && !observer.may_guess()) return false;
   seal(observer);
   if (depends) {
     Edge& edge = journal.append<Edge>(&observer);
     edge.key = key();
+    knower_ = &observer;
+    known_at_ = edge.at;
     observer.depend_through(edge.at);
-  } else if (process && process->speculative()) {
-    observer.horizon = std::max(observer.horizon, process->horizon);
   } else {
     // Its output must still not overtake the maker's.
     observer.horizon = std::max(observer.horizon, std::min(at_, confirmed));
     if (process) observer.horizon = std::max(observer.horizon, process->horizon);
+    if (others) observer.horizon = std::max(observer.horizon, other_->horizon);
   }
   if (at_ > journal.released) {
     observer.local_horizon = std::max(observer.local_horizon, by_->local_horizon);

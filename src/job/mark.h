@@ -30,6 +30,9 @@ class Mark {
   // Earlier effects of other processes that could still be undone: the last, and who made them all.
   Position others_at_ = 0;
   const Process* other_ = nullptr;  // null if there are several
+  // Who last came to depend on the object, and when: it depends on all effects before that already.
+  const Process* knower_ = nullptr;
+  Position known_at_ = 0;
 };
 
 }  // namespace ahead

@@ -8,16 +8,37 @@ namespace ahead {
 
 bool Process::speculative() const { return horizon > job().journal.confirmed; }
 
+bool Process::effect_was_cut() const {
+  return first_effect != 0 && first_effect <= job().journal.last_cut();
+}
+
 bool Process::may_guess() const {
-  const bool effect_was_cut = first_effect != 0 && first_effect <= job().journal.last_cut();
-  return checkpoint && seen_at < checkpoint->at && !effect_was_cut;
+  return checkpoint && std::max(seer_saw, others_saw) < checkpoint->at && !effect_was_cut();
+}
+
+const Process* Process::may_hear_from() const {
+  if (!checkpoint || checkpoint->kind != Checkpoint::Kind::clone) return nullptr;
+  const bool uncut = first_effect > job().journal.last_cut();
+  if (!uncut || others_saw >= checkpoint->at || seer_saw < checkpoint->at) return nullptr;
+  const bool newborn = seer->parent == this && seer->born_at > checkpoint->at;
+  const bool starts_over = seer->checkpoints_taken <= 1 && !seer->start_was_seen;
+  return newborn && starts_over ? seer : nullptr;
 }
 
 bool Process::shares_fate_of(const Process& other) const {
-  return this == &other || (parent == &other && !has_own_dependencies);
+  return this == &other || (parent == &other && (!has_own_dependencies || was_waited_for));
 }
 
-void Process::seal() { seen_at = job().journal.tail(); }
+void Process::seal() {
+  others_saw = job().journal.tail();
+  start_was_seen = true;
+}
+
+void Process::seal(const Process& by, Position effect) {
+  start_was_seen |= &by != parent && (!checkpoint || effect < checkpoint->at);
+  if (seer != &by) others_saw = std::max(others_saw, std::min(effect, seer_saw));
+  if (effect >= seer_saw) seer = &by, seer_saw = effect;
+}
 
 void Process::depend_through(Position position) {
   horizon = std::max(horizon, position);
@@ -77,9 +98,7 @@ void Process::flush_guesses() {
 }
 
 Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
-  if (first_effect != 0 && first_effect <= job().journal.last_cut()) {
-    job().dearest_checkpoint = std::max(job().dearest_checkpoint, cost);
-  }
+  if (effect_was_cut()) job().dearest_checkpoint = std::max(job().dearest_checkpoint, cost);
   Checkpoint& added = job().heap.make<Checkpoint>();
   added = {.earlier = checkpoint,
            .process = this,

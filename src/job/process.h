@@ -65,9 +65,14 @@ struct Process {
   // into a batch. Until then the effects can be undone along with a later guess, and nobody can
   // tell.
   bool may_guess() const;
+  // A checkpoint that only one child has come after still serves to hear from that child. If the
+  // news is wrong the child starts over anyway, and nobody can tell that it is also born again.
+  const Process* may_hear_from() const;
   // True if it can be rolled back only when `other` is.
   bool shares_fate_of(const Process& other) const;
+  // Its effects so far may have been seen by anybody; those up to `effect`, by `seer`.
   void seal();
+  void seal(const Process& seer, Position effect);
   void depend_through(Position position);
   void note_effect(const Record& record);
 
@@ -96,6 +101,7 @@ struct Process {
   int status = 0;      // as wait() gives it
   int job_status = 0;  // a stop or continue that wait() has not reported
   int unreported_children = 0;
+  bool was_waited_for = false;
   bool reaps_automatically = false;
   // Sets of signals. A rollback may go back to before a handler was set, so what the handler took
   // is
@@ -121,7 +127,12 @@ struct Process {
   Position local_horizon = 0;  // the last held local write that it knows of
   Position last_record = 0;
   Position first_effect = 0;  // since its checkpoint
-  Position seen_at = 0;       // its last effect that another process has seen
+  // The last process to see an effect of its, which effect, and the last that any other has seen.
+  const Process* seer = nullptr;
+  Position seer_saw = 0;
+  Position others_saw = 0;
+  Position born_at = 0;
+  bool start_was_seen = false;  // what came before its checkpoint, by any but its parent
   bool has_own_dependencies = false;
   Checkpoint* checkpoint = nullptr;  // the newest
   uint32_t checkpoints_taken = 0;
@@ -131,6 +142,7 @@ struct Process {
   uint32_t wary_for = 0;
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
+  Bell rest_bell;  // rings when it falls asleep or ends
   std::atomic<const Waits::Reason*> waiting_for = nullptr;
 
   // Guesses gather here until the next cut, so that most take no lock.
@@ -155,6 +167,7 @@ struct Process {
   } refusal;                // of the mutation that it was rolled back for
 
  private:
+  bool effect_was_cut() const;
   void buffer_guess(const Guess& guess, Position after, bool from_overlay);
 };
 

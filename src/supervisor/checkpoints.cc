@@ -30,7 +30,7 @@ void Checkpoints::collect(Time now) {
       if (now - checkpoint.noticed >= service >> 4 * process.setbacks ||
           process.state != Process::State::running)
         process.seal();
-      if (process.may_guess()) continue;
+      if (process.may_guess() || process.may_hear_from()) continue;
     }
     if (checkpoint.last_dependency > job().journal.confirmed) continue;
     if (process.setbacks > 0) process.setbacks--;

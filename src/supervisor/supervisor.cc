@@ -16,6 +16,7 @@ using Urgency = Journal::Urgency;
 constexpr Time kMicrosecond = 1000;
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
 constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
+constexpr Time kLongestGap = 150 * kMillisecond;
 
 int signal_group(const Note& note) {
   const JobLock lock;
@@ -109,14 +110,16 @@ void Supervisor::run() {
   }
 }
 
-// Every cut costs each process that writes and then guesses a new checkpoint. So unless somebody
-// waits, cuts are as far apart as is small beside the round trip, and further if that keeps a large
-// process from spending more than a twentieth of its time on them.
+// Every cut costs each process that writes and then guesses a new checkpoint, and the servers a
+// commit. So unless somebody waits, cuts are as far apart as is small beside the round trip, or
+// beside the time for which the job has run ahead without a break; and further if that keeps a
+// large process from spending more than a twentieth of its time on them.
 Time Supervisor::lazy_gap() const {
   constexpr Time kCheckpointTimePerMiB = 100 * kMicrosecond;
+  const Time for_link = std::clamp(round_trip_ / 3, 5 * kMillisecond, 20 * kMillisecond);
+  const Time for_stride = (last_cut_ - stride_since_) / 4;
   const Time for_large = 20 * kCheckpointTimePerMiB * static_cast<Time>(dearest_checkpoint_ / kMiB);
-  return std::max(std::clamp(round_trip_ / 3, 5 * kMillisecond, 20 * kMillisecond),
-                  std::min(for_large, 150 * kMillisecond));
+  return std::max(for_link, std::min(std::max(for_stride, for_large), kLongestGap));
 }
 
 Time Supervisor::next_deadline() const {
@@ -154,6 +157,10 @@ void Supervisor::cut_if_due(Time now) {
         !std::exchange(asked_for_inos_, true))
       send(MoreInos{});
   }
+  if (due_since_ - last_cut_ > kLongestGap || job().journal.last_rollback != last_rollback_ ||
+      job().undo_bytes() > job().settings.max_undo / 2)
+    stride_since_ = now;
+  last_rollback_ = job().journal.last_rollback;
   last_cut_ = now;
   due_since_ = put_off_since_ = 0;
   pipeline_.admit(cut);

@@ -1,5 +1,6 @@
 #include "runtime/calls/pipes.h"
 
+#include <linux/futex.h>
 #include <poll.h>
 
 #include <csignal>
@@ -16,17 +17,17 @@ constexpr size_t kAtomicWrite = 4096;
 constexpr long kTurningReal = -1010, kWriterIsBusy = -1011;
 
 // Seeing a write costs its writer a new checkpoint at its next guess. One that guesses and writes
-// by turns, as `cat *` does, would spend its time forking; so its reader hangs back, and then sees
-// many writes at once.
-constexpr Time kHangBack = 2 * kMillisecond;
+// by turns, as `cat *` does, would spend its time forking; so its reader hangs back until it rests,
+// and then sees many writes at once.
+constexpr timespec kLongestHangBack = to_span(20 * kMillisecond);
 
-bool writer_is_busy(const Pipe& pipe) {
-  constexpr uint32_t kFewCheckpoints = 3;
+Process* busy_writer(const Pipe& pipe) {
   const Mark* write = pipe.next_write();
-  const Process* writer = write ? write->maker() : nullptr;
-  return writer && writer != &actor() && writer->state == Process::State::running &&
-         !writer->asleep && writer->checkpoints_taken > kFewCheckpoints && writer->may_guess() &&
-         writer->guessing && write->at() > writer->checkpoint->at;
+  Process* writer = write ? write->maker() : nullptr;
+  const bool busy = writer && writer != &actor() && writer->state == Process::State::running &&
+                    !writer->asleep && writer->checkpoints_taken > 1 && writer->may_guess() &&
+                    writer->guessing && write->at() > writer->checkpoint->at;
+  return busy ? writer : nullptr;
 }
 
 // Runs a step on the pipe, unless it is being handed to the kernel.
@@ -100,11 +101,15 @@ long sys_pipe2(int* ends, int flags) {
 long read_pipe(int fd, std::span<char> bytes) {
   if (bytes.empty()) return 0;
   if (program().forked_lately) checkpoint_while_idle();
-  bool hung_back = false;
+  std::optional<Bell::Ticket> hang_back;
   Room room(bytes);
   const auto attempt = [&](Pipe& pipe, bool nonblocking) -> long {
     if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking) return need_bell(pipe.bell);
-    if (!hung_back && !nonblocking && writer_is_busy(pipe)) return pipe.stretch(), kWriterIsBusy;
+    if (Process* writer = hang_back || nonblocking ? nullptr : busy_writer(pipe)) {
+      pipe.stretch();
+      hang_back = writer->rest_bell.listen();
+      return kWriterIsBusy;
+    }
     const size_t size = std::min<uint64_t>(bytes.size(), pipe.unread());
     if (!pipe.observe_contents(actor(), size)) return need_checkpoint();
     if (room.fit(size) != static_cast<long>(size)) return -EFAULT;
@@ -116,9 +121,7 @@ long read_pipe(int fd, std::span<char> bytes) {
   descriptor(fd).shared->pipe->touch_unread();
   const long result = with_pipe(fd, attempt);
   if (result != kWriterIsBusy) return result;
-  const timespec pause = to_span(kHangBack);
-  sys(SYS_nanosleep, &pause, 0);
-  hung_back = true;
+  sys(SYS_futex, hang_back->word, FUTEX_WAIT, hang_back->value, &kLongestHangBack);
   return with_pipe(fd, attempt);
 }
 

@@ -57,8 +57,9 @@ long bear_child(bool borrows_memory, Process*& child) {
     child = &job().processes.bear(process(), actor());
     child->spawning = borrows_memory;
     job().processes.spawning += borrows_memory;
-    if (!borrows_memory) actor().seal();
+    if (!borrows_memory) actor().seal(*child, job().journal.tail());
     program().forked_lately = !borrows_memory;
+    program().spawns += borrows_memory;
     return 0;
   });
 }

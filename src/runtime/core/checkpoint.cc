@@ -152,7 +152,11 @@ long take_checkpoint() {
 void checkpoint_while_idle() {
   program().forked_lately = false;
   if (!actor().speculative() || program().is_threaded() || thread().waits_at_end) return;
-  if (const Turn turn; actor().may_guess() || process().children.empty()) return;
+  // One that keeps spawning needs a checkpoint for its next child, even if it can hear from this.
+  const bool spawns_on = program().spawns > 2;
+  if (const Turn turn;
+      actor().may_guess() || process().children.empty() || (actor().may_hear_from() && !spawns_on))
+    return;
   checkpoint_in_advance(false);
 }
 

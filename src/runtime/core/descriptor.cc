@@ -72,6 +72,10 @@ void forget(int fd) {
     }
   }
   closed = {};
+  // A shell keeps a high descriptor or two, which its children would go on paying for.
+  Program& mine = program();
+  while (mine.descriptor_end > 0 && mine.descriptors[mine.descriptor_end - 1] == Descriptor{})
+    mine.descriptor_end--;
 }
 
 long observe_state(Description& description) {

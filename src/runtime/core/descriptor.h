@@ -16,6 +16,8 @@ namespace ahead {
 struct Vouched {
   std::optional<Version> version;
   bool in_overlay = false;
+
+  bool operator==(const Vouched&) const = default;
 };
 
 struct Descriptor {
@@ -28,6 +30,7 @@ struct Descriptor {
     pipe,
   };
 
+  bool operator==(const Descriptor&) const = default;
   bool is_ours() const { return kind >= Kind::local; }
   int flags() const { return shared ? shared->state.flags : own.flags; }
   bool may_read() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_WRONLY; }

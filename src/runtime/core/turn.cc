@@ -41,6 +41,10 @@ class Asleep {
   Asleep() {
     prepare_for_nested_signals();
     process().asleep = true;
+    if (process().rest_bell.is_awaited()) {
+      const Turn turn;
+      process().rest_bell.ring();
+    }
     program().lock.release();
   }
   ~Asleep() {
@@ -135,7 +139,7 @@ long settle(const char* reason, Position also) {
   AHEAD_PASS(await_verdict());
   Process& me = actor();
   const auto done = [&] { return std::max(me.horizon, also) <= job().journal.released; };
-  if (done() && !me.checkpoint) return 0;
+  if (done() && !me.checkpoint && me.start_was_seen) return 0;
   return patiently([&]() -> long {
     const Turn turn;
     me.seal();
