@@ -54,7 +54,7 @@ class Room:
         yield from (("twice", f"append {number} is there {count} times") for number, count in saved.items() if count > 1)
         for name, _, lane in self.lanes:
             for (kind, number, *_), _ in zip(lane["operations"], lane["reports"]):
-                if kind in ("append", "derive", "haul") and number not in saved:
+                if kind in ("append", "place", "derive", "haul") and number not in saved:
                     yield "lost", f"append {number} of lane {name} was reported saved"
             for kind, number, *_ in lane["operations"]:
                 copies = (self.room["cargo"].get(f"cargo{number}"), self.final["cargo"].get(f"cargo{number}"))

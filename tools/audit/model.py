@@ -24,6 +24,10 @@ class Step:
         return self.action in ("read", "probe", "size") or self.result == "no"
 
 
+def _size(log):
+    return str(sum(len(entry) + 1 for entry in log))
+
+
 def apply(step, state):
     """Returns the thing's next state, and the result."""
     argument = step.argument
@@ -33,11 +37,13 @@ def apply(step, state):
         case "read":
             return state, state
         case "size":
-            return state, str(sum(len(entry) + 1 for entry in state))
+            return state, _size(state)
         case "write":
             return argument, "yes"
         case "append":
             return state + (argument,), "yes"
+        case "place":
+            return state + (argument,), _size(state + (argument,))
         case "probe":
             return state, "yes" if argument in state else "no"
         case "create":
@@ -74,6 +80,8 @@ def _calls(operation, result, derived):
             return [(name, "write", plan.EMPTY, result), (name, "write", number, result)]
         case "append" | "haul":
             return [("log", "append", number, result)]
+        case "place":
+            return [("log", "place", number, result)]
         case "probe" | "create" | "remove":
             return [("names", kind, name, result)]
         case "move":

@@ -22,9 +22,9 @@ CHANNELS = {"bash": ["pipe", "pipe", "status", "file", "fifo", "tcp"],
             "python": ["pipe", "status", "file", "thread", "socketpair", "mapping", "udp", "eventfd", "signal", "name"]}
 PROFILES = {
     "mixed": dict(get=6, log=1, size=1, probe=3, list=1, put=2, clobber=1, swap=2, set=3, append=2, create=2, remove=2,
-                  move=1, count=1, tally=0.3, stock=0.3, derive=4, haul=0.5),
+                  place=1, move=1, count=1, tally=0.3, stock=0.3, derive=4, haul=0.5),
     "reader": dict(get=8, log=1, size=1, probe=4, list=2),
-    "writer": dict(put=2, swap=2, set=3, append=3, create=2, remove=2),
+    "writer": dict(put=2, swap=2, set=3, append=2, place=2, create=2, remove=2),
     "deriver": dict(derive=3, probe=1, append=1, haul=0.5),
     "namer": dict(probe=5, create=2, remove=2, move=1, list=1),
     "sharer": dict(get=8, log=1, size=1, probe=4, list=2, swap=3, set=3, create=2, remove=2, move=1,
@@ -35,8 +35,8 @@ MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB
 
 
 def _operation(random, kind, number, language, focus):
-    if language == "bash":  # mv makes several calls, and no ordinary tool takes an fcntl lock
-        kind = {"move": "remove", "stock": "tally"}.get(kind, kind)
+    if language == "bash":  # mv makes several calls, and no ordinary tool takes an fcntl lock or tells an offset
+        kind = {"move": "remove", "stock": "tally", "place": "append"}.get(kind, kind)
 
     def one(choices):
         return choices[0] if random.random() < focus else random.choice(choices)

@@ -72,7 +72,7 @@ class Search:
                 yield moved, state
 
     def _hopeless(self, step, places, before, after):
-        if step.action == "append":
+        if step.action in ("append", "place"):
             return after != self.final_log[:len(after)]
         return step.action == "write" and any(places[lane] <= place
                                               for lane, place in self.readers.get((step.thing, before), ()))

@@ -78,6 +78,14 @@ def swap(number, name):
     return "yes"
 
 
+def place(number):
+    """Appends, and asks where that ended: at once, or when it is saved."""
+    with open("log", "ab", buffering=0) as log:
+        log.write(f"{number}\n".encode())
+        time.sleep(int(number) % 2 * 0.2)
+        return os.lseek(log.fileno(), 0, os.SEEK_CUR)
+
+
 def haul(number):
     write(f"work/cargo{number}", number + "\n", os.O_CREAT)
     write("log", number + "\n", os.O_APPEND)
@@ -221,7 +229,7 @@ KINDS = {
     "put": lambda number, name: write(name, number + "\n"),
     "clobber": lambda number, name: write(name, number + "\n", os.O_TRUNC),
     "append": lambda number: write("log", number + "\n", os.O_APPEND),
-    "swap": swap, "set": set_value, "create": create, "remove": remove,
+    "place": place, "swap": swap, "set": set_value, "create": create, "remove": remove,
     "count": count, "tally": tally, "stock": stock, "derive": derive, "haul": haul}
 
 if __name__ == "__main__":
