@@ -129,6 +129,11 @@ class Room:
             faults = _overlapping(self.faults, job["started"], job["ended"])
             locks = any(operation[0] in ("tally", "stock") for lane in job["lanes"] for operation in lane["operations"])
             mine = [fault for fault in faults if fault["target"] == job["client"]]
+            unplaced = [report for lane in job["lanes"] for operation, report in zip(lane["operations"], lane["reports"])
+                        if operation[0] == "place" and report[3] == "yes"]
+            self.counts["offsets lost with a connection"] += len(unplaced)
+            if unplaced and not faults:
+                yield "error", f"job {name} could not learn where an append ended"
             if job["hung"]:
                 yield "hang", f"job {name} ({job['mode']}) never ended: {job['errors']}"
             elif job["status"] == 0:

@@ -81,7 +81,7 @@ def _calls(operation, result, derived):
         case "append" | "haul":
             return [("log", "append", number, result)]
         case "place":
-            return [("log", "place", number, result)]
+            return [("log", "append" if result == "yes" else "place", number, result)]
         case "probe" | "create" | "remove":
             return [("names", kind, name, result)]
         case "move":

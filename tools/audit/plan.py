@@ -52,6 +52,8 @@ def _operation(random, kind, number, language, focus):
 def _lane(random, numbers, mode, focus, profile):
     language = random.choice(list(CHANNELS))
     profile = PROFILES[profile or random.choice(["mixed", "mixed", *PROFILES])]
+    if mode in ("plain", "wait"):  # there, the offset after an append knows nothing of other clients
+        profile = {**profile, "place": 0}
     length = LANE_LENGTH // 3 if mode in ("plain", "wait") else LANE_LENGTH
     kinds = random.choices(list(profile), list(profile.values()), k=length)
     return {"language": language, "pace": random.choice([0, 0.01, 0.03, 0.03, 0.1]),

@@ -83,7 +83,10 @@ def place(number):
     with open("log", "ab", buffering=0) as log:
         log.write(f"{number}\n".encode())
         time.sleep(int(number) % 2 * 0.2)
-        return os.lseek(log.fileno(), 0, os.SEEK_CUR)
+        try:
+            return os.lseek(log.fileno(), 0, os.SEEK_CUR)
+        except OSError:  # a lost connection may take the answer with it
+            return "yes"
 
 
 def haul(number):
