@@ -25,7 +25,7 @@ def parse():
     add("--clients", type=int, default=6)
     add("--rooms", type=int, default=3, help="how many groups of jobs race at once")
     add("--gap", type=float, default=2, help="seconds between faults, for each of clients, links and servers")
-    add("--only", nargs="*", metavar="FAULT", help="as named in tools/audit/faults.py")
+    add("--only", nargs="*", metavar="FAULT", help="as named in tools/audit/faults.py; for twins, errands")
     add("--seed", type=int, default=random.randrange(10**6), help="repeats the plans, though not their timing")
     add("--cluster", type=Path, help="use the empty share of real servers: the folder of `ahead cluster init`")
     add("--user", type=Path, help="with --cluster: the folder of `ahead user add`")
@@ -42,7 +42,7 @@ def main():
     if given.action != "judge":
         print(f"seed {given.seed}, recording in {record.folder}", flush=True)
     if given.action == "twins":
-        return report(*twins_in_lab(record, given.seconds, given.rooms, given.seed))
+        return report(*twins_in_lab(record, given.seconds, given.rooms, given.seed, given.only))
     if given.action == "run":
         options = {name: getattr(given, name) for name in ("rooms", "gap", "only", "seed")}
         if given.cluster:
@@ -60,7 +60,7 @@ def report(findings, counts):
     shown = Counter()
     for kind, text in findings:
         shown[kind] += 1
-        if shown[kind] <= 8:
+        if shown[kind] <= 20:
             print(f"{kind.upper()}: {text.strip()}")
     print("findings:", ", ".join(f"{count} {kind}" for kind, count in shown.most_common()) or "none")
     return bool(findings)

@@ -38,11 +38,11 @@ def tree(folder):
     return found
 
 
-def script(random, base, share):
+def script(random, errands, base, share):
     """Few kinds of errand at a time, since any that waits ends the running ahead."""
     places = {"share": str(share), "local": f"{base}/local", "private": "$TMPDIR/private"}
     roots = random.sample(list(places.values()), random.choice([1, 1, 2, 3]))
-    chosen = random.sample(ERRANDS, random.choice([2, 4, 8, len(ERRANDS)])) + random.choice([[], ["write", "look"]])
+    chosen = random.sample(errands, min(len(errands), random.choice([2, 4, 8, 99]))) + random.choice([[], ["write", "look"]])
     return (f"umask 22; export LC_ALL=C; ROOTS={':'.join(roots)} SCRATCH=$TMPDIR/scratch CHOSEN='{' '.join(chosen)}' "
             f"BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/wanderer.py w {TURNS}")
 
@@ -55,8 +55,8 @@ def standard_input():
 
 
 class Twins:
-    def __init__(self, lab, record, seed):
-        self.lab, self.record, self.seed = lab, record, seed
+    def __init__(self, lab, record, seed, errands):
+        self.lab, self.record, self.seed, self.errands = lab, record, seed, errands
         self.offices = [lab.client(f"office{rtt}", f"{rtt}ms") for rtt in (4, 30)]
         self.centre, self.kept, self._numbers = lab.client("centre"), set(), itertools.count()
         for folder in (self.centre.mount, lab.scratch):
@@ -81,7 +81,7 @@ class Twins:
         office, flags, plan = random.choice(self.offices), random.choice(MODES), random.random()
         for folder in (ahead / "tmp", waiting / "tmp"):
             folder.mkdir(parents=True)
-        job = office.start(script(Random(plan), ahead, office.mount / str(number)), *flags, stdin=standard_input(),
+        job = office.start(script(Random(plan), self.errands, ahead, office.mount / str(number)), *flags, stdin=standard_input(),
                            env={"HEADERS": str(office.mount / "headers"), "TMPDIR": str(ahead / "tmp")})
         glimpsed, output = self._watch(job, ahead / "local")
         (replay := self.record.folder / f"{number}.ahead").write_text(f"# {flags} {job.script}\n{output}")
@@ -90,7 +90,7 @@ class Twins:
         if job.status is None or not job.stats_file.exists() or job.errors:
             yield "hang" if job.status is None else "error", f"status {job.status}: {job.errors[-600:]}"
             return
-        twin = local(script(Random(plan), waiting, waiting / "share"), waiting, None, stdin=standard_input(),
+        twin = local(script(Random(plan), self.errands, waiting, waiting / "share"), waiting, None, stdin=standard_input(),
                      env={"HEADERS": str(self.lab.scratch / "headers"), "TMPDIR": str(waiting / "tmp"), "REPLAY": str(replay)})
         counts.update({key: job.stats[key] for key in ("guesses", "wrong_guesses", "processes_rolled_back")},
                       twins=1, operations=output.count("\n"))
@@ -123,10 +123,10 @@ class Twins:
             return glimpsed, output.result()
 
 
-def twins_in_lab(record, seconds, rooms, seed):
+def twins_in_lab(record, seconds, rooms, seed, only=None):
     """Returns the findings, and counts of what was checked."""
     with Lab(1) as lab, ThreadPoolExecutor(rooms + 1) as pool:
-        twins, over, quiet = Twins(lab, record, seed), threading.Event(), threading.Event()
+        twins, over, quiet = Twins(lab, record, seed, only or ERRANDS), threading.Event(), threading.Event()
         meddler, runs = pool.submit(twins.meddle, quiet), [pool.submit(twins.work, over) for _ in range(rooms)]
         time.sleep(seconds)
         over.set()

@@ -27,7 +27,9 @@ SHELL = """read -r _ <$HEADERS/$3; seed=${2:-${EPOCHREALTIME/./}}; echo "$1 thro
 SCRIPTS = ['echo $token >>"$4"', 'echo $token | cat - $HEADERS/1 >"$4"', 'mkdir "$4" && echo $token >"$4/a"', 'cp -T "$4" "$5"',
            'mv -T "$4" "$5"', 'cksum <"$4"', 'echo $token >&100', 'head -c 9 <&101 | cksum', 'rm -r "$4"', 'umask',
            'exec sh -c "cat $HEADERS/2; echo $token >>$4"', 'sleep 99 & kill -9 $!; wait $!; echo $?',
-           'cat $HEADERS/3 $HEADERS/4 | (read -r x; echo $token$x; cat) | tee "$4"', 'cat $HEADERS/5 - $HEADERS/6 <&102 | cksum']
+           'cat $HEADERS/3 $HEADERS/4 | (read -r x; echo $token$x; cat) | tee "$4"', 'a=$(cat $HEADERS/7); echo $a >&100; b=$(cat $HEADERS/8 $HEADERS/9); echo $a $b $(echo $(cat $HEADERS/10)) >>"$4"',
+           'echo $token >&101; for n in 11 12 13; do (read -r x <$HEADERS/$n; echo $x >&101; exit $x); echo $?; done',
+           'cat $HEADERS/5 - $HEADERS/6 <&102 | cksum']
 
 
 class Bell:
