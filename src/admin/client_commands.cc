@@ -24,10 +24,11 @@ Result<MountEntry> choose_mount(const Arguments& arguments) {
   const auto here = std::filesystem::current_path(ignored);
   auto mount = find_mount((here / arguments.text("PATH")).lexically_normal());
   if (mount || arguments.has("PATH")) return mount;
-  const auto mounts = list_mounts();
+  auto mounts = list_mounts();
   AHEAD_TRY(mounts);
+  std::erase_if(*mounts, std::not_fn(&MountEntry::is_ours));
   if (mounts->size() == 1) return mounts->front();
-  return Error{ENOENT, mounts->empty() ? "no share is mounted: start `ahead client`"
+  return Error{ENOENT, mounts->empty() ? "you have no share mounted; `ahead doctor` says why"
                                        : "several shares are mounted: name a path on one"};
 }
 
@@ -96,7 +97,8 @@ std::string describe(const WarmProgress& progress) {
 Status warm_path(const std::string& path) {
   std::error_code ignored;
   struct stat file;
-  if (stat(path.c_str(), &file) < 0) return system_error(path);
+  if (::stat(path.c_str(), &file) < 0 || ::access(path.c_str(), R_OK) < 0)
+    return system_error(path);
   const auto mount = find_mount(std::filesystem::canonical(path, ignored));
   AHEAD_TRY(mount);
   auto daemon = DaemonSocket::connect(mount->client_folder);
@@ -119,8 +121,9 @@ Status warm_path(const std::string& path) {
       std::cerr << describe(*progress) << (terminal ? "" : "\n");
       continue;
     }
-    std::cout << path << ": " << progress->files << " files, " << format_size(progress->bytes)
-              << ", cached in " << format_duration(shown - began) << std::endl;
+    std::cout << path << ": " << format_count(progress->files, "file") << ", "
+              << format_size(progress->bytes) << ", cached in " << format_duration(shown - began)
+              << std::endl;
     return {};
   }
 }
@@ -136,7 +139,10 @@ std::vector<Command> client_commands() {
   const Parameter mount = {"[PATH]", "On the mount, if there are several"};
   return {
       {"status", "Show the client's link, cache and jobs, and who waits for what", {mount}, status},
-      {"top", "Keep showing that", {mount, {"--every TIME", "How often", "1s"}}, top},
+      {"top",
+       "Show the status, and keep it up to date",
+       {mount, {"--every TIME", "How often", "1s"}},
+       top},
       {"warm", "Fetch files into the cache", {{"PATH...", "A file or folder on the share"}}, warm},
   };
 }

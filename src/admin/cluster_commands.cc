@@ -22,6 +22,9 @@ using namespace cluster;
 using namespace std::chrono_literals;
 
 constexpr uint16_t kDefaultClientPort = 7440;
+constexpr std::string_view kHowToStart =
+    "There, run `chown -R aheadfs: /var/lib/aheadfs` and `systemctl enable --now ahead-server`.\n"
+    "Or keep the folder anywhere, and run `ahead server --config server.toml` in it.\n";
 
 // From "host" or "host:port", with the port for clients. The one for peers comes next.
 Result<std::string> peer_address_for(const std::string& word) {
@@ -55,8 +58,7 @@ Status write_server(const std::string& cluster, const Authority& authority, Serv
     text += "]\n";
   }
   AHEAD_TRY(replace_file(folder + "/server.toml", text));
-  std::cout << "Copy " << folder << " to " << address.host
-            << ", and run there: ahead server --config server-" << id << "/server.toml\n";
+  std::cout << "Copy what is in " << folder << " to " << address.host << ":/var/lib/aheadfs.\n";
   return {};
 }
 
@@ -80,7 +82,7 @@ Status init(const Arguments& arguments) {
     if (addresses.size() == 1) break;
     AHEAD_TRY(replace_file(concat(folder, "/server-", id, "/data/", kFoundFile), ""));
   }
-  std::cout << "Keep " << folder << "/authority safe: it issues every credential.\n";
+  std::cout << kHowToStart << "Keep " << folder << "/authority safe: it issues every credential.\n";
   return {};
 }
 
@@ -101,7 +103,9 @@ class Survey {
       file->read_path("credentials", credentials);
       for (const Seat& seat : config.roster().seats) survey.addresses_.insert(seat.address);
     }
-    if (credentials.empty()) return Error{ENOENT, folder + " has no server.toml of a cluster"};
+    if (credentials.empty()) {
+      return Error{ENOENT, folder + " describes no cluster; for one server, use `ahead doctor`"};
+    }
     // A server's credentials are the second choice, since it may have been removed.
     auto tls = administrator_tls(folder + "/authority");
     if (!tls) tls = Tls::load(credentials);
@@ -207,7 +211,8 @@ Status add(const Arguments& arguments) {
   for (const Seat& seat : roster->seats) addresses[seat.id - 1] = seat.address;
   const ServerId id = std::ranges::find(roster->seats, *address, &Seat::address)->id;
   AHEAD_TRY(write_server(folder, *authority, id, addresses));
-  std::cout << "It votes once it has caught up. Add it to the clients' list of servers.\n";
+  std::cout << kHowToStart
+            << "It votes once it has caught up. Add it to the clients' list of servers.\n";
   return {};
 }
 
@@ -230,20 +235,20 @@ Status remove(const Arguments& arguments) {
 }  // namespace
 
 std::vector<Command> cluster_commands() {
-  const Parameter folder{"DIR", "the folder that init made, or one server's"};
-  const std::string host = "a server's name or address, and if not 7440, its first of four ports";
+  const Parameter folder{"DIR", "The folder that init made, or one server's"};
+  const std::string host = "A server's name or address, and if not 7440, its first of four ports";
   return {
       {"cluster", "Set up the servers and change them"},
       {"cluster init",
        "Make the authority, and a folder for each server",
-       {{"DIR", "a new folder"}, {"HOST...", host}},
+       {{"DIR", "A new folder"}, {"HOST...", host}},
        init},
       {"cluster status", "Show how each server is doing", {folder}, status},
       {"cluster add",
        "Give a further server a seat and a folder",
-       {{"DIR", "the folder that init made"}, {"HOST", host}},
+       {{"DIR", "The folder that init made"}, {"HOST", host}},
        add},
-      {"cluster remove", "Take a server out for good", {folder, {"SERVER", "its number"}}, remove},
+      {"cluster remove", "Take a server out for good", {folder, {"SERVER", "Its number"}}, remove},
   };
 }
 

@@ -1,5 +1,6 @@
 // `ahead` never hands these to ahead-admin. They are listed for the help, manual and completion.
 #include "admin/commands.h"
+#include "base/units.h"
 #include "client/config.h"
 
 namespace ahead {
@@ -7,7 +8,7 @@ namespace ahead {
 std::vector<Command> delegated_commands() {
   const std::vector<Parameter> job = {
       {"--wait", "Turn speculation off: every call waits for the server"},
-      {"--max-undo SIZE", "Cap the job's unconfirmed state"},
+      {"--max-undo SIZE", "Cap the job's unconfirmed state", format_size(kDefaultMaxUndo)},
       {"--stats FILE", "Write the job's figures as JSON when it ends"},
       {"--explain", "End by saying where the time went, and what caused each rollback"},
       {"--trace FILE", "Write a timeline that Perfetto opens"},
@@ -17,7 +18,7 @@ std::vector<Command> delegated_commands() {
   run.push_back({"COMMAND...", "The program and its arguments, after --"});
   return {
       {"run", "Run a command ahead of the server, from a folder on the share", run},
-      {"shell", "Start your shell that way", job},
+      {"shell", "Start your shell, and all that it runs, ahead of the server", job},
       {"client",
        "Run your client daemon, and mount the share",
        {{"--config FILE", "Its TOML file", ClientConfig::kUsualFile}}},

@@ -42,7 +42,7 @@ class Findings {
 
   Status verdict() const {
     if (faults_ == 0) return {};
-    return Error{EINVAL, concat(faults_, faults_ == 1 ? " fault" : " faults", " to mend")};
+    return Error{EINVAL, format_count(faults_, "fault") + " to mend"};
   }
 
  private:
@@ -148,6 +148,11 @@ void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
       return findings.fault("server", found.error().message,
                             "Ask an administrator for new credentials for this cluster.");
     }
+    if (!found && found.error().code == EPROTO) {
+      findings.fault("server", found.error().message,
+                     "Install the same version of AheadFS on both.");
+      continue;
+    }
     if (!found) {
       findings.doubt("server", found.error().message,
                      "Check the address, that the server runs, and any firewall on the way.");
@@ -162,7 +167,7 @@ void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
                                            : trouble));
   }
   if (sequencer) return check_clock(findings, *sequencer);
-  findings.fault("cluster", "no server that answers is the sequencer",
+  findings.fault("cluster", "none of the servers that you can use is the sequencer",
                  "Most servers must be up. An administrator can run `ahead cluster status`.");
 }
 
@@ -180,14 +185,20 @@ void check_daemon(Findings& findings, const ClientConfig& config) {
   }
 }
 
+std::string remedy_for_settings(const Error& error) {
+  if (error.code == EACCES)
+    return "Its folder must belong to you: ask an administrator to chown it.";
+  if (error.code == EINVAL) return "Mend that line. `man ahead.toml` lists the keys.";
+  return "An administrator's `ahead user add` makes the folder for ~/.config/ahead.";
+}
+
 Status doctor(const Arguments& arguments) {
   Findings findings;
   check_kernel(findings);
   check_fuse(findings);
   const auto config = ClientConfig::load(arguments.text("--config"));
   if (!config) {
-    findings.fault("settings", config.error().message,
-                   "An administrator's `ahead user add` makes the folder for ~/.config/ahead.");
+    findings.fault("settings", config.error().message, remedy_for_settings(config.error()));
     return findings.verdict();
   }
   if (const auto tls = check_credentials(findings, config->credentials)) {

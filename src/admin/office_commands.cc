@@ -32,6 +32,7 @@ Status run_office_cache(const Arguments& arguments) {
   asio::signal_set ending(io, SIGTERM, SIGINT);
   ending.async_wait([&](std::error_code, int) { io.stop(); });
   log_info("listening on port ", *port);
+  announce_ready();
   io.run();
   return (*cache)->save(true);
 }

@@ -18,13 +18,21 @@ Result<Probe> probe_server(std::shared_ptr<Tls> tls, const std::string& address)
     found = std::move(outcome);
     io.stop();
   };
-  const auto on_open = [&] { connection->send(encode(ToServer{Ping{now().count()}})); };
+  // Any version answers a Ping. Only a Hello shows whether the two can work together.
+  const auto on_open = [&] {
+    connection->send(encode(ToServer{Ping{now().count()}}));
+    connection->send(encode(ToServer{Hello{.session = SessionId(now().count()), .connection = 1}}));
+  };
   const auto on_message = [&](const std::string& bytes) {
     const auto message = decode<ToClient>(bytes);
-    const Pong* pong = message ? std::get_if<Pong>(&*message) : nullptr;
-    if (!pong) return end_with(Error{EPROTO, address + ": its answer makes no sense"});
-    const nanoseconds sent(pong->sent), round_trip = now() - sent;
-    end_with(Probe{*pong, round_trip, nanoseconds(pong->now) - (sent + round_trip / 2)});
+    if (!message) return end_with(Error{EPROTO, address + ": its answer makes no sense"});
+    if (const auto* pong = std::get_if<Pong>(&*message)) {
+      const nanoseconds sent(pong->sent), round_trip = now() - sent;
+      found = Probe{*pong, round_trip, nanoseconds(pong->now) - (sent + round_trip / 2)};
+      return;
+    }
+    const auto* refusal = std::get_if<Refusal>(&*message);
+    end_with(refusal && refusal->final ? Error{EPROTO, address + ": " + refusal->reason} : found);
   };
   connection = dial(io, std::move(tls), address,
                     {.on_open = on_open, .on_message = on_message, .on_close = end_with});

@@ -26,11 +26,13 @@ void describe(const JobStatus& job, std::vector<std::string>& lines) {
       lines.end(),
       {"",
        concat("job ", job.pid, " in /", on_one_line(job.folder), ": ", on_one_line(job.command)),
-       concat("  running  for ", format_time(job.age), ", ", report.processes, " processes, ",
-              job.misses, " cache misses"),
-       concat("  guesses  ", report.open_guesses, " open in ", job.open_batches, " batches, ",
-              report.guesses, " made, ", report.wrong_guesses, " wrong, ",
-              report.processes_rolled_back, " processes rolled back"),
+       concat("  running  for ", format_time(job.age), ", ",
+              format_count(report.processes, "process"), ", ",
+              format_count(job.misses, "cache miss")),
+       concat("  guesses  ", report.open_guesses, " open in ",
+              format_count(job.open_batches, "batch"), ", ", report.guesses, " made, ",
+              report.wrong_guesses, " wrong, ",
+              format_count(report.processes_rolled_back, "process"), " rolled back"),
        concat("  undo     ", format_size(report.undo_bytes), " of ",
               format_size(report.max_undo_bytes), ", with ", format_size(report.held_output_bytes),
               " of held output"),
@@ -52,15 +54,16 @@ std::vector<std::string> describe(const std::string& mount_point, const ClientSt
   if (!status.trouble.empty()) link = status.trouble;
 
   std::vector<std::string> lines = {
-      concat("mount    ", mount_point, ", as user ", status.uid), concat("link     ", link),
+      concat("mount    ", mount_point, ", as uid ", status.uid), concat("link     ", link),
       concat("traffic  sent ", traffic(&ClientStatus::bytes_sent), ", received ",
              traffic(&ClientStatus::bytes_received)),
-      concat("open     ", status.open_batches, " batches, ", status.open_requests, " requests, ",
-             status.open_misses, " cache misses"),
+      concat("open     ", format_count(status.open_batches, "batch"), ", ",
+             format_count(status.open_requests, "request"), ", ",
+             format_count(status.open_misses, "cache miss")),
       concat("cache    ", format_size(status.content_bytes), " of ",
-             format_size(status.content_capacity), " on disk; ", status.cached_inodes,
-             " inodes in ", format_size(status.index_bytes), " of memory; ", status.misses,
-             " misses")};
+             format_size(status.content_capacity), " on disk; ",
+             format_count(status.cached_inodes, "inode"), " in ", format_size(status.index_bytes),
+             " of memory; ", format_count(status.misses, "miss"))};
   if (!status.office_cache.empty()) {
     lines.push_back(concat("office   ", status.office_cache, ", received ",
                            traffic(&ClientStatus::office_bytes)));

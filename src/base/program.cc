@@ -1,8 +1,12 @@
 #include "base/program.h"
 
 #include <sys/resource.h>
-#include <unistd.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
+#include <cstdlib>
+
+#include "base/fd.h"
 #include "base/limits.h"
 
 namespace ahead {
@@ -19,6 +23,18 @@ void allow_many_descriptors() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void announce_ready() {
+  const char* name = std::getenv("NOTIFY_SOCKET");
+  if (!name) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t length = std::string_view(name).copy(address.sun_path, sizeof address.sun_path);
+  if (name[0] == '@') address.sun_path[0] = '\0';
+  const Fd socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  constexpr std::string_view kReady = "READY=1";
+  ::sendto(socket.get(), kReady.data(), kReady.size(), 0, reinterpret_cast<sockaddr*>(&address),
+           offsetof(sockaddr_un, sun_path) + length);
 }
 
 }  // namespace ahead

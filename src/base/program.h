@@ -11,4 +11,7 @@ std::string sibling_program(std::string_view name);
 // Lets this process open as many descriptors as its hard limit does.
 void allow_many_descriptors();
 
+// Lets `systemctl start` return, if this process is a service. See sd_notify(3).
+void announce_ready();
+
 }  // namespace ahead

@@ -55,6 +55,11 @@ Result<std::chrono::nanoseconds> parse_duration(std::string_view text) {
   return Error{EINVAL, "'" + std::string(text) + "' is not a duration such as 60ms or 3s"};
 }
 
+std::string format_count(uint64_t count, std::string_view noun) {
+  const char* ending = count == 1 ? "" : noun.ends_with("ch") || noun.ends_with("ss") ? "es" : "s";
+  return std::to_string(count).append(" ").append(noun).append(ending);
+}
+
 std::string format_size(uint64_t bytes) {
   const auto size = static_cast<double>(bytes);
   if (bytes >= kGiB) return format("%.1f GiB", size / kGiB);

@@ -24,8 +24,10 @@ int become(std::string_view program, char** argv) {
 
 int main(int argc, char** argv) {
   const std::string_view command = argc > 1 ? argv[1] : "";
+  const std::string_view next = argc > 2 ? argv[2] : "";
+  if (next == "--help" || next == "-h") return ahead::become("ahead-admin", argv);
   if (command == "run" || command == "shell") {
-    if (const auto status = ahead::run_command(command, {argv + 2, argv + argc})) return *status;
+    return ahead::run_command(command, {argv + 2, argv + argc});
   }
   if (command == "server") return ahead::become("ahead-server", argv + 1);
   if (command == "client") return ahead::become("ahead-client", argv + 1);

@@ -63,10 +63,7 @@ Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
 
 }  // namespace
 
-std::optional<int> run_command(std::string_view command, std::span<char*> words) {
-  if (!words.empty() &&
-      (words[0] == std::string_view("--help") || words[0] == std::string_view("-h")))
-    return std::nullopt;
+int run_command(std::string_view command, std::span<char*> words) {
   const auto options = parse(command, words);
   if (!options) {
     std::fprintf(stderr, "ahead: %s; see `ahead %s --help`\n", options.error().message.c_str(),

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <string_view>
 
 namespace ahead {
 
-// `ahead run` and `ahead shell`. Returns the exit status, or nothing if help is asked for.
-std::optional<int> run_command(std::string_view command, std::span<char*> words);
+// `ahead run` and `ahead shell`. Returns the exit status.
+int run_command(std::string_view command, std::span<char*> words);
 
 }  // namespace ahead

@@ -46,6 +46,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       save_timer_(io) {}
 
 Status Engine::on_welcome(const Welcome& welcome) {
+  log_info("connected to ", link_.sequencer());
   const std::string owner = encode(welcome.cluster) + encode(welcome.user);
   if (owner_.empty()) {
     user_ = welcome.user;

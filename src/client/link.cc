@@ -11,6 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr auto kAfterRefusal = 10s;  // each attempt is a line in the server's log
+
 Time nanoseconds(auto moment) { return moment.time_since_epoch() / 1ns; }
 
 }  // namespace
@@ -152,7 +154,6 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
     return close(line);
   }
   if (current_) close(*current_);
-  log_info("connected to ", line.server->address);
   current_ = &line;
   epoch_ = welcome.epoch;
   if (const Status accepted = options_.on_welcome(welcome); !accepted) {
@@ -178,7 +179,8 @@ void Link::on_close(Line& line, const Error& why) {
     close(line);
   }
   // Spread out, so that a firm's clients do not all come back in the same instant.
-  const auto pause = 20ms * (1 << std::min(server.failures++, 4));
+  const auto pause =
+      server.refuses_us ? kAfterRefusal : 20ms * (1 << std::min(server.failures++, 4));
   server.next_dial = Clock::now() + pause + pause * (static_cast<uint64_t>(session_id_) % 64) / 64;
   closed_sent_ += line.connection->bytes_sent();
   closed_received_ += line.connection->bytes_received();

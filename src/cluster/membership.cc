@@ -265,7 +265,7 @@ void Membership::set_founding(bool founding) {
 
 void Membership::say(const std::string& trouble) {
   if (std::exchange(said_, trouble) == trouble) return;
-  if (!trouble.empty()) log_info(trouble);
+  log_info(trouble.empty() ? "it is in the cluster" : trouble);
   context_.peers.publish([&](Report& self) { self.trouble = trouble; });
 }
 

@@ -82,7 +82,7 @@ int Program::main(int argc, char** argv) const {
     root.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() == 0) return root.exit(error);
-    std::cerr << name << ": " << error.what() << "\nTry --help.\n";
+    std::cerr << name << ": " << error.what() << "; see `" << name << " --help`\n";
     return 2;
   }
 

@@ -55,6 +55,7 @@ struct Command {
 struct Program {
   std::string name;
   std::string summary;
+  std::string manual;  // the sections of its manual page that go before the commands, in roff
   std::vector<Command> commands;
 
   // Returns the exit status: 0, 1 after printing a command's error, or 2 for bad usage.

@@ -47,7 +47,7 @@ std::string manual_page(const Program& program) {
   std::string page =
       concat(".TH ", program.name, " 1 \"\" \"AheadFS " AHEAD_VERSION "\"\n.SH NAME\n",
              program.name, " \\- ", program.summary, "\n.SH SYNOPSIS\n.B ", program.name,
-             "\n.I COMMAND\n[ARGUMENTS]\n.SH COMMANDS\n");
+             "\n.I COMMAND\n[ARGUMENTS]\n", program.manual, ".SH COMMANDS\n");
   for (const Command& command : program.commands) {
     if (!command.parameters.empty() || command.run) page += manual_entry(program, command);
   }

@@ -32,6 +32,7 @@ std::string unescaped(std::string_view field) {
 Result<std::vector<MountEntry>> list_mounts() {
   const Result<std::string> table = read_file("/proc/self/mountinfo");
   AHEAD_TRY(table);
+  const std::string ours = ",user_id=" + std::to_string(::getuid()) + ",";
   std::vector<MountEntry> mounts;
   for (std::string_view lines = *table; !lines.empty();) {
     // id parent major:minor root point options... - type source options
@@ -41,8 +42,9 @@ Result<std::vector<MountEntry>> list_mounts() {
     for (std::string_view& field : fields) field = take_until(before, " ");
     unsigned major = 0, minor = 0;
     if (fields[3] != "/" || sscanf(fields[2].data(), "%u:%u", &major, &minor) != 2) continue;
-    mounts.push_back(
-        {unescaped(fields[4]), unescaped(take_until(after, " ")), makedev(major, minor)});
+    const std::string_view source = take_until(after, " ");
+    mounts.push_back({unescaped(fields[4]), unescaped(source), makedev(major, minor),
+                      after.find(ours) != after.npos});
   }
   return mounts;
 }

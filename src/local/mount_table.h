@@ -15,6 +15,7 @@ struct MountEntry {
   std::string point;
   std::string client_folder;
   dev_t device = 0;
+  bool is_ours = false;  // of this process's user; nobody else can use it
 };
 
 // Every AheadFS mount that this process sees, oldest first.

@@ -11,7 +11,7 @@ namespace {
 
 Status run(const Arguments& arguments) {
   const auto config = ClientConfig::load(arguments.text("--config"));
-  AHEAD_TRY(config);
+  if (!config) return Error{EINVAL, config.error().message + "; try `ahead doctor`"};
   allow_many_descriptors();
   signal(SIGPIPE, SIG_IGN);
   AHEAD_TRY(prepare_mount_point(config->mount));
@@ -32,6 +32,7 @@ Status run(const Arguments& arguments) {
       Mount::start(**client, config->mount, config->folder, [] { kill(getpid(), SIGTERM); });
   AHEAD_TRY(mount);
   log_info("mounted at ", config->mount);
+  announce_ready();
   while (sigwaitinfo(&ending, nullptr) < 0) continue;
   log_info("stopping");
   return {};
@@ -49,5 +50,5 @@ int main(int argc, char** argv) {
   std::vector<char*> words(argv, argv + argc);
   std::string name = command.name;
   words.insert(words.begin() + 1, name.data());
-  return ahead::Program{"ahead", command.summary, {command}}.main(argc + 1, words.data());
+  return ahead::Program{.name = "ahead", .commands = {command}}.main(argc + 1, words.data());
 }

@@ -22,7 +22,7 @@ std::vector<Ino> folders_named(const Facts& facts) {
 }
 
 std::string why_not(const Guidance& guidance) {
-  return guidance.trouble.empty() ? "this server is not the sequencer" : guidance.trouble;
+  return guidance.trouble.empty() ? "it is not the sequencer" : guidance.trouble;
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "supervisor/account.h"
 
 #include <fcntl.h>
+#include <pwd.h>
 
 #include <nlohmann/json.hpp>
 
@@ -17,6 +18,13 @@ constexpr size_t kMostRollbacks = 1000, kMostFlights = 100'000;
 
 double seconds(Time time) { return static_cast<double>(time) / 1e9; }
 std::string spelled(Time time) { return format_duration(std::chrono::nanoseconds(time)); }
+
+std::string what_befell(const Account::Cause& cause) {
+  if (!cause.by) return cause.what;
+  const passwd* user = ::getpwuid(*cause.by);
+  const std::string uid = concat("uid ", *cause.by);
+  return concat(cause.what, " by ", user ? concat(user->pw_name, " (", uid, ")") : uid);
+}
 
 Json stats(const Account& account) {
   Json waits = Json::object();
@@ -37,6 +45,8 @@ Json stats(const Account& account) {
 
 Json trace(const Account& account) {
   Json events = Json::array();
+  events.push_back(
+      {{"name", "process_name"}, {"ph", "M"}, {"pid", 1}, {"args", {{"name", "ahead run"}}}});
   // As asynchronous events, which may overlap.
   const auto add = [&](const char* name, Time start, Time end, const Json& details) {
     const size_t id = events.size();
@@ -51,7 +61,7 @@ Json trace(const Account& account) {
                         {"args", details}});
     }
   };
-  add("command", account.start, account.command_end, Json::object());
+  add("command", account.start, account.command_end, stats(account));
   add("saving", account.command_end, account.end, Json::object());
   for (const Account::Flight& flight : account.flights) {
     add(flight.passed ? "batch" : "failed batch", flight.sent, flight.answered,
@@ -59,7 +69,7 @@ Json trace(const Account& account) {
   }
   for (const Account::Rollback& rollback : account.rollbacks) {
     Json details{{"processes", rollback.processes}};
-    for (const Account::Cause& cause : rollback.causes) details[cause.file] = cause.what;
+    for (const Account::Cause& cause : rollback.causes) details[cause.file] = what_befell(cause);
     add("rollback", rollback.start, rollback.end, details);
   }
   return {{"traceEvents", events}};
@@ -69,18 +79,19 @@ std::string explanation(const Account& account) {
   std::string text =
       concat("ahead: ", spelled(account.end - account.start), " in all, of which the last ",
              spelled(account.end - account.command_end), " waited for the server to confirm\n",
-             "ahead: ", account.processes, " processes made ", account.guesses, " guesses, ",
-             account.wrong_guesses, " of them wrong; ", format_size(account.bytes_sent), " sent, ",
+             "ahead: ", format_count(account.processes, "process"), " made ",
+             format_count(account.guesses, "guess"), ", ", account.wrong_guesses,
+             " of them wrong; ", format_size(account.bytes_sent), " sent, ",
              format_size(account.bytes_received), " received\n");
   std::multimap<Time, std::string, std::greater<>> longest;
   for (const auto& [reason, time] : account.waits) longest.emplace(time, reason);
   for (const auto& [time, reason] : longest)
-    text += concat("ahead: processes waited ", spelled(time), " for ", reason, "\n");
+    text += concat("ahead: together they waited ", spelled(time), " for ", reason, "\n");
   for (const Account::Rollback& rollback : account.rollbacks) {
-    text += concat("ahead: at ", spelled(rollback.start - account.start), ", ", rollback.processes,
-                   " processes went back:\n");
+    text += concat("ahead: at ", spelled(rollback.start - account.start), ", ",
+                   format_count(rollback.processes, "process"), " went back:\n");
     for (const Account::Cause& cause : rollback.causes)
-      text += concat("ahead:   ", cause.file, " ", cause.what, "\n");
+      text += concat("ahead:   ", cause.file, " ", what_befell(cause), "\n");
   }
   return text;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ struct Account {
   struct Cause {
     std::string file;
     std::string what;
+    std::optional<uint32_t> by;  // a uid
+
+    bool operator==(const Cause&) const = default;
   };
   struct Rollback {
     Time start = 0, end = 0;

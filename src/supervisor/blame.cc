@@ -1,5 +1,6 @@
 #include "supervisor/blame.h"
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "supervisor/region.h"
@@ -87,10 +88,12 @@ Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
       stale.emplace(key_of(guess), step.guess);
     }
     if (blame.causes.size() == kMostCauses) continue;
-    blame.causes.push_back(
-        {guess.aspect == Aspect::name ? namer.path(guess.ino, guess.name) : namer.path(guess.ino),
-         step.guess == spoiled ? "failed by --chaos"
-                               : "was changed by uid " + std::to_string(objection.changed_by)});
+    const std::string file =
+        guess.aspect == Aspect::name ? namer.path(guess.ino, guess.name) : namer.path(guess.ino);
+    const Account::Cause cause = step.guess == spoiled
+                                     ? Account::Cause{file, "failed by --chaos"}
+                                     : Account::Cause{file, "was changed", objection.changed_by};
+    if (std::ranges::count(blame.causes, cause) == 0) blame.causes.push_back(cause);
   }
   for (const Claim& claim : open) {
     if (!claim.guess) continue;

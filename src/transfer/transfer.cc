@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/log.h"
+#include "base/units.h"
 
 namespace ahead {
 namespace {
@@ -231,7 +232,8 @@ Result<TransferReport> transfer(Tree& from, Tree& to, TransferOptions options) {
     Result<TransferReport> report = Pass(from, to, how, progress).run();
     progress.end();
     if (!report || progress.problems() == 0) return report;
-    return Error{EIO, concat(phase, " met ", progress.problems(), " problem(s), listed above")};
+    return Error{EIO, concat(phase, " met ", format_count(progress.problems(), "problem"),
+                             ", listed above")};
   };
   Result<TransferReport> report = TransferReport{};
   if (!options.verify_only) report = run("copying", options);

@@ -1,8 +1,9 @@
 """The doctor, the manual and the package."""
 import re
+import socket
 
 import pytest
-from harness import BIN, ROOT, local
+from harness import BIN, ROOT, Job, local
 
 
 def doctor(config, status=0, prefix=""):
@@ -39,6 +40,21 @@ def test_new_credentials_come_with_a_configuration_that_works(lab):
     report = local(f"{BIN}/ahead doctor", env={"HOME": str(lab.scratch)}).output
     assert "erin (1005:100:7)" in report and "it is the sequencer" in report
     assert "--ids" in local(f"{BIN}/ahead user add {lab.folder} no-such-user", lab.scratch, status=1).errors
+
+
+def test_the_client_tells_systemd_once_the_share_is_mounted(lab):
+    client = lab.client("client")
+    client.plain("echo there >file")
+    client.daemon("stop")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(str(lab.scratch / "notify"))
+        systemd.settimeout(60)
+        daemon = lab.adopt(Job(f"exec {BIN}/ahead client --config client.toml", client.folder,
+                               env={"NOTIFY_SOCKET": systemd.getsockname()}))
+        assert systemd.recv(100) == b"READY=1"
+    assert client.plain("cat file").output == "there\n"
+    daemon.process.terminate()
+    daemon.finish()
 
 
 def test_completion_follows_the_commands():

@@ -192,3 +192,10 @@ def test_bad_input_closes_only_that_connection(lab, bad):
     bystander.sendall(frame(b"\1\0"))
     assert bystander.recv(1000)
     assert client.plain("echo fine | tee file").output == "fine\n"
+
+
+def test_another_protocol_version_is_refused_by_name(lab):
+    hello_of_version_99 = frame(b"\0\x63 whatever that version sends")
+    with connect(address_of(lab, 1), lab.client("client").folder / "credentials") as connection:
+        connection.sendall(hello_of_version_99)
+        assert b"the client speaks protocol 99 and the server" in connection.recv(1000)

@@ -17,6 +17,12 @@ TEST(Units, Sizes) {
   EXPECT_EQ(format_size(1536), "1.5 KiB");
 }
 
+TEST(Units, Counts) {
+  EXPECT_EQ(format_count(1, "batch"), "1 batch");
+  EXPECT_EQ(format_count(2, "batch"), "2 batches");
+  EXPECT_EQ(format_count(0, "file"), "0 files");
+}
+
 TEST(Units, Durations) {
   EXPECT_EQ(*parse_duration("60ms"), 60ms);
   EXPECT_EQ(*parse_duration("2.5s"), 2500ms);

@@ -1,12 +1,13 @@
 #include "store/store.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <filesystem>
 #include <fstream>
 #include <random>
 
 #include "base/durable.h"
+#include "store/database.h"
 #include "store/entry.h"
 #include "store/sweep.h"
 
@@ -43,6 +44,18 @@ TEST_F(StoreTest, ACheckpointHoldsUnflushedEntries) {
   store = std::move(*Store::open(folder + "/copy"));
   EXPECT_EQ(store->applied(), 1u);
   EXPECT_TRUE(store->latest().chunk(hash));
+}
+
+TEST_F(StoreTest, AnotherFormatIsAClearError) {
+  store.reset();
+  auto database = std::move(*Database::open(folder + "/store", kMiB));
+  ASSERT_TRUE(database->db()
+                  .Put({}, database->rows(), std::string_view(progress_key()), "\x63 and so on")
+                  .ok());
+  database.reset();
+  const auto reopened = Store::open(folder + "/store");
+  ASSERT_FALSE(reopened);
+  EXPECT_THAT(reopened.error().message, testing::HasSubstr("has format 99"));
 }
 
 TEST_F(StoreTest, AFlippedBitIsNeverServed) {

@@ -1,0 +1,40 @@
+"""What a user is told about a job: `ahead status`, `ahead top`, the stall message, --explain and --trace."""
+import json
+import os
+import pwd
+import re
+
+from harness import BIN, eventually, local
+from harness.stale import PAUSE, Stale
+
+
+def test_a_stalled_job_says_why_and_shows_in_status_and_top(lab):
+    stale = Stale(lab, f"{PAUSE}; cat header; mkfifo {lab.scratch}/fifo")
+    eventually(lambda: "ahead: waiting: no answer from the servers" in stale.job.errors)
+
+    status = local(f"{BIN}/ahead status {stale.office.mount}", status=1).output
+    assert re.search(r"^link +no answer from the servers", status, re.M)
+    assert re.search(r"^job \d+ in /: bash .* cat header", status, re.M)
+    assert re.search(r"guesses +[1-9]\d* open", status)
+    assert re.search(r"undo .* of 2.0 GiB, with [1-9].* of held output", status)
+
+    top = lab.client("idle").start_plain(f"exec {BIN}/ahead top --every 10ms {stale.office.mount}")
+    eventually(lambda: re.match(r"traffic .*B/s\)", top.read_line()))
+    stale.heal()
+
+
+def test_a_rollback_is_blamed_on_a_file_and_its_writer(lab):
+    trace = lab.scratch / "trace.json"
+    job = Stale(lab, f"{PAUSE}; cat header header calm", "--explain", "--trace", trace).heal()
+    blame = f"was changed by {pwd.getpwuid(os.getuid()).pw_name} (uid {os.getuid()})"
+    causes = re.findall(r"^ahead:   (.*)", job.errors, re.M)
+    assert set(causes) == {f"header {blame}"} and len(causes) <= job.stats["rollbacks"]
+    assert re.search(r"in all, of which the last .* waited for the server", job.errors)
+
+    # The Trace Event Format pairs the two ends of an asynchronous event by these fields.
+    events = json.loads(trace.read_text())["traceEvents"]
+    begins, ends = ({(event["cat"], event["id"], event["name"]): event for event in events if event["ph"] == phase}
+                    for phase in "be")
+    assert begins.keys() == ends.keys() and all(0 <= begins[key]["ts"] <= ends[key]["ts"] for key in begins)
+    assert {name for _, _, name in begins} == {"command", "saving", "batch", "failed batch", "rollback"}
+    assert any(event["args"].get("header") == blame for event in begins.values())
