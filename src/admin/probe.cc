@@ -15,7 +15,7 @@ Result<Probe> probe_server(std::shared_ptr<Tls> tls, const std::string& address)
   Result<Probe> found = Error{ETIMEDOUT, address + ": no answer"};
   std::shared_ptr<Connection> connection;
   const auto end_with = [&](Result<Probe> outcome) {
-    found = std::move(outcome);
+    if (!io.stopped()) found = std::move(outcome);  // a refusal, and not the closing after it
     io.stop();
   };
   // Any version answers a Ping. Only a Hello shows whether the two can work together.

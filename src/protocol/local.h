@@ -18,7 +18,8 @@ namespace ahead {
 
 inline constexpr char kMountType[] = "fuse.aheadfs";
 inline constexpr char kSocketName[] = "socket";
-inline constexpr uint32_t kLocalProtocolVersion = 1;
+// These messages carry the servers' batches and verdicts, so their version is part of this one.
+inline constexpr uint32_t kLocalProtocolVersion = 100 * kProtocolVersion + 1;
 
 // The first message. Answered at once, from what the daemon knows.
 struct JobHello {

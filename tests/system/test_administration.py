@@ -29,6 +29,11 @@ def test_the_doctor_finds_each_fault_and_no_other(lab):
     assert "client.toml:6: unknown key 'cach_size'" in doctor(config, status=1)
 
 
+@pytest.mark.lab(servers=3)
+def test_the_doctor_is_content_with_followers(lab):
+    assert len(re.findall(r"^ok +server", doctor(lab.client("client").folder / "client.toml"), re.M)) == 3
+
+
 @pytest.mark.unsanitized
 def test_the_doctor_finds_a_wrong_clock(lab):
     skewed = f"LD_PRELOAD={BIN}/ahead-skewed-clock.so AHEAD_SKEW=-300"
