@@ -18,6 +18,7 @@ struct Tactic {
   // promised, but is nearly always so, and leaves far fewer orders to try.
   bool in_real_time = false;
   uint64_t (*rank)(const Call&) = nullptr;  // the lowest is tried first
+  Time slack = 0;                           // by which a call may overtake another process's
 };
 
 uint64_t by_journal(const Call& call) { return call.likely_place; }
@@ -74,7 +75,9 @@ class Search {
     for (Track& track : tracks_) {
       const bool is_colleague = track.life == kColleague;
       if (!track.next() || !(is_colleague || run.is_born(track.life))) continue;
-      if (is_colleague || tactic_.in_real_time) limit = std::min(limit, track.next()->end);
+      const Time end = track.next()->end;
+      if (is_colleague) limit = std::min(limit, end);
+      if (tactic_.in_real_time && end < limit - tactic_.slack) limit = end + tactic_.slack;
       found.push_back(&track);
     }
     std::erase_if(found, [&](const Track* track) {
@@ -150,7 +153,10 @@ void demand_explanation(const Share& share) {
   if (search.succeeds({true, by_journal}) || search.succeeds({true, by_end})) {
     return count("jobs explained in real-time order");
   }
-  if (search.succeeds({false, by_journal})) return count("jobs explained in another order");
+  for (const Tactic tactic : {Tactic{true, by_journal, 10}, Tactic{true, by_journal, 30},
+                              Tactic{true, by_end, 100}, Tactic{false, by_journal}}) {
+    if (search.succeeds(tactic)) return count("jobs explained in another order");
+  }
   fail_with(concat(search.gave_up() ? "the search gave up" : "no waiting run explains the job",
                    "; it gets as far as", search.obstacle()));
 }

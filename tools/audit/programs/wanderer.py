@@ -14,7 +14,7 @@ import zlib
 from random import Random
 
 sys.path.insert(0, os.path.dirname(__file__))
-from errands import ERRANDS, QUEUES, ROOTS, SIGNALS, SLOTS, path  # noqa: E402
+from errands import ERRANDS, QUEUES, ROOTS, SIGNALS, SLOTS, pair  # noqa: E402
 
 HEADERS, CHOSEN, SCRATCH = os.environ["HEADERS"], os.environ["CHOSEN"].split(), os.environ["SCRATCH"]
 GO, DONE = signal.SIGRTMIN, signal.SIGRTMIN + 1
@@ -126,7 +126,7 @@ class Wanderer:
     def shell(self, dice, token):
         name = self.next_name()
         command = ["bash", "-c", SHELL % dice.choice(SCRIPTS), "-", name, SEEDS.get(name, ""), str(dice.randrange(64)),
-                   path(dice, token), path(dice, token)]
+                   *pair(dice, token)]
         return os.waitpid(os.posix_spawn("/bin/bash", command, os.environ), 0)[1]
 
     def thread(self, *_):
