@@ -36,6 +36,7 @@ struct Description {
 
   Link<Description> link;  // in Job::unheld
   bool listed = false;
+  bool was_inherited = false;
   uint32_t holders = 0;
   Position opened_at = 0;  // also names it as the owner of a lock
   Position last_use = 0;

@@ -88,8 +88,9 @@ Process& Processes::bear(Process& parent, Process& actor) {
   child.local_horizon = actor.local_horizon;
   child.reaps_automatically = parent.reaps_automatically;
   for (const Hold& hold : parent.holds) {
-    if (hold.description->role != Description::Role::process_locks)
-      hold.description->add_holder(child);
+    if (hold.description->role == Description::Role::process_locks) continue;
+    hold.description->add_holder(child);
+    hold.description->was_inherited = true;
   }
   return child;
 }

@@ -92,7 +92,8 @@ bool only_asks(unsigned request) {
 long sys_close(int fd) {
   if (is_hidden(fd)) return -EBADF;
   const long result = sys(SYS_close, fd);
-  if (result != -EBADF) forget(fd);
+  if (result == -EBADF) return result;
+  if (Description* left = forget(fd)) unshare_if_alone(*left);
   return result;
 }
 

@@ -51,7 +51,7 @@ Description* find_process_locks(Ino ino) {
   return nullptr;
 }
 
-void forget(int fd) {
+Description* forget(int fd) {
   Descriptor unknown;
   Descriptor& closed = fd < program().descriptor_end ? program().descriptors[fd] : unknown;
   // Closing any descriptor of a file ends the process's fcntl locks on it.
@@ -71,11 +71,26 @@ void forget(int fd) {
       actor().horizon = remark.at;
     }
   }
+  Description* left = last ? nullptr : closed.shared;
   closed = {};
   // A shell keeps a high descriptor or two, which its children would go on paying for.
   Program& mine = program();
   while (mine.descriptor_end > 0 && mine.descriptors[mine.descriptor_end - 1] == Descriptor{})
     mine.descriptor_end--;
+  return left;
+}
+
+void unshare_if_alone(Description& description) {
+  Program& mine = program();
+  const bool plain = !description.pipe && description.locked == Ino::none &&
+                     description.state.offset != Description::kAtEnd;
+  if (!plain || description.was_inherited || mine.is_threaded()) return;
+  const std::span all(mine.descriptors, mine.descriptor_end);
+  if (std::ranges::count(all, &description, &Descriptor::shared) != 1) return;
+  Descriptor& last = *std::ranges::find(all, &description, &Descriptor::shared);
+  const Turn turn;
+  last.own = std::exchange(last.shared, nullptr)->state;
+  description.release(actor(), process());
 }
 
 long observe_state(Description& description) {

@@ -79,10 +79,13 @@ inline bool is_hidden(int fd) { return fd >= kFirstHiddenFd && fd < kHiddenFdEnd
 long install(OwnedFd& fd, const Descriptor& what);
 // Before it is duplicated or inherited. Needs the job's lock.
 void share_description(Descriptor& what);
+// Every use of a shared offset takes the job's lock, so one that is no longer shared is taken back.
+// Needs the process to hold it.
+void unshare_if_alone(Description& description);
 // The owner of the process's fcntl locks on a file of the share, if it has any.
 Description* find_process_locks(Ino ino);
-// The real descriptor is being closed.
-void forget(int fd);
+// The real descriptor is being closed. Returns its description, if another descriptor has it too.
+Description* forget(int fd);
 
 // Part of a step: before using its offset.
 long observe_state(Description& description);
