@@ -192,7 +192,7 @@ bool Processes::try_to_forget(Process& process) {
   if (process.parent && process.state != State::reaped) return false;
   if (process.parent) process.parent->former_children.remove(process);
   by_pid_.remove(process);
-  if (process.buffer) job().heap.free(process.buffer, Process::kBufferBytes);
+  process.free_buffers();
   discard_handoff(process);
   job().heap.destroy(process);
   count_--;

@@ -72,6 +72,7 @@ struct Settings {
 class HotFacts {
  public:
   bool has(Key key) const { return count_ > 0 && keys_[key % kSlots] == key; }
+  bool empty() const { return count_ == 0; }
   void add(Key key) { count_ += keys_[key % kSlots].exchange(key) == 0; }
   void remove(Key key) { count_ -= keys_[key % kSlots].compare_exchange_strong(key, 0); }
 

@@ -44,8 +44,7 @@ void Journal::charge(Record& record, uint32_t bytes) {
 Record& Journal::cut() {
   while (Process* process = job().processes.guessing) {
     job().processes.guessing = process->next_guessing;
-    process->guessing = false;  // before the buffer is read; see Process::guess_without_lock
-    process->flush_guesses();
+    process->stop_guessing();
   }
   Record& record = append<Cut>(nullptr);
   last_cut_ = record.at;

@@ -50,20 +50,13 @@ void Process::note_effect(const Record& record) {
   if (first_effect == 0) first_effect = record.at;
 }
 
-void Process::buffer_guess(const Guess& guess, Position after, bool from_overlay) {
-  const uint32_t end = buffered.load(std::memory_order_relaxed);
-  auto* entry = new (buffer + end)
-      BufferedGuess{after,        guess.ino,    guess.value,
-                    guess.aspect, from_overlay, static_cast<uint8_t>(guess.name.size())};
-  std::copy(guess.name.begin(), guess.name.end(), entry->name());
-  buffered = end + entry->bytes();
+GuessBuffer* Process::guesses_of(uint32_t thread) {
+  if (thread == 0) return &first_buffer_;
+  return more_buffers_ ? &more_buffers_->each[std::min(thread, kOwnBuffers) - 1] : nullptr;
 }
 
-void Process::guess(const Guess& guess, bool from_overlay) {
+void Process::guess(uint32_t thread, const Guess& guess, bool from_overlay) {
   Journal& journal = job().journal;
-  if (!buffer) buffer = static_cast<char*>(job().heap.allocate(kBufferBytes));
-  if (buffered + BufferedGuess::bytes_for(kMaxName) > kBufferBytes) flush_guesses();
-  if (flushed == buffered) flushed = buffered = 0;
   if (!guessing) {
     next_guessing = job().processes.guessing;
     job().processes.guessing = this;
@@ -72,29 +65,22 @@ void Process::guess(const Guess& guess, bool from_overlay) {
     journal.ask_for_cut(Journal::Urgency::due);
   }
   depend_through(std::max(guessing_since, checkpoint->at));
-  buffer_guess(guess, journal.tail(), from_overlay);
+  if (!guesses_of(thread)) more_buffers_ = &job().heap.make<MoreBuffers>();
+  guesses_of(thread)->add(*this, guess, from_overlay);
 }
 
-// A cut clears `guessing` and then reads the buffer; we write the buffer and then read `guessing`.
-// One of us sees the other. A process that sees an effect of ours at this very moment finds us
-// speculative already, so the worst that can come of that is its being rolled back with us.
-bool Process::guess_without_lock(const Guess& guess, Position after, bool& raced) {
-  if (!guessing || !may_guess()) return false;
-  if (buffered + BufferedGuess::bytes_for(kMaxName) > kBufferBytes) return false;
-  buffer_guess(guess, after, false);
-  raced = !guessing;
-  return !raced;
+void Process::stop_guessing() {
+  guessing = false;
+  first_buffer_.close(*this);
+  if (!more_buffers_) return;
+  for (GuessBuffer& buffer : more_buffers_->each) buffer.close(*this);
 }
 
-bool Process::keep_or_retract_guess() { return buffered.exchange(flushed) == flushed; }
-
-void Process::flush_guesses() {
-  const uint32_t bytes = buffered - flushed;
-  if (bytes == 0) return;
-  Guesses& record = job().journal.append<Guesses>(this, bytes);
-  record.bytes = bytes;
-  memcpy(record.data(), buffer + flushed, bytes);
-  flushed += bytes;
+void Process::free_buffers() {
+  first_buffer_.free();
+  if (!more_buffers_) return;
+  for (GuessBuffer& buffer : more_buffers_->each) buffer.free();
+  job().heap.destroy(*more_buffers_);
 }
 
 Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {

@@ -4,6 +4,7 @@
 
 #include <sys/resource.h>
 
+#include "job/guess_buffer.h"
 #include "job/mark.h"
 #include "job/notes.h"
 #include "job/statistics.h"
@@ -37,27 +38,10 @@ struct Hold {
   Description* description = nullptr;
 };
 
-// A guess in a process's buffer, and later in a Guesses record. Its name follows it.
-struct BufferedGuess {
-  Position after;  // the tail of the journal when it was made
-  Ino ino;
-  uint64_t value;
-  Aspect aspect;
-  bool from_overlay;
-  uint8_t name_length;
-
-  static constexpr size_t bytes_for(size_t name) { return (kFixedBytes + name + 7) & ~size_t{7}; }
-  bool undone() const { return ino == Ino::none; }
-  size_t bytes() const { return bytes_for(name_length); }
-  char* name() { return reinterpret_cast<char*>(this) + kFixedBytes; }
-  Guess guess() { return {aspect, ino, {name(), name_length}, value}; }
-
-  static constexpr size_t kFixedBytes = 27;
-};
-
 struct Process {
   enum class State : uint8_t { running, exited, reaped };
-  static constexpr size_t kBufferBytes = 16 * kKiB;
+  // Threads beyond these share one more, under their Program's lock.
+  static constexpr uint32_t kOwnBuffers = 64;
 
   // True while something that it has learned or done may yet be undone.
   bool speculative() const;
@@ -77,12 +61,11 @@ struct Process {
   void note_effect(const Record& record);
 
   // Needs may_guess().
-  void guess(const Guess& guess, bool from_overlay);
-  // The common case, for the process itself. False if it takes the lock after all; `raced` then
-  // says that a cut came in between, and that keep_or_retract_guess() must decide.
-  bool guess_without_lock(const Guess& guess, Position after, bool& raced);
-  bool keep_or_retract_guess();
-  void flush_guesses();
+  void guess(uint32_t thread, const Guess& guess, bool from_overlay);
+  // Needs no lock. Null until the thread first guesses.
+  GuessBuffer* guesses_of(uint32_t thread);
+  void stop_guessing();
+  void free_buffers();
 
   Checkpoint& add_checkpoint(Checkpoint::Kind kind, uint64_t cost);
   void remove_checkpoint(Checkpoint& checkpoint);
@@ -145,13 +128,9 @@ struct Process {
   Bell rest_bell;  // rings when it falls asleep or ends
   std::atomic<const Waits::Reason*> waiting_for = nullptr;
 
-  // Guesses gather here until the next cut, so that most take no lock.
-  std::atomic<bool> guessing = false;
+  std::atomic<bool> guessing = false;  // one of its buffers is open
   Process* next_guessing = nullptr;
   Position guessing_since = 0;
-  char* buffer = nullptr;
-  uint32_t flushed = 0;
-  std::atomic<uint32_t> buffered = 0;
 
   // From the supervisor.
   struct {
@@ -167,8 +146,14 @@ struct Process {
   } refusal;                // of the mutation that it was rolled back for
 
  private:
+  struct MoreBuffers {
+    GuessBuffer each[kOwnBuffers];
+  };
+
   bool effect_was_cut() const;
-  void buffer_guess(const Guess& guess, Position after, bool from_overlay);
+
+  GuessBuffer first_buffer_;
+  MoreBuffers* more_buffers_ = nullptr;
 };
 
 }  // namespace ahead

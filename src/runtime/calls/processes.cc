@@ -107,7 +107,7 @@ Thread* lend_thread() {
   Program& copy = *spawn->program;
   const auto listing = copy.listing;
   memcpy(static_cast<void*>(&copy), &mine,
-         reinterpret_cast<const char*>(mine.recent_guesses) - reinterpret_cast<const char*>(&mine));
+         reinterpret_cast<const char*>(&mine.cwd_path) - reinterpret_cast<const char*>(&mine));
   copy.cwd_path.assign(mine.cwd_path.text());
   copy.executable_path.assign(mine.executable_path.text());
   std::copy_n(mine.descriptors, mine.descriptor_end, copy.descriptors);
@@ -118,12 +118,14 @@ Thread* lend_thread() {
   copy.took_local_locks = copy.has_interval_timers = copy.leads_session = false;
   copy.children = {};
   copy.borrows_memory = true;
+  spawn->number = thread().number;  // we sleep while it guesses for us
   return spawn;
 }
 
 long spawn_child(void* stack) {
   Process* child;
   if (!lend_thread()) return -ENOMEM;
+  stop_glances();
   AHEAD_PASS(bear_child(true, child));
   Thread& borrower = *lend_thread();
   borrower.program->process = child;
@@ -166,6 +168,7 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
 }
 
 long sys_exit_group(int status) {
+  stop_glances();
   // The parent can be told at once, unless it may expect the kernel to have closed something.
   if (!program().touches_outside) {
     rusage usage;

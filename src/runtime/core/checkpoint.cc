@@ -129,6 +129,7 @@ bool complete(Checkpoint& checkpoint) {
 
 long take_checkpoint() {
   AHEAD_PASS(await_verdict());
+  stop_glances();
   if (can_be_cloned()) {
     const uint64_t cost = private_memory() + kProcessCost;
     Checkpoint* checkpoint = nullptr;
@@ -165,6 +166,7 @@ void checkpoint_in_advance(bool before_loading) {
   const uint64_t cost = (before_loading ? kProcessCost : private_memory()) + kProcessCost;
   if (cost > job().settings.max_undo / 2) return;
   Checkpoint* checkpoint;
+  stop_glances();
   {
     const Turn turn;
     checkpoint = actor().may_guess() ? nullptr : reserve(cost);

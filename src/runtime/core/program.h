@@ -45,6 +45,8 @@ struct Program : Lineage {
   pid_t real_pid;
   CacheView cache;
   Mutex lock;
+  std::atomic<bool> forbids_glances;  // until the lock is released
+  uint32_t threads_made;
   List<Thread> threads;
   List<Thread> ended_threads;
   struct {
@@ -83,7 +85,6 @@ struct Program : Lineage {
 
   // The rest is large, and touched sparsely.
   SignalAction actions[65];
-  uint64_t recent_guesses[256];
   Path cwd_path;         // in the share; a hint until it is checked
   Path executable_path;  // on local disk
   Descriptor descriptors[kMaxDescriptors];

@@ -262,6 +262,12 @@ void lock_program() {
   set_signal_mask(kAllSignals);
 }
 
+void unlock_program() {
+  Program& mine = program();
+  if (mine.forbids_glances) mine.forbids_glances = false;
+  mine.lock.release();
+}
+
 static void enter(Frame& frame) {
   Thread& me = thread();
   me.interrupted = me.alternate_stack_off = me.cautious = false;
@@ -277,7 +283,7 @@ void enter_runtime(Frame& frame) {
 void enter_runtime_fast() { enter(thread().fast_frame); }
 
 void leave_runtime() {
-  program().lock.release();
+  unlock_program();
   thread().inside = thread().masked = false;
 }
 

@@ -49,5 +49,6 @@ void leave_runtime();
 // The fast path leaves the rest to entry.S.
 void enter_runtime_fast();
 void lock_program();
+void unlock_program();
 
 }  // namespace ahead

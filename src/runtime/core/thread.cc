@@ -100,7 +100,10 @@ Thread* make_thread() {
   const long memory = sys(SYS_mmap, 0, kScratchAt + Thread::kScratchBytes, PROT_READ | PROT_WRITE,
                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   auto* bytes = reinterpret_cast<char*>(memory);
-  return memory < 0 ? nullptr : &lay_out(bytes, bytes + kScratchAt);
+  if (memory < 0) return nullptr;
+  Thread& made = lay_out(bytes, bytes + kScratchAt);
+  made.number = ++mine.threads_made;
+  return &made;
 }
 
 Frame& copy_frame(const Frame& frame, char* below) {
@@ -122,7 +125,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
     catch_reserved(kFreezeSignal, reinterpret_cast<void*>(on_freeze));
     catch_endings();
   }
-  child.inside = child.interrupted = child.masked = false;
+  child.inside = child.interrupted = child.masked = child.glancing = false;
   child.alternate_stack = frame.alternate_stack.ss_sp;
   child.alternate_bytes = frame.alternate_stack.ss_size;
   child.mask_after_handler.reset();
@@ -161,6 +164,16 @@ void forget_other_threads() {
     mine.ended_threads.push(other);
   }
   mine.calls_outside = 0;
+}
+
+// A thread says that it glances and then reads the flag, so one of us sees the other.
+void stop_glances() {
+  Program& mine = program();
+  if (!mine.is_threaded()) return;
+  mine.forbids_glances = true;
+  for (const Thread& other : mine.threads) {
+    while (other.glancing) sys(SYS_sched_yield);
+  }
 }
 
 void freeze_other_threads() {

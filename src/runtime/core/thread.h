@@ -1,8 +1,7 @@
 // The runtime lives inside every process of a job. A seccomp filter sends it each system call that
 // is not known to be harmless, and it runs on a stack of its own with every signal blocked.
 //
-// Lock order: the Program's lock, which a thread holds whenever it is inside and not asleep, and
-// then the job's.
+// Lock order: the Program's lock, which a thread holds whenever it is inside and neither asleep nor glancing, and then the job's.
 #pragma once
 
 #include <ucontext.h>
@@ -89,6 +88,14 @@ struct Thread {
   } frozen;
   Frame fast_frame;
   Need need;
+
+  uint32_t number;  // picks its GuessBuffer
+  std::atomic<bool> glancing;
+  uint64_t recent_guesses[128];  // see files/memo.h
+  struct RecentFolder {
+    uint64_t stamp;
+    Ino folder;
+  } recent_folders[64];
 };
 
 static_assert(offsetof(Thread, self) == THREAD_SELF && offsetof(Thread, stack_top) == THREAD_STACK);
@@ -138,6 +145,9 @@ void end_this_thread();
 Thread* find_thread(pid_t tid);
 // After fork, only the caller is left.
 void forget_other_threads();
+
+// Until the Program's lock is released, no other thread guesses; see files/glance.h.
+void stop_glances();
 
 // A checkpoint stops the other threads in a signal handler, so that their registers are in the
 // memory that is cloned. The clone, if it is resumed, makes them anew.

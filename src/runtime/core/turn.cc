@@ -45,7 +45,7 @@ class Asleep {
       const Turn turn;
       process().rest_bell.ring();
     }
-    program().lock.release();
+    unlock_program();
   }
   ~Asleep() {
     lock_program();

@@ -1,35 +1,9 @@
 #include "runtime/files/facts.h"
 
+#include "runtime/files/memo.h"
+
 namespace ahead {
 namespace {
-
-// A guess that repeats one in the same batch adds nothing, since a batch is checked as one.
-class Memo {
- public:
-  Memo(Key key, uint64_t value)
-      : stamp_(mix(key, mix(value, actor().guessing_since))),
-        slot_(program().recent_guesses[key % std::size(program().recent_guesses)]) {}
-
-  bool seen() const { return slot_ == stamp_; }
-  void note() { slot_ = stamp_; }
-
- private:
-  uint64_t stamp_;
-  uint64_t& slot_;
-};
-
-// `after` is from before the overlay was found not to have the fact.
-bool guess_quickly(const Guess& guess, Key key, Position after) {
-  Process& me = actor();
-  if (!me.guessing) return false;
-  Memo memo(key, guess.value);
-  if (memo.seen()) return true;
-  bool raced = false;
-  if (me.guess_without_lock(guess, after, raced)) return memo.note(), true;
-  if (!raced) return false;
-  const Turn turn;
-  return me.keep_or_retract_guess();
-}
 
 auto& hot_name_slot(Ino file) {
   return program().hot_names[static_cast<uint64_t>(file) % std::size(program().hot_names)];
@@ -64,16 +38,25 @@ bool overlay_might_have(Ino folder, std::string_view name, Key key) {
 
 }  // namespace
 
+// A process that sees an effect of ours at this very moment finds us speculative already, so the
+// worst that can come of that is its being rolled back with us.
+bool guess_quickly(const Guess& guess, Key key, Position after) {
+  GuessMemo memo(key, guess.value);
+  if (memo.seen()) return true;
+  GuessBuffer* guesses = own_guesses();
+  return guesses && actor().may_guess() && guesses->try_to_add(guess, after) && (memo.note(), true);
+}
+
 long guess_in_turn(const Guess& guess, const Mark* overlay_mark) {
   Process& me = actor();
   const Key key = key_of(guess);
-  if (!overlay_mark && me.guessing && Memo(key, guess.value).seen()) return 0;
+  if (!overlay_mark && GuessMemo(key, guess.value).seen()) return 0;
   if (!me.may_guess()) return need_checkpoint();
-  me.guess(guess, overlay_mark != nullptr);
+  me.guess(thread().number, guess, overlay_mark != nullptr);
   if (overlay_mark) {
     overlay_mark->seal(me);
   } else {
-    Memo(key, guess.value).note();
+    GuessMemo(key, guess.value).note();
   }
   return 0;
 }

@@ -12,7 +12,11 @@ long know(Ino ino, Aspect aspect, Inode& inode);
 // `path` starts with the name; the rest tells the daemon what else to fetch. The name may be "..".
 long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found);
 
-// The same as parts of a step.
+// Without the job's lock, if it can. `after` is from before the overlay was found not to have the
+// fact.
+bool guess_quickly(const Guess& guess, Key key, Position after);
+
+// The first three again, as parts of a step.
 long peek_in_turn(Ino ino, Inode& inode);
 long know_in_turn(Ino ino, Aspect aspect, Inode& inode);
 long know_name_in_turn(Ino folder, std::string_view name, std::string_view path, Ino& found);

@@ -24,6 +24,12 @@ void drop_last_name(Path& path) {
   path.cut_to(slash == std::string_view::npos ? 0 : slash);
 }
 
+std::string_view plain_last_name(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  const bool special = name.starts_with('.') && (name == "." || name == ".." || name == kByInodeFolder);
+  return special || name.size() > kMaxName ? std::string_view() : name;
+}
+
 bool strip_mount(std::string_view& path) {
   const std::string_view mount = job().settings.mount.text();
   if (!path.starts_with(mount) || (path.size() > mount.size() && path[mount.size()] != '/'))

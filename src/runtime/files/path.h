@@ -66,6 +66,8 @@ void set_path_by_descriptor(Path& path, int fd);
 // Takes the first name off a path; empty at its end.
 std::string_view next_name(std::string_view& path);
 void drop_last_name(Path& path);
+// Empty unless it is one that any folder of the share could hold.
+std::string_view plain_last_name(std::string_view path);
 // True, and shortens it, if an absolute path starts at the mount.
 bool strip_mount(std::string_view& path);
 

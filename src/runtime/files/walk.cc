@@ -4,6 +4,7 @@
 
 #include "protocol/by_inode.h"
 #include "runtime/files/content.h"
+#include "runtime/files/memo.h"
 
 namespace ahead {
 
@@ -45,23 +46,25 @@ long Walk::go_on(std::initializer_list<std::string_view> parts) {
   return go_on({text.text(), rest_});
 }
 
-// Leaves the inode in the target, if the name is present.
-long Walk::look_up(Inode& folder, std::string_view name) {
+long Walk::require_search(Inode& folder) {
   if (!folder.is_folder()) return -ENOTDIR;
-  if (!job().settings.user.may(X_OK, folder)) {
-    AHEAD_PASS(know(folder.ino, Aspect::access, folder));
-    if (!job().settings.user.may(X_OK, folder)) return -EACCES;
-  }
+  if (job().settings.user.may(X_OK, folder)) return 0;
+  AHEAD_PASS(know(folder.ino, Aspect::access, folder));
+  return job().settings.user.may(X_OK, folder) ? 0 : -EACCES;
+}
+
+// Leaves the inode in the target, if the name is present.
+long Walk::look_up(Ino folder, std::string_view name) {
   if (name.size() > kMaxName) return -ENAMETOOLONG;
-  Ino found = folder.ino;
-  if (folder.ino == Ino::root && name == kByInodeFolder) {
+  Ino found = folder;
+  if (folder == Ino::root && name == kByInodeFolder) {
     found = Ino{parse_decimal(next_name(rest_)).value_or(0)};
     name = {};
   } else if (name != ".") {
     const std::string_view path(name.data(), rest_.data() + rest_.size());
-    AHEAD_PASS(know_name(folder.ino, name, path, found));
+    AHEAD_PASS(know_name(folder, name, path, found));
   }
-  target_.folder = folder.ino;
+  target_.folder = folder;
   target_.name = name;
   target_.present = found != Ino::none;
   return target_.present ? peek(found, target_.inode) : 0;
@@ -70,14 +73,26 @@ long Walk::look_up(Inode& folder, std::string_view name) {
 long Walk::in_share() {
   target_.in_share = target_.present = true;
   target_.name = {};
-  AHEAD_PASS(peek(folder_, target_.inode));
+  const std::string_view last = plain_last_name(rest_);
+  FolderMemo memo(folder_, rest_.substr(0, rest_.size() - last.size()));
+  const bool guesses_all = job().hot.empty() && actor().wary_for == 0;
+  const Ino recalled = last.empty() ? Ino::none : memo.recall();
+  if (recalled == Ino::none) {
+    AHEAD_PASS(peek(folder_, target_.inode));
+  } else {
+    target_.inode.ino = recalled;
+    rest_ = last;
+  }
   for (std::string_view name; !(name = next_name(rest_)).empty();) {
     if (!target_.present) return -ENOENT;
     if (name == ".." && target_.inode.ino == Ino::root) {
       const std::string_view mount = job().settings.mount.text();
       return go_on({mount.substr(0, mount.rfind('/') + 1), ".", rest_});
     }
-    AHEAD_PASS(look_up(target_.inode, name));
+    if (recalled == Ino::none) AHEAD_PASS(require_search(target_.inode));
+    const Ino folder = target_.inode.ino;
+    AHEAD_PASS(look_up(folder, name));
+    if (name.data() == last.data() && guesses_all) memo.note(folder);
     target_.ends_in_slash = !rest_.empty();
     if (target_.present && target_.inode.is_symlink() && (follow_ || !rest_.empty())) {
       folder_ = target_.folder;

@@ -17,7 +17,8 @@ class Walk {
 
   // walk.cc
   long in_share();
-  long look_up(Inode& folder, std::string_view name);
+  long require_search(Inode& folder);
+  long look_up(Ino folder, std::string_view name);
   long follow_link(const Inode& link);
   // Goes on with these parts joined, which may lie in the current path.
   long go_on(std::initializer_list<std::string_view> parts);

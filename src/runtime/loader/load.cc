@@ -124,7 +124,7 @@ void load_and_enter(const Launch& launch, const InitialStack& stack) {
   }
   const Loaded& first = dynamic ? linker : main;
   note_signal_mask(thread(), launch.signal_mask);
-  program().lock.release();
+  unlock_program();
   enter_program(first.bias + first.image.entry, top, &launch.signal_mask);
 }
 

@@ -7,6 +7,7 @@
 #include "runtime/calls/pass.h"
 #include "runtime/core/signals.h"
 #include "runtime/table/table.h"
+#include "runtime/files/glance.h"
 
 extern "C" const char __executable_start[];
 
@@ -91,6 +92,7 @@ extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
 }
 
 extern "C" [[gnu::used]] long handle_fast_call(const Words* call) {
+  if (const std::optional<long> result = glance(*call)) return *result;
   enter_runtime_fast();
   // A thread that is cancelled while it blocks must be unwound from the program's own code.
   const bool transfers =
@@ -98,7 +100,7 @@ extern "C" [[gnu::used]] long handle_fast_call(const Words* call) {
   const bool may_be_cancelled =
       transfers && program().is_threaded() && !is_file(static_cast<int>(call->arguments[0]));
   const long result = may_be_cancelled ? kRestart : dispatch(*call);
-  program().lock.release();
+  unlock_program();
   return result;
 }
 

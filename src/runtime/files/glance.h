@@ -1,0 +1,12 @@
+// The commonest look-up, which the threads of a process make side by side: a plain name in a folder
+// that the thread has just walked to, of which the job has changed nothing.
+#pragma once
+
+#include "runtime/core/turn.h"
+
+namespace ahead {
+
+// Needs no lock. Empty unless the call is such a stat.
+std::optional<long> glance(const Words& call);
+
+}  // namespace ahead
