@@ -86,19 +86,22 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
 // Processes read the cache without a word to the daemon, but their guesses tell what they used.
 void Engine::note_uses(const Batch& batch, Usage* usage) {
   Ino last_folder{};
-  StepReader reader(batch.steps);
-  std::optional<Step> next = reader.next();
-  while (const std::optional<Step> step = std::exchange(next, reader.next())) {
-    if (const auto* mutation = std::get_if<Mutation>(&*step)) {
+  Ino accessed{};  // which is no use of it if a mutation follows
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const Ino just_accessed = std::exchange(accessed, Ino::none);
+    if (const auto* mutation = std::get_if<Mutation>(step)) {
       if (usage && mutation->verb == Verb::create) usage->exclude(mutation->ino);
       continue;
     }
+    if (just_accessed != Ino::none) note_use(just_accessed, Aspect::access, usage);
     const Guess& guess = std::get<Guess>(*step);
-    if (guess.aspect == Aspect::name && std::exchange(last_folder, guess.ino) == guess.ino)
-      continue;
-    const bool for_mutation = next && std::holds_alternative<Mutation>(*next);
-    if (guess.aspect != Aspect::access || !for_mutation) note_use(guess.ino, guess.aspect, usage);
+    if (guess.aspect == Aspect::access) {
+      accessed = guess.ino;
+    } else if (guess.aspect != Aspect::name || std::exchange(last_folder, guess.ino) != guess.ino) {
+      note_use(guess.ino, guess.aspect, usage);
+    }
   }
+  if (accessed != Ino::none) note_use(accessed, Aspect::access, usage);
   prefetcher_.end_of_uses();
 }
 

@@ -31,6 +31,7 @@ void Journal::link(Record& record, size_t bytes) {
   newest_ = &record;
   charge(record, bytes);
   uncut_bytes_ += bytes;
+  has_more_than_guesses_ |= record.kind != Record::Kind::guesses;
   if (record.process) record.process->last_record = record.at;
   if (record.kind != Record::Kind::cut) ask_for_cut(Urgency::due);
 }
@@ -49,6 +50,7 @@ Record& Journal::cut() {
   Record& record = append<Cut>(nullptr);
   last_cut_ = record.at;
   uncut_bytes_ = 0;
+  has_more_than_guesses_ = false;
   urgency_ = Urgency::idle;
   job().processes.cut_waits = false;
   job().processes.cut_done.ring();

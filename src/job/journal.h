@@ -79,7 +79,11 @@ class Journal {
   void touch_tail() const { touch(__atomic_load_n(&newest_, __ATOMIC_RELAXED)); }
   Position last_cut() const { return last_cut_; }
   uint64_t bytes() const { return bytes_; }
-  uint64_t uncut_bytes() const { return uncut_bytes_; }
+  // A batch of nothing but guesses is closed sooner. That costs no checkpoints, and lets the server
+  // check one part while the next is made.
+  bool batch_is_full() const {
+    return uncut_bytes_ >= (has_more_than_guesses_ ? kMaxUncutBytes : kMaxUncutGuessBytes);
+  }
 
   // For readers without the lock: every record up to here has had its whole effect.
   Position published() const { return published_; }
@@ -107,6 +111,7 @@ class Journal {
   std::atomic<Urgency> urgency_;
   uint64_t bytes_;
   uint64_t uncut_bytes_;
+  bool has_more_than_guesses_;
   Record* oldest_;  // the last cut to be released
   Record* newest_;
   Segment* first_segment_;

@@ -70,7 +70,8 @@ void Overlay::apply(Change& change) {
       if (change.appends) change.patch.offset = node->now.size;
       node->body.push(change.patch);
     }
-    if (node->now.is_folder() && (touch.role == Touch::Role::named || touch.changes_access)) folders_changed_++;
+    if (node->now.is_folder() && (touch.role == Touch::Role::named || touch.changes_access))
+      folders_changed_++;
     edit(node->now, touch, mutation);
     stamp(node->mark, change);
     if (change.appends && change.description)

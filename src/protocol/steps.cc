@@ -68,7 +68,7 @@ void mutation_fields(auto& visit, auto& m, StepContext& context) {
 
 }  // namespace
 
-void StepWriter::add(const Guess& guess) {
+[[gnu::flatten]] void StepWriter::add(const Guess& guess) {
   Encoder encode(bytes_);
   encode(guess.aspect);
   guess_fields(encode, guess, context_);
@@ -82,21 +82,21 @@ void StepWriter::add(const Mutation& mutation) {
   count_++;
 }
 
-std::optional<Step> StepReader::next() {
-  if (decoder_.at_end()) return std::nullopt;
+[[gnu::flatten]] const Step* StepReader::next() {
+  if (decoder_.at_end()) return nullptr;
   uint8_t tag = 0;
   decoder_(tag);
-  Step step;
   if (tag < kFirstVerb) {
-    Guess& guess = step.emplace<Guess>(Guess{.aspect = Aspect{tag}});
+    Guess& guess = step_.emplace<Guess>();
+    guess.aspect = Aspect{tag};
     decoder_.require(guess.aspect <= Aspect::attributes);
     guess_fields(decoder_, guess, context_);
   } else {
-    Mutation& mutation = step.emplace<Mutation>(Mutation{.verb = Verb(tag - kFirstVerb)});
+    Mutation& mutation = step_.emplace<Mutation>();
+    mutation.verb = Verb(tag - kFirstVerb);
     mutation_fields(decoder_, mutation, context_);
   }
-  if (malformed()) return std::nullopt;
-  return step;
+  return malformed() ? nullptr : &step_;
 }
 
 }  // namespace ahead

@@ -2,7 +2,6 @@
 // so inode numbers and times are sent as differences and unused fields not at all.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <variant>
 
@@ -41,13 +40,14 @@ class StepReader {
  public:
   explicit StepReader(std::string_view bytes) : decoder_(bytes) {}
 
-  // Empty at the end, and at malformed input.
-  std::optional<Step> next();
+  // Null at the end, and at malformed input. The step lasts until the next call.
+  const Step* next();
   bool malformed() const { return !decoder_.ok(); }
 
  private:
   Decoder decoder_;
   StepContext context_;
+  Step step_;
 };
 
 }  // namespace ahead

@@ -137,7 +137,11 @@ class RowCache {
     size_t hash = 0, start = 0, size = 0;
   };
 
-  static size_t hash_of(std::string_view key) { return absl::Hash<std::string_view>{}(key); }
+  // The key has just been written, and is read in the same pieces, or the processor would stall.
+  static size_t hash_of(std::string_view key) {
+    const size_t hash = absl::Hash<uint64_t>{}(number_of(key));
+    return rest_of(key).empty() ? hash : hash ^ absl::Hash<std::string_view>{}(rest_of(key));
+  }
   Shard& shard_of(size_t hash) { return shards_[(hash >> 40) % kShards]; }
 
   Slot& add(size_t hash, std::string_view key) {

@@ -39,9 +39,10 @@ bool Sequencer::is_doomed(const Caller& caller, const Batch& batch) {
 }
 
 void Sequencer::prepare(std::span<const Batch* const> batches) {
-  const auto expect = [this](Ino ino, std::string_view name = {}) {
+  Ino last_folder{};
+  const auto expect = [&](Ino ino, std::string_view name = {}) {
     if (ino == Ino::none) return;
-    ledger_.expect(inode_key(ino));
+    if (name.empty() || std::exchange(last_folder, ino) != ino) ledger_.expect(inode_key(ino));
     if (!name.empty() && name.size() <= kMaxName) ledger_.expect(name_key(ino, name));
   };
   for (const Batch* batch : batches) {

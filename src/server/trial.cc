@@ -41,13 +41,16 @@ bool Trial::run() {
 }
 
 bool Trial::holds(const Guess& guess) {
-  const InodeRow* const row = ledger_.find(guess.ino);
-  if (!row) return false;
   if (guess.aspect != Aspect::name) {
-    return version_of(row->inode, guess.aspect) == guess.value && reach_.reaches(*row);
+    const InodeRow* const row = ledger_.find(guess.ino);
+    return row && version_of(row->inode, guess.aspect) == guess.value && reach_.reaches(*row);
   }
-  if (!reach_.searches(*row)) return false;
-  Ino found = row->inode.parent;
+  if (!searched_ || searched_->inode.ino != guess.ino) {
+    const InodeRow* const folder = ledger_.find(guess.ino);
+    if (!folder || !reach_.searches(*folder)) return false;
+    searched_ = folder;
+  }
+  Ino found = searched_->inode.parent;
   if (guess.name != "..") find(guess.ino, guess.name, found);
   return found == Ino{guess.value};
 }
@@ -76,6 +79,7 @@ int Trial::parent_of(Ino folder, Ino& parent) {
 
 int Trial::make(const Mutation& mutation) {
   mutations_++;
+  searched_ = nullptr;
   Plan planned;
   if (const int error = plan(*this, user_, mutation, planned)) return error;
   if (mutation.verb == Verb::lock) return lock(mutation);

@@ -55,6 +55,7 @@ class Trial final : private View {
   const Batch& batch_;
   const bool disk_full_;
   Reach reach_;
+  const InodeRow* searched_ = nullptr;  // for the last name, if nothing has changed since
 
   std::vector<Objection> objections_;
   uint32_t guesses_ = 0;

@@ -141,7 +141,7 @@ inline std::string prefix_of(Table table) { return {static_cast<char>(table)}; }
 inline std::string_view rest_of(std::string_view key) { return key.substr(KeyBytes::kHeadBytes); }
 inline uint64_t number_of(std::string_view key) {
   uint64_t number = 0;
-  key.copy(reinterpret_cast<char*>(&number), sizeof number, 1);
+  if (key.size() >= KeyBytes::kHeadBytes) std::memcpy(&number, key.data() + 1, sizeof number);
   return __builtin_bswap64(number);
 }
 

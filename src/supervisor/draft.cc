@@ -41,7 +41,8 @@ std::vector<Claim> claims_in(const Stretch& stretch) {
     }
   });
   // A guess is always filed later than the change that it was made after, so ties keep their order.
-  std::ranges::stable_sort(claims, {}, &Claim::at);
+  if (!std::ranges::is_sorted(claims, {}, &Claim::at))
+    std::ranges::stable_sort(claims, {}, &Claim::at);
   return claims;
 }
 

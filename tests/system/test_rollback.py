@@ -22,6 +22,19 @@ def test_one_bit_is_undone_at_every_hop(lab, way):
     assert job.output == "1\n"
 
 
+@pytest.mark.parametrize("change, name, size", [("echo longer than it was >header", "header", 19), ("rm header", "header", -1),
+                                                ("echo new >absent", "absent", 4)])
+def test_a_look_up_beside_other_threads_is_checked(lab, change, name, size):
+    job = Stale(lab, f"""exec {PYTHON} -c 'import os, threading
+def look():
+    os.stat("calm"), os.stat("calm"), os.stat("log")
+    try: print(os.stat("{name}").st_size)
+    except FileNotFoundError: print(-1)
+print("ready", flush=True); input()
+thread = threading.Thread(target=look); thread.start(); thread.join()'""", change=change).heal()
+    assert job.output == f"{size}\n"
+
+
 @pytest.mark.parametrize("mishap", ["kill -SEGV $BASHPID", "kill -KILL $BASHPID", "exit 3", "while :; do :; done",
                                     f"exec {PYTHON} -c 'import ctypes; ctypes.string_at(0)'"],
                          ids=["raises", "kills itself", "exits", "spins", "crashes"])

@@ -4,6 +4,7 @@
 
 #include "runtime/calls/io.h"
 #include "runtime/calls/pass.h"
+#include "runtime/core/checkpoint.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/files/content.h"
 #include "runtime/loader/patch.h"
@@ -85,6 +86,7 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
       (!file.may_read() || (shared && protection & PROT_WRITE && !file.may_write())))
     return -EACCES;
   if (file.kind == Kind::share) {
+    if (!shared) checkpoint_before_growing(length);
     if (shared && file.may_write()) return map_through_mount(call, file.ino);
     if (shared && job().overlay.is_mapped(file.ino)) return map_through_mount(call, file.ino);
     if (length > kMaxCopiedMapping) return pass(call, "----f", "a very large mapping");

@@ -161,6 +161,16 @@ void checkpoint_while_idle() {
   checkpoint_in_advance(false);
 }
 
+void checkpoint_before_growing(uint64_t bytes) {
+  if (bytes < kMiB || actor().first_effect == 0 || thread().waits_at_end) return;
+  if (bytes < 2 * private_memory() || !can_be_cloned()) return;
+  {
+    const Turn turn;
+    actor().seal();
+  }
+  checkpoint_in_advance(false);
+}
+
 void checkpoint_in_advance(bool before_loading) {
   if (!can_be_cloned()) return;
   const uint64_t cost = (before_loading ? kProcessCost : private_memory()) + kProcessCost;

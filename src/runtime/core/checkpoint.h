@@ -14,5 +14,8 @@ void checkpoint_in_advance(bool before_loading);
 // A parent that is about to sleep will need a checkpoint to hear from its child. Taken now, it is
 // made while the child runs rather than after.
 void checkpoint_while_idle();
+// A process that takes in far more than it has will grow. If the next cut would end its checkpoint,
+// a new one is cheaper now than then.
+void checkpoint_before_growing(uint64_t bytes);
 
 }  // namespace ahead

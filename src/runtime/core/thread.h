@@ -1,7 +1,8 @@
 // The runtime lives inside every process of a job. A seccomp filter sends it each system call that
 // is not known to be harmless, and it runs on a stack of its own with every signal blocked.
 //
-// Lock order: the Program's lock, which a thread holds whenever it is inside and neither asleep nor glancing, and then the job's.
+// Lock order: the Program's lock, which a thread holds whenever it is inside and neither asleep nor
+// glancing, and then the job's.
 #pragma once
 
 #include <ucontext.h>

@@ -114,7 +114,7 @@ long satisfy_need() {
 long admit_step() {
   if (thread().waits_at_end && actor().call_failed) return kRestart;
   Journal& journal = job().journal;
-  if (journal.uncut_bytes() >= kMaxUncutBytes) {
+  if (journal.batch_is_full()) {
     journal.cut();
     journal.ask_for_cut(Journal::Urgency::urgent);
   }

@@ -35,7 +35,8 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   const Key key = key_of(folder, name);
   if (job().hot.has(key) || job().overlay.might_have_name(key)) return false;
   const std::optional<Ino> found = mine.cache.find_name(folder, name);
-  if (!found || !guess_quickly({Aspect::name, folder, name, static_cast<uint64_t>(*found)}, key, after))
+  if (!found ||
+      !guess_quickly({Aspect::name, folder, name, static_cast<uint64_t>(*found)}, key, after))
     return false;
   if (*found == Ino::none) return true;
 
@@ -53,7 +54,8 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
 std::optional<long> glance(const Words& call) {
   const long* arguments = call.arguments;
   const int flags = static_cast<int>(arguments[3]);
-  if (call.number != SYS_newfstatat || flags & ~AT_SYMLINK_NOFOLLOW || !program().is_threaded() || thread().number >= Process::kOwnBuffers)
+  if (call.number != SYS_newfstatat || flags & ~AT_SYMLINK_NOFOLLOW || !program().is_threaded() ||
+      thread().number >= Process::kOwnBuffers)
     return std::nullopt;
   const auto path = readable_text(reinterpret_cast<const char*>(arguments[1]));
   Inode inode;

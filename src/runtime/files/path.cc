@@ -26,7 +26,8 @@ void drop_last_name(Path& path) {
 
 std::string_view plain_last_name(std::string_view path) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
-  const bool special = name.starts_with('.') && (name == "." || name == ".." || name == kByInodeFolder);
+  const bool special =
+      name.starts_with('.') && (name == "." || name == ".." || name == kByInodeFolder);
   return special || name.size() > kMaxName ? std::string_view() : name;
 }
 

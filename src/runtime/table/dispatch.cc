@@ -6,8 +6,8 @@
 
 #include "runtime/calls/pass.h"
 #include "runtime/core/signals.h"
-#include "runtime/table/table.h"
 #include "runtime/files/glance.h"
+#include "runtime/table/table.h"
 
 extern "C" const char __executable_start[];
 

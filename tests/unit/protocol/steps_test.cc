@@ -50,7 +50,9 @@ TEST(Steps, EveryKindComesBack) {
   const std::string bytes = std::move(writer).finish();
   StepReader reader(bytes);
   for (const Step& sent : kSteps) {
-    const Step got = reader.next().value();
+    const Step* const step = reader.next();
+    ASSERT_TRUE(step);
+    const Step& got = *step;
     std::visit([&]<class T>(const T& one) { EXPECT_EQ(fields(std::get<T>(got)), fields(one)); },
                sent);
   }
