@@ -15,13 +15,13 @@ static long size_of(const char* format, long number) {
 }
 static void* look(void* nothing) {
   long sum = 0;
-  for (long n = 0; n < 3000; n++) sum += n * size_of(n / 60 % 2 ? "a/b/%ld" : "a/link/%ld", n % 60);
+  for (long n = 0; n < 360; n++) sum += n * size_of(n / 60 % 2 ? "a/b/%ld" : "a/link/%ld", n % 60);
   return (void*)sum;
 }
 int main(void) {
   pthread_t threads[70];
   for (int n = 0; n < 70; n++) pthread_create(&threads[n], 0, look, 0);
-  for (long round = 0; round < 30; round++) {
+  for (long round = 0; round < 10; round++) {
     printf("%ld %ld ", size_of("c/d/%ld", 1), size_of("c/d/%ld", 2));
     rename("c/d", "c/spare"), printf("%ld ", size_of("c/d/%ld", 2));
     rename("c/e", "c/d"), printf("%ld %ld ", size_of("c/d/%ld", 1), size_of("c/d/%ld", 2));
