@@ -64,6 +64,11 @@ class Daemon final : public Client {
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
   CacheView cache() const override { return cache_->view(); }
 
+  HeldLocks& held_locks() override { return engine_.held_locks(); }
+  void hear_of_names(std::function<void(const Names&)> hear) override {
+    call<bool>([&](auto done) { engine_.hear_of_names(hear), done(true); });
+  }
+
   Result<Ino> new_ino() override {
     const auto number = take_number(inos_);
     AHEAD_TRY(number);

@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "cache/view.h"
 #include "client/config.h"
+#include "client/held_locks.h"
 #include "files/mutation.h"
 #include "protocol/local.h"
 #include "protocol/messages.h"
@@ -37,6 +38,11 @@ class Client {
   virtual Time round_trip() const = 0;
   // Committed state, perhaps stale. Any thread may read it, for as long as the client lives.
   virtual CacheView cache() const = 0;
+
+  virtual HeldLocks& held_locks() = 0;
+  // `hear` runs on the client's own thread and must not wait. It is told, as a hint, of the names
+  // that jobs and other clients change, once the cache shows them. An empty one ends that.
+  virtual void hear_of_names(std::function<void(const Names&)> hear) = 0;
 
   // Rarely waits. Numbers taken one after another are mostly consecutive.
   virtual Result<Ino> new_ino() = 0;

@@ -69,14 +69,22 @@ Status Engine::on_welcome(const Welcome& welcome) {
 void Engine::on_changes(Changes changes) {
   if (changes.missed) prefetcher_.missed_changes();
   (void)intake_.take(changes.facts);  // only a hint
+  tell_of_names(changes.facts);
   save_later();
+}
+
+void Engine::tell_of_names(const Facts& facts) const {
+  for (const Names& names : facts.names) {
+    if (hear_ && names.kind == Names::Kind::changes) hear_(names);
+  }
 }
 
 void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done) {
   note_uses(batch, usage);
-  link_.submit(std::move(batch), [this, done](const Batch& batch, Result<Judgement> judgement) {
+  link_.submit(std::move(batch), [=, this](const Batch& batch, Result<Judgement> judgement) {
     if (!judgement) return done(judgement.error());
     intake_.take(batch, *judgement);
+    if (usage) tell_of_names(judgement->facts);
     if (!judgement->facts.inodes.empty()) save_later();
     note_wrong(batch, judgement->verdict);
     done(std::move(judgement->verdict));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/config.h"
+#include "client/held_locks.h"
 #include "client/office_route.h"
 #include "client/supplier.h"
 
@@ -14,12 +15,13 @@ class Engine {
   Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls, Cache& cache,
          std::function<void()> on_trouble);
 
-  // Adds to `usage`, if there is one.
+  // A job's batch adds to its `usage`. The mount's has none.
   void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done);
   // Numbers for inodes and streams. `count` is far below kLeaseInos.
   void take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done);
   void hold(Ino ino);
   void release(Ino ino);
+  void hear_of_names(std::function<void(const Names&)> hear) { hear_ = std::move(hear); }
   // Fails all work, and saves the cache.
   void stop();
 
@@ -29,6 +31,7 @@ class Engine {
   Link& link() { return link_; }
   const Link& link() const { return link_; }
   Cache& cache() { return cache_; }
+  HeldLocks& held_locks() { return held_locks_; }
   Fetcher& fetcher() { return fetcher_; }
   Prefetcher& prefetcher() { return prefetcher_; }
   Supplier& supplier() { return supplier_; }
@@ -41,6 +44,7 @@ class Engine {
 
   Status on_welcome(const Welcome& welcome);
   void on_changes(Changes changes);
+  void tell_of_names(const Facts& facts) const;
   void note_uses(const Batch& batch, Usage* usage);
   void note_use(Ino ino, Aspect aspect, Usage* usage);
   void note_wrong(const Batch& batch, const Verdict& verdict);
@@ -61,6 +65,8 @@ class Engine {
   Fetcher fetcher_;
   Prefetcher prefetcher_;
   Supplier supplier_;
+  HeldLocks held_locks_;
+  std::function<void(const Names&)> hear_;
 
   std::deque<InoRange> leases_;
   std::deque<Taker> takers_;

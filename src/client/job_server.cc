@@ -91,6 +91,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
     return job->send(JobRefused{"the client is of another version: restart it"});
   }
   job->hello = std::move(hello);
+  job->guards = engine_.held_locks().guards_of(job->status.pid);
   Link& link = engine_.link();
   job->sent_before = link.bytes_sent();
   job->received_before = link.bytes_received();
@@ -113,6 +114,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
 void JobServer::handle(const JobPtr& job, Batch batch) {
   if (batch.stream != job->stream) return job->send(JobRefused{"not the job's stream"});
   job->status.open_batches++;
+  batch.guards = job->guards = engine_.held_locks().still_held(std::move(job->guards));
   engine_.submit(std::move(batch), &job->usage, [job](Result<Verdict> verdict) {
     job->status.open_batches--;
     if (!verdict) return job->send(JobRefused{verdict.error().message});

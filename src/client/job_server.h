@@ -32,6 +32,7 @@ class JobServer {
     std::shared_ptr<Warmer> warmer;
     bool greeted = false;
     std::optional<StreamId> stream;
+    std::vector<StreamId> guards;  // the mount's locks, under which it was started
     uint64_t sent_before = 0, received_before = 0;
     uint64_t undo_share = 0;
 

@@ -19,7 +19,7 @@ Hash proof_of(std::string_view chunk) {
 std::optional<AbridgedBatch> abridge(const Batch& batch,
                                      const std::function<bool(const Hash&)>& server_has) {
   if (batch.steps.size() < kLeastOmitted) return std::nullopt;
-  AbridgedBatch abridged{{batch.stream, batch.id, batch.after}};
+  AbridgedBatch abridged{{batch.stream, batch.id, batch.after, {}, batch.guards}};
   const char* kept_from = batch.steps.data();
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
@@ -43,7 +43,7 @@ std::optional<AbridgedBatch> abridge(const Batch& batch,
 Batch unabridge(const AbridgedBatch& abridged, const ChunkSource& source) {
   const Batch& given = abridged.batch;
   const Batch skipped{given.stream, given.id, given.id};
-  Batch whole{given.stream, given.id, given.after};
+  Batch whole{given.stream, given.id, given.after, {}, given.guards};
   uint64_t copied = 0;
   for (const Omission& omission : abridged.omissions) {
     if (omission.position < copied || omission.position > given.steps.size()) return skipped;

@@ -25,12 +25,13 @@ Result<Inode> admit(Request& request, Ino ino, int flags) {
 
 HandleId open_handle(Request& request, const Inode& inode, fuse_file_info& file) {
   Handles& handles = request.mount.handles;
-  const HandleId id = handles.open(inode.ino, (file.flags & O_ACCMODE) != O_RDONLY)->id;
-  file.fh = static_cast<uint64_t>(id);
+  const auto handle = handles.open(inode.ino, (file.flags & O_ACCMODE) != O_RDONLY);
+  handle->writer = request.thread;
+  file.fh = static_cast<uint64_t>(handle->id);
   // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.
   file.direct_io = (file.flags & O_ACCMODE) == O_WRONLY && (file.flags & O_APPEND);
-  file.keep_cache = handles.pages_are_current(inode);
-  return id;
+  file.keep_cache = handles.pages_are_current(inode) && !request.is_visit();
+  return handle->id;
 }
 
 // The caller was interrupted, so the kernel will neither release the handle nor drop old pages.
@@ -40,7 +41,8 @@ void undo_open(Handles& handles, HandleId id, Ino ino) {
 }
 
 Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
-  const Result<Inode> inode = admit(request, ino_of(node), file->flags);
+  const Result<Inode> inode = request.is_visit() ? request.mount.share.inode(ino_of(node))
+                                                 : admit(request, ino_of(node), file->flags);
   AHEAD_TRY(inode);
   const HandleId id = open_handle(request, *inode, *file);
   if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, id, inode->ino);
@@ -62,9 +64,10 @@ Result<Inode> create_or_admit(Request& request, fuse_ino_t folder, const char* n
 
 Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
                    fuse_file_info* file) {
+  if (strcmp(name, "/") == 0) name = "";  // O_TMPFILE: see read_request()
   const Result<Inode> inode = create_or_admit(request, folder, name, mode, file->flags);
   AHEAD_TRY(inode);
-  const auto entry = entry_of(request, folder, *inode);
+  const auto entry = entry_of(request, folder, name, *inode);
   AHEAD_TRY(entry);
   const HandleId id = open_handle(request, *inode, *file);
   if (!request.reply(fuse_reply_create, &*entry, file))
@@ -87,6 +90,19 @@ Status save(Handle& handle) {
   return handle.inode->report_loss_since(handle.earlier_losses);
 }
 
+// The file's own locks need no guard, as they are in the stream of its writes.
+Guards guards_of_write(Request& request, Handle& handle, bool from_mapping) {
+  const HeldLocks& locks = request.mount.share.client().held_locks();
+  const std::lock_guard lock(handle.mutex);
+  const pid_t writer = from_mapping ? handle.writer : request.thread;
+  if (writer != handle.writer || handle.guards_generation != locks.generation()) {
+    handle.writer = writer;
+    handle.guards_generation = locks.generation();
+    handle.guards = locks.guards_of(writer, handle.inode->ino());
+  }
+  return handle.guards;
+}
+
 Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
                    fuse_file_info* file) {
   const auto found = request.mount.handles.find(file->fh);
@@ -95,7 +111,8 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   AHEAD_TRY(handle.inode->report_loss_since(handle.earlier_losses));
   AHEAD_TRY(handle.inode->write({.offset = static_cast<uint64_t>(offset),
                                  .append = (file->flags & O_APPEND) && !file->writepage,
-                                 .data = {bytes, size}}));
+                                 .data = {bytes, size}},
+                                guards_of_write(request, handle, file->writepage)));
   // A mapping can outlast its descriptor, so no close need follow the writing of its pages.
   if (file->writepage) AHEAD_TRY(save(handle));
   request.reply(fuse_reply_write, size);
@@ -186,7 +203,8 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   const auto open = request.mount.handles.open_inode(ino);
   if (open && open->has_locks()) {
     AHEAD_TRY(request.walk().settle());
-    return open->change(std::move(mutations));
+    return open->change(std::move(mutations),
+                        request.mount.share.client().held_locks().guards_of(request.thread, ino));
   }
   if (open) open->drain();
   return request.walk().change(std::move(mutations));

@@ -113,6 +113,22 @@ std::string names_after(std::span<const CallPath> paths, std::string_view name) 
   return names;
 }
 
+size_t climbs_out(std::string_view path, std::span<const CallPath> symlinks) {
+  if (path.starts_with('/')) return 0;
+  int height = 0, highest = 0;
+  const auto follow = [&](std::string_view rest) {
+    while (!rest.empty()) {
+      const std::string_view name = take_name(rest);
+      if (name == "..") highest = std::max(highest, ++height);
+      // Any name may be the symlink, and lead nowhere deeper.
+      if (name != ".." && name != "." && symlinks.empty()) height--;
+    }
+  };
+  follow(path);
+  for (const CallPath& target : symlinks) follow(target.text);
+  return highest;
+}
+
 Goal goal_behind_symlink(std::span<const CallPath> paths, std::string_view name) {
   const std::vector<Occurrence> places = occurrences(paths, name);
   const bool passes =

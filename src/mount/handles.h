@@ -21,6 +21,10 @@ struct Handle {
   uint64_t earlier_losses = 0;
   std::mutex mutex;
   std::optional<Snapshot> snapshot;
+  // The thread that opened it or wrote last, and its guards as of that generation of HeldLocks.
+  pid_t writer = 0;
+  Guards guards;
+  std::optional<uint64_t> guards_generation;
 };
 
 class Handles {

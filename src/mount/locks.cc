@@ -21,10 +21,9 @@ Mutation lock_request(fuse_ino_t node, const fuse_file_info& file, const struct 
 Status drop_old_pages(MountState& mount, Ino ino) {
   const Result<Inode> file = mount.share.inode(ino);
   AHEAD_TRY(file);
-  if (!mount.handles.pages_are_current(*file)) {
-    fuse_lowlevel_notify_inval_inode(mount.session, static_cast<fuse_ino_t>(ino), 0, 0);
-  }
-  return {};
+  if (mount.handles.pages_are_current(*file) || mount.visitor.drop_pages(ino)) return {};
+  mount.handles.forget_pages(ino);
+  return Error{EIO};
 }
 
 Status take(Request& request, const fuse_file_info& file, const Mutation& lock, bool waits) {

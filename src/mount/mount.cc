@@ -63,8 +63,12 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
   return writev(device, pieces, count);
 }
 
+// Nor does it know TMPFILE, which looks just like a CREATE of the name "/".
 ssize_t read_request(int device, void* buffer, size_t size, void*) {
-  return read(device, buffer, size);
+  const ssize_t length = read(device, buffer, size);
+  auto* header = static_cast<fuse_in_header*>(buffer);
+  if (length > 0 && header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;
+  return length;
 }
 
 // Each request that waits has a thread.
@@ -110,6 +114,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const std::string& p
   if (!session || fuse_session_mount(session, path.c_str()) != 0) {
     return Error{EIO, "cannot mount on " + path + ": is fuse3 installed, and /dev/fuse writable?"};
   }
+  AHEAD_TRY(mount->state_.visitor.begin(path));
   const struct sigaction wake = {{[](int) {}}};
   sigaction(kWakeSignal, &wake, nullptr);
   mount->serving_ = true;
@@ -125,6 +130,7 @@ Mount::~Mount() {
   if (!state_.session) return;
   state_.handles.drain_all(5s);
   state_.share.client().stop();
+  state_.visitor.end();
   // libfuse's loop looks at this flag only when a signal wakes it.
   for (; serving_; std::this_thread::sleep_for(1ms)) {
     fuse_session_exit(state_.session);

@@ -47,6 +47,7 @@ OpenInode::OpenInode(Share& share, WriteBudget& budget, Ino ino)
 OpenInode::~OpenInode() {
   share_.client().release(ino_);
   budget_.refund(unsent_.bytes);
+  if (!lock_owners_.empty()) share_.client().held_locks().remove(ino_);
   if (!stream_) return;
   lock_owners_.empty() ? share_.give_back(*stream_) : share_.client().close_stream(stream_->id);
 }
@@ -140,7 +141,7 @@ Status OpenInode::keep_fresh() {
   return {};
 }
 
-Status OpenInode::write(Write write) {
+Status OpenInode::write(Write write, const Guards& guards) {
   if (end_of(write) > kMaxFileSize) return Error{EFBIG};
   budget_.wait_for_room();
   const Lock turn(turn_);
@@ -160,19 +161,20 @@ Status OpenInode::write(Write write) {
     unsent_.writes.push_back(std::move(write));
   }
   unsent_.bytes += bytes;
+  unsent_.guards.insert(guards.begin(), guards.end());
   budget_.spend(bytes);
   // As in Nagle's algorithm, writes gather only while an earlier batch is on its way.
   if (unsent_.bytes >= kBatchTargetBytes || (sent_.empty() && !unfinished_)) send_unsent();
   return {};
 }
 
-Status OpenInode::change(std::vector<Mutation> mutations) {
+Status OpenInode::change(std::vector<Mutation> mutations, Guards guards) {
   StepWriter steps;
   for (Mutation& mutation : mutations) {
     mutation.time = share_.client().now();
     steps.add(mutation);
   }
-  const Result<Verdict> verdict = exchange(std::move(steps));
+  const Result<Verdict> verdict = exchange(std::move(steps), std::move(guards));
   AHEAD_TRY(verdict);
   if (passed(*verdict)) return {};
   return Error{first_error(*verdict)};
@@ -202,7 +204,8 @@ void OpenInode::send_unsent() {
                        .offset = write.append ? 0 : write.offset,
                        .data = write.data});
   }
-  Batch batch = stream_->next(std::move(steps), !sent_.empty());
+  Batch batch = stream_->next(std::move(steps), {unsent_.guards.begin(), unsent_.guards.end()},
+                              !sent_.empty());
   budget_.count_batches(+1);
   sent_.push_back(std::exchange(unsent_, {}));
   parcels_sent_++;
@@ -260,12 +263,13 @@ Status OpenInode::report_loss_since(uint64_t losses) {
 }
 
 // Sends a batch that may fail, with no write before or behind it.
-Result<Verdict> OpenInode::exchange(StepWriter steps, const std::function<void()>& if_passed) {
+Result<Verdict> OpenInode::exchange(StepWriter steps, Guards guards,
+                                    const std::function<void()>& if_passed) {
   const Lock turn(turn_);
   Lock lock(mutex_);
   drain(lock);
   AHEAD_TRY(need_stream(lock));
-  Batch batch = stream_->next(std::move(steps));
+  Batch batch = stream_->next(std::move(steps), std::move(guards));
   lock.unlock();
   Result<Verdict> verdict = share_.client().submit(std::move(batch));
   lock.lock();

@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "mount/share.h"
 
@@ -59,9 +60,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Status keep_fresh();
   void mark_fresh();
 
-  Status write(Write write);
+  Status write(Write write, const Guards& guards);
   // Saves them in this stream, and gives them their time.
-  Status change(std::vector<Mutation> mutations);
+  Status change(std::vector<Mutation> mutations, Guards guards);
   // Waits until every earlier write has been saved or has failed.
   void drain();
   // How often writes have been lost.
@@ -85,6 +86,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   struct Parcel {
     std::vector<Write> writes;
     size_t bytes = 0;
+    std::set<StreamId> guards;
   };
 
   void for_each_unsaved(const std::function<void(const Write&)>& visit) const;
@@ -94,7 +96,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void send_unsent();
   void on_verdict(const Result<Verdict>& verdict);
   void lose_stream();
-  Result<Verdict> exchange(StepWriter steps, const std::function<void()>& if_passed = {});
+  Result<Verdict> exchange(StepWriter steps, Guards guards = {},
+                           const std::function<void()>& if_passed = {});
   Status unlock(const Mutation& request);
 
   Share& share_;

@@ -21,8 +21,10 @@ Status OpenInode::lock(const Mutation& request, HandleId through) {
     StepWriter steps;
     if (guessing) steps.add(guess_about(*inode, Aspect::attributes));
     steps.add(request);
-    const Result<Verdict> verdict =
-        exchange(std::move(steps), [&] { lock_owners_[owner_of(request)] = through; });
+    const Result<Verdict> verdict = exchange(std::move(steps), {}, [&] {
+      lock_owners_[owner_of(request)] = through;
+      share_.client().held_locks().add(ino_, stream_->id);
+    });
     AHEAD_TRY(verdict);
     if (passed(*verdict)) {
       if (!guessing) AHEAD_TRY(share_.inode(ino_, true));
@@ -39,12 +41,13 @@ Status OpenInode::unlock(const Mutation& request) {
   if (const Lock lock(mutex_); !lock_owners_.contains(owner)) return {};
   const auto forget = [&] {
     if (request.offset == 0 && request.length == 0) lock_owners_.erase(owner);
+    if (lock_owners_.empty()) share_.client().held_locks().remove(ino_);
     fenced_ &= !lock_owners_.empty();
     changed_.notify_all();
   };
   StepWriter steps;
   steps.add(request);
-  const Result<Verdict> verdict = exchange(std::move(steps), forget);
+  const Result<Verdict> verdict = exchange(std::move(steps), {}, forget);
   if (verdict && passed(*verdict)) return {};
   const Lock lock(mutex_);
   forget();

@@ -21,19 +21,23 @@ void serve(fuse_req_t raw, Arguments... arguments) {
 }
 
 // A FUSE node's number is its Ino. But the kernel keeps a folder in one place only, and would move
-// it, with everyone whose working folder it is. So folders under kByInodeFolder have a second node.
-inline constexpr fuse_ino_t kByInodeNode = uint64_t{1} << 63;
+// it, with everyone whose working folder it is. So the high bits make further nodes for a folder:
+// one under kByInodeFolder, and stand-ins for while the kernel has yet to move it.
+inline constexpr auto kByInodeNode = static_cast<fuse_ino_t>(kByInodeIno);
+inline constexpr fuse_ino_t kFirstStandIn = uint64_t{1} << 54;
 
-inline Ino ino_of(fuse_ino_t node) { return Ino{node & ~kByInodeNode}; }
+inline Ino ino_of(fuse_ino_t node) { return Ino{node % kFirstStandIn}; }
+inline fuse_ino_t high_bits_of(fuse_ino_t node) { return node - node % kFirstStandIn; }
 
 inline struct stat by_inode_status() {
-  return to_stat({.ino = Ino{kByInodeNode}, .mode = S_IFDIR | 0111, .links = 2}, 0);
+  return to_stat({.ino = kByInodeIno, .mode = S_IFDIR | 0111, .links = 2}, 0);
 }
 
 // What stat shows, unsaved writes included.
 Result<struct stat> status_of(Request& request, const Inode& inode);
 // The kernel may keep neither the name nor the attributes.
-Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const Inode& inode);
+Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
+                                  const Inode& inode);
 
 // Returns the new inode.
 Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,

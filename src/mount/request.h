@@ -41,7 +41,9 @@ struct MountState {
   explicit MountState(Client& client) : share(client), interrupts(client) {}
 
   Share share;
-  Walks walks{share};
+  Visitor visitor;
+  Places places{share, visitor};
+  Walks walks{share, places, visitor};
   Handles handles{share};
   Interrupts interrupts;
   fuse_session* session = nullptr;
@@ -59,6 +61,7 @@ class Request {
   const std::chrono::steady_clock::time_point started = std::chrono::steady_clock::now();
 
   Walk& walk();
+  bool is_visit() const { return mount.visitor.is(thread); }
   bool interrupted() const { return interrupted_; }
 
   // Calls one of the fuse_reply functions. False if the answer reached nobody.

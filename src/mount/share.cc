@@ -9,6 +9,12 @@ Result<Inode> Share::inode(Ino ino, bool fresh) {
   }
 }
 
+Result<Inode> Share::name(Ino folder, std::string_view name) {
+  const std::optional<Ino> found = cache_.find_name(folder, name);
+  if (!found) return fresh_name(folder, name);
+  return found == Ino::none ? Inode{} : inode(*found);
+}
+
 Result<Inode> Share::fresh_name(Ino folder, std::string_view name, const std::string& rest) {
   for (Inode inode;;) {
     AHEAD_TRY(client_.want({.kind = Want::Kind::name,
@@ -36,7 +42,7 @@ Result<std::vector<char>> Share::listing(const Inode& folder) {
   }
 }
 
-std::future<Result<Verdict>> Share::submit(StepWriter steps) {
+std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards) {
   auto promise = std::make_shared<std::promise<Result<Verdict>>>();
   auto future = promise->get_future();
   auto stream = take_stream();
@@ -44,7 +50,7 @@ std::future<Result<Verdict>> Share::submit(StepWriter steps) {
     promise->set_value(stream.error());
     return future;
   }
-  Batch batch = stream->next(std::move(steps));
+  Batch batch = stream->next(std::move(steps), std::move(guards));
   client_.submit(std::move(batch), [this, promise, stream = *stream](Result<Verdict> verdict) {
     verdict ? give_back(stream) : client_.close_stream(stream.id);
     promise->set_value(std::move(verdict));

@@ -11,14 +11,16 @@
 
 namespace ahead::mount {
 
+using Guards = std::vector<StreamId>;  // see HeldLocks
+
 struct Stream {
   StreamId id{};
   uint64_t last_batch = 0;
 
   // `pipelined`: the batch before it still awaits its verdict.
-  Batch next(StepWriter steps, bool pipelined = false) {
+  Batch next(StepWriter steps, Guards guards, bool pipelined = false) {
     const uint64_t after = pipelined ? last_batch : 0;
-    return {.stream = id, .id = ++last_batch, .after = after, .steps = std::move(steps).finish()};
+    return {id, ++last_batch, after, std::move(steps).finish(), std::move(guards)};
   }
 };
 
@@ -43,14 +45,15 @@ class Share {
 
   // Perhaps stale; fetched if the cache lacks it. With `fresh`, the server's, as of this call.
   Result<Inode> inode(Ino ino, bool fresh = false);
-  // What the name leads to, as of this call. An Inode without a number if it is absent.
-  // The `rest` of the path comes into the cache with it.
+  // What the name leads to, perhaps stale. An Inode without a number if it is absent.
+  Result<Inode> name(Ino folder, std::string_view name);
+  // The same, as of this call. The `rest` of the path comes into the cache with it.
   Result<Inode> fresh_name(Ino folder, std::string_view name, const std::string& rest = {});
   // ListedNames, as of `folder` or later.
   Result<std::vector<char>> listing(const Inode& folder);
 
   // Sends one batch, in no order with any other.
-  std::future<Result<Verdict>> submit(StepWriter steps);
+  std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {});
 
   Result<Stream> take_stream();
   // It must hold no lock, await no verdict and have met no error.

@@ -1,8 +1,8 @@
 #include "mount/system_call.h"
 
-#include <fcntl.h>
 #include <sched.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 
 #include <array>
@@ -19,6 +19,7 @@ using Arguments = std::array<uint64_t, 6>;
 struct PathArgument {
   uint64_t address = 0;
   Goal goal{};
+  int start = AT_FDCWD;
 };
 
 Goal goal_of_open(uint64_t flags) {
@@ -34,6 +35,10 @@ Goal goal_of_rename_target(uint64_t flags) {
 }
 
 std::vector<PathArgument> path_arguments(long number, const Arguments& a) {
+  // A path that comes after its folder's descriptor.
+  const auto at = [&](size_t path, Goal goal = {}) {
+    return PathArgument{a[path], goal, static_cast<int>(a[path - 1])};
+  };
   switch (number) {
     case SYS_stat:
     case SYS_lstat:
@@ -58,12 +63,13 @@ std::vector<PathArgument> path_arguments(long number, const Arguments& a) {
     case SYS_execveat:
     case SYS_readlinkat:
     case SYS_openat2:
+      return {at(1)};
     case SYS_inotify_add_watch:
       return {{a[1]}};
     case SYS_open:
       return {{a[0], goal_of_open(a[1])}};
     case SYS_openat:
-      return {{a[1], goal_of_open(a[2])}};
+      return {at(1, goal_of_open(a[2]))};
     case SYS_creat:
       return {{a[0], Goal::create_or_truncate}};
     case SYS_truncate:
@@ -73,16 +79,17 @@ std::vector<PathArgument> path_arguments(long number, const Arguments& a) {
       return {{a[0], Goal::create}};
     case SYS_mkdirat:
     case SYS_mknodat:
+      return {at(1, Goal::create)};
     case SYS_symlink:
       return {{a[1], Goal::create}};
     case SYS_symlinkat:
-      return {{a[2], Goal::create}};
+      return {at(2, Goal::create)};
     case SYS_unlink:
       return {{a[0], Goal::remove_file}};
     case SYS_rmdir:
       return {{a[0], Goal::remove_folder}};
     case SYS_unlinkat:
-      return {{a[1], a[2] & AT_REMOVEDIR ? Goal::remove_folder : Goal::remove_file}};
+      return {at(1, a[2] & AT_REMOVEDIR ? Goal::remove_folder : Goal::remove_file)};
     case SYS_chmod:
     case SYS_chown:
     case SYS_lchown:
@@ -92,17 +99,17 @@ std::vector<PathArgument> path_arguments(long number, const Arguments& a) {
     case SYS_fchmodat:
     case SYS_fchownat:
     case SYS_utimensat:
-      return {{a[1], Goal::set_attributes}};
+      return {at(1, Goal::set_attributes)};
     case SYS_link:
       return {{a[0], Goal::link_source}, {a[1], Goal::create}};
     case SYS_linkat:
-      return {{a[1], Goal::link_source}, {a[3], Goal::create}};
+      return {at(1, Goal::link_source), at(3, Goal::create)};
     case SYS_rename:
       return {{a[0], Goal::rename_source}, {a[1], Goal::rename_target}};
     case SYS_renameat:
-      return {{a[1], Goal::rename_source}, {a[3], Goal::rename_target}};
+      return {at(1, Goal::rename_source), at(3, Goal::rename_target)};
     case SYS_renameat2:
-      return {{a[1], Goal::rename_source}, {a[3], goal_of_rename_target(uint32_t(a[4]))}};
+      return {at(1, Goal::rename_source), at(3, goal_of_rename_target(uint32_t(a[4])))};
     default:
       return {};
   }
@@ -164,10 +171,19 @@ std::optional<SystemCall> Caller::system_call() {
     if (!text) return std::nullopt;
     const bool makes_folder = number == SYS_mkdir || number == SYS_mkdirat;
     while (makes_folder && text->size() > 1 && text->ends_with('/')) text->pop_back();
-    call.paths.push_back({std::move(*text), argument.goal});
+    call.paths.push_back({std::move(*text), argument.goal, argument.start});
   }
   call.on_descriptor = number == SYS_fstat || (!call.paths.empty() && call.paths[0].text.empty());
+  call.changes_folder = number == SYS_chdir;
   return call;
+}
+
+std::optional<KernelInode> kernel_inode(const std::string& path) {
+  struct statx found;
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &found) != 0)
+    return std::nullopt;
+  return KernelInode{makedev(found.stx_dev_major, found.stx_dev_minor), Ino{found.stx_ino},
+                     (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0};
 }
 
 uint64_t pending_signals(pid_t thread) {

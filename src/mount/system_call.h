@@ -2,6 +2,7 @@
 // for. The caller's own system call says both, and /proc shows it to the same user.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <optional>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "files/inode.h"
 
 namespace ahead::mount {
 
@@ -31,6 +33,7 @@ enum class Goal : uint8_t {
 struct CallPath {
   std::string text;
   Goal goal{};
+  int start = AT_FDCWD;  // the descriptor of the folder that it is relative to
 
   bool operator==(const CallPath&) const = default;
 };
@@ -38,7 +41,8 @@ struct CallPath {
 struct SystemCall {
   std::string registers;  // as /proc shows them
   std::vector<CallPath> paths;
-  bool on_descriptor = false;  // fstat and its like
+  bool on_descriptor = false;   // fstat and its like
+  bool changes_folder = false;  // chdir
 
   bool operator==(const SystemCall&) const = default;
 };
@@ -58,6 +62,17 @@ class Caller {
   pid_t thread_;
   Fd registers_;
 };
+
+// What the kernel knows of a file without asking the mount.
+struct KernelInode {
+  dev_t device = 0;
+  Ino ino{};
+  bool is_mount_root = false;
+};
+std::optional<KernelInode> kernel_inode(const std::string& path);
+
+// The st_ino of kByInodeFolder.
+inline constexpr Ino kByInodeIno{uint64_t{1} << 63};
 
 // The signals that wait for `thread` and that it does not block: signal N is bit N - 1.
 uint64_t pending_signals(pid_t thread);

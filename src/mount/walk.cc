@@ -26,6 +26,7 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   if (doomed_ && folder == folder_ && name == name_) return Inode{};
   folder_ = folder;
   name_ = name;
+  guess_climbs();
   const bool may_doom = !open_.empty() && goes_on(folder, name, {});
   Result<Inode> found = answer(folder, name);
   doomed_ = may_doom && !found && found.error().code == ESTALE;
@@ -97,10 +98,18 @@ Result<Inode> Walk::fetch(Ino folder, std::string_view name) {
   if (earlier.valid()) {
     const Result<Verdict> verdict = earlier.get();
     AHEAD_TRY(verdict);
-    if (!passed(*verdict)) return start_again();
+    if (!passed(*verdict) || climbs_.take_doubt()) return start_again();
   }
   if (!found && found.error().code == ESTALE) return Inode{};  // the folder is gone
   return found;
+}
+
+Result<bool> Walk::may_move_folder() {
+  if (!call_ || call_->changes_folder) return true;
+  if (careful_ || paths_.empty() || paths_[0].goal != Goal::none) return false;
+  // The next walk is the last, so no guess may be left that could fail it.
+  AHEAD_TRY(settle());
+  return careful_ = true;
 }
 
 void Walk::follow(std::string target) {
@@ -112,6 +121,7 @@ void Walk::follow(std::string target) {
 
 Result<Inode> Walk::confirmed(Ino ino) {
   if (answer_ == Answer::confirmed && found_.ino == ino) return found_;
+  guess_climbs();
   Inode inode;
   const bool cached = share_.cache().find_inode(ino, inode);
   const Guess guess = guess_about(inode, Aspect::attributes);
@@ -132,6 +142,7 @@ Status Walk::settle() {
 }
 
 Result<bool> Walk::settle_with(std::span<const Guess> more) {
+  if (climbs_.take_doubt()) return start_again();
   StepWriter steps = take_open_guesses();
   const uint32_t answered = steps.count();
   for (const Guess& guess : more) steps.add(guess);
@@ -145,7 +156,8 @@ Result<bool> Walk::settle_with(std::span<const Guess> more) {
 }
 
 Status Walk::change(std::vector<Mutation> mutations) {
-  if (std::exchange(doomed_, false)) return start_again();
+  guess_climbs();
+  if (std::exchange(doomed_, false) || climbs_.take_doubt()) return start_again();
   StepWriter steps = take_open_guesses();
   for (Mutation& mutation : mutations) {
     mutation.time = share_.client().now();
@@ -153,11 +165,18 @@ Status Walk::change(std::vector<Mutation> mutations) {
   }
   answer_ = Answer::none;
   some_confirmed_ = careful_ = false;
-  const Result<Verdict> verdict = share_.submit(std::move(steps)).get();
-  AHEAD_TRY(verdict);
+  Guards guards = share_.client().held_locks().guards_of(thread_);
+  const Result<Verdict> verdict = share_.submit(std::move(steps), std::move(guards)).get();
+  if (!verdict) return Error{EIO};
   if (passed(*verdict)) return {};
   const int error = first_error(*verdict);
   return error == 0 ? start_again() : Error{error};
+}
+
+// They go with every batch, since one call cannot be told from the next that is just like it.
+void Walk::guess_climbs() {
+  if (!call_ || !open_.empty()) return;
+  for (const Guess& guess : climbs_.guess(*call_, paths_)) open_.push_back({guess, ".."});
 }
 
 StepWriter Walk::take_open_guesses() {
@@ -170,6 +189,8 @@ StepWriter Walk::take_open_guesses() {
 }
 
 Error Walk::start_again() {
+  open_.clear();
+  climbs_.correct();
   careful_ = true;
   answer_ = Answer::none;
   return {ESTALE};
@@ -178,7 +199,8 @@ Error Walk::start_again() {
 std::unique_ptr<Walk> Walks::take(pid_t thread) {
   const std::lock_guard lock(mutex_);
   auto kept = walks_.extract(thread);
-  return kept ? std::move(kept.mapped()) : std::make_unique<Walk>(share_, thread);
+  return kept ? std::move(kept.mapped())
+              : std::make_unique<Walk>(share_, places_, visitor_.device(), thread);
 }
 
 void Walks::keep(pid_t thread, std::unique_ptr<Walk> walk) {

@@ -11,14 +11,14 @@
 #include <span>
 #include <unordered_map>
 
-#include "mount/share.h"
-#include "mount/system_call.h"
+#include "mount/climbs.h"
 
 namespace ahead::mount {
 
 class Walk {
  public:
-  Walk(Share& share, pid_t thread) : share_(share), caller_(thread) {}
+  Walk(Share& share, Places& places, dev_t device, pid_t thread)
+      : share_(share), thread_(thread), caller_(thread), climbs_(share, places, device, thread) {}
 
   // Begins each request. Forgets the earlier ones unless they belong to the same system call.
   void resume();
@@ -27,6 +27,9 @@ class Walk {
   // An Inode without a number if the name is absent.
   Result<Inode> look_up(Ino folder, std::string_view name);
   Result<Inode> look_up(Ino ino);
+  // The kernel fails a look-up with ESTALE if it cannot at once move the folder that it is told of.
+  // Whether to risk that, as it will walk again. A working folder is always worth the risk.
+  Result<bool> may_move_folder();
   // The kernel is about to walk the target of the symlink that was looked up last.
   void follow(std::string target);
 
@@ -51,11 +54,14 @@ class Walk {
   Result<Inode> fetch(Ino folder, std::string_view name);
   // Whether `more` held too.
   Result<bool> settle_with(std::span<const Guess> more);
+  void guess_climbs();
   StepWriter take_open_guesses();
   Error start_again();
 
   Share& share_;
+  const pid_t thread_;
   Caller caller_;
+  Climbs climbs_;
   std::optional<SystemCall> call_;
   std::vector<CallPath> paths_;  // the call's, and the targets of the symlinks on the way
   std::vector<OpenGuess> open_;
@@ -74,13 +80,16 @@ class Walk {
 // Keeps each thread's Walk between its requests.
 class Walks {
  public:
-  explicit Walks(Share& share) : share_(share) {}
+  Walks(Share& share, Places& places, const Visitor& visitor)
+      : share_(share), places_(places), visitor_(visitor) {}
 
   std::unique_ptr<Walk> take(pid_t thread);
   void keep(pid_t thread, std::unique_ptr<Walk> walk);
 
  private:
   Share& share_;
+  Places& places_;
+  const Visitor& visitor_;
   std::mutex mutex_;
   std::unordered_map<pid_t, std::unique_ptr<Walk>> walks_;
   size_t sweep_at_ = 0;

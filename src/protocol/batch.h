@@ -19,8 +19,10 @@ struct Batch {
   // The batch is skipped unless this one passed. 0: the client knows that its predecessor did.
   uint64_t after = 0;
   std::string steps;  // see protocol/steps.h
+  // Other streams whose locks it counts on. If one has been fenced or has ended, it is fenced too.
+  std::vector<StreamId> guards;
 
-  AHEAD_FIELDS(stream, id, after, steps)
+  AHEAD_FIELDS(stream, id, after, steps, guards)
 };
 
 // A step that the server would not accept.

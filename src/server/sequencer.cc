@@ -113,6 +113,7 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
   const LeaseRow* const lease = ledger_.find(lease_key(static_cast<uint64_t>(batch.stream)));
   if (!lease || lease->uid != caller.user.uid) return refuse("that stream is not this user's");
   if (caller.streams.size() > kMaxStreamsPerSession) return refuse("too many streams");
+  if (batch.guards.size() > kMaxStreamsPerSession) return refuse("too many guards");
 
   const StreamRow* const stream = ledger_.find(stream_key(batch.stream));
   const uint64_t applied = stream ? stream->applied : 0;
@@ -121,7 +122,7 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
   if (batch.id <= applied) {
     explain_repeat(ledger_, caller.user, batch, judgement);
     counters_.batches_repeated++;
-  } else if (stream && stream->fenced) {
+  } else if ((stream && stream->fenced) || lost_a_guard(caller, batch)) {
     judgement.fenced = true;
     judgement.verdict.outcome = Outcome::failed;
     judgement.verdict.objections = {{0, ENOLCK}};
@@ -133,6 +134,13 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
   }
   (judgement.verdict.outcome == Outcome::passed ? latest.passed : latest.refused) = batch.id;
   return judgement;
+}
+
+bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
+  return std::ranges::any_of(batch.guards, [&](StreamId guard) {
+    const StreamRow* const row = ledger_.find(stream_key(guard));
+    return !row || row->fenced || row->uid != caller.user.uid;
+  });
 }
 
 Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement) {

@@ -64,6 +64,7 @@ class Sequencer {
   void found_share();
   ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
   ToClient judge(Caller& caller, const Batch& batch);
+  bool lost_a_guard(const Caller& caller, const Batch& batch);
   Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement);
   void record(const Caller& caller, const Batch& batch, const Trial& trial);
   Reply reply_to(const Caller& caller, const Request& request);

@@ -94,6 +94,18 @@ def test_fifos_sockets_and_space(lab):
     assert os.statvfs(client.mount).f_bavail > 0
 
 
+def test_a_file_without_a_name_can_be_given_one(lab):
+    client, other = lab.client("client"), lab.client("other")
+    folder = os.open(client.mount, os.O_RDONLY)
+    file = os.open(client.mount, os.O_TMPFILE | os.O_RDWR, 0o600)
+    os.write(file, b"whole")
+    assert (os.fstat(file).st_nlink, os.pread(file, 9, 0), os.listdir(other.mount)) == (0, b"whole", [])
+    os.link(f"/proc/self/fd/{file}", "named", dst_dir_fd=folder)
+    os.close(file)
+    os.close(folder)
+    assert other.plain("stat -c '%n %h %a' *; cat named").output == "named 1 600\nwhole"
+
+
 def test_a_large_folder_is_listed_whole_while_it_is_emptied(lab):
     client = lab.client("client")
     client.plain("mkdir many; cd many; seq -f '%0200g' 700 | xargs touch")

@@ -1,6 +1,10 @@
 """The mount when its daemon or its server goes away."""
 import os
+import re
+import signal
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from harness import BIN, eventually
@@ -29,6 +33,36 @@ def test_a_killed_daemon_frees_its_callers_and_starts_again(lab):
         daemon.terminate()
     assert daemon.wait() == 0
     assert os.listdir(client.mount) == []
+
+
+def waits_in(process):
+    """Where in the kernel each of its threads is."""
+    with suppress(OSError):
+        return " ".join(place.read_text() for place in Path(f"/proc/{process}/task").glob("*/wchan"))
+    return ""
+
+
+def test_a_daemon_that_is_killed_while_it_drops_pages_for_a_lock_ends(lab):
+    near, far = lab.client("near"), lab.client("far")
+    near.plain("head -c 4M /dev/urandom > f")
+    locker = far.start_plain("""exec /usr/bin/python3 -Iuc "
+import fcntl, mmap, os, time
+file = open('f', 'r+b')
+pages = mmap.mmap(file.fileno(), 0)
+input('open\\n')
+if os.fork():
+    fcntl.flock(file, fcntl.LOCK_EX)
+else:
+    for at in range(0, len(pages), 1 << 20):  # each keeps a page locked for a round trip or more
+        pages[at]" """, stdin=subprocess.PIPE)
+    locker.read_line()
+    near.plain("head -c 4M /dev/urandom > f")
+    far.link("--rtt", "1s", "--mbit", "1")
+    print(file=locker.process.stdin, flush=True)
+    daemon = far.pid
+    eventually(lambda: re.search("(folio|page)_", waits_in(daemon)))
+    os.kill(daemon, signal.SIGKILL)
+    assert locker.finish(None, timeout=60).status != 0
 
 
 def test_writes_outlast_a_killed_server_exactly_once(lab):

@@ -10,7 +10,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import eventually
+from harness import BIN, eventually
 
 SLOW = "200ms"
 
@@ -98,6 +98,44 @@ def test_open_things_outlive_their_names(clients):
     assert (os.pread(file, 9, 0), os.fstat(file).st_nlink) == (b"Kept\n", 0)
     os.close(file)
     os.close(folder)
+
+
+@pytest.mark.parametrize("mover", ["colleague", "job"])
+def test_getcwd_follows_a_folder_that_is_moved(clients, mover):
+    near, far = clients
+    near.plain("mkdir -p a/b/c new")
+    sitter = far.start_plain("echo; read; /bin/pwd", cwd="a/b/c", stdin=subprocess.PIPE)
+    sitter.read_line()
+    (far.run if mover == "job" else near.plain)("mv a/b new/d")
+    eventually(lambda: os.readlink(f"/proc/{sitter.process.pid}/cwd") == str(far.mount / "new/d/c"))
+    print(file=sitter.process.stdin, flush=True)
+    assert sitter.finish().output == f"{far.mount}/new/d/c\n"
+
+
+CLIMBS = {
+    "a file": lambda at: os.stat("../f", dir_fd=at).st_size == 3,
+    "a name that only the new parent has": lambda at: os.access("../g", os.F_OK, dir_fd=at),
+    "the parent itself": lambda at: os.stat("..", dir_fd=at).st_mode & 0o777 == 0o700,
+    "after going down": lambda at: os.stat("down/../../f", dir_fd=at).st_size == 3,
+    "a symlink": lambda at: os.stat("link", dir_fd=at).st_size == 3,
+    # The kernel holds the old parent's lock, and so cannot move the folder before it tries again.
+    "a change": lambda at: eventually(lambda: outcome(lambda: os.unlink("../f", dir_fd=at)) != "ESTALE"),
+}
+
+
+def test_dot_dot_is_never_stale(clients):
+    near, far = clients
+    near.plain(f"""for n in $(seq 0 {len(CLIMBS) - 1}); do
+        mkdir -p $n/old/here/down; mkdir -m 700 $n/new; ln -s ../f $n/old/here/link
+        touch $n/old/f $n/new/g; printf new > $n/new/f; done""")
+    folders = [os.open(far.mount / f"{number}/old/here", os.O_RDONLY) for number in range(len(CLIMBS))]
+    far.plain("ls -lR")
+    far.link("--rtt", SLOW)
+    for number, (what, right) in enumerate(CLIMBS.items()):
+        os.rename(near.mount / f"{number}/old/here", near.mount / f"{number}/new/here")
+        assert right(folders[number]), what
+        assert (near.mount / f"{number}/old/f").exists(), what
+        os.close(folders[number])
 
 
 def test_appends_from_two_clients_lose_nothing(clients):
@@ -200,6 +238,27 @@ for call, *arguments in (os.fsync,), (os.write, b'x'), (os.pread, 1, 0), (os.ftr
     assert holder.finish().output == f"{errno.EIO}\n" * 4
     assert eventually(lambda: outcome(read, far.mount / "f") == "new")
     assert read(near.mount / "f") == "new"
+
+
+@pytest.mark.lab(settings=['lock_lease = "3s"'])
+def test_a_holder_that_was_cut_off_changes_no_other_file_either(clients):
+    near, far = clients
+    holder = far.start_plain(f"""exec 3>>data 4>lock; flock 4; echo; read
+        for change in 'cat <<<late >&3' 'mkdir late' 'rm data' 'setsid tee data 4>&-' '{BIN}/ahead run rm data'; do
+            eval "$change" </dev/null && echo $change
+        done
+        exec 4>&-; echo unlocked >> log""", stdin=subprocess.PIPE)
+    holder.read_line()
+    bystander = far.start_plain("exec 3>>log; echo; read; echo bystander >&3; mkdir made", stdin=subprocess.PIPE)
+    bystander.read_line()
+    far.link("--cut")
+    near.plain("flock lock sh -c 'echo next >> data'")
+    print(file=bystander.process.stdin, flush=True)
+    far.link("--heal")
+    bystander.finish()
+    print(file=holder.process.stdin, flush=True)
+    assert holder.finish().output == ""
+    assert near.plain("ls; cat data log").output.split() == "data lock log made next bystander unlocked".split()
 
 
 def test_an_outage_can_be_interrupted_or_sat_out(clients):

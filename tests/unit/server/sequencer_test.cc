@@ -192,5 +192,22 @@ TEST_F(LockTest, ASilentHolderLosesItsLocksAndIsFenced) {
   EXPECT_EQ(content(file), "");
 }
 
+TEST_F(LockTest, ABatchIsFencedWithItsGuard) {
+  const auto fenced = [this, guard = ann.stream] {
+    ann.stream = StreamId{static_cast<uint64_t>(ann.new_ino())};
+    Batch guarded = batch(ann, {append(file, "x")});
+    guarded.guards = {guard};
+    return ask<Judgement>(ann, guarded).fenced;
+  };
+  const StreamId holder = ann.stream;
+  ASSERT_TRUE(passes(ann, {lock(F_WRLCK)}));
+  EXPECT_FALSE(fenced());
+  pass_time(61 * kSecond);
+  EXPECT_TRUE(fenced());
+  send(ann, EndStream{holder});
+  EXPECT_TRUE(fenced());
+  EXPECT_EQ(content(file), "x");
+}
+
 }  // namespace
 }  // namespace ahead

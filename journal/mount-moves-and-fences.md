@@ -1,0 +1,44 @@
+# What the kernel answers without asking, and whom a lost lock stops
+
+## `..` and getcwd
+
+**The problem.** The kernel keeps each folder in one place and follows `..` by itself. After a colleague's `mv`,
+`cat ../f` read the old parent's file, and `rm ../f` removed it. And when it is told of the new place, it moves the folder only
+if it gets two locks at the first try: 6 of 36,000 racing calls failed with ESTALE.
+
+**Now.** A path that climbs adds a guess for each step, "this folder's parent is that one", taken from the kernel's own
+view through `/proc/TID/cwd`. It goes in the call's one batch. On a wrong guess, or on news of a move, the daemon walks the new
+path on its own mount, which makes the kernel move the folder. Until it has, a call that could not survive an ESTALE gets a
+stand-in node for the folder. The racing test now renames between folders too; the old code fails it.
+
+- Rejected on paper: answering for the right parent when the kernel asks the wrong one. It would file other folders under it.
+- At first the daemon's walk was confirmed like anybody's. At 200 ms, a caller that retried `unlink("../f")` then held the old
+  parent's lock whenever the answer came, and the folder had not moved after 60 s. The cache now answers that walk.
+- At first every call risked the move once. The racing test still saw an ESTALE from `rmdir`: the failed move and a wrong guess
+  each used one of its two tries.
+
+getcwd sends no request at all, so short of a lease it can only follow. A change through `..` holds the very lock that the move needs,
+so it fails with ESTALE until the move is made.
+
+## Fencing
+
+**The problem.** `flock lock sh -c 'update data'`, cut off past its lease, went on to write `data` after the next holder had.
+
+| Option | |
+|---|---|
+| Refuse all of that client's changes until the holder lets go | Simple, but one editor with a lock and one outage would make the mount read-only and end every job |
+| Those of the holder's Unix session | One `getsid`, but misses a daemon that keeps its lock |
+| **Those of processes that have the locked file open, and their descendants** | A walk through `/proc` for each change, only while the mount holds a lock |
+
+The batch names the locks' streams as its `guards`, and the server decides, so a write that was already on its way is refused too.
+
+## A killed daemon that never ends
+
+Taking a lock drops the file's pages, which waits for a page that is being read, which waits for the daemon. If that wait cannot be killed, the
+thread keeps `/dev/fuse` open and nothing ever ends. We reached that state on Linux 7.3 and it did not hang: there the wait in
+`fuse_reverse_inval_inode` is killable. We do not count on that in older kernels, and the walk above has the same hazard in all. So both are done by
+a thread that has given up the daemon's descriptors.
+
+## O_TMPFILE
+
+libfuse 3.14 does not know the request. It has the layout of a CREATE, so we change its opcode as it is read.
