@@ -37,7 +37,7 @@ The batch names the locks' streams as its `guards`, and the server decides, so a
 Taking a lock drops the file's pages, which waits for a page that is being read, which waits for the daemon. If that wait cannot be killed, the
 thread keeps `/dev/fuse` open and nothing ever ends. We reached that state on Linux 7.3 and it did not hang: there the wait in
 `fuse_reverse_inval_inode` is killable. We do not count on that in older kernels, and the walk above has the same hazard in all. So both are done by
-a thread that has given up the daemon's descriptors.
+a thread that has given up the daemon's descriptors. Without that last step, the test of it hangs.
 
 ## O_TMPFILE
 
