@@ -15,21 +15,22 @@ class Climbs {
 
   // `paths` are the call's, and then the targets of the symlinks on its way.
   std::vector<Guess> guess(const SystemCall& call, std::span<const CallPath> paths);
-  // True once if one of those folders has just moved, perhaps after the kernel climbed out of it.
-  bool take_doubt() { return std::exchange(doubtful_, false); }
+  // Whether the kernel can have come to this folder, without a look-up, only by a climb that it
+  // made before the latest move.
+  bool led_astray(Ino folder, const SystemCall& call, std::span<const CallPath> paths) const;
   // After a batch has failed: has the kernel move the folders about which it was wrong.
   void correct();
+  void forget() { guesses_.clear(); }
 
  private:
-  void guess_from(std::string folder, size_t climbs);
+  // Where the path starts and so many folders above, as far as they are on the mount.
+  std::vector<Ino> lineage(const CallPath& path, size_t climbs) const;
 
   Share& share_;
   Places& places_;
   const dev_t device_;
   const pid_t thread_;
   std::vector<Guess> guesses_;
-  bool doubtful_ = false;
-  Places::Clock::time_point corrected_at_;
 };
 
 }  // namespace ahead::mount

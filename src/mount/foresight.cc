@@ -113,20 +113,24 @@ std::string names_after(std::span<const CallPath> paths, std::string_view name) 
   return names;
 }
 
-size_t climbs_out(std::string_view path, std::span<const CallPath> symlinks) {
-  if (path.starts_with('/')) return 0;
-  int height = 0, highest = 0;
+std::vector<size_t> heights_of(std::string_view path, std::span<const CallPath> symlinks) {
+  if (path.starts_with('/')) return {0};
+  std::vector<size_t> heights;
+  size_t height = 0, depth = 0;
   const auto follow = [&](std::string_view rest) {
     while (!rest.empty()) {
       const std::string_view name = take_name(rest);
-      if (name == "..") highest = std::max(highest, ++height);
-      // Any name may be the symlink, and lead nowhere deeper.
-      if (name != ".." && name != "." && symlinks.empty()) height--;
+      if (name == ".") continue;
+      // Any name may be a symlink, which may lead nowhere deeper.
+      if (name != ".." || !symlinks.empty()) heights.push_back(height);
+      if (name != "..") depth += symlinks.empty();
+      if (name == "..") depth > 0 ? depth-- : height++;
     }
   };
   follow(path);
   for (const CallPath& target : symlinks) follow(target.text);
-  return highest;
+  heights.push_back(height);
+  return heights;
 }
 
 Goal goal_behind_symlink(std::span<const CallPath> paths, std::string_view name) {

@@ -30,8 +30,9 @@ bool may_leave_guesses_open(std::span<const CallPath> paths, bool some_confirmed
 // The names that follow `name`, as "b/c", up to any "..".
 std::string names_after(std::span<const CallPath> paths, std::string_view name);
 
-// How far at most a path climbs above the folder that it starts in, by way of these symlinks.
-size_t climbs_out(std::string_view path, std::span<const CallPath> symlinks);
+// How far above the folder that it starts in a path may look up a name or end, by way of these
+// symlinks. In rising order, and never empty.
+std::vector<size_t> heights_of(std::string_view path, std::span<const CallPath> symlinks);
 
 // What a symlink called `name` passes on to the last name of its target.
 Goal goal_behind_symlink(std::span<const CallPath> paths, std::string_view name);

@@ -70,10 +70,10 @@ void Places::correct_now(Ino folder) {
   });
 }
 
-Places::Clock::time_point Places::moved_at(Ino folder) {
+bool Places::has_just_moved(Ino folder) {
   const std::lock_guard lock(mutex_);
   const auto known = folders_.find(folder);
-  return known == folders_.end() ? Clock::time_point{} : known->second.moved_at;
+  return known != folders_.end() && known->second.moved_at > Clock::now() - 1min;
 }
 
 void Places::doubt(Ino folder) {

@@ -22,8 +22,6 @@ struct Place {
 
 class Places {
  public:
-  using Clock = std::chrono::steady_clock;
-
   Places(Share& share, Visitor& visitor);
   ~Places();
 
@@ -37,10 +35,12 @@ class Places {
   bool saw(const Place& place, Ino found);
   // Waits for one try, but not for long: the caller may hold a lock that the kernel needs for it.
   void correct_now(Ino folder);
-  // When the kernel may last have moved it on being told.
-  Clock::time_point moved_at(Ino folder);
+  // Whether the kernel may have moved it while a call that we now hear of was on its way.
+  bool has_just_moved(Ino folder);
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   struct Known {
     Place place;
     uint64_t times = 0;

@@ -12,7 +12,8 @@ void Walk::resume() {
   std::optional<SystemCall> call = caller_.system_call();
   if (call && call == call_) return;
   // Guesses that are open stay so if we merely failed to look.
-  if (call) open_.clear(), some_confirmed_ = careful_ = doomed_ = false;
+  if (call) trail_ = {}, some_confirmed_ = careful_ = doomed_ = false;
+  climbs_.forget();
   call_ = std::move(call);
   paths_ = call_ ? call_->paths : std::vector<CallPath>{};
   found_ = {};
@@ -21,19 +22,21 @@ void Walk::resume() {
 
 Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   // When a name that the kernel knows fails or has changed, it forgets it and asks once more.
-  const bool again = answer_ != Answer::none && folder == folder_ && name == name_;
-  if (std::exchange(answer_, Answer::none) == Answer::stale && again) return Error{ESTALE};
-  if (doomed_ && folder == folder_ && name == name_) return Inode{};
+  const bool again = folder == folder_ && name == name_;
+  // If the thread makes the same call again, that is a new walk.
+  if (std::exchange(may_have_ended_, false) && !again) careful_ = false;
+  if (doomed_ && again) return Inode{};
   folder_ = folder;
   name_ = name;
   guess_climbs();
-  const bool may_doom = !open_.empty() && goes_on(folder, name, {});
-  Result<Inode> found = answer(folder, name);
+  const bool may_doom = !trail_.empty() && goes_on(folder, name, {});
+  Result<Inode> found = is_astray(folder) ? start_again() : answer(folder, name);
+  if (found) trail_.note_look_up({folder, name_}, found->ino);
   doomed_ = may_doom && !found && found.error().code == ESTALE;
   if (doomed_) found = Inode{};
   found_ = found ? *found : Inode{};
   some_confirmed_ |= answer_ != Answer::guessed;
-  if (!found) answer_ = found.error().code == ESTALE && !again ? Answer::stale : Answer::none;
+  if (!found) answer_ = Answer::none;
   return found;
 }
 
@@ -59,16 +62,15 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
     guesses.push_back(guess_about(*found, defers ? Aspect::access : Aspect::attributes));
   }
   if (defers) {
-    for (const Guess& guess : guesses) open_.push_back({guess, std::string(guess.name)});
+    for (const Guess& guess : guesses) trail_.add(guess);
     answer_ = Answer::guessed;
     return *found;
   }
   const Result<bool> held = settle_with(guesses);
   AHEAD_TRY(held);
   if (!*held) return fetch(ino, name);
-  // This ends a call that only looks. If the thread makes it again, that is a new walk.
   const bool only_looks = paths_.size() == 1 && paths_[0].goal == Goal::none;
-  if (only_looks && !found->is_folder() && !found->is_symlink()) careful_ = false;
+  may_have_ended_ = only_looks && !found->is_folder() && !found->is_symlink();
   return *found;
 }
 
@@ -86,19 +88,18 @@ bool Walk::goes_on(Ino folder, std::string_view name, const Inode& found) const 
                  share_.cache().find_inode(lineage.back(), at);) {
     lineage.push_back(at.parent);
   }
-  const bool met = std::ranges::count(open_, name, &OpenGuess::name) > 0;
-  return call_goes_on(paths_, {name, found, found_, met, lineage});
+  return call_goes_on(paths_, {name, found, found_, trail_.has_name(name), lineage});
 }
 
 // A fresh answer cannot be wrong, so a name that keeps changing starves nobody.
 Result<Inode> Walk::fetch(Ino folder, std::string_view name) {
   std::future<Result<Verdict>> earlier;
-  if (!open_.empty()) earlier = share_.submit(take_open_guesses());
+  if (!trail_.empty()) earlier = share_.submit(trail_.take());
   Result<Inode> found = share_.fresh_name(folder, name, names_after(paths_, name));
   if (earlier.valid()) {
     const Result<Verdict> verdict = earlier.get();
     AHEAD_TRY(verdict);
-    if (!passed(*verdict) || climbs_.take_doubt()) return start_again();
+    if (!trail_.judge(*verdict)) return start_again();
   }
   if (!found && found.error().code == ESTALE) return Inode{};  // the folder is gone
   return found;
@@ -122,6 +123,7 @@ void Walk::follow(std::string target) {
 Result<Inode> Walk::confirmed(Ino ino) {
   if (answer_ == Answer::confirmed && found_.ino == ino) return found_;
   guess_climbs();
+  if (is_astray(ino)) return start_again();
   Inode inode;
   const bool cached = share_.cache().find_inode(ino, inode);
   const Guess guess = guess_about(inode, Aspect::attributes);
@@ -142,23 +144,21 @@ Status Walk::settle() {
 }
 
 Result<bool> Walk::settle_with(std::span<const Guess> more) {
-  if (climbs_.take_doubt()) return start_again();
-  StepWriter steps = take_open_guesses();
-  const uint32_t answered = steps.count();
+  StepWriter steps = trail_.take();
   for (const Guess& guess : more) steps.add(guess);
   if (steps.count() == 0) return true;
   const Result<Verdict> verdict = share_.submit(std::move(steps)).get();
   AHEAD_TRY(verdict);
-  for (const Objection& objection : verdict->objections) {
-    if (objection.step < answered) return start_again();
-  }
+  if (!trail_.judge(*verdict)) return start_again();
   return passed(*verdict);
 }
 
 Status Walk::change(std::vector<Mutation> mutations) {
   guess_climbs();
-  if (std::exchange(doomed_, false) || climbs_.take_doubt()) return start_again();
-  StepWriter steps = take_open_guesses();
+  if (std::exchange(doomed_, false) || trail_.take_unwalked() ||
+      trail_.is_suspect(mutations[0].ino))
+    return start_again();
+  StepWriter steps = trail_.take();
   for (Mutation& mutation : mutations) {
     mutation.time = share_.client().now();
     steps.add(mutation);
@@ -168,6 +168,7 @@ Status Walk::change(std::vector<Mutation> mutations) {
   Guards guards = share_.client().held_locks().guards_of(thread_);
   const Result<Verdict> verdict = share_.submit(std::move(steps), std::move(guards)).get();
   if (!verdict) return Error{EIO};
+  trail_ = {};
   if (passed(*verdict)) return {};
   const int error = first_error(*verdict);
   return error == 0 ? start_again() : Error{error};
@@ -175,23 +176,21 @@ Status Walk::change(std::vector<Mutation> mutations) {
 
 // They go with every batch, since one call cannot be told from the next that is just like it.
 void Walk::guess_climbs() {
-  if (!call_ || !open_.empty()) return;
-  for (const Guess& guess : climbs_.guess(*call_, paths_)) open_.push_back({guess, ".."});
+  if (!call_ || !trail_.empty()) return;
+  for (const Guess& guess : climbs_.guess(*call_, paths_)) trail_.add(guess);
 }
 
-StepWriter Walk::take_open_guesses() {
-  StepWriter steps;
-  for (OpenGuess& open : std::exchange(open_, {})) {
-    open.guess.name = open.name;
-    steps.add(open.guess);
-  }
-  return steps;
+bool Walk::is_astray(Ino ino) const {
+  if (!call_) return false;
+  return trail_.is_suspect(ino) ||
+         (!trail_.has_reached(ino) && climbs_.led_astray(ino, *call_, paths_));
 }
 
 Error Walk::start_again() {
-  open_.clear();
+  trail_.take();
   climbs_.correct();
   careful_ = true;
+  may_have_ended_ = false;
   answer_ = Answer::none;
   return {ESTALE};
 }

@@ -12,6 +12,7 @@
 #include <unordered_map>
 
 #include "mount/climbs.h"
+#include "mount/trail.h"
 
 namespace ahead::mount {
 
@@ -43,11 +44,6 @@ class Walk {
   Status change(std::vector<Mutation> mutations);
 
  private:
-  struct OpenGuess {
-    Guess guess;
-    std::string name;
-  };
-
   std::optional<Inode> cached_name(const Inode& folder, std::string_view name) const;
   bool goes_on(Ino folder, std::string_view name, const Inode& found) const;
   Result<Inode> answer(Ino folder, std::string_view name);
@@ -55,7 +51,7 @@ class Walk {
   // Whether `more` held too.
   Result<bool> settle_with(std::span<const Guess> more);
   void guess_climbs();
-  StepWriter take_open_guesses();
+  bool is_astray(Ino ino) const;
   Error start_again();
 
   Share& share_;
@@ -64,15 +60,16 @@ class Walk {
   Climbs climbs_;
   std::optional<SystemCall> call_;
   std::vector<CallPath> paths_;  // the call's, and the targets of the symlinks on the way
-  std::vector<OpenGuess> open_;
+  Trail trail_;
   bool some_confirmed_ = false;
-  bool careful_ = false;  // this is the walk after an ESTALE
+  bool careful_ = false;         // this is the walk after an ESTALE
+  bool may_have_ended_ = false;  // with the latest look-up
 
   // The latest look-up.
   Ino folder_{};
   std::string name_;
   Inode found_;
-  enum class Answer : uint8_t { none, guessed, confirmed, stale } answer_{};
+  enum class Answer : uint8_t { none, guessed, confirmed } answer_{};
   // A guess was wrong, and the name was said to be absent so that change() could give the ESTALE.
   bool doomed_ = false;
 };

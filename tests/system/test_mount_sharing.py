@@ -54,6 +54,9 @@ CHANGES = {
     "creating in a moved folder": ("mv a o", create, "a/b/g", "ENOENT"),
     "creating what now exists": ("touch a/b/g", create, "a/b/g", None),
     "making a folder that has moved away": ("mv a o; mkdir a", os.mkdir, "a/lock", None),
+    "renaming out of a moved folder": ("mv a o; mkdir n", lambda f: os.rename(f, f.parents[2] / "n/f"), "a/b/f", "ENOENT"),
+    "renaming within a moved folder": ("mv a o", lambda f: os.rename(f, f.parents[2] / "o/b/g"), "a/b/f", "ENOENT"),
+    "linking from a moved folder": ("mv a o; mkdir n", lambda f: os.link(f, f.parents[2] / "n/f"), "a/b/f", "ENOENT"),
     "removing from a moved folder": ("mv a o", os.unlink, "a/b/f", "ENOENT"),
 }
 

@@ -1,0 +1,43 @@
+#include "mount/trail.h"
+
+#include <algorithm>
+
+namespace ahead::mount {
+
+bool Trail::has_name(std::string_view name) const {
+  return std::ranges::count(open_, name, &OpenGuess::name) > 0;
+}
+
+StepWriter Trail::take() {
+  taken_ = std::exchange(open_, {});
+  StepWriter steps;
+  for (OpenGuess& open : taken_) {
+    open.guess.name = open.name;
+    steps.add(open.guess);
+  }
+  return steps;
+}
+
+bool Trail::judge(const Verdict& verdict) {
+  if (verdict.objections.empty() || verdict.objections.front().step >= taken_.size()) return true;
+  const auto is_look_up = [](const OpenGuess& open) {
+    return open.guess.aspect == Aspect::name && open.name != "..";
+  };
+  std::set<Ino> searched;  // a path may come back to the folder that it started in
+  for (const OpenGuess& open : taken_) {
+    if (!is_look_up(open) || open.guess.value == 0) continue;
+    searched.insert(open.guess.ino);
+    if (!searched.contains(Ino{open.guess.value})) suspects_.insert(Ino{open.guess.value});
+  }
+  const OpenGuess& wrong = taken_[verdict.objections.front().step];
+  if (is_look_up(wrong)) refuted_ = {wrong.guess.ino, wrong.name};
+  return false;
+}
+
+void Trail::note_look_up(const Place& place, Ino found) {
+  if (refuted_ == place) refuted_.reset();
+  suspects_.erase(found);
+  reached_.insert(found);
+}
+
+}  // namespace ahead::mount

@@ -1,0 +1,42 @@
+// The guesses that one walk has left open, and what remains of them if one was wrong.
+//
+// An ESTALE does not always send the kernel back to the start. It may ask for the same name once
+// more, or walk only the second of a rename's paths again. So what a refuted walk reached is
+// suspect until it has been reached anew.
+#pragma once
+
+#include <set>
+
+#include "mount/places.h"
+
+namespace ahead::mount {
+
+class Trail {
+ public:
+  void add(const Guess& guess) { open_.push_back({guess, std::string(guess.name)}); }
+  bool empty() const { return open_.empty(); }
+  bool has_name(std::string_view name) const;
+
+  // The open guesses, as the first steps of a batch.
+  StepWriter take();
+  // Whether those held.
+  bool judge(const Verdict& verdict);
+
+  void note_look_up(const Place& place, Ino found);
+  bool has_reached(Ino ino) const { return reached_.contains(ino); }
+  bool is_suspect(Ino ino) const { return suspects_.contains(ino); }
+  // True once if the name that was wrong has not been looked up since.
+  bool take_unwalked() { return std::exchange(refuted_, std::nullopt).has_value(); }
+
+ private:
+  struct OpenGuess {
+    Guess guess;
+    std::string name;
+  };
+
+  std::vector<OpenGuess> open_, taken_;
+  std::set<Ino> reached_, suspects_;
+  std::optional<Place> refuted_;
+};
+
+}  // namespace ahead::mount
