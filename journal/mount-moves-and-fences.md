@@ -9,13 +9,18 @@ if it gets two locks at the first try: 6 of 36,000 racing calls failed with ESTA
 **Now.** A path that climbs adds a guess for each step, "this folder's parent is that one", taken from the kernel's own
 view through `/proc/TID/cwd`. It goes in the call's one batch. On a wrong guess, or on news of a move, the daemon walks the new
 path on its own mount, which makes the kernel move the folder. Until it has, a call that could not survive an ESTALE gets a
-stand-in node for the folder. The racing test now renames between folders too; the old code fails it.
+stand-in node for the folder. With renames between folders, the racing test then had 1 ESTALE in 576,000 calls.
+We did not catch that one in a trace; the kernel acts on our answer some time after we give it, which leaves room for one.
 
 - Rejected on paper: answering for the right parent when the kernel asks the wrong one. It would file other folders under it.
 - At first the daemon's walk was confirmed like anybody's. At 200 ms, a caller that retried `unlink("../f")` then held the old
   parent's lock whenever the answer came, and the folder had not moved after 60 s. The cache now answers that walk.
 - At first every call risked the move once. The racing test still saw an ESTALE from `rmdir`: the failed move and a wrong guess
   each used one of its two tries.
+
+- **The traces of those ESTALEs showed a wrong answer.** We had believed that ESTALE makes the kernel begin the call again. If it comes in the second path of
+  a rename or link, only that path is walked again. So `mv a/b/f n/f`, just after a colleague's `mv a o`, moved `o/b/f`. What a refuted walk reached is
+  now suspect until it is reached anew (`mount/trail.h`), and `test_no_answer_is_stale` has three such cases.
 
 getcwd sends no request at all, so short of a lease it can only follow. A change through `..` holds the very lock that the move needs,
 so it fails with ESTALE until the move is made.

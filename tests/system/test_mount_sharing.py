@@ -115,6 +115,17 @@ def test_getcwd_follows_a_folder_that_is_moved(clients, mover):
     assert sitter.finish().output == f"{far.mount}/new/d/c\n"
 
 
+def test_a_moved_folder_can_be_used_while_its_old_parent_is_busy(clients):
+    near, far = clients
+    near.plain("mkdir -p old/here/down new; echo kept > old/here/down/f")
+    far.plain("ls -lR")
+    far.link("--rtt", "50ms")
+    for busy in [far.start_plain(f"while mkdir old/{n}; do echo; rmdir old/{n}; done") for n in range(3)]:
+        busy.read_line()
+    near.plain("mv old/here new")
+    assert far.plain("cat new/here/down/f; mkdir new/here/made; ls new/here").output == "kept\ndown\nmade\n"
+
+
 CLIMBS = {
     "a file": lambda at: os.stat("../f", dir_fd=at).st_size == 3,
     "a name that only the new parent has": lambda at: os.access("../g", os.F_OK, dir_fd=at),

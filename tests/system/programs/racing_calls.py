@@ -23,11 +23,17 @@ def read():
             print("a torn file")
 
 
+def rename():
+    """Within one folder: see docs/mount.md on folders that move to another."""
+    source = path()
+    os.rename(source, source[:-1] + random.choice("ab"))
+
+
 CALLS = {
     "append": append, "read": read, "truncate": lambda: open(path(), "w").close(),
     "stat": lambda: os.stat(path()), "list": lambda: os.listdir(path()), "chmod": lambda: os.chmod(path(), 0o755),
     "mkdir": lambda: os.makedirs(path()), "rmdir": lambda: os.rmdir(path()), "unlink": lambda: os.unlink(path()),
-    "rename": lambda: os.rename(path(), path()), "link": lambda: os.link(path(), path()),
+    "rename": rename, "link": lambda: os.link(path(), path()),
 }
 
 random.seed(sys.argv[1])
