@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr auto kCallTimeout = 1s;
+constexpr auto kSteadyWatch = 300ms;
 constexpr auto kSteadyAfter = 10s;  // a member that ran this long did not fail for its disk
 constexpr int kFailuresToRebuild = 2;
 constexpr int kSilencesToRestart = 20;
@@ -172,7 +173,7 @@ etcd::Process::Options Membership::member_options(std::string members) const {
 Status Membership::watch(etcd::Process& process, std::stop_token stop) {
   // A member says nothing until it has found a majority, so silence counts only after that.
   std::optional<int> silences;
-  while (rest(stop, context_.peers.view().self.votes ? 100ms : 10ms)) {
+  while (rest(stop, context_.peers.view().self.votes ? kSteadyWatch : 10ms)) {
     if (const auto ending = process.ending()) {
       log_error("its etcd member ", *ending);
       return {};

@@ -16,6 +16,12 @@ constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
 constexpr auto kHungStore = 20s;
 constexpr const char* kAlone = "too many servers are silent, or stay out";
 
+// An idle sequencer confirms nothing to anybody, so it troubles etcd only when it may have to
+// resign.
+bool looks_secure(const PeerView& view, Epoch epoch) {
+  return view.self.epoch == epoch && view.majority(&Report::votes);
+}
+
 }  // namespace
 
 Term::Term(const Context& context, Epoch epoch, Head head)
@@ -159,7 +165,8 @@ void Term::confirm_loop() {
     const auto waiting = std::exchange(unconfirmed_, {});
     lock.unlock();
     const bool review = Clock::now() >= next_review;
-    const bool uncontested = !waiting.empty() && roll_call.finds_no_successor(epoch_);
+    const bool uncontested = waiting.empty() ? looks_secure(context_.peers.view(), epoch_)
+                                             : roll_call.finds_no_successor(epoch_);
     if (!uncontested && !persist(check)) return;
     for (const auto& done : waiting) done();
     if (!review) continue;

@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kAvoidFor = 2s;
+constexpr auto kConnectFor = 5ms;
 
 std::shared_ptr<grpc::Channel> open_channel(const std::string& address, const Credentials& own) {
   grpc::ChannelArguments arguments;
@@ -28,14 +29,20 @@ std::shared_ptr<grpc::Channel> open_channel(const std::string& address, const Cr
   return grpc::CreateCustomChannel(address, grpc::SslCredentials(tls), arguments);
 }
 
+// Monotonic, so that setting the clock ends no call.
+gpr_timespec deadline_in(Timeout time) {
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                      gpr_time_from_millis(time.count(), GPR_TIMESPAN));
+}
+
 template <class Stub, class Request, class Response>
-Result<Response> call(Stub& stub,
+Result<Response> call(grpc::Channel& channel, Stub& stub,
                       grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
                       const Request& request, Timeout timeout) {
   grpc::ClientContext context;
-  // Monotonic, so that setting the clock ends no call.
-  context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                                    gpr_time_from_millis(timeout.count(), GPR_TIMESPAN)));
+  context.set_deadline(deadline_in(timeout));
+  // With only blocking calls, nothing else drives a reconnection.
+  channel.WaitForConnected(deadline_in(kConnectFor));
   Response response;
   const grpc::Status status = (stub.*method)(&context, request, &response);
   if (status.ok()) return response;
@@ -66,52 +73,51 @@ Endpoint::Endpoint(const std::string& address, const Credentials& credentials)
     : address_(address), stubs_(new Stubs{open_channel(address, credentials)}) {}
 
 Result<api::TxnResponse> Endpoint::txn(const api::TxnRequest& request, Timeout timeout) {
-  return call(stubs_->kv, &api::KV::Stub::Txn, request, timeout);
+  return call(*stubs_->channel, stubs_->kv, &api::KV::Stub::Txn, request, timeout);
 }
 
 Status Endpoint::compact(int64_t revision, Timeout timeout) {
   api::CompactRequest request;
   request.set_revision(revision);
-  return done(call(stubs_->kv, &api::KV::Stub::Compact, request, timeout));
+  return done(call(*stubs_->channel, stubs_->kv, &api::KV::Stub::Compact, request, timeout));
 }
 
 Result<api::MemberListResponse> Endpoint::members(Timeout timeout) {
-  return call(stubs_->cluster, &api::Cluster::Stub::MemberList, {}, timeout);
+  return call(*stubs_->channel, stubs_->cluster, &api::Cluster::Stub::MemberList, {}, timeout);
 }
 
 Result<api::MemberAddResponse> Endpoint::add_learner(const std::string& peer_url, Timeout timeout) {
   api::MemberAddRequest request;
   request.add_peer_urls(peer_url);
   request.set_is_learner(true);
-  return call(stubs_->cluster, &api::Cluster::Stub::MemberAdd, request, timeout);
+  return call(*stubs_->channel, stubs_->cluster, &api::Cluster::Stub::MemberAdd, request, timeout);
 }
 
 Status Endpoint::remove(uint64_t member, Timeout timeout) {
-  return done(call(stubs_->cluster, &api::Cluster::Stub::MemberRemove, naming(member), timeout));
+  return done(call(*stubs_->channel, stubs_->cluster, &api::Cluster::Stub::MemberRemove,
+                   naming(member), timeout));
 }
 
 Status Endpoint::promote(uint64_t member, Timeout timeout) {
-  return done(call(stubs_->cluster, &api::Cluster::Stub::MemberPromote, naming(member), timeout));
+  return done(call(*stubs_->channel, stubs_->cluster, &api::Cluster::Stub::MemberPromote,
+                   naming(member), timeout));
 }
 
 Result<api::StatusResponse> Endpoint::status(Timeout timeout) {
-  return call(stubs_->maintenance, &api::Maintenance::Stub::Status, {}, timeout);
+  return call(*stubs_->channel, stubs_->maintenance, &api::Maintenance::Stub::Status, {}, timeout);
 }
 
 Status Endpoint::defragment(Timeout timeout) {
-  return done(call(stubs_->maintenance, &api::Maintenance::Stub::Defragment, {}, timeout));
+  return done(call(*stubs_->channel, stubs_->maintenance, &api::Maintenance::Stub::Defragment, {},
+                   timeout));
 }
 
 Status Endpoint::move_leader(uint64_t member, Timeout timeout) {
-  return done(
-      call(stubs_->maintenance, &api::Maintenance::Stub::MoveLeader, naming(member), timeout));
+  return done(call(*stubs_->channel, stubs_->maintenance, &api::Maintenance::Stub::MoveLeader,
+                   naming(member), timeout));
 }
 
-void Client::prepare() {
-  // With only blocking calls, nothing else drives a reconnection.
-  ::setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "20", 0);
-  ::setenv("GRPC_DNS_RESOLVER", "native", 0);
-}
+void Client::prepare() { ::setenv("GRPC_DNS_RESOLVER", "native", 0); }
 
 Endpoint& Client::at(const std::string& address) {
   std::lock_guard lock(mutex_);
