@@ -112,7 +112,7 @@ Status Membership::keep_member(std::stop_token stop) {
       self.tip_term = self.tip_index = 0;  // so that nobody waits for a member that keeps failing
     });
     const auto began = Clock::now();
-    auto process = etcd::Process::start(member_options(members));
+    auto process = start_member(member_options(members), stop);
     AHEAD_TRY(process);
     const Status watched = watch(**process, stop);
     context_.peers.publish([](Report& self) { self.member = 0, self.votes = false; });
@@ -168,6 +168,21 @@ etcd::Process::Options Membership::member_options(std::string members) const {
           .election_timeout = config.failure_timeout,
           .initial_members = std::move(members),
           .founding = founding_};
+}
+
+// A member proposes its own address, and serves nobody until it has applied that entry. A new one
+// may get the entry inside a snapshot instead, and would then wait over 5 s to propose it again.
+Result<std::unique_ptr<etcd::Process>> Membership::start_member(
+    const etcd::Process::Options& options, std::stop_token stop) {
+  if (founding_ || etcd::Process::has_state(places_.member)) return etcd::Process::start(options);
+  auto process = etcd::Process::start(options);
+  AHEAD_TRY(process);
+  while (rest(stop, 10ms) && !(*process)->ending() && !context_.own_member().status(200ms)) {
+    if (!etcd::Process::has_snapshot(places_.member)) continue;
+    process->reset();
+    return etcd::Process::start(options);
+  }
+  return process;
 }
 
 Status Membership::watch(etcd::Process& process, std::stop_token stop) {

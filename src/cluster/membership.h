@@ -31,6 +31,8 @@ class Membership {
   // Swaps this server's member for a learner. Returns etcd's members, as "name=url,...".
   Result<std::string> rejoin();
   etcd::Process::Options member_options(std::string members) const;
+  Result<std::unique_ptr<etcd::Process>> start_member(const etcd::Process::Options& options,
+                                                      std::stop_token stop);
   // Returns once the member must be started again.
   Status watch(etcd::Process& process, std::stop_token stop);
   void tend(const etcd::api::StatusResponse& status);

@@ -82,6 +82,11 @@ std::vector<std::string> environment() {
   return settings;
 }
 
+bool has_file(const std::string& folder, std::string_view ending) {
+  const auto names = list_folder(folder);
+  return names && std::ranges::any_of(*names, [&](auto& name) { return name.ends_with(ending); });
+}
+
 std::vector<char*> pointers_to(std::vector<std::string>& words) {
   std::vector<char*> pointers;
   for (std::string& word : words) pointers.push_back(word.data());
@@ -132,8 +137,13 @@ std::optional<std::string> Process::ending() {
 }
 
 bool Process::has_state(const std::string& folder) {
-  const auto names = list_folder(folder + "/member/wal");
-  return names && std::ranges::any_of(*names, [](auto& name) { return name.ends_with(".wal"); });
+  return has_file(folder + "/member/wal", ".wal");
+}
+
+// The database arrives first, and is renamed last.
+bool Process::has_snapshot(const std::string& folder) {
+  return has_file(folder + "/member/snap", ".snap") &&
+         !has_file(folder + "/member/snap", ".snap.db");
 }
 
 }  // namespace ahead::etcd

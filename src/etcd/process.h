@@ -38,6 +38,8 @@ class Process {
 
   // Whether a member has ever started in `folder`.
   static bool has_state(const std::string& folder);
+  // Whether it has one, and is not in the middle of putting another in place.
+  static bool has_snapshot(const std::string& folder);
 
  private:
   explicit Process(pid_t pid) : pid_(pid) {}

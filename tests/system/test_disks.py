@@ -54,6 +54,19 @@ def test_every_disk_may_be_emptied_in_turn(lab):
 
 
 @pytest.mark.lab(servers=3)
+def test_an_empty_disk_is_filled_from_a_snapshot_of_etcd(lab):
+    leader, follower, _ = roles(lab)
+    client = fresh_client(lab)
+    while not list(data(lab, leader).glob("cluster/etcd/member/snap/*.snap")):
+        client.plain("touch $(printf '. %.0s' {1..200})")
+    with load(lab):
+        lab.server(follower, "wipe")
+        lab.server(follower, "start")
+        make_leader(lab, follower)
+    assert log(lab, follower).count("joins as a new member") == 1
+
+
+@pytest.mark.lab(servers=3)
 @pytest.mark.parametrize("disk, why", [("empty", "is empty"), ("copy", "is a copy"), ("device", "is older")])
 def test_a_server_that_has_forgotten_stays_out_while_another_is_down(lab, disk, why):
     """Only 1 and 2 have the last writes. If 1 forgot them and voted with 3, they would be lost."""
