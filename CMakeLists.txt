@@ -10,7 +10,7 @@ add_compile_options(${OPTIMISATION} -g1 -Wall -Wextra -Wno-missing-field-initial
 include_directories(src)
 include(cmake/parts.cmake)
 
-# Each folder depends only on those before it.
+# Each folder depends only on those before it. tools/check-layout holds them to that.
 set(folders
     base config files protocol local content net
     log store server peers etcd cluster
@@ -18,9 +18,7 @@ set(folders
     speculation job runtime supervisor
     admin cli lab)
 foreach(folder ${folders})
-  if(EXISTS ${CMAKE_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
-    add_subdirectory(src/${folder})
-  endif()
+  add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(tests/fuzz)
 add_subdirectory(tests/simulator)

@@ -7,6 +7,7 @@
 
 #include "admin/commands.h"
 #include "admin/status_text.h"
+#include "base/clock.h"
 #include "base/log.h"
 #include "base/units.h"
 #include "local/daemon_socket.h"
@@ -16,7 +17,6 @@ namespace ahead {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 // Without a look at the mount itself, which waits for as long as the servers do.
 Result<MountEntry> choose_mount(const Arguments& arguments) {

@@ -5,21 +5,19 @@
 //   server-N/    server.toml, credentials/ and data/, to be copied to that server's machine
 #include <iomanip>
 #include <iostream>
-#include <set>
 
 #include "admin/cluster_folder.h"
 #include "admin/commands.h"
+#include "admin/survey.h"
 #include "base/durable.h"
 #include "base/log.h"
 #include "net/authority.h"
-#include "peers/caller.h"
 #include "peers/config.h"
 
 namespace ahead {
 namespace {
 
 using namespace cluster;
-using namespace std::chrono_literals;
 
 constexpr uint16_t kDefaultClientPort = 7440;
 constexpr std::string_view kHowToStart =
@@ -86,81 +84,6 @@ Status init(const Arguments& arguments) {
   return {};
 }
 
-// The running cluster, as reached with the server.toml files in a folder or its subfolders.
-class Survey {
- public:
-  static Result<Survey> take(const std::string& folder) {
-    auto names = list_folder(folder);
-    AHEAD_TRY(names);
-    names->push_back(".");
-    Survey survey;
-    std::string credentials;
-    for (const std::string& name : *names) {
-      auto file = ConfigFile::open(folder + "/" + name + "/server.toml");
-      if (!file || !file->has("cluster")) continue;
-      ClusterConfig config;
-      config.read(*file);
-      file->read_path("credentials", credentials);
-      for (const Seat& seat : config.roster().seats) survey.addresses_.insert(seat.address);
-    }
-    if (credentials.empty()) {
-      return Error{ENOENT, folder + " describes no cluster; for one server, use `ahead doctor`"};
-    }
-    // A server's credentials are the second choice, since it may have been removed.
-    auto tls = administrator_tls(folder + "/authority");
-    if (!tls) tls = Tls::load(credentials);
-    AHEAD_TRY(tls);
-    survey.caller_ = std::make_unique<Caller>(*tls);
-    AHEAD_TRY(survey.refresh());
-    return survey;
-  }
-
-  const Roster& roster() const { return roster_; }
-  const Report* find(ServerId id) const {
-    return reports_.contains(id) ? &reports_.at(id) : nullptr;
-  }
-
-  // Of any server that votes, but for `shunned`. Tried for a while, since an election may be on.
-  template <class R>
-  Result<Roster> change(const R& request, ServerId shunned = 0) {
-    Error why{EAGAIN, "the cluster has no majority"};
-    for (const auto end = std::chrono::steady_clock::now() + 10s;
-         std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(200ms)) {
-      AHEAD_TRY(refresh());
-      const auto seat = std::ranges::find_if(roster_.seats, [&](const Seat& seat) {
-        return seat.id != shunned && find(seat.id) && find(seat.id)->votes;
-      });
-      if (seat == roster_.seats.end()) continue;
-      auto changed = caller_->ask(seat->address, request).wait(10s);
-      if (changed || changed.error().code == EINVAL) return changed;
-      why = changed.error();
-    }
-    return why;
-  }
-
- private:
-  Status refresh() {
-    const std::vector<std::string> asked(addresses_.begin(), addresses_.end());
-    std::string errors;
-    reports_.clear();
-    for (const auto& report : caller_->reports(asked, 2s)) {
-      if (!report) errors += "\n  " + report.error().message;
-      if (!report) continue;
-      if (report->roster.version >= roster_.version) roster_ = report->roster;
-      reports_[report->id] = *report;
-    }
-    if (reports_.empty()) return Error{EHOSTDOWN, "no server answers:" + errors};
-    addresses_.clear();
-    for (const Seat& seat : roster_.seats) addresses_.insert(seat.address);
-    return std::ranges::includes(asked, addresses_) ? Status{} : refresh();
-  }
-
-  std::unique_ptr<Caller> caller_;
-  std::set<std::string> addresses_;
-  Roster roster_;
-  std::map<ServerId, Report> reports_;
-};
-
 std::string state_of(const Report* report) {
   if (!report) return "down";
   if (!report->trouble.empty()) return "waiting: " + report->trouble;
@@ -205,7 +128,7 @@ Status add(const Arguments& arguments) {
   AHEAD_TRY(authority);
   auto survey = Survey::take(folder);
   AHEAD_TRY(survey);
-  const auto roster = survey->change(AddServer{*address});
+  const auto roster = survey->add(*address);
   AHEAD_TRY(roster);
   std::vector<std::string> addresses(roster->next_id - 1);
   for (const Seat& seat : roster->seats) addresses[seat.id - 1] = seat.address;
@@ -225,7 +148,7 @@ Status remove(const Arguments& arguments) {
   if (survey->roster().voters() == 1 && survey->roster().votes(id)) {
     return Error{EINVAL, concat("server ", id, " is the last one")};
   }
-  AHEAD_TRY(survey->change(RemoveServer{id}, id));
+  AHEAD_TRY(survey->remove(id));
   AHEAD_TRY(remove_tree(concat(arguments.text("DIR"), "/addresses/", id)));
   std::cout << "Server " << id
             << " is out of the cluster, and stops by itself. Its certificate is revoked.\n";

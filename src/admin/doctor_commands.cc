@@ -13,6 +13,7 @@
 
 #include "admin/commands.h"
 #include "admin/probe.h"
+#include "base/clock.h"
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/units.h"
@@ -54,8 +55,6 @@ class Findings {
 
   int faults_ = 0;
 };
-
-nanoseconds now() { return std::chrono::system_clock::now().time_since_epoch(); }
 
 bool can_filter_system_calls() {
   const pid_t child = ::fork();
@@ -115,7 +114,7 @@ std::shared_ptr<Tls> check_credentials(Findings& findings, const std::string& fo
   const fs::perms shared = fs::perms::group_all | fs::perms::others_all;
   if ((fs::status(key, error).permissions() & shared) != fs::perms::none) {
     findings.fault("credentials", "the key is open to other users", "Run: chmod 600 " + key);
-  } else if (nanoseconds(self.expires) - now() < std::chrono::days(30)) {
+  } else if (nanoseconds(self.expires) - wall_time() < std::chrono::days(30)) {
     findings.doubt("credentials", found, "They expire soon. " + renew);
   } else if (self.user.uid != ::geteuid()) {
     findings.doubt("credentials", concat(found, ", but you are ", ::geteuid(), " here"),

@@ -30,18 +30,14 @@ The other commands exit with 0 on success and 1 on failure. Bad usage gives 2.
 int main(int argc, char** argv) {
   using namespace ahead;
   Program program{"ahead", "A network file system whose programs run ahead of the server", kManual};
-  for (const auto& family : {
-           delegated_commands(),
-           transfer_commands(),
-           client_commands(),
-           office_commands(),
-           doctor_commands(),
-           cluster_commands(),
-           user_commands(),
-           share_commands(),
-           manual_commands(program),
-       }) {
-    program.commands.insert(program.commands.end(), family.begin(), family.end());
-  }
+  program.add(delegated_commands());
+  program.add(transfer_commands());
+  program.add(client_commands());
+  program.add(office_commands());
+  program.add(doctor_commands());
+  program.add(cluster_commands());
+  program.add(user_commands());
+  program.add(share_commands());
+  program.add(manual_commands(program));
   return program.main(argc, argv);
 }

@@ -2,6 +2,7 @@
 
 #include <asio/io_context.hpp>
 
+#include "base/clock.h"
 #include "net/connection.h"
 
 namespace ahead {
@@ -9,7 +10,6 @@ namespace ahead {
 Result<Probe> probe_server(std::shared_ptr<Tls> tls, const std::string& address) {
   using std::chrono::nanoseconds;
   constexpr std::chrono::seconds kPatience(5);
-  const auto now = [] { return nanoseconds(std::chrono::system_clock::now().time_since_epoch()); };
 
   asio::io_context io(1);
   Result<Probe> found = Error{ETIMEDOUT, address + ": no answer"};
@@ -20,14 +20,15 @@ Result<Probe> probe_server(std::shared_ptr<Tls> tls, const std::string& address)
   };
   // Any version answers a Ping. Only a Hello shows whether the two can work together.
   const auto on_open = [&] {
-    connection->send(encode(ToServer{Ping{now().count()}}));
-    connection->send(encode(ToServer{Hello{.session = SessionId(now().count()), .connection = 1}}));
+    connection->send(encode(ToServer{Ping{wall_time().count()}}));
+    connection->send(
+        encode(ToServer{Hello{.session = SessionId(wall_time().count()), .connection = 1}}));
   };
   const auto on_message = [&](const std::string& bytes) {
     const auto message = decode<ToClient>(bytes);
     if (!message) return end_with(Error{EPROTO, address + ": its answer makes no sense"});
     if (const auto* pong = std::get_if<Pong>(&*message)) {
-      const nanoseconds sent(pong->sent), round_trip = now() - sent;
+      const nanoseconds sent(pong->sent), round_trip = wall_time() - sent;
       found = Probe{*pong, round_trip, nanoseconds(pong->now) - (sent + round_trip / 2)};
       return;
     }

@@ -58,7 +58,10 @@ class Restorer {
     if (old.is_symlink() && chunks_.contains(old.content)) naming.data = chunks_.at(old.content);
     AHEAD_TRY(link_.make(naming));
     if (old.links > 1) made_.emplace(old.ino, naming.ino);
-    if (old.is_folder()) return folders_.push_back(old), Status();
+    if (old.is_folder()) {
+      folders_.push_back(old);
+      return {};
+    }
     if (old.is_file()) AHEAD_TRY(write_content(naming.ino, old));
     return set_attributes(naming.ino, old);
   }

@@ -17,7 +17,7 @@ enum class Direction { into_share, out_of_share };
 Result<std::string> resolved(const std::string& path) {
   std::error_code error;
   const fs::path real = fs::weakly_canonical(fs::absolute(path, error), error);
-  if (error) return Error{error.value(), path + ": " + error.message()};
+  if (error) return system_error(path, error);
   return (real.has_filename() ? real : real.parent_path()).string();
 }
 
@@ -40,7 +40,7 @@ Status copy_tree(const Arguments& arguments, Direction direction) {
   AHEAD_TRY(share);
   LocalTree local(inward ? *from : *to);
   if (!options.verify_only) fs::create_directories(*to, error);
-  if (error) return Error{error.value(), *to + ": " + error.message()};
+  if (error) return system_error(*to, error);
 
   const Result<TransferReport> report =
       inward ? transfer(local, **share, options) : transfer(**share, local, options);

@@ -18,10 +18,6 @@ std::string parent_of(const std::string& path) {
   return parent.empty() ? "." : parent;
 }
 
-Error failure(const std::string& path, std::error_code why) {
-  return {why.value(), path + ": " + why.message()};
-}
-
 }  // namespace
 
 Status sync_path(const std::string& path) {
@@ -57,7 +53,7 @@ Status rename_path(const std::string& from, const std::string& to) {
 Status remove_tree(const std::string& path) {
   std::error_code why;
   const auto removed = fs::remove_all(path, why);
-  if (why) return failure(path, why);
+  if (why) return system_error(path, why);
   return removed ? sync_path(parent_of(path)) : Status{};
 }
 
@@ -67,7 +63,7 @@ Result<std::vector<std::string>> list_folder(const std::string& path) {
   for (fs::directory_iterator at(path, why); !why && at != end(at); at.increment(why)) {
     names.push_back(at->path().filename());
   }
-  if (why) return failure(path, why);
+  if (why) return system_error(path, why);
   return names;
 }
 

@@ -1,4 +1,5 @@
-// Every limit in one place. Freestanding.
+// The limits that a user can meet, or that several files share. A bound on one file's own work,
+// such as how much it keeps in flight, stands at the top of that file. Freestanding.
 #pragma once
 
 #include <cstddef>
@@ -59,8 +60,7 @@ inline constexpr size_t kEntryTargetBytes = 256 * kKiB;  // an entry is closed o
 inline constexpr size_t kSplitEntryBytes = 16 * kMiB;    // one batch's chunks are split at this
 inline constexpr size_t kMaxUncommittedBytes = 64 * kMiB;
 inline constexpr size_t kMaxLocksPerFile = 10'000;
-inline constexpr uint64_t kDiskReserveBytes =
-    1 * kGiB;  // writes get ENOSPC with less than this free
+inline constexpr uint64_t kDiskReserveBytes = 1 * kGiB;  // with less free, writes get ENOSPC
 inline constexpr size_t kMaxStreamsPerSession = 100'000;
 inline constexpr int64_t kStreamLifetimeNanoseconds = 30 * 86'400 * 1'000'000'000L;  // if silent
 inline constexpr size_t kOrphansPerTick = 2'000;

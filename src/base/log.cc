@@ -22,7 +22,7 @@ void write_log_line(std::string_view level, std::string_view text) {
   std::ranges::replace_if(
       line, [](unsigned char c) { return c < ' '; }, ' ');
   line += '\n';
-  static_cast<void>(write_all(STDERR_FILENO, line));
+  std::ignore = write_all(STDERR_FILENO, line);
 }
 
 }  // namespace ahead

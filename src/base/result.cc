@@ -8,8 +8,11 @@
 namespace ahead {
 
 Error system_error(std::string_view what) {
-  const int code = errno;
-  return {code, std::string(what) + ": " + std::generic_category().message(code)};
+  return system_error(what, {errno, std::generic_category()});
+}
+
+Error system_error(std::string_view what, std::error_code why) {
+  return {why.value(), std::string(what) + ": " + why.message()};
 }
 
 void check_failed(const char* condition, const char* file, int line) {

@@ -1,9 +1,11 @@
-// Errors as values.
+// Errors as values. To drop one on purpose, assign it to std::ignore and say why.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <string_view>
+#include <system_error>
+#include <tuple>
 #include <utility>
 #include <variant>
 
@@ -16,6 +18,7 @@ struct Error {
 
 // The error in errno, as "`what`: reason".
 Error system_error(std::string_view what);
+Error system_error(std::string_view what, std::error_code why);
 
 template <class T>
 class [[nodiscard]] Result {

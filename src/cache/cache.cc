@@ -67,7 +67,7 @@ void Cache::restore(std::string owner) {
   if (!snapshot || snapshot->owner != owner_) {
     if (file) log_info("the cache is damaged, or from another share, user or version: emptying it");
     unlink(snapshot_path_.c_str());
-    (void)sync_path(segments_.folder());  // it must not come back and describe new segments
+    std::ignore = sync_path(segments_.folder());  // it must not come back and describe new segments
     return segments_.adopt({});
   }
   index_->restore(snapshot->image);

@@ -9,6 +9,7 @@
 #include <future>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/durable.h"
 #include "client/job_server.h"
 
@@ -58,7 +59,7 @@ class Daemon final : public Client {
 
   Identity user() const override { return engine_.user(); }
   Time now() const override {
-    const auto ours = std::chrono::system_clock::now().time_since_epoch();
+    const auto ours = wall_time();
     return ours / std::chrono::nanoseconds(1) + engine_.link().timing().clock_offset();
   }
   Time round_trip() const override { return engine_.link().timing().round_trip(); }

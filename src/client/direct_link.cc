@@ -2,6 +2,7 @@
 
 #include <asio/post.hpp>
 
+#include "base/clock.h"
 #include "base/log.h"
 
 namespace ahead {
@@ -13,7 +14,7 @@ constexpr size_t kOpenBatches = 16;
 
 Result<std::unique_ptr<DirectLink>> DirectLink::connect(std::shared_ptr<Tls> tls,
                                                         std::vector<std::string> servers,
-                                                        Link::Clock::duration patience) {
+                                                        Clock::duration patience) {
   std::unique_ptr<DirectLink> direct(new DirectLink);
   const auto on_welcome = [self = direct.get()](const Welcome& welcome) -> Status {
     if (self->welcomes_++ > 0 && welcome.cluster != self->welcome_.cluster) {

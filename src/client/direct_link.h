@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/clock.h"
 #include "client/link.h"
 #include "protocol/steps.h"
 
@@ -11,7 +12,7 @@ class DirectLink {
   // Gives up after `patience` without an answer, now or later.
   static Result<std::unique_ptr<DirectLink>> connect(std::shared_ptr<Tls> tls,
                                                      std::vector<std::string> servers,
-                                                     Link::Clock::duration patience);
+                                                     Clock::duration patience);
   ~DirectLink();
 
   const Welcome& welcome() const { return welcome_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "protocol/steps.h"
 
@@ -68,7 +69,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
 
 void Engine::on_changes(Changes changes) {
   if (changes.missed) prefetcher_.missed_changes();
-  (void)intake_.take(changes.facts);  // only a hint
+  std::ignore = intake_.take(changes.facts);  // only a hint
   tell_of_names(changes.facts);
   save_later();
 }
@@ -196,7 +197,7 @@ void Engine::keep_open_later() {
 }
 
 void Engine::save_later() {
-  last_change_ = Link::Clock::now();
+  last_change_ = Clock::now();
   if (unsaved_since_) return;
   unsaved_since_ = last_change_;
   save_when_idle();
@@ -204,7 +205,7 @@ void Engine::save_later() {
 
 void Engine::save_when_idle() {
   const auto due = std::min(last_change_ + kSaveWhenIdleFor, *unsaved_since_ + kSaveAtLeastEvery);
-  if (Link::Clock::now() >= due) return save(false);
+  if (Clock::now() >= due) return save(false);
   save_timer_.expires_at(due);
   save_timer_.async_wait([this](std::error_code cancelled) {
     if (!cancelled && !stopped_) save_when_idle();

@@ -2,6 +2,7 @@
 // the jobs' socket are its two callers.
 #pragma once
 
+#include "base/clock.h"
 #include "client/config.h"
 #include "client/held_locks.h"
 #include "client/office_route.h"
@@ -73,13 +74,13 @@ class Engine {
   bool leasing_ = false;
 
   std::unordered_map<Ino, uint32_t> held_;
-  Link::Clock::duration keep_open_every_{};
+  Clock::duration keep_open_every_{};
   asio::steady_timer keep_open_timer_;
   bool keeping_open_ = false;
 
   asio::steady_timer save_timer_;
-  std::optional<Link::Clock::time_point> unsaved_since_;
-  Link::Clock::time_point last_change_;
+  std::optional<Clock::time_point> unsaved_since_;
+  Clock::time_point last_change_;
   bool stopped_ = false;
 };
 

@@ -104,7 +104,7 @@ void Intake::take(const Batch& batch, Judgement& judgement) {
   if (!verdict.inodes.empty()) keep_written(batch);
   judgement.facts.inodes.insert(judgement.facts.inodes.end(), verdict.inodes.begin(),
                                 verdict.inodes.end());
-  (void)take(judgement.facts);  // whoever wants what had no room will hear of it
+  std::ignore = take(judgement.facts);  // whoever wants what had no room will hear of it
 }
 
 // Works out the chunks that the server did, so that they need never be downloaded. Starting from
@@ -125,12 +125,13 @@ void Intake::keep_written(const Batch& batch) {
   std::deque<std::string> bytes;
   std::vector<ChunkBytes> chunks;
   for (const auto& [ino, draft] : drafts) {
-    (void)draft.finish([&](const Hash& hash) { return cache_.read_chunk(hash); },
-                       [&](const Hash& hash, Chunk chunk) {
-                         chunks.push_back({hash, bytes.emplace_back(std::move(chunk.bytes))});
-                       });
+    std::ignore =
+        draft.finish([&](const Hash& hash) { return cache_.read_chunk(hash); },
+                     [&](const Hash& hash, Chunk chunk) {
+                       chunks.push_back({hash, bytes.emplace_back(std::move(chunk.bytes))});
+                     });
   }
-  (void)cache_.segments().store(chunks);
+  std::ignore = cache_.segments().store(chunks);
 }
 
 // The truth that comes with the verdict then fills these in again.

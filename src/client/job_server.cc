@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <bit>
 
+#include "base/clock.h"
 #include "base/log.h"
 
 namespace ahead {
@@ -29,7 +30,7 @@ Status JobServer::listen(const Fd& folder) {
   if (!error) acceptor_.bind(path, error);
   if (!error && chmod(path.c_str(), 0600) < 0) return system_error("the client's socket");
   if (!error) acceptor_.listen(SOMAXCONN, error);
-  if (error) return Error{error.value(), "the client's socket: " + error.message()};
+  if (error) return system_error("the client's socket", error);
   accept();
   return {};
 }
@@ -161,7 +162,7 @@ void JobServer::handle(const JobPtr& tool, AskStatus) {
     JobStatus& shown = status.jobs.emplace_back(job->status);
     shown.folder = job->hello.folder;
     shown.command = job->hello.command;
-    shown.age = (Link::Clock::now() - job->started) / std::chrono::nanoseconds(1);
+    shown.age = (Clock::now() - job->started) / std::chrono::nanoseconds(1);
   }
   tool->send(std::move(status));
 }

@@ -3,6 +3,7 @@
 
 #include <asio/local/stream_protocol.hpp>
 
+#include "base/clock.h"
 #include "client/engine.h"
 #include "client/warmer.h"
 #include "net/plain_socket.h"
@@ -27,7 +28,7 @@ class JobServer {
     std::shared_ptr<PlainSocket> socket;
     JobHello hello;
     JobStatus status;
-    Link::Clock::time_point started = Link::Clock::now();
+    Clock::time_point started = Clock::now();
     Usage usage;
     std::shared_ptr<Warmer> warmer;
     bool greeted = false;

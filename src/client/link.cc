@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/clock.h"
 #include "base/log.h"
 
 namespace ahead {
@@ -144,8 +145,7 @@ void Link::on_pong(Line& line, const Pong& pong) {
   }
   if (!line.said_hello) return;
   hint_.clear();
-  timing_.add_sample(nanoseconds(Clock::now()) - pong.sent,
-                     nanoseconds(std::chrono::system_clock::now()), pong.now);
+  timing_.add_sample(nanoseconds(Clock::now()) - pong.sent, wall_time().count(), pong.now);
   if (&line == current_ && !session_.waiting()) last_contact_ = Clock::now();
 }
 

@@ -9,6 +9,7 @@
 #include <asio/steady_timer.hpp>
 #include <list>
 
+#include "base/clock.h"
 #include "client/replica.h"
 #include "client/session.h"
 #include "client/timing.h"
@@ -19,8 +20,6 @@ namespace ahead {
 // Lives on one io_context's thread, and is destroyed only once that has stopped.
 class Link {
  public:
-  using Clock = std::chrono::steady_clock;
-
   struct Options {
     std::shared_ptr<Tls> tls;
     std::vector<std::string> servers;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
+
 namespace ahead {
 namespace {
 
@@ -42,7 +44,7 @@ bool Prefetcher::expects_new_content() const {
 }
 
 void Prefetcher::keep_episode() {
-  const auto now = std::chrono::steady_clock::now();
+  const auto now = Clock::now();
   if (now - episode_.last_event > kEpisodeEndsAfter || episode_.scopes.size() > kMaxScopes) {
     episode_ = {.content_before = fetcher_.intake().content_bytes(),
                 .duplicates_before = fetcher_.intake().duplicate_bytes()};

@@ -11,6 +11,7 @@
 
 #include <chrono>
 
+#include "base/clock.h"
 #include "client/replay.h"
 #include "client/sweep.h"
 
@@ -58,7 +59,7 @@ class Prefetcher {
     absl::flat_hash_set<Ino> read, looked_at;
     uint64_t read_bytes = 0;
     uint64_t content_before = 0, duplicates_before = 0;  // the Intake's counts
-    std::chrono::steady_clock::time_point last_event;
+    Clock::time_point last_event;
   };
 
   struct Miss {

@@ -6,6 +6,7 @@
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 
+#include "base/clock.h"
 #include "client/session.h"
 #include "net/connection.h"
 
@@ -14,7 +15,6 @@ namespace ahead {
 // Lives on its link's thread.
 class Replica {
  public:
-  using Clock = std::chrono::steady_clock;
   using PassOn = std::function<void(Request::Question, Lane, Session::OnReply)>;
 
   Replica(asio::io_context& io, std::shared_ptr<Tls> tls, std::string address, PassOn pass_on)

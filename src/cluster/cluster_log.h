@@ -4,6 +4,7 @@
 // It fails with ESTALE when the log no longer reaches back to this server's store.
 #pragma once
 
+#include "base/clock.h"
 #include "cluster/term.h"
 
 namespace ahead::cluster {
@@ -25,8 +26,6 @@ class ClusterLog final : public Log {
   void release(Position position) override;
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   Status run(std::stop_token stop);
   // False if it must wait for something before it can get to `goal`.
   Result<bool> catch_up(Position goal, std::stop_token stop);

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "base/clock.h"
 #include "base/durable.h"
 #include "base/log.h"
 #include "cluster/seats.h"
@@ -10,7 +11,6 @@ namespace ahead::cluster {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 constexpr auto kCallTimeout = 1s;
 constexpr auto kSteadyWatch = 300ms;
@@ -232,7 +232,7 @@ void Membership::tend(const etcd::api::StatusResponse& status) {
   }
   // etcd's file never shrinks by itself. This stops the member for a moment, so each takes its
   // turn.
-  const auto turn = std::chrono::system_clock::now().time_since_epoch() / 5s;
+  const auto turn = wall_time() / 5s;
   if (status.db_size() > kDefragmentAbove && status.db_size_in_use() < status.db_size() / 8 &&
       turn % view.roster().next_id == view.self.id && others_work(view)) {
     log_info("defragmenting its etcd member");

@@ -5,6 +5,7 @@
 
 #include <asio/post.hpp>
 
+#include "base/clock.h"
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
@@ -13,7 +14,6 @@ namespace ahead::cluster {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 constexpr auto kResendAfter = 50ms;
 

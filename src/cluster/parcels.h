@@ -6,6 +6,7 @@
 #include <asio/thread_pool.hpp>
 #include <set>
 
+#include "base/clock.h"
 #include "cluster/peers.h"
 
 namespace ahead::cluster {
@@ -33,7 +34,7 @@ class Shipment {
 
   mutable std::mutex mutex_;
   std::set<ServerId> holders_;
-  std::map<ServerId, std::chrono::steady_clock::time_point> not_before_;
+  std::map<ServerId, Clock::time_point> not_before_;
   Status written_;
 };
 

@@ -1,10 +1,11 @@
 #include "cluster/roll_call.h"
 
+#include "base/clock.h"
+
 namespace ahead::cluster {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 // One slow server must not slow every request, so after it etcd is asked for a while.
 constexpr auto kPatience = 20ms;

@@ -8,6 +8,7 @@
 //   newer roster, since a vote is taken up only once a majority of the voters know of the seat.
 #pragma once
 
+#include "base/clock.h"
 #include "cluster/peers.h"
 
 namespace ahead::cluster {
@@ -24,7 +25,7 @@ class RollCall {
 
  private:
   Peers& peers_;
-  std::chrono::steady_clock::time_point not_before_;
+  Clock::time_point not_before_;
 };
 
 }  // namespace ahead::cluster

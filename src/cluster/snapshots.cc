@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "base/clock.h"
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
@@ -89,7 +90,7 @@ Result<Snapshot> Lender::lend(ServerId borrower) {
   for (const std::string& name : *names) {
     std::error_code why;
     snapshot.files.push_back({name, std::filesystem::file_size(folder + "/" + name, why)});
-    if (why) return Error{why.value(), name + ": " + why.message()};
+    if (why) return system_error(name, why);
   }
   std::lock_guard lock(mutex_);
   loans_[borrower] = Clock::now();
@@ -142,7 +143,7 @@ Status borrow_store(Peers& peers, ServerId source, const std::string& folder,
   const ServerId self = peers.view().self.id;
   Snapshot held;
   for (int round = 0; round < kMaxRounds; round++) {
-    const auto began = std::chrono::steady_clock::now();
+    const auto began = Clock::now();
     const auto lent = peers.ask(source, LendSnapshot{self}, kPatience);
     AHEAD_TRY(lent);
     const std::set<std::string> kept = shared_tables(held, *lent);
@@ -153,7 +154,7 @@ Status borrow_store(Peers& peers, ServerId source, const std::string& folder,
       if (!kept.contains(file.path)) AHEAD_TRY(fetch_file(peers, source, file, folder, stop));
     }
     held = *lent;
-    if (std::chrono::steady_clock::now() - began < kShortRound) break;
+    if (Clock::now() - began < kShortRound) break;
   }
   std::ignore = peers.ask(source, ReturnSnapshot{self}, 1s);
   return sync_path(folder);

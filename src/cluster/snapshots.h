@@ -2,6 +2,7 @@
 // bounded memory.
 #pragma once
 
+#include "base/clock.h"
 #include "cluster/peers.h"
 #include "store/store.h"
 
@@ -22,8 +23,6 @@ class Lender {
   void take_back_abandoned();
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   std::string folder_of(ServerId borrower) const;
 
   const std::string folder_;

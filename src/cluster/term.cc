@@ -1,5 +1,6 @@
 #include "cluster/term.h"
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "cluster/roll_call.h"
 
@@ -7,7 +8,6 @@ namespace ahead::cluster {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 constexpr size_t kGroupsInFlight = 6;
 constexpr uint64_t kPieceOverheadBytes = 1 * kKiB;  // about what a key costs etcd

@@ -58,6 +58,10 @@ struct Program {
   std::string manual;  // the sections of its manual page that go before the commands, in roff
   std::vector<Command> commands;
 
+  void add(const std::vector<Command>& family) {
+    commands.insert(commands.end(), family.begin(), family.end());
+  }
+
   // Returns the exit status: 0, 1 after printing a command's error, or 2 for bad usage.
   int main(int argc, char** argv) const;
 };

@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "etcd/api.pb.h"
 #include "net/credentials.h"
@@ -78,8 +79,6 @@ class Client {
   }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   void avoid(const std::string& address);
 
   const Credentials credentials_;

@@ -136,7 +136,9 @@ class Planner {
     if (!user_.is_root() && !user_.in_group(gid)) mode &= ~S_ISGID;
     if (inherits && S_ISDIR(mode)) mode |= S_ISGID;
     Touch& created = touch(mutation_.ino, Role::created);
-    created.mode = mode, created.uid = user_.uid, created.gid = gid;
+    created.mode = mode;
+    created.uid = user_.uid;
+    created.gid = gid;
     if (!named) return 0;
     created.links = S_ISDIR(mode) ? 2 : 1;
     if (S_ISDIR(mode)) created.parent = place.folder.ino;

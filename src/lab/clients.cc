@@ -1,44 +1,25 @@
 #include "lab/clients.h"
 
-#include <mntent.h>
-#include <spawn.h>
-#include <sys/mount.h>
-#include <sys/wait.h>
-
 #include <algorithm>
 #include <memory>
 
 #include "base/durable.h"
 #include "base/log.h"
 #include "base/program.h"
+#include "local/mount_table.h"
 #include "net/register.h"
 
 namespace ahead::lab {
 namespace {
 
-// Touching the mount point itself could hang.
 bool is_mounted(const std::string& path) {
-  const std::unique_ptr<FILE, decltype(&::endmntent)> table(::setmntent("/proc/self/mounts", "r"),
-                                                            ::endmntent);
-  while (const mntent* entry = ::getmntent(table.get())) {
-    if (entry->mnt_dir == path) return true;
-  }
-  return false;
-}
-
-bool unmount_as_user(const std::string& path) {
-  const char* argv[] = {"fusermount3", "-uzq", path.c_str(), nullptr};
-  pid_t child = 0;
-  int status = 0;
-  return ::posix_spawnp(&child, argv[0], nullptr, nullptr, const_cast<char**>(argv), environ) ==
-             0 &&
-         ::waitpid(child, &status, 0) == child && status == 0;
+  const auto mounts = list_mounts();
+  return mounts && std::ranges::count(*mounts, path, &MountEntry::point) > 0;
 }
 
 Status unmount(const std::string& path) {
   while (is_mounted(path)) {
-    if (::umount2(path.c_str(), MNT_DETACH) == 0 || unmount_as_user(path)) continue;
-    if (is_mounted(path)) return Error{EBUSY, "cannot unmount " + path};
+    if (const Status detached = detach_mount(path); !detached && is_mounted(path)) return detached;
   }
   return {};
 }

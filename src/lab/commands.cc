@@ -45,7 +45,7 @@ Status up(const Arguments& arguments) {
   const std::string folder = arguments.text("DIR");
   std::error_code error;
   fs::create_directories(folder, error);
-  if (error) return Error{error.value(), folder + ": " + error.message()};
+  if (error) return system_error(folder, error);
   if (!fs::is_empty(folder, error)) return Error{EEXIST, folder + " is not empty"};
 
   auto claim = claim_network();

@@ -16,7 +16,7 @@
 namespace ahead::lab {
 namespace {
 
-constexpr size_t kMaxRequestBytes = 8 * kKiB;
+constexpr size_t kMaxChangeBytes = 8 * kKiB;
 
 Fd control_socket() { return Fd(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0)); }
 
@@ -35,7 +35,7 @@ bool transmit(const Fd& socket, const auto& message) {
 
 template <class T>
 std::optional<T> receive(const Fd& socket) {
-  char bytes[kMaxRequestBytes];
+  char bytes[kMaxChangeBytes];
   const ssize_t size = ::recv(socket.get(), bytes, sizeof bytes, 0);
   return size > 0 ? decode<T>({bytes, static_cast<size_t>(size)}) : std::nullopt;
 }

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/fd.h"
 #include "net/address.h"
 
@@ -17,8 +18,6 @@ class io_context;
 }
 
 namespace ahead::lab {
-
-using Clock = std::chrono::steady_clock;
 
 enum Direction : uint8_t { kUp, kDown };  // from the side that dialed, and towards it
 

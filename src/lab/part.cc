@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
@@ -49,9 +50,9 @@ bool has_ended(pid_t pid) { return all_threads_in(pid, "ZX"); }
 bool has_stopped(pid_t pid) { return all_threads_in(pid, "TtZX"); }
 
 bool eventually(std::chrono::nanoseconds patience, const std::function<bool()>& done) {
-  const auto deadline = std::chrono::steady_clock::now() + patience;
+  const auto deadline = Clock::now() + patience;
   for (auto nap = 1ms; !done(); nap = std::min(nap + 1ms, 20ms)) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
+    if (Clock::now() > deadline) return false;
     std::this_thread::sleep_for(nap);
   }
   return true;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "base/durable.h"
 #include "base/log.h"
 #include "peers/caller.h"
@@ -85,7 +86,7 @@ bool is_settled(const std::vector<cluster::Report>& reports, cluster::ServerId s
 }
 
 // After `late`, a cluster in which nobody votes is taken to be waiting for some other server.
-Status await_ready(const Lab& lab, int server, std::chrono::steady_clock::time_point late) {
+Status await_ready(const Lab& lab, int server, Clock::time_point late) {
   const Part part = lab.server(server);
   if (lab.servers == 1) {
     return part.await("become ready", kStartPatience,
@@ -96,7 +97,7 @@ Status await_ready(const Lab& lab, int server, std::chrono::steady_clock::time_p
   cluster::Caller caller(*tls);
   return part.await("get its vote", kStartPatience, [&] {
     const auto reports = survey(lab, caller);
-    return reports && is_settled(*reports, server, std::chrono::steady_clock::now() > late);
+    return reports && is_settled(*reports, server, Clock::now() > late);
   });
 }
 
@@ -105,8 +106,8 @@ Result<int> find_leader(const Lab& lab) {
   const auto tls = peer_tls(lab);
   AHEAD_TRY(tls);
   cluster::Caller caller(*tls);
-  const auto deadline = std::chrono::steady_clock::now() + kElectionPatience;
-  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(20ms)) {
+  const auto deadline = Clock::now() + kElectionPatience;
+  for (; Clock::now() < deadline; std::this_thread::sleep_for(20ms)) {
     const auto reports = survey(lab, caller);
     if (!reports) continue;
     const auto newest = std::ranges::max_element(*reports, {}, [](const cluster::Report& report) {
@@ -123,7 +124,7 @@ Status start(const Lab& lab, const std::vector<int>& servers) {
     const std::string config = lab.server_folder(server) + "/server.toml";
     AHEAD_TRY(lab.server(server).start({"ahead-server", "--config", config}));
   }
-  const auto late = std::chrono::steady_clock::now() + kElectionPatience;
+  const auto late = Clock::now() + kElectionPatience;
   for (const int server : servers) {
     if (!lab.server(server).is_paused()) AHEAD_TRY(await_ready(lab, server, late));
   }

@@ -1,6 +1,8 @@
 #include "local/mount_table.h"
 
+#include <spawn.h>
 #include <sys/sysmacros.h>
+#include <sys/wait.h>
 
 #include <cstdio>
 
@@ -56,6 +58,17 @@ Result<MountEntry> find_mount(const std::string& path) {
     if (is_within(path, mount->point)) return *mount;
   }
   return Error{ENOENT, path + " is not on an AheadFS mount"};
+}
+
+Status detach_mount(const std::string& point) {
+  const char* words[] = {"fusermount3", "-uzq", "--", point.c_str(), nullptr};
+  pid_t child = 0;
+  int status = -1;
+  if (::posix_spawnp(&child, words[0], nullptr, nullptr, const_cast<char**>(words), environ) == 0) {
+    ::waitpid(child, &status, 0);
+  }
+  if (status == 0) return {};
+  return Error{EBUSY, "cannot unmount " + point + ": try `fusermount3 -uz` on it"};
 }
 
 bool is_within(std::string_view path, std::string_view folder) {

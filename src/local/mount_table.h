@@ -24,6 +24,9 @@ Result<std::vector<MountEntry>> list_mounts();
 // `path` is absolute and has no symlinks.
 Result<MountEntry> find_mount(const std::string& path);
 
+// Unmounts at once, even if it is busy or its daemon is dead. Needs no privilege.
+Status detach_mount(const std::string& point);
+
 // Whether `path` is `folder` or lies below it, going by their text alone.
 bool is_within(std::string_view path, std::string_view folder);
 

@@ -1,5 +1,5 @@
 pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3)
-ahead_part(mount ahead_client ahead_config PkgConfig::fuse3)
+ahead_part(mount ahead_client ahead_config ahead_local PkgConfig::fuse3)
 target_compile_definitions(ahead_mount PUBLIC FUSE_USE_VERSION=312)
 
 add_executable(ahead-client main.cc)

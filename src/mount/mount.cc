@@ -2,13 +2,12 @@
 
 #include <linux/fuse.h>
 #include <signal.h>
-#include <spawn.h>
 #include <sys/vfs.h>
-#include <sys/wait.h>
 
 #include <filesystem>
 
 #include "base/log.h"
+#include "local/mount_table.h"
 #include "mount/operations.h"
 
 namespace ahead::mount {
@@ -82,27 +81,16 @@ void serve_requests(fuse_session* session) {
   fuse_loop_cfg_destroy(threads);
 }
 
-Status detach(const std::string& path) {
-  const char* words[] = {"fusermount3", "-u", "-z", "--", path.c_str(), nullptr};
-  pid_t child = 0;
-  int status = -1;
-  if (posix_spawnp(&child, words[0], nullptr, nullptr, const_cast<char**>(words), environ) == 0) {
-    waitpid(child, &status, 0);
-  }
-  if (status == 0) return {};
-  return Error{EBUSY, "cannot clear the dead mount: try `fusermount3 -uz " + path + "`"};
-}
-
 }  // namespace
 
 Status prepare_mount_point(const std::string& path) {
   for (struct statfs found; statfs(path.c_str(), &found) != 0 && errno == ENOTCONN;) {
     log_info("clearing the dead mount at ", path);
-    AHEAD_TRY(detach(path));
+    AHEAD_TRY(detach_mount(path));
   }
   std::error_code error;
   std::filesystem::create_directories(path, error);
-  if (error) return Error{error.value(), "cannot mount on " + path + ": " + error.message()};
+  if (error) return system_error("cannot mount on " + path, error);
   return {};
 }
 

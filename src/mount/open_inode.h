@@ -9,6 +9,7 @@
 #include <memory>
 #include <set>
 
+#include "base/clock.h"
 #include "mount/share.h"
 
 namespace ahead::mount {
@@ -79,7 +80,6 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   bool has_locks();
 
  private:
-  using Clock = std::chrono::steady_clock;
   using Lock = std::unique_lock<std::mutex>;
 
   // One batch.

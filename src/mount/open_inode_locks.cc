@@ -81,7 +81,7 @@ void OpenInode::release_locks(HandleId taken_through) {
   const auto owners = lock_owners_;
   lock.unlock();
   for (const auto& [owner, handle] : owners) {
-    if (handle == taken_through) (void)release_locks(owner);  // nobody is left to tell
+    if (handle == taken_through) std::ignore = release_locks(owner);  // nobody is left to tell
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <signal.h>
 
+#include "base/clock.h"
+
 namespace ahead::mount {
 namespace {
 
@@ -30,8 +32,7 @@ void Interrupts::watch(std::stop_token stop) {
   std::unique_lock lock(mutex_);
   while (added_.wait(lock, stop, [this] { return !requests_.empty(); })) {
     added_.wait_for(lock, stop, 50ms, [] { return false; });
-    const auto overdue =
-        std::chrono::steady_clock::now() - 2s - 4 * std::chrono::nanoseconds(client_.round_trip());
+    const auto overdue = Clock::now() - 2s - 4 * std::chrono::nanoseconds(client_.round_trip());
     std::erase_if(requests_, [&](Request* request) {
       // The kernel turns a signal that will kill into SIGKILL.
       const uint64_t ending = bit(SIGKILL) | (request->started < overdue ? kStopping : 0);

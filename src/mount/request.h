@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "base/clock.h"
 #include "mount/handles.h"
 #include "mount/walk.h"
 
@@ -58,7 +59,7 @@ class Request {
 
   MountState& mount;
   const pid_t thread;
-  const std::chrono::steady_clock::time_point started = std::chrono::steady_clock::now();
+  const Clock::time_point started = Clock::now();
 
   Walk& walk();
   bool is_visit() const { return mount.visitor.is(thread); }

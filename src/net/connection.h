@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "net/message.h"
 #include "net/tls.h"
@@ -58,7 +59,7 @@ class Connection {
   virtual uint64_t bytes_sent() const = 0;
   virtual uint64_t bytes_received() const = 0;
   // When a byte last arrived. A silent peer is never timed out here: the owner decides.
-  virtual std::chrono::steady_clock::time_point last_heard() const = 0;
+  virtual Clock::time_point last_heard() const = 0;
 
   virtual asio::io_context& io() const = 0;
 };

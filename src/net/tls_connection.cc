@@ -5,6 +5,7 @@
 #include <asio/connect.hpp>
 #include <asio/post.hpp>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "net/address.h"
 #include "net/linger.h"
@@ -13,7 +14,6 @@ namespace ahead {
 namespace {
 
 using asio::ip::tcp;
-using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kPatience(kHandshakeSeconds);  // to open, or to finish
 constexpr size_t kSendBytes = 4 * kRecordBytes;               // for one system call

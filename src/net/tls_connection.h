@@ -5,6 +5,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/clock.h"
 #include "net/connection.h"
 #include "net/frames.h"
 #include "net/tls_session.h"
@@ -33,14 +34,14 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   const std::string& peer_address() const override { return peer_address_; }
   uint64_t bytes_sent() const override { return session_.bytes_sent; }
   uint64_t bytes_received() const override { return session_.bytes_received; }
-  std::chrono::steady_clock::time_point last_heard() const override { return last_heard_; }
+  Clock::time_point last_heard() const override { return last_heard_; }
   asio::io_context& io() const override { return io_; }
 
  private:
   enum class Stage : uint8_t { opening, open, closed };
   using Step = void (TlsConnection::*)();
 
-  void close_at(std::chrono::steady_clock::time_point deadline);
+  void close_at(Clock::time_point deadline);
   void connect(const std::vector<asio::ip::tcp::endpoint>& endpoints);
   void start_handshake();
   void handshake();
@@ -72,7 +73,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   bool stalled_ = false;  // read() stopped for a pause, and nothing will call it again
   std::atomic<bool> paused_ = false;
   std::atomic<bool> ending_ = false;
-  std::atomic<std::chrono::steady_clock::time_point> last_heard_;
+  std::atomic<Clock::time_point> last_heard_;
 
   mutable std::mutex mutex_;  // for the rest
   FrameWriter writer_;

@@ -24,7 +24,7 @@ Result<uint16_t> OfficeCache::listen(const std::string& address) {
   if (!error) acceptor_.set_option(asio::socket_base::reuse_address(true), error);
   if (!error) acceptor_.bind(found.begin()->endpoint(), error);
   if (!error) acceptor_.listen(SOMAXCONN, error);
-  if (error) return Error{error.value(), address + ": " + error.message()};
+  if (error) return system_error(address, error);
   accept();
   return acceptor_.local_endpoint().port();
 }
@@ -82,7 +82,7 @@ bool OfficeCache::handle(const PeerPtr&, const std::vector<Put>& puts) {
     cache_.index().forget_chunk(put.label);
     blobs.push_back({put.label, put.sealed});
   }
-  (void)cache_.segments().store(blobs);  // what has no room is fetched again
+  std::ignore = cache_.segments().store(blobs);  // what has no room is fetched again
   return true;
 }
 

@@ -8,6 +8,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "base/clock.h"
 #include "cache/cache.h"
 #include "content/chunk.h"
 #include "net/plain_socket.h"
@@ -23,8 +24,6 @@ class OfficeCache {
   Result<uint16_t> listen(const std::string& address);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct Question {
     uint64_t id = 0;
     uint32_t index = 0;

@@ -7,6 +7,7 @@
 #include <map>
 #include <span>
 
+#include "base/clock.h"
 #include "net/plain_socket.h"
 #include "office/messages.h"
 #include "protocol/messages.h"
@@ -35,8 +36,6 @@ class OfficeLink {
   void put(const Hash& hash, std::string_view blob);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct OpenGet {
     size_t first_index = 0;
     std::map<uint32_t, Hash> unanswered;

@@ -3,6 +3,8 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 
+#include "base/clock.h"
+
 namespace ahead::cluster {
 
 Caller::Caller(std::shared_ptr<Tls> tls)
@@ -20,7 +22,6 @@ Caller::~Caller() {
 
 std::vector<Result<Report>> Caller::reports(const std::vector<std::string>& addresses,
                                             std::chrono::milliseconds timeout) {
-  using Clock = std::chrono::steady_clock;
   const auto deadline = Clock::now() + timeout;
   std::vector<Pending<AskReport>> asked;
   for (const std::string& address : addresses) asked.push_back(ask(address, AskReport{}));

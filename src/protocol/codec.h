@@ -94,7 +94,9 @@ class Decoder {
 
   void operator()(auto&... values) { (get(values), ...); }
   void require(bool holds) {
-    if (!holds) ok_ = false, in_ = {};
+    if (holds) return;
+    ok_ = false;
+    in_ = {};
   }
   bool ok() const { return ok_; }
   bool at_end() const { return in_.empty(); }

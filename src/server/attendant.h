@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/clock.h"
 #include "server/answer.h"
 #include "server/services.h"
 
@@ -63,7 +64,7 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   std::shared_ptr<Term> term_;  // from the Hello on
   bool welcomed_ = false;
   bool closed_ = false;
-  std::chrono::steady_clock::time_point vouched_;  // when the sequencer last heard from it
+  Clock::time_point vouched_;  // when the sequencer last heard from it
 
   Jobs jobs_[2];  // by whether they are bulk
   absl::flat_hash_set<Ino> watched_;

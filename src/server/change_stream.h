@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/clock.h"
 #include "net/connection.h"
 #include "server/change.h"
 #include "server/counters.h"
@@ -38,8 +39,6 @@ class ChangeStream {
   void stop();
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct Inbox {
     std::vector<std::pair<std::shared_ptr<Watcher>, std::vector<Ino>>> watches;
     std::vector<Change> changes;

@@ -47,7 +47,10 @@ Result<std::unique_ptr<Monitor>> Monitor::open(asio::io_context& io, const std::
 void Monitor::accept() {
   const auto exchange = std::make_shared<Exchange>(acceptor_.get_executor());
   acceptor_.async_accept(exchange->socket, [this, exchange](std::error_code error) {
-    if (!error) return serve(exchange), accept();
+    if (!error) {
+      serve(exchange);
+      return accept();
+    }
     exchange->timer.expires_after(100ms);
     exchange->timer.async_wait([this, exchange](std::error_code) { accept(); });
   });

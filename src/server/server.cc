@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 #include <random>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "server/attendant.h"
 #include "server/monitor.h"
@@ -140,11 +141,11 @@ class RunningServer final : public Server, private LogListener {
   }
 
   void committed(Position first, std::vector<std::string> entries) override {
-    const auto start = std::chrono::steady_clock::now();
+    const auto start = Clock::now();
     if (!store_.apply(first, entries)) return step_down({.trouble = "its store is damaged"});
     if (store_.revocations_applied() != revocations_seen_) shut_out_revoked();
     if (const auto term = standing().term) term->committed(store_.applied());
-    counters_.apply_nanoseconds += (std::chrono::steady_clock::now() - start).count();
+    counters_.apply_nanoseconds += (Clock::now() - start).count();
   }
 
   void lead(Epoch epoch, Position last) override {

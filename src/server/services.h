@@ -2,6 +2,7 @@
 
 #include <asio/thread_pool.hpp>
 
+#include "base/clock.h"
 #include "server/change_stream.h"
 #include "server/term.h"
 
@@ -23,8 +24,6 @@ struct Services {
   std::function<Standing()> standing;
 };
 
-inline Time wall_clock() {
-  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
-}
+inline Time wall_clock() { return wall_time().count(); }
 
 }  // namespace ahead

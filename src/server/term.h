@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/clock.h"
 #include "server/courier.h"
 #include "store/store.h"
 
@@ -27,8 +28,6 @@ class Term {
   void stop();
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct Work {
     const Batch* batch() const { return message ? std::get_if<Batch>(&*message) : nullptr; }
 

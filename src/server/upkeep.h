@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "base/clock.h"
 #include "store/store.h"
 
 namespace ahead {
@@ -15,8 +16,6 @@ class Upkeep {
   ~Upkeep();
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   void keep_flushing(Store& store, Log& log);
   void keep_sweeping(Store& store, std::chrono::nanoseconds every);
   // False once it is time to stop.

@@ -101,7 +101,7 @@ class DatabaseState final : public State {
         database_.db().NewIterator(options, database_.family_of(prefix)));
     at->Seek(std::max(prefix, from));
     while (at->Valid() && visit(at->key().ToStringView(), at->value().ToStringView())) at->Next();
-    (void)database_.check(at->status());
+    std::ignore = database_.check(at->status());
   }
 
   bool sound() const override { return database_.sound(); }
@@ -111,7 +111,7 @@ class DatabaseState final : public State {
   std::optional<std::string> instead(std::string_view key, const rocksdb::Status& status) const {
     if (status.IsNotFound()) return std::nullopt;
     if (table_of(key) == Table::chunks) return database_.mend(hash_of(key), status.ToString());
-    (void)database_.check(status);
+    std::ignore = database_.check(status);
     return std::nullopt;
   }
 

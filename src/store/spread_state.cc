@@ -5,13 +5,14 @@
 #include <chrono>
 #include <latch>
 
+#include "base/clock.h"
+
 namespace ahead {
 
 std::vector<std::optional<std::string>> SpreadState::read_many(
     std::span<const std::string> keys) const {
   // Less than this is not worth waking a thread for.
   constexpr double kSecondsPerPart = 200e-6;
-  using Clock = std::chrono::steady_clock;
 
   std::vector<std::optional<std::string>> values(keys.size());
   if (keys.empty()) return values;

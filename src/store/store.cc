@@ -146,7 +146,7 @@ void Store::reclaim(std::atomic<bool>& stop) {
     const double room = space().free_bytes / 4.0 / (chunk_bytes() + 1);
     options.blob_garbage_collection_age_cutoff = std::min(room, left);
     const auto done = database_->db().CompactRange(options, database_->chunks(), nullptr, nullptr);
-    if (!done.IsIncomplete()) (void)database_->check(done);
+    if (!done.IsIncomplete()) std::ignore = database_->check(done);
     left -= std::max(room, 1.0 / 64);
   }
 }

@@ -49,7 +49,7 @@ class Signals {
   int fd() const { return fd_.get(); }
   signalfd_siginfo next() const {
     signalfd_siginfo info{};
-    static_cast<void>(read_exactly(fd(), {reinterpret_cast<char*>(&info), sizeof info}));
+    std::ignore = read_exactly(fd(), {reinterpret_cast<char*>(&info), sizeof info});
     return info;
   }
 

@@ -58,7 +58,7 @@ bool is_dead(pid_t child) {
 }
 
 void tell_user(const std::string& line) {
-  static_cast<void>(write_all(STDERR_FILENO, "ahead: " + line + "\n"));
+  std::ignore = write_all(STDERR_FILENO, "ahead: " + line + "\n");
 }
 
 void end_supervisor(int status) {

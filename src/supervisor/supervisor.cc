@@ -204,7 +204,7 @@ JobReport Supervisor::report() const {
 void Supervisor::send(ToDaemon message) {
   // If the daemon has gone, reading from it says so.
   sender_.post(
-      [this, message = std::move(message)] { static_cast<void>(client_.socket.send(message)); });
+      [this, message = std::move(message)] { std::ignore = client_.socket.send(message); });
 }
 
 void Supervisor::hear_daemon() {
@@ -324,8 +324,7 @@ void Supervisor::finish_command(const LinkReport& link) {
     status = W_EXITCODE(125, 0);
   }
   ::dup2(STDIN_FILENO, STDERR_FILENO);  // both are /dev/null now
-  static_cast<void>(
-      write_all(front_.get(), {reinterpret_cast<const char*>(&status), sizeof status}));
+  std::ignore = write_all(front_.get(), {reinterpret_cast<const char*>(&status), sizeof status});
   front_ = Fd();
 }
 

@@ -52,7 +52,7 @@ Result<TreeEntries> list_one(const TreeEntry& folder) {
     AHEAD_TRY(entry);
     entries.push_back(std::move(*entry));
   }
-  if (error) return Error{error.value(), folder.path + ": " + error.message()};
+  if (error) return system_error(folder.path, error);
   return entries;
 }
 

@@ -5,6 +5,7 @@
 
 #include <chrono>
 
+#include "base/clock.h"
 #include "cache/layout.h"
 #include "transfer/tree.h"
 
@@ -62,7 +63,7 @@ Result<Ino> Pipeline::new_ino() {
 }
 
 Status Pipeline::add(Mutation mutation, const std::string& path) {
-  const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
+  const std::chrono::nanoseconds now = wall_time();
   mutation.time = now.count() + welcome_.clock_offset;
   steps_.add(mutation);
   paths_.push_back(path);

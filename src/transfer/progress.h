@@ -4,6 +4,7 @@
 #include <chrono>
 #include <string>
 
+#include "base/clock.h"
 #include "base/result.h"
 
 namespace ahead {
@@ -27,8 +28,6 @@ class Progress {
   uint64_t problems() const { return problems_; }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   std::string phase_;
   Amount total_, done_;
   Clock::time_point began_, shown_;

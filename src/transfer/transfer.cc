@@ -186,8 +186,14 @@ class Pass {
   Inode attainable(Inode wanted, const Inode& copy) {
     const bool loses_uid = !user_.is_root() && wanted.uid != copy.uid;
     const bool loses_gid = !user_.is_root() && !user_.in_group(wanted.gid);
-    if (loses_uid) wanted.uid = copy.uid, wanted.mode &= ~S_ISUID;
-    if (loses_gid) wanted.gid = user_.gid, wanted.mode &= ~S_ISGID;
+    if (loses_uid) {
+      wanted.uid = copy.uid;
+      wanted.mode &= ~S_ISUID;
+    }
+    if (loses_gid) {
+      wanted.gid = user_.gid;
+      wanted.mode &= ~S_ISGID;
+    }
     report_.owners_changed += loses_uid || loses_gid;
     return wanted;
   }

@@ -40,7 +40,7 @@ void abridged_batch(std::string_view bytes) {
   if (abridged) unabridge(*abridged, [](const Hash&) { return Result(std::string(100, 'x')); });
 }
 
-void log_entry(std::string_view bytes) { static_cast<void>(Entry::parse(bytes)); }
+void log_entry(std::string_view bytes) { std::ignore = Entry::parse(bytes); }
 
 void address(std::string_view text) {
   if (const auto parsed = Address::parse(text)) AHEAD_CHECK(Address::parse(parsed->text()));

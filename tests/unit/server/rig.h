@@ -69,7 +69,7 @@ struct Rig : testing::Test {
   ~Rig() override {
     sequencer.reset();
     store.reset();
-    (void)remove_tree(folder);
+    std::ignore = remove_tree(folder);
   }
 
   // A new sequencer, which knows only what has committed.

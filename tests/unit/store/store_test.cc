@@ -17,7 +17,7 @@ namespace {
 struct StoreTest : testing::Test {
   ~StoreTest() override {
     store.reset();
-    (void)remove_tree(folder);
+    std::ignore = remove_tree(folder);
   }
 
   // A file of one block, in place of whatever that inode held.
