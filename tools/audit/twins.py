@@ -16,8 +16,9 @@ from harness import Lab, local
 from .record import tokens_in, tokens_on_disk
 from .witness import HANG_SECONDS, PROGRAMS, PYTHON
 
-ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder pipe stream datagrams "
-           "eventfd fifo epoll signals settings standard_input nap fork execute shell thread crowd victim helper").split()
+ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks "
+           "pipe stream datagrams eventfd fifo epoll ends passing signals settings state standard_input "
+           "nap fork execute shell thread crowd victim helper").split()
 BELLS = "pipe stream eventfd fifo signal name lock".split()
 MODES = [["--chaos", "30"], ["--chaos", "10"], ["--chaos", "10", "--max-undo", "16MiB"], []]
 TURNS = 40
@@ -42,7 +43,8 @@ def script(random, errands, base, share):
     """Few kinds of errand at a time, since any that waits ends the running ahead."""
     places = {"share": str(share), "local": f"{base}/local", "private": "$TMPDIR/private"}
     roots = random.sample(list(places.values()), random.choice([1, 1, 2, 3]))
-    chosen = random.sample(errands, min(len(errands), random.choice([2, 4, 8, 99]))) + random.choice([[], ["write", "look"]])
+    chosen = random.sample(errands, min(len(errands), random.choice([2, 4, 8, 99])))
+    chosen += random.choice([[], ["write", "look"], ["settings", "settings", "execute", "shell"], ["names", "rename", "slots"]])
     return (f"umask 22; export LC_ALL=C; ROOTS={':'.join(roots)} SCRATCH=$TMPDIR/scratch CHOSEN='{' '.join(chosen)}' "
             f"BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/wanderer.py w {TURNS}")
 

@@ -14,7 +14,8 @@ import zlib
 from random import Random
 
 sys.path.insert(0, os.path.dirname(__file__))
-from errands import ERRANDS, QUEUES, ROOTS, SIGNALS, SLOTS, pair  # noqa: E402
+from file_errands import ERRANDS, FOLDER, ROOTS, SLOTS, pair  # noqa: E402
+from process_errands import QUEUES, SIGNALS  # noqa: E402
 
 HEADERS, CHOSEN, SCRATCH = os.environ["HEADERS"], os.environ["CHOSEN"].split(), os.environ["SCRATCH"]
 GO, DONE = signal.SIGRTMIN, signal.SIGRTMIN + 1
@@ -25,7 +26,8 @@ if "REPLAY" in os.environ:
 SHELL = """read -r _ <$HEADERS/$3; seed=${2:-${EPOCHREALTIME/./}}; echo "$1 throws $seed"; token=tok-$seed-0-000-000-$seed.
            { %s; } 2>/dev/null; exit $((seed %% 100))"""
 SCRIPTS = ['echo $token >>"$4"', 'echo $token | cat - $HEADERS/1 >"$4"', 'mkdir "$4" && echo $token >"$4/a"', 'cp -T "$4" "$5"',
-           'mv -T "$4" "$5"', 'cksum <"$4"', 'echo $token >&100', 'head -c 9 <&101 | cksum', 'rm -r "$4"', 'umask',
+           'mv -T "$4" "$5"', 'cksum <"$4"', 'echo $token >&100', 'head -c 9 <&101 | cksum', 'rm -r "$4"',
+           'umask; ulimit -q; nice; trap -p; for n in 120 121 122; do test -e /dev/fd/$n; echo $?; done',
            'exec sh -c "cat $HEADERS/2; echo $token >>$4"', 'sleep 99 & kill -9 $!; wait $!; echo $?',
            'cat $HEADERS/3 $HEADERS/4 | (read -r x; echo $token$x; cat) | tee "$4"', 'a=$(cat $HEADERS/7); echo $a >&100; b=$(cat $HEADERS/8 $HEADERS/9); echo $a $b $(echo $(cat $HEADERS/10)) >>"$4"',
            'echo $token >&101; for n in 11 12 13; do (read -r x <$HEADERS/$n; echo $x >&101; exit $x); echo $?; done',
@@ -86,7 +88,7 @@ class Wanderer:
     def say(self, what, seen):
         seen = repr(seen)
         self.memory = zlib.crc32(seen.encode(), self.memory)
-        os.write(1, f"{self.name} {what} {self.memory:08x} {seen[:70]}\n".encode())
+        os.write(1, f"{self.name} {what} {self.memory:08x} {seen[:110]}\n".encode())
 
     def next_name(self):
         self.count += 1
@@ -109,6 +111,8 @@ class Wanderer:
     def wander(self, turns):
         for _ in range(turns):
             self.turn()
+        if "settings" in CHOSEN:
+            self.say("state", ERRANDS["state"]())
         for ask, join in self.helpers:
             ask(2)
             self.say("dismissed", join())
@@ -205,6 +209,7 @@ def found_the_family():
     for number, (source, sink) in zip(QUEUES.values(), ends):
         os.set_blocking(os.dup2(source, number), False)
         os.set_blocking(os.dup2(sink, number + 1), False)
+    os.dup2(os.open(ROOTS[-1], os.O_DIRECTORY), FOLDER)
     for slot in SLOTS:
         os.dup2(os.open(f"{ROOTS[slot % len(ROOTS)]}/slot{slot}", os.O_RDWR | os.O_CREAT, 0o644), slot)
 

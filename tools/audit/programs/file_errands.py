@@ -1,17 +1,11 @@
-"""What a wanderer may do by itself. Each errand takes the dice and the present token, and returns what it saw."""
+"""What a wanderer may do with files. Each errand takes the dice and the present token, and returns what it saw."""
 import fcntl
 import mmap
 import os
-import resource
-import select
-import signal
 import stat
-import time
 
 ROOTS = os.environ["ROOTS"].split(":")  # on the share, on local disk, or in the job's own temporary folder
-SLOTS = range(100, 104)  # open files, which children share
-QUEUES = {"pipe": 110, "stream": 112, "datagrams": 114, "eventfd": 116, "fifo": 118}  # read there, write at the next
-SIGNALS = [signal.SIGUSR1, signal.SIGRTMIN + 2]  # always blocked; the second counts
+SLOTS, FOLDER = range(100, 104), 104  # open files and a folder, which children share
 ERRANDS = {}
 
 
@@ -139,50 +133,28 @@ def folder(dice, token):
         os.chdir(ROOTS[0])
 
 
-def _queue(name):
-    def use(dice, token):
-        source, message = QUEUES[name], (len(token) + dice.randrange(9)).to_bytes(8, "little")
-        return dice.choice([lambda: os.write(source + 1, message if name == "eventfd" else token.encode()),
-                            lambda: os.read(source, dice.choice([8, 70, 999])), lambda: os.read(source, 999),
-                            lambda: select.select([source], [], [], 0)[0]])()
-    ERRANDS[name] = use
-
-
-for kind in QUEUES:
-    _queue(kind)
-
-
 @errand
-def epoll(dice, _):
-    with select.epoll() as poller:
-        poller.register(dice.choice(list(QUEUES.values())), select.EPOLLIN)
-        return poller.poll(0)
-
-
-@errand
-def signals(dice, _):
-    """To itself, or to the first process."""
-    if dice.random() < 0.5:
-        return os.kill(dice.choice([os.getpid(), int(os.environ["FIRST"])]), dice.choice(SIGNALS))
-    pending, taken = sorted(map(int, signal.sigpending() & set(SIGNALS))), signal.sigtimedwait(SIGNALS, 0)
-    return pending, taken and taken.si_signo
-
-
-@errand
-def settings(dice, _):
-    limit = resource.getrlimit(resource.RLIMIT_MSGQUEUE)
+def below(dice, token):
+    """Works through an open folder, which may since have been moved or removed."""
+    name = dice.choice(["a", "b", token])
     return dice.choice([
-        lambda: os.umask(dice.randrange(64)),
-        lambda: (limit, resource.setrlimit(resource.RLIMIT_MSGQUEUE, (dice.randrange(999), limit[1]))),
-        lambda: signal.SIGWINCH in signal.pthread_sigmask(dice.choice([signal.SIG_BLOCK, signal.SIG_UNBLOCK]), [signal.SIGWINCH]),
-        lambda: signal.setitimer(signal.ITIMER_REAL, dice.choice([0, 9999]))[0] > 0])()
+        lambda: opened(dice, dice.choice([*ROOTS, path(dice, token)]), os.O_DIRECTORY, lambda folder: os.dup2(folder, FOLDER)),
+        lambda: os.mkdir(name, dir_fd=FOLDER), lambda: os.unlink(name, dir_fd=FOLDER), lambda: os.rmdir(name, dir_fd=FOLDER),
+        lambda: os.close(os.open(name, os.O_CREAT | os.O_WRONLY, 0o666, dir_fd=FOLDER)),
+        lambda: os.rename(name, "c", src_dir_fd=FOLDER, dst_dir_fd=FOLDER),
+        lambda: described(os.stat(name, dir_fd=FOLDER)), lambda: sorted(os.listdir(FOLDER))])()
 
 
 @errand
-def standard_input(dice, _):
-    return os.read(0, dice.choice([1, 30]))
+def vectors(dice, token):
+    one, other = dice.sample(SLOTS, 2)
+    return dice.choice([
+        lambda: os.writev(one, [token.encode(), text(dice, token)]), lambda: os.pwrite(one, token.encode(), dice.choice([0, 70_000])),
+        lambda: os.path.sameopenfile(one, other) or os.sendfile(one, other, 0, 100), lambda: os.posix_fallocate(one, 0, 200),
+        lambda: os.fchmod(one, 0o700 + dice.randrange(64)), lambda: os.fstat(one).st_nlink,
+        lambda: os.dup2(memory := os.memfd_create("slot"), one) and os.close(memory)])()
 
 
 @errand
-def nap(dice, _):
-    time.sleep(dice.choice([0.001, 0.006, 0.03]))
+def locks(dice, _):
+    return fcntl.flock(dice.choice(SLOTS), dice.choice([fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_UN]) | fcntl.LOCK_NB)
