@@ -180,6 +180,30 @@ void Processes::reap(Process& parent, Process& child) {
   enter_state(child, State::reaped);
 }
 
+Process* Processes::adopter_above(const Process& process) {
+  Process* above = process.parent;
+  while (above && !above->adopts_orphans) above = above->parent;
+  return above;
+}
+
+void Processes::leave_orphans(Process& process) {
+  process.adopts_orphans = false;
+  Process* adopter = adopter_above(process);
+  for (const State state : {State::running, State::exited}) {
+    List<Process>& orphans = list_for(process, state);
+    for (Process& orphan : orphans) {
+      if (orphan.death_signal) orphan.send(orphan.death_signal);
+      if (!adopter) continue;
+      clear_job_status(orphan);
+      orphans.remove(orphan);
+      list_for(*adopter, state).push(orphan);
+      orphan.parent = adopter;
+      orphan.has_own_dependencies = true;  // it does not share its new parent's fate
+      if (state == State::exited) tell_parent(orphan, orphan.status);
+    }
+  }
+}
+
 bool Processes::try_to_forget(Process& process) {
   if (process.last_record > job().journal.released || process.checkpoint) return false;
   for (const State state : {State::running, State::exited, State::reaped}) {
@@ -193,6 +217,8 @@ bool Processes::try_to_forget(Process& process) {
   if (process.parent) process.parent->former_children.remove(process);
   by_pid_.remove(process);
   process.free_buffers();
+
+  for (QueuedSignal& queued : process.queued) job().heap.destroy(queued);
   discard_handoff(process);
   job().heap.destroy(process);
   count_--;

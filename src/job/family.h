@@ -52,6 +52,10 @@ class Processes {
   void exit(Process& process, int status);
   void stop_or_continue(Process& process, int status);
   void reap(Process& parent, Process& child);
+  // The nearest ancestor that takes orphans (PR_SET_CHILD_SUBREAPER), or null.
+  static Process* adopter_above(const Process& process);
+  // Its exit has been released.
+  void leave_orphans(Process& process);
   // Frees a process that has ended, if nothing refers to it any more.
   bool try_to_forget(Process& process);
 

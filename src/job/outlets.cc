@@ -19,6 +19,10 @@ LocalName* Outlets::find(FileId folder, std::string_view text) const {
   });
 }
 
+Removal* Outlets::find_removal(FileId id) const {
+  return removals_.find(id.key(), [&](const Removal& removal) { return removal.file == id; });
+}
+
 Position Outlets::last_naming_in(FileId folder) const {
   Position last = 0;
   for (const LocalName& name : all_names_) {
@@ -83,6 +87,7 @@ void Outlets::take_back(Output& output) {
 }
 
 void Outlets::retire(Output& output) {
+  if (output.naming.removal) drop(*output.naming.removal);
   if (!output.has_patch()) return;
   Outlet& outlet = *output.outlet;
   const Patch& patch = output.patch;
@@ -112,7 +117,16 @@ void Outlets::name(Output& output, FileId folder, std::string_view text) {
   name->mark.supersede(output);
 }
 
+void Outlets::note_removal(Output& output, const struct stat& file) {
+  Removal& removal = *(output.naming.removal = &job().heap.make<Removal>());
+  removal.file = FileId::of(file);
+  removal.of_only_name = file.st_nlink == 1;
+  removal.mark.affect(output);
+  removals_.add(removal.file.key(), removal);
+}
+
 void Outlets::undo_naming(const Output& output) {
+  if (output.naming.removal) drop(*output.naming.removal);
   LocalName* name = output.naming.name;
   if (!name) return;
   name->file = output.naming.file_before;
@@ -128,6 +142,12 @@ void Outlets::drop(LocalName& name) {
   names_.remove(name);
   all_names_.remove(name);
   job().heap.destroy(name, name.length);
+}
+
+void Outlets::drop(Removal& removal) {
+  files_dropped++;
+  removals_.remove(removal);
+  job().heap.destroy(removal);
 }
 
 void Outlets::drop(Outlet& outlet) {

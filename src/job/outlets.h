@@ -34,6 +34,7 @@ struct Outlet {
   // An outsider made a file of the same name first. Its descriptor gets every write as well.
   int diverted_to = -1;
   Position last_use = 0;
+  Position created_at = 0;
   uint64_t held_bytes = 0;
   struct stat status {};    // as the job sees it
   uint64_t saved_size = 0;  // of a stream, the kernel's offset
@@ -54,12 +55,22 @@ struct LocalName {
   std::string_view text() const { return {reinterpret_cast<const char*>(this + 1), length}; }
 };
 
+// A held removal, as the file that loses the name sees it.
+struct Removal {
+  Entry<Removal> entry;
+  FileId file;
+  bool of_only_name = false;
+  Mark mark;
+};
+
 class Outlets {
  public:
   bool might_have(FileId id) const { return outlets_.might_have(id.key()); }
   // By the name alone, so that most paths are ruled out without finding their folder.
   bool might_have_name(std::string_view text) const { return names_.might_have(hash_text(text)); }
+  bool might_have_removal(FileId id) const { return removals_.might_have(id.key()); }
   Outlet* find(FileId id) const;
+  Removal* find_removal(FileId id) const;
   LocalName* find(FileId folder, std::string_view text) const;
   // The last held creation or removal in a folder, or 0.
   Position last_naming_in(FileId folder) const;
@@ -71,6 +82,7 @@ class Outlets {
   void apply(Output& output);
   void take_back(Output& output);
   void name(Output& output, FileId folder, std::string_view text);
+  void note_removal(Output& output, const struct stat& file);
   void undo_naming(const Output& output);
 
   // The output has left.
@@ -92,7 +104,8 @@ class Outlets {
   void set_broken(FileId id) { broken_[broken_count_++ % kMaxBroken] = id; }
 
   Bell arrivals;
-  // Rises just before a file is forgotten, after which only the kernel knows of its held writes.
+  // Rises just before a file is forgotten, after which only the kernel knows of its held writes or
+  // removal.
   std::atomic<uint64_t> files_dropped;
 
  private:
@@ -100,6 +113,7 @@ class Outlets {
 
   void drop(LocalName& name);
   void drop(Outlet& outlet);
+  void drop(Removal& removal);
 
   List<Outlet> all_;
   List<LocalName> all_names_;
@@ -108,6 +122,7 @@ class Outlets {
   FileId broken_[kMaxBroken];
   Table<Outlet> outlets_;
   Table<LocalName> names_;
+  Table<Removal> removals_;
 };
 
 }  // namespace ahead

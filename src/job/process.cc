@@ -83,6 +83,15 @@ void Process::free_buffers() {
   job().heap.destroy(*more_buffers_);
 }
 
+void Process::send(int signal) {
+  if (real_pid) {
+    await_wakeups();
+    sys(SYS_kill, real_pid, signal);
+  } else if (checkpoint) {
+    checkpoint->signals_due |= bit_of(signal);
+  }
+}
+
 Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
   if (effect_was_cut()) job().dearest_checkpoint = std::max(job().dearest_checkpoint, cost);
   Checkpoint& added = job().heap.make<Checkpoint>();
@@ -110,7 +119,7 @@ void Process::remove_checkpoint(Checkpoint& removed) {
   Checkpoint** link = &checkpoint;
   while (*link != &removed) link = &(*link)->earlier;
   *link = removed.earlier;
-  if (removed.earlier) removed.earlier->signals_taken |= removed.signals_taken;
+  if (removed.earlier) removed.earlier->signals_due |= removed.signals_due;
   job().checkpoints.remove(removed);
   job().checkpoint_bytes -= removed.cost;
   job().heap.destroy(removed);

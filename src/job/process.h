@@ -7,6 +7,7 @@
 #include "job/guess_buffer.h"
 #include "job/mark.h"
 #include "job/notes.h"
+#include "job/signals.h"
 #include "job/statistics.h"
 
 namespace ahead {
@@ -28,7 +29,7 @@ struct Checkpoint {
   Position last_dependency = 0;  // the last that could send the process back here
   Time noticed = 0;              // by the supervisor
   uint64_t cost = 0;
-  uint64_t signals_taken = 0;    // from outside since then, to be delivered again
+  uint64_t signals_due = 0;      // from outside: they ended the process, or came after it had ended
   bool follows_guesses = false;  // its process was speculative when it was taken
   bool holds_outside = false;    // others can tell when its descriptors close
 };
@@ -67,6 +68,9 @@ struct Process {
   void stop_guessing();
   void free_buffers();
 
+  // A signal that no rollback takes back. If it has ended, it gets that should it come back.
+  void send(int signal);
+
   Checkpoint& add_checkpoint(Checkpoint::Kind kind, uint64_t cost);
   void remove_checkpoint(Checkpoint& checkpoint);
 
@@ -86,13 +90,12 @@ struct Process {
   int unreported_children = 0;
   bool was_waited_for = false;
   bool reaps_automatically = false;
-  // Sets of signals. A rollback may go back to before a handler was set, so what the handler took
-  // is
-  // owed until it has been set again.
-  uint64_t raised = 0;  // by itself or its timers
-  uint64_t handled = 0;
-  uint64_t owed = 0;
-  std::atomic<uint64_t> put_back = 0;  // from outside: out of the shared queue, not yet taken
+  uint64_t raised = 0;  // the signals that it or its timers have sent it
+  std::atomic<int> arrived = 0;
+  Arrival arrivals[kMaxArrivals];
+  List<QueuedSignal> queued;
+  int death_signal = 0;  // it gets this when its parent ends
+  bool adopts_orphans = false;
   rusage usage{};
   rusage children_usage{};
   Mark life;

@@ -85,6 +85,7 @@ struct Output : Writing {
     LocalName* name;
     Outlet* file_before;
     Position at_before;
+    Removal* removal;
   } naming;
 
   char* data() { return reinterpret_cast<char*>(this + 1); }

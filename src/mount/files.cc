@@ -131,6 +131,9 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
 Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  // A job does this as it locks the file, and must then find what others on this machine have
+  // written.
+  if ((*handle)->inode->locked_while_mapped) request.mount.handles.drain_each();
   return save(**handle);
 }
 

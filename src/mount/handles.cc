@@ -40,6 +40,29 @@ void Handles::drain(Ino ino) {
   if (const auto open = open_inode(ino)) open->drain();
 }
 
+std::vector<std::shared_ptr<OpenInode>> Handles::open_inodes() {
+  std::vector<std::shared_ptr<OpenInode>> all;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [ino, inode] : inodes_) {
+    if (auto open = inode.lock()) all.push_back(std::move(open));
+  }
+  return all;
+}
+
+void Handles::drain_each() {
+  for (const auto& open : open_inodes()) open->drain();
+}
+
+Status Handles::refresh_each() {
+  StepWriter steps;
+  for (const auto& open : open_inodes()) {
+    if (const Result<Inode> inode = share_.inode(open->ino()))
+      steps.add(guess_about(*inode, Aspect::attributes));
+  }
+  AHEAD_TRY(share_.submit(std::move(steps)).get());  // if it fails, its verdict corrects the cache
+  return {};
+}
+
 void Handles::drain_all(std::chrono::seconds at_most) { budget_.wait_for_verdicts(at_most); }
 
 bool Handles::pages_are_current(const Inode& file) {

@@ -39,6 +39,9 @@ class Handles {
   std::shared_ptr<OpenInode> open_inode(Ino ino);
   // Waits for the inode's unsaved writes, if it has any.
   void drain(Ino ino);
+  // For each inode that is open.
+  void drain_each();
+  Status refresh_each();
   void drain_all(std::chrono::seconds at_most);
 
   // Notes that the kernel's pages of the file will now be as new as `file`. False if those that it
@@ -47,6 +50,8 @@ class Handles {
   void forget_pages(Ino ino);
 
  private:
+  std::vector<std::shared_ptr<OpenInode>> open_inodes();
+
   Share& share_;
   WriteBudget budget_;
   std::mutex mutex_;

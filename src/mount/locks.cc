@@ -2,6 +2,7 @@
 #include <sys/file.h>
 
 #include "mount/operations.h"
+#include "mount/system_call.h"
 
 namespace ahead::mount {
 namespace {
@@ -26,6 +27,13 @@ Status drop_old_pages(MountState& mount, Ino ino) {
   return Error{EIO};
 }
 
+// A mapping that is shared under locks on its parts is an index of other files, as a rule. So such
+// a lock stands for all that is open: the pages and the writes are saved before it is released.
+void save_everything(MountState& mount, Ino mapped) {
+  mount.handles.drain_each();
+  fuse_lowlevel_notify_inval_inode(mount.session, static_cast<fuse_ino_t>(mapped), 0, 0);
+}
+
 Status take(Request& request, const fuse_file_info& file, const Mutation& lock, bool waits) {
   const auto handle = request.mount.handles.find(file.fh);
   AHEAD_TRY(handle);
@@ -45,7 +53,17 @@ Status take(Request& request, const fuse_file_info& file, const Mutation& lock, 
 
 Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, struct flock* range,
                       int waits) {
-  return take(request, *file, lock_request(node, *file, *range), waits);
+  Mutation lock = lock_request(node, *file, *range);
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  const bool partial = lock.offset != 0 || lock.length != 0;
+  if (!partial || !(*handle)->writes || !maps_for_writing(request.thread, node))
+    return take(request, *file, lock, waits);
+  lock.flags = Mutation::kMapped;
+  (*handle)->inode->locked_while_mapped = true;
+  if (lock.mode == F_UNLCK) save_everything(request.mount, lock.ino);
+  AHEAD_TRY(take(request, *file, lock, waits));
+  return lock.mode == F_UNLCK ? Status{} : request.mount.handles.refresh_each();
 }
 
 Status set_whole_lock(Request& request, fuse_ino_t node, fuse_file_info* file, int operation) {

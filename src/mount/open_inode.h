@@ -79,6 +79,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void release_locks(HandleId taken_through);
   bool has_locks();
 
+  std::atomic<bool> locked_while_mapped = false;  // see Mutation::kMapped
+
  private:
   using Lock = std::unique_lock<std::mutex>;
 

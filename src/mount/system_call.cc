@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include <fstream>
 #include "base/limits.h"
 
 namespace ahead::mount {
@@ -184,6 +185,16 @@ std::optional<KernelInode> kernel_inode(const std::string& path) {
     return std::nullopt;
   return KernelInode{makedev(found.stx_dev_major, found.stx_dev_minor), Ino{found.stx_ino},
                      (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0};
+}
+
+bool maps_for_writing(pid_t thread, uint64_t inode) {
+  std::ifstream maps("/proc/" + std::to_string(thread) + "/maps");
+  std::string range, rights, offset, device, path;
+  for (uint64_t mapped; maps >> range >> rights >> offset >> device >> mapped;
+       std::getline(maps, path)) {
+    if (mapped == inode && rights[1] == 'w' && rights[3] == 's') return true;
+  }
+  return false;
 }
 
 uint64_t pending_signals(pid_t thread) {

@@ -73,6 +73,8 @@ std::optional<KernelInode> kernel_inode(const std::string& path);
 
 // The st_ino of kByInodeFolder.
 inline constexpr Ino kByInodeIno{uint64_t{1} << 63};
+// Whether its process has a shared, writable mapping of a file with this inode number.
+bool maps_for_writing(pid_t thread, uint64_t inode);
 
 // The signals that wait for `thread` and that it does not block: signal N is bit N - 1.
 uint64_t pending_signals(pid_t thread);

@@ -205,8 +205,10 @@ struct Lock {
   bool exclusive = false;
   uint64_t offset = 0;
   uint64_t length = 0;  // 0: to the end
+  // The client on which its owner has the file mapped for writing, if it has.
+  SessionId mapped_on{};
 
-  AHEAD_FIELDS(stream, owner, flock, exclusive, offset, length)
+  AHEAD_FIELDS(stream, owner, flock, exclusive, offset, length, mapped_on)
 };
 
 // Answered with Reply::conflict, if a lock stands in the way of `wanted`.

@@ -22,19 +22,27 @@ bool same_owner(const Lock& a, const Lock& b) {
 
 bool overlap(const Lock& a, const Lock& b) { return a.offset < end_of(b) && b.offset < end_of(a); }
 
+// Mappings are saved in whole pages, and agree only on one machine. So their users cannot share a
+// file between machines by locking parts of it, as SQLite's WAL mode does.
+bool mapped_apart(const Lock& a, const Lock& b) {
+  return a.mapped_on != SessionId{} && b.mapped_on != SessionId{} && a.mapped_on != b.mapped_on;
+}
+
 }  // namespace
 
-Lock lock_of(StreamId stream, const Mutation& mutation) {
+Lock lock_of(SessionId session, StreamId stream, const Mutation& mutation) {
   return {.stream = stream,
           .owner = mutation.owner,
           .flock = mutation.has(Mutation::kFlock),
           .exclusive = mutation.mode == F_WRLCK,
           .offset = mutation.offset,
-          .length = mutation.length};
+          .length = mutation.length,
+          .mapped_on = mutation.has(Mutation::kMapped) ? session : SessionId{}};
 }
 
 std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& wanted) {
   for (const Lock& held : locks) {
+    if (mapped_apart(held, wanted)) return held;
     if (held.flock == wanted.flock && !same_owner(held, wanted) && overlap(held, wanted) &&
         (held.exclusive || wanted.exclusive)) {
       return held;
@@ -57,7 +65,8 @@ void unlock(std::vector<Lock>& locks, const Lock& range) {
 }
 
 void add_lock(std::vector<Lock>& locks, Lock lock) {
-  for (const Lock& held : locks) {
+  for (Lock& held : locks) {
+    if (same_owner(held, lock)) held.mapped_on = lock.mapped_on;
     if (same_owner(held, lock) && held.exclusive == lock.exclusive && held.offset <= end_of(lock) &&
         lock.offset <= end_of(held)) {
       lock =

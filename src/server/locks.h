@@ -9,7 +9,7 @@
 
 namespace ahead {
 
-Lock lock_of(StreamId stream, const Mutation& mutation);
+Lock lock_of(SessionId session, StreamId stream, const Mutation& mutation);
 
 std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& wanted);
 

@@ -144,7 +144,7 @@ bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
 }
 
 Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement) {
-  Trial trial(ledger_, caller.user, batch, disk_full_);
+  Trial trial(ledger_, caller.user, caller.session, batch, disk_full_);
   if (!trial.run()) return Error{EPROTO, "a batch is malformed"};
   std::vector<Objection>& objections = judgement.verdict.objections;
   objections = std::move(trial.objections());

@@ -15,9 +15,11 @@ void begin_grace(Ledger& ledger, InodeRow& row) {
   ledger.change(orphan_key(row.kept_since, row.inode.ino)) = OrphanRow{row.inode.ino};
 }
 
-Trial::Trial(Ledger& ledger, const Identity& user, const Batch& batch, bool disk_full)
+Trial::Trial(Ledger& ledger, const Identity& user, SessionId session, const Batch& batch,
+             bool disk_full)
     : ledger_(ledger),
       user_(user),
+      session_(session),
       batch_(batch),
       disk_full_(disk_full),
       reach_(user, [&ledger](Ino ino) { return ledger.find(ino); }) {}
@@ -110,7 +112,7 @@ int Trial::check_new_ino(Ino ino) {
 }
 
 int Trial::lock(const Mutation& mutation) {
-  const Lock wanted = lock_of(batch_.stream, mutation);
+  const Lock wanted = lock_of(session_, batch_.stream, mutation);
   auto& row = ledger_.change(locks_key(mutation.ino));
   std::vector<Lock>& locks = row ? row->locks : row.emplace().locks;
   if (mutation.mode == F_UNLCK) {

@@ -15,7 +15,8 @@ namespace ahead {
 class Trial final : private View {
  public:
   // With `disk_full`, mutations that need more room are refused.
-  Trial(Ledger& ledger, const Identity& user, const Batch& batch, bool disk_full);
+  Trial(Ledger& ledger, const Identity& user, SessionId session, const Batch& batch,
+        bool disk_full);
 
   // False if the batch is malformed. The caller then keeps or undoes the ledger's changes.
   bool run();
@@ -52,6 +53,7 @@ class Trial final : private View {
 
   Ledger& ledger_;
   const Identity& user_;
+  const SessionId session_;
   const Batch& batch_;
   const bool disk_full_;
   Reach reach_;

@@ -54,8 +54,6 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   job().processes.set_real_pid(process, pid);
   job().processes.note_group(process);
 
-  process.owed |= signals & process.handled;
-  signals &= ~process.handled;
   if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);
   for (; signals; signals &= signals - 1) ::kill(pid, std::countr_zero(signals) + 1);
   job().wakeups.poke({pid, pid});

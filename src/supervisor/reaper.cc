@@ -9,22 +9,17 @@
 namespace ahead {
 namespace {
 
-constexpr uint64_t bit_of(int signal) { return uint64_t{1} << (signal - 1); }
-
 // What a process brings on itself may have come of a wrong guess. Any other signal stands.
 bool is_own_doing(const Process& process, int signal) {
-  constexpr uint64_t kFaults = bit_of(SIGSEGV) | bit_of(SIGBUS) | bit_of(SIGFPE) | bit_of(SIGILL) |
-                               bit_of(SIGTRAP) | bit_of(SIGSYS);
-  return bit_of(signal) & (process.raised | kFaults);
+  return bit_of(signal) & (process.raised | kFaults | bit_of(SIGSYS));
 }
 
 void record(Process& process, int status, const rusage& usage) {
   if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
     return job().processes.stop_or_continue(process, status);
   }
-  if (WIFSIGNALED(status) && !is_own_doing(process, WTERMSIG(status))) {
-    if (process.checkpoint) process.checkpoint->signals_taken |= bit_of(WTERMSIG(status));
-    process.handled &= ~bit_of(WTERMSIG(status));
+  if (WIFSIGNALED(status) && !is_own_doing(process, WTERMSIG(status)) && process.checkpoint) {
+    process.checkpoint->signals_due |= bit_of(WTERMSIG(status));
   }
   process.usage = usage;
   for (Poller& poller : job().pollers) {

@@ -24,6 +24,7 @@ void Releaser::let_out(const Stretch& stretch) {
 void Releaser::retire(const Stretch& stretch) {
   std::vector<Output*> outputs;
   std::vector<Writing*> appends;
+  std::vector<Process*> exited;
   std::optional<int> status;
   for (Record* record = stretch.after; record != stretch.cut;) {
     record = record->next;
@@ -34,6 +35,7 @@ void Releaser::retire(const Stretch& stretch) {
       appends.push_back(write);
     if (!record->as<Exit>()) continue;
     ended_.push_back(record->process);
+    exited.push_back(record->process);
     if (record->process == job().first_process) status = record->process->status;
   }
 
@@ -45,6 +47,7 @@ void Releaser::retire(const Stretch& stretch) {
     for (Writing* append : appends) append->description->appended.end = append->append_end;
     job().outlets.sweep(stretch.cut->at,
                         [&](const Outlet& outlet) { closing.emplace_back(outlet.fd); });
+    for (Process* process : exited) job().processes.leave_orphans(*process);
     job().journal.release_through(*stretch.cut);
     sweep_descriptions();
     if (status) job().first_process = nullptr;

@@ -6,6 +6,7 @@
 
 #include "job/handoff.h"
 #include "supervisor/region.h"
+#include "supervisor/rescue.h"
 
 namespace ahead {
 namespace {
@@ -29,31 +30,6 @@ void add_history(Record& record, Dependents& dependents) {
         dependents.add_dependency(by, guess.after, key_of(guess.guess()));
     });
   }
-}
-
-// Threads stop one after another, so any one tells.
-bool is_stopping(pid_t pid, const std::string& status) {
-  const auto says_stopped = [](const std::string& text) {
-    return text.find("\nState:\tT") != text.npos;
-  };
-  if (status.find("\nThreads:\t1\n") != status.npos) return says_stopped(status);
-  std::error_code error;
-  std::filesystem::directory_iterator task("/proc/" + std::to_string(pid) + "/task", error), end;
-  for (; task != end; task.increment(error)) {
-    const auto text = read_file(task->path() / "status");
-    if (text && says_stopped(*text)) return true;
-  }
-  return false;
-}
-
-// Signals that were sent to it and are still blocked, and SIGSTOP if it is stopped now. The
-// reaper's news of that may be behind.
-uint64_t pending_signals(pid_t pid) {
-  const auto status = read_file("/proc/" + std::to_string(pid) + "/status");
-  const size_t at = status ? status->find("ShdPnd:") : std::string::npos;
-  if (at == std::string::npos) return 0;
-  const uint64_t stopped = is_stopping(pid, *status);
-  return std::strtoull(status->c_str() + at + 7, nullptr, 16) | stopped << (SIGSTOP - 1);
 }
 
 class Rollback {
@@ -119,8 +95,8 @@ class Rollback {
   size_t resume() {
     for (auto& [process, rewind] : rewinds_) {
       while (process->checkpoint != rewind.checkpoint) {
-        rewind.signals |= process->checkpoint->signals_taken;
-        process->checkpoint->signals_taken = 0;
+        rewind.signals |= process->checkpoint->signals_due;
+        process->checkpoint->signals_due = 0;
         checkpoints_.discard(*process->checkpoint);
       }
       if (!rewind.checkpoint) continue;
@@ -128,12 +104,11 @@ class Rollback {
       process->refusal.is_fresh &= !rewind.kills() && !rewind.checkpoint->follows_guesses;
       if (rewind.kills()) {
         discard_handoff(*process);
-        rewind.signals |= process->put_back.exchange(0);
 
         process->asleep = process->call_failed = false;
         process->waiting_for = nullptr;
         checkpoints_.resume(*rewind.checkpoint,
-                            rewind.signals | std::exchange(rewind.checkpoint->signals_taken, 0));
+                            rewind.signals | std::exchange(rewind.checkpoint->signals_due, 0));
       } else {
         process->remove_checkpoint(*rewind.checkpoint);
         process->call_failed = true;
@@ -164,7 +139,7 @@ class Rollback {
     std::vector<pid_t> dying;
     for (auto& [process, rewind] : rewinds_) {
       if (!rewind.kills() || rewind.killed || !process->real_pid) continue;
-      if (rewind.checkpoint) rewind.signals = pending_signals(process->real_pid) & ~process->raised;
+      if (rewind.checkpoint) rewind.signals = rescue_signals(*process);
       rewind.killed = true;
       dying.push_back(process->real_pid);
       checkpoints_.dismiss(process->real_pid);

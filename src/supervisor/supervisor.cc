@@ -300,12 +300,7 @@ void Supervisor::hear_front() {
   int signal;
   if (::read(front_.get(), &signal, sizeof signal) != sizeof signal) end_supervisor(125);
   const JobLock lock;
-  const Process* first = job().first_process;
-  if (first && first->real_pid) {
-    ::kill(first->real_pid, signal);
-  } else if (first && first->checkpoint) {
-    first->checkpoint->signals_taken |= uint64_t{1} << (signal - 1);
-  }
+  if (Process* first = job().first_process) first->send(signal);
 }
 
 void Supervisor::finish_command(const LinkReport& link) {

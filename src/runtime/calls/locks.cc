@@ -7,8 +7,10 @@
 #include "runtime/calls/pass.h"
 #include "runtime/calls/status.h"
 #include "runtime/core/pointers.h"
+#include "runtime/core/shared_memory.h"
 #include "runtime/files/mutate.h"
 #include "runtime/files/path.h"
+#include "runtime/files/watched.h"
 
 namespace ahead {
 namespace {
@@ -48,17 +50,17 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
     lock.owner = owner.opened_at;
     return 0;
   }));
-  // What was read before the lock says nothing about what is there under it.
-  for (int other = 0; other < program().descriptor_end; other++) {
-    if (program().descriptors[other].ino == lock.ino) program().descriptors[other].vouched = {};
-  }
+  // What was read before the lock says nothing about what is there under it, in any file.
+  for (Descriptor& other : std::span(program().descriptors, program().descriptor_end))
+    other.vouched = {};
   if (lock.mode != F_WRLCK) AHEAD_PASS(refresh_mappings());
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
     // A lock that is often taken is not worth running ahead of.
     thread().cautious = lock.mode != F_UNLCK && job().hot.has(key_of_locks(lock.ino));
     if (thread().cautious) AHEAD_PASS(settle("a lock that is taken"));
     const long result = completely([&] { return mutate(lock, true); });
-    if (result == 0 && lock.mode != F_UNLCK) return completely(refresh_mappings);
+    if (result == 0 && lock.mode != F_UNLCK)
+      return completely([&] { return refresh_watched(lock.ino) ?: refresh_mappings(); });
     if (result != -EAGAIN || !waits) return result;
     timespec left = to_span(pause);
     const long slept = sleep_in(words(SYS_nanosleep, &left, &left));
@@ -131,8 +133,12 @@ long lock_range(int fd, int command, struct flock* range) {
   const int64_t start =
       static_cast<int64_t>(from) + range->l_start + std::min(range->l_len, off_t{0});
   if (start < 0 || range->l_whence < SEEK_SET || range->l_whence > SEEK_END) return -EINVAL;
+  const Description* mapping = find_mapping(file.ino);
+  const bool mapped =
+      mapping && mapping->state.flags == O_RDWR && (start != 0 || range->l_len != 0);
   const Mutation lock{
       .verb = Verb::lock,
+      .flags = mapped ? Mutation::kMapped : 0u,
       .mode = static_cast<uint32_t>(type),
       .offset = static_cast<uint64_t>(start),
       .length = static_cast<uint64_t>(range->l_len < 0 ? -range->l_len : range->l_len)};

@@ -2,11 +2,15 @@
 
 #include <sys/mman.h>
 
+#include <bit>
+
 #include "runtime/calls/io.h"
 #include "runtime/calls/pass.h"
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/files/content.h"
+#include "runtime/files/path.h"
+#include "runtime/files/watched.h"
 #include "runtime/loader/patch.h"
 
 namespace ahead {
@@ -19,24 +23,12 @@ constexpr size_t kPage = 4096;
 long map_shared(const Words& call, bool of_file) {
   const long address = pass(call, of_file ? "----f" : "", "shared memory");
   AHEAD_PASS(address);
-  program().had_shared_memory = program().touches_outside = true;
-  // shares_memory() does not see this one, which mprotect may yet make writable.
-  program().unclonable |= !(call.arguments[2] & PROT_WRITE);
+  note_shared_memory(call.arguments[2] & PROT_WRITE);
   return address;
 }
 
 long map_through_mount(const Words& call, Ino ino) {
-  shares_memory();  // now, rather than when it would release this one too
-  AHEAD_PASS(step([&]() -> long {
-    for (const Hold& hold : process().holds) {
-      if (hold.description->mapped == ino) return 0;
-    }
-    if (!job().overlay.map(ino)) return -ENFILE;
-    Description& mapping = Description::open(actor(), process(), {});
-    mapping.role = Description::Role::shared_mapping;
-    mapping.mapped = ino;
-    return 0;
-  }));
+  AHEAD_PASS(hold_mapping(ino, call.arguments[2] & PROT_WRITE));
   return map_shared(call, true);
 }
 
@@ -60,6 +52,7 @@ long map_copy(void* address, size_t length, int protection, int flags, int fd, u
   const long start = sys(SYS_mmap, address, length, PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS | placement, -1, 0);
   AHEAD_PASS(start);
+  program().maps_copies = true;
   const std::span memory(reinterpret_cast<char*>(start), (length + kPage - 1) / kPage * kPage);
   const bool cached = file.kind == Kind::share && !job().overlay.is_mapped(file.ino);
   long result =
@@ -70,6 +63,43 @@ long map_copy(void* address, size_t length, int protection, int flags, int fd, u
   if (result >= 0) return start;
   if (!(flags & MAP_FIXED)) sys(SYS_munmap, start, length);
   return result;
+}
+
+long map_watched_copy(const Words& call, size_t length, int protection, int fd, uint64_t offset) {
+  const Descriptor& file = descriptor(fd);
+  // One that shares memory through the share may hear of a write without making a call.
+  const bool copies = !file.may_write() && !job().overlay.is_mapped(file.ino) &&
+                      !find_mapping(Ino::none) && length <= kMaxCopiedMapping &&
+                      !(call.arguments[3] & (MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT));
+  char* place = copies ? place_to_watch(length) : nullptr;
+  const long address =
+      place ? map_copy(place, length, protection, MAP_FIXED_NOREPLACE, fd, offset) : -EEXIST;
+  if (address == -EEXIST) return map_through_mount(call, file.ino);
+  AHEAD_PASS(address);
+  watch({place, length, offset, protection, {}, file.ino, file.vouched.version.value_or(0)});
+  return address;
+}
+
+long map_watched_local(const Words& call, size_t length, const Descriptor& file) {
+  const FileId id = file.id;
+  const long address = file.may_write() ? map_shared(call, true) : call_now(call);
+  AHEAD_PASS(address);
+  watch({.address = reinterpret_cast<char*>(address), .length = length, .id = id});
+  return address;
+}
+
+bool is_copy(const char* address, size_t length) {
+  Path path;
+  path.assign("/proc/self/map_files/");
+  const auto add = [&](uint64_t number) {
+    for (int shift = (std::bit_width(number) - 1) / 4 * 4; shift >= 0; shift -= 4)
+      path.append({&"0123456789abcdef"[number >> shift & 15], 1});
+  };
+  add(as_word(address)), path.append("-"),
+      add(as_word(address) + (length + kPage - 1) / kPage * kPage);
+  const long size = sys(SYS_readlink, path.c_str(), path.bytes, kMaxPath);
+  const std::string_view file(path.bytes, std::max(size, 0L));
+  return file.starts_with(job().settings.segments.text()) || file.starts_with("/memfd:ahead-copy");
 }
 
 }  // namespace
@@ -86,22 +116,32 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
       (!file.may_read() || (shared && protection & PROT_WRITE && !file.may_write())))
     return -EACCES;
   if (file.kind == Kind::share) {
-    if (!shared) checkpoint_before_growing(length);
-    if (shared && file.may_write()) return map_through_mount(call, file.ino);
-    if (shared && job().overlay.is_mapped(file.ino)) return map_through_mount(call, file.ino);
+    if (shared && file.is_folder) return -ENODEV;
+    if (shared) return map_watched_copy(call, length, protection, fd, offset);
+    checkpoint_before_growing(length);
     if (length > kMaxCopiedMapping) return pass(call, "----f", "a very large mapping");
-  } else if (shared && (file.kind != Kind::local || file.may_write())) {
-    return map_shared(call, true);
+  } else if (shared) {
+    return file.kind == Kind::local ? map_watched_local(call, length, file)
+                                    : map_shared(call, true);
   } else if (file.kind != Kind::local || !job().outlets.might_have(file.id)) {
     const bool is_code = protection == (PROT_READ | PROT_EXEC) &&
                          (flags & ~MAP_DENYWRITE) == (MAP_PRIVATE | MAP_FIXED);
     return is_code && file.kind == Kind::local
                ? map_code(static_cast<char*>(address), length, fd, offset)
                : call_now(call);
-  } else if (shared) {
-    return pass(call, "----f", "shared memory");
   }
   return map_copy(address, length, protection, flags, fd, offset);
+}
+
+long sys_mremap(const Words& call) {
+  const auto* address = reinterpret_cast<const char*>(call.arguments[0]);
+  const size_t length = call.arguments[1], wanted = call.arguments[2];
+  AHEAD_PASS(stop_watching(address));
+  if (wanted <= length || !program().maps_copies || !is_copy(address, length))
+    return call_now(call);
+  complain(
+      "a private mapping of a file cannot grow in a job that runs ahead; use `ahead run --wait`");
+  return -ENOMEM;
 }
 
 long give_up_cloning(const Words& call) {

@@ -5,6 +5,7 @@
 namespace ahead {
 
 long sys_mmap(void* address, size_t length, int protection, int flags, int fd, int64_t offset);
+long sys_mremap(const Words& call);
 // A call after which a clone would not be a true copy, so that the process waits for every guess.
 long give_up_cloning(const Words& call);
 

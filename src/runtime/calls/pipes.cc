@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include <sys/ioctl.h>
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
@@ -30,6 +31,14 @@ Process* busy_writer(const Pipe& pipe) {
   return busy ? writer : nullptr;
 }
 
+// An outsider can open the real pipe through /proc and write to it. The pipe then turns real, so
+// a writer looks before each write, and a reader whenever it finds nothing.
+bool outsider_has_written(int fd) {
+  int unread = 0;
+  sys(SYS_ioctl, fd, FIONREAD, &unread);
+  return unread > 0;
+}
+
 // Runs a step on the pipe, unless it is being handed to the kernel.
 long with_pipe(int fd, auto attempt) {
   const long result = step([&]() -> long {
@@ -50,11 +59,13 @@ long move_into_kernel(int fd, Pipe& pipe) {
   set_path_by_descriptor(path, fd);
   const OwnedFd real(sys(SYS_open, path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
   AHEAD_PASS(real.get());
-  if (pipe.unread() > kPipeBytes)
-    AHEAD_PASS(sys(SYS_fcntl, real.get(), F_SETPIPE_SZ, pipe.unread()));
-  const std::span<char> bytes = scratch<char>(pipe.unread());
-  pipe.drain(bytes);
-  return sys(SYS_write, real.get(), bytes.data(), bytes.size());
+  const std::span<char> room = scratch<char>(Thread::kScratchBytes);
+  const size_t ours = pipe.unread();
+  const long theirs = std::max(0L, sys(SYS_read, real.get(), &room[ours], room.size() - ours));
+  if (ours + theirs > kPipeBytes)
+    AHEAD_PASS(sys(SYS_fcntl, real.get(), F_SETPIPE_SZ, ours + theirs));
+  pipe.drain(room.first(ours));
+  return sys(SYS_write, real.get(), room.data(), ours + theirs);
 }
 
 long turn_real(int fd, auto find_pipe) {
@@ -104,6 +115,7 @@ long read_pipe(int fd, std::span<char> bytes) {
   std::optional<Bell::Ticket> hang_back;
   Room room(bytes);
   const auto attempt = [&](Pipe& pipe, bool nonblocking) -> long {
+    if (pipe.unread() == 0 && outsider_has_written(fd)) return kTurningReal;
     if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking) return need_bell(pipe.bell);
     if (Process* writer = hang_back || nonblocking ? nullptr : busy_writer(pipe)) {
       pipe.stretch();
@@ -127,6 +139,7 @@ long read_pipe(int fd, std::span<char> bytes) {
 
 long write_pipe(int fd, std::span<const char> bytes) {
   Pipe::touch_room(bytes.size());
+  if (outsider_has_written(fd)) return make_pipe_real(fd) ?: kRestart;
   const size_t least = bytes.size() <= kAtomicWrite ? bytes.size() : 1;
   size_t done = 0;
   long result = 0;
@@ -156,7 +169,8 @@ long unread_in_pipe(int fd) {
   });
 }
 
-long pipe_events(const Descriptor& end, short wanted) {
+long pipe_events(int fd, short wanted) {
+  const Descriptor& end = program().descriptors[fd];
   Pipe& pipe = *end.shared->pipe;
   if (pipe.nature != Pipe::Nature::ours) return wanted;  // the call that follows finds out
   if (end.may_write()) {
@@ -164,6 +178,7 @@ long pipe_events(const Descriptor& end, short wanted) {
     if (pipe.has_readers()) return room;
     return pipe.observe_readers_gone(actor()) ? room | POLLERR : need_checkpoint();
   }
+  if (pipe.unread() == 0 && outsider_has_written(fd)) return wanted;
   const long data = pipe.unread() > 0 ? wanted & (POLLIN | POLLRDNORM) : 0;
   // The hang-up is reported once the data has been read, which spares a second dependency.
   const long events = data ? data : pipe.unread() == 0 && !pipe.has_writers() ? POLLHUP : 0;

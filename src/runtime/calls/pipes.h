@@ -10,7 +10,7 @@ long write_pipe(int fd, std::span<const char> bytes);
 long unread_in_pipe(int fd);
 
 // Part of a step: which of POLLIN, POLLOUT, POLLHUP and POLLERR hold.
-long pipe_events(const Descriptor& end, short wanted);
+long pipe_events(int fd, short wanted);
 // Hands the pipe to the kernel, for a call that only the kernel can make on it.
 long make_pipe_real(int fd);
 // The same for one that `fd` has been opened on through /proc, if it is the job's.

@@ -31,7 +31,7 @@ long check_pipes(std::span<pollfd> fds, bool will_sleep) {
       if (polled.fd < 0 || polled.fd >= program().descriptor_end) continue;
       const Descriptor& end = program().descriptors[polled.fd];
       if (end.kind != Kind::pipe) continue;
-      const long events = pipe_events(end, polled.events);
+      const long events = pipe_events(polled.fd, polled.events);
       AHEAD_PASS(events);
       polled.revents = static_cast<short>(events);
       ready += events != 0;
@@ -49,6 +49,21 @@ long check_pipes(std::span<pollfd> fds, bool will_sleep) {
 
 bool has_passed(const timespec* timeout) {
   return timeout && timeout->tv_sec == 0 && timeout->tv_nsec == 0;
+}
+
+// Takes the time that it has slept off `timeout`.
+long sleep_on(std::span<pollfd> fds, timespec* timeout, bool has_pipes, const uint64_t* mask) {
+  timespec slice = kLookAgain;
+  const bool sliced = has_pipes && (!timeout || timeout->tv_sec > slice.tv_sec);
+  uint64_t real_mask;
+  const long result = sleep_with_mask(
+      words(SYS_ppoll, fds.data(), fds.size(), sliced ? &slice : timeout, &real_mask, 8), real_mask,
+      mask);
+  if (sliced && timeout) {
+    const timespec rest = to_span(timeout->tv_nsec + to_time(slice));
+    *timeout = {timeout->tv_sec - kLookAgain.tv_sec + rest.tv_sec, rest.tv_nsec};
+  }
+  return result;
 }
 
 // Returns how many are ready; perhaps 0 before the time is up.
@@ -78,9 +93,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask) {
 
   long result = 0;
   if (ready == 0) {
-    uint64_t real_mask;
-    result = sleep_with_mask(words(SYS_ppoll, theirs.data(), theirs.size(), timeout, &real_mask, 8),
-                             real_mask, mask);
+    result = sleep_on(theirs, timeout, any_pipe, mask);
     if (any_pipe && may_sleep) {
       const Turn turn;
       stop_polling();

@@ -8,8 +8,10 @@
 #include "runtime/calls/pass.h"
 #include "runtime/calls/signals.h"
 #include "runtime/core/checkpoint.h"
+#include "runtime/core/core_limit.h"
 #include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
+#include "runtime/core/usage.h"
 
 namespace ahead {
 namespace {
@@ -82,11 +84,10 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   if (pid != 0) return finish_birth(*child, pid);
   Program& mine = program();
   mine.process = mine.actor = child;
-  mine.took_local_locks = mine.has_interval_timers = mine.leads_session = mine.borrows_memory =
-      false;
-  mine.children = {};
-  mine.forked_lately = false;
+  mine.start_afresh();
+  mine.borrows_memory = mine.forked_lately = false;
   forget_other_threads();
+  thread().used_before = 0;
   begin_child();
   thread().clear_tid = flags & CLONE_CHILD_CLEARTID ? child_tid : nullptr;
   if (flags & CLONE_CHILD_SETTID) give(child_tid, child->pid);
@@ -115,8 +116,7 @@ Thread* lend_thread() {
   copy.threads = copy.ended_threads = {};
   copy.threads.push(*spawn);
   copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
-  copy.took_local_locks = copy.has_interval_timers = copy.leads_session = false;
-  copy.children = {};
+  copy.start_afresh();
   copy.borrows_memory = true;
   spawn->number = thread().number;  // we sleep while it guesses for us
   return spawn;
@@ -135,6 +135,23 @@ long spawn_child(void* stack) {
   const long pid = start_thread(borrower, frame_for(borrower, stack),
                                 kAsSibling | CLONE_VM | CLONE_VFORK, &child->real_pid, nullptr, 0);
   return finish_birth(*child, pid);
+}
+
+// Part of a step. The supervisor hands orphans on only once their parent's end has been released.
+long await_fate_of(const Process* parent) {
+  const bool ending = parent && parent->state != Process::State::running &&
+                      parent->life.at() > job().journal.released;
+  return ending ? need_progress("a parent that has ended") : 0;
+}
+
+long set_death_signal(unsigned long signal) {
+  if (signal > 64 || (signal && bit_of(static_cast<int>(signal)) & kReservedSignals))
+    return -EINVAL;
+  AHEAD_PASS(settle("a signal for the parent's end"));
+  return step([&]() -> long {
+    AHEAD_PASS(await_fate_of(process().parent));
+    return process().death_signal = static_cast<int>(signal), 0;
+  });
 }
 
 long change_group(const Words& call) {
@@ -171,8 +188,7 @@ long sys_exit_group(int status) {
   stop_glances();
   // The parent can be told at once, unless it may expect the kernel to have closed something.
   if (!program().touches_outside) {
-    rusage usage;
-    sys(SYS_getrusage, RUSAGE_SELF, &usage);
+    const rusage usage = own_usage();
     const Turn turn;
     process().usage = usage;
     job().processes.exit(process(), (status & 0xff) << 8);
@@ -197,6 +213,7 @@ long sys_getppid() {
     Process* parent = process().parent;
     if (&process() == job().first_process) return job().settings.supervisor;
     if (!parent || parent->state == Process::State::running) return parent ? parent->pid : 1;
+    if (Processes::adopter_above(*parent)) AHEAD_PASS(await_fate_of(parent));
     return parent->life.observe(actor()) ? 1 : need_checkpoint();
   });
 }
@@ -241,9 +258,17 @@ long sys_setresuid(uid_t real, uid_t effective, uid_t saved) {
 }
 
 long sys_prctl(const Words& call) {
+  auto* answer = reinterpret_cast<int*>(call.arguments[1]);
   switch (static_cast<int>(call.arguments[0])) {
-    case PR_SET_PDEATHSIG:  // ours ends the process with its supervisor
-      return 0;
+    case PR_SET_PDEATHSIG:  // the kernel's ends the process with its supervisor
+      return set_death_signal(call.arguments[1]);
+    case PR_GET_PDEATHSIG:
+      return give(answer, process().death_signal);
+    case PR_SET_CHILD_SUBREAPER:
+      AHEAD_PASS(settle("adopting orphans"));
+      return process().adopts_orphans = call.arguments[1] != 0, 0;
+    case PR_GET_CHILD_SUBREAPER:
+      return give<int>(answer, process().adopts_orphans);
     case PR_SET_SECCOMP:
     case PR_SET_SYSCALL_USER_DISPATCH:
       return -EINVAL;
@@ -269,6 +294,15 @@ long sys_setpriority(const Words& call) {
     return pass(call, "", "changing another process");
   return who == 0 || find_thread(who) ? pass_at_once(call, "-i")
                                       : pass(call, "-i", "changing another process");
+}
+
+long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before) {
+  if (resource == RLIMIT_CORE) {
+    if (pid == 0 || find_thread(pid)) return change_core_limit(wanted, before);
+    // Only that process knows its limit.
+    if (const Turn turn; job().processes.find(pid)) return -EPERM;
+  }
+  return sys_set_own(words(SYS_prlimit64, pid, resource, wanted, before));
 }
 
 long sys_set_own(const Words& call) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/times.h>
-
 #include <csignal>
 
 #include "runtime/core/turn.h"
@@ -23,6 +21,7 @@ long sys_ptrace();
 // A call that sets something of the process that its first argument names, 0 being the caller.
 long sys_set_own(const Words& call);
 
+long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before);
 long sys_setpriority(const Words& call);
 
 // See GroupNames.
@@ -31,7 +30,5 @@ pid_t known_group(pid_t real);
 
 long sys_wait4(pid_t pid, int* status, int options, rusage* usage);
 long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage);
-long sys_getrusage(int who, rusage* usage);
-long sys_times(tms* times);
 
 }  // namespace ahead

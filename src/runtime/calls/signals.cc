@@ -5,6 +5,7 @@
 #include "runtime/calls/pass.h"
 #include "runtime/calls/poll.h"
 #include "runtime/calls/processes.h"
+#include "runtime/core/arrivals.h"
 #include "runtime/core/pointers.h"
 
 namespace ahead {
@@ -98,11 +99,12 @@ long sys_rt_sigsuspend(const uint64_t* mask) { return sys_ppoll(nullptr, 0, null
 long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout) {
   if (!readable(set)) return -EFAULT;
   const uint64_t wanted = *set & ~kReservedSignals;
-  repay_signals(wanted);
+  repay_arrivals(wanted);
   siginfo_t got;
   const long signal = sleep_in(words(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8));
   AHEAD_PASS(signal);
-  receive_signal(static_cast<int>(signal), got);
+  log_arrival(got, true);
+  if (!receive_signal(static_cast<int>(signal), got)) return kRestart;
   return give_if_wanted(info, got) ?: signal;
 }
 
@@ -120,7 +122,9 @@ long read_signals(const Words& call) {
   AHEAD_PASS(bytes);
   auto* records = reinterpret_cast<signalfd_siginfo*>(call.arguments[1]);
   for (signalfd_siginfo& record : std::span(records, bytes / sizeof *records)) {
-    siginfo_t info{.si_code = record.ssi_code};
+    siginfo_t info{.si_signo = static_cast<int>(record.ssi_signo),
+                   .si_errno = std::exchange(record.ssi_errno, 0),
+                   .si_code = record.ssi_code};
     info.si_pid = record.ssi_pid;
     receive_signal(record.ssi_signo, info);
     record.ssi_code = info.si_code, record.ssi_pid = info.si_pid;

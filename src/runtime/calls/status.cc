@@ -14,7 +14,11 @@ namespace {
 
 // Leaves it in target.status.
 long get_status(Target& target) {
-  if (!target.in_share) return add_held_writes(target);
+  if (!target.in_share) {
+    AHEAD_PASS(add_held_writes(target));
+    Descriptor& file = descriptor(target.fd);
+    return file.kind == Descriptor::Kind::local ? steady_change_time(file, target) : 0;
+  }
   if (job().overlay.is_mapped(target.inode.ino)) {
     AHEAD_PASS(settle_files("a mapped file"));
     target.use_mount();
@@ -114,7 +118,9 @@ long sys_newfstatat(int base, const char* path, struct stat* status, int flags) 
 long sys_statx(int base, const char* path, int flags, unsigned mask, struct statx* status) {
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
-  if (!target.in_share && !target.held && !job().outlets.might_have(FileId::of(target.status))) {
+  const FileId id = FileId::of(target.status);
+  if (!target.in_share && !target.held && !job().outlets.might_have(id) &&
+      !job().outlets.might_have_removal(id)) {
     return sys(SYS_statx, target.base, target.path,
                (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
   }

@@ -4,6 +4,7 @@
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
+#include "runtime/core/usage.h"
 
 namespace ahead {
 namespace {
@@ -51,26 +52,16 @@ Process* find_report(const Wanted& wanted, bool& any) {
   return zombie || me.unreported_children == 0 ? zombie : first_in(me.children, reports);
 }
 
-void add(timeval& sum, const timeval& more) {
-  const long micros = sum.tv_usec + more.tv_usec;
-  sum = {sum.tv_sec + more.tv_sec + micros / 1'000'000, micros % 1'000'000};
-}
-
-void add(rusage& sum, const rusage& more) {
-  add(sum.ru_utime, more.ru_utime);
-  add(sum.ru_stime, more.ru_stime);
-  sum.ru_maxrss = std::max(sum.ru_maxrss, more.ru_maxrss);
-  sum.ru_minflt += more.ru_minflt;
-  sum.ru_majflt += more.ru_majflt;
-}
-
 long wait_for(const Wanted& wanted, Report& report) {
   bool reaped = false;
+  const Position began = process().adopts_orphans ? job().journal.published() : 0;
   if (!(wanted.options & WNOHANG)) checkpoint_while_idle();
   AHEAD_PASS(step([&]() -> long {
     Process& me = process();
     bool any;
     Process* child = find_report(wanted, any);
+    // An orphan may be on its way.
+    if (!any && job().journal.released < began) return need_progress("adopting orphans");
     if (!child && any) return wanted.options & WNOHANG ? 0 : need_bell(me.child_bell);
     if (!child)
       return !me.reaps_automatically || me.child_exits.observe(actor()) ? -ECHILD
@@ -86,7 +77,7 @@ long wait_for(const Wanted& wanted, Report& report) {
     }
     if (!child->life.observe(actor())) return need_checkpoint();
     report = {child->pid, child->status, child->usage};
-    add(report.usage, child->children_usage);
+    add_usage(report.usage, child->children_usage);
     reaped = !keeps;
     if (reaped) job().processes.reap(actor(), *child);
     return 0;
@@ -95,7 +86,7 @@ long wait_for(const Wanted& wanted, Report& report) {
   if (report.pid && process().owed_child_signal && program().caught & bit_of(SIGCHLD))
     await_child_signal(program().real_pid);
   if (reaped) {
-    add(program().children, report.usage);
+    add_usage(program().children, report.usage);
     process().children_usage = program().children;
   }
   return 0;
@@ -123,22 +114,6 @@ long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage)
                       report));
   AHEAD_PASS(give_if_wanted(usage, report.usage));
   return give_if_wanted(info, report.pid ? describe_child(report.pid, report.status) : siginfo_t{});
-}
-
-long sys_getrusage(int who, rusage* usage) {
-  AHEAD_PASS(sys(SYS_getrusage, who, usage));
-  if (who == RUSAGE_CHILDREN) *usage = program().children;
-  return 0;
-}
-
-long sys_times(tms* times) {
-  const auto ticks = [](timeval time) { return time.tv_sec * 100 + time.tv_usec / 10'000; };
-  const long now = sys(SYS_times, times);
-  if (times && now != -EFAULT) {
-    times->tms_cutime = ticks(program().children.ru_utime);
-    times->tms_cstime = ticks(program().children.ru_stime);
-  }
-  return now;
 }
 
 }  // namespace ahead

@@ -4,9 +4,11 @@
 #include <sys/prctl.h>
 #include <sys/time.h>
 
+#include "runtime/core/arrivals.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
 #include "runtime/core/turn.h"
+#include "runtime/core/usage.h"
 
 namespace ahead {
 namespace {
@@ -59,15 +61,10 @@ void park() {
   program().real_pid = process().real_pid;
 }
 
-// What a clone does not inherit: timers, the signals that the process has brought on itself and not
-// yet taken, and what is kept in the job's memory.
-class SignalState {
+// What a clone does not inherit: timers, processor time, and what is kept in the job's memory.
+class Uninherited {
  public:
-  SignalState() {
-    each(SYS_getitimer);
-    if (raised_) sys(SYS_rt_sigpending, &pending_, sizeof pending_);
-    pending_ &= program().is_threaded() ? raised_ & kTimerSignals : raised_;
-  }
+  Uninherited() { each(SYS_getitimer); }
 
   void restore() {
     for (itimerval& timer : timers_) {
@@ -75,11 +72,10 @@ class SignalState {
       if (!timerisset(&timer.it_value)) timer.it_value = timer.it_interval;
     }
     each(SYS_setitimer);
-    for (; pending_; pending_ &= pending_ - 1)
-      sys(SYS_kill, program().real_pid, __builtin_ctzl(pending_) + 1);
+    recall_arrivals();
+    program().used_before = used_;
     process().raised = raised_;
     process().reaps_automatically = reaps_automatically_;
-    repay_signals(0);
   }
 
  private:
@@ -90,19 +86,20 @@ class SignalState {
   }
 
   itimerval timers_[3] = {};
-  uint64_t pending_ = 0;
+  const rusage used_ = own_usage();
   const uint64_t raised_ = process().raised;
   const bool reaps_automatically_ = process().reaps_automatically;
 };
 
 bool clone_into(Checkpoint& checkpoint) {
-  SignalState signals;
+  Uninherited state;
   freeze_other_threads();
   const long pid = sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &checkpoint.pid);
   if (pid == 0) {
     park();
-    signals.restore();
+    state.restore();
     revive_threads();
+    deliver_arrivals();
   } else {
     thaw_other_threads();
   }

@@ -9,6 +9,13 @@
 
 namespace ahead {
 
+void Lineage::start_afresh() {
+  took_local_locks = has_interval_timers = leads_session = false;
+  children = used_before = {};
+  std::ranges::fill(arrivals_taken, 0);
+  arrivals_owed = 0;
+}
+
 void begin_child() {
   Program& mine = program();
   sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);

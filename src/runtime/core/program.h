@@ -21,8 +21,22 @@ struct SharedFile {
   Ino folder{};
 };
 
+// See files/watched.h.
+struct WatchedMapping {
+  char* address;
+  size_t length;
+  uint64_t offset;
+  int protection;
+  FileId id;  // on local disk
+  Ino ino;
+  Version version;  // of the copy
+};
+
 // What lasts through execve.
 struct Lineage {
+  // What fork does not pass on.
+  void start_afresh();
+
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
   mode_t umask = 0;
   bool took_local_locks = false;
@@ -31,7 +45,12 @@ struct Lineage {
   bool touches_outside = false;  // outsiders can tell when its descriptors close
   uint64_t ignored = 0;          // signals
   SharedFile executable;
+  rlimit core_limit{};  // see core/core_limit.h
+
   rusage children{};
+  rusage used_before{};                   // by the real processes whose place it took in rollbacks
+  int arrivals_taken[kMaxArrivals] = {};  // see core/arrivals.h
+  uint32_t arrivals_owed = 0;
 };
 
 struct Program : Lineage {
@@ -58,6 +77,11 @@ struct Program : Lineage {
   bool borrows_memory;  // a vfork child
   bool unclonable;      // it has something that a clone would not get right
   bool had_shared_memory;
+  bool maps_copies;
+  bool watches_all_local;  // it has more such mappings than `watched` holds
+  size_t watched_count;
+  uint64_t watched_bytes;
+  uint64_t writes_followed;
   Position temp_horizon;  // its last held write in the job's temporary folder
   uint64_t caught;        // signals that have a handler
   bool catches_endings;
@@ -88,6 +112,7 @@ struct Program : Lineage {
   Path cwd_path;         // in the share; a hint until it is checked
   Path executable_path;  // on local disk
   Descriptor descriptors[kMaxDescriptors];
+  WatchedMapping watched[kMaxWatchedMappings];
 };
 
 inline Program& program() { return *thread().program; }

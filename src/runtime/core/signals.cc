@@ -2,9 +2,12 @@
 
 #include <sys/wait.h>
 
+#include "runtime/core/arrivals.h"
+#include "runtime/core/core_limit.h"
 #include "runtime/core/pointers.h"
 #include "runtime/core/turn.h"
 #include "runtime/files/cwd.h"
+#include "runtime/files/watched.h"
 
 namespace ahead {
 
@@ -20,8 +23,6 @@ namespace {
 
 constexpr unsigned long kHasRestorer = 0x04000000;
 
-// What a process brings on itself, and does again after a rollback if it should.
-constexpr uint64_t kFaults = kMemoryFaults | bit_of(SIGFPE) | bit_of(SIGILL) | bit_of(SIGTRAP);
 // A core file is output like any other, so these are caught even when the program leaves them be.
 constexpr uint64_t kDumpCore =
     kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
@@ -51,26 +52,13 @@ SignalAction wrapped(int signal, const SignalAction& action) {
   return {entry, (action.flags | SA_SIGINFO) & ~SA_RESETHAND, action.restorer, kAllSignals};
 }
 
-bool from_outside(int signal, const siginfo_t& info) {
-  if (signal == SIGCHLD || (bit_of(signal) & kFaults && info.si_code > 0)) return false;
-  // A rollback sets the timers back, and they ring again.
-  if (bit_of(signal) & kTimerSignals && info.si_code == SI_KERNEL) return false;
-  return info.si_code > 0 || info.si_code == SI_TIMER || info.si_pid != program().real_pid;
-}
-
-// Needs the job's lock.
-void note_taken(uint64_t signals) {
-  process().handled |= signals;
-  process().put_back &= ~signals;
-  if (process().checkpoint) process().checkpoint->signals_taken |= signals;
-}
-
 // The signal comes again as we leave. The Program's lock is kept, so no other thread is inside
 // then.
 void die_of(int signal) {
   if (bit_of(signal) & kDumpCore) {
     completely([] { return settle("a crash"); });
     completely([] { return enter_real_cwd(); });
+    allow_core_file();
   }
   const SignalAction none{};
   install_action(signal, &none);
@@ -82,7 +70,7 @@ void die_of(int signal) {
 extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
   if (abandon_touch(signal, *info, *frame)) return;
-  if (from_outside(signal, *info)) process().put_back |= bit_of(signal);
+  log_arrival(*info, !is_default(me.program->actions[signal]));
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   me.interrupted = true;
   me.restarts = me.program->actions[signal].flags & SA_RESTART;
@@ -97,17 +85,16 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
 // Returns the program's handler, or null if there is none to run.
 extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
-  if (from_outside(signal, *info)) process().put_back |= bit_of(signal);
+  log_arrival(*info, !is_default(me.program->actions[signal]));
   enter_runtime(*frame);
   const SignalAction action = program().actions[signal];
   if (is_default(action) && bit_of(signal) & caught_by_default()) return die_of(signal), nullptr;
   if (is_default(action)) {  // another thread has just changed it
-    sys(SYS_tgkill, program().real_pid, me.real_tid, signal);
+    sys(SYS_rt_tgsigqueueinfo, program().real_pid, me.real_tid, signal, info);
+    return leave_runtime(), nullptr;
   }
-  if (is_ignored(action)) process().put_back &= ~bit_of(signal);
-  if (is_default(action) || is_ignored(action)) return leave_runtime(), nullptr;
-
-  receive_signal(signal, *info);
+  if (!receive_signal(signal, *info) || is_ignored(action)) return leave_runtime(), nullptr;
+  follow_writes();
   if (action.flags & SA_RESETHAND) {
     const SignalAction none{};
     set_action(signal, &none, nullptr);
@@ -142,7 +129,7 @@ siginfo_t describe_child(pid_t pid, int status) {
   return info;
 }
 
-void receive_signal(int signal, siginfo_t& info) {
+bool receive_signal(int signal, siginfo_t& info) {
   if (signal == SIGCHLD) {
     completely([&] {
       return step([&] {
@@ -151,9 +138,9 @@ void receive_signal(int signal, siginfo_t& info) {
         return process().child_exits.observe(actor()) ? 0 : need_checkpoint();
       });
     });
-  } else if (from_outside(signal, info)) {
+  } else if (from_outside(info, program().real_pid)) {
+    if (!take_arrival(info)) return false;
     const Turn turn;
-    note_taken(bit_of(signal));
     const bool sent = info.si_code <= 0 && info.si_code != SI_TIMER;
     if (const Process* sender = sent ? job().processes.find_real(info.si_pid) : nullptr) {
       info.si_pid = sender->pid;
@@ -161,6 +148,7 @@ void receive_signal(int signal, siginfo_t& info) {
   } else if (info.si_code <= 0) {
     info.si_pid = process().pid;
   }
+  return true;
 }
 
 void catch_reserved(int signal, void* handler) {
@@ -212,7 +200,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
     }
   }
   if (old) *old = before;
-  if (action) repay_signals(0);
+  if (action) repay_arrivals(0);
   return 0;
 }
 
@@ -224,17 +212,6 @@ void catch_endings() {
     const SignalAction real = wrapped(signal, mine.actions[signal]);
     install_action(signal, &real);
     mine.caught |= bit_of(signal);
-  }
-}
-
-void repay_signals(uint64_t awaited) {
-  for (uint64_t left = process().owed; left; left &= left - 1) {
-    const int signal = __builtin_ctzl(left) + 1;
-    if (is_default(program().actions[signal]) && !(awaited & bit_of(signal))) continue;
-    const Turn turn;
-    process().owed &= ~bit_of(signal);
-    note_taken(bit_of(signal));
-    sys(SYS_kill, program().real_pid, signal);
   }
 }
 

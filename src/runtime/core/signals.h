@@ -8,14 +8,9 @@
 
 namespace ahead {
 
-constexpr uint64_t bit_of(int signal) { return uint64_t{1} << (signal - 1); }
-
 inline constexpr uint64_t kAllSignals = ~uint64_t{0};
 inline constexpr uint64_t kReservedSignals =
     bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
-
-inline constexpr uint64_t kMemoryFaults = bit_of(SIGSEGV) | bit_of(SIGBUS);
-inline constexpr uint64_t kTimerSignals = bit_of(SIGALRM) | bit_of(SIGVTALRM) | bit_of(SIGPROF);
 
 // The mask that a thread really has when the program asks for `wanted`.
 constexpr uint64_t real_mask(uint64_t wanted) {
@@ -32,15 +27,13 @@ long set_action(int signal, const SignalAction* action, SignalAction* old);
 
 // Before the second thread starts.
 void catch_endings();
-// Delivers those of Process::owed that the program has a handler for again, or waits for.
-void repay_signals(uint64_t awaited);
 
 // Before any signal is unblocked inside the runtime.
 void prepare_for_nested_signals();
 // The deferred signal's handler runs as if under `mask`, and the program's own comes back after it.
 void deliver_under_mask(uint64_t mask);
-// The program learns of a signal, by a handler or by waiting for it.
-void receive_signal(int signal, siginfo_t& info);
+// The program learns of a signal, by a handler or by waiting for it. False if it has already.
+bool receive_signal(int signal, siginfo_t& info);
 siginfo_t describe_child(pid_t pid, int status);
 
 // Every entry to the runtime is between these.

@@ -41,6 +41,7 @@ bool is_gone(Thread& ended) {
 }
 
 void save_kernel_state(Thread& me) {
+  me.frozen.used = me.used_before + read_clock(CLOCK_THREAD_CPUTIME_ID);
   sys(SYS_arch_prctl, ARCH_GET_FS, &me.frozen.tls);
   sys(SYS_get_robust_list, 0, &me.frozen.robust_list, &me.frozen.robust_list_bytes);
 }
@@ -50,6 +51,8 @@ void restore_kernel_state(Thread& me) {
   if (me.frozen.robust_list) {
     sys(SYS_set_robust_list, me.frozen.robust_list, me.frozen.robust_list_bytes);
   }
+  me.used_before = me.frozen.used;
+  me.frozen.signals.restore();
 }
 
 void on_freeze(int, siginfo_t*, Frame* frame) {
@@ -62,9 +65,11 @@ void on_freeze(int, siginfo_t*, Frame* frame) {
 
   me.frozen.frame = frame;
   save_kernel_state(me);
+  me.frozen.signals.save(false);
   const uint32_t round = freezing.round;
   if (--freezing.awaited == 0) sys(SYS_futex, &freezing.awaited, FUTEX_WAKE_PRIVATE, 1);
   while (freezing.round == round) sys(SYS_futex, &freezing.round, FUTEX_WAIT_PRIVATE, round);
+  me.frozen.signals.forget();
 }
 
 }  // namespace
@@ -190,9 +195,11 @@ void freeze_other_threads() {
   while (const uint32_t left = mine.freezing.awaited) {
     sys(SYS_futex, &mine.freezing.awaited, FUTEX_WAIT_PRIVATE, left);
   }
+  thread().frozen.signals.save(true);
 }
 
 void thaw_other_threads() {
+  thread().frozen.signals.forget();
   if (!program().is_threaded()) return;
   program().freezing.round++;
   sys(SYS_futex, &program().freezing.round, FUTEX_WAKE_PRIVATE, INT_MAX);

@@ -14,6 +14,7 @@
 
 #include "job/job.h"
 #include "job/notes.h"
+#include "runtime/core/pending.h"
 #include "runtime/core/thread_layout.h"
 
 // Returns from the calling function if a call gave an error, which includes kRestart and kAgain.
@@ -80,12 +81,15 @@ struct Thread {
   bool waits_at_end;                           // this call has a Checkpoint::Kind::call
   bool cautious;                               // this call must not run ahead
   std::optional<uint64_t> mask_after_handler;  // as after sigsuspend
-  Thread* spawn;                               // lent to each of its vfork children in turn
+  Time used_before;  // of the processor, by the threads whose place it took in rollbacks
+  Thread* spawn;     // lent to each of its vfork children in turn
   struct {
     Frame* frame;
     unsigned long tls;
     void* robust_list;
     size_t robust_list_bytes;
+    Time used;
+    PendingSignals signals;
   } frozen;
   Frame fast_frame;
   Need need;

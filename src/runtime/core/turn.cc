@@ -12,9 +12,6 @@ extern "C" long guarded_syscall(const Words* call);
 
 namespace {
 
-// A process that is killed from outside may take a wake-up that it owed us with it.
-constexpr timespec kLookAgain = to_span(5 * kSecond);
-
 long need(Need::Kind kind, const char* reason = nullptr, Bell::Ticket ticket = {}) {
   Need& needed = thread().need;
   needed.kind = kind;

@@ -22,6 +22,10 @@ class Turn {
   static void sleep_for_lock();
 };
 
+// No sleep on the job's own objects is longer. A process that is killed from outside may take a
+// wake-up that it owed us with it, and an outsider that writes to a pipe gives none.
+inline constexpr timespec kLookAgain = to_span(2 * kSecond);
+
 // Each returns kAgain. Those with a bell or a reason need the job's lock.
 long need_nothing();
 long need_cached(const Miss& miss, std::string_view path = {});

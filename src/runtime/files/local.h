@@ -13,6 +13,8 @@ long find_held_name(Target& target);
 long require_local_folder(const Target& target);
 // Brings a status up to date with held writes.
 long add_held_writes(Target& target);
+// After that, for a descriptor.
+long steady_change_time(Descriptor& file, Target& target);
 // Waits for the held names in a folder, so that the kernel can list it.
 long await_held_names(FileId folder);
 

@@ -61,24 +61,44 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes,
 
 long add_held_writes(Target& target) {
   struct stat& status = target.status;
-  if (!S_ISREG(status.st_mode)) return 0;
+  const FileId id = FileId::of(status);
+  Outlets& outlets = job().outlets;
+  if (S_ISDIR(status.st_mode)) return 0;
   // They may have been carried out, and forgotten, since the kernel gave this status.
-  const auto nothing_held = [&] {
-    return job().outlets.files_dropped == target.files_dropped ? 0 : kRestart;
+  const auto still_true = [&] {
+    return outlets.files_dropped == target.files_dropped ? 0 : kRestart;
   };
-  if (!job().outlets.might_have(FileId::of(status))) return nothing_held();
+  if (!outlets.might_have(id) && !outlets.might_have_removal(id)) return still_true();
   return step([&]() -> long {
-    Outlet* outlet = job().outlets.find(FileId::of(status));
-    if (!outlet) return nothing_held();
+    AHEAD_PASS(still_true());
     // Programs ask for the status of their standard output to choose a buffer, and must not wait.
-    if (outlet->kind == Outlet::Kind::stream) return 0;
-    AHEAD_PASS(observe_file(outlet->id, outlet));
-    status.st_size = outlet->status.st_size;
-    status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);
-    status.st_mtim = outlet->status.st_mtim;
-    status.st_nlink = std::max(status.st_nlink, outlet->status.st_nlink);
-    return 0;
+    if (Outlet* outlet = outlets.find(id); outlet && outlet->kind == Outlet::Kind::file) {
+      AHEAD_PASS(observe_file(id, outlet));
+      status.st_size = outlet->status.st_size;
+      status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);
+      status.st_mtim = outlet->status.st_mtim;
+      if (outlet->created_at > target.released) status.st_nlink = 1;
+    }
+    Removal* removal = outlets.find_removal(id);
+    if (!removal) return 0;
+    if (!removal->of_only_name) return need_progress("counting a local file's links");
+    status.st_nlink = 0;
+    return removal->mark.observe(actor()) ? 0 : need_checkpoint();
   });
+}
+
+// tar compares a file's change time before and after reading it, and that moves when held writes
+// or names leave. A folder that is open is about to be listed, which waits for them anyway.
+long steady_change_time(Descriptor& file, Target& target) {
+  struct stat& status = target.status;
+  if (file.is_folder) {
+    AHEAD_PASS(await_held_names(file.id));
+    return job().journal.released == target.released ? 0 : sys(SYS_fstat, target.fd, &status);
+  }
+  const auto modified = static_cast<Version>(to_time(status.st_mtim));
+  if (job().outlets.might_have(file.id) && status.st_nlink > 0) file.vouched.version = modified;
+  if (file.vouched.version == modified) status.st_ctim = status.st_mtim;
+  return 0;
 }
 
 long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset) {

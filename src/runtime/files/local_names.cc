@@ -158,6 +158,7 @@ long create_local_file(Target& target, int flags, mode_t mode) {
     outlet->status.st_nlink = 1;
     Output& output = hold(Output::Action::create, outlet, absolute.text());
     output.open_flags = flags;
+    outlet->created_at = output.at;
     job().outlets.name(output, folder.id(), target.name);
     return 0;
   }));
@@ -189,8 +190,9 @@ long remove_local_file(Target& target) {
   AHEAD_PASS(absolute_local_path(target.base, target.path, absolute));
   return step([&]() -> long {
     AHEAD_PASS(confirm_name(target, folder));
-    job().outlets.name(hold(Output::Action::remove, nullptr, absolute.text()), folder.id(),
-                       target.name);
+    Output& output = hold(Output::Action::remove, nullptr, absolute.text());
+    job().outlets.name(output, folder.id(), target.name);
+    job().outlets.note_removal(output, target.status);
     return 0;
   });
 }

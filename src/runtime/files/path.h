@@ -30,8 +30,8 @@ struct Target {
   int base = AT_FDCWD;
   const char* path = nullptr;
   struct stat status;
-  bool held = false;      // its creation or removal has not happened yet
-  Position released = 0;  // how far the journal was when we looked
+  bool held = false;                           // its creation or removal has not happened yet
+  Position released = job().journal.released;  // before we looked
   uint64_t files_dropped = job().outlets.files_dropped;  // before we looked
   bool kernel_follows = false;                           // it is in /proc, whose links are not text
   int fd = -1;                                           // it is this descriptor of ours

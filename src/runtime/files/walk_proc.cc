@@ -26,6 +26,11 @@ long Walk::in_own_proc(std::string_view path) {
     if (name == "cwd") target_.own_link = OwnLink::cwd;
     if (name == "exe") target_.own_link = OwnLink::executable;
     if (in_share) target_.own_link = OwnLink::descriptor, target_.fd = fd;
+  } else if (name == "task") {
+    // After a rollback a thread has another id than the one that it knows.
+    const Thread* named =
+        find_thread(static_cast<pid_t>(parse_decimal(next_name(path)).value_or(0)));
+    if (named) AHEAD_PASS(go_on({"/proc/self/task/", Decimal(named->real_tid), path}));
   } else if (name == "root") {
     return go_on({"/.", path});
   } else if (name == "cwd" || (fd >= 0 && !path.empty())) {

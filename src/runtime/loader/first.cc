@@ -5,6 +5,7 @@
 #include "runtime/calls/open.h"
 
 #include "runtime/core/checkpoint.h"
+#include "runtime/core/core_limit.h"
 #include "runtime/files/cwd.h"
 #include "runtime/table/table.h"
 
@@ -113,6 +114,7 @@ void start_first_program(const InitialStack& stack) {
   Program& mine = program();
   mine.umask = static_cast<mode_t>(sys(SYS_umask, 0));
   sys(SYS_umask, mine.umask);
+  take_over_core_limit();
   adopt_descriptors();
   if (install_filter() < 0)
     die("this kernel does not allow seccomp filters; use `ahead run --wait`");

@@ -3,6 +3,7 @@
 
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/signals.h"
+#include "runtime/core/usage.h"
 #include "runtime/loader/first.h"
 #include "runtime/loader/load.h"
 #include "runtime/table/table.h"
@@ -51,6 +52,7 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
   Launch launch;
   const bool continues = receive_handoff(launch);
   thread().tid = process().pid;
+  thread().used_before = processor_time(mine.used_before);
   if (!continues) learn_ignored_signals();
   take_over_signals();
   Frame frame{.mask = continues ? launch.signal_mask : real_mask(job().settings.signal_mask)};

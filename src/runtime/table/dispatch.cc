@@ -5,8 +5,10 @@
 #include <sys/prctl.h>
 
 #include "runtime/calls/pass.h"
+#include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
 #include "runtime/files/glance.h"
+#include "runtime/files/watched.h"
 #include "runtime/table/table.h"
 
 extern "C" const char __executable_start[];
@@ -74,6 +76,9 @@ long dispatch(const Words& call) {
   const long result = follow_rule(call);
   if (await_verdict() < 0 || result == kRestart) return kRestart;
   if (actor().refusal.is_fresh) actor().refusal = {};
+  follow_writes();
+  // Its next store may tell others of this call, through a file that they have mapped too.
+  if (find_mapping(Ino::none) && !is_settled()) completely([] { return settle("a mapped file"); });
   return result;
 }
 
@@ -127,6 +132,16 @@ long install_filter() {
   filter.keep_bits(MAP_ANONYMOUS | MAP_SHARED);
   filter.when(MAP_ANONYMOUS, 1);
   filter.give(SECCOMP_RET_ALLOW);
+
+  // Only the clocks of processor time need us.
+  constexpr clockid_t kPlainClocks[] = {CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW,
+                                        CLOCK_BOOTTIME};
+  filter.when(SYS_clock_gettime, 1 + 2 * std::size(kPlainClocks));
+  filter.load(offsetof(seccomp_data, args[0]));
+  for (const clockid_t clock : kPlainClocks) {
+    filter.when(clock, 1);
+    filter.give(SECCOMP_RET_ALLOW);
+  }
 
   // The runtime's own calls come from its first mebibyte.
   const auto start = reinterpret_cast<uint64_t>(__executable_start);

@@ -100,6 +100,12 @@ inline long sys_tkill(pid_t tid, int signal) {
   return sys_tgkill(find_thread(tid) ? process().pid : tid, tid, signal);
 }
 
+inline long sys_getrlimit(int resource, rlimit* limit) {
+  return limit ? sys_prlimit64(0, resource, nullptr, limit) : -EFAULT;
+}
+inline long sys_setrlimit(int resource, const rlimit* limit) {
+  return limit ? sys_prlimit64(0, resource, limit, nullptr) : -EFAULT;
+}
 inline long sys_setreuid(uid_t real, uid_t effective) { return sys_setresuid(real, effective, -1); }
 inline long sys_setuid(uid_t uid) { return sys_setresuid(uid, uid, uid); }
 

@@ -15,6 +15,7 @@
 #include "runtime/calls/signals.h"
 #include "runtime/calls/sockets.h"
 #include "runtime/calls/status.h"
+#include "runtime/core/usage.h"
 #include "runtime/loader/exec.h"
 #include "runtime/table/older.h"
 #include "runtime/table/table.h"
@@ -72,7 +73,7 @@ using enum Rule::Treatment;
 // clang-format off
 constexpr Rule kRules[] = {
     // Memory. The filter lets private anonymous mmap through, and madvise unless it is about fork.
-    UNTRAPPED(brk), UNTRAPPED(munmap), UNTRAPPED(mprotect), UNTRAPPED(mremap), UNTRAPPED(mincore),
+    UNTRAPPED(brk), UNTRAPPED(munmap), UNTRAPPED(mprotect), OWN(harmless, mremap), UNTRAPPED(mincore),
     UNTRAPPED(msync), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), UNTRAPPED(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), UNTRAPPED(pkey_mprotect),
@@ -142,7 +143,7 @@ constexpr Rule kRules[] = {
     OWN(waits, setpgid), OWN(waits, setsid), OWN(harmless, set_tid_address), OWN(harmless, prctl),
     OWN(harmless, arch_prctl), OWN(harmless, getrusage), OWN(harmless, times),
     UNTRAPPED(futex), UNTRAPPED(set_robust_list), UNTRAPPED(sched_yield), UNTRAPPED(getcpu),
-    UNTRAPPED(getrlimit), UNTRAPPED(setrlimit), BY(harmless, prlimit64, sys_set_own),
+    OWN(harmless, getrlimit), OWN(harmless, setrlimit), OWN(harmless, prlimit64),
     UNTRAPPED(personality), UNTRAPPED(getpriority), OWN(harmless, setpriority), UNTRAPPED(ioprio_get),
     UNTRAPPED(sched_get_priority_max), UNTRAPPED(sched_get_priority_min),
     HARMLESS(sched_getaffinity, "i"), HARMLESS(sched_getparam, "i"), HARMLESS(sched_getscheduler, "i"),
@@ -165,7 +166,7 @@ constexpr Rule kRules[] = {
     OWN(harmless, signalfd4),
     OWN(waits, kill), OWN(waits, tgkill), OWN(waits, tkill), WAITS(rt_sigqueueinfo, "i"),
     WAITS(rt_tgsigqueueinfo, "ii"), OWN(harmless, nanosleep), OWN(harmless, clock_nanosleep),
-    UNTRAPPED(time), UNTRAPPED(gettimeofday), UNTRAPPED(clock_gettime), UNTRAPPED(clock_getres),
+    UNTRAPPED(time), UNTRAPPED(gettimeofday), OWN(harmless, clock_gettime), UNTRAPPED(clock_getres),
     UNTRAPPED(getitimer), BY(harmless, alarm, sys_set_timer), BY(harmless, setitimer, sys_set_timer),
     BY(waits, timer_create, give_up_cloning), UNTRAPPED(timer_gettime), UNTRAPPED(timer_getoverrun),
 };

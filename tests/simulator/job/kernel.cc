@@ -194,6 +194,7 @@ long Kernel::call(long number, std::span<const long, 6> arguments) {
     case SYS_dup3:
     case SYS_get_robust_list:
     case SYS_madvise:
+    case SYS_ioctl:
     case SYS_prctl:
     case SYS_rt_sigpending:
     case SYS_rt_sigprocmask:

@@ -9,6 +9,7 @@
 #include "simulator/job/kernel.h"
 #include "supervisor/outputs.h"
 #include "supervisor/region.h"
+#include "supervisor/rescue.h"
 #include "supervisor/worker.h"
 
 namespace ahead {
@@ -50,6 +51,8 @@ JobLock::JobLock() {
 }
 
 void await_death(pid_t) {}
+
+uint64_t rescue_signals(Process&) { return 0; }
 
 void abandon_job(const std::string& why) { sim::fail_with("the job was abandoned: " + why); }
 

@@ -1,0 +1,89 @@
+#include "runtime/core/arrivals.h"
+
+#include "runtime/core/signals.h"
+#include "runtime/core/turn.h"
+
+namespace ahead {
+namespace {
+
+size_t slot_of(int serial) { return static_cast<unsigned>(serial) % kMaxArrivals; }
+
+// A signal that was sent to the whole group has reached the checkpoint too.
+void drop_copy(int signal) {
+  const uint64_t copy = bit_of(signal);
+  const timespec at_once{};
+  sys(SYS_rt_sigtimedwait, &copy, 0, &at_once, sizeof copy);
+}
+
+}  // namespace
+
+// Only a thread that names itself may give a signal any origin.
+void queue_signal(const siginfo_t& info, bool for_thread) {
+  const pid_t me = thread().real_tid;
+  if (for_thread) {
+    sys(SYS_rt_tgsigqueueinfo, program().real_pid, me, info.si_signo, &info);
+  } else {
+    sys(SYS_rt_sigqueueinfo, me, info.si_signo, &info);
+  }
+}
+
+void log_arrival(siginfo_t& info, bool expected) {
+  if (info.si_errno != 0 || !from_outside(info, program().real_pid)) return;
+  info.si_errno = ++process().arrived;
+  process().arrivals[slot_of(info.si_errno)] = {.serial = info.si_errno,
+                                                .signal = static_cast<uint8_t>(info.si_signo),
+                                                .expected = expected,
+                                                .code = static_cast<int16_t>(info.si_code),
+                                                .sender = info.si_pid,
+                                                .user = info.si_uid,
+                                                .value = info.si_ptr};
+}
+
+bool take_arrival(siginfo_t& info) {
+  const int serial = std::exchange(info.si_errno, 0);
+  if (serial == 0) return true;
+  if (std::exchange(program().arrivals_taken[slot_of(serial)], serial) == serial) return false;
+  // No rollback may go further back than the log does.
+  if (serial % (kMaxArrivals / 2) == 0) completely([] { return settle("many signals"); });
+  return true;
+}
+
+void recall_arrivals() {
+  Program& mine = program();
+  mine.arrivals_owed = 0;
+  for (size_t slot = 0; slot < kMaxArrivals; slot++) {
+    const Arrival& arrival = process().arrivals[slot];
+    if (arrival.serial <= mine.arrivals_taken[slot]) continue;
+    mine.arrivals_owed |= 1u << slot;
+    drop_copy(arrival.signal);
+  }
+  const Turn turn;
+  for (const QueuedSignal& queued : process().queued) drop_copy(queued.info.si_signo);
+}
+
+void deliver_arrivals() {
+  repay_arrivals(0);
+  const Turn turn;
+  for (QueuedSignal& queued : process().queued) {
+    queue_signal(queued.info, false);
+    process().queued.remove(queued);
+    job().heap.destroy(queued);
+  }
+}
+
+void repay_arrivals(uint64_t awaited) {
+  Program& mine = program();
+  for (size_t age = 1; age <= kMaxArrivals && mine.arrivals_owed; age++) {
+    const size_t slot = (process().arrived + age) % kMaxArrivals;
+    const Arrival& arrival = process().arrivals[slot];
+    if (!(mine.arrivals_owed & 1u << slot)) continue;
+    const bool ready = mine.actions[arrival.signal].handler || awaited & bit_of(arrival.signal);
+    if (arrival.expected && !ready) continue;
+    mine.arrivals_owed &= ~(1u << slot);
+    siginfo_t info{.si_signo = arrival.signal, .si_errno = arrival.serial, .si_code = arrival.code};
+    info.si_pid = arrival.sender, info.si_uid = arrival.user, info.si_ptr = arrival.value;
+    queue_signal(info, false);
+  }
+}
+
+}  // namespace ahead

@@ -1,0 +1,25 @@
+// A shared mapping must show the job's later writes, but nearly all that are read-only never meet
+// one. So a file of the share is mapped as a copy and a local one as it is, and both are watched.
+// A process can hear of a write only as a call returns or a signal comes. If by then the job has
+// changed the file, the copy gives way to a mapping through the mount, or the held writes leave.
+#pragma once
+
+#include "runtime/core/turn.h"
+
+namespace ahead {
+
+// Where to put a copy that will be watched, or null if there is no room. These addresses are never
+// used twice, since munmap is not trapped.
+char* place_to_watch(size_t length);
+void watch(const WatchedMapping& mapping);
+
+void check_watched();
+inline void follow_writes() {
+  if (program().watched_count > 0) check_watched();
+}
+// Under a lock, a copy must show other clients' writes too.
+long refresh_watched(Ino ino);
+// Before mremap.
+long stop_watching(const char* address);
+
+}  // namespace ahead

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "job/process.h"
+
+namespace ahead {
+
+// Before a process is killed to be rolled back: the signals from outside that it still blocks go to
+// Process::queued. Returns those to be sent plainly instead, with SIGSTOP if it is stopped now,
+// since the reaper's news of that may be behind. Needs the job's lock.
+uint64_t rescue_signals(Process& process);
+
+}  // namespace ahead

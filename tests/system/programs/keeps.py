@@ -1,0 +1,77 @@
+"""keeps.py WHAT: has something that a clone would not, is rolled back, and prints what it has then."""
+import ctypes
+import os
+import resource
+import signal
+import sys
+import threading
+import time
+
+QUEUED = signal.SIGRTMIN + 2
+BOTH = [signal.SIGUSR1, QUEUED]
+
+
+def pause():
+    print("ready", flush=True)
+    os.read(0, 1)
+
+
+def guess():
+    return os.read(os.open("header", os.O_RDONLY), 99).decode().strip()
+
+
+def pending():
+    return [(info.si_signo, info.si_pid == os.getpid()) for info in iter(lambda: signal.sigtimedwait(BOTH, 0), None)]
+
+
+def own_signals():
+    signal.pthread_sigmask(signal.SIG_BLOCK, BOTH)
+    go = threading.Event()
+    other = threading.Thread(target=lambda: go.wait() and print(pending()))
+    other.start()
+    for number in *BOTH, QUEUED:
+        os.kill(os.getpid(), number)
+    signal.pthread_kill(other.ident, signal.SIGUSR1)
+    pause()
+    print(guess(), pending())
+    go.set()
+    other.join()
+
+
+def blocked_signals():
+    """The test sends them while the guess is open."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, BOTH)
+    pause()
+    value = guess()
+    os.read(0, 1)
+    print(value, *(f"{info.si_signo}:{info.si_pid}" for info in iter(lambda: signal.sigtimedwait(BOTH, 0), None)))
+
+
+def taken_signals():
+    signal.pthread_sigmask(signal.SIG_BLOCK, BOTH)
+    pause()
+    value, taken = guess(), [signal.sigwaitinfo(BOTH) for _ in range(3)]
+    print(value, *(f"{info.si_signo}:{info.si_pid}" for info in sorted(taken)), *pending())
+
+
+def processor_time():
+    def clocks():
+        return (time.process_time(), time.thread_time(), sum(os.times()[:2]), sum(resource.getrusage(resource.RUSAGE_SELF)[:2]),
+                time.clock_gettime(time.pthread_getcpuclockid(threading.get_ident())))
+    while time.process_time() < 0.2:
+        pass
+    before = clocks()
+    pause()
+    print(guess(), all(now >= then for now, then in zip(clocks(), before)))
+
+
+def thread_name():
+    go, libc = threading.Event(), ctypes.CDLL(None)
+    other = threading.Thread(target=go.wait)
+    other.start()
+    pause()
+    print(guess(), libc.pthread_setname_np(ctypes.c_ulong(other.ident), b"worker"))
+    go.set()
+
+
+globals()[sys.argv[1]]()

@@ -1,0 +1,155 @@
+"""Corners in which a job could leak, or be given a wrong answer without a word."""
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import local
+from harness.stale import NEW, PAUSE, Stale, await_rest, processes
+
+PYTHON = "/usr/bin/python3 -BIS"
+KEEPS = f"exec {PYTHON} {Path(__file__).with_name('programs')}/keeps.py"
+QUEUED = signal.SIGRTMIN + 2
+CORE_FILES = pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text()[0] in "|/@", reason="cores go elsewhere")
+
+
+def python(text):
+    return f"{PYTHON} -u - <<'END'\n{text}\nEND"
+
+
+@CORE_FILES
+@pytest.mark.parametrize("crash", ["ulimit -s 256; f() { f; }; f", f"""exec {PYTHON} -c 'import ctypes, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGSEGV]); ctypes.string_at(0)'"""], ids=["overflow", "blocked"])
+def test_a_crash_that_cannot_be_caught_leaves_no_core_under_a_wrong_guess(lab, crash):
+    job = Stale(lab, f"cd {lab.scratch}; ulimit -c hard; {PAUSE}; (read v <$OLDPWD/header; [ $v = {NEW} ] || {{ {crash}; }}; echo $v)").heal()
+    assert job.output == f"{NEW}\n" and not list(lab.scratch.glob("core*"))
+
+
+@CORE_FILES
+def test_a_confirmed_crash_leaves_a_core_if_the_limit_allows(lab):
+    script = f"cd {lab.scratch}; for limit in 0 hard; do ulimit -Sc $limit; sh -c 'ulimit -c; kill -ABRT $$' || ls | grep -c core || :; done; rm -f core*"
+    assert lab.client("client").run(script).output == local(script).output
+
+
+@pytest.mark.parametrize("what, kept", [
+    ("own_signals", f"[(10, True), ({QUEUED}, True), ({QUEUED}, True)]\n[(10, True)]"), ("processor_time", "True"), ("thread_name", "0")],
+    ids=["own signals", "processor time", "thread name"])
+def test_a_rollback_keeps(lab, what, kept):
+    assert Stale(lab, f"{KEEPS} {what}").heal().output == f"{NEW} {kept}\n"
+
+
+@pytest.mark.parametrize("state", ["blocked", "taken"])
+@pytest.mark.parametrize("to", ["process", "group"])
+def test_signals_from_outside_come_once_each_and_name_their_sender(lab, state, to):
+    stale = Stale(lab, f"trap '' USR1 {QUEUED}; set -m; ({KEEPS} {state}_signals); exit")
+    pid = min(pid for pid in processes(stale.job) if "keeps.py\0" in Path(f"/proc/{pid}/cmdline").read_text() and os.getpgid(pid) == pid)
+    for number in signal.SIGUSR1, QUEUED, QUEUED:
+        os.kill(pid if to == "process" else -pid, number)
+    await_rest(stale.job)
+    assert stale.heal().output.split() == [NEW] + [f"{number}:{os.getpid()}" for number in (10, QUEUED, QUEUED)]
+
+
+@pytest.mark.parametrize("reader", ["cat", f"{PYTHON} -c 'import os, select\nwhile select.select([0], [], []) and os.write(1, os.read(0, 99)): pass'"],
+                         ids=["reads", "polls"])
+@pytest.mark.parametrize("followed", [True, False])
+def test_an_outsider_is_heard_on_a_pipe(lab, reader, followed):
+    job = lab.client("client").start(f"(echo $BASHPID; read; echo last) | {reader}", stdin=subprocess.PIPE)
+    Path(f"/proc/{int(job.read_line())}/fd/1").write_text("outsider\n")
+    heard = "" if followed else job.read_line()
+    print(file=job.process.stdin, flush=True)
+    assert heard + job.finish().output == "outsider\nlast\n"
+
+
+@pytest.mark.parametrize("chaos", ["0", "30"])
+@pytest.mark.parametrize("where", ["share", "local disk"])
+def test_a_read_only_shared_mapping_shows_the_jobs_later_writes(lab, where, chaos):
+    job = lab.client("client", rtt="10ms").run(python(f"""import mmap, os
+path = "{'.' if where == 'share' else lab.scratch}/file"
+def write(data):
+    os.path.exists("guess"), os.pwrite(os.open(path, os.O_WRONLY | os.O_CREAT), data, 0)
+def mapped():
+    return mmap.mmap(os.open(path, os.O_RDONLY), 0, access=mmap.ACCESS_READ)
+for by_child in False, True:
+    write(b"one")
+    with mapped() as view:
+        print(view[:])
+        write(b"two") if not by_child else os.wait() if os.fork() else os._exit(write(b"six") or 0)
+        print(view[:])
+    os.unlink(path)"""), "--chaos", chaos)
+    assert job.output.split() == ["b'one'", "b'two'", "b'one'", "b'six'"]
+
+
+def test_a_mapping_grows_into_its_file_or_says_why_not(lab):
+    client = lab.client("client")
+    client.plain("seq 9999 >file; seq 5000 9999 >other")
+    job = client.run(python("""import ctypes, mmap, os
+libc = ctypes.CDLL(None)
+libc.mmap.restype = libc.mremap.restype = ctypes.c_long
+for kind in mmap.MAP_SHARED, mmap.MAP_PRIVATE:
+    file = os.open("file", os.O_RDONLY)
+    if kind == mmap.MAP_PRIVATE:
+        os.write(file := os.open("new", os.O_RDWR | os.O_CREAT), b"x" * 9000)
+    grown = libc.mremap(ctypes.c_long(libc.mmap(0, 4096, mmap.PROT_READ, kind, file, 0)), 4096, 1 << 17, 1)
+    print(grown != -1 and ctypes.string_at(grown, 9000) == os.pread(file, 9000, 0))"""))
+    assert job.output == "True\nFalse\n" and "--wait" in job.errors
+
+
+def test_a_parents_end_is_told_and_its_orphans_are_adopted(lab):
+    script = python("""import ctypes, os, signal
+prctl, PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = ctypes.CDLL(None).prctl, 1, 36
+prctl(PR_SET_CHILD_SUBREAPER, 1)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+me, (ready, tell) = os.getpid(), os.pipe()
+if os.fork() == 0:
+    if os.fork() == 0:
+        prctl(PR_SET_PDEATHSIG, signal.SIGUSR1)
+        os.write(tell, b".")
+        os._exit(7 if signal.sigtimedwait([signal.SIGUSR1], 30) and os.getppid() == me else 8)
+    os.read(ready, 1), os.path.exists("guess")
+    os._exit(6)
+print(sorted(os.WEXITSTATUS(os.wait()[1]) for _ in range(2)))""")
+    assert lab.client("client", rtt="10ms").run(script, "--chaos", "30").output == "[6, 7]\n"
+
+
+def test_a_local_file_loses_its_links_when_the_job_removes_them(lab):
+    script = python(f"""import os
+for path in "{lab.scratch}/one", "{lab.scratch}/two":
+    file = os.open(path, os.O_CREAT)
+    "two" in path and os.link(path, path + "+")
+    os.path.exists("guess"), os.unlink(path)
+    print(os.fstat(file).st_nlink)""")
+    assert lab.client("client", rtt="100ms").run(script).output == "0\n1\n"
+
+
+def test_a_local_file_does_not_seem_to_change_while_it_is_read(lab):
+    script = python(f"""import os
+os.path.exists("guess"), os.write(os.open("{lab.scratch}/file", os.O_CREAT | os.O_WRONLY), b"x")
+for path in "{lab.scratch}/file", "{lab.scratch}":
+    before = os.fstat(file := os.open(path, os.O_RDONLY)).st_ctime_ns
+    os.listdir("{lab.scratch}")
+    print(os.fstat(file).st_ctime_ns == before)
+    os.path.exists("guess"), os.open("{lab.scratch}/other", os.O_CREAT)""")
+    assert lab.client("client", rtt="100ms").run(script).output == "True\nTrue\n"
+
+
+@pytest.mark.parametrize("ways", ["start start", "start start_plain", "start_plain start_plain"])
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_database_with_a_shared_index_loses_no_row(lab, ways, machines):
+    """SQLite's WAL mode. On two machines the second waits for the first, or says that it cannot."""
+    clients = [lab.client(name, rtt="2ms") for name in "ab"[:machines]]
+    clients[0].plain("sqlite3 db 'pragma journal_mode = wal; create table t(n)'")
+    script = python("""import sqlite3, sys
+for turn in range(3):
+    db = sqlite3.connect("db", timeout=60, isolation_level=None)
+    try:
+        db.execute("pragma synchronous = off")
+        for n in range(6):
+            db.execute("insert into t values (randomblob(3000))"), print("saved")
+    except sqlite3.OperationalError as error:
+        assert "lock" in str(error), error
+    db.close()""")
+    jobs = [getattr(clients[n % machines], way)(script) for n, way in enumerate(ways.split())]
+    saved = sum(job.finish().output.count("saved") for job in jobs)
+    assert saved == 36 or (machines == 2 and saved >= 18)
+    assert lab.client("fresh").plain("sqlite3 db 'pragma integrity_check; select count(*) from t'").output == f"ok\n{saved}\n"
