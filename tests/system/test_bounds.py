@@ -1,10 +1,9 @@
 """With no server, a job fills its cap and stops. Everything is measured from outside."""
 import re
 import subprocess
-from pathlib import Path
 
 import pytest
-from harness.stale import NEW, PAUSE, Stale, await_rest, processes
+from harness.stale import NEW, PAUSE, Stale, await_rest, proc_file, processes
 
 CAP, MIB = 8, 1 << 20
 DIRTIES_ITS_PAGES = """exec /usr/bin/python3 -BISc 'import os
@@ -26,7 +25,7 @@ ENDLESS = {
 
 def memory_of(pids):
     def anonymous_and_shared(pid):
-        return sum(map(int, re.findall(r"Pss_(?:Anon|Shmem): +(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())))
+        return sum(map(int, re.findall(r"Pss_(?:Anon|Shmem): +(\d+)", proc_file(pid, "smaps_rollup"))))
     return sum(map(anonymous_and_shared, pids)) << 10
 
 
@@ -71,7 +70,7 @@ def test_the_jobs_of_a_client_share_its_cap(lab):
     for job in jobs:
         print(file=job.process.stdin, flush=True)
         await_rest(job)
-    taken = [int(Path(f"/proc/{pid}/io").read_text().split()[1]) for job in jobs for pid in processes(job)]  # bytes read
+    taken = [int(io.split()[1]) for job in jobs for pid in processes(job) if (io := proc_file(pid, "io"))]  # bytes read
     assert MIB < sum(taken) < (CAP + 1) * MIB
     client.link("--heal")
     assert all(job.finish() for job in jobs)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, eventually, local
-from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, processes
+from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
 
 PROGRAMS = Path(__file__).with_name("programs")
 PYTHON = "/usr/bin/python3 -BIS"
@@ -118,7 +118,7 @@ def test_bystanders_keep_running_and_keep_their_writes(lab):
         done >/dev/null; read; kill $(jobs -p); wait""")
 
     def calm():
-        return {(pid, line) for pid in processes(stale.job) if (line := Path(f"/proc/{pid}/cmdline").read_text()).startswith("calm")}
+        return {(pid, line) for pid in processes(stale.job) if (line := proc_file(pid, "cmdline")).startswith("calm")}
 
     before = calm()
     stale.office.link("--heal")

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from harness import BIN, ROOT, eventually, local
-from harness.stale import NEW, PAUSE, Stale, await_rest, processes, supervisor_of
+from harness.stale import NEW, PAUSE, Stale, await_rest, proc_file, processes, supervisor_of
 
 PYTHON = "/usr/bin/python3 -BIS"
 
@@ -15,7 +15,7 @@ PYTHON = "/usr/bin/python3 -BIS"
 def test_a_serial_script_runs_to_its_end_with_no_server(lab):
     stale = Stale(lab, f"""{PAUSE}; echo 0 >n; for i in $(seq 40); do xargs expr 1 + <n >new; mv new n; done; cat header
                            exec -a "reached $(cat n)" /usr/bin/head -1""")
-    assert any(open(f"/proc/{pid}/cmdline").read().startswith("reached 40") for pid in processes(stale.job))
+    assert any(proc_file(pid, "cmdline").startswith("reached 40") for pid in processes(stale.job))
     assert stale.heal().output == f"{NEW}\n"
     assert stale.centre.plain("cat n").output == "40\n"
 

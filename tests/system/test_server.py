@@ -62,11 +62,12 @@ def test_a_flipped_bit_stops_a_lone_server_and_is_never_served(lab):
     # A client that starts later prefetches the file, and so stops the server before it has mounted.
     reader = lab.client("reader", settings=PATIENCE)
     reader.link("--cut")
-    lab.client("writer").plain("mkdir unwatched; head -c 50000 /dev/urandom >unwatched/file")
+    lab.client("writer").plain(f"mkdir unwatched; head -c 50000 /dev/urandom | tee {lab.scratch}/file >unwatched/file")
     lab.server(1, "stop")
     blob, = (lab.folder / "server-1/data").glob("**/*.blob")
     flipped = bytearray(blob.read_bytes())
-    flipped[25000] ^= 1
+    # If it was saved in several steps, the blob also holds its earlier lengths, which nobody reads.
+    flipped[flipped.index((lab.scratch / "file").read_bytes()[:-16]) + 25000] ^= 1
     blob.write_bytes(flipped)
     lab.server(1, "start")
     reader.link("--heal")

@@ -10,15 +10,20 @@ OLD, NEW = "stale-value", "fresh-value"
 PAUSE = "echo ready; read"
 
 
+def proc_file(pid, name):
+    """Empty if the process has gone, as a spent checkpoint may at any moment."""
+    try:
+        return Path(f"/proc/{pid}/{name}").read_text(errors="replace")
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+
+
 def processes(job):
     """The state letter of each real process in the job's session, checkpoints too."""
     states = {}
     for pid in filter(str.isdigit, os.listdir("/proc")):
-        try:
-            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        except OSError:
-            continue
-        if int(fields[3]) == job.process.pid and fields[0] != "Z":
+        fields = proc_file(pid, "stat").rpartition(")")[2].split()
+        if fields and int(fields[3]) == job.process.pid and fields[0] != "Z":
             states[int(pid)] = fields[0]
     return states
 
