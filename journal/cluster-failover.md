@@ -73,6 +73,9 @@ altogether, `test_a_deposed_sequencer_confirms_nothing` reads a stale file and f
 
 ## Surprises
 
+- A test failed once in CI because a client gave up without the servers' advice. A sequencer left with one peer that answered its polls, but whose member
+  stayed out, kept office for 6 s, and nobody explains trouble while there is a sequencer. It now counts only peers that take part. With that mended the test
+  still failed 1 run in 48: a ping that a paused server answered late had stretched the client's round trip, and with it the wait before a report, past its patience.
 - Founding took 2.5 s. Members that start together each wait a second for every other one. They now take turns: 0.4 s.
 - A sequencer whose own disk was full gave clients ENOSPC while two other disks were empty. It now resigns.
 - Debian's RocksDB keeps its assertions, and aborts on writing to its own log file after that has failed once, so a full disk

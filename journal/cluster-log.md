@@ -59,7 +59,27 @@ Three members together, on a busy machine, two runs each. The job is 250 small a
 
 The guess was Go's collector; it is about a tenth. The largest part found was committing the database for nearly every append, which
 bought no latency (journal/cluster-failover.md) and no safety, since the write-ahead log is what is synced before an answer.
-Slower heartbeats would slow failover, and fewer processors were not tried at peak load, so both stay.
+Slower heartbeats would slow failover, so they stay.
+
+Later the servers were 3.5% of the main build's CPU, so I measured again, all variants at once on 14 busy cores. The job makes 42 appends a second.
+Milliseconds of CPU a second for all three, two runs each:
+
+| | Idle: etcd | servers | Job: etcd | servers |
+|---|---|---|---|---|
+| Before | 121 to 135 | 65 to 72 | 352 to 395 | 161 to 176 |
+| `GOMAXPROCS=1` | 99, 100 | | 292, 314 | |
+| `GOMAXPROCS=2` | 119, 120 | | 326, 355 | |
+| 2, and `GOGC=100` | 106, 114 | | 278, 279 | |
+| 1, and `GOGC=100` | 94, 95 | | 240, 256 | |
+| The same, with heartbeats every 50 ms | 77, 78 | | 243, 248 | |
+| **2, `GOGC=100`, and fewer idle calls** | 80, 84 | 40, 40 | 271, 306 | 138, 150 |
+| The same, database committed every second | 84, 86 | 40, 43 | 272, 293 | 145, 154 |
+
+That is a third less when idle and a fifth less under the job, for 14 MB more each; the 716 MB above was with `GOGC=25`, and will be higher. One processor is cheaper still, but a snapshot or a collection
+would then compete with heartbeats. The idle calls were a look at the member ten times a second (now three), a linearizable read every 150 ms by a sequencer that
+nobody was asking anything (now only on a sign of trouble), and gRPC's 20 ms timer for reconnecting (a call now drives that itself). Failover did not move:
+medians of 0.58 to 0.64 s before and 0.58 to 0.62 after. Nor did a commit (3 to 4 ms) or a batch that only reads (0.5 ms), which are small beside
+the link's 60. What remains is about 7 ms of CPU for each append, so the lever is how often a job cuts a batch.
 
 ## More servers
 

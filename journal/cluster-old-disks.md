@@ -32,6 +32,23 @@ Two further ideas turned out to be unsound:
 Where the others do work, a returning server first has them commit an empty write without it. After that nothing rests on what it
 once acknowledged, whatever its disk.
 
+## A second try at "kill two, restart one"
+
+Users expect that to bring service back. It cannot be had from what the two servers know. Let 3 stay up, and compare:
+
+1. At some moment 1 and 2 are killed. Later 1 starts.
+2. At that moment 3 is cut off, and 1's device is snapshotted. 1 and 2 save more, and die. 1 is rolled back, and starts.
+
+3 has seen the same bytes in both, and 1 has the same disk, so any rule that serves in the first loses writes in the second. A rule needs
+evidence from somewhere else. Each of these was worked out on paper, and none was built:
+
+| Evidence | Why not |
+|---|---|
+| A mark in `/dev/shm`, which no rollback of the disk touches | We are not in the path of etcd's acknowledgements, so the mark is always a moment old. It makes the loss rare, not impossible. |
+| Proof that the file system has stayed mounted | Mount ids are reused before Linux 6.8 and change with each systemd sandbox, and ZFS rolls back while mounted. |
+| A process that outlives the server, reads where its member's log ends, and tells one peer | Exact, and sound unless the operator later vouches while that peer is cut off. But it covers only a killed process, not a crashed machine, and puts a third process with keys on each server. |
+| Take the vote from a server that has long been silent | Sound, and it covers the likeliest case: one machine is dead for days and another reboots. But the two that remain are then both needed, so a lost disk is fatal where the third's return would have mended it. `ahead cluster remove` leaves that choice to the operator. |
+
 ## What was seen
 
 - `test_a_server_that_has_forgotten_stays_out_while_another_is_down` builds the fatal case for an empty disk, a copy and a
@@ -42,8 +59,10 @@ once acknowledged, whatever its disk.
   killed; at most one disk forgotten at a time), under two writers: no error, all 12,955 saved files there, once.
 - On separate machines a wiped server copied a store of 3.9 GB and voted again after 19 s, with a peak of 50 MB of memory. Writers
   saw no gap over 0.25 s.
-- A new learner often answers only after 5.6 s instead of 0.2. That is etcd's request timeout, so it probably loses its first
-  proposal and waits. The cluster serves meanwhile; I did not find the cause.
+- A new learner often answered only after 5.6 s instead of 0.2. I guessed that it lost its first proposal. Its log showed otherwise: a member proposes
+  its own address and serves nobody until it has *applied* that entry, and once the leader has compacted its log, the entry comes back inside
+  a snapshot, which wakes no waiter. It is now restarted as soon as the snapshot is in place. From `start` to its vote, under two writers on a busy
+  machine: 8 of 22 rejoins took 6.1 to 6.5 s before; afterwards 1 of 72 took over 4.4 s (5.9, when all took 3 or 4), and the median was 1.5.
 
 ## Power loss
 
