@@ -23,8 +23,12 @@ Result<std::unique_ptr<DirectLink>> DirectLink::connect(std::shared_ptr<Tls> tls
     self->welcome_ = welcome;
     return {};
   };
-  direct->link_.emplace(direct->io_, Link::Options{std::move(tls), std::move(servers), patience,
-                                                   on_welcome, [](Changes) {}});
+  direct->link_.emplace(direct->io_, Link::Options{.tls = std::move(tls),
+                                                   .servers = std::move(servers),
+                                                   .patience = patience,
+                                                   .on_welcome = on_welcome,
+                                                   .on_changes = [](Changes) {},
+                                                   .spreads = false});
   AHEAD_TRY(direct->ask(FetchSpace{}));
   return direct;
 }

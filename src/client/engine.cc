@@ -57,7 +57,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
     return Error{EIO, "the servers now hold another share, as after a restore: restart the client"};
   }
   const std::vector<Ino> folders = cache_.index().folders_with_names();
-  in_pieces(folders, [&](auto piece) { link_.tell(Watch{std::move(piece)}); });
+  in_pieces(folders, [&](auto piece) { link_.watch(std::move(piece)); });
   if (!folders.empty()) prefetcher_.missed_changes();
   cache_.index().put_inode(welcome.root);
   // Every path starts there, so an empty cache need not wait for the first miss.

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "protocol/watching.h"
 
 namespace ahead {
 namespace {
@@ -25,14 +26,13 @@ Link::Link(asio::io_context& io, Options options)
                       Lane lane) { current_->connection->send(std::move(message), lane); },
                options_.server_has),
       timer_(io),
+      replica_(
+          io, {options_.tls, options_.servers, timing_, std::bind_front(&Link::ask_sequencer, this),
+               std::bind_front(&Link::tell, this), options_.on_changes}),
       last_contact_(Clock::now()) {
   std::random_device random;
   session_id_ = SessionId{uint64_t{random()} << 32 | random()};
   for (const std::string& address : options_.servers) servers_.push_back({address});
-  if (options_.servers.size() > 1) {
-    replica_.emplace(io_, options_.tls, options_.servers[random() % options_.servers.size()],
-                     std::bind_front(&Link::ask_sequencer, this));
-  }
   tick_in(0s);
 }
 
@@ -42,9 +42,7 @@ void Link::submit(Batch batch, Session::OnJudgement done) {
 }
 
 void Link::ask(Request::Question question, Lane lane, Session::OnReply on_reply) {
-  if (replica_ && current_ && replica_->address() != sequencer() && replica_->takes(question)) {
-    return replica_->ask(std::move(question), lane, std::move(on_reply), round_trip() + 400ms);
-  }
+  if (replica_.takes(question)) return replica_.ask(std::move(question), lane, std::move(on_reply));
   ask_sequencer(std::move(question), lane, std::move(on_reply));
 }
 
@@ -57,6 +55,10 @@ void Link::tell(const ToServer& message) {
   if (current_) current_->connection->send(encode(message));
 }
 
+void Link::watch(std::vector<Ino> folders) {
+  if (!replica_.watch(folders)) tell(Watch{std::move(folders)});
+}
+
 void Link::measure_round_trip() {
   if (current_) ping(*current_);
 }
@@ -64,7 +66,6 @@ void Link::measure_round_trip() {
 void Link::stop(Error why) {
   if (std::exchange(stopped_, true)) return;
   for (Line& line : lines_) close(line);
-  if (replica_) replica_->close();
   give_up(std::move(why));
   set_trouble(failure_.message);
 }
@@ -72,13 +73,13 @@ void Link::stop(Error why) {
 std::string Link::sequencer() const { return current_ ? current_->server->address : ""; }
 
 uint64_t Link::bytes_sent() const {
-  uint64_t bytes = closed_sent_ + (replica_ ? replica_->bytes_sent() : 0);
+  uint64_t bytes = closed_sent_ + replica_.bytes_sent();
   for (const Line& line : lines_) bytes += line.connection->bytes_sent();
   return bytes;
 }
 
 uint64_t Link::bytes_received() const {
-  uint64_t bytes = closed_received_ + (replica_ ? replica_->bytes_received() : 0);
+  uint64_t bytes = closed_received_ + replica_.bytes_received();
   for (const Line& line : lines_) bytes += line.connection->bytes_received();
   return bytes;
 }
@@ -104,6 +105,7 @@ void Link::close(Line& line) {
   line.connection->close();
   if (current_ != &line) return;
   current_ = nullptr;
+  replica_.end();
   session_.disconnected();
   tick_in(0s);
 }
@@ -122,8 +124,12 @@ void Link::receive(Line& line, const std::string& bytes) {
   }
   last_contact_ = awaited_since_ = Clock::now();
   set_trouble("");
-  if (auto* reply = std::get_if<Reply>(&*message)) return session_.receive(std::move(*reply));
-  session_.receive(std::move(std::get<Judgement>(*message)));
+  const auto take = [this](auto& answer) {
+    replica_.watch(folders_told(answer));
+    session_.receive(std::move(answer));
+  };
+  auto* const reply = std::get_if<Reply>(&*message);
+  reply ? take(*reply) : take(std::get<Judgement>(*message));
 }
 
 void Link::on_pong(Line& line, const Pong& pong) {
@@ -156,6 +162,9 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   if (current_) close(*current_);
   current_ = &line;
   epoch_ = welcome.epoch;
+  const bool spreads = welcome.crowded && options_.spreads && options_.servers.size() > 1;
+  replica_.begin(line.server->address,
+                 spreads ? std::optional(Subscribe{welcome.cluster, session_id_}) : std::nullopt);
   if (const Status accepted = options_.on_welcome(welcome); !accepted) {
     return stop(accepted.error());
   }

@@ -30,6 +30,7 @@ class Link {
     std::function<void()> on_trouble;  // trouble() has changed
     bool discover_servers = true;      // go to a sequencer that is not among `servers`
     Session::ServerHas server_has;
+    bool spreads = true;  // leave a crowded sequencer's fetches and changes to another server
   };
 
   Link(asio::io_context& io, Options options);
@@ -39,6 +40,7 @@ class Link {
   void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
   // Sends a message that has no answer, if there is a sequencer.
   void tell(const ToServer& message);
+  void watch(std::vector<Ino> folders);
   void measure_round_trip();
   // Fails all work, now and from now on.
   void stop(Error why);
@@ -96,7 +98,7 @@ class Link {
   asio::steady_timer timer_;
   bool ticking_ = false;
 
-  std::optional<Replica> replica_;
+  Replica replica_;
   std::list<Server> servers_;
   std::list<Line> lines_;
   Line* current_ = nullptr;  // the sequencer's

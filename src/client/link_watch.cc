@@ -76,12 +76,18 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
       servers_.size() < kMaxServers && std::ranges::none_of(servers_, is_hinted)) {
     servers_.push_back({hint_});
   }
-  const auto interval = std::clamp<Clock::duration>(lost_for / 20, kBusyTick, 500ms);
+  // Only the others can tell of a new sequencer. But one that still answers pings is merely busy,
+  // and a firm's clients who all searched would keep every server busy for good.
+  const bool busy =
+      current_ && now - current_->silent_since.value_or(now) < round_trip() + kLateAfter;
+  const auto quickest = kBusyTick * std::max<int>(servers_.size() / 2, 1);
+  const auto interval =
+      busy ? 1s
+           : std::max<Clock::duration>(std::min<Clock::duration>(lost_for / 20, 500ms), quickest);
   for (Line& line : lines_) {
     if (line.closed) continue;
     if (now - line.silent_since.value_or(now) > kAbandonAfter && &line != current_) close(line);
-    // Only the others can tell of a new sequencer, and this one may be late because it is busy.
-    if (line.open && now - line.last_ping >= (&line == current_ ? 500ms : interval)) ping(line);
+    if (line.open && now - line.last_ping >= (&line == current_ ? 250ms : interval)) ping(line);
   }
   for (Server& server : servers_) {
     const bool has_hope = std::ranges::any_of(lines_, [&](const Line& line) {

@@ -1,13 +1,17 @@
-// Takes the blocks of large files from one server that need not be the sequencer, so that reading
-// spreads over all of them. It only ever saves the sequencer work: whatever the server refuses, or
-// is slow with, is passed on to the sequencer.
+// Reads from a server that is not the sequencer, so that reading spreads over all of them. It takes
+// the blocks of large files; and if the sequencer is crowded, every fetch and the change stream.
+// Whatever that server refuses, or is slow with, goes back to the sequencer.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
+#include <random>
 
 #include "base/clock.h"
 #include "client/session.h"
+#include "client/timing.h"
 #include "net/connection.h"
 
 namespace ahead {
@@ -15,23 +19,28 @@ namespace ahead {
 // Lives on its link's thread.
 class Replica {
  public:
-  using PassOn = std::function<void(Request::Question, Lane, Session::OnReply)>;
+  struct Options {
+    std::shared_ptr<Tls> tls;
+    std::vector<std::string> servers;
+    const Timing& timing;
+    std::function<void(Request::Question, Lane, Session::OnReply)> ask_sequencer;
+    std::function<void(const ToServer&)> tell_sequencer;
+    std::function<void(Changes)> on_changes;
+  };
 
-  Replica(asio::io_context& io, std::shared_ptr<Tls> tls, std::string address, PassOn pass_on)
-      : tls_(std::move(tls)),
-        address_(std::move(address)),
-        pass_on_(std::move(pass_on)),
-        timer_(io),
-        io_(io) {}
+  Replica(asio::io_context& io, Options options)
+      : options_(std::move(options)), io_(io), timer_(io) {}
 
-  const std::string& address() const { return address_; }
+  // A sequencer has welcomed the session; with `stream`, it is crowded.
+  void begin(const std::string& sequencer, std::optional<Subscribe> stream);
+  // That sequencer is lost.
+  void end();
 
   // Whether to ask() this now. If only a connection is lacking, one is begun for next time.
   bool takes(const Request::Question& question);
-  // `patience` is for each silence.
-  void ask(Request::Question question, Lane lane, Session::OnReply on_reply,
-           Clock::duration patience);
-  void close();
+  void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
+  // The session now watches these. Returns whether the sequencer need not be told.
+  bool watch(const std::vector<Ino>& folders);
 
   uint64_t bytes_sent() const;
   uint64_t bytes_received() const;
@@ -42,20 +51,36 @@ class Replica {
     Session::OnReply on_reply;
   };
 
+  void dial_one();
+  void opened();
   void receive(const std::string& bytes);
+  void on_reply(Reply reply);
+  void hang_up();
   void closed();
-  void watch(Clock::duration patience);
-  void pass_on(Open open);
+  std::vector<Ino> note_watched(const std::vector<Ino>& folders);
+  void subscribe(const std::function<void(const ToServer&)>& tell) const;
+  void send(const ToServer& message) { connection_->send(encode(message)); }
+  void expect_answer();
+  void check_in(Clock::duration delay);
+  void check();
+  Clock::duration patience() const;
+  Clock::duration jitter();
 
-  const std::shared_ptr<Tls> tls_;
-  const std::string address_;
-  const PassOn pass_on_;
-  asio::steady_timer timer_;
+  const Options options_;
   asio::io_context& io_;
+  asio::steady_timer timer_;
+  std::minstd_rand random_{std::random_device{}()};
+
+  std::string sequencer_;  // empty while there is none
+  std::string chosen_;     // may be the sequencer, which then keeps its share
+  std::optional<Subscribe> stream_;
+  absl::flat_hash_set<Ino> watched_;
 
   std::shared_ptr<Connection> connection_;
-  bool open_ = false;
+  bool open_ = false, hung_up_ = false;
+  bool streaming_ = false;  // the changes come from here, and not from the sequencer
   Clock::time_point next_dial_;
+  std::optional<Clock::time_point> awaited_since_;
   std::map<uint64_t, Open> requests_;
   uint64_t last_request_ = 0;
   uint64_t closed_sent_ = 0, closed_received_ = 0;

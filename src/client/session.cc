@@ -10,6 +10,9 @@ namespace {
 // A larger batch lets other streams' validation overtake it.
 constexpr size_t kUrgentBatchBytes = 128 * kKiB;
 
+// All that was sent behind a batch that fails is sent again, which a busy server cannot afford.
+constexpr size_t kBusyWindow = 3;
+
 // Encodes `message` as a ToServer without copying it into one.
 template <class T>
 std::string to_server(const T& message) {
@@ -59,7 +62,8 @@ void Session::advance(StreamId id) {
       finish_first(stream, Judgement{{id, first.id, Verdict::Outcome::skipped}});
     } else {
       // One that does not follow from the one before waits until it is the first.
-      for (; connected_ && stream.sent < stream.open.size(); stream.sent++) {
+      for (; connected_ && stream.sent < std::min(stream.open.size(), stream.window);
+           stream.sent++) {
         const Batch& next = stream.open[stream.sent].batch;
         if (stream.sent > 0 && next.after != stream.open[stream.sent - 1].batch.id) break;
         send_batch(stream, stream.open[stream.sent]);
@@ -100,6 +104,8 @@ void Session::receive(Judgement judgement) {
   if (stream.last_bulk == batch) stream.last_bulk = 0;
   // Those behind a failed one have been answered already.
   if (stream.sent == 0 || stream.open.front().batch.id != batch) return;
+  if (!judgement.busy) stream.window = SIZE_MAX;
+  if (judgement.busy && !judgement.verdict.objections.empty()) stream.window = kBusyWindow;
   if (judgement.fenced) {
     stream.broken = Error{ENOLCK, "its locks were lost while the servers could not be reached"};
   } else if (judgement.verdict.outcome == Verdict::Outcome::skipped &&

@@ -60,6 +60,7 @@ class Session {
     size_t obsolete = 0;       // verdicts still to come for batches that have since been sent again
     uint64_t last_passed = 0;  // the id of the latest batch known to have passed
     uint64_t last_bulk = 0;    // and of the latest in the bulk lane, which none may overtake
+    size_t window = SIZE_MAX;  // the most to have sent at once
     std::optional<Error> broken;
     bool ended = false;
     bool abridges = true;  // until the server has lacked a chunk, as it then will others

@@ -5,15 +5,26 @@
 
 namespace ahead::cluster {
 
+namespace {
+
 using namespace std::chrono_literals;
+
+// Readers share a round, each of which costs etcd two reads.
+constexpr auto kLeastRound = 8ms;
+// A server that is further behind than this many entries has its clients read elsewhere.
+constexpr Position kMostLag = 2000;
+
+}  // namespace
 
 void ClusterLog::start(Position applied, LogListener& listener) {
   listener_ = &listener;
   applied_ = applied;
+  readers_.reached(applied);
   context_.peers.publish([&](Report& self) {
     self.store_open = true;
     self.applied = self.released = applied;
   });
+  asker_ = std::jthread([this](std::stop_token stop) { ask_for_readers(stop); });
   thread_ = std::jthread([this](std::stop_token stop) {
     if (const Status ran = run(stop); !ran) listener_->failed(ran.error());
   });
@@ -21,6 +32,7 @@ void ClusterLog::start(Position applied, LogListener& listener) {
 
 void ClusterLog::stop() {
   thread_.request_stop();
+  asker_ = {};
   if (thread_.joinable()) thread_.join();
   context_.peers.publish([](Report& self) { self.store_open = self.leading = false; });
 }
@@ -35,6 +47,15 @@ void ClusterLog::confirm(Epoch epoch, std::function<void()> done) {
   if (term_ && term_->epoch() == epoch) term_->confirm(std::move(done));
 }
 
+void ClusterLog::catch_up(std::function<void(bool)> done) {
+  std::unique_lock lock(mutex_);
+  if (!term_) return lock.unlock(), readers_.enlist(std::move(done));
+  // A follower may have applied, and shown, what has committed and is yet to be applied here.
+  term_->confirm([this, done = std::move(done)]() mutable {
+    readers_.await(context_.peers.head(), std::move(done));
+  });
+}
+
 bool ClusterLog::has_room() const {
   const PeerView view = context_.peers.view();
   return view.majority_has_room() || !view.hears_majority();
@@ -47,21 +68,35 @@ void ClusterLog::release(Position position) {
 Status ClusterLog::run(std::stop_token stop) {
   do {
     guide();
-    const auto level = catch_up(context_.peers.view().self.head, stop);
+    const auto level = apply_up_to(context_.peers.head(), stop);
     AHEAD_TRY(level);
     if (!*level) continue;
     if (const auto won = try_claim()) AHEAD_TRY(lead(*won, stop));
-  } while (rest(stop, vacant_since_ ? 10ms : context_.config.failure_timeout / 12));
+  } while (readers_.rest(stop, vacant_since_ ? 10ms : context_.config.failure_timeout / 12));
   return {};
 }
 
-Result<bool> ClusterLog::catch_up(Position goal, std::stop_token stop) {
+void ClusterLog::ask_for_readers(std::stop_token stop) {
+  while (!stop.stop_requested()) {
+    const auto readers = readers_.take_enlisted(stop);
+    if (readers.empty()) continue;
+    const Clock::time_point began = Clock::now();
+    const ServerId sequencer = context_.peers.view().self.sequencer;
+    const auto head = context_.peers.ask(sequencer, AskHead{}, context_.config.failure_timeout);
+    if (head) context_.peers.learn_head(*head);
+    for (const auto& done : readers) head ? readers_.await(*head, done) : done(false);
+    std::this_thread::sleep_until(began + kLeastRound);
+  }
+}
+
+Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
   const auto wait_for = [this](const Error& why) -> Result<bool> {
     if (why.code == ESTALE || why.code == EPROTO) return why;
     obstacle_ = why.message;
     return false;
   };
   while (applied_ < goal) {
+    readers_.turn_away(goal - applied_ > kMostLag);
     const auto pieces = context_.ledger.read(applied_, 2 * context_.config.failure_timeout);
     if (!pieces) return wait_for(pieces.error());
     for (const Piece& piece : *pieces) {
@@ -83,6 +118,7 @@ Result<bool> ClusterLog::catch_up(Position goal, std::stop_token stop) {
     }
   }
   obstacle_.clear();
+  readers_.turn_away(false);
   return true;
 }
 
@@ -101,7 +137,9 @@ Result<std::vector<std::string>> ClusterLog::unpack(const Piece& piece) {
 void ClusterLog::deliver(std::vector<std::string> entries) {
   const Position first = applied_ + 1;
   applied_ += entries.size();
+  context_.peers.learn_head(applied_);  // before a client can be shown them: see catch_up()
   listener_->committed(first, std::move(entries));
+  readers_.reached(applied_);
   context_.peers.publish([this](Report& self) { self.applied = applied_; });
 }
 
@@ -156,7 +194,7 @@ std::optional<Control> ClusterLog::try_claim() {
 Status ClusterLog::lead(const Control& control, std::stop_token stop) {
   vacant_since_.reset();
   Term term(context_, control.epoch, control.head);
-  const auto level = catch_up(control.head.position, stop);
+  const auto level = apply_up_to(control.head.position, stop);
   AHEAD_TRY(level);
   if (!*level) return {};
   if (applied_ > control.head.position) {

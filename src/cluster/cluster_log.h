@@ -5,6 +5,7 @@
 #pragma once
 
 #include "base/clock.h"
+#include "cluster/readers.h"
 #include "cluster/term.h"
 
 namespace ahead::cluster {
@@ -22,13 +23,16 @@ class ClusterLog final : public Log {
   void stop() override;
   void append(Epoch epoch, std::string entry) override;
   void confirm(Epoch epoch, std::function<void()> done) override;
+  void catch_up(std::function<void(bool)> done) override;
   bool has_room() const override;
   void release(Position position) override;
 
  private:
   Status run(std::stop_token stop);
+  // Finds out how far the log reaches, for the readers who enlist.
+  void ask_for_readers(std::stop_token stop);
   // False if it must wait for something before it can get to `goal`.
-  Result<bool> catch_up(Position goal, std::stop_token stop);
+  Result<bool> apply_up_to(Position goal, std::stop_token stop);
   Result<std::vector<std::string>> unpack(const Piece& piece);
   void deliver(std::vector<std::string> entries);
 
@@ -47,9 +51,10 @@ class ClusterLog final : public Log {
   std::optional<Clock::time_point> vacant_since_;
   Clock::time_point no_claim_before_;
 
+  Readers readers_;
   std::mutex mutex_;
   Term* term_ = nullptr;
-  std::jthread thread_;
+  std::jthread thread_, asker_;
 };
 
 }  // namespace ahead::cluster

@@ -120,6 +120,16 @@ void Peers::learn(Epoch epoch) {
   });
 }
 
+void Peers::learn_head(Position committed) {
+  std::lock_guard lock(mutex_);
+  self_.head = std::max(self_.head, committed);
+}
+
+Position Peers::head() const {
+  std::lock_guard lock(mutex_);
+  return self_.head;
+}
+
 std::shared_ptr<PeerLink> Peers::link(ServerId id) const {
   std::lock_guard lock(mutex_);
   return peers_.contains(id) ? peers_.at(id).link : nullptr;

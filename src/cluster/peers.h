@@ -48,6 +48,8 @@ class Peers {
   // Ignored unless it is newer than what is known.
   void learn(const Roster& roster);
   void learn(Epoch epoch);
+  void learn_head(Position committed);
+  Position head() const;
 
   // Null if there is no such seat.
   std::shared_ptr<PeerLink> link(ServerId id) const;

@@ -32,6 +32,7 @@ bool RollCall::finds_no_successor(Epoch epoch) {
   for (auto& [id, pending] : asked) {
     const auto peer = pending.wait(kPatience);
     if (!peer || peer->id != id || !denies_succession(*peer, epoch, view.roster())) return false;
+    peers_.learn_head(std::max(peer->head, peer->applied));
   }
   not_before_ = {};
   return true;

@@ -20,7 +20,8 @@ class RollCall {
  public:
   explicit RollCall(Peers& peers) : peers_(peers) {}
 
-  // True only if no later sequencer had begun to lead when this call began.
+  // True only if no later sequencer had begun to lead when this call began. The known head then
+  // covers all that any server had applied.
   bool finds_no_successor(Epoch epoch);
 
  private:

@@ -96,7 +96,7 @@ void Term::commit_loop() {
     }
     to_deliver_.notify_one();
     lock.unlock();
-    context_.peers.publish([&](Report& self) { self.head = std::max(self.head, head_.position); });
+    context_.peers.learn_head(head_.position);
   }
 }
 
@@ -152,10 +152,11 @@ Result<size_t> Term::count_ready(const std::deque<Group>& groups) {
 void Term::confirm_loop() {
   const auto interval = context_.config.failure_timeout / 2;
   const auto check = [this](auto timeout) -> Result<bool> {
-    const auto current = context_.ledger.epoch(timeout);
+    const auto current = context_.ledger.control(timeout);
     AHEAD_TRY(current);
-    if (*current != epoch_) context_.peers.learn(*current);
-    return *current == epoch_;
+    context_.peers.learn_head(current->head.position);
+    if (current->epoch != epoch_) context_.peers.learn(current->epoch);
+    return current->epoch == epoch_;
   };
   RollCall roll_call(context_.peers);
   for (auto next_review = Clock::now() + interval;;) {

@@ -62,6 +62,7 @@ void LocalLog::release(Position position) {
 Status LocalLog::run(Position applied, LogListener& listener) {
   AHEAD_TRY(replay(applied, listener));
   AHEAD_TRY(begin_segment());
+  replayed_ = true;
   listener.lead(kOnlyEpoch, last_);
   for (Position released = 0;;) {
     std::vector<std::string> entries;

@@ -1,6 +1,7 @@
 // The log of a single server, on its own disk. That server is always the sequencer.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <memory>
@@ -24,6 +25,7 @@ class LocalLog final : public Log {
   void stop() override;
   void append(Epoch epoch, std::string entry) override;
   void confirm(Epoch, std::function<void()> done) override { done(); }
+  void catch_up(std::function<void(bool)> done) override { done(replayed_); }
   bool has_room() const override { return !is_nearly_full(folder_); }
   void release(Position position) override;
 
@@ -40,6 +42,7 @@ class LocalLog final : public Log {
   std::string segment_path(Position first) const;
 
   const std::string folder_;
+  std::atomic<bool> replayed_ = false;
 
   // The writer thread's.
   std::deque<Position> segments_;  // the first position of each

@@ -67,6 +67,11 @@ class Log {
   // before this returns. Whatever arrived before the call may then be checked and answered.
   virtual void confirm(Epoch epoch, std::function<void()> done) = 0;
 
+  // For reading, on any server. Calls `done(true)` once the listener has heard of every entry that
+  // any server's had when this call began, or `done(false)` if that would take long. On any thread,
+  // perhaps before this returns; perhaps never, if this server is deposed meanwhile.
+  virtual void catch_up(std::function<void(bool current)> done) = 0;
+
   // False while so many disks are nearly full that nothing but removals should be appended.
   virtual bool has_room() const = 0;
 

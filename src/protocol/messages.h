@@ -12,7 +12,7 @@
 
 namespace ahead {
 
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 
 // Random, and new each time a client starts.
 enum class SessionId : uint64_t {};
@@ -39,8 +39,9 @@ struct Welcome {
   Inode root;
   Time lock_lease = 0;    // a session that is silent for this long loses its locks
   Time orphan_grace = 0;  // a removed inode lasts this long after the latest KeepOpen
+  bool crowded = false;   // please take fetches and the change stream from another server
 
-  AHEAD_FIELDS(cluster, epoch, user, now, root, lock_lease, orphan_grace)
+  AHEAD_FIELDS(cluster, epoch, user, now, root, lock_lease, orphan_grace, crowded)
 };
 
 // The last message of a connection, in place of a Welcome or later.
@@ -84,8 +85,10 @@ struct Judgement {
   Facts facts;
   // The stream lost its locks while it was cut off. This batch and all later ones fail, ENOLCK.
   bool fenced = false;
+  // Clients are queueing for the sequencer. A stream that fails should send little ahead.
+  bool busy = false;
 
-  AHEAD_FIELDS(verdict, facts, fenced)
+  AHEAD_FIELDS(verdict, facts, fenced, busy)
 };
 
 // Bytes that were cut out of a batch's steps: see content/abridge.h.
@@ -285,11 +288,9 @@ struct Request {
   AHEAD_FIELDS(id, question, bulk)
 };
 
-// Such a request needs no Hello, and a follower takes it too. It then gets chunks alone, or an
-// error if the file has another root there, after which the sequencer is the one to ask.
+// Such a request needs no Hello, and a follower answers it as the sequencer would.
 inline bool any_server_answers(const Request::Question& question) {
-  const auto* content = std::get_if<FetchContent>(&question);
-  return content && content->parts == FetchContent::Parts::leaves;
+  return question.index() <= Request::Question(FetchXattrs{}).index();
 }
 
 // A long answer comes as several, each of about kReplyTargetBytes.
@@ -318,6 +319,20 @@ struct Watch {
   AHEAD_FIELDS(folders)
 };
 
+// Starts the change stream on this connection, to any server and with no need of a Hello. Answered
+// with an empty Changes. A Hello starts it too.
+struct Subscribe {
+  ClusterId cluster{};
+  SessionId session{};  // which does not hear of its own changes
+
+  AHEAD_FIELDS(cluster, session)
+};
+
+// Ends it, and forgets what was watched. Unanswered.
+struct Unsubscribe {
+  AHEAD_FIELDS()
+};
+
 // What other sessions did to the watched folders and to the files in them, small contents
 // included. Only a hint: no writer waits for it.
 struct Changes {
@@ -328,8 +343,8 @@ struct Changes {
 };
 
 // Hello and Refusal keep their places and first fields in every version.
-using ToServer =
-    std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch, AbridgedBatch>;
+using ToServer = std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch,
+                              AbridgedBatch, Subscribe, Unsubscribe>;
 using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes>;
 
 }  // namespace ahead

@@ -15,12 +15,6 @@ constexpr size_t kMessageOverheadBytes = 2 * kKiB;
 // Bulk answers stop at kSendBacklogBytes, so only a client that does not read gets this far.
 constexpr size_t kNotReadingBytes = 8 * kSendBacklogBytes;
 
-std::vector<Ino> folders_named(const Facts& facts) {
-  std::vector<Ino> folders;
-  for (const Names& names : facts.names) folders.push_back(names.folder);
-  return folders;
-}
-
 std::string why_not(const Guidance& guidance) {
   return guidance.trouble.empty() ? "it is not the sequencer" : guidance.trouble;
 }
@@ -79,6 +73,12 @@ void Attendant::receive(std::string bytes) {
   } else if (auto* asked = std::get_if<Request>(&*message);
              asked && !term_ && any_server_answers(asked->question)) {
     return queue_fetch(std::move(*asked), std::move(ticket));
+  } else if (const auto* wish = std::get_if<Subscribe>(&*message)) {
+    subscribe(*wish, std::move(ticket));
+  } else if (std::holds_alternative<Unsubscribe>(*message)) {
+    end_stream();
+  } else if (const auto* watched = std::get_if<Watch>(&*message)) {
+    watch(watched->folders);
   } else if (!welcomed_) {
     return refuse("a message came before the welcome");
   } else if (const auto* abridged = std::get_if<AbridgedBatch>(&*message)) {
@@ -88,8 +88,6 @@ void Attendant::receive(std::string bytes) {
     });
     ticket = issue_ticket(whole.steps.size());
     return to_sequencer(std::move(whole), std::move(ticket));
-  } else if (const auto* watched = std::get_if<Watch>(&*message)) {
-    watch(watched->folders);
   } else if (auto* request = std::get_if<Request>(&*message);
              request && !Sequencer::answers(*request)) {
     queue_fetch(std::move(*request), std::move(ticket));
@@ -108,7 +106,7 @@ void Attendant::greet(const Hello& hello, Ticket ticket) {
   const Standing standing = services_.standing();
   term_ = standing.term;
   if (!term_) return refuse(why_not(standing.guidance));
-  watcher_.reset(new ChangeStream::Watcher{connection_, hello.session});
+  session_ = hello.session;
   to_sequencer(hello, std::move(ticket));
 }
 
@@ -142,15 +140,12 @@ void Attendant::deliver(ToClient message) {
   if (const auto* refusal = std::get_if<Refusal>(&message)) return refuse(refusal->reason);
   if (auto* welcome = std::get_if<Welcome>(&message)) {
     welcome->now = wall_clock();
+    welcome->crowded = services_.counters.connections > services_.config.spread_above;
     welcomed_ = true;
-    watch({Ino::root});
+    begin_stream(session_);
   }
-  if (const auto* judgement = std::get_if<Judgement>(&message)) {
-    std::vector<Ino> folders = folders_named(judgement->facts);
-    for (const Inode& inode : judgement->verdict.inodes) {
-      if (inode.is_folder()) folders.push_back(inode.ino);
-    }
-    watch(folders);
+  if (const auto* judgement = std::get_if<Judgement>(&message); judgement && subscribed_) {
+    watch(folders_told(*judgement));
   }
   std::string bytes = encode(message);
   if (bytes.size() > kMaxMessageBytes) return refuse("a batch was too large to answer");
@@ -172,86 +167,11 @@ void Attendant::end_term(const Term* term) {
 
 void Attendant::closed() {
   closed_ = true;
+  end_stream();
   if (!term_) return;
-  services_.changes.forget(std::move(watcher_));
   // This goes the way of its messages, so as to come after them.
   services_.log.confirm(term_->epoch(),
                         [term = term_, caller = caller_] { term->submit(caller, {}, {}); });
-}
-
-void Attendant::queue_fetch(Request request, Ticket ticket) {
-  services_.counters.requests++;
-  std::list<Job>& jobs = jobs_[request.bulk].all;
-  const JobRef job = jobs.insert(jobs.end(), {std::move(request), std::move(ticket)});
-  if (!term_) {
-    job->as_replica = job->ready = true;
-    return run_fetches();
-  }
-  services_.log.confirm(term_->epoch(), [self = weak_from_this(), job] {
-    later(self, [job](Attendant& attendant) {
-      job->ready = true;
-      attendant.run_fetches();
-    });
-  });
-}
-
-void Attendant::run_fetches() {
-  for (const bool bulk : {false, true}) {
-    Jobs& jobs = jobs_[bulk];
-    if (connection_->queued_bytes() >= (bulk ? 1 : 4) * kSendBacklogBytes) return;
-    for (JobRef job = jobs.all.begin(); job != jobs.all.end(); ++job) {
-      if (jobs.running == kMaxFetchesAtOnce) break;
-      if (!std::exchange(job->ready, false)) continue;
-      jobs.running++;
-      asio::post(services_.readers, [self = shared_from_this(), job] { self->read_reply(job); });
-    }
-  }
-}
-
-// On a reader's thread.
-void Attendant::read_reply(JobRef job) {
-  const Request& request = job->request;
-  if (!job->answer) {
-    job->answer = begin_answer(services_.store, caller_->user, request.question);
-    if (job->as_replica) {
-      const Standing standing = services_.standing();
-      job->answer =
-          as_replica(std::move(job->answer), std::get<FetchContent>(request.question).root,
-                     standing.term || !standing.guidance.sequencer.empty());
-    }
-  }
-  Reply reply = job->answer();
-  if (!services_.store.latest().sound()) return close();
-  reply.id = request.id;
-  const bool more = reply.more, bulk = request.bulk;
-  std::vector<Ino> folders = folders_named(reply.facts);
-  for (const Digest& digest : reply.digests) folders.push_back(digest.folder);
-  std::string bytes = encode(ToClient{std::move(reply)});
-  services_.counters.reply_bytes += bytes.size();
-  connection_->send(std::move(bytes), bulk ? Lane::bulk : Lane::urgent);
-
-  later(weak_from_this(), [=, folders = std::move(folders)](Attendant& self) {
-    self.watch(folders);
-    self.jobs_[bulk].running--;
-    more ? void(job->ready = true) : void(self.jobs_[bulk].all.erase(job));
-    self.run_fetches();
-  });
-}
-
-void Attendant::watch(const std::vector<Ino>& folders) {
-  std::vector<Ino> added;
-  for (const Ino folder : folders) {
-    if (watched_.contains(folder)) continue;
-    // At the limit it starts afresh, and the folders in use are soon watched again.
-    if (watched_.size() == kMaxWatches) {
-      services_.changes.forget(watcher_);
-      watched_.clear();
-      added.clear();
-    }
-    watched_.insert(folder);
-    added.push_back(folder);
-  }
-  if (!added.empty()) services_.changes.watch(watcher_, std::move(added));
 }
 
 Attendant::Ticket Attendant::issue_ticket(size_t bytes) {

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "base/clock.h"
+#include "protocol/watching.h"
 #include "server/answer.h"
 #include "server/services.h"
 
@@ -30,8 +31,7 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
     Request request;
     Ticket ticket;
     Answer answer;
-    bool as_replica = false;  // asked without a Hello
-    bool ready = false;       // the epoch is confirmed, and no reader has it
+    bool ready = false;  // the store is new enough, and no reader has it
   };
   struct Jobs {
     std::list<Job> all;  // oldest first
@@ -47,9 +47,14 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   void refuse(const std::string& reason, bool final = false);
   void closed();
 
+  // Runs `call` once the store shows all that has been saved, or that anybody has been shown.
+  void once_current(std::function<void(Attendant&)> call);
   void queue_fetch(Request request, Ticket ticket);
   void run_fetches();
   void read_reply(JobRef job);
+  void subscribe(const Subscribe& wish, Ticket ticket);
+  void begin_stream(SessionId session);
+  void end_stream();
   void watch(const std::vector<Ino>& folders);
 
   Ticket issue_ticket(size_t bytes);
@@ -60,13 +65,15 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   Services& services_;
   const std::shared_ptr<Connection> connection_;
   const std::shared_ptr<Caller> caller_ = std::make_shared<Caller>();
-  std::shared_ptr<ChangeStream::Watcher> watcher_;
   std::shared_ptr<Term> term_;  // from the Hello on
+  SessionId session_{};
   bool welcomed_ = false;
   bool closed_ = false;
   Clock::time_point vouched_;  // when the sequencer last heard from it
 
   Jobs jobs_[2];  // by whether they are bulk
+  bool subscribed_ = false;
+  std::shared_ptr<ChangeStream::Watcher> watcher_;  // once the stream has begun
   absl::flat_hash_set<Ino> watched_;
   std::atomic<size_t> unanswered_bytes_ = 0;
   std::atomic<bool> paused_ = false;

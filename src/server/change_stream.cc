@@ -19,12 +19,13 @@ constexpr size_t kMostItems = 20'000;      // in one message
 ChangeStream::ChangeStream(Store& store, Counters& counters)
     : store_(store), counters_(counters), thread_([this] { run(); }) {}
 
-void ChangeStream::publish(Change change) {
+void ChangeStream::publish(std::vector<std::string> changes) {
   std::lock_guard lock(mutex_);
-  inbox_.weight += change.inodes.size();
-  // Dropping all that follows keeps the versions of a folder's changes contiguous.
-  inbox_.overflowed = inbox_.weight > kMaxQueuedChanges;
-  if (!inbox_.overflowed) inbox_.changes.push_back(std::move(change));
+  for (std::string& change : changes) {
+    // Dropping all that follows keeps the versions of a folder's changes contiguous.
+    inbox_.overflowed = (inbox_.bytes += change.size()) > kMaxQueuedChangeBytes;
+    if (!inbox_.overflowed) inbox_.changes.push_back(std::move(change));
+  }
   changed_.notify_one();
 }
 
@@ -52,7 +53,7 @@ void ChangeStream::run() {
     {
       std::unique_lock lock(mutex_);
       changed_.wait_for(lock, news_.empty() ? 1s : 5ms,
-                        [&] { return stopping_ || inbox_.weight > 0 || !inbox_.watches.empty(); });
+                        [&] { return stopping_ || inbox_.bytes > 0 || !inbox_.watches.empty(); });
       if (stopping_) return;
       std::swap(inbox, inbox_);
     }
@@ -64,7 +65,10 @@ void ChangeStream::run() {
       tell_missed();
     }
     for (const auto& [watcher, folders] : inbox.watches) update_watches(watcher, folders);
-    for (Change& change : inbox.changes) merge(change);
+    for (const std::string& bytes : inbox.changes) {
+      if (watchers_.empty()) break;
+      if (auto change = decode<Change>(bytes)) merge(*change);
+    }
     announce_due(start);
     if (inbox.overflowed) {
       news_.clear();
@@ -105,7 +109,8 @@ void ChangeStream::merge(Change& change) {
   for (Names& names : change.names) {
     News* const news = news_of(names.folder);
     if (!news) continue;
-    if (news->names.names.empty()) {
+    // A batch too large to be announced leaves a gap, which no list of changes may span.
+    if (news->names.names.empty() || news->names.version != names.previous) {
       news->names = std::move(names);
     } else {
       news->names.version = names.version;
@@ -118,7 +123,7 @@ void ChangeStream::merge(Change& change) {
 }
 
 void ChangeStream::announce_due(Clock::time_point now) {
-  std::unique_ptr<State> state;
+  std::shared_ptr<const State> state;
   absl::erase_if(news_, [&](auto& item) {
     auto& [folder, news] = item;
     Clock::time_point& until = resting_until_[folder];

@@ -33,7 +33,7 @@ class ChangeStream {
   ~ChangeStream() { stop(); }
 
   // Safe on any thread, and quick.
-  void publish(Change change);
+  void publish(std::vector<std::string> changes);  // each an encoded Change, which the store has
   void watch(std::shared_ptr<Watcher> watcher, std::vector<Ino> folders);
   void forget(std::shared_ptr<Watcher> watcher) { watch(std::move(watcher), {}); }
   void stop();
@@ -41,8 +41,8 @@ class ChangeStream {
  private:
   struct Inbox {
     std::vector<std::pair<std::shared_ptr<Watcher>, std::vector<Ino>>> watches;
-    std::vector<Change> changes;
-    size_t weight = 0;
+    std::vector<std::string> changes;
+    size_t bytes = 0;
     bool overflowed = false;
   };
   // One folder's changes since its last message.

@@ -20,6 +20,8 @@ struct ServerConfig {
   std::string metrics;  // "host:port"; empty for none
   uint64_t cache_size = 1 * kGiB;
   unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1u, 8u);
+  unsigned spread_above = 64;  // connections
+  unsigned max_connections_per_user = 1024;
   std::chrono::nanoseconds lock_lease = std::chrono::seconds(60);
   std::chrono::nanoseconds orphan_grace = std::chrono::minutes(10);
   std::chrono::nanoseconds sweep_every = std::chrono::minutes(10);

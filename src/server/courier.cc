@@ -2,13 +2,10 @@
 
 namespace ahead {
 
-Courier::Courier(Sequencer::Publish publish)
-    : publish_(std::move(publish)), thread_([this](std::stop_token stop) { run(stop); }) {}
-
 void Courier::dispatch() {
   // A few answers are not worth the delay of waking the thread.
   constexpr size_t kFew = 4;
-  if (open_.answers.empty() && open_.changes.empty() && open_.spent.empty()) return;
+  if (open_.answers.empty() && open_.spent.empty()) return;
   if (open_.answers.size() <= kFew && open_.spent.size() <= kFew && undelivered_ == 0) {
     return deliver(std::exchange(open_, {}));
   }
@@ -20,9 +17,8 @@ void Courier::dispatch() {
   changed_.notify_one();
 }
 
-void Courier::deliver(Parcel parcel) const {
+void Courier::deliver(Parcel parcel) {
   for (auto& [respond, answer] : parcel.answers) respond(std::move(answer));
-  for (Change& change : parcel.changes) publish_(std::move(change));
 }
 
 void Courier::run(std::stop_token stop) {

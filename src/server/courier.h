@@ -3,8 +3,7 @@
 #include <condition_variable>
 #include <thread>
 
-#include "server/change.h"
-#include "server/sequencer.h"
+#include "server/sessions.h"
 
 namespace ahead {
 
@@ -14,21 +13,19 @@ class Courier {
  public:
   struct Parcel {
     std::vector<std::pair<Respond, ToClient>> answers;
-    std::vector<Change> changes;
     std::vector<ToServer> spent;
   };
 
-  explicit Courier(Sequencer::Publish publish);
+  Courier() : thread_([this](std::stop_token stop) { run(stop); }) {}
 
   // For one thread only. What it adds to parcel() goes at the next dispatch().
   Parcel& parcel() { return open_; }
   void dispatch();
 
  private:
-  void deliver(Parcel parcel) const;
+  static void deliver(Parcel parcel);
   void run(std::stop_token stop);
 
-  const Sequencer::Publish publish_;
   Parcel open_;
   std::mutex mutex_;
   std::condition_variable_any changed_;

@@ -21,16 +21,29 @@ Result<std::string> Ledger::chunk(const Hash& hash) const {
   return pending == pending_chunks_.end() ? store_.chunk(hash) : pending->second.bytes;
 }
 
-void Ledger::load_expected() {
+void Ledger::take_expected(Needs& needs) {
+  cache<InodeRow>().take_expected(needs.missing, needs.inodes);
+  cache<NameRow>().take_expected(needs.missing, needs.names);
+  cache<LeaseRow>().take_expected(needs.missing, needs.leases);
+  cache<StreamRow>().take_expected(needs.missing, needs.streams);
+}
+
+void Ledger::warm(const Needs& needs) {
+  cache<InodeRow>().warm(needs.inodes);
+  cache<NameRow>().warm(needs.names);
+  cache<LeaseRow>().warm(needs.leases);
+  cache<StreamRow>().warm(needs.streams);
+}
+
+void Ledger::land(std::string_view key, const std::optional<std::string>& value) {
+  const Table table = table_of(key);
+  if (table == Table::names) cache<NameRow>().land(key, value, store_);
+  if (table == Table::leases) cache<LeaseRow>().land(key, value, store_);
+  if (table == Table::streams) cache<StreamRow>().land(key, value, store_);
+  if (table != Table::inodes) return;
   // The folders above an inode are needed too, to see who can reach it.
-  for (bool more = true; std::exchange(more, false);) {
-    for (const auto* slot : cache<InodeRow>().load_expected(store_)) {
-      if (!slot->row || slot->row->homes.empty()) continue;
-      expect(inode_key(slot->row->homes.front().folder));
-      more = true;
-    }
-  }
-  each_cache([this](auto& cache) { cache.load_expected(store_); });
+  const auto& row = cache<InodeRow>().land(key, value, store_).row;
+  if (row && !row->homes.empty()) expect(inode_key(row->homes.front().folder));
 }
 
 void Ledger::add_chunk(const Hash& hash, std::string bytes) {
@@ -71,6 +84,12 @@ void Ledger::undo() {
   each_cache([](auto& cache) { cache.undo(); });
   tentative_chunks_.clear();
   tentative_bytes_ = 0;
+}
+
+void Ledger::announce(std::string_view change) {
+  if (change.size() > kSplitEntryBytes) return;  // it is only a hint
+  make_room(change.size());
+  open_.add({change_key(), change});
 }
 
 void Ledger::make_room(size_t bytes) {

@@ -8,6 +8,12 @@
 
 namespace ahead {
 
+// The rows that some batches will want.
+struct Needs {
+  std::vector<std::string> missing;                    // the keys of those that only the store has
+  std::vector<size_t> inodes, names, leases, streams;  // the hashes of all
+};
+
 // The state as the sequencer sees it: the store, then the entries that have yet to commit, then
 // changes that are still tentative. Pointers to rows hold until seal().
 class Ledger {
@@ -23,12 +29,15 @@ class Ledger {
   const InodeRow* find(Ino ino) { return find(inode_key(ino)); }
   Result<std::string> chunk(const Hash& hash) const;
 
-  // Only for speed: rows that are about to be used are loaded together.
+  // Only for speed: inodes, names, leases and streams that are about to be used are read together,
+  // and elsewhere. Each key that is then missing must be landed, once.
   template <class Row>
   void expect(const Key<Row>& key) {
     cache<Row>().expect(key);
   }
-  void load_expected();
+  void take_expected(Needs& needs);
+  void land(std::string_view key, const std::optional<std::string>& value);
+  void warm(const Needs& needs);
 
   // Tentative changes.
   template <class Row>
@@ -42,6 +51,8 @@ class Ledger {
   // Puts the tentative changes in the open entry. If they are too many, undoes them instead.
   bool keep();
   void undo();
+  // After keep(): puts a note for the change stream in the log.
+  void announce(std::string_view change);
 
   // Appends the open entry to the log, if it holds anything, and trims the caches.
   void seal();

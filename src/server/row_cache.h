@@ -22,6 +22,8 @@ class RowCache {
     Position written = 0;  // the entry that made it so, if this sequencer wrote it
     bool used = false;
     bool tentative = false;
+    bool blank = true;     // the store has not been asked, or has yet to answer
+    bool awaited = false;  // land() is to come
     std::optional<Value> row;
   };
 
@@ -43,26 +45,41 @@ class RowCache {
     expected_keys_ += bytes;
   }
 
-  // Returns those that had to be read.
-  std::vector<Slot*> load_expected(const State& store) {
-    std::vector<std::string> keys;
-    std::vector<Slot*> slots;
+  // Adds those that are not here to `missing`. Each must be given to land(), with whatever the
+  // store holds for it at any time from now on. `hashes` are for warm().
+  void take_expected(std::vector<std::string>& missing, std::vector<size_t>& hashes) {
     for (const auto& [hash, start, size] : expected_) {
-      Shard& shard = shard_of(hash);
-      if (const auto found = shard.find(Probe{hash}); found != shard.end()) {
-        const char* const slot = reinterpret_cast<const char*>(found->slot.get());
-        for (size_t line = 0; line < sizeof(Slot); line += 64) __builtin_prefetch(slot + line);
-      } else {
-        slots.push_back(&add(hash, keys.emplace_back(expected_keys_, start, size)));
-      }
+      hashes.push_back(hash);
+      if (shard_of(hash).contains(Probe{hash})) continue;
+      add(hash, missing.emplace_back(expected_keys_, start, size)).awaited = true;
     }
     expected_.clear();
     expected_keys_.clear();
-    const auto values = store.read_many(keys);
-    for (size_t i = 0; i < slots.size(); i++) {
-      if (values[i]) slots[i]->row = store.parse<Value>(*values[i]);
+  }
+
+  // Brings rows into the processor's cache. It works a few ahead, so that the waits overlap.
+  void warm(std::span<const size_t> hashes) {
+    constexpr size_t kAhead = 16;
+    for (size_t i = 0; i < hashes.size(); i++) {
+      if (i + kAhead < hashes.size())
+        shard_of(hashes[i + kAhead]).prefetch(Probe{hashes[i + kAhead]});
+      Shard& shard = shard_of(hashes[i]);
+      const auto found = shard.find(Probe{hashes[i]});
+      if (found == shard.end()) continue;
+      const char* const slot = reinterpret_cast<const char*>(found->slot.get());
+      for (size_t line = 0; line < sizeof(Slot); line += 64) __builtin_prefetch(slot + line);
     }
-    return slots;
+  }
+
+  // A slot that is still blank has not been changed since it was missed, so the value is right.
+  const Slot& land(std::string_view key, const std::optional<std::string>& value,
+                   const State& store) {
+    const Probe probe{hash_of(key), key};
+    Slot& slot = *shard_of(probe.hash).find(probe)->slot;
+    if (std::exchange(slot.blank, false) && value) slot.row = store.parse<Value>(*value);
+    slot.awaited = false;
+    slot.used = true;
+    return slot;
   }
 
   void write_changes(EntryWriter& entry) {
@@ -101,7 +118,8 @@ class RowCache {
       Shard& shard = shards_[hand_++ % kShards];
       looked_at += shard.size();
       size_ -= absl::erase_if(shard, [&](const Item& item) {
-        return !std::exchange(item.slot->used, false) && item.slot->written <= committed;
+        Slot& slot = *item.slot;
+        return !std::exchange(slot.used, false) && slot.written <= committed && !slot.awaited;
       });
     }
   }
@@ -154,12 +172,10 @@ class RowCache {
   Slot& load(const Key<Value>& key, const State& store) {
     const Probe probe{hash_of(key), key};
     Shard& shard = shard_of(probe.hash);
-    if (const auto found = shard.find(probe); found != shard.end()) {
-      found->slot->used = true;
-      return *found->slot;
-    }
-    Slot& slot = add(probe.hash, key);
-    slot.row = store.get(key);
+    const auto found = shard.find(probe);
+    Slot& slot = found != shard.end() ? *found->slot : add(probe.hash, key);
+    if (std::exchange(slot.blank, false)) slot.row = store.get(key);
+    slot.used = true;
     return slot;
   }
 

@@ -9,11 +9,9 @@ namespace ahead {
 
 using Outcome = Verdict::Outcome;
 
-Sequencer::Sequencer(const Options& options, const State& store, Log& log, Counters& counters,
-                     Publish publish)
+Sequencer::Sequencer(const Options& options, const State& store, Log& log, Counters& counters)
     : options_(options),
       counters_(counters),
-      publish_(std::move(publish)),
       ledger_(store, log, options.epoch, options.last, options.cache_bytes),
       sessions_(ledger_, options.lock_lease),
       orphans_(ledger_, options.orphan_grace) {
@@ -38,7 +36,7 @@ bool Sequencer::is_doomed(const Caller& caller, const Batch& batch) {
          batch.after == found->second.refused && batch.after != found->second.passed;
 }
 
-void Sequencer::prepare(std::span<const Batch* const> batches) {
+Needs Sequencer::prepare(std::span<const Batch* const> batches) {
   Ino last_folder{};
   const auto expect = [&](Ino ino, std::string_view name = {}) {
     if (ino == Ino::none) return;
@@ -61,7 +59,15 @@ void Sequencer::prepare(std::span<const Batch* const> batches) {
       }
     }
   }
-  ledger_.load_expected();
+  Needs needs;
+  ledger_.take_expected(needs);
+  return needs;
+}
+
+void Sequencer::land(std::span<const std::string> keys,
+                     std::span<const std::optional<std::string>> values, Needs& needs) {
+  for (size_t i = 0; i < keys.size(); i++) ledger_.land(keys[i], values[i]);
+  ledger_.take_expected(needs);
 }
 
 void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
@@ -118,7 +124,7 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
   const StreamRow* const stream = ledger_.find(stream_key(batch.stream));
   const uint64_t applied = stream ? stream->applied : 0;
   Caller::Latest& latest = caller.streams[batch.stream];
-  Judgement judgement{{batch.stream, batch.id, Outcome::passed}};
+  Judgement judgement{.verdict = {batch.stream, batch.id, Outcome::passed}, .busy = busy_};
   if (batch.id <= applied) {
     explain_repeat(ledger_, caller.user, batch, judgement);
     counters_.batches_repeated++;
@@ -155,9 +161,10 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     record(caller, batch, trial);
     if (ledger_.keep()) {
       if (first) sessions_.add_stream(caller, batch.stream);
-      Change& change = held_[ledger_.open_position()].changes.emplace_back();
-      change = trial.describe(judgement);
+      Change change = trial.describe(judgement.verdict);
       change.author = caller.session;
+      ledger_.announce(encode(change));
+      judgement.facts.names = std::move(change.names);
     } else {
       objections = {{trial.last_mutation(), E2BIG}};
     }
@@ -223,14 +230,13 @@ void Sequencer::answer(Caller& caller, Respond respond, ToClient message) {
   if (!ledger_.store().sound()) return;
   caller.waits_for = std::max(caller.waits_for, ledger_.take_seen());
   if (caller.waits_for <= ledger_.last_committed()) return respond(std::move(message));
-  held_[caller.waits_for].answers.push_back({std::move(respond), std::move(message)});
+  held_[caller.waits_for].push_back({std::move(respond), std::move(message)});
 }
 
 void Sequencer::committed(Position position) {
   ledger_.committed(position);
   for (auto at = held_.begin(); at != held_.end() && at->first <= position; at = held_.erase(at)) {
-    for (Answer& answer : at->second.answers) answer.respond(std::move(answer.message));
-    for (Change& change : at->second.changes) publish_(std::move(change));
+    for (Answer& answer : at->second) answer.respond(std::move(answer.message));
   }
 }
 

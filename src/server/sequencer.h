@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "server/change.h"
 #include "server/counters.h"
 #include "server/orphans.h"
 #include "server/sessions.h"
@@ -25,22 +24,28 @@ class Sequencer {
     ClusterId cluster{};
     Inode root;
   };
-  // Hears of each batch that changed something, in order, once it has committed.
-  using Publish = std::function<void(Change)>;
 
-  Sequencer(const Options& options, const State& store, Log& log, Counters& counters,
-            Publish publish);
+  Sequencer(const Options& options, const State& store, Log& log, Counters& counters);
 
   // Takes Hello, Batch, EndStream, KeepOpen, a Request for which answers(), and Ping as a sign of
   // life. `respond` is called at most once, except that a Hello's may be given a Refusal later.
   // A Welcome's `now` is left to it.
   void handle(const std::shared_ptr<Caller>& caller, const ToServer& message, Respond respond);
-  // Optional, and needs no confirmation: makes it quicker to handle these next.
-  void prepare(std::span<const Batch* const> batches);
+  // Optional, and needs no confirmation: makes it quicker to handle these later. The driver takes
+  // the missing keys, reads them from the store at any time and on any thread, and gives them to
+  // land(), which may find more missing. Meanwhile it may handle anything, these batches too.
+  Needs prepare(std::span<const Batch* const> batches);
+  void land(std::span<const std::string> keys, std::span<const std::optional<std::string>> values,
+            Needs& needs);
+  // Just before it handles them.
+  void warm(const Needs& needs) { ledger_.warm(needs); }
   // Whether the batch follows one that did not pass, so that handling it costs next to nothing.
   static bool is_doomed(const Caller& caller, const Batch& batch);
   static bool answers(const Request& request);
   void disconnect(Caller& caller) { sessions_.disconnect(caller); }
+
+  // Whether many callers wait for their turn, which verdicts then say.
+  void set_busy(bool busy) { busy_ = busy; }
 
   // Sends what has been handled to the log. The fewer the calls, the larger the groups.
   void seal() { ledger_.seal(); }
@@ -55,10 +60,6 @@ class Sequencer {
   struct Answer {
     Respond respond;
     ToClient message;
-  };
-  struct Held {
-    std::vector<Answer> answers;
-    std::vector<Change> changes;
   };
 
   void found_share();
@@ -75,13 +76,13 @@ class Sequencer {
 
   const Options options_;
   Counters& counters_;
-  const Publish publish_;
   Ledger ledger_;
   Sessions sessions_;
   Orphans orphans_;
   Time now_ = 0;  // since this term began
   bool disk_full_ = false;
-  std::map<Position, Held> held_;
+  bool busy_ = false;
+  std::map<Position, std::vector<Answer>> held_;
 };
 
 }  // namespace ahead

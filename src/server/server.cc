@@ -80,7 +80,9 @@ class RunningServer final : public Server, private LogListener {
 
   Status open(std::shared_ptr<Tls> tls) {
     tls_ = std::move(tls);
-    shut_out_revoked();
+    store_.latest().scan(prefix_of(Table::revoked), {}, [this](std::string_view key, auto) {
+      return shut_out(Serial{number_of(key)}), true;
+    });
     auto listener = Listener::open(
         loops_[0].io, tls_,
         {.address = config_.listen,
@@ -104,10 +106,20 @@ class RunningServer final : public Server, private LogListener {
   Connection::Handlers attend(std::shared_ptr<Connection> connection) {
     std::lock_guard lock(mutex_);
     if (stopping_) return connection->close(), Connection::Handlers{};
+    const uint32_t uid = connection->peer().user.uid;
+    if (connections_of_[uid] >= config_.max_connections_per_user &&
+        !connection->peer().is_server()) {
+      const std::string reason = concat("this user has ", config_.max_connections_per_user,
+                                        " connections already (max_connections_per_user)");
+      connection->send(encode(ToClient{Refusal{.reason = reason}}));
+      return connection->finish(), Connection::Handlers{};
+    }
+    connections_of_[uid]++;
     const auto attendant = std::make_shared<Attendant>(services_, std::move(connection));
     attendants_.insert(attendant);
-    return attendant->handlers([this, attendant] {
+    return attendant->handlers([this, attendant, uid] {
       std::lock_guard lock(mutex_);
+      connections_of_[uid]--;
       attendants_.erase(attendant);
     });
   }
@@ -128,23 +140,27 @@ class RunningServer final : public Server, private LogListener {
     ended->stop();
   }
 
-  void shut_out_revoked() {
-    revocations_seen_ = store_.revocations_applied();
-    store_.latest().scan(prefix_of(Table::revoked), {}, [&](std::string_view key, auto) {
-      tls_->revoke(Serial{number_of(key)});
-      return true;
-    });
+  void shut_out(Serial revoked) {
+    tls_->revoke(revoked);
     std::lock_guard lock(mutex_);
     for (const auto& attendant : attendants_) {
-      if (tls_->is_revoked(attendant->serial())) attendant->close();
+      if (attendant->serial() == revoked) attendant->close();
     }
   }
 
   void committed(Position first, std::vector<std::string> entries) override {
     const auto start = Clock::now();
-    if (!store_.apply(first, entries)) return step_down({.trouble = "its store is damaged"});
-    if (store_.revocations_applied() != revocations_seen_) shut_out_revoked();
+    std::vector<std::string> changes;
+    const Status applied = store_.apply(first, entries, [&](const Entry& entry) {
+      changes.insert(changes.end(), entry.changes.begin(), entry.changes.end());
+      // So nothing that was saved after a revocation can be sent to that user.
+      for (const Row& row : entry.rows) {
+        if (table_of(row.key) == Table::revoked) shut_out(Serial{number_of(row.key)});
+      }
+    });
+    if (!applied) return step_down({.trouble = "its store is damaged"});
     if (const auto term = standing().term) term->committed(store_.applied());
+    changes_.publish(std::move(changes));
     counters_.apply_nanoseconds += (Clock::now() - start).count();
   }
 
@@ -158,9 +174,7 @@ class RunningServer final : public Server, private LogListener {
                                      .orphan_grace = config_.orphan_grace.count(),
                                      .cluster = random_cluster_id(),
                                      .root = new_root(config_)};
-    auto term = std::make_shared<Term>(options, store_, log_, counters_, [this](Change change) {
-      changes_.publish(std::move(change));
-    });
+    auto term = std::make_shared<Term>(options, store_, log_, counters_);
     std::lock_guard lock(mutex_);
     standing_ = {std::move(term)};
     log_info("ready: the sequencer of epoch ", uint64_t(epoch), ", from entry ", last + 1);
@@ -178,14 +192,15 @@ class RunningServer final : public Server, private LogListener {
   Log& log_;
   const Alarms alarms_;
   std::shared_ptr<Tls> tls_;
-  uint64_t revocations_seen_ = 0;
   Counters counters_;
   ChangeStream changes_{store_, counters_};
-  Services services_{store_, log_, counters_, changes_, readers_, [this] { return standing(); }};
+  Services services_{
+      config_, store_, log_, counters_, changes_, readers_, [this] { return standing(); }};
 
   std::mutex mutex_;
   Standing standing_{.guidance = {.trouble = "the server is starting"}};
   absl::flat_hash_set<std::shared_ptr<Attendant>> attendants_;
+  absl::flat_hash_map<uint32_t, unsigned> connections_of_;  // by uid
   bool stopping_ = false;
 
   std::vector<Loop> loops_;

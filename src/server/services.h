@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "server/change_stream.h"
+#include "server/config.h"
 #include "server/term.h"
 
 namespace ahead {
@@ -16,6 +17,7 @@ struct Standing {
 
 // What a server's connections share.
 struct Services {
+  const ServerConfig& config;
   Store& store;
   Log& log;
   Counters& counters;

@@ -1,7 +1,5 @@
 #include "server/term.h"
 
-#include "store/spread_state.h"
-
 namespace ahead {
 namespace {
 
@@ -10,6 +8,7 @@ using namespace std::chrono_literals;
 constexpr std::chrono::nanoseconds kTick = 100ms;
 // What is handled together, before commits are looked at again.
 constexpr size_t kGroupTurns = 128, kGroupBytes = 256 * kKiB;
+constexpr size_t kGroupsAtOnce = 6;  // all but the first wait for the store meanwhile
 
 bool follows(const Batch& next, const Batch* batch) {
   return batch && next.stream == batch->stream && next.after == batch->id;
@@ -17,17 +16,16 @@ bool follows(const Batch& next, const Batch* batch) {
 
 }  // namespace
 
-Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counters,
-           Sequencer::Publish publish)
+Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counters)
     : epoch_(options.epoch), committed_(options.last) {
   thread_ = std::thread([=, this, &store, &log, &counters] {
     pthread_setname_np(pthread_self(), "sequencer");
-    courier_.emplace(publish);
-    const SpreadState state(store.latest());
-    Sequencer sequencer(options, state, log, counters, [this](Change change) {
-      courier_->parcel().changes.push_back(std::move(change));
-    });
+    courier_.emplace();
+    loader_.emplace(store.latest(), [this] { note_loaded(); });
+    Sequencer sequencer(options, store.latest(), log, counters);
     run(sequencer, log, counters);
+    loader_.reset();
+    groups_.clear();
     queues_.clear();
     courier_.reset();
   });
@@ -56,6 +54,11 @@ void Term::committed(Position position) {
   changed_.notify_one();
 }
 
+void Term::note_loaded() {
+  (std::lock_guard(mutex_), loaded_ = true);
+  changed_.notify_one();
+}
+
 void Term::stop() {
   std::list<Work> dropped;
   {
@@ -69,17 +72,22 @@ void Term::stop() {
 
 void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
   Clock::time_point next_tick = Clock::now();
-  const auto can_work = [&] { return !turns_.empty() && !sequencer.congested(); };
+  const auto can_take = [&] { return !turns_.empty() && groups_.size() < kGroupsAtOnce; };
+  const auto can_handle = [&] {
+    return !groups_.empty() && !groups_.front().load && !sequencer.congested();
+  };
   std::list<Work> arrived;
   for (Position committed = 0;;) {
     {
       std::unique_lock lock(mutex_);
       changed_.wait_until(lock, next_tick, [&] {
-        return stopping_ || !inbox_.empty() || committed_ != committed || can_work();
+        return stopping_ || !inbox_.empty() || committed_ != committed || loaded_ || can_take() ||
+               can_handle();
       });
       if (stopping_) return;
       arrived.swap(inbox_);
       committed = committed_;
+      loaded_ = false;
     }
     const Clock::time_point start = Clock::now();
     sequencer.committed(committed);
@@ -94,7 +102,9 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
       sequencer.tick(kTick.count(), !log.has_room());
       next_tick = start + kTick;
     }
-    if (can_work()) take_turns(sequencer);
+    if (can_take()) take_turns(sequencer);
+    land_loaded(sequencer);
+    if (can_handle()) handle_first(sequencer);
     sequencer.seal();
     courier_->dispatch();
     counters.sequencer_busy_nanoseconds += (Clock::now() - start).count();
@@ -102,7 +112,7 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
 }
 
 void Term::take_turns(Sequencer& sequencer) {
-  std::list<Work> group;
+  Group& group = groups_.emplace_back();
   std::vector<const Batch*> batches;
   for (size_t turns = 0, bytes = 0; !turns_.empty() && turns < kGroupTurns && bytes < kGroupBytes;
        turns++) {
@@ -124,11 +134,32 @@ void Term::take_turns(Sequencer& sequencer) {
       bytes += batch->steps.size();
       break;
     }
-    group.splice(group.end(), waiting, waiting.begin(), end);
+    group.work.splice(group.work.end(), waiting, waiting.begin(), end);
     waiting.empty() ? queues_.erase(queue) : turns_.push_back(queue->first);
   }
-  sequencer.prepare(batches);
-  for (Work& work : group) {
+  group.needs = sequencer.prepare(batches);
+  load_missing(group);
+}
+
+void Term::load_missing(Group& group) {
+  std::vector<std::string> keys = std::exchange(group.needs.missing, {});
+  const bool idle = groups_.size() == 1 && turns_.empty();
+  group.load = keys.empty() ? nullptr : loader_->start(std::move(keys), idle);
+}
+
+void Term::land_loaded(Sequencer& sequencer) {
+  for (Group& group : groups_) {
+    while (group.load && group.load->done()) {
+      sequencer.land(group.load->keys, group.load->values, group.needs);
+      load_missing(group);
+    }
+  }
+}
+
+void Term::handle_first(Sequencer& sequencer) {
+  sequencer.set_busy(turns_.size() > kGroupTurns || groups_.front().work.size() >= kGroupTurns);
+  sequencer.warm(groups_.front().needs);
+  for (Work& work : groups_.front().work) {
     if (!work.message) {
       sequencer.disconnect(*work.caller);
       continue;
@@ -136,6 +167,7 @@ void Term::take_turns(Sequencer& sequencer) {
     sequencer.handle(work.caller, *work.message, std::move(work.respond));
     courier_->parcel().spent.push_back(std::move(*work.message));
   }
+  groups_.pop_front();
 }
 
 }  // namespace ahead

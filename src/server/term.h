@@ -8,6 +8,8 @@
 
 #include "base/clock.h"
 #include "server/courier.h"
+#include "server/sequencer.h"
+#include "store/loader.h"
 #include "store/store.h"
 
 namespace ahead {
@@ -16,8 +18,7 @@ namespace ahead {
 // only itself. Safe on any thread.
 class Term {
  public:
-  Term(Sequencer::Options options, Store& store, Log& log, Counters& counters,
-       Sequencer::Publish publish);
+  Term(Sequencer::Options options, Store& store, Log& log, Counters& counters);
   ~Term() { stop(); }
 
   Epoch epoch() const { return epoch_; }
@@ -36,8 +37,19 @@ class Term {
     Respond respond;
   };
 
+  // Turns that are handled together, once the rows that they need have been read.
+  struct Group {
+    std::list<Work> work;
+    Needs needs;
+    std::shared_ptr<const Loader::Load> load;  // null once there is nothing left to read
+  };
+
   void run(Sequencer& sequencer, Log& log, Counters& counters);
+  void note_loaded();
   void take_turns(Sequencer& sequencer);
+  void load_missing(Group& group);
+  void land_loaded(Sequencer& sequencer);
+  void handle_first(Sequencer& sequencer);
 
   const Epoch epoch_;
 
@@ -45,10 +57,13 @@ class Term {
   std::condition_variable changed_;
   std::list<Work> inbox_;
   Position committed_;
+  bool loaded_ = false;
   bool stopping_ = false;
 
   // The thread's.
   std::optional<Courier> courier_;
+  std::optional<Loader> loader_;
+  std::deque<Group> groups_;
   absl::flat_hash_map<Caller*, std::list<Work>> queues_;
   std::deque<Caller*> turns_;
   std::thread thread_;

@@ -179,12 +179,12 @@ Status Trial::finish() {
   return {};
 }
 
-Change Trial::describe(Judgement& judgement) {
+Change Trial::describe(Verdict& verdict) {
   Change change;
-  judgement.verdict.append_ends = std::move(append_ends_);
+  verdict.append_ends = std::move(append_ends_);
   for (const auto& [ino, touched] : touched_) {
     const InodeRow& row = *ledger_.find(ino);
-    judgement.verdict.inodes.push_back(shown_to(user_, row.inode));
+    verdict.inodes.push_back(shown_to(user_, row.inode));
     if (row.inode.is_folder()) change.inodes.push_back({ino, ino});
     // Or all who watch /home would hear of every file made at the top of anybody's home.
     if (touched.only_its_names) continue;
@@ -202,7 +202,6 @@ Change Trial::describe(Judgement& judgement) {
     }
     change.names.back().names.push_back({std::string(name), row.ino, row.type});
   }
-  judgement.facts.names = change.names;
   return change;
 }
 

@@ -30,8 +30,8 @@ class Trial final : private View {
   // Whether the stream now holds a lock on each file that the batch locked or unlocked.
   const absl::btree_map<Ino, bool>& locked() const { return locked_; }
 
-  // After finish(): tells what the batch did.
-  Change describe(Judgement& judgement);
+  // After finish(): tells what the batch did. The verdict gets its inodes.
+  Change describe(Verdict& verdict);
 
  private:
   struct Touched {

@@ -14,9 +14,11 @@ Result<Entry> Entry::parse(std::string_view bytes) {
                                 +kStoreFormat)};
   }
   while (!decode.at_end()) {
-    Row& row = entry.rows.emplace_back();
+    Row row;
     decode(row);
     decode.require(row.key.size() >= KeyBytes::kHeadBytes);
+    const bool change = decode.ok() && table_of(row.key) == Table::changes;
+    change ? entry.changes.push_back(row.value.value_or("")) : entry.rows.push_back(row);
   }
   if (!decode.ok()) return Error{EIO, "an entry is malformed"};
   return entry;

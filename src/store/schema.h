@@ -15,6 +15,7 @@ inline constexpr uint8_t kStoreFormat = 1;
 
 // A key's first byte.
 enum class Table : char {
+  changes = 'a',  // only in entries
   chunks = 'c',
   inodes = 'i',
   locks = 'l',
@@ -145,6 +146,7 @@ inline uint64_t number_of(std::string_view key) {
   return __builtin_bswap64(number);
 }
 
+inline KeyBytes change_key() { return {Table::changes, 0}; }
 inline Key<ShareRow> share_key() { return {Table::share, 0}; }
 inline Key<ProgressRow> progress_key() { return {Table::progress, 0}; }
 inline Key<InodeRow> inode_key(Ino ino) { return {Table::inodes, uint64_t(ino)}; }

@@ -20,7 +20,7 @@ class State {
   virtual ~State() = default;
 
   virtual std::optional<std::string> read(std::string_view key) const = 0;
-  // Faster than one at a time. The keys are of one table.
+  // Faster than one at a time. Either all the keys are chunks', or none is.
   virtual std::vector<std::optional<std::string>> read_many(
       std::span<const std::string> keys) const;
   // In order, the keys that start with `prefix` and are no less than `from`. Chunks come

@@ -7,7 +7,6 @@
 #include "base/log.h"
 #include "content/chunk.h"
 #include "store/database.h"
-#include "store/entry.h"
 
 namespace ahead {
 
@@ -49,9 +48,13 @@ std::optional<std::string> Store::sound_chunk(const Hash& hash) const {
   return bytes;
 }
 
-void Store::mend(const Hash& hash) { database_->mend(hash, "it does not match its hash"); }
+void Store::mend(const Hash& hash) {
+  database_->mend(hash, "it does not match its hash");
+  drop_snapshot();
+}
 
-Status Store::apply(Position first, std::span<const std::string> entries) {
+Status Store::apply(Position first, std::span<const std::string> entries,
+                    const std::function<void(const Entry&)>& preview) {
   std::lock_guard lock(writing_);
   if (!database_->sound()) return Error{EIO, "the store is damaged"};
   AHEAD_CHECK(first == applied_ + 1);
@@ -64,16 +67,17 @@ Status Store::apply(Position first, std::span<const std::string> entries) {
     const auto entry = Entry::parse(encoded);
     if (!entry) database_->report_damage(entry.error());
     AHEAD_TRY(entry);
+    if (preview) preview(*entry);
     progress.continued = entry->continued;
     for (const Row& row : entry->rows) {
       auto* const family = database_->family_of(row.key);
       row.value ? batch.Put(family, row.key, *row.value) : batch.Delete(family, row.key);
       if (spared_ && table_of(row.key) == Table::chunks) spared_->insert(hash_of(row.key));
-      if (table_of(row.key) == Table::revoked) revocations_++;
     }
   }
   batch.Put(database_->rows(), std::string_view(progress_key()), encode(progress));
   AHEAD_TRY(database_->write(batch));
+  drop_snapshot();
   applied_ = progress.applied;
   continued_ = progress.continued;
   bytes_ += bytes;
@@ -98,7 +102,17 @@ Status Store::checkpoint(const std::string& folder) {
   return {};
 }
 
-std::unique_ptr<State> Store::snapshot() const { return database_->state(true); }
+std::shared_ptr<const State> Store::snapshot() const {
+  std::lock_guard lock(sharing_);
+  if (!snapshot_) snapshot_ = database_->state(true);
+  return snapshot_;
+}
+
+void Store::drop_snapshot() {
+  std::shared_ptr<const State> dropped;
+  std::lock_guard lock(sharing_);
+  dropped.swap(snapshot_);
+}
 
 Space Store::space() const {
   struct statvfs disk {};
@@ -118,7 +132,7 @@ std::unique_ptr<State> Store::begin_sweep() {
   std::lock_guard lock(writing_);
   if (continued_) return nullptr;
   spared_.emplace();
-  return snapshot();
+  return database_->state(true);
 }
 
 Status Store::erase_chunks(std::span<const Hash> hashes) {
@@ -131,6 +145,7 @@ Status Store::erase_chunks(std::span<const Hash> hashes) {
 }
 
 void Store::end_sweep() {
+  drop_snapshot();  // it would keep the dead chunks
   std::lock_guard lock(writing_);
   spared_.reset();
 }

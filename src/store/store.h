@@ -7,6 +7,7 @@
 #include <mutex>
 #include <span>
 
+#include "store/entry.h"
 #include "store/state.h"
 
 namespace ahead {
@@ -31,8 +32,9 @@ class Store {
   // Mends a chunk that does not match its hash, or reports the damage.
   void mend(const Hash& hash);
 
-  // All of them or none. `first` follows applied().
-  Status apply(Position first, std::span<const std::string> entries);
+  // All of them or none. `first` follows applied(). `preview` sees each before any reader can.
+  Status apply(Position first, std::span<const std::string> entries,
+               const std::function<void(const Entry&)>& preview = {});
   Position applied() const { return applied_; }
   // Returns the position up to which it is now durable.
   Result<Position> flush();
@@ -40,10 +42,7 @@ class Store {
   Status checkpoint(const std::string& folder);
 
   const State& latest() const { return *latest_; }
-  std::unique_ptr<State> snapshot() const;
-
-  // Grows whenever a certificate is revoked.
-  uint64_t revocations_applied() const { return revocations_; }
+  std::shared_ptr<const State> snapshot() const;
 
   Space space() const;
   uint64_t chunk_bytes() const;                      // on disk, garbage included
@@ -60,11 +59,16 @@ class Store {
  private:
   explicit Store(std::unique_ptr<Database> database);
 
+  void drop_snapshot();
+
   std::unique_ptr<Database> database_;
   std::unique_ptr<State> latest_;
   std::atomic<Position> applied_ = 0;
   std::atomic<uint64_t> bytes_ = 0;
-  std::atomic<uint64_t> revocations_ = 0;
+
+  // Making one takes the database's lock, so readers share it until the next write.
+  mutable std::mutex sharing_;
+  mutable std::shared_ptr<const State> snapshot_;
 
   std::mutex writing_;
   bool continued_ = false;

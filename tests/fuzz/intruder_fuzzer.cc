@@ -37,6 +37,7 @@ struct Share final : State, Log {
   void stop() override {}
   void confirm(Epoch, std::function<void()> done) override { done(); }
   void release(Position) override {}
+  void catch_up(std::function<void(bool)> done) override { done(true); }
   bool has_room() const override { return true; }
   void append(Epoch, std::string bytes) override {
     for (const auto entry = Entry::parse(bytes); const auto& [key, value] : entry->rows) {
@@ -163,8 +164,7 @@ class Siege {
        .root = {.ino = Ino::root, .parent = Ino::root, .mode = S_IFDIR | 01777, .links = 2}},
       share_,
       share_,
-      counters_,
-      [](const Change&) {}};
+      counters_};
   ToClient heard_;
   User owner_ = join(kOwner), intruder_ = join(kIntruder);
   std::map<Ino, Inode> guarded_;

@@ -1,15 +1,31 @@
-"""Followers take their share of reading large files."""
+"""Followers take their share of reading: large files, and for a crowded sequencer all fetches and the change stream."""
 import re
 import urllib.request
 
 import pytest
-from cluster_rig import fresh_client, roles
+from cluster_rig import ahead, fresh_client, roles
 from harness import eventually
+from test_security import ALICE, BOB, address_of, connect, frame
+from test_server import finish_load, start_load
+
+CROWDED = ["spread_above = 0"]
+LIST_ROOT = frame(b"\5\1\2\1\x7f\0")  # a Request for the root's listing, with small contents
+
+
+def metric(lab, server, name):
+    with urllib.request.urlopen(f"http://{lab.server_config(server)['metrics']}/metrics") as page:
+        return float(re.search(rf"^ahead_{name} (\S+)", page.read().decode(), re.M)[1])
 
 
 def bytes_served(lab, server):
-    with urllib.request.urlopen(f"http://{lab.server_config(server)['metrics']}/metrics") as page:
-        return float(re.search(r"^\w*fetched_bytes_total (\S+)", page.read().decode(), re.M)[1])
+    return metric(lab, server, "fetched_bytes_total")
+
+
+def answer_on(connection):
+    try:
+        return connection.recv(10000)
+    except OSError:
+        return b""
 
 
 @pytest.mark.lab(servers=3)
@@ -30,3 +46,64 @@ def test_followers_serve_blocks_and_may_fail_while_they_do(lab):
         if busy:
             return
     pytest.fail("no follower served anything")
+
+
+@pytest.mark.lab(servers=3, settings=CROWDED)
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_followers_serve_a_crowd_and_every_answer_is_right_when_one_fails(lab, fault):
+    _, *followers = roles(lab)
+    load = start_load(lab, "--clients=30 --rate=2000 --fetch-every=5 --time=8s --every=500ms --rtt=20ms")
+    eventually(lambda: all(metric(lab, server, name) > 0 for server in followers for name in ("fetches_total", "changes_sent_total")))
+    lab.server(followers[0], fault)
+    assert finish_load(load)["fetches"] > 0
+
+
+@pytest.mark.lab(servers=3, settings=CROWDED)
+def test_changes_come_from_a_follower_and_go_on_when_it_dies(lab):
+    writer, watcher = fresh_client(lab), fresh_client(lab)
+    writer.plain("mkdir watched; echo first >watched/file")
+    watcher.plain("cat watched/file")
+    _, *followers = roles(lab)
+
+    def told_by(servers):
+        before = {server: metric(lab, server, "changes_sent_total") for server in servers}
+        writer.plain("mktemp -p watched; sleep 0.2")
+        return [server for server in servers if metric(lab, server, "changes_sent_total") > before[server]]
+    teller = eventually(lambda: told_by(followers))[0]
+    lab.server(teller, "kill")
+    eventually(lambda: told_by({1, 2, 3} - {teller}))
+
+
+@pytest.mark.lab(servers=3)
+@pytest.mark.parametrize("ban", ["revoke", "chmod"])
+def test_a_follower_that_lags_shows_nothing_to_a_user_who_has_been_shut_out(lab, ban):
+    owner, reader = lab.client("owner"), lab.client("reader", user=BOB)
+    owner.plain("echo classified >file; chmod 644 file")
+    follower = roles(lab)[1]
+
+    def connection_that_works():
+        connection = connect(address_of(lab, follower), reader.folder / "credentials")
+        connection.sendall(LIST_ROOT)
+        return b"classified" in answer_on(connection) and connection
+    connection = eventually(connection_that_works)
+    lab.server(follower, "pause")
+    ahead("user", "revoke", lab.folder, "reader") if ban == "revoke" else owner.plain("chmod 600 file; sync file")
+    connection.sendall(LIST_ROOT)
+    lab.server(follower, "resume")
+    assert b"classified" not in answer_on(connection)
+
+
+@pytest.mark.lab(settings=["max_connections_per_user = 3"])
+def test_a_user_with_too_many_connections_shuts_out_nobody_else(lab):
+    server = address_of(lab, 1)
+    greedy = lab.client("greedy", user=ALICE)
+    greedy.daemon("stop")
+    eventually(lambda: metric(lab, 1, "connections") == 0)
+    held = [connect(server, greedy.folder / "credentials") for _ in range(3)]
+    eventually(lambda: metric(lab, 1, "connections") == 3)
+    assert b"max_connections_per_user" in connect(server, greedy.folder / "credentials").recv(1000)
+    lab.client("other").plain("echo fine >file")
+    for connection in held:
+        connection.close()
+    greedy.daemon("start")
+    assert greedy.plain("cat file").output == "fine\n"

@@ -115,13 +115,45 @@ void Builder::check_pass(Work& work, const Judgement& judgement) {
     expect(told != judgement.verdict.inodes.end() && told->size == output.bytes.size() &&
                told->content == hash_chunk(output.bytes),
            "a file was not saved as it was written");
-    if (floor_.random() % ++files_ == 0) sample_ = std::move(output);
+    if (floor_.random() % ++files_ == 0) sample_ = output;
+    latest_ = std::move(output);
   }
   floor_.tally.files_made += work.outputs.size();
   floor_.tally.confirm(floor_.plan.batch_operations, work.due, work.retried);
   confirmed_++;
   open_--;
   start_due();
+}
+
+void Builder::fetch(Clock::time_point due) {
+  const uint64_t draw = floor_.random() % 10;
+  if (const Version saved = floor_.tally.header_version; draw == 0 && saved > 0) {
+    return fetch_file(
+        floor_.sources.includes(), "common.h", due,
+        [saved](const Inode& inode, auto&) { return inode.content_version >= saved; });
+  }
+  if (draw == 1 && files_ > 0) {
+    return fetch_file(
+        folder_, name_of(latest_.ino), due,
+        [written = latest_.bytes](auto&, auto& content) { return content == written; });
+  }
+  const Sources::File file = floor_.sources.pick(floor_.random);
+  fetch_file(file.folder, file.name, due,
+             [file](auto&, auto& content) { return content == Sources::content(file); });
+}
+
+void Builder::fetch_file(Ino folder, std::string name, Clock::time_point due,
+                         std::function<bool(const Inode&, const std::string&)> is_right) {
+  floor_.tally.fetches_asked++;
+  link_.ask(FetchPath{folder, {std::move(name)}, kSmallContentBytes}, Lane::urgent,
+            [this, due, is_right = std::move(is_right)](const Reply& reply) {
+              const Facts& facts = reply.facts;
+              expect(facts.inodes.size() == 2 && facts.chunks.size() == 1 &&
+                         facts.inodes[1].content == hash_chunk(facts.chunks[0].bytes) &&
+                         is_right(facts.inodes[1], facts.chunks[0].bytes),
+                     "a fetch was wrong, or did not show what had been saved");
+              floor_.tally.note_fetch(Clock::now() - due);
+            });
 }
 
 void Builder::verify() {
@@ -143,6 +175,8 @@ void HeaderWriter::rewrite() {
   steps.add(append(header, make_text(floor_.random, 2 * kKiB)));
   submit(std::move(steps), [this, start = Clock::now()](const Judgement& judgement) {
     expect(judgement.verdict.outcome == Outcome::passed, "the header could not be rewritten");
+    for (const Inode& saved : judgement.verdict.inodes)
+      floor_.tally.header_version = saved.content_version;
     floor_.tally.note_header(Clock::now() - start);
   });
 }

@@ -13,6 +13,8 @@ class Builder final : public Desk {
 
   // One more batch is due. Like a job at its cap, it waits while too many are unconfirmed.
   void offer(Clock::time_point due);
+  // Reads a source, as after a miss in a cache; or the header; or the last file that it saved.
+  void fetch(Clock::time_point due);
   // Once all is confirmed: reads back what it wrote, and counts itself finished.
   void verify();
   uint64_t batches_confirmed() const { return confirmed_; }
@@ -34,6 +36,8 @@ class Builder final : public Desk {
   };
 
   void prepare() override;
+  void fetch_file(Ino folder, std::string name, Clock::time_point due,
+                  std::function<bool(const Inode&, const std::string& content)> is_right);
   void start_due();
   void send(const std::shared_ptr<Work>& work);
   void check_failure(Work& work, const Judgement& judgement);
@@ -44,6 +48,7 @@ class Builder final : public Desk {
   size_t open_ = 0;
   uint64_t confirmed_ = 0;
   uint64_t files_ = 0;
+  Output latest_;
   Output sample_;  // one of those confirmed, at random
 };
 

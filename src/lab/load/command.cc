@@ -9,7 +9,8 @@
 namespace ahead::lab {
 namespace {
 
-constexpr Identity kEngineer = {.uid = 5000, .gid = 5000};
+constexpr uint32_t kEngineers = 5000;  // their group, and the first of their uids
+constexpr uint64_t kClientsPerUser = 20;
 
 template <class T>
 Status assign(T& target, Result<T> value) {
@@ -22,7 +23,11 @@ Status read_servers(const Arguments& arguments, LoadPlan& plan) {
   const auto authority = Authority::load(arguments.text("DIR") + "/authority");
   AHEAD_TRY(authority);
   AHEAD_TRY(assign(plan.owner, Tls::create(*authority->issue_user("librarian", {}))));
-  AHEAD_TRY(assign(plan.user, Tls::create(*authority->issue_user("engineer", kEngineer))));
+  for (uint32_t user = 0; user * kClientsPerUser < plan.clients; user++) {
+    const Identity engineer = {.uid = kEngineers + user, .gid = kEngineers};
+    AHEAD_TRY(assign(plan.users.emplace_back(),
+                     Tls::create(*authority->issue_user("engineer", engineer))));
+  }
   plan.servers = arguments.list("--server");
   for (const std::string& server : plan.servers) AHEAD_TRY(Address::parse(server));
   if (!plan.servers.empty()) return {};
@@ -36,12 +41,13 @@ Status read_servers(const Arguments& arguments, LoadPlan& plan) {
 
 Status load(const Arguments& arguments) {
   LoadPlan plan{.one_folder = arguments.has("--one-folder")};
-  AHEAD_TRY(read_servers(arguments, plan));
   AHEAD_TRY(assign(plan.clients, arguments.number("--clients", 1, 100'000)));
+  AHEAD_TRY(read_servers(arguments, plan));
   AHEAD_TRY(assign(plan.offices, arguments.number("--offices", 1, 1000)));
   AHEAD_TRY(assign(plan.threads, arguments.number("--threads", 1, 256)));
   AHEAD_TRY(assign(plan.rate, arguments.number("--rate", 1, 100'000'000)));
   AHEAD_TRY(assign(plan.batch_operations, arguments.number("--batch", 20, 100'000)));
+  AHEAD_TRY(assign(plan.operations_per_fetch, arguments.number("--fetch-every", 0, 1'000'000)));
   AHEAD_TRY(assign(plan.write_bytes, arguments.number("--write", 1, kBlockBytes / 3)));
   AHEAD_TRY(assign(plan.files, arguments.number("--files", 1, 1'000'000'000)));
   AHEAD_TRY(assign(plan.stale_percent, arguments.number("--stale", 0, 100)));
@@ -72,6 +78,7 @@ Command load_command() {
            {"--rate N", "Operations offered a second, by all clients together", "200000"},
            {"--time TIME", "For how long", "30s"},
            {"--batch N", "Operations in a batch: a multiple of 20", "20"},
+           {"--fetch-every N", "Operations for each fetch, which comes on top; 0 for none", "50"},
            {"--write BYTES", "Of each write", "512"},
            {"--stale PERCENT", "Of guesses that are wrong", "1"},
            {"--files N", "Source files to create first, and then look at", "60000"},

@@ -55,7 +55,7 @@ void Crew::accept(Door& door) {
 
 void Crew::start(Clock::time_point start) {
   asio::post(io_, [this, start] {
-    next_batch_ = next_header_ = start;
+    next_batch_ = next_fetch_ = next_header_ = start;
     end_ = start + floor_.plan.time;
     if (streamer_) streamer_->start();
     offer_due();
@@ -64,11 +64,17 @@ void Crew::start(Clock::time_point start) {
 
 void Crew::offer_due() {
   const LoadPlan& plan = floor_.plan;
-  std::exponential_distribution gap(1e-9 * plan.rate / plan.batch_operations * builders_.size() /
-                                    plan.clients);
+  const auto gap = [&](uint64_t operations) {
+    const double per_second = 1.0 * plan.rate / operations * builders_.size() / plan.clients;
+    return Clock::duration(int64_t(1e9 * std::exponential_distribution(per_second)(floor_.random)));
+  };
   const Clock::time_point now = std::min(Clock::now(), end_);
-  for (; next_batch_ < now; next_batch_ += Clock::duration(int64_t(gap(floor_.random)))) {
+  for (; next_batch_ < now; next_batch_ += gap(plan.batch_operations)) {
     builders_[floor_.random() % builders_.size()].offer(next_batch_);
+  }
+  for (; plan.operations_per_fetch > 0 && next_fetch_ < now;
+       next_fetch_ += gap(plan.operations_per_fetch)) {
+    builders_[floor_.random() % builders_.size()].fetch(next_fetch_);
   }
   for (; header_writer_ && next_header_ < now; next_header_ += 1s) header_writer_->rewrite();
   if (now == end_) return void(floor_.tally.crews_done++);

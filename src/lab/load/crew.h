@@ -42,7 +42,7 @@ class Crew {
   std::optional<HeaderWriter> header_writer_;
   std::optional<Streamer> streamer_;
   asio::steady_timer timer_{io_};
-  Clock::time_point next_batch_, next_header_, end_;
+  Clock::time_point next_batch_, next_fetch_, next_header_, end_;
   std::thread thread_;
 };
 

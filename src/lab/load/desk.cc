@@ -6,7 +6,7 @@ namespace ahead::lab {
 
 Desk::Desk(Floor& floor, std::vector<std::string> servers)
     : floor_(floor),
-      link_(floor.io, {.tls = floor.plan.user,
+      link_(floor.io, {.tls = floor.plan.users[floor.random() % floor.plan.users.size()],
                        .servers = std::move(servers),
                        .patience = std::chrono::minutes(1),
                        .on_welcome = [this](const Welcome&) { return welcomed(); },
@@ -25,7 +25,7 @@ Desk::Desk(Floor& floor, std::vector<std::string> servers)
 }
 
 Status Desk::welcomed() {
-  link_.tell(Watch{{floor_.sources.includes()}});
+  link_.watch({floor_.sources.includes()});
   return {};
 }
 

@@ -13,11 +13,13 @@ namespace ahead::lab {
 struct LoadPlan {
   std::vector<std::string> servers;
   std::shared_ptr<Tls> owner;  // of the sources
-  std::shared_ptr<Tls> user;   // every client: not the owner, so permissions are checked in full
+  // Of the clients: not the owner, so permissions are checked in full.
+  std::vector<std::shared_ptr<Tls>> users;
   uint64_t clients = 0;
   uint64_t offices = 0;
   uint64_t threads = 0;
-  uint64_t rate = 0;  // operations a second, in all
+  uint64_t rate = 0;                  // operations a second, in all
+  uint64_t operations_per_fetch = 0;  // 0: no fetches
   uint64_t batch_operations = 0;
   uint64_t write_bytes = 0;
   uint64_t files = 0;

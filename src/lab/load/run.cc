@@ -20,6 +20,8 @@ Json describe(const Tally::Period& period, Clock::duration length) {
           {"direct_p50_ms", period.direct.percentile(50)},
           {"direct_p99_ms", period.direct.percentile(99)},
           {"all_p99_ms", period.all.percentile(99)},
+          {"fetch_p50_ms", period.fetch.percentile(50)},
+          {"fetch_p99_ms", period.fetch.percentile(99)},
           {"header_p50_ms", period.header.percentile(50)},
           {"stall_s", seconds(period.longest_stall)}};
 }
@@ -49,7 +51,9 @@ class Run {
     const uint64_t in_time = tally_.confirmed, streamed = tally_.streamed_bytes;
     std::vector<uint64_t> progress;
     for (Crew& crew : crews_) std::ranges::copy(crew.progress(), std::back_inserter(progress));
-    AHEAD_TRY(wait_until([&] { return tally_.confirmed == tally_.offered; }));
+    AHEAD_TRY(wait_until([&] {
+      return tally_.confirmed == tally_.offered && tally_.fetches_answered == tally_.fetches_asked;
+    }));
     const Clock::duration drained = Clock::now() - end;
     start_.reset();
     for (Crew& crew : crews_) crew.verify();
@@ -59,6 +63,7 @@ class Run {
     Json whole = describe(tally_.total(), end - start);
     whole["confirmed_per_s"] = std::llround(in_time / seconds(end - start));
     whole.update({{"confirmed", +tally_.confirmed},
+                  {"fetches", +tally_.fetches_answered},
                   {"wrong_guesses", +tally_.wrong_guesses},
                   {"files_made", +tally_.files_made},
                   {"header_changes_heard", +tally_.header_changes_heard},

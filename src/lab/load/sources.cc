@@ -28,11 +28,10 @@ Result<Sources> Sources::create(DirectLink& link, const LoadPlan& plan) {
     if (i % kFanOut == 0) AHEAD_TRY(create(top, std::to_string(i), group, S_IFDIR | 0755));
     AHEAD_TRY(create(group, "block" + std::to_string(i), made.folder(i), S_IFDIR | 0755));
   }
-  std::mt19937_64 random(std::random_device{}());
   for (uint64_t i = 0; i < plan.files; i++) {
     const File file = made.file(i);
     AHEAD_TRY(create(file.folder, file.name, file.ino, S_IFREG | 0644));
-    AHEAD_TRY(link.make({.verb = Verb::write, .ino = file.ino, .data = make_text(random, 100)}));
+    AHEAD_TRY(link.make({.verb = Verb::write, .ino = file.ino, .data = content(file)}));
   }
   AHEAD_TRY(link.save());
   return made;
@@ -45,6 +44,13 @@ Ino Sources::ino(uint64_t number) const {
 Sources::File Sources::file(uint64_t number) const {
   return {one_folder_ ? outputs() : folder(number / kFanOut),
           "cell" + std::to_string(number) + ".v", ino(4 + 2 * folders() + number)};
+}
+
+std::string Sources::content(const File& file) {
+  std::string text =
+      "module " + file.name + "; // " + std::to_string(static_cast<uint64_t>(file.ino));
+  text.resize(100, ' ');
+  return text;
 }
 
 Sources::File Sources::pick(std::mt19937_64& random) const {

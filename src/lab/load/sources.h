@@ -21,6 +21,7 @@ class Sources {
 
   static Result<Sources> create(DirectLink& link, const LoadPlan& plan);
 
+  static std::string content(const File& file);
   // By Zipf's law.
   File pick(std::mt19937_64& random) const;
   Ino outputs() const { return ino(1); }  // anyone may write here

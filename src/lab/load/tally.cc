@@ -44,6 +44,12 @@ void Tally::note_header(Clock::duration time) {
   for (Period* period : {&period_, &total_}) period->header.add(time);
 }
 
+void Tally::note_fetch(Clock::duration time) {
+  std::lock_guard lock(mutex_);
+  for (Period* period : {&period_, &total_}) period->fetch.add(time);
+  fetches_answered++;
+}
+
 void Tally::note_mistake(const std::string& what) {
   std::lock_guard lock(mutex_);
   if (first_mistake_.empty()) first_mistake_ = what;

@@ -29,11 +29,13 @@ class Tally {
     Latencies all;     // of operations, from when they were due until they were confirmed
     Latencies direct;  // those not behind a wrong guess
     Latencies header;  // of rewriting the header that every client watches
+    Latencies fetch;
     Clock::duration longest_stall{};  // in which nobody had anything confirmed
   };
 
   void confirm(uint64_t operations, Clock::time_point due, bool retried);
   void note_header(Clock::duration time);
+  void note_fetch(Clock::duration time);
   void note_mistake(const std::string& what);
 
   Period take_period();
@@ -41,6 +43,8 @@ class Tally {
   std::string first_mistake();
 
   std::atomic<uint64_t> ready = 0, offered = 0, confirmed = 0, files_made = 0;
+  std::atomic<uint64_t> fetches_asked = 0, fetches_answered = 0;
+  std::atomic<uint64_t> header_version = 0;  // the latest that is saved
   std::atomic<uint64_t> crews_done = 0, finished = 0;
   std::atomic<uint64_t> wrong_guesses = 0, header_changes_heard = 0, streamed_bytes = 0;
 

@@ -27,6 +27,7 @@ class Consensus {
     void stop() override;
     void append(Epoch epoch, std::string entry) override;
     void confirm(Epoch epoch, std::function<void()> done) override;
+    void catch_up(std::function<void(bool)> done) override { done(false); }
     bool has_room() const override { return true; }
     void release(Position) override {}
 

@@ -49,13 +49,14 @@ void Server::lead(Epoch epoch, Position last) {
                                         .lock_lease = kLockLease,
                                         .orphan_grace = kOrphanGrace,
                                         .root = root},
-                     store_, log_, counters_, [](Change) {});
+                     store_, log_, counters_);
 }
 
 void Server::follow(const Guidance&) {
   epoch_ = Epoch::none;
   sequencer_.reset();
   inbox_.clear();
+  loads_.clear();
   for (Guest& guest : guests_) {
     if (guest.epoch != Epoch::none) reply(guest, Refusal{.reason = "deposed"});
   }
@@ -118,6 +119,24 @@ void Server::wake() {
   });
 }
 
+void Server::load(const Needs& needs) {
+  sequencer_->warm(needs);
+  if (!needs.missing.empty()) loads_.push_back({needs.missing, store_.read_many(needs.missing)});
+}
+
+// Some land at once, and others long after their rows have changed.
+void Server::land_some() {
+  for (const Load& done : std::exchange(loads_, {})) {
+    if (!percent(landing_percent_)) {
+      loads_.push_back(done);
+      continue;
+    }
+    Needs more;
+    sequencer_->land(done.keys, done.values, more);
+    load(more);
+  }
+}
+
 void Server::work() {
   sequencer_->committed(store_.applied());
   if (std::exchange(tick_due_, false)) sequencer_->tick(kTick, false);
@@ -130,7 +149,9 @@ void Server::work() {
       batches.push_back(batch);
     }
   }
-  if (percent(70)) sequencer_->prepare(batches);
+  if (percent(70)) load(sequencer_->prepare(batches));
+  land_some();
+  sequencer_->set_busy(percent(busy_percent_));
   for (size_t i = 0; i < size; i++, inbox_.pop_front()) {
     const auto& [guest, message] = inbox_.front();
     Caller& caller = *guest->caller;

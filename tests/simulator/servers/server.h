@@ -34,6 +34,11 @@ class Server final : private LogListener {
     std::optional<ToServer> message;  // empty: it has gone
   };
 
+  struct Load {
+    std::vector<std::string> keys;
+    std::vector<std::optional<std::string>> values;
+  };
+
   void committed(Position first, std::vector<std::string> entries) override;
   void lead(Epoch epoch, Position last) override;
   void follow(const Guidance&) override;
@@ -43,6 +48,8 @@ class Server final : private LogListener {
   void pass_on(Guest& guest, std::optional<ToServer> message);
   void reply(Guest& guest, const ToClient& message);
   void wake();
+  void load(const Needs& needs);
+  void land_some();
   void work();
   void keep_ticking();
 
@@ -57,6 +64,9 @@ class Server final : private LogListener {
   Epoch epoch_{};
   std::optional<Sequencer> sequencer_;
   std::deque<Work> inbox_;
+  std::vector<Load> loads_;
+  const int busy_percent_ = one_of({0, 0, 50, 100});
+  const int landing_percent_ = one_of({5, 50, 100});
   bool tick_due_ = false;
   bool waking_ = false;
 };

@@ -20,6 +20,7 @@ struct ManualLog final : Log {
   void stop() override {}
   void append(Epoch, std::string entry) override { waiting.push_back(std::move(entry)); }
   void confirm(Epoch, std::function<void()> done) override { done(); }
+  void catch_up(std::function<void(bool)> done) override { done(true); }
   bool has_room() const override { return true; }
   void release(Position) override {}
 
@@ -81,7 +82,7 @@ struct Rig : testing::Test {
                                          .lock_lease = 60 * kSecond,
                                          .orphan_grace = 600 * kSecond,
                                          .root = root},
-                      store->latest(), log, counters, [](Change) {});
+                      store->latest(), log, counters);
     connect(ann);
     connect(bob);
   }
