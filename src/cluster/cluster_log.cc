@@ -1,5 +1,7 @@
 #include "cluster/cluster_log.h"
 
+#include <future>
+
 #include "base/log.h"
 #include "cluster/admission.h"
 
@@ -9,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Readers share a round, each of which costs etcd two reads.
+// Readers share a round, each of which costs the sequencer a message and etcd a read.
 constexpr auto kLeastRound = 8ms;
 // A server that is further behind than this many entries has its clients read elsewhere.
 constexpr Position kMostLag = 2000;
@@ -54,6 +56,20 @@ void ClusterLog::catch_up(std::function<void(bool)> done) {
   term_->confirm([this, done = std::move(done)]() mutable {
     readers_.await(context_.peers.head(), std::move(done));
   });
+}
+
+Result<Position> ClusterLog::confirmed_head() {
+  const auto confirmed = std::make_shared<std::promise<void>>();
+  const std::future<void> outcome = confirmed->get_future();
+  {
+    std::lock_guard lock(mutex_);
+    if (!term_) return Error{EAGAIN, "it is not the sequencer"};
+    term_->confirm([confirmed] { confirmed->set_value(); });
+  }
+  if (outcome.wait_for(context_.config.failure_timeout) != std::future_status::ready) {
+    return Error{ETIMEDOUT, "it cannot confirm that it is the sequencer"};
+  }
+  return context_.peers.head();
 }
 
 bool ClusterLog::has_room() const {

@@ -27,6 +27,9 @@ class ClusterLog final : public Log {
   bool has_room() const override;
   void release(Position position) override;
 
+  // For a follower's AskHead. It waits.
+  Result<Position> confirmed_head();
+
  private:
   Status run(std::stop_token stop);
   // Finds out how far the log reaches, for the readers who enlist.

@@ -1,5 +1,7 @@
 #include "cluster/node.h"
 
+#include <shared_mutex>
+
 #include "base/durable.h"
 #include "base/log.h"
 #include "cluster/cluster_log.h"
@@ -65,9 +67,18 @@ struct Node::Parts {
   Lender lender{folder + "/passing"};
   ServerId last_source = 0;
   std::optional<std::vector<ServerId>> revoked;
+  std::shared_mutex log_mutex;
+  ClusterLog* log = nullptr;
   std::vector<std::jthread> threads;
 
+  void set_log(ClusterLog* open) { (std::lock_guard(log_mutex), log = open); }
+
   Result<std::string> serve(const AskReport&) { return encode(peers.view().self); }
+  Result<std::string> serve(const AskHead&) {
+    const std::shared_lock lock(log_mutex);
+    if (!log) return Error{EAGAIN, "its store is closed"};
+    return encoded(log->confirmed_head());
+  }
   Result<std::string> serve(const PutParcel& put) {
     AHEAD_TRY(parcels.put(put.name, put.bytes));
     return encode(Nothing{});
@@ -176,8 +187,12 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
 std::unique_ptr<Log> Node::open_log(Store& store) {
   parts_->lender.set_store(&store);
   store.mend_from([this](const Hash& hash) { return borrow_chunk(parts_->peers, hash); });
-  return std::make_unique<ClusterLog>(parts_->context,
-                                      [this] { parts_->lender.set_store(nullptr); });
+  auto log = std::make_unique<ClusterLog>(parts_->context, [this] {
+    parts_->set_log(nullptr);
+    parts_->lender.set_store(nullptr);
+  });
+  parts_->set_log(log.get());
+  return log;
 }
 
 Status Node::replace_store(const std::string& folder, std::stop_token stop) {

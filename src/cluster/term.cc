@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr size_t kGroupsInFlight = 6;
 constexpr uint64_t kPieceOverheadBytes = 1 * kKiB;  // about what a key costs etcd
 constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
+constexpr size_t kCrowd = 6;
+constexpr auto kLeastCrowdedRound = 2ms;
 // A store that takes no entries for this long has hung, and another server had better lead.
 constexpr auto kHungStore = 20s;
 constexpr const char* kAlone = "too many servers are silent, or stay out";
@@ -165,11 +167,14 @@ void Term::confirm_loop() {
     if (over_) return;
     const auto waiting = std::exchange(unconfirmed_, {});
     lock.unlock();
-    const bool review = Clock::now() >= next_review;
+    const Clock::time_point began = Clock::now();
+    const bool review = began >= next_review;
     const bool uncontested = waiting.empty() ? looks_secure(context_.peers.view(), epoch_)
                                              : roll_call.finds_no_successor(epoch_);
     if (!uncontested && !persist(check)) return;
     for (const auto& done : waiting) done();
+    // Each round costs a message to every server, so a crowd shares fewer of them.
+    if (waiting.size() >= kCrowd) std::this_thread::sleep_until(began + kLeastCrowdedRound);
     if (!review) continue;
     next_review = Clock::now() + interval;
     if (const char* why = reason_to_resign(interval)) return end({ECANCELED, why});

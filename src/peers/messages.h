@@ -9,7 +9,7 @@
 
 namespace ahead::cluster {
 
-inline constexpr uint32_t kPeerProtocolVersion = 1;
+inline constexpr uint32_t kPeerProtocolVersion = 2;
 
 // A server's disk carries a mark that only ever rises. Its peers remember the highest they saw.
 struct Sighting {
@@ -68,6 +68,14 @@ struct Nothing {
 
 struct AskReport {
   using Answer = Report;
+
+  AHEAD_FIELDS()
+};
+
+// Only the sequencer answers, once it has confirmed that it is one: no server had applied more than
+// this when the question arrived.
+struct AskHead {
+  using Answer = Position;
 
   AHEAD_FIELDS()
 };
@@ -161,7 +169,7 @@ struct RemoveServer {
 };
 
 using PeerRequest = std::variant<AskReport, PutParcel, GetParcel, GetChunk, LendSnapshot,
-                                 ReadSnapshot, ReturnSnapshot, AddServer, RemoveServer>;
+                                 ReadSnapshot, ReturnSnapshot, AddServer, RemoveServer, AskHead>;
 
 struct PeerCall {
   uint32_t version = kPeerProtocolVersion;
