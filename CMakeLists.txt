@@ -12,7 +12,7 @@ include(cmake/parts.cmake)
 
 # Each folder depends only on those before it. tools/check-layout holds them to that.
 set(folders
-    base config files protocol local content net
+    base config files protocol local content trust net
     log store server peers etcd cluster
     cache office client mount transfer
     speculation job runtime supervisor

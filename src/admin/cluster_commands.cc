@@ -11,8 +11,8 @@
 #include "admin/survey.h"
 #include "base/durable.h"
 #include "base/log.h"
-#include "net/authority.h"
 #include "peers/config.h"
+#include "trust/authority.h"
 
 namespace ahead {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/durable.h"
 #include "base/fd.h"
-#include "net/authority.h"
+#include "trust/authority.h"
 
 namespace ahead {
 

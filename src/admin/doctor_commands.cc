@@ -19,7 +19,7 @@
 #include "base/units.h"
 #include "client/config.h"
 #include "local/daemon_socket.h"
-#include "net/identity.h"
+#include "trust/identity.h"
 
 namespace ahead {
 namespace {

@@ -86,8 +86,7 @@ class Restorer {
       AHEAD_TRY(link_.make({.verb = Verb::set_xattrs, .ino = ino, .data = xattrs_[old.ino]}));
     }
     return link_.make({.verb = Verb::set_attributes,
-                       .flags = Mutation::kSetMode | Mutation::kSetUid | Mutation::kSetGid |
-                                Mutation::kSetAtime | Mutation::kSetMtime,
+                       .flags = Mutation::kSetAll,
                        .time = old.ctime,
                        .ino = ino,
                        .mode = old.mode & 07777,

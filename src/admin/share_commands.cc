@@ -6,7 +6,7 @@
 #include "admin/restore.h"
 #include "base/log.h"
 #include "base/units.h"
-#include "net/register.h"
+#include "trust/register.h"
 
 namespace ahead {
 namespace {

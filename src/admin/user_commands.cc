@@ -10,9 +10,9 @@
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/units.h"
-#include "net/authority.h"
-#include "net/identity.h"
-#include "net/register.h"
+#include "trust/authority.h"
+#include "trust/identity.h"
+#include "trust/register.h"
 
 namespace ahead {
 namespace {

@@ -11,7 +11,7 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "etcd/api.pb.h"
-#include "net/credentials.h"
+#include "trust/credentials.h"
 
 namespace ahead::etcd {
 

@@ -14,7 +14,7 @@
 #include "base/durable.h"
 #include "base/limits.h"
 #include "base/log.h"
-#include "net/credentials.h"
+#include "trust/credentials.h"
 
 namespace ahead::etcd {
 namespace {

@@ -31,6 +31,7 @@ struct Mutation {
     kSetGid = 1 << 6,
     kSetAtime = 1 << 7,
     kSetMtime = 1 << 8,
+    kSetAll = kSetMode | kSetUid | kSetGid | kSetAtime | kSetMtime,
     kTimesAreNow = 1 << 9,  // a touch, which needs only the right to write
     kFlock = 1 << 10,       // flock locks and fcntl locks do not conflict with each other
     kMapped = 1 << 11,      // a lock on part of a file that its owner has mapped for writing

@@ -7,7 +7,7 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "local/mount_table.h"
-#include "net/register.h"
+#include "trust/register.h"
 
 namespace ahead::lab {
 namespace {

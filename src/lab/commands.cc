@@ -8,7 +8,7 @@
 #include "lab/clients.h"
 #include "lab/load/command.h"
 #include "lab/servers.h"
-#include "net/identity.h"
+#include "trust/identity.h"
 
 namespace ahead::lab {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "lab/lab.h"
-#include "net/authority.h"
+#include "trust/authority.h"
 
 namespace ahead::lab {
 

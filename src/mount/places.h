@@ -8,6 +8,7 @@
 #include <map>
 #include <thread>
 
+#include "base/clock.h"
 #include "mount/share.h"
 #include "mount/visitor.h"
 
@@ -39,8 +40,6 @@ class Places {
   bool has_just_moved(Ino folder);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct Known {
     Place place;
     uint64_t times = 0;

@@ -1,6 +1,6 @@
 find_package(OpenSSL 3 REQUIRED)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
-ahead_part(net ahead_base ahead_files OpenSSL::SSL PkgConfig::zstd)
+ahead_part(net ahead_trust OpenSSL::SSL PkgConfig::zstd)
 
 # Left to itself, Asio 1.22 chooses its allocator by the order of #includes, so that one file frees
 # with free() what another took from new.

@@ -1,7 +1,7 @@
 #include <asio/post.hpp>
 
 #include "base/log.h"
-#include "net/address.h"
+#include "net/acceptor.h"
 #include "net/tls_connection.h"
 
 namespace ahead {
@@ -11,19 +11,9 @@ using asio::ip::tcp;
 
 // Outlives the Listener for as long as a wait is pending.
 struct Accepting : std::enable_shared_from_this<Accepting> {
-  Accepting(asio::io_context& io, std::shared_ptr<Tls> tls, Listener::Options options)
-      : io(io), tls(std::move(tls)), options(std::move(options)) {}
-
-  void bind(const Address& address) {
-    const auto found = tcp::resolver(io).resolve(address.host, std::to_string(address.port));
-    const tcp::endpoint endpoint = *found.begin();
-    acceptor.open(endpoint.protocol());
-    ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-    acceptor.set_option(tcp::acceptor::reuse_address(true));
-    acceptor.bind(endpoint);
-    acceptor.listen();
-    port = acceptor.local_endpoint().port();
-  }
+  Accepting(asio::io_context& io, std::shared_ptr<Tls> tls, Listener::Options options,
+            tcp::acceptor acceptor)
+      : io(io), tls(std::move(tls)), options(std::move(options)), acceptor(std::move(acceptor)) {}
 
   void accept_next() {
     if (stopped) return;
@@ -56,9 +46,9 @@ struct Accepting : std::enable_shared_from_this<Accepting> {
   asio::io_context& io;
   std::shared_ptr<Tls> tls;
   Listener::Options options;
-  tcp::acceptor acceptor{io};
+  tcp::acceptor acceptor;
   asio::steady_timer pause{io};
-  uint16_t port = 0;
+  const uint16_t port = acceptor.local_endpoint().port();
   std::atomic<bool> stopped = false;
 };
 
@@ -83,15 +73,10 @@ class TlsListener final : public Listener {
 
 Result<std::unique_ptr<Listener>> Listener::open(asio::io_context& io, std::shared_ptr<Tls> tls,
                                                  Options options) {
-  const auto address = Address::parse(options.address);
-  AHEAD_TRY(address);
-  auto state = std::make_shared<Accepting>(io, std::move(tls), std::move(options));
-  try {
-    state->bind(*address);
-  } catch (const std::system_error& error) {
-    return Error{error.code().value(),
-                 concat("cannot listen on ", address->text(), ": ", error.code().message())};
-  }
+  auto acceptor = listen_on(io.get_executor(), options.address);
+  AHEAD_TRY(acceptor);
+  auto state =
+      std::make_shared<Accepting>(io, std::move(tls), std::move(options), std::move(*acceptor));
   return std::unique_ptr<Listener>(std::make_unique<TlsListener>(std::move(state)));
 }
 

@@ -32,7 +32,8 @@ void PlainSocket::deliver() {
   socket_.async_read_some(asio::buffer(in_) + filled_,
                           [this, self = shared_from_this()](std::error_code error, size_t got) {
                             filled_ += got;
-                            error ? finish() : deliver();
+                            if (error) return finish();
+                            deliver();
                           });
 }
 

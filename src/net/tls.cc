@@ -4,7 +4,7 @@
 
 #include <cerrno>
 
-#include "net/x509.h"
+#include "trust/x509.h"
 
 namespace ahead {
 namespace {

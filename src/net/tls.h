@@ -4,7 +4,7 @@
 #include <mutex>
 #include <set>
 
-#include "net/credentials.h"
+#include "trust/credentials.h"
 
 struct ssl_ctx_st;
 

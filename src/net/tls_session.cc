@@ -62,7 +62,11 @@ TlsSession::TlsSession(const Tls& tls, Side side) : ssl_(SSL_new(tls.context()))
   BIO* bio = BIO_new(transport());
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_.get(), bio, bio);
-  side == Side::dialing ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+  if (side == Side::dialing) {
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
 }
 
 Result<std::optional<Principal>> TlsSession::handshake() {

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "net/tls.h"
-#include "net/x509.h"
+#include "trust/x509.h"
 
 namespace ahead {
 

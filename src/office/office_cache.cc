@@ -1,6 +1,6 @@
 #include "office/office_cache.h"
 
-#include "net/address.h"
+#include "net/acceptor.h"
 
 namespace ahead::office {
 namespace {
@@ -15,16 +15,9 @@ constexpr size_t kUnsentBytes = 1 * kMiB;
 }  // namespace
 
 Result<uint16_t> OfficeCache::listen(const std::string& address) {
-  const auto parsed = Address::parse(address);
-  AHEAD_TRY(parsed);
-  std::error_code error;
-  const auto found = asio::ip::tcp::resolver(acceptor_.get_executor())
-                         .resolve(parsed->host, std::to_string(parsed->port), error);
-  if (!error) acceptor_.open(found.begin()->endpoint().protocol(), error);
-  if (!error) acceptor_.set_option(asio::socket_base::reuse_address(true), error);
-  if (!error) acceptor_.bind(found.begin()->endpoint(), error);
-  if (!error) acceptor_.listen(SOMAXCONN, error);
-  if (error) return system_error(address, error);
+  auto acceptor = listen_on(acceptor_.get_executor(), address);
+  AHEAD_TRY(acceptor);
+  acceptor_ = std::move(*acceptor);
   accept();
   return acceptor_.local_endpoint().port();
 }

@@ -48,7 +48,10 @@ void OfficeLink::connect_later() {
 }
 
 void OfficeLink::get(std::span<const Hash> hashes, OnAnswers on_answers) {
-  if (gets_.empty()) last_heard_ = Clock::now(), watch();
+  if (gets_.empty()) {
+    last_heard_ = Clock::now();
+    watch();
+  }
   for (size_t first = 0; first < hashes.size(); first += kMaxLabels) {
     Get get{.id = ++last_id_};
     OpenGet& open = gets_[get.id] = {first, {}, on_answers, Clock::now()};

@@ -5,7 +5,7 @@
 #include <asio/write.hpp>
 
 #include "base/log.h"
-#include "net/address.h"
+#include "net/acceptor.h"
 
 namespace ahead {
 namespace {
@@ -30,16 +30,9 @@ struct Monitor::Exchange {
 
 Result<std::unique_ptr<Monitor>> Monitor::open(asio::io_context& io, const std::string& address,
                                                Services& services) {
-  const auto parsed = Address::parse(address);
-  AHEAD_TRY(parsed);
-  std::unique_ptr<Monitor> monitor(new Monitor(io, services));
-  try {
-    const auto found = tcp::resolver(io).resolve(parsed->host, std::to_string(parsed->port));
-    monitor->acceptor_ = tcp::acceptor(io, found.begin()->endpoint());
-  } catch (const std::system_error& error) {
-    return Error{EADDRNOTAVAIL, "serving metrics on " + address + ": " + error.what()};
-  }
-  ::fcntl(monitor->acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  auto acceptor = listen_on(io.get_executor(), address);
+  AHEAD_TRY(acceptor);
+  std::unique_ptr<Monitor> monitor(new Monitor(std::move(*acceptor), services));
   monitor->accept();
   return monitor;
 }

@@ -17,7 +17,8 @@ class Monitor {
  private:
   struct Exchange;
 
-  Monitor(asio::io_context& io, Services& services) : acceptor_(io), services_(services) {}
+  Monitor(asio::ip::tcp::acceptor acceptor, Services& services)
+      : acceptor_(std::move(acceptor)), services_(services) {}
 
   void accept();
   void serve(const std::shared_ptr<Exchange>& exchange);

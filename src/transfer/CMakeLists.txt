@@ -1,1 +1,1 @@
-ahead_part(transfer ahead_local ahead_cache ahead_content)
+ahead_part(transfer ahead_local ahead_cache ahead_content ahead_trust)

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/limits.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
@@ -9,6 +11,7 @@
 
 #include "content/chunk.h"
 #include "files/blocks.h"
+#include "trust/identity.h"
 
 namespace ahead {
 namespace {
@@ -24,8 +27,15 @@ Status checked(int result, const std::string& path) {
   return result < 0 ? Status(system_error(path)) : Status();
 }
 
-std::string path_in(const TreeEntry& folder, std::string_view name) {
-  return std::filesystem::path(folder.path) / name;
+std::optional<uint32_t> listed_group_rights(const std::string& path) {
+  std::string list(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = lgetxattr(path.c_str(), "system.posix_acl_access", list.data(), list.size());
+  posix_acl_xattr_entry entry{};
+  for (ssize_t at = sizeof(posix_acl_xattr_header); at < size; at += sizeof entry) {
+    list.copy(reinterpret_cast<char*>(&entry), sizeof entry, at);
+    if (entry.e_tag == ACL_GROUP_OBJ) return entry.e_perm;
+  }
+  return std::nullopt;
 }
 
 Result<TreeEntry> entry_at(std::string path) {
@@ -40,7 +50,8 @@ Result<TreeEntry> entry_at(std::string path) {
                        .atime = to_time(status.st_atim),
                        .mtime = to_time(status.st_mtim),
                        .has_xattrs = llistxattr(path.c_str(), nullptr, 0) > 0};
-  return TreeEntry{std::move(path), inode, status.st_dev};
+  const auto group_rights = inode.has_xattrs ? listed_group_rights(path) : std::nullopt;
+  return TreeEntry{std::move(path), inode, status.st_dev, group_rights};
 }
 
 Result<TreeEntries> list_one(const TreeEntry& folder) {
@@ -115,13 +126,7 @@ Result<Xattrs> read_xattrs(const std::string& path) {
   return all;
 }
 
-Identity LocalTree::user() const {
-  Identity user{geteuid(), getegid()};
-  std::vector<gid_t> groups(getgroups(0, nullptr));
-  user.group_count = std::clamp<int>(getgroups(groups.size(), groups.data()), 0, kMaxGroups);
-  std::copy_n(groups.begin(), user.group_count, user.groups.begin());
-  return user;
-}
+Identity LocalTree::user() const { return own_identity(); }
 
 Result<TreeEntry> LocalTree::top() { return entry_at(path_); }
 
@@ -163,7 +168,7 @@ Result<std::string> LocalTree::target_of(const TreeEntry& symlink) {
 
 Result<TreeEntry> LocalTree::create(const TreeEntry& folder, std::string_view name, uint32_t mode,
                                     std::string_view target) {
-  const std::string path = path_in(folder, name);
+  const std::string path = folder.path_of(name);
   AHEAD_TRY(checked(S_ISDIR(mode)   ? mkdir(path.c_str(), mode)
                     : S_ISLNK(mode) ? symlink(std::string(target).c_str(), path.c_str())
                                     : mknod(path.c_str(), mode, 0),
@@ -172,7 +177,7 @@ Result<TreeEntry> LocalTree::create(const TreeEntry& folder, std::string_view na
 }
 
 Status LocalTree::link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) {
-  const std::string path = path_in(folder, name);
+  const std::string path = folder.path_of(name);
   return checked(::link(file.path.c_str(), path.c_str()), path);
 }
 

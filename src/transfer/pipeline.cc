@@ -63,8 +63,7 @@ Result<Ino> Pipeline::new_ino() {
 }
 
 Status Pipeline::add(Mutation mutation, const std::string& path) {
-  const std::chrono::nanoseconds now = wall_time();
-  mutation.time = now.count() + welcome_.clock_offset;
+  mutation.time = wall_time().count() + welcome_.clock_offset;
   steps_.add(mutation);
   paths_.push_back(path);
   if (steps_.size() >= kBatchTargetBytes) send_batch();

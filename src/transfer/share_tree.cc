@@ -1,7 +1,6 @@
 #include "transfer/share_tree.h"
 
 #include <algorithm>
-#include <filesystem>
 
 #include "content/draft.h"
 #include "content/walk.h"
@@ -15,10 +14,6 @@ constexpr uint64_t kLeastCost = 8 * kKiB;   // so that small files, too, fill th
 
 Error about(const std::string& path, const Error& error) {
   return error.code == kTransferBroken ? error : Error{error.code, path + ": " + error.message};
-}
-
-std::string path_in(const TreeEntry& folder, std::string_view name) {
-  return std::filesystem::path(folder.path) / name;
 }
 
 Want content_of(const Inode& file, uint64_t offset, uint64_t length) {
@@ -88,7 +83,7 @@ Result<TreeEntries> ShareTree::cached_listing(const TreeEntry& folder) {
   TreeEntries entries;
   for (size_t at = 0; at < names.size();) {
     const auto& listed = *reinterpret_cast<const ListedName*>(&names[at]);
-    Result<TreeEntry> entry = entry_of(listed.ino, path_in(folder, listed.name()));
+    Result<TreeEntry> entry = entry_of(listed.ino, folder.path_of(listed.name()));
     AHEAD_TRY(entry);
     entries.push_back(std::move(*entry));
     at += listed.bytes();
@@ -168,7 +163,7 @@ Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view na
                                     std::string_view target) {
   const Result<Ino> ino = pipeline_->new_ino();
   AHEAD_TRY(ino);
-  const TreeEntry entry = {path_in(folder, name),
+  const TreeEntry entry = {folder.path_of(name),
                            {.ino = *ino, .mode = mode, .uid = user().uid, .gid = user().gid}};
   AHEAD_TRY(pipeline_->add({.verb = Verb::create,
                             .ino = *ino,
@@ -183,7 +178,7 @@ Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view na
 Status ShareTree::link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) {
   return pipeline_->add(
       {.verb = Verb::link, .ino = file.inode.ino, .folder = folder.inode.ino, .name = name},
-      path_in(folder, name));
+      folder.path_of(name));
 }
 
 Status ShareTree::remove(const TreeEntry& folder, const TreeEntry& file) {
@@ -209,8 +204,7 @@ Status ShareTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
 
 Status ShareTree::set_attributes(const TreeEntry& entry, const Inode& like) {
   return pipeline_->add({.verb = Verb::set_attributes,
-                         .flags = Mutation::kSetMode | Mutation::kSetUid | Mutation::kSetGid |
-                                  Mutation::kSetAtime | Mutation::kSetMtime,
+                         .flags = Mutation::kSetAll,
                          .ino = entry.inode.ino,
                          .mode = like.mode,
                          .uid = like.uid,

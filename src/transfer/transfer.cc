@@ -182,8 +182,14 @@ class Pass {
     return entry.inode.has_xattrs ? read_xattrs(tree.reach(entry)) : Xattrs{};
   }
 
-  // Without its owner or group, a file must not keep the privilege of either.
-  Inode attainable(Inode wanted, const Inode& copy) {
+  // Without its owner or group, a file must not keep the privilege of either. Without its access
+  // list, its group must not gain the rights of those whom the list named.
+  Inode attainable(const TreeEntry& source, const Inode& copy) {
+    Inode wanted = source.inode;
+    if (source.group_rights) {
+      wanted.mode &= ~S_IRWXG | *source.group_rights << 3;
+      if (!options_.verify_only) progress_.warn(source.path + ": its access list is left out");
+    }
     const bool loses_uid = !user_.is_root() && wanted.uid != copy.uid;
     const bool loses_gid = !user_.is_root() && !user_.in_group(wanted.gid);
     if (loses_uid) {
@@ -199,7 +205,7 @@ class Pass {
   }
 
   Status match_attributes(const Pair& pair, bool written = false) {
-    const Inode &has = pair.copy.inode, wanted = attainable(pair.source.inode, has);
+    const Inode &has = pair.copy.inode, wanted = attainable(pair.source, has);
     const Result<Xattrs> xattrs = xattrs_of(from_, pair.source), old = xattrs_of(to_, pair.copy);
     AHEAD_TRY(xattrs);
     AHEAD_TRY(old);

@@ -1,6 +1,7 @@
 // One side of an import or export: a local folder, or one on the share.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <span>
 #include <string>
@@ -16,8 +17,11 @@ struct TreeEntry {
   std::string path;  // absolute
   Inode inode;       // on local disk, only what stat shows, and `has_xattrs`
   dev_t device = 0;
+  // If it has an access list: the group's own rights. The mode then shows the list's mask instead.
+  std::optional<uint32_t> group_rights;
 
   std::string_view name() const { return std::string_view(path).substr(path.rfind('/') + 1); }
+  std::string path_of(std::string_view child) const { return std::filesystem::path(path) / child; }
 };
 
 using TreeEntries = std::vector<TreeEntry>;

@@ -1,7 +1,6 @@
 // Every type that is decoded from a socket. The first byte chooses which.
 #include "content/abridge.h"
 #include "net/address.h"
-#include "net/identity.h"
 #include "office/messages.h"
 #include "peers/messages.h"
 #include "protocol/local.h"
@@ -9,6 +8,7 @@
 #include "protocol/steps.h"
 #include "protocol/xattrs.h"
 #include "store/entry.h"
+#include "trust/identity.h"
 
 namespace ahead {
 namespace {

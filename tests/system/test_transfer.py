@@ -1,5 +1,6 @@
 """`ahead import` and `ahead export`."""
 import os
+import struct
 
 import pytest
 from harness import BIN, eventually, local
@@ -33,6 +34,20 @@ def test_a_tree_comes_back_as_it_went(lab):
     for again in f"import tree {first.mount}/deep/tree", f"export {second.mount}/deep/tree back":
         assert "copied 0 B" in ahead(lab, again).output
     local("chmod -R u+w .", lab.scratch)
+
+
+def test_an_access_list_is_left_out_without_opening_the_file_to_its_group(lab):
+    client, file = lab.client("client"), lab.scratch / "tree/plan"
+    local("mkdir tree; echo secret >tree/plan", lab.scratch)
+    owner, one_user, group, mask, others = (1, 6, -1), (2, 6, 4242), (4, 0, -1), (16, 6, -1), (32, 0, -1)
+    entries = b"".join(struct.pack("<HHi", *entry) for entry in (owner, one_user, group, mask, others))
+    try:
+        os.setxattr(file, "system.posix_acl_access", struct.pack("<I", 2) + entries)
+    except OSError as why:
+        pytest.skip(f"local disk takes no access lists: {why}")
+    assert file.stat().st_mode & 0o777 == 0o660
+    assert "plan: its access list is left out" in ahead(lab, f"import tree {client.mount}").errors
+    assert client.plain("stat -c %a plan").output == "600\n"
 
 
 @pytest.mark.parametrize("verb", ["import", "export"])

@@ -4,7 +4,7 @@
 #include "files/blocks.h"
 #include "lab/lab.h"
 #include "lab/load/run.h"
-#include "net/authority.h"
+#include "trust/authority.h"
 
 namespace ahead::lab {
 namespace {

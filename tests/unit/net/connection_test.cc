@@ -8,7 +8,7 @@
 #include <random>
 
 #include "base/log.h"
-#include "net/authority.h"
+#include "trust/authority.h"
 
 namespace ahead {
 namespace {

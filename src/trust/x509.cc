@@ -1,4 +1,4 @@
-#include "net/x509.h"
+#include "trust/x509.h"
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
@@ -6,7 +6,7 @@
 #include <cerrno>
 
 #include "base/log.h"
-#include "net/identity.h"
+#include "trust/identity.h"
 
 namespace ahead {
 namespace {

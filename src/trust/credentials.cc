@@ -1,11 +1,11 @@
-#include "net/credentials.h"
+#include "trust/credentials.h"
 
 #include <cerrno>
 
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
-#include "net/x509.h"
+#include "trust/x509.h"
 
 namespace ahead {
 namespace {

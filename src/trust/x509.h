@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "net/credentials.h"
+#include "trust/credentials.h"
 
 namespace ahead {
 

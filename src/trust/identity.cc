@@ -1,4 +1,4 @@
-#include "net/identity.h"
+#include "trust/identity.h"
 
 #include <grp.h>
 #include <pwd.h>

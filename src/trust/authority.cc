@@ -1,4 +1,4 @@
-#include "net/authority.h"
+#include "trust/authority.h"
 
 #include <arpa/inet.h>
 #include <openssl/rand.h>
@@ -9,8 +9,8 @@
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
-#include "net/identity.h"
-#include "net/x509.h"
+#include "trust/identity.h"
+#include "trust/x509.h"
 
 namespace ahead {
 namespace {

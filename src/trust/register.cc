@@ -1,4 +1,4 @@
-#include "net/register.h"
+#include "trust/register.h"
 
 #include <algorithm>
 #include <tuple>
@@ -6,8 +6,8 @@
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
-#include "net/authority.h"
-#include "net/identity.h"
+#include "trust/authority.h"
+#include "trust/identity.h"
 
 namespace ahead {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "net/credentials.h"
+#include "trust/credentials.h"
 
 namespace ahead {
 
