@@ -219,7 +219,7 @@ bool Processes::try_to_forget(Process& process) {
   process.free_buffers();
 
   for (QueuedSignal& queued : process.queued) job().heap.destroy(queued);
-  discard_handoff(process);
+  discard(process.handoff);
   job().heap.destroy(process);
   count_--;
   return true;

@@ -4,23 +4,25 @@
 
 namespace ahead {
 
-// What a process carries across execve. Only the runtime knows what its bytes mean.
+// What a process carries across execve. Only the runtime knows what its data mean. One that is part
+// of a checkpoint has the arguments and the environment too.
 struct Handoff {
-  size_t bytes;
+  size_t string_bytes;
+  size_t argument_count;
+  size_t data_bytes;
 
-  char* data() { return reinterpret_cast<char*>(this + 1); }
+  char* strings() { return reinterpret_cast<char*>(this + 1); }
+  char* data() { return strings() + string_bytes; }
 };
 
-inline void discard_handoff(Process& process) {
-  if (process.handoff) job().heap.destroy(*process.handoff, process.handoff->bytes);
-  process.handoff = nullptr;
+inline Handoff& make_handoff(size_t string_bytes, size_t data_bytes) {
+  Handoff& handoff = job().heap.make<Handoff>(string_bytes + data_bytes);
+  return handoff = {.string_bytes = string_bytes, .data_bytes = data_bytes};
 }
 
-inline Handoff& make_handoff(Process& process, size_t bytes) {
-  discard_handoff(process);
-  process.handoff = &job().heap.make<Handoff>(bytes);
-  process.handoff->bytes = bytes;
-  return *process.handoff;
+inline void discard(Handoff*& handoff) {
+  if (handoff) job().heap.destroy(*handoff, handoff->string_bytes + handoff->data_bytes);
+  handoff = nullptr;
 }
 
 }  // namespace ahead

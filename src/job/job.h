@@ -118,12 +118,14 @@ struct Job {
   Heap heap;
   Process* first_process;
   List<Checkpoint> checkpoints;
+  bool has_idle_cradles;
   uint64_t checkpoint_bytes;
   uint64_t dearest_checkpoint;  // of those that the last cut has made necessary
   List<Description> unheld;
   List<Poller> pollers;
   InoSupply inos;
   std::atomic<uint64_t> questions;
+  std::atomic<uint64_t> oddities;  // see Lineage
   std::atomic<uint64_t> calls_on_mount;  // any of which may have changed a file
   Statistics statistics;
   struct {
@@ -137,6 +139,7 @@ struct Job {
   uint64_t patched_bytes;
   HotFacts hot;
   Processes processes;
+  Table<Cradle> cradles;
   Overlay overlay;
   Outlets outlets;
 };

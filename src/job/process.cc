@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "job/handoff.h"
 #include "job/job.h"
 
 namespace ahead {
@@ -120,6 +121,8 @@ void Process::remove_checkpoint(Checkpoint& removed) {
   while (*link != &removed) link = &(*link)->earlier;
   *link = removed.earlier;
   if (removed.earlier) removed.earlier->signals_due |= removed.signals_due;
+  if (removed.cradle && --removed.cradle->users == 0) job().has_idle_cradles = true;
+  discard(removed.start);
   job().checkpoints.remove(removed);
   job().checkpoint_bytes -= removed.cost;
   job().heap.destroy(removed);

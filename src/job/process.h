@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "job/guess_buffer.h"
+#include "job/cradle.h"
 #include "job/mark.h"
 #include "job/notes.h"
 #include "job/signals.h"
@@ -19,12 +20,19 @@ struct Handoff;
 // system call that it is in. It then waits at the end of that call for the verdict.
 struct Checkpoint {
   enum class Kind : uint8_t { clone, call };
+  static constexpr pid_t kDied = -1;
+
+  bool is_being_made() const { return kind == Kind::clone && (cradle ? cradle->pid : pid) == 0; }
 
   Link<Checkpoint> link;  // in the job
   Checkpoint* earlier = nullptr;
   Process* process = nullptr;
   Kind kind{};
   pid_t pid = 0;  // of the clone; the kernel writes it
+  // With these, the clone is made only when it is `wanted`.
+  Cradle* cradle = nullptr;
+  Handoff* start = nullptr;
+  bool wanted = false;
   Position at = 0;
   Position last_dependency = 0;  // the last that could send the process back here
   Time noticed = 0;              // by the supervisor

@@ -8,8 +8,6 @@
 namespace ahead {
 namespace {
 
-constexpr pid_t kDied = -1;
-
 // Going back further than this would redo too much, and the clone's pages diverge meanwhile.
 constexpr Time kLongestService = 2 * kSecond, kServiceWhenShortOfRoom = 20 * kMillisecond;
 
@@ -21,8 +19,7 @@ void Checkpoints::collect(Time now) {
   const uint64_t bytes_before = job().checkpoint_bytes;
   for (Checkpoint& checkpoint : job().checkpoints) {
     Process& process = *checkpoint.process;
-    const bool being_made = checkpoint.kind == Checkpoint::Kind::clone && checkpoint.pid == 0;
-    if (being_made && process.real_pid) continue;
+    if (checkpoint.is_being_made() && process.real_pid) continue;
     if (checkpoint.noticed == 0) checkpoint.noticed = now;
     if (&checkpoint == process.checkpoint) {
       if (process.guessing) continue;
@@ -37,6 +34,23 @@ void Checkpoints::collect(Time now) {
     discard(checkpoint);
   }
   if (short_of_room && job().checkpoint_bytes < bytes_before) job().journal.progress.ring();
+  if (std::exchange(job().has_idle_cradles, false)) end_idle_cradles();
+}
+
+void Checkpoints::end_idle_cradles() {
+  std::vector<Cradle*> idle;
+  job().cradles.for_each([&](Cradle& cradle) {
+    if (cradle.users == 0) idle.push_back(&cradle);
+  });
+  for (Cradle* cradle : idle) {
+    job().cradles.remove(*cradle);
+    if (cradle->pid > 0) {
+      dismiss(cradle->pid);
+      dying_cradles_[cradle->pid] = cradle;
+    } else {
+      job().heap.destroy(*cradle);
+    }
+  }
 }
 
 void Checkpoints::discard(Checkpoint& checkpoint) {
@@ -48,9 +62,10 @@ void Checkpoints::discard(Checkpoint& checkpoint) {
 void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   Process& process = *checkpoint.process;
   const pid_t pid = checkpoint.pid;
+  process.handoff = std::exchange(checkpoint.start, nullptr);
   process.remove_checkpoint(checkpoint);
   // Whoever killed the clone meant to kill the process.
-  if (pid == kDied) return job().processes.exit(process, SIGKILL);
+  if (pid == Checkpoint::kDied) return job().processes.exit(process, SIGKILL);
   job().processes.set_real_pid(process, pid);
   job().processes.note_group(process);
 
@@ -65,9 +80,14 @@ void Checkpoints::dismiss(pid_t pid) {
 }
 
 void Checkpoints::note_death(pid_t pid, bool by_signal) {
+  if (const auto dead = dying_cradles_.extract(pid)) job().heap.destroy(*dead.mapped());
   if (dismissed_.erase(pid) || !by_signal) return;
+  job().cradles.for_each([&](Cradle& cradle) {
+    if (cradle.pid == pid) cradle.pid = Checkpoint::kDied;
+  });
   for (Checkpoint& checkpoint : job().checkpoints) {
-    if (checkpoint.pid == pid) checkpoint.pid = kDied;
+    const bool orphaned = checkpoint.cradle && checkpoint.cradle->pid == Checkpoint::kDied;
+    if (checkpoint.pid == pid || (orphaned && checkpoint.pid == 0)) checkpoint.pid = Checkpoint::kDied;
   }
 }
 

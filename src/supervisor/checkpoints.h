@@ -1,6 +1,7 @@
 // The supervisor's care of parked clones. Everything here needs the job's lock.
 #pragma once
 
+#include <unordered_map>
 #include <unordered_set>
 #include <utility>
 #include <vector>
@@ -26,7 +27,10 @@ class Checkpoints {
   std::vector<pid_t> take_lingering() { return std::exchange(lingering_, {}); }
 
  private:
+  void end_idle_cradles();
+
   std::unordered_set<pid_t> dismissed_;
+  std::unordered_map<pid_t, Cradle*> dying_cradles_;  // each may yet write to its record
   std::vector<pid_t> lingering_;
   std::vector<pid_t> doomed_;
 };

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "job/handoff.h"
+#include "supervisor/cradles.h"
 #include "supervisor/region.h"
 #include "supervisor/rescue.h"
 
@@ -52,6 +53,15 @@ class Rollback {
       while (checkpoint && checkpoint->at != to) checkpoint = checkpoint->earlier;
       rewinds_[&process_of(id)] = {to, checkpoint};
     }
+  }
+
+  // Before the processes are killed, so that no signal to their group falls in between.
+  void make_clones() {
+    std::vector<Checkpoint*> targets;
+    for (const auto& [process, rewind] : rewinds_) {
+      if (rewind.checkpoint) targets.push_back(rewind.checkpoint);
+    }
+    clone_from_cradles(targets);
   }
 
   // A parent that is killed in the middle of a fork may leave a child, whose pid only then appears.
@@ -103,7 +113,7 @@ class Rollback {
       process->setbacks = std::min(process->setbacks + 1, kMostSetbacks);
       process->refusal.is_fresh &= !rewind.kills() && !rewind.checkpoint->follows_guesses;
       if (rewind.kills()) {
-        discard_handoff(*process);
+        discard(process->handoff);
 
         process->asleep = process->call_failed = false;
         process->waiting_for = nullptr;
@@ -186,6 +196,7 @@ size_t roll_back(const Stretch& unconfirmed, const std::vector<Claim>& wrong,
                  const CacheView& cache, Checkpoints& checkpoints) {
   Rollback rollback(unconfirmed, checkpoints);
   rollback.find_dependents(wrong);
+  rollback.make_clones();
   rollback.kill_processes();
   rollback.undo(cache);
   return rollback.resume();

@@ -16,7 +16,7 @@ using Urgency = Journal::Urgency;
 constexpr Time kMicrosecond = 1000;
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
 constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
-constexpr Time kLongestGap = 150 * kMillisecond;
+constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
 
 int signal_group(const Note& note) {
   const JobLock lock;
@@ -112,7 +112,7 @@ void Supervisor::run() {
 
 // Every cut costs each process that writes and then guesses a new checkpoint, and the servers a
 // commit. So unless somebody waits, cuts are as far apart as is small beside the round trip, or
-// beside the time for which the job has run ahead without a break; and further if that keeps a
+// beside the time for which the job has been spawning without a break; and further if that keeps a
 // large process from spending more than a twentieth of its time on them.
 Time Supervisor::lazy_gap() const {
   constexpr Time kCheckpointTimePerMiB = 100 * kMicrosecond;
@@ -138,6 +138,7 @@ void Supervisor::cut_if_due(Time now) {
       now < (urgency == Urgency::urgent ? last_cut_ + kUrgentGap : due_since_ + lazy_gap()))
     return;
   Position cut;
+  bool short_of_room;
   {
     const JobLock lock;
     if (put_off_since_ == 0) put_off_since_ = now;
@@ -148,6 +149,7 @@ void Supervisor::cut_if_due(Time now) {
     dearest_checkpoint_ =
         std::max(std::exchange(job().dearest_checkpoint, 0), dearest_checkpoint_ / 2);
     checkpoints_.collect(now);
+    short_of_room = job().undo_bytes() > job().settings.max_undo / 2;
     const Process* first = job().first_process;
     if (first && first->state == Process::State::running) account_.command_end = 0;
     if (first && first->state != Process::State::running && !account_.command_end)
@@ -157,13 +159,14 @@ void Supervisor::cut_if_due(Time now) {
         !std::exchange(asked_for_inos_, true))
       send(MoreInos{});
   }
-  if (due_since_ - last_cut_ > kLongestGap || job().journal.last_rollback != last_rollback_ ||
-      job().undo_bytes() > job().settings.max_undo / 2)
+  const uint64_t born_before = account_.processes;
+  pipeline_.admit(cut);
+  const bool spawns_fast = account_.processes - born_before >= static_cast<uint64_t>(now - last_cut_) / kSpawnGap;
+  if (!spawns_fast || job().journal.last_rollback != last_rollback_ || short_of_room)
     stride_since_ = now;
   last_rollback_ = job().journal.last_rollback;
   last_cut_ = now;
   due_since_ = put_off_since_ = 0;
-  pipeline_.admit(cut);
   huge_pages_.keep_up(account_.processes);
 }
 

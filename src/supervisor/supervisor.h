@@ -53,7 +53,7 @@ class Supervisor {
   std::unordered_map<uint64_t, pid_t> askers_;  // by question
   Time round_trip_;
   Time last_cut_ = 0;
-  Time stride_since_ = 0;  // the last pause, rollback or want of room
+  Time stride_since_ = 0;  // the last lull in spawning, rollback or want of room
   Position last_rollback_ = 0;
   uint64_t dearest_checkpoint_ = 0;
   Time due_since_ = 0;      // 0 if nothing awaits a cut

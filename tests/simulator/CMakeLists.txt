@@ -23,7 +23,7 @@ file(GLOB real CONFIGURE_DEPENDS
      ${src}/job/*.cc ${src}/runtime/calls/*.cc ${src}/runtime/core/*.cc ${src}/runtime/files/*.cc
      ${src}/runtime/table/*.cc)
 list(FILTER real EXCLUDE REGEX "/libc\\.cc$")
-foreach(part account blame checkpoints draft heat pipeline releaser rollback)
+foreach(part account blame checkpoints cradles draft heat pipeline releaser rollback)
   list(APPEND real ${src}/supervisor/${part}.cc)
 endforeach()
 ahead_simulator(job ${real})

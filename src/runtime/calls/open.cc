@@ -33,11 +33,17 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
                                .folder = file.folder});
 }
 
+bool is_control_file(const Target& target) {
+  const std::string_view path = target.path;
+  return target.fd < 0 && (path.starts_with("/proc/") || path.starts_with("/sys/"));
+}
+
 // A FIFO, a device, or a control file: even opening it can be seen.
 long open_outside(Target& target, int flags, mode_t mode) {
   target.use_mount();
   AHEAD_PASS(settle_files("opening a FIFO or device"));
   program().touches_outside = true;
+  if (is_control_file(target)) program().note_oddity();
   OwnedFd opened(call_outside(words(SYS_openat, target.base, target.path, flags, mode)));
   if (opened.get() >= 0 && target.kernel_follows && S_ISFIFO(target.status.st_mode)) {
     AHEAD_PASS(make_reopened_pipe_real(static_cast<int>(opened.get()), target.status.st_ino));
@@ -80,11 +86,6 @@ long open_in_share(Target& target, int flags, mode_t mode) {
 // /dev/stdout and its like, for what cannot be opened a second time without the world's knowing.
 long reopen(int fd, int flags) {
   return sys_fcntl(fd, flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
-}
-
-bool is_control_file(const Target& target) {
-  const std::string_view path = target.path;
-  return target.fd < 0 && (path.starts_with("/proc/") || path.starts_with("/sys/"));
 }
 
 long open_on_disk(Target& target, int flags, mode_t mode) {

@@ -272,7 +272,12 @@ long sys_prctl(const Words& call) {
     case PR_SET_SECCOMP:
     case PR_SET_SYSCALL_USER_DISPATCH:
       return -EINVAL;
+    case PR_SET_NAME:
+    case PR_GET_NAME:
+    case PR_CAPBSET_READ:
+      return call_now(call);
     default:
+      program().note_oddity();
       return call_now(call);
   }
 }

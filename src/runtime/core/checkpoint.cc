@@ -50,17 +50,6 @@ bool can_be_cloned() {
          !shares_memory();
 }
 
-// Returns only if the supervisor makes this clone the process.
-void park() {
-  sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
-  const uint64_t poke = bit_of(kPokeSignal);
-  do {
-    if (sys(SYS_getppid) != job().settings.supervisor) sys(SYS_exit_group, 0);
-    sys(SYS_rt_sigtimedwait, &poke, 0, 0, sizeof poke);
-  } while (process().real_pid != sys(SYS_getpid));
-  program().real_pid = process().real_pid;
-}
-
 // What a clone does not inherit: timers, processor time, and what is kept in the job's memory.
 class Uninherited {
  public:
@@ -94,7 +83,7 @@ class Uninherited {
 bool clone_into(Checkpoint& checkpoint) {
   Uninherited state;
   freeze_other_threads();
-  const long pid = sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &checkpoint.pid);
+  const long pid = clone_for(checkpoint.pid);
   if (pid == 0) {
     park();
     state.restore();
@@ -106,15 +95,6 @@ bool clone_into(Checkpoint& checkpoint) {
   return pid >= 0;
 }
 
-// Needs the job's lock. Null if the cap leaves no room.
-Checkpoint* reserve(uint64_t cost) {
-  if (job().undo_bytes() + cost > job().settings.max_undo) return nullptr;
-  Checkpoint& checkpoint = actor().add_checkpoint(Checkpoint::Kind::clone, cost);
-  checkpoint.holds_outside = program().touches_outside;
-  job().statistics.checkpoints++;
-  return &checkpoint;
-}
-
 bool complete(Checkpoint& checkpoint) {
   if (clone_into(checkpoint)) return true;
   const Turn turn;
@@ -124,6 +104,27 @@ bool complete(Checkpoint& checkpoint) {
 
 }  // namespace
 
+Checkpoint* reserve_checkpoint(uint64_t cost) {
+  if (job().undo_bytes() + cost > job().settings.max_undo) return nullptr;
+  Checkpoint& checkpoint = actor().add_checkpoint(Checkpoint::Kind::clone, cost);
+  checkpoint.holds_outside = program().touches_outside;
+  job().statistics.checkpoints++;
+  return &checkpoint;
+}
+
+long clone_for(pid_t& pid) {
+  return sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &pid);
+}
+
+void park() {
+  end_with_supervisor();
+  const uint64_t poke = bit_of(kPokeSignal);
+  do {
+    sys(SYS_rt_sigtimedwait, &poke, 0, 0, sizeof poke);
+  } while (process().real_pid != sys(SYS_getpid));
+  program().real_pid = process().real_pid;
+}
+
 long take_checkpoint() {
   AHEAD_PASS(await_verdict());
   stop_glances();
@@ -132,7 +133,7 @@ long take_checkpoint() {
     Checkpoint* checkpoint = nullptr;
     if (cost <= job().settings.max_undo / 2) {
       AHEAD_PASS(step([&] {
-        checkpoint = reserve(cost);
+        checkpoint = reserve_checkpoint(cost);
         return checkpoint ? 0 : need_progress("the cap on unconfirmed state");
       }));
       const pid_t before = program().real_pid;
@@ -176,7 +177,7 @@ void checkpoint_in_advance(bool before_loading) {
   stop_glances();
   {
     const Turn turn;
-    checkpoint = actor().may_guess() ? nullptr : reserve(cost);
+    checkpoint = actor().may_guess() ? nullptr : reserve_checkpoint(cost);
   }
   if (checkpoint) complete(*checkpoint);
 }

@@ -16,10 +16,16 @@ void Lineage::start_afresh() {
   arrivals_owed = 0;
 }
 
+void Lineage::note_oddity() { oddity = ++job().oddities; }
+
+void end_with_supervisor() {
+  sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+  if (sys(SYS_getppid) != program().supervisor) sys(SYS_exit_group, 125);
+}
+
 void begin_child() {
   Program& mine = program();
-  sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
-  if (sys(SYS_getppid) != job().settings.supervisor) sys(SYS_exit_group, 125);
+  end_with_supervisor();
   mine.real_pid = thread().real_tid = mine.process->real_pid;
   {
     const Turn turn;

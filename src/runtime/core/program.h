@@ -36,6 +36,9 @@ struct WatchedMapping {
 struct Lineage {
   // What fork does not pass on.
   void start_afresh();
+  // After a call that may have changed something that the kernel keeps for the process, and that
+  // loader/kernel_state.h does not ask for.
+  void note_oddity();
 
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
   mode_t umask = 0;
@@ -44,6 +47,7 @@ struct Lineage {
   bool leads_session = false;
   bool touches_outside = false;  // outsiders can tell when its descriptors close
   uint64_t ignored = 0;          // signals
+  uint64_t oddity = 0;
   SharedFile executable;
   rlimit core_limit{};  // see core/core_limit.h
 
@@ -62,6 +66,7 @@ struct Program : Lineage {
   // Whose guesses and effects ours count as: the process's own, but in a vfork child its parent's.
   Process* actor;
   pid_t real_pid;
+  pid_t supervisor;  // spares a clone that parks from mapping the job's memory
   CacheView cache;
   Mutex lock;
   std::atomic<bool> forbids_glances;  // until the lock is released
@@ -119,6 +124,7 @@ inline Program& program() { return *thread().program; }
 inline Process& process() { return *program().process; }
 inline Process& actor() { return *program().actor; }
 
+void end_with_supervisor();
 // What a new process does first. Its Program already names its Process.
 void begin_child();
 

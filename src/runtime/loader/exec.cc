@@ -22,21 +22,13 @@ void handed_over(Program& mine, Launch& launch, auto move) {
   move(static_cast<Lineage*>(&mine), sizeof(Lineage));
   move(&launch.program_fd, sizeof launch.program_fd);
   move(&launch.signal_mask, sizeof launch.signal_mask);
+  move(&launch.again, sizeof launch.again);
   for (Path* path : {&launch.name, &mine.cwd_path, &mine.executable_path}) {
     move(&path->length, sizeof path->length);
     move(path->bytes, path->length + 1);
   }
   move(&mine.descriptor_end, sizeof mine.descriptor_end);
   move(mine.descriptors, mine.descriptor_end * sizeof(Descriptor));
-}
-
-void leave_handoff(Launch& launch) {
-  size_t total = 0;
-  handed_over(program(), launch, [&](void*, size_t bytes) { total += bytes; });
-  const Turn turn;
-  char* next = make_handoff(process(), total).data();
-  handed_over(program(), launch,
-              [&](void* from, size_t bytes) { memcpy(next, from, bytes), next += bytes; });
 }
 
 long refuse_privileged(const Target& target) {
@@ -113,7 +105,11 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
   mine.executable = target.in_share ? SharedFile{target.inode.ino, target.folder} : SharedFile{};
   if (!target.in_share) absolute_local_path(target.base, target.path, mine.executable_path);
   launch.signal_mask = program_mask();
-  leave_handoff(launch);
+  {
+    const Turn turn;
+    discard(process().handoff);
+    process().handoff = &write_handoff(launch);
+  }
   const long error = sys(SYS_execveat, kRuntimeFd, "", arguments, environment, AT_EMPTY_PATH);
   mine.executable = old_file;
   mine.executable_path.assign(old_path.text());
@@ -158,6 +154,17 @@ long sys_execveat(int base, const char* path, const char* const* given,
   }
 }
 
+Handoff& write_handoff(Launch& launch, std::string_view strings) {
+  size_t total = 0;
+  handed_over(program(), launch, [&](void*, size_t bytes) { total += bytes; });
+  Handoff& handoff = make_handoff(strings.size(), total);
+  memcpy(handoff.strings(), strings.data(), strings.size());
+  char* next = handoff.data();
+  handed_over(program(), launch,
+              [&](void* from, size_t bytes) { memcpy(next, from, bytes), next += bytes; });
+  return handoff;
+}
+
 bool receive_handoff(Launch& launch) {
   Program& mine = program();
   job().processes.touch_real(mine.real_pid);
@@ -177,7 +184,7 @@ bool receive_handoff(Launch& launch) {
   touch(job().checkpoints.last());
   {
     const Turn turn;
-    discard_handoff(me);
+    discard(me.handoff);
     job().processes.wean(me);
     release_mappings();
   }

@@ -13,9 +13,18 @@ long sys_execveat(int base, const char* path, const char* const* arguments,
 struct Launch {
   int program_fd;
   uint64_t signal_mask;
+  // If it is started again in a rollback: what a clone would have kept.
+  struct Again {
+    rusage used;
+    uint64_t raised;
+    bool reaps_automatically;
+  };
+  std::optional<Again> again;
   Path name;  // as execve was given it
 };
 
+// Needs the job's lock.
+Handoff& write_handoff(Launch& launch, std::string_view strings = {});
 // Restores the Program. False in the job's first process, which has been left nothing.
 bool receive_handoff(Launch& launch);
 

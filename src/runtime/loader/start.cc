@@ -1,9 +1,10 @@
 // Where the runtime starts, in place of every program of a job.
 #include <sys/mman.h>
 
-#include "runtime/core/checkpoint.h"
+#include "runtime/core/arrivals.h"
 #include "runtime/core/signals.h"
 #include "runtime/core/usage.h"
+#include "runtime/loader/cradle.h"
 #include "runtime/loader/first.h"
 #include "runtime/loader/load.h"
 #include "runtime/table/table.h"
@@ -23,7 +24,8 @@ bool attach_to_job(Program& mine) {
   if (shared < 0 || job().settings.job_size != sizeof(Job)) return false;
   const long index = sys(SYS_mmap, kIndexAddress, job().settings.index_bytes, PROT_READ,
                          MAP_SHARED | MAP_FIXED_NOREPLACE, kIndexFd, 0);
-  mine.cache = CacheView(reinterpret_cast<void*>(index));
+  mine.supervisor = job().settings.supervisor;
+  mine.cache =  CacheView(reinterpret_cast<void*>(index));
   return index >= 0;
 }
 
@@ -51,6 +53,12 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
   mine.real_pid = thread().real_tid = static_cast<pid_t>(sys(SYS_getpid));
   Launch launch;
   const bool continues = receive_handoff(launch);
+  const std::optional<Launch::Again> again = launch.again;
+  if (again) {
+    mine.used_before = again->used;
+    process().raised = again->raised;
+    process().reaps_automatically = again->reaps_automatically;
+  }
   thread().tid = process().pid;
   thread().used_before = processor_time(mine.used_before);
   if (!continues) learn_ignored_signals();
@@ -58,8 +66,8 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
   Frame frame{.mask = continues ? launch.signal_mask : real_mask(job().settings.signal_mask)};
   enter_runtime(frame);
   if (!continues) start_first_program(stack);
-  // This clone is tiny, and serves until the program has an effect that others can see.
-  checkpoint_in_advance(true);
+  if (again) recall_arrivals(), deliver_arrivals();
+  checkpoint_before_loading(launch, stack);
   load_and_enter(launch, stack);
 }
 
