@@ -33,9 +33,14 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
                                .folder = file.folder});
 }
 
+// As in /proc and /sys, whose file systems have no blocks.
 bool is_control_file(const Target& target) {
-  const std::string_view path = target.path;
-  return target.fd < 0 && (path.starts_with("/proc/") || path.starts_with("/sys/"));
+  const struct stat& status = target.status;
+  const bool has_device = (status.st_dev >> 8 & 0xfff) != 0;
+  if (target.in_share || target.held || target.fd >= 0 || has_device || status.st_blocks > 0) return false;
+  const OwnedFd file(sys(SYS_openat, target.base, target.path, O_PATH | O_CLOEXEC));
+  struct statfs system;
+  return S_ISREG(status.st_mode) && sys(SYS_fstatfs, file.get(), &system) == 0 && system.f_blocks == 0;
 }
 
 // A FIFO, a device, or a control file: even opening it can be seen.

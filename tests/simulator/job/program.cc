@@ -311,6 +311,7 @@ void run_first_program() {
   Program& mine = program();
   mine.process = mine.actor = job().first_process;
   mine.cwd = Ino::root;
+  mine.supervisor = job().settings.supervisor;
   begin_child();
   OwnedFd output(1);
   install(output, {.kind = Descriptor::Kind::inherited, .own = {.flags = O_WRONLY}, .id = {1, 1}});

@@ -1,0 +1,52 @@
+"""Programs that start alike share one parked clone, and each must come back as it was."""
+import os
+import signal
+from pathlib import Path
+
+from harness import local
+from harness.stale import NEW, PAUSE, Stale, await_rest, processes
+
+PYTHON = "/usr/bin/python3 -BIS"
+
+REPORT = """read value <"$1"
+exec grep -h -e '^Umask' -e '^SigIgn' -e ^Cpus_allowed: -e 'open files' -e '^[0-9]*$' \\
+    /proc/self/status /proc/self/limits /proc/self/oom_score_adj /proc/self/personality >"$2.proc" &
+{ echo "$value [$3] [$TAG] $(nice) $(pwd -P)"; for fd in 5 200; do (: <&$fd) 2>/dev/null && echo $fd; done; } >"$2"
+wait
+"""
+
+INHERIT_EVENTFD = f"""{PYTHON} -c 'import os, sys
+os.dup2(os.eventfd(0, 0), 200); os.close(3); os.execvp("bash", sys.argv[1:])'"""
+
+STARTS = ["exec", "exec", "TAG=tag exec", "umask 077; exec", "ulimit -Sn 1500; exec", "trap '' USR1; exec", "cd /usr; exec",
+          "cd /var; exec", "exec nice", "exec taskset -c $FIRST", "exec setarch -R", "exec choom -n 7 --",
+          "exec 5</dev/null", "exec 5</etc/passwd", f"exec {INHERIT_EVENTFD}"]
+
+
+def test_each_program_comes_back_with_what_the_kernel_kept_for_it(lab):
+    (lab.scratch / "report").write_text(REPORT)
+    starts = "".join(f"({start} bash {lab.scratch}/report $TOP/header $TOP/out{i} '{' ' * i}') & " for i, start in enumerate(STARTS))
+    script = f"TOP=$PWD FIRST={min(os.sched_getaffinity(0))}; cd /; {PAUSE}; {starts} wait; cat $TOP/out*"
+    job = Stale(lab, script).heal()
+    (lab.scratch / "header").write_text(f"{NEW}\n")
+    assert "ready\n" + job.output == local(f"cd {lab.scratch}; {{ {script}; }} <<<''").output
+
+
+def test_programs_that_start_alike_leave_one_clone(lab):
+    stale = Stale(lab, f"{PAUSE}; for i in {{1..40}}; do cat header </dev/null & done; wait")
+    parked = [pid for pid in processes(stale.job) if Path(f"/proc/{pid}/cmdline").read_text().startswith("cat")]
+    assert len(parked) < 20
+    assert stale.heal().output == f"{NEW}\n" * 40
+
+
+def test_one_that_has_ended_comes_back_to_a_signal_that_was_sent_to_its_group(lab):
+    stale = Stale(lab, f"""exec {PYTHON} -uc 'import signal, subprocess
+signal.signal(signal.SIGUSR1, lambda *_: None)
+print("ready"); input()
+print([child.wait() for child in [subprocess.Popen(["grep", "-q", "stale", "header"]) for _ in "ab"]])'""")
+    group = next(os.getpgid(pid) for pid in processes(stale.job) if Path(f"/proc/{pid}/cmdline").read_text().startswith("grep"))
+    for pid in processes(stale.job):
+        if os.getpgid(pid) == group and "ahead\0run" not in Path(f"/proc/{pid}/cmdline").read_text():
+            os.kill(pid, signal.SIGUSR1)
+    await_rest(stale.job)
+    assert stale.heal().output == f"[{-signal.SIGUSR1}, {-signal.SIGUSR1}]\n"
