@@ -228,6 +228,7 @@ bool Processes::try_to_forget(Process& process) {
 void Processes::undo_birth(Process& child) {
   spawning -= child.spawning;
   child.spawning = false;
+  child.rest_bell.ring();
   set_real_pid(child, 0);
   for (const Hold& hold : child.holds) hold.description->remove_holder(child);
   clear_job_status(child);
