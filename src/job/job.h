@@ -125,7 +125,7 @@ struct Job {
   List<Poller> pollers;
   InoSupply inos;
   std::atomic<uint64_t> questions;
-  std::atomic<uint64_t> oddities;  // see Lineage
+  std::atomic<uint64_t> oddities;        // see Lineage
   std::atomic<uint64_t> calls_on_mount;  // any of which may have changed a file
   Statistics statistics;
   struct {

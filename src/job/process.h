@@ -4,8 +4,8 @@
 
 #include <sys/resource.h>
 
-#include "job/guess_buffer.h"
 #include "job/cradle.h"
+#include "job/guess_buffer.h"
 #include "job/mark.h"
 #include "job/notes.h"
 #include "job/signals.h"

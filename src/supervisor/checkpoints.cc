@@ -87,7 +87,8 @@ void Checkpoints::note_death(pid_t pid, bool by_signal) {
   });
   for (Checkpoint& checkpoint : job().checkpoints) {
     const bool orphaned = checkpoint.cradle && checkpoint.cradle->pid == Checkpoint::kDied;
-    if (checkpoint.pid == pid || (orphaned && checkpoint.pid == 0)) checkpoint.pid = Checkpoint::kDied;
+    if (checkpoint.pid == pid || (orphaned && checkpoint.pid == 0))
+      checkpoint.pid = Checkpoint::kDied;
   }
 }
 

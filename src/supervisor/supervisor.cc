@@ -161,7 +161,8 @@ void Supervisor::cut_if_due(Time now) {
   }
   const uint64_t born_before = account_.processes;
   pipeline_.admit(cut);
-  const bool spawns_fast = account_.processes - born_before >= static_cast<uint64_t>(now - last_cut_) / kSpawnGap;
+  const bool spawns_fast =
+      account_.processes - born_before >= static_cast<uint64_t>(now - last_cut_) / kSpawnGap;
   if (!spawns_fast || job().journal.last_rollback != last_rollback_ || short_of_room)
     stride_since_ = now;
   last_rollback_ = job().journal.last_rollback;

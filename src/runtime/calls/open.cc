@@ -37,10 +37,12 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
 bool is_control_file(const Target& target) {
   const struct stat& status = target.status;
   const bool has_device = (status.st_dev >> 8 & 0xfff) != 0;
-  if (target.in_share || target.held || target.fd >= 0 || has_device || status.st_blocks > 0) return false;
+  if (target.in_share || target.held || target.fd >= 0 || has_device || status.st_blocks > 0)
+    return false;
   const OwnedFd file(sys(SYS_openat, target.base, target.path, O_PATH | O_CLOEXEC));
   struct statfs system;
-  return S_ISREG(status.st_mode) && sys(SYS_fstatfs, file.get(), &system) == 0 && system.f_blocks == 0;
+  return S_ISREG(status.st_mode) && sys(SYS_fstatfs, file.get(), &system) == 0 &&
+         system.f_blocks == 0;
 }
 
 // A FIFO, a device, or a control file: even opening it can be seen.

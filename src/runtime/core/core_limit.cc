@@ -1,7 +1,7 @@
 #include "runtime/core/core_limit.h"
 
-#include "runtime/core/program.h"
 #include "runtime/core/pointers.h"
+#include "runtime/core/program.h"
 
 namespace ahead {
 namespace {

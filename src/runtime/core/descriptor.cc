@@ -75,7 +75,8 @@ Description* forget(int fd) {
   closed = {};
   // A shell keeps a high descriptor or two, which its children would go on paying for.
   Program& mine = program();
-  while (mine.descriptor_end > 0 && mine.descriptor_end <= kFirstHiddenFd && mine.descriptors[mine.descriptor_end - 1] == Descriptor{})
+  while (mine.descriptor_end > 0 && mine.descriptor_end <= kFirstHiddenFd &&
+         mine.descriptors[mine.descriptor_end - 1] == Descriptor{})
     mine.descriptor_end--;
   return left;
 }

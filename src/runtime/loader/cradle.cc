@@ -27,12 +27,14 @@ std::string_view strings_on(const InitialStack& stack) {
   const std::span<const char*> words = scratch<const char*>(handoff.string_bytes + 2);
   size_t count = 0;
   const char* strings = handoff.strings();
-  for (const char* next = strings; next < strings + handoff.string_bytes; next += strlen(next) + 1) {
+  for (const char* next = strings; next < strings + handoff.string_bytes;
+       next += strlen(next) + 1) {
     words[count++] = next;
     if (count == handoff.argument_count) words[count++] = nullptr;
   }
   words[count] = nullptr;
-  sys(SYS_execveat, kRuntimeFd, "", words.data(), &words[handoff.argument_count + 1], AT_EMPTY_PATH);
+  sys(SYS_execveat, kRuntimeFd, "", words.data(), &words[handoff.argument_count + 1],
+      AT_EMPTY_PATH);
   die("cannot start a program again after a rollback");
 }
 

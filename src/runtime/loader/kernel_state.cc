@@ -61,7 +61,8 @@ void add_attributes(Digest& digest) {
   } kept{};
   for (int which = 0; which < RLIM_NLIMITS; which++) sys(SYS_getrlimit, which, &kept.limits[which]);
   sys(SYS_sched_getaffinity, 0, sizeof kept.processors, kept.processors);
-  sys(SYS_get_mempolicy, &kept.memory_policy, kept.memory_nodes, 8 * sizeof kept.memory_nodes, 0, 0);
+  sys(SYS_get_mempolicy, &kept.memory_policy, kept.memory_nodes, 8 * sizeof kept.memory_nodes, 0,
+      0);
   sys(SYS_getresgid, &kept.real_group, &kept.effective_group, &kept.saved_group);
   digest.add(sys(SYS_getgroups, std::size(kept.groups), kept.groups));
   digest.add_bytes(kept);
