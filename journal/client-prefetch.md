@@ -42,7 +42,7 @@ the workspace alone on the share. That is the price of not downloading Linux.
 `ahead warm` of the workspace takes 0.75 to 0.9 s, and replaying a habit for all of it 0.5 s. At 100 Mbit/s, in version 2, the
 32-job model took 2.7 s.
 
-The real build, in `build_speed.py` at a load average of 70 on 32 cores: cold 9.15 and 9.65 s against 9.17 and 5.98 s on
+The real build, in the acceptance check at a load average of 70 on 32 cores: cold 9.15 and 9.65 s against 9.17 and 5.98 s on
 local disk, and warm 12.67 and 8.74 s. The cold cache's cost is lost in that noise. In version 2 the real build had about 150
 misses, for which its processes waited 8.6 s in all, or 0.27 s for each of the 32 jobs.
 

@@ -3,7 +3,7 @@
 **Problem.** The sequencer must check 200,000 operations a second in one order, on data larger than
 memory, and nothing of a failed batch may reach a disk.
 
-**What DESIGN.md proposed, and what was built instead.** It proposed a table of recent changes, as in
+**What the design proposed, and what was built instead.** It proposed a table of recent changes, as in
 FoundationDB's resolver. That suits guesses that name a read position. Ours state a value, so the
 sequencer needs the value anyway, and mutations need the rows to be planned. So there is one
 mechanism: a cache of rows (absent ones too) over RocksDB, with an undo list for the batch in hand.

@@ -220,7 +220,7 @@ def test_a_store_with_a_damaged_table_is_replaced(lab):
                                    "cluster/etcd/member/snap/db", "store/MANIFEST-*"])
 def test_other_damaged_files_are_repaired(lab, files):
     check = save_big_file(lab, 4)
-    with load(lab) as work:
+    with load(lab):
         eventually(lambda: list(data(lab, 1).glob(files)))
         lab.server(1, "kill")
         for path in data(lab, 1).glob(files):

@@ -1,0 +1,63 @@
+# The journal
+
+Each entry records one decision: the problem and how we knew of it, the options with their numbers, what failed, and our wrong
+guesses. An entry tells what was true when it was written. [docs/](../docs) tells what is true now.
+
+Some words recur:
+
+- **The design** is the plan with which the project began, together with the throw-away experiments (*spikes*) that priced
+  its options. It is not in this tree; the entries quote what they need of it.
+- **The main job** is `make` in a 60,000-file chip workspace, over a link of 60 ms and 1 Gbit/s, against three servers.
+  **The acceptance check** is a test from outside the project that times it; `./dev bench builds` measures the same.
+- **A bar** is a target that the design set, such as 1.15 times local disk's time for a warm build.
+- **A busy machine** was shared with other heavy work, so its counts are firmer than its times.
+
+[docs/architecture.md](../docs/architecture.md) explains guesses, batches, checkpoints and the other terms. The first three entries
+below are the place to start.
+
+## Running ahead
+
+| Entry | The question |
+|---|---|
+| [guesses-and-batches](guesses-and-batches.md) | What does a guess say, and why does a batch pass whole or not at all? |
+| [interception](interception.md) | How do we get between an unmodified program and the kernel? |
+| [checkpoints](checkpoints.md) | When must a process be cloned, and when can an old clone serve? |
+| [rollback-bugs](rollback-bugs.md) | What did real programs find wrong with rollback? |
+| [build-speed](build-speed.md) | Where does the main job's time go, and what won some of it back? |
+
+## The client and its mount
+
+| Entry | The question |
+|---|---|
+| [client-cache](client-cache.md) | How can thousands of short processes read one cache without a lock? |
+| [client-prefetch](client-prefetch.md) | How is a cold cache filled without downloading the whole share? |
+| [client-link](client-link.md) | How does a client tell a dead sequencer from a slow link? |
+| [office-cache](office-cache.md) | How can an office share downloads through a machine that nobody trusts? |
+| [mount-one-round-trip](mount-one-round-trip.md) | How can a call through FUSE cost one round trip and never be stale? |
+| [mount-writes](mount-writes.md) | Who buffers writes on the mount, and how did some get lost? |
+| [mount-moves-and-fences](mount-moves-and-fences.md) | What does the kernel answer without asking, and whom does a lost lock stop? |
+| [mount-speed](mount-speed.md) | How fast is the plain mount beside the servers? |
+| [import-export](import-export.md) | How does a copy resume and verify itself without a state file? |
+
+## The servers
+
+| Entry | The question |
+|---|---|
+| [server-validation](server-validation.md) | How are guesses checked, on more data than fits in memory? |
+| [server-storage](server-storage.md) | Where does content live, and how is it collected and backed up? |
+| [server-scale](server-scale.md) | What was the bottleneck under 2,400 clients, from each fix to the next? |
+| [cluster-log](cluster-log.md) | What goes through etcd, and what goes beside it? |
+| [cluster-failover](cluster-failover.md) | Who becomes the sequencer, and how long do clients wait? |
+| [cluster-old-disks](cluster-old-disks.md) | What stops a server that has forgotten writes from erasing them? |
+| [connections](connections.md) | How do TLS, priorities and compression fit on one connection? |
+| [credentials](credentials.md) | Why are there two authorities, and how is a user revoked? |
+
+## Finding out whether it works
+
+| Entry | The question |
+|---|---|
+| [lab](lab.md) | How are distant links emulated, and how did that mislead us? |
+| [differential-testing](differential-testing.md) | What did random calls find, when compared with a local disk? |
+| [simulator](simulator.md) | How does the real code run under a seed, and can that fail? |
+| [audit](audit.md) | Does all that racing clients saw fit one run in which each call waited? |
+| [deployment](deployment.md) | What went wrong when we installed it from the guide? |
