@@ -22,6 +22,7 @@ def parse():
     add("--record", type=Path, help="the record's folder (default: a new one)")
     add("--seconds", type=float, default=600)
     add("--servers", type=int, default=3, choices=[1, 3], help="a lone server also loses power")
+    add("--crowded", action="store_true", help="as with many clients, followers answer the fetches")
     add("--clients", type=int, default=6)
     add("--rooms", type=int, default=3, help="how many groups of jobs race at once")
     add("--gap", type=float, default=2, help="seconds between faults, for each of clients, links and servers")
@@ -50,7 +51,7 @@ def main():
                 site = RemoteSite(record, Path(scratch), given.cluster, given.user, given.clients)
                 audit(site, given.seconds, **options)
         else:
-            audit_in_lab(record, given.seconds, given.servers, given.clients, **options)
+            audit_in_lab(record, given.seconds, given.servers, given.clients, given.crowded, **options)
     return report(*judge(record))
 
 

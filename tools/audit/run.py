@@ -12,6 +12,7 @@ from .witness import Witness
 # So that fencing, the collection of dead content and the copying of stores all happen within a run.
 HURRIED = [f'lock_lease = "{LOCK_LEASE}s"', 'orphan_grace = "20s"', 'sweep_every = "2s"']
 SHORT_LOG = 'cluster.retained_log = "1MiB"'
+CROWDED = "spread_above = 0"  # followers answer every fetch, and send the changes
 
 
 def audit(site, seconds, rooms=3, gap=2.0, only=None, seed=0):
@@ -46,6 +47,6 @@ def audit(site, seconds, rooms=3, gap=2.0, only=None, seed=0):
         site.close()
 
 
-def audit_in_lab(record, seconds, servers=3, clients=6, **options):
-    with Lab(servers, "1ms" if servers > 1 else None, HURRIED + [SHORT_LOG] * (servers > 1)) as lab:
+def audit_in_lab(record, seconds, servers=3, clients=6, crowded=False, **options):
+    with Lab(servers, "1ms" if servers > 1 else None, HURRIED + [SHORT_LOG] * (servers > 1) + [CROWDED] * crowded) as lab:
         audit(LabSite(record, lab, clients), seconds, **options)
