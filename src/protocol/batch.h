@@ -9,6 +9,9 @@
 
 namespace ahead {
 
+// Random, and new each time a client starts.
+enum class SessionId : uint64_t {};
+
 // Taken from the client's leased range, like an inode number.
 enum class StreamId : uint64_t {};
 

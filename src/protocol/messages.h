@@ -14,8 +14,6 @@ namespace ahead {
 
 inline constexpr uint32_t kProtocolVersion = 3;
 
-// Random, and new each time a client starts.
-enum class SessionId : uint64_t {};
 // Random, and new for each cluster, a restored one too. Drop a cache that came from another.
 enum class ClusterId : uint64_t {};
 
