@@ -1,5 +1,7 @@
 """The whole firm at once, from `ahead-lab load`, which checks every answer. --size scales the load."""
 import json
+import socket
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -11,7 +13,7 @@ from harness import BIN
 from harness.workspace import DIGEST, FULL_SIZE
 
 CLIENTS, RATE = 2400, 200_000
-PROCESSES = 3  # each client takes nine descriptors
+PROCESSES = 3  # each client takes twelve descriptors
 
 
 class Load:
@@ -44,6 +46,27 @@ class Load:
         yield Figure(f"{name}: confirmed", rate / 1000, "thousand/s", f"{self.rate / 1000:.0f}", rate >= 0.98 * self.rate)
         yield Figure(f"{name}: 99% of those not behind a wrong guess", direct, "ms", "110", direct <= 110)
         yield Figure(f"{name}: 99% of all", every, "ms", "180", every <= 180)
+        yield Figure(f"{name}: 99% of fetches", whole["fetch_p99_ms"], "ms", "", True)
+
+
+def peak_memory(lab):
+    """The sequencer's, in MiB."""
+    status = Path(f"/proc/{lab.pid(f'server-{lab.leader()}')}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) / 1024
+
+
+def deaf_client(address, credentials):
+    """Asks for the whole share until the server stops listening, and reads nothing. Returns its connection."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(f"{credentials}/cert.pem", f"{credentials}/key.pem")
+    connection = context.wrap_socket(socket.create_connection(address.rsplit(":", 1), timeout=3))
+    request = b"\5\1\3\1\1\xff\x7f\xff\xff\xff\x7f\0\1"  # a FetchTree of the root, in the bulk lane
+    try:
+        while True:
+            connection.sendall((bytes([len(request), 0, 2]) + request) * 1000)
+    except TimeoutError:
+        return connection
 
 
 @benchmark
@@ -58,9 +81,9 @@ def firm(lab, options):
 def overload(lab, options):
     """Five times that load; then losing the sequencer, and pausing every server, at the usual load"""
     whole = Load(lab, options, 10, times=5).finish()
-    status = Path(f"/proc/{lab.pid(f'server-{lab.leader()}')}/status").read_text()
     yield Figure("Overloaded: confirmed", whole["confirmed_per_s"] / 1000, "thousand/s", "200", whole["confirmed_per_s"] >= RATE)
-    yield Figure("Overloaded: the sequencer's peak memory", int(status.split("VmHWM:")[1].split()[0]) / 1024, "MiB", "", True)
+    yield Figure("Overloaded: the sequencer's peak memory", peak_memory(lab), "MiB", "", True)
+    yield Figure("Overloaded: the backlog drained in", whole["drain_s"], "s", "", True)
 
     load = Load(lab, options, 20)
     load.await_steady()
@@ -75,6 +98,17 @@ def overload(lab, options):
     time.sleep(3)
     lab.server("all", "resume")
     yield Figure("Stall when all servers pause for 3 s", load.finish()["stall_s"], "s", "", True)
+
+
+@benchmark
+def slow_client(lab, options):
+    """The firm's load, beside a client that asks for everything and reads nothing"""
+    credentials = lab.client("deaf").folder / "credentials"
+    load = Load(lab, options, 30)
+    load.await_steady()
+    with deaf_client(lab.server_config(lab.leader())["listen"], credentials):
+        yield from load.rows("Beside a client that does not read")
+        yield Figure("Beside a client that does not read: the sequencer's peak memory", peak_memory(lab), "MiB", "", True)
 
 
 @benchmark

@@ -162,9 +162,8 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   if (current_) close(*current_);
   current_ = &line;
   epoch_ = welcome.epoch;
-  const bool spreads = welcome.crowded && options_.spreads && options_.servers.size() > 1;
-  replica_.begin(line.server->address,
-                 spreads ? std::optional(Subscribe{welcome.cluster, session_id_}) : std::nullopt);
+  const bool spreads = options_.spreads && options_.servers.size() > 1;
+  replica_.begin(line.server->address, {welcome.cluster, session_id_}, spreads ? welcome.crowd : 0);
   if (const Status accepted = options_.on_welcome(welcome); !accepted) {
     return stop(accepted.error());
   }

@@ -10,8 +10,9 @@ using namespace std::chrono_literals;
 constexpr size_t kFewestBlocks = 16;  // less is not worth a second connection
 constexpr auto kRestAfterFailure = 5s;
 constexpr auto kIdlePing = 2s;
-constexpr Clock::duration kMostDelay =
-    2s;  // so that these dials do not add to a storm of reconnections
+// A crowd spreads its dials out, since a handshake holds up a server's thread for a millisecond or
+// two.
+constexpr auto kTimePerDial = 4ms;
 constexpr size_t kFoldersPerWatch = 64 * 1024;
 
 bool is_large(const Request::Question& question) {
@@ -22,11 +23,12 @@ bool is_large(const Request::Question& question) {
 
 }  // namespace
 
-void Replica::begin(const std::string& sequencer, std::optional<Subscribe> stream) {
+void Replica::begin(const std::string& sequencer, Subscribe stream, uint32_t crowd) {
   sequencer_ = sequencer;
-  stream_ = stream;
+  crowd_ = crowd;
+  if (crowd > 0) stream_ = stream;
   chosen_ = options_.servers[random_() % options_.servers.size()];
-  next_dial_ = Clock::now() + (stream_ ? jitter() : 0s);
+  next_dial_ = Clock::now() + jitter();
   check_in(0s);
 }
 
@@ -161,7 +163,7 @@ Clock::duration Replica::patience() const {
   return std::chrono::nanoseconds(options_.timing.round_trip()) + 400ms;
 }
 
-Clock::duration Replica::jitter() { return kMostDelay * int(random_() % 1000) / 1000; }
+Clock::duration Replica::jitter() { return kTimePerDial * int(random_() % (crowd_ + 1)); }
 
 void Replica::expect_answer() {
   if (awaited_since_) return;

@@ -31,8 +31,8 @@ class Replica {
   Replica(asio::io_context& io, Options options)
       : options_(std::move(options)), io_(io), timer_(io) {}
 
-  // A sequencer has welcomed the session; with `stream`, it is crowded.
-  void begin(const std::string& sequencer, std::optional<Subscribe> stream);
+  // A sequencer has welcomed the session; `crowd` is as in its Welcome.
+  void begin(const std::string& sequencer, Subscribe stream, uint32_t crowd);
   // That sequencer is lost.
   void end();
 
@@ -73,7 +73,8 @@ class Replica {
 
   std::string sequencer_;  // empty while there is none
   std::string chosen_;     // may be the sequencer, which then keeps its share
-  std::optional<Subscribe> stream_;
+  uint32_t crowd_ = 0;
+  std::optional<Subscribe> stream_;  // if there is a crowd
   absl::flat_hash_set<Ino> watched_;
 
   std::shared_ptr<Connection> connection_;

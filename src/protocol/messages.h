@@ -37,9 +37,10 @@ struct Welcome {
   Inode root;
   Time lock_lease = 0;    // a session that is silent for this long loses its locks
   Time orphan_grace = 0;  // a removed inode lasts this long after the latest KeepOpen
-  bool crowded = false;   // please take fetches and the change stream from another server
+  // If not 0, it has this many connections: please take fetches and the change stream elsewhere.
+  uint32_t crowd = 0;
 
-  AHEAD_FIELDS(cluster, epoch, user, now, root, lock_lease, orphan_grace, crowded)
+  AHEAD_FIELDS(cluster, epoch, user, now, root, lock_lease, orphan_grace, crowd)
 };
 
 // The last message of a connection, in place of a Welcome or later.

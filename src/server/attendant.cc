@@ -140,7 +140,8 @@ void Attendant::deliver(ToClient message) {
   if (const auto* refusal = std::get_if<Refusal>(&message)) return refuse(refusal->reason);
   if (auto* welcome = std::get_if<Welcome>(&message)) {
     welcome->now = wall_clock();
-    welcome->crowded = services_.counters.connections > services_.config.spread_above;
+    const uint32_t crowd = services_.counters.connections;
+    if (crowd > services_.config.spread_above) welcome->crowd = crowd;
     welcomed_ = true;
     begin_stream(session_);
   }
