@@ -29,7 +29,8 @@ The other commands exit with 0 on success and 1 on failure. Bad usage gives 2.
 
 int main(int argc, char** argv) {
   using namespace ahead;
-  Program program{"ahead", "A network file system whose programs run ahead of the server", kManual};
+  CommandLine program{"ahead", "A network file system whose programs run ahead of the server",
+                      kManual};
   program.add(delegated_commands());
   program.add(transfer_commands());
   program.add(client_commands());

@@ -63,7 +63,7 @@ Result<std::chrono::nanoseconds> Arguments::duration(const std::string& name) co
   return naming(name, parse_duration(text(name)));
 }
 
-int Program::main(int argc, char** argv) const {
+int CommandLine::main(int argc, char** argv) const {
   CLI::App root(summary, name);
   root.set_version_flag("--version", name + " " AHEAD_VERSION);
   std::map<std::string, CLI::App*> parsers;

@@ -52,7 +52,7 @@ struct Command {
   std::function<Status(const Arguments&)> run;
 };
 
-struct Program {
+struct CommandLine {
   std::string name;
   std::string summary;
   std::string manual;  // the sections of its manual page that go before the commands, in roff

@@ -17,7 +17,7 @@ std::string roff(std::string_view text) {
   return escaped;
 }
 
-std::string manual_entry(const Program& program, const Command& command) {
+std::string manual_entry(const CommandLine& program, const Command& command) {
   std::string usage = program.name + " " + command.name, details;
   if (std::ranges::any_of(command.parameters, &Parameter::is_option)) usage += " [OPTIONS]";
   for (const Parameter& parameter : command.parameters) {
@@ -29,7 +29,7 @@ std::string manual_entry(const Program& program, const Command& command) {
 }
 
 // The commands and options that may follow these words.
-std::string followers(const Program& program, const std::string& words) {
+std::string followers(const CommandLine& program, const std::string& words) {
   const std::string prefix = words.empty() ? "" : words + " ";
   std::string found = "--help";
   for (const Command& command : program.commands) {
@@ -43,7 +43,7 @@ std::string followers(const Program& program, const std::string& words) {
   return found;
 }
 
-std::string manual_page(const Program& program) {
+std::string manual_page(const CommandLine& program) {
   std::string page =
       concat(".TH ", program.name, " 1 \"\" \"AheadFS " AHEAD_VERSION "\"\n.SH NAME\n",
              program.name, " \\- ", program.summary, "\n.SH SYNOPSIS\n.B ", program.name,
@@ -54,7 +54,7 @@ std::string manual_page(const Program& program) {
   return page + ".SH SEE ALSO\n.BR ahead.toml (5),\n.I /usr/share/doc/aheadfs/\n";
 }
 
-std::string bash_completion(const Program& program) {
+std::string bash_completion(const CommandLine& program) {
   std::string cases;
   // Backwards, so that "cluster init" is tried before "cluster".
   for (auto command = program.commands.rbegin(); command != program.commands.rend(); ++command) {
@@ -79,8 +79,8 @@ complete -o default -F _)",
 
 }  // namespace
 
-std::vector<Command> manual_commands(const Program& program) {
-  auto printing = [&program](std::string (*text)(const Program&)) {
+std::vector<Command> manual_commands(const CommandLine& program) {
+  auto printing = [&program](std::string (*text)(const CommandLine&)) {
     return [&program, text](const Arguments&) { return write_all(STDOUT_FILENO, text(program)); };
   };
   return {{"manual", "Print the manual page, for `man -l -`", {}, printing(manual_page)},

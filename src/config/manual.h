@@ -5,6 +5,6 @@
 namespace ahead {
 
 // `manual` and `completion`, which describe the program as it is when they run.
-std::vector<Command> manual_commands(const Program& program);
+std::vector<Command> manual_commands(const CommandLine& program);
 
 }  // namespace ahead

@@ -3,7 +3,8 @@
 
 int main(int argc, char** argv) {
   using namespace ahead;
-  Program program{"ahead-lab", "AheadFS's real servers and clients, with emulated links between"};
+  CommandLine program{"ahead-lab",
+                      "AheadFS's real servers and clients, with emulated links between"};
   program.add(lab::lab_commands());
   program.add(manual_commands(program));
   return program.main(argc, argv);

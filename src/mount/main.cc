@@ -50,5 +50,5 @@ int main(int argc, char** argv) {
   std::vector<char*> words(argv, argv + argc);
   std::string name = command.name;
   words.insert(words.begin() + 1, name.data());
-  return ahead::Program{.name = "ahead", .commands = {command}}.main(argc + 1, words.data());
+  return ahead::CommandLine{.name = "ahead", .commands = {command}}.main(argc + 1, words.data());
 }

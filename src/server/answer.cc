@@ -1,7 +1,7 @@
 #include "server/answer.h"
 
 #include "server/fetch.h"
-#include "store/audit.h"
+#include "store/fsck.h"
 
 namespace ahead {
 
@@ -16,9 +16,9 @@ Answer begin_answer(const Store& store, const Identity& user, const Request::Que
     };
   }
   if (!user.is_root()) return [] { return Reply{.error = EACCES}; };
-  return [snapshot, audit = Audit(*snapshot)]() mutable {
-    Findings findings = audit.next();
-    return Reply{.more = !audit.done(), .findings = std::move(findings)};
+  return [snapshot, fsck = Fsck(*snapshot)]() mutable {
+    Findings findings = fsck.next();
+    return Reply{.more = !fsck.done(), .findings = std::move(findings)};
   };
 }
 

@@ -17,8 +17,11 @@ Result<Entry> Entry::parse(std::string_view bytes) {
     Row row;
     decode(row);
     decode.require(row.key.size() >= KeyBytes::kHeadBytes);
-    const bool change = decode.ok() && table_of(row.key) == Table::changes;
-    change ? entry.changes.push_back(row.value.value_or("")) : entry.rows.push_back(row);
+    if (decode.ok() && table_of(row.key) == Table::changes) {
+      entry.changes.push_back(row.value.value_or(""));
+    } else {
+      entry.rows.push_back(row);
+    }
   }
   if (!decode.ok()) return Error{EIO, "an entry is malformed"};
   return entry;

@@ -31,20 +31,20 @@ Result<std::unique_ptr<ShareTree>> ShareTree::open(const std::string& path, std:
   const Result<MountEntry> mount = find_mount(path);
   AHEAD_TRY(mount);
   const std::string folder = path.substr(std::min(path.size(), mount->point.size() + 1));
-  auto pipeline =
-      Pipeline::open(mount->client_folder, {.folder = folder, .command = std::move(command)});
-  AHEAD_TRY(pipeline);
-  return std::unique_ptr<ShareTree>(new ShareTree(path, mount->point, std::move(*pipeline)));
+  auto conveyor =
+      Conveyor::open(mount->client_folder, {.folder = folder, .command = std::move(command)});
+  AHEAD_TRY(conveyor);
+  return std::unique_ptr<ShareTree>(new ShareTree(path, mount->point, std::move(*conveyor)));
 }
 
 Status ShareTree::fetch(Want want, const std::string& path) {
-  const Status supplied = pipeline_->await(pipeline_->ask(std::move(want)));
+  const Status supplied = conveyor_->await(conveyor_->ask(std::move(want)));
   return supplied ? supplied : about(path, supplied.error());
 }
 
 Result<TreeEntry> ShareTree::entry_of(Ino ino, std::string path) {
   Inode inode;
-  while (!pipeline_->cache().find_inode(ino, inode)) {
+  while (!conveyor_->cache().find_inode(ino, inode)) {
     AHEAD_TRY(fetch({.kind = Want::Kind::inode, .ino = ino}, path));
   }
   return TreeEntry{std::move(path), inode};
@@ -60,11 +60,11 @@ std::vector<Result<TreeEntries>> ShareTree::list(std::span<const TreeEntry> fold
   std::vector<uint64_t> tickets;
   for (const TreeEntry& folder : folders) {
     tickets.push_back(
-        pipeline_->ask({.kind = Want::Kind::listing, .fresh = true, .ino = folder.inode.ino}));
+        conveyor_->ask({.kind = Want::Kind::listing, .fresh = true, .ino = folder.inode.ino}));
   }
   std::vector<Result<TreeEntries>> listings;
   for (const TreeEntry& folder : folders) {
-    const Status supplied = pipeline_->await(tickets[listings.size()]);
+    const Status supplied = conveyor_->await(tickets[listings.size()]);
     listings.push_back(supplied ? cached_listing(folder) : about(folder.path, supplied.error()));
   }
   return listings;
@@ -73,7 +73,7 @@ std::vector<Result<TreeEntries>> ShareTree::list(std::span<const TreeEntry> fold
 Result<TreeEntries> ShareTree::cached_listing(const TreeEntry& folder) {
   std::vector<char> names;
   for (bool fitted = false; !fitted;) {
-    if (const std::optional<Listing> listing = pipeline_->cache().list(folder.inode.ino, names)) {
+    if (const std::optional<Listing> listing = conveyor_->cache().list(folder.inode.ino, names)) {
       fitted = listing->bytes <= names.size();
       names.resize(listing->bytes);
     } else {
@@ -93,7 +93,7 @@ Result<TreeEntries> ShareTree::cached_listing(const TreeEntry& folder) {
 
 Result<std::string> ShareTree::chunk(const TreeEntry& file, const Hash& hash, uint64_t offset) {
   for (int attempt = 0; attempt < 3; attempt++) {
-    if (std::optional<std::string> bytes = pipeline_->chunk(hash)) return std::move(*bytes);
+    if (std::optional<std::string> bytes = conveyor_->chunk(hash)) return std::move(*bytes);
     AHEAD_TRY(fetch(content_of(file.inode, offset, kPieceBytes), file.path));
   }
   return Error{ESTALE, file.path + ": it changed while it was read"};
@@ -119,16 +119,16 @@ Status ShareTree::catch_up(Ino ino, uint64_t offset) {
       auto& [file, from] = expected_.front();
       const Want want = content_of(file, from, kPieceBytes);
       from += want.length;
-      asked_.push_back({pipeline_->ask(want), file.ino, from, std::max(want.length, kLeastCost)});
+      asked_.push_back({conveyor_->ask(want), file.ino, from, std::max(want.length, kLeastCost)});
       asked_cost_ += asked_.back().cost;
       if (from == file.size) expected_.pop_front();
     }
     if (asked_.empty()) return {};
     Asked& next = asked_.front();
     if (next.ino == ino && offset < next.end) {
-      return next.ticket ? pipeline_->await(std::exchange(next.ticket, 0)) : Status();
+      return next.ticket ? conveyor_->await(std::exchange(next.ticket, 0)) : Status();
     }
-    pipeline_->dismiss(next.ticket);
+    conveyor_->dismiss(next.ticket);
     asked_cost_ -= next.cost;
     asked_.pop_front();
   }
@@ -161,11 +161,11 @@ std::string ShareTree::reach(const TreeEntry& entry) const {
 
 Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view name, uint32_t mode,
                                     std::string_view target) {
-  const Result<Ino> ino = pipeline_->new_ino();
+  const Result<Ino> ino = conveyor_->new_ino();
   AHEAD_TRY(ino);
   const TreeEntry entry = {folder.path_of(name),
                            {.ino = *ino, .mode = mode, .uid = user().uid, .gid = user().gid}};
-  AHEAD_TRY(pipeline_->add({.verb = Verb::create,
+  AHEAD_TRY(conveyor_->add({.verb = Verb::create,
                             .ino = *ino,
                             .folder = folder.inode.ino,
                             .name = name,
@@ -176,34 +176,34 @@ Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view na
 }
 
 Status ShareTree::link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) {
-  return pipeline_->add(
+  return conveyor_->add(
       {.verb = Verb::link, .ino = file.inode.ino, .folder = folder.inode.ino, .name = name},
       folder.path_of(name));
 }
 
 Status ShareTree::remove(const TreeEntry& folder, const TreeEntry& file) {
-  return pipeline_->add({.verb = Verb::remove, .folder = folder.inode.ino, .name = file.name()},
+  return conveyor_->add({.verb = Verb::remove, .folder = folder.inode.ino, .name = file.name()},
                         file.path);
 }
 
 Status ShareTree::write(const TreeEntry& file, uint64_t offset, std::string_view bytes) {
-  return pipeline_->add(
+  return conveyor_->add(
       {.verb = Verb::write, .ino = file.inode.ino, .offset = offset, .data = bytes}, file.path);
 }
 
 Status ShareTree::resize(const TreeEntry& file, uint64_t size) {
-  return pipeline_->add({.verb = Verb::resize, .ino = file.inode.ino, .offset = size}, file.path);
+  return conveyor_->add({.verb = Verb::resize, .ino = file.inode.ino, .offset = size}, file.path);
 }
 
 Status ShareTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
   const std::string bytes = encode_xattrs(xattrs);
   if (bytes.size() > kMaxXattrBytes) return Error{ENOSPC, entry.path + ": too many xattrs"};
-  return pipeline_->add({.verb = Verb::set_xattrs, .ino = entry.inode.ino, .data = bytes},
+  return conveyor_->add({.verb = Verb::set_xattrs, .ino = entry.inode.ino, .data = bytes},
                         entry.path);
 }
 
 Status ShareTree::set_attributes(const TreeEntry& entry, const Inode& like) {
-  return pipeline_->add({.verb = Verb::set_attributes,
+  return conveyor_->add({.verb = Verb::set_attributes,
                          .flags = Mutation::kSetAll,
                          .ino = entry.inode.ino,
                          .mode = like.mode,

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "local/mount_table.h"
-#include "transfer/pipeline.h"
+#include "transfer/conveyor.h"
 #include "transfer/tree.h"
 
 namespace ahead {
@@ -11,7 +11,7 @@ class ShareTree : public Tree {
   // `path` is a folder on a mount, absolute and without symlinks.
   static Result<std::unique_ptr<ShareTree>> open(const std::string& path, std::string command);
 
-  Identity user() const override { return pipeline_->welcome().user; }
+  Identity user() const override { return conveyor_->welcome().user; }
   Result<TreeEntry> top() override;
   std::vector<Result<TreeEntries>> list(std::span<const TreeEntry> folders) override;
   Result<Hash> root_of(const TreeEntry& file, uint64_t length) override;
@@ -28,7 +28,7 @@ class ShareTree : public Tree {
   Status resize(const TreeEntry& file, uint64_t size) override;
   Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) override;
   Status set_attributes(const TreeEntry& entry, const Inode& like) override;
-  Status save() override { return pipeline_->save(); }
+  Status save() override { return conveyor_->save(); }
 
  private:
   struct Expected {
@@ -42,10 +42,10 @@ class ShareTree : public Tree {
     uint64_t cost = 0;
   };
 
-  ShareTree(std::string path, std::string mount_point, std::unique_ptr<Pipeline> pipeline)
+  ShareTree(std::string path, std::string mount_point, std::unique_ptr<Conveyor> conveyor)
       : path_(std::move(path)),
         mount_point_(std::move(mount_point)),
-        pipeline_(std::move(pipeline)) {}
+        conveyor_(std::move(conveyor)) {}
 
   Status fetch(Want want, const std::string& path);
   Result<TreeEntry> entry_of(Ino ino, std::string path);
@@ -55,7 +55,7 @@ class ShareTree : public Tree {
 
   std::string path_;
   std::string mount_point_;
-  std::unique_ptr<Pipeline> pipeline_;
+  std::unique_ptr<Conveyor> conveyor_;
   std::deque<Expected> expected_;  // not asked for yet
   std::deque<Asked> asked_;        // not read yet
   uint64_t asked_cost_ = 0;

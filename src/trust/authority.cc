@@ -45,7 +45,7 @@ bool add_field(X509_NAME* subject, int id, const std::string& text) {
   return X509_NAME_add_entry_by_NID(subject, id, MBSTRING_UTF8, bytes, -1, -1, 0) == 1;
 }
 
-Result<Certificate> draft(const Request& request, const Key& key) {
+Result<Certificate> draft(const Request& request, const PrivateKey& key) {
   Certificate certificate(X509_new());
   X509* x = certificate.get();
   X509_set_version(x, X509_VERSION_3);
@@ -66,15 +66,15 @@ Result<Certificate> draft(const Request& request, const Key& key) {
   return certificate;
 }
 
-Key new_key() { return Key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
+PrivateKey new_key() { return PrivateKey(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
 
-void sign(const Certificate& certificate, const Certificate& issuer, const Key& issuer_key) {
+void sign(const Certificate& certificate, const Certificate& issuer, const PrivateKey& issuer_key) {
   X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer.get()));
   AHEAD_CHECK(X509_sign(certificate.get(), issuer_key.get(), EVP_sha256()) > 0);
 }
 
 Signer self_signed(const std::string& name, const std::string& cluster) {
-  const Key key = new_key();
+  const PrivateKey key = new_key();
   auto certificate = draft({.name = name,
                             .description = cluster,
                             .lifetime = kAuthorityLifetime,
@@ -93,7 +93,7 @@ Result<Credentials> issue(Credentials credentials, const Signer& signer, Request
   AHEAD_TRY(issuer_key);
   request.extensions.push_back({NID_basic_constraints, "critical,CA:FALSE"});
   request.extensions.push_back({NID_key_usage, "critical,digitalSignature"});
-  const Key key = new_key();
+  const PrivateKey key = new_key();
   auto certificate = draft(request, key);
   AHEAD_TRY(certificate);
   sign(*certificate, *issuer, *issuer_key);

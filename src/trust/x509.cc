@@ -40,9 +40,9 @@ Result<Certificate> parse_certificate(const std::string& pem) {
   return certificate;
 }
 
-Result<Key> parse_key(const std::string& pem) {
+Result<PrivateKey> parse_key(const std::string& pem) {
   char no_passphrase[] = "";
-  Key key(PEM_read_bio_PrivateKey(reading(pem).get(), nullptr, nullptr, no_passphrase));
+  PrivateKey key(PEM_read_bio_PrivateKey(reading(pem).get(), nullptr, nullptr, no_passphrase));
   if (!key) return openssl_error(EINVAL, "not a private key");
   return key;
 }
@@ -51,7 +51,7 @@ std::string to_pem(const Certificate& certificate) {
   return written([&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); });
 }
 
-std::string to_pem(const Key& key) {
+std::string to_pem(const PrivateKey& key) {
   return written([&](BIO* out) {
     return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });

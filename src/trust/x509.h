@@ -11,21 +11,21 @@
 namespace ahead {
 
 template <class T, auto release>
-struct Releaser {
+struct Freer {
   void operator()(T* object) const { release(object); }
 };
 template <class T, auto release>
-using Owned = std::unique_ptr<T, Releaser<T, release>>;
+using Owned = std::unique_ptr<T, Freer<T, release>>;
 
 using Certificate = Owned<X509, X509_free>;
-using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
+using PrivateKey = Owned<EVP_PKEY, EVP_PKEY_free>;
 using RevocationList = Owned<X509_CRL, X509_CRL_free>;
 using TrustStore = Owned<X509_STORE, X509_STORE_free>;
 
 Result<Certificate> parse_certificate(const std::string& pem);
-Result<Key> parse_key(const std::string& pem);
+Result<PrivateKey> parse_key(const std::string& pem);
 std::string to_pem(const Certificate& certificate);
-std::string to_pem(const Key& key);
+std::string to_pem(const PrivateKey& key);
 std::string to_pem(const RevocationList& list);
 
 // Trusts the two authorities and nobody else.

@@ -7,8 +7,8 @@
 #include "inventor.h"
 #include "server/fetch.h"
 #include "server/sequencer.h"
-#include "store/audit.h"
 #include "store/entry.h"
+#include "store/fsck.h"
 
 namespace ahead {
 namespace {
@@ -101,8 +101,8 @@ class Siege {
     for (const auto& [ino, inode] : guarded_) {
       AHEAD_CHECK(share_.get(inode_key(ino)).value().inode == inode);
     }
-    for (Audit audit(share_); !audit.done();) {
-      for (const std::string& problem : audit.next().problems) share_.report_damage({EIO, problem});
+    for (Fsck fsck(share_); !fsck.done();) {
+      for (const std::string& problem : fsck.next().problems) share_.report_damage({EIO, problem});
     }
   }
 

@@ -68,7 +68,7 @@ def test_the_jobs_of_a_client_share_its_cap(lab):
     assert all(job.read_line() for job in jobs)
     client.link("--cut")
     for job in jobs:
-        print(file=job.process.stdin, flush=True)
+        job.tell()
         await_rest(job)
     taken = [int(io.split()[1]) for job in jobs for pid in processes(job) if (io := proc_file(pid, "io"))]  # bytes read
     assert MIB < sum(taken) < (CAP + 1) * MIB

@@ -1,6 +1,7 @@
 """The client's cache and link, and what they put on the wire."""
 import os
 import random
+import re
 import shutil
 import time
 
@@ -36,7 +37,7 @@ def traffic(client, script, **options):
 
 
 def misses(client):
-    return int(client.plain(f"{BIN}/ahead status").output.split(" misses\n")[1].split()[-1])
+    return int(re.search(r"^cache .* (\d+) miss", client.plain(f"{BIN}/ahead status").output, re.M)[1])
 
 
 @pytest.mark.parametrize("ending", ["stop", "kill"])

@@ -3,10 +3,9 @@ import os
 import signal
 from pathlib import Path
 
-from harness import local
+from harness import PYTHON, local
 from harness.stale import NEW, PAUSE, Stale, await_rest, processes
 
-PYTHON = "/usr/bin/python3 -BIS"
 
 REPORT = """read value <"$1"
 exec grep -h -e '^Umask' -e '^SigIgn' -e ^Cpus_allowed: -e 'open files' -e '^[0-9]*$' \\

@@ -5,10 +5,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import local
+from harness import PYTHON, local
 from harness.stale import NEW, PAUSE, Stale, await_rest, processes
 
-PYTHON = "/usr/bin/python3 -BIS"
 KEEPS = f"exec {PYTHON} {Path(__file__).with_name('programs')}/keeps.py"
 QUEUED = signal.SIGRTMIN + 2
 CORE_FILES = pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text()[0] in "|/@", reason="cores go elsewhere")
@@ -57,7 +56,7 @@ def test_an_outsider_is_heard_on_a_pipe(lab, reader, followed):
     job = lab.client("client").start(f"(echo $BASHPID; read; echo last) | {reader}", stdin=subprocess.PIPE)
     Path(f"/proc/{int(job.read_line())}/fd/1").write_text("outsider\n")
     heard = "" if followed else job.read_line()
-    print(file=job.process.stdin, flush=True)
+    job.tell()
     assert heard + job.finish().output == "outsider\nlast\n"
 
 

@@ -21,7 +21,7 @@ def start_once_cut(client, cut, script):
     job = client.start_plain(f"echo entered; read; {script}", stdin=subprocess.PIPE)
     job.read_line()
     client.link(cut)
-    print(file=job.process.stdin, flush=True)
+    job.tell()
     return job
 
 

@@ -58,7 +58,7 @@ else:
     locker.read_line()
     near.plain("head -c 4M /dev/urandom > f")
     far.link("--rtt", "1s", "--mbit", "1")
-    print(file=locker.process.stdin, flush=True)
+    locker.tell()
     daemon = far.pid
     eventually(lambda: re.search("(folio|page)_", waits_in(daemon)))
     os.kill(daemon, signal.SIGKILL)

@@ -111,7 +111,7 @@ def test_getcwd_follows_a_folder_that_is_moved(clients, mover):
     sitter.read_line()
     (far.run if mover == "job" else near.plain)("mv a/b new/d")
     eventually(lambda: os.readlink(f"/proc/{sitter.process.pid}/cwd") == str(far.mount / "new/d/c"))
-    print(file=sitter.process.stdin, flush=True)
+    sitter.tell()
     assert sitter.finish().output == f"{far.mount}/new/d/c\n"
 
 
@@ -245,7 +245,7 @@ for call, *arguments in (os.fsync,), (os.write, b'x'), (os.pread, 1, 0), (os.ftr
         print(error.errno)" """, stdin=subprocess.PIPE)
     holder.read_line()
     far.link("--cut")
-    print(file=holder.process.stdin, flush=True)
+    holder.tell()
     holder.read_line()
     near.plain("flock f sh -c 'printf new > f'")
     far.link("--heal")
@@ -267,10 +267,10 @@ def test_a_holder_that_was_cut_off_changes_no_other_file_either(clients):
     bystander.read_line()
     far.link("--cut")
     near.plain("flock lock sh -c 'echo next >> data'")
-    print(file=bystander.process.stdin, flush=True)
+    bystander.tell()
     far.link("--heal")
     bystander.finish()
-    print(file=holder.process.stdin, flush=True)
+    holder.tell()
     assert holder.finish().output == ""
     assert near.plain("ls; cat data log").output.split() == "data lock log made next bystander unlocked".split()
 

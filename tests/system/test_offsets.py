@@ -1,7 +1,7 @@
 """File offsets, which the runtime keeps in place of the kernel."""
 import pytest
+from harness import PYTHON
 
-PYTHON = "/usr/bin/python3 -BIS"
 
 # Each record is found again where the offset says that it ended.
 APPENDER = """import os, sys, time

@@ -8,11 +8,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BIN, eventually, local
+from harness import BIN, PYTHON, eventually, local
 from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
 
 PROGRAMS = Path(__file__).with_name("programs")
-PYTHON = "/usr/bin/python3 -BIS"
 
 
 @pytest.mark.parametrize("way", """pipe fifo socket_pair event closing shared_name temporary_name shared_file temporary_file
@@ -234,7 +233,7 @@ os.stat('header')" """, stdin=subprocess.PIPE)
     job.read_line()
     office.link("--cut")
     centre.plain("echo newer > header")
-    print(file=job.process.stdin, flush=True)
+    job.tell()
     eventually(lambda: "cannot be checkpointed" in local(f"{BIN}/ahead status {office.mount}").output)
     job.process.terminate()
     eventually(lambda: "0 processes," in local(f"{BIN}/ahead status {office.mount}").output)

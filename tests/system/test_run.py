@@ -6,10 +6,8 @@ import signal
 import subprocess
 
 import pytest
-from harness import BIN, ROOT, eventually, local
+from harness import BIN, PYTHON, ROOT, eventually, local
 from harness.stale import NEW, PAUSE, Stale, await_rest, proc_file, processes, supervisor_of
-
-PYTHON = "/usr/bin/python3 -BIS"
 
 
 def test_a_serial_script_runs_to_its_end_with_no_server(lab):
@@ -27,7 +25,7 @@ def test_of_two_who_write_and_then_look_one_sees_the_other(lab):
     for job, client in zip(jobs, clients.values()):
         job.read_line()
         client.link("--cut")
-        print(file=job.process.stdin, flush=True)
+        job.tell()
         await_rest(job)
     for client in clients.values():
         client.link("--heal")
@@ -82,7 +80,7 @@ def test_a_holder_that_was_cut_off_is_fenced(lab):
     holder = office.start(f"exec 3>>data; flock 3; {PAUSE}; echo late >&3; echo saved", stdin=subprocess.PIPE)
     holder.read_line()
     office.link("--cut")
-    print(file=holder.process.stdin, flush=True)
+    holder.tell()
     centre.run("flock data sh -c 'echo next >>data'")
     office.link("--heal")
     assert holder.finish(125).output == "" and "lock" in holder.errors
@@ -120,7 +118,7 @@ def test_bad_input_gets_a_message_and_a_status(lab):
     job = client.start(f"{PAUSE}; cat data; echo unconfirmed", stdin=subprocess.PIPE)
     job.read_line()
     lab.server("all", "kill")
-    print(file=job.process.stdin, flush=True)
+    job.tell()
     assert job.finish(125).output == "" and "server" in job.errors
 
 

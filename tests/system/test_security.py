@@ -6,13 +6,9 @@ import ssl
 import subprocess
 
 import pytest
-from harness import BIN, eventually, local
+from harness import ahead, eventually, local
 
 ALICE, BOB, NOBODY = "1001:1001:500", "1002:1002", 65534
-
-
-def ahead(arguments, status=0):
-    return local(f"{BIN}/ahead {arguments}", status=status)
 
 
 def address_of(lab, server, offset=0):

@@ -6,15 +6,11 @@ import subprocess
 import urllib.request
 
 import pytest
-from harness import BIN, Lab, eventually, local
+from harness import BIN, Lab, ahead, eventually, local
 
 PATIENCE = ['patience = "2s"']
 # Prints each number once a file of that name is saved. A later file implies every earlier one.
 COUNT = "mkdir -p count; for ((i = 1; ; i++)); do echo $i >count/$i && sync count/$i || exit; echo $i; done"
-
-
-def ahead(arguments, status=0):
-    return local(f"{BIN}/ahead {arguments}", status=status)
 
 
 def page(lab, path):

@@ -3,15 +3,8 @@ import struct
 import subprocess
 
 import pytest
-from harness import BIN, local
+from harness import BIN, PYTHON, local
 from harness.stale import PAUSE, await_rest
-
-PYTHON = "/usr/bin/python3 -BIS"
-
-
-def tell(job):
-    job.process.stdin.write("\n")
-    job.process.stdin.flush()
 
 
 def test_the_mount_is_never_stale_for_a_caller_that_it_cannot_inspect(lab):
@@ -24,7 +17,7 @@ while True: print(os.path.exists("d/e/f")); input()'""", stdin=subprocess.PIPE)
     for exists in (True, False, True, False):
         assert job.read_line() == f"{exists}\n"
         centre.plain("mv d gone" if exists else "mv gone d")
-        tell(job)
+        job.tell()
 
 
 @pytest.mark.parametrize("how", ["start", "start_plain"])
@@ -47,7 +40,7 @@ def test_a_chmod_fails_the_guesses_that_relied_on_the_old_mode(lab):
     job.read_line()
     other.link("--cut")
     owner.plain("chmod 600 f")
-    tell(job)
+    job.tell()
     await_rest(job)
     other.link("--heal")
     assert job.finish(1).output == "" and "Permission denied" in job.errors

@@ -3,7 +3,7 @@ import os
 import struct
 
 import pytest
-from harness import BIN, eventually, local
+from harness import BIN, ahead, eventually, local
 
 SAMPLE = """mkdir -p tree/{a/b,empty,closed}; cd tree
     seq 100000 > a/b/long; : > nothing; echo 'odd' > $'a/new\nline'; cp /bin/true tool; chmod 4751 tool
@@ -19,20 +19,16 @@ DESCRIBE = """find . -printf '%p %y %m %U %G %T@ %l' ! -type d -printf ' %n %s' 
     /usr/bin/python3 -c 'import os; print(os.getxattr("a", "user.note"), os.getxattr("nothing", "user.note"))'"""
 
 
-def ahead(lab, words, status=0):
-    return local(f"{BIN}/ahead {words}", lab.scratch, status=status)
-
-
 def test_a_tree_comes_back_as_it_went(lab):
     first, second = lab.client("first", rtt="10ms"), lab.client("second")
     local(SAMPLE, lab.scratch)
-    ahead(lab, f"import tree {first.mount}/deep/tree")
-    ahead(lab, f"export {second.mount}/deep/tree back")
+    ahead(f"import tree {first.mount}/deep/tree", lab.scratch)
+    ahead(f"export {second.mount}/deep/tree back", lab.scratch)
     expected = local(DESCRIBE, lab.scratch / "tree").output
     assert second.plain(DESCRIBE, cwd="deep/tree").output == expected
     assert local(DESCRIBE, lab.scratch / "back").output == expected
     for again in f"import tree {first.mount}/deep/tree", f"export {second.mount}/deep/tree back":
-        assert "copied 0 B" in ahead(lab, again).output
+        assert "copied 0 B" in ahead(again, lab.scratch).output
     local("chmod -R u+w .", lab.scratch)
 
 
@@ -46,7 +42,7 @@ def test_an_access_list_is_left_out_without_opening_the_file_to_its_group(lab):
     except OSError as why:
         pytest.skip(f"local disk takes no access lists: {why}")
     assert file.stat().st_mode & 0o777 == 0o660
-    assert "plan: its access list is left out" in ahead(lab, f"import tree {client.mount}").errors
+    assert "plan: its access list is left out" in ahead(f"import tree {client.mount}", lab.scratch).errors
     assert client.plain("stat -c %a plan").output == "600\n"
 
 
@@ -63,7 +59,7 @@ def test_an_interrupted_transfer_resumes(lab, verb):
     slow.link("--mbit", "0")
     slow.daemon("start")
     before = sum(slow.wire_bytes())
-    ahead(lab, words)
+    ahead(words, lab.scratch)
     assert sum(slow.wire_bytes()) - before < size * 0.8
     assert local("cksum < to/big", copy).output == checksum
 
@@ -72,12 +68,12 @@ def test_what_differs_is_reported_and_kept(lab):
     client = lab.client("client")
     local("mkdir tree; echo ours > tree/f; echo new > tree/g", lab.scratch)
     client.plain("echo theirs > f; echo extra > h")
-    assert "f: it exists and differs" in ahead(lab, f"import tree {client.mount}", 1).errors
+    assert "f: it exists and differs" in ahead(f"import tree {client.mount}", lab.scratch, 1).errors
     assert client.plain("cat f g h").output == "theirs\nnew\nextra\n"
-    ahead(lab, f"import --overwrite tree {client.mount}")
+    ahead(f"import --overwrite tree {client.mount}", lab.scratch)
     assert client.plain("cat f g h").output == "ours\nnew\nextra\n"
     client.plain(f"echo Ours > f; touch -r {lab.scratch}/tree/f f")
-    assert "f: it differs" in ahead(lab, f"import --verify-only tree {client.mount}", 1).errors
-    assert "not on an AheadFS mount" in ahead(lab, "import tree elsewhere", 1).errors
-    assert "not a folder" in ahead(lab, f"export {client.mount}/absent out", 1).errors
+    assert "f: it differs" in ahead(f"import --verify-only tree {client.mount}", lab.scratch, 1).errors
+    assert "not on an AheadFS mount" in ahead("import tree elsewhere", lab.scratch, 1).errors
+    assert "not a folder" in ahead(f"export {client.mount}/absent out", lab.scratch, 1).errors
     assert not any((lab.scratch / name).exists() for name in ("elsewhere", "out"))

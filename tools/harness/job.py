@@ -5,6 +5,8 @@ import subprocess
 import tempfile
 import time
 
+PYTHON = "/usr/bin/python3 -BIS"  # Debian's, reading and writing as few files as it can
+
 # With vfork, a child that waits to enter a folder on the share would stop all our threads.
 subprocess._USE_VFORK = False
 
@@ -26,6 +28,11 @@ class Job:
         while not line.endswith(b"\n") and (byte := os.read(self.process.stdout.fileno(), 1)):
             line += byte
         return line.decode()
+
+    def tell(self, text="\n"):
+        """Gives input to a job that was started with stdin=subprocess.PIPE."""
+        self.process.stdin.write(text)
+        self.process.stdin.flush()
 
     def finish(self, status=0, timeout=200):
         """Fails unless the script exits with `status`; None accepts any."""

@@ -6,10 +6,15 @@ import tempfile
 import tomllib
 from pathlib import Path
 
-from .job import Job
+from .job import Job, local
 
 ROOT = Path(__file__).resolve().parents[2]
 BIN = Path(os.environ.get("AHEAD_BIN", ROOT / "build/bin")).resolve()
+
+
+def ahead(words, cwd=".", status=0):
+    """Runs one of `ahead`'s commands on this machine, as in ahead(f"fsck {lab.folder}")."""
+    return local(f"{BIN}/ahead {words}", cwd, status)
 
 
 def _options(**values):

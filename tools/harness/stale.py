@@ -62,8 +62,7 @@ class Stale:
 
     def go_on(self, spinning=0, text="\n"):
         """Gives the job a line of input."""
-        self.job.process.stdin.write(text)
-        self.job.process.stdin.flush()
+        self.job.tell(text)
         await_rest(self.job, spinning)
 
     def heal(self, status=0):

@@ -1,6 +1,6 @@
 #include "simulator/servers/history.h"
 
-#include "store/audit.h"
+#include "store/fsck.h"
 
 namespace ahead::sim {
 namespace {
@@ -208,8 +208,8 @@ const Model& History::recent() const {
 void History::check_the_end() const {
   expect(states_.back().locks.empty(), "a lock has outlived its stream");
   expect(store_.rows_in(Table::streams) == 0, "an ended stream has left its row");
-  for (Audit audit(store_); !audit.done();) {
-    for (const std::string& problem : audit.next().problems) fail_with("fsck: " + problem);
+  for (Fsck fsck(store_); !fsck.done();) {
+    for (const std::string& problem : fsck.next().problems) fail_with("fsck: " + problem);
   }
 }
 

@@ -12,10 +12,10 @@
 
 namespace ahead {
 
-class Pipeline {
+class Conveyor {
  public:
-  static Result<std::unique_ptr<Pipeline>> open(const std::string& client_folder, JobHello hello);
-  ~Pipeline();
+  static Result<std::unique_ptr<Conveyor>> open(const std::string& client_folder, JobHello hello);
+  ~Conveyor();
 
   const JobWelcome& welcome() const { return welcome_; }
   CacheView cache() const { return CacheView(index_); }
@@ -38,7 +38,7 @@ class Pipeline {
     std::vector<std::string> paths;  // one for each step
   };
 
-  explicit Pipeline(DaemonSocket socket) : socket_(std::move(socket)) {}
+  explicit Conveyor(DaemonSocket socket) : socket_(std::move(socket)) {}
 
   void send(const ToDaemon& message);
   void send_batch();

@@ -1,4 +1,4 @@
-#include "store/audit.h"
+#include "store/fsck.h"
 
 #include <dirent.h>
 
@@ -15,12 +15,13 @@ constexpr uint64_t kBytesAtOnce = 16 * kMiB;
 
 }  // namespace
 
-Findings Audit::next() {
+Findings Fsck::next() {
   const std::string from = std::exchange(cursor_, {});
   size_t rows = 0;
   state_.scan(prefix_of(table_), from, [&](std::string_view key, std::string_view value) {
     if (rows++ == kRowsAtOnce || findings_.content_bytes > kBytesAtOnce) {
-      return cursor_ = key, false;
+      cursor_ = key;
+      return false;
     }
     if (table_ == Table::names) {
       check_name(Ino{number_of(key)}, state_.parse<NameRow>(value).value_or(NameRow{}));
@@ -38,7 +39,7 @@ Findings Audit::next() {
   return std::exchange(findings_, {});
 }
 
-void Audit::check_inode(const InodeRow& row) {
+void Fsck::check_inode(const InodeRow& row) {
   const Inode& inode = row.inode;
   findings_.inodes++;
   expect(inode.has_xattrs == state_.get(xattrs_key(inode.ino)).has_value(), inode.ino,
@@ -49,10 +50,11 @@ void Audit::check_inode(const InodeRow& row) {
   } else if (inode.ino != Ino::root) {
     check_homes(row);
   }
-  inode.is_folder() ? check_folder(inode) : check_content(inode);
+  if (inode.is_folder()) return check_folder(inode);
+  check_content(inode);
 }
 
-void Audit::check_homes(const InodeRow& row) {
+void Fsck::check_homes(const InodeRow& row) {
   const Inode& inode = row.inode;
   uint64_t names = 0;
   for (const Home& home : row.homes) names += home.names;
@@ -71,7 +73,7 @@ void Audit::check_homes(const InodeRow& row) {
   }
 }
 
-void Audit::check_folder(const Inode& folder) {
+void Fsck::check_folder(const Inode& folder) {
   uint64_t names = 0, folders = 0;
   state_.scan(name_key(folder.ino, ""), {}, [&](std::string_view, std::string_view value) {
     names++;
@@ -83,7 +85,7 @@ void Audit::check_folder(const Inode& folder) {
          "has the wrong number of links");
 }
 
-void Audit::check_content(const Inode& inode) {
+void Fsck::check_content(const Inode& inode) {
   TreeWalk walk(inode.content, inode.size);
   while (const auto node = walk.next()) {
     const auto bytes = state_.read(chunk_key(node->hash));
@@ -99,7 +101,7 @@ void Audit::check_content(const Inode& inode) {
   }
 }
 
-void Audit::check_name(Ino folder, const NameRow& name) {
+void Fsck::check_name(Ino folder, const NameRow& name) {
   unmatched_homes_--;
   const auto holder = state_.get(inode_key(folder));
   expect(holder && holder->inode.is_folder(), folder, "holds a name, but is no folder");
@@ -109,7 +111,7 @@ void Audit::check_name(Ino folder, const NameRow& name) {
   expect(row->lives_in(folder), name.ino, "has a name that it does not know");
 }
 
-void Audit::expect(bool holds, Ino ino, std::string_view otherwise) {
+void Fsck::expect(bool holds, Ino ino, std::string_view otherwise) {
   if (!holds) findings_.problems.push_back(concat("inode ", uint64_t(ino), " ", otherwise));
 }
 

@@ -1,4 +1,4 @@
-#include "store/audit.h"
+#include "store/fsck.h"
 
 #include <random>
 
@@ -7,17 +7,17 @@
 namespace ahead {
 namespace {
 
-struct AuditTest : Rig {
+struct FsckTest : Rig {
   std::vector<std::string> problems() {
     std::vector<std::string> all;
-    for (Audit audit(store->latest()); !audit.done();) {
-      for (const std::string& problem : audit.next().problems) all.push_back(problem);
+    for (Fsck fsck(store->latest()); !fsck.done();) {
+      for (const std::string& problem : fsck.next().problems) all.push_back(problem);
     }
     return all;
   }
 };
 
-TEST_F(AuditTest, RandomBatchesLeaveASoundShare) {
+TEST_F(FsckTest, RandomBatchesLeaveASoundShare) {
   std::mt19937 random(1);
   std::vector<Ino> folders = {Ino::root}, files = {Ino::none};
   const auto any = [&](const auto& items) { return items[random() % std::size(items)]; };
@@ -52,7 +52,7 @@ TEST_F(AuditTest, RandomBatchesLeaveASoundShare) {
   EXPECT_EQ(problems(), std::vector<std::string>{});
 }
 
-TEST_F(AuditTest, AnyMissingRowIsFound) {
+TEST_F(FsckTest, AnyMissingRowIsFound) {
   const Ino top = ann.new_ino(), file = ann.new_ino();
   ASSERT_TRUE(passes(ann, {create(Ino::root, "top", top, S_IFDIR | 0755), create(top, "f", file),
                            append(file, "x"), create(top, "", ann.new_ino()),

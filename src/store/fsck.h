@@ -6,9 +6,9 @@ namespace ahead {
 
 // Checks that a snapshot's rows agree with each other, and every chunk against its hash, a part at
 // a time and in little memory.
-class Audit {
+class Fsck {
  public:
-  explicit Audit(const State& state) : state_(state) {}
+  explicit Fsck(const State& state) : state_(state) {}
 
   Findings next();
   bool done() const { return done_; }

@@ -1,4 +1,4 @@
-#include "transfer/pipeline.h"
+#include "transfer/conveyor.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -11,25 +11,25 @@
 
 namespace ahead {
 
-Result<std::unique_ptr<Pipeline>> Pipeline::open(const std::string& client_folder, JobHello hello) {
+Result<std::unique_ptr<Conveyor>> Conveyor::open(const std::string& client_folder, JobHello hello) {
   Result<DaemonSocket> socket = DaemonSocket::connect(client_folder);
   AHEAD_TRY(socket);
-  std::unique_ptr<Pipeline> pipeline(new Pipeline(std::move(*socket)));
-  pipeline->send(std::move(hello));
-  AHEAD_TRY(pipeline->receive_until([&] { return pipeline->inos_.count > 0; }));
-  const Result<Fd> index = open_file(pipeline->welcome_.index_path, O_RDONLY);
+  std::unique_ptr<Conveyor> conveyor(new Conveyor(std::move(*socket)));
+  conveyor->send(std::move(hello));
+  AHEAD_TRY(conveyor->receive_until([&] { return conveyor->inos_.count > 0; }));
+  const Result<Fd> index = open_file(conveyor->welcome_.index_path, O_RDONLY);
   AHEAD_TRY(index);
   void* mapped = mmap(nullptr, kIndexBytes, PROT_READ, MAP_SHARED, index->get(), 0);
   if (mapped == MAP_FAILED) return system_error("cannot map the client's cache");
-  pipeline->index_ = mapped;
-  return pipeline;
+  conveyor->index_ = mapped;
+  return conveyor;
 }
 
-Pipeline::~Pipeline() {
+Conveyor::~Conveyor() {
   if (index_) munmap(index_, kIndexBytes);
 }
 
-std::optional<std::string> Pipeline::chunk(const Hash& hash) {
+std::optional<std::string> Conveyor::chunk(const Hash& hash) {
   const std::optional<ChunkPlace> place = cache().find_chunk(hash, Ino::none);
   if (!place) return std::nullopt;
   const Result<Fd> segment =
@@ -42,27 +42,27 @@ std::optional<std::string> Pipeline::chunk(const Hash& hash) {
   return bytes;
 }
 
-uint64_t Pipeline::ask(Want want) {
+uint64_t Conveyor::ask(Want want) {
   want.id = ++last_ticket_;
   tickets_[want.id];
   send(std::move(want));
   return last_ticket_;
 }
 
-Status Pipeline::await(uint64_t ticket) {
+Status Conveyor::await(uint64_t ticket) {
   AHEAD_TRY(receive_until([&] { return tickets_.at(ticket).has_value(); }));
   const int error = *tickets_.extract(ticket).mapped();
   return error == 0 ? Status() : Error{error, strerror(error)};
 }
 
-Result<Ino> Pipeline::new_ino() {
+Result<Ino> Conveyor::new_ino() {
   if (inos_.count == 0) send(MoreInos{});
   AHEAD_TRY(receive_until([&] { return inos_.count > 0; }));
   inos_.count--;
   return Ino{inos_.first++};
 }
 
-Status Pipeline::add(Mutation mutation, const std::string& path) {
+Status Conveyor::add(Mutation mutation, const std::string& path) {
   mutation.time = wall_time().count() + welcome_.clock_offset;
   steps_.add(mutation);
   paths_.push_back(path);
@@ -70,23 +70,23 @@ Status Pipeline::add(Mutation mutation, const std::string& path) {
   return receive_until([&] { return sent_bytes_ < kTransferWindowBytes; });
 }
 
-Status Pipeline::save() {
+Status Conveyor::save() {
   if (steps_.count() > 0) send_batch();
   return receive_until([&] { return sent_.empty(); });
 }
 
-void Pipeline::send(const ToDaemon& message) {
+void Conveyor::send(const ToDaemon& message) {
   if (broken_) broken_ = socket_.send(message);
 }
 
-void Pipeline::send_batch() {
+void Conveyor::send_batch() {
   const uint64_t after = sent_.empty() ? 0 : last_batch_;
   sent_bytes_ += steps_.size();
   sent_.push_back({steps_.size(), std::exchange(paths_, {})});
   send(Batch{welcome_.stream, ++last_batch_, after, std::exchange(steps_, {}).finish()});
 }
 
-void Pipeline::on_verdict(const Verdict& verdict) {
+void Conveyor::on_verdict(const Verdict& verdict) {
   for (const Objection& objection : verdict.objections) {
     broken_ = Error{kTransferBroken,
                     sent_.front().paths.at(objection.step) + ": " + strerror(objection.error)};
@@ -98,7 +98,7 @@ void Pipeline::on_verdict(const Verdict& verdict) {
   sent_.pop_front();
 }
 
-Status Pipeline::receive_until(const std::function<bool()>& done) {
+Status Conveyor::receive_until(const std::function<bool()>& done) {
   while (broken_ && !done()) {
     const Result<ToJob> message = socket_.receive();
     if (!message) return broken_ = message.error();
