@@ -127,7 +127,7 @@ class Room:
         """Only its daemon's death, or losing a lock while cut off, may fail a job."""
         for name, job in enumerate(self.jobs):
             faults = _overlapping(self.faults, job["started"], job["ended"])
-            locks = any(operation[0] in ("tally", "stock") for lane in job["lanes"] for operation in lane["operations"])
+            locks = any(operation[0] in ("tally", "ward", "stock") for lane in job["lanes"] for operation in lane["operations"])
             mine = [fault for fault in faults if fault["target"] == job["client"]]
             unplaced = [report for lane in job["lanes"] for operation, report in zip(lane["operations"], lane["reports"])
                         if operation[0] == "place" and report[3] == "yes"]

@@ -91,7 +91,7 @@ def _calls(operation, result, derived):
         case "count":
             return [("count", "lock", number, result and "yes"), ("count", "increment", number, result),
                     ("count", "unlock", number, None)]
-        case "tally" | "stock":  # a dead holder's lock lingers, so "no" says nothing
+        case "tally" | "ward" | "stock":  # a dead holder's lock lingers, so "no" says nothing
             return [] if result == "no" else [(kind, "increment", None, result)]
         case "derive":
             value = result.split()[0] if result else derived.get(number, "?")

@@ -11,7 +11,7 @@ OVERWRITTEN, RENAMED = ["over0", "over1"], ["swap0", "swap1"]
 # The value is a time, a size, a mode, behind a symlink to a folder, and behind another of a file's hard links.
 OTHERS = ["stamp", "length", "mode", "pointer", "alias"]
 REGISTERS = OVERWRITTEN + RENAMED + OTHERS
-COUNTERS = ["count", "tally", "stock"]  # behind a mkdir lock, flock, and an fcntl lock
+COUNTERS = ["count", "tally", "ward", "stock"]  # behind a mkdir lock, flock, flock on another file, and an fcntl lock
 NAMES = [["file0", "file1"], ["folder0", "folder1"]]
 FOLDERS = ["names", "made", "notes", "work"]
 LARGE, LARGE_LINES = "swap1", 20_000  # more than one block
@@ -22,14 +22,14 @@ CHANNELS = {"bash": ["pipe", "pipe", "status", "file", "fifo", "tcp"],
             "python": ["pipe", "status", "file", "thread", "socketpair", "mapping", "udp", "eventfd", "signal", "name"]}
 PROFILES = {
     "mixed": dict(get=6, log=1, size=1, probe=3, list=1, put=2, clobber=1, swap=2, set=3, append=2, create=2, remove=2,
-                  place=1, move=1, count=1, tally=0.3, stock=0.3, derive=4, haul=0.5),
+                  place=1, move=1, count=1, tally=0.3, ward=0.3, stock=0.3, derive=4, haul=0.5),
     "reader": dict(get=8, log=1, size=1, probe=4, list=2),
     "writer": dict(put=2, swap=2, set=3, append=2, place=2, create=2, remove=2),
     "deriver": dict(derive=3, probe=1, append=1, haul=0.5),
     "namer": dict(probe=5, create=2, remove=2, move=1, list=1),
     "sharer": dict(get=8, log=1, size=1, probe=4, list=2, swap=3, set=3, create=2, remove=2, move=1,
-                   count=1, tally=1, stock=1),
-    "locker": dict(count=1, tally=1, stock=1),
+                   count=1, tally=1, ward=1, stock=1),
+    "locker": dict(count=1, tally=1, ward=2, stock=1),
 }
 MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB"], "wait": ["--wait"], "plain": None}
 
@@ -98,7 +98,7 @@ def furnish(folder):
         (folder / name).mkdir(parents=True)
     (folder / "work/first").mkdir()
     (folder / "work/pointer").symlink_to("first")
-    for name in OVERWRITTEN + COUNTERS + ["calm", "alias", "work/first/value"] + [f"work/{name}" for name in RENAMED]:
+    for name in OVERWRITTEN + COUNTERS + ["calm", "alias", "work/guard", "work/first/value"] + [f"work/{name}" for name in RENAMED]:
         (folder / name).write_text(FIRST_VALUE + "\n")
     for name in ("log", "stamp", "length", "mode"):
         (folder / name).touch()

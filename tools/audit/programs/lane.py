@@ -105,11 +105,11 @@ def count(_):
     return value
 
 
-def tally(_):
-    with open("tally") as file:
+def under_flock(lock, name):
+    with open(lock) as file:
         if attempt(BlockingIOError, fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB) == "no":
             return "no"
-        value = increment("tally")
+        value = increment(name)
         fcntl.flock(file, fcntl.LOCK_UN)
         return value
 
@@ -233,7 +233,8 @@ KINDS = {
     "clobber": lambda number, name: write(name, number + "\n", os.O_TRUNC),
     "append": lambda number: write("log", number + "\n", os.O_APPEND),
     "place": place, "swap": swap, "set": set_value, "create": create, "remove": remove,
-    "count": count, "tally": tally, "stock": stock, "derive": derive, "haul": haul}
+    "tally": lambda _: under_flock("tally", "tally"), "ward": lambda _: under_flock("work/guard", "ward"),
+    "count": count, "stock": stock, "derive": derive, "haul": haul}
 
 if __name__ == "__main__":
     lane, pace, *operations = sys.argv[1:]

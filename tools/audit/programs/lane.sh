@@ -52,6 +52,8 @@ increment() {
 }
 export -f increment overwrite
 
+under_flock() { result=$(flock -n -E 9 "$1" bash -c "increment $kind") || { (($? == 9)) && result=no; } || exit 3; }
+
 # Leaves a token that is new in every execution, so that one from an undone execution stands out.
 mint() {
   local nonce=${EPOCHREALTIME/./}
@@ -129,7 +131,8 @@ for operation in "$@"; do
       rmdir work/lock
     fi
     ;;
-  tally) result=$(flock -n -E 9 tally bash -c 'increment tally') || { (($? == 9)) && result=no; } || exit 3 ;;
+  tally) under_flock tally ;;
+  ward) under_flock work/guard ;;
   derive) result=$(derive) ;;
   esac
   echo "$lane $((index++)) $start $result"
