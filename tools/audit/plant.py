@@ -64,6 +64,12 @@ BUGS = {
         ("cluster/term.cc", "void Term::confirm(std::function<void()> done) {\n",
          "void Term::confirm(std::function<void()> done) {\n  return done();\n")],
         ("order",), "--only depose_unawares --gap 1"),
+    "follower-answers-while-behind": Bug([
+        ("cluster/cluster_log.cc", "readers_.enlist(std::move(done));", "done(true);")],
+        ("order",), "--crowded --only partition_deaf"),
+    "restart-takes-other-limits": Bug([
+        ("runtime/loader/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],
+        ("twin",), "twins --only settings shell execute"),
     "failed-batch-written-to-disk": Bug([
         ("server/sequencer.cc", "namespace ahead {", "#include <filesystem>\n#include <fstream>\nnamespace ahead {"),
         ("server/sequencer.cc", "  counters_.batches_failed++;\n",  # a lab keeps the data beside the log
