@@ -87,6 +87,7 @@ inline constexpr uint64_t kDefaultClientMaxUndo = 8 * kGiB;  // of all its jobs 
 inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the rest is for checkpoints
 inline constexpr uint64_t kMaxUncutBytes = 4 * kBatchTargetBytes;
 inline constexpr uint64_t kMaxUncutGuessBytes = 128 * kKiB;
+inline constexpr uint64_t kMaxUncutRewrittenBytes = kMaxMessageBytes * 3 / 4;
 inline constexpr uint64_t kMaxRecordData = 64 * kKiB;
 inline constexpr uint64_t kProcessCost = 64 * kKiB;  // what the kernel spends on a small process
 inline constexpr uint64_t kPipeBytes = 64 * kKiB;

@@ -36,6 +36,23 @@ void Journal::link(Record& record, size_t bytes) {
   if (record.kind != Record::Kind::cut) ask_for_cut(Urgency::due);
 }
 
+bool Journal::extend(Record& record, const char* end, size_t bytes) {
+  if (&record != newest_) return false;
+  const size_t used = (end - last_segment_->bytes + bytes + 7) & ~size_t{7};
+  if (used > sizeof last_segment_->bytes) return false;
+  last_segment_->used = used;
+  charge(record, bytes);
+  uncut_bytes_ += bytes;
+  return true;
+}
+
+// A batch of nothing but guesses is closed sooner. That costs no checkpoints, and lets the server
+// check one part while the next is made. One that is being rewritten stays open to take in more.
+bool Journal::batch_is_full() const {
+  if (!has_more_than_guesses_) return uncut_bytes_ >= kMaxUncutGuessBytes;
+  return uncut_bytes_ >= (batch_is_being_rewritten() ? kMaxUncutRewrittenBytes : kMaxUncutBytes);
+}
+
 void Journal::charge(Record& record, uint32_t bytes) {
   record.cost += bytes;
   bytes_ += bytes;
@@ -49,7 +66,7 @@ Record& Journal::cut() {
   }
   Record& record = append<Cut>(nullptr);
   last_cut_ = record.at;
-  uncut_bytes_ = 0;
+  uncut_bytes_ = rewritten_bytes_ = 0;
   has_more_than_guesses_ = false;
   urgency_ = Urgency::idle;
   job().processes.cut_waits = false;

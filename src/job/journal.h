@@ -60,6 +60,9 @@ class Journal {
     link(record, sizeof(R) + extra_bytes);
     return record;
   }
+  // Adds to a record whose bytes stop at `end`. False unless it is the newest, and there is room.
+  bool extend(Record& record, const char* end, size_t bytes);
+  void note_rewritten(uint64_t bytes) { rewritten_bytes_ += bytes; }
   // Counts memory that is kept elsewhere until the record is released.
   void charge(Record& record, uint32_t bytes);
   // A position of its own for something that needs no record.
@@ -79,11 +82,8 @@ class Journal {
   void touch_tail() const { touch(__atomic_load_n(&newest_, __ATOMIC_RELAXED)); }
   Position last_cut() const { return last_cut_; }
   uint64_t bytes() const { return bytes_; }
-  // A batch of nothing but guesses is closed sooner. That costs no checkpoints, and lets the server
-  // check one part while the next is made.
-  bool batch_is_full() const {
-    return uncut_bytes_ >= (has_more_than_guesses_ ? kMaxUncutBytes : kMaxUncutGuessBytes);
-  }
+  bool batch_is_full() const;
+  bool batch_is_being_rewritten() const { return rewritten_bytes_ > uncut_bytes_ / 16; }
 
   // For readers without the lock: every record up to here has had its whole effect.
   Position published() const { return published_; }
@@ -111,6 +111,7 @@ class Journal {
   std::atomic<Urgency> urgency_;
   uint64_t bytes_;
   uint64_t uncut_bytes_;
+  uint64_t rewritten_bytes_;  // since the last cut, over bytes that were not saved yet
   bool has_more_than_guesses_;
   Record* oldest_;  // the last cut to be released
   Record* newest_;

@@ -39,7 +39,7 @@ void Overlay::reset(Node& node) {
   node.now = node.saved;
   node.root = node.saved.content;
   node.root_size = node.saved.size;
-  node.body = {};
+  node.body.clear();
   node.mark = {};
 }
 
@@ -74,6 +74,7 @@ void Overlay::apply(Change& change) {
       folders_changed_++;
     edit(node->now, touch, mutation);
     stamp(node->mark, change);
+    node->version_seen = false;
     if (change.appends && change.description)
       change.description->appended.version = node->now.content_version;
   }

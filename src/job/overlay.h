@@ -34,6 +34,7 @@ class Overlay {
     Body body;
     List<Name> names;
     Mark mark;
+    bool version_seen = false;  // since its last change
   };
 
   bool might_have(Ino ino) const { return nodes_.might_have(key_of(ino, Aspect::attributes)); }

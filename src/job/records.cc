@@ -40,6 +40,7 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   } else if (mutation.changes_bytes()) {
     change.patch = {.verb = mutation.verb, .offset = mutation.offset, .length = mutation.length};
   }
+  change.patch.record = &change;
   change.appends = mutation.is_append();
   if (through) change.write_through(*through);
 

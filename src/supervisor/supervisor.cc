@@ -116,6 +116,10 @@ void Supervisor::run() {
 // large process from spending more than a twentieth of its time on them.
 Time Supervisor::lazy_gap() const {
   constexpr Time kCheckpointTimePerMiB = 100 * kMicrosecond;
+  // What is rewritten meanwhile need not be sent, so such batches go one at a time.
+  if (job().journal.batch_is_being_rewritten() &&
+      job().journal.confirmed < job().journal.last_cut())
+    return kSecond;
   const Time for_link = std::clamp(round_trip_ / 3, 5 * kMillisecond, 20 * kMillisecond);
   const Time for_stride = (last_cut_ - stride_since_) / 4;
   const Time for_large = 20 * kCheckpointTimePerMiB * static_cast<Time>(dearest_checkpoint_ / kMiB);

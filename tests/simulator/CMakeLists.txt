@@ -33,4 +33,5 @@ target_link_libraries(simulate-job ahead_speculation)
 target_link_options(simulate-job PRIVATE
     -no-pie LINKER:--unresolved-symbols=ignore-all
     LINKER:--wrap=kill,--wrap=_ZN5ahead10unlock_jobEv
+    LINKER:--wrap=_ZN5ahead11merge_writeERNS_7ProcessERKNS_8MutationEPNS_11DescriptionE
     LINKER:--wrap=_ZN5ahead4Heap8allocateEm,--wrap=_ZN5ahead4Heap4freeEPvm)

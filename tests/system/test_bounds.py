@@ -74,3 +74,11 @@ def test_the_jobs_of_a_client_share_its_cap(lab):
     assert MIB < sum(taken) < (CAP + 1) * MIB
     client.link("--heal")
     assert all(job.finish() for job in jobs)
+
+
+def test_rewriting_pages_costs_little_more_than_the_pages(lab):
+    client = lab.client("client")
+    job = client.start("""exec /usr/bin/python3 -BISc 'import os, random
+fd = os.open("pages", os.O_RDWR | os.O_CREAT)
+for _ in range(50_000): os.pwrite(fd, os.urandom(4096), 4096 * random.randrange(4))'""").finish()
+    assert job.stats["bytes_sent"] < 50_000 * 4096 / 4

@@ -28,6 +28,19 @@ def test_random_calls_match_local_disk(lab, flags):
             assert theirs == ours, f"seed {seed}"
 
 
+def test_holes_are_found_as_on_the_mount_but_without_waiting(lab):
+    client = lab.client("client", "2ms")
+    python = "/usr/bin/python3 -BISc 'import os\nfd = os.open(\"f\", os.O_RDWR | os.O_CREAT)\n"
+    write = "for at in 5, 200_000, 270_000, 400_000: os.pwrite(fd, b\"x\", at)\nos.ftruncate(fd, 530_000)\n"
+    seek = """for at in range(0, 560_000, 30_000):
+    for whence in os.SEEK_DATA, os.SEEK_HOLE:
+        try: print(os.lseek(fd, at, whence), os.lseek(fd, 0, os.SEEK_CUR))
+        except OSError as error: print(error.errno)'"""
+    unsaved, saved = client.run(python + write + seek), client.run(python + seek)
+    assert unsaved.output == saved.output == client.plain(python + seek).output
+    assert "looking for holes" not in unsaved.stats["waits"] | saved.stats["waits"]
+
+
 def test_a_local_file_keeps_its_size_while_its_held_writes_leave(lab):
     client = lab.client("client")
     job = client.run(f"""seq 4 | xargs -P 4 -n 1 /usr/bin/python3 -Ic "

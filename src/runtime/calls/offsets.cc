@@ -4,6 +4,7 @@
 #include "runtime/calls/status.h"
 #include "runtime/files/facts.h"
 #include "runtime/files/held.h"
+#include "runtime/files/holes.h"
 
 namespace ahead {
 namespace {
@@ -96,7 +97,12 @@ long sys_lseek(int fd, int64_t offset, int whence) {
   }
   if (file.flags() & O_PATH) return -EBADF;
   if (whence < 0 || whence > SEEK_HOLE) return -EINVAL;
-  if (whence >= SEEK_DATA) return pass(call, "f", "looking for holes");
+  if (whence >= SEEK_DATA) {
+    const long edge = find_edge(fd, offset, whence);
+    if (edge == kUseMount) return pass(call, "f", "looking for holes");
+    AHEAD_PASS(edge);
+    return sys_lseek(fd, edge, SEEK_SET);
+  }
   for (;;) {
     if (file.shared) begin_seek(*file.shared);
     uint64_t from = 0;

@@ -81,6 +81,7 @@ FUNCTION(fast_entry):
   jb 2f
   movl $1, %gs:THREAD_INSIDE
   mov %rsp, %r11
+  mov %rsp, %gs:THREAD_FAST_STACK_POINTER
   mov %gs:THREAD_STACK, %rsp
   .irp register, r11, r11, rcx, r9, r8, r10, rdx, rsi, rdi, rax
   push %\register

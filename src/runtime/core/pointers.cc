@@ -23,13 +23,19 @@ bool is_our_own(uintptr_t address) {
          address - as_word(me.scratch) < Thread::kScratchBytes;
 }
 
+// What is in use of the first thread's stack needs no trying. Nothing else is mapped so near it.
+bool is_on_stack(uintptr_t start, uintptr_t end) {
+  const uintptr_t pointer = as_word((*thread().frame)[REG_RSP]), top = program().stack_top;
+  return top - pointer < 64 * kMiB && start >= pointer && end <= top;
+}
+
 bool populate(uintptr_t start, uintptr_t end, bool to_write) {
   return sys(SYS_madvise, start - start % kPage, end - start + start % kPage,
              to_write ? MADV_POPULATE_WRITE : MADV_POPULATE_READ) == 0;
 }
 
 [[gnu::noinline]] uintptr_t ask_kernel(uintptr_t at, uintptr_t end, bool to_write) {
-  if (is_our_own(at) || populate(at, end, to_write)) return end;
+  if (is_our_own(at) || is_on_stack(at, end) || populate(at, end, to_write)) return end;
   while (at < end && populate(at, at + 1, to_write)) at = page_after(at);
   return at;
 }

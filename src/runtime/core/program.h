@@ -110,6 +110,7 @@ struct Program : Lineage {
     Hash root;
     uint64_t size;
   } still;
+  uintptr_t stack_top;  // of the first thread
   int descriptor_end;
 
   // The rest is large, and touched sparsely.

@@ -65,7 +65,8 @@ struct Thread {
   void* alternate_stack;
   size_t alternate_bytes;
   bool masked;   // the fast path blocks signals only if it comes to need that
-  Frame* frame;  // the program's; on the fast path, `fast_frame`, which has only a mask
+  Frame* frame;  // the program's; on the fast path, `fast_frame`, which has only a mask and %rsp
+  Frame fast_frame;
 
   Link<Thread> link;
   Program* program;
@@ -91,7 +92,6 @@ struct Thread {
     Time used;
     PendingSignals signals;
   } frozen;
-  Frame fast_frame;
   Need need;
 
   uint32_t number;  // picks its GuessBuffer
@@ -111,6 +111,7 @@ static_assert(offsetof(Thread, fast_entry) == THREAD_FAST_ENTRY);
 static_assert(offsetof(Thread, alternate_stack) == THREAD_ALTERNATE_STACK);
 static_assert(offsetof(Thread, alternate_bytes) == THREAD_ALTERNATE_BYTES);
 static_assert(offsetof(Thread, masked) == THREAD_MASKED && offsetof(Thread, frame) == THREAD_FRAME);
+static_assert(offsetof(Thread, fast_frame.machine.gregs[REG_RSP]) == THREAD_FAST_STACK_POINTER);
 static_assert(offsetof(Frame, mask) == FRAME_MASK);
 
 inline Thread& thread() {

@@ -120,7 +120,7 @@ class Mapper {
   char* memory_ = nullptr;
 };
 
-long read_patched(const Overlay::Node& node, Room& room, uint64_t offset) {
+long read_patched(Overlay::Node& node, Room& room, uint64_t offset) {
   const long size = room.fit(bytes_from(offset, node.now.size));
   AHEAD_PASS(size);
   const std::span<char> bytes = room.first(size);
@@ -178,7 +178,7 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
       Room room(bytes);
       room.fit(bytes_from(offset, inode.size));
       const Turn turn;
-      if (const Overlay::Node* node = job().overlay.find(ino)) {
+      if (Overlay::Node* node = job().overlay.find(ino)) {
         if (!in_overlay || version != node->now.content_version)
           AHEAD_PASS(know_in_turn(ino, Aspect::content, inode));
         version = node->now.content_version, in_overlay = true;
@@ -217,6 +217,7 @@ long read_symlink(const Inode& link, Path& target) {
 }
 
 long map_share(Ino ino, Vouched& vouched, std::span<char> memory, uint64_t offset) {
+  if (vouched.in_overlay) vouched = {};  // or our next write could leave the version as it is
   std::optional<Hash> started_with;
   const long copied = with_content(ino, vouched, memory, offset, [&](const Tree& tree) -> long {
     // Part of another version is in place, so the memory is no longer fresh.

@@ -68,8 +68,10 @@ long peek_in_turn(Ino ino, Inode& inode) {
 
 long know_in_turn(Ino ino, Aspect aspect, Inode& inode) {
   AHEAD_PASS(peek_in_turn(ino, inode));
+  Overlay::Node* node = job().overlay.find(ino);
+  if (node && aspect != Aspect::access) node->version_seen = true;
   return guess_in_turn({.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)},
-                       mark_for(job().overlay.find(ino), aspect));
+                       mark_for(node, aspect));
 }
 
 long know_name_in_turn(Ino folder, std::string_view name, std::string_view path, Ino& found) {

@@ -1,5 +1,7 @@
 #include "runtime/files/mutate.h"
 
+#include "job/merge.h"
+
 namespace ahead {
 namespace {
 
@@ -119,6 +121,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     write.offset = through && !appends ? through->state.offset : start;
     write.data = {bytes.data(), bytes.size()};
     AHEAD_PASS(-plan(view, job().settings.user, write, planned));
+    if (merge_write(actor(), write, through)) return 0;
     const bool comparable = file.vouched.in_overlay || !job().overlay.find(file.ino);
     AHEAD_PASS(adopt_inodes(planned));
     const Inode& inode = job().overlay.find(file.ino)->now;

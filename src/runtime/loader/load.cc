@@ -123,6 +123,7 @@ void load_and_enter(const Launch& launch, const InitialStack& stack) {
         PROT_READ | PROT_WRITE | PROT_EXEC | PROT_GROWSDOWN);
   }
   const Loaded& first = dynamic ? linker : main;
+  program().stack_top = as_word(stack.auxiliary);
   note_signal_mask(thread(), launch.signal_mask);
   unlock_program();
   enter_program(first.bias + first.image.entry, top, &launch.signal_mask);

@@ -117,6 +117,13 @@ long install_filter() {
   filter.give(SECCOMP_RET_ERRNO | ENOSYS);
   // The number comes first, so that the kernel can remember what is always allowed.
   filter.load(offsetof(seccomp_data, nr));
+  constexpr uint32_t kCommonest[] = {SYS_rt_sigprocmask, SYS_newfstatat,  SYS_close,
+                                     SYS_pread64,        SYS_fcntl,       SYS_openat,
+                                     SYS_mmap,           SYS_rt_sigaction};
+  size_t to_skip =
+      std::size(kCommonest) + 2 * std::ranges::count(all_rules(), untrapped, &Rule::treatment);
+  if (to_skip > UINT8_MAX) return -E2BIG;
+  for (const uint32_t number : kCommonest) filter.unless(number, --to_skip);
   for (const Rule& rule : all_rules()) {
     if (rule.treatment != untrapped) continue;
     filter.when(rule.number, 1);

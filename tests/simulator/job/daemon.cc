@@ -1,6 +1,7 @@
 #include "simulator/job/daemon.h"
 
 #include "protocol/steps.h"
+#include "simulator/job/witness.h"
 
 namespace ahead::sim {
 
@@ -52,7 +53,10 @@ Verdict Daemon::judge(const Batch& batch, Facts& facts) {
     trace("    ", objected ? "REFUSED " : "", "verb ", int(mutation.verb), " of ",
           uint64_t(mutation.ino), " ", mutation.name, " ", mutation.to_name, mutation.data);
     if (!passed && !objected) continue;
-    if (passed && mutation.verb == Verb::write) saved_writes_.emplace(mutation.data);
+    if (passed && mutation.verb == Verb::write) {
+      for (const auto& write : witness().writes_in(std::string(mutation.data)))
+        saved_writes_.insert(write);
+    }
     add(mutation.ino, facts);
     for (const std::string_view name : {mutation.name, mutation.to_name}) {
       if (!name.empty()) add(name, facts), add(before.find(name), facts), add(Ino::root, facts);

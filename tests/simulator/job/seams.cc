@@ -7,6 +7,7 @@
 #include "runtime/core/turn.h"
 #include "simulator/job/daemon.h"
 #include "simulator/job/kernel.h"
+#include "simulator/job/witness.h"
 #include "supervisor/outputs.h"
 #include "supervisor/region.h"
 #include "supervisor/rescue.h"
@@ -116,6 +117,32 @@ std::optional<ChunkPlace> CacheView::find_chunk(const Hash& hash, Ino) const {
     const ChunkPlace place{.length = length, .offset = offset};
     return daemon.chunks.contains(offset) ? std::optional(place) : std::nullopt;
   });
+}
+
+// Merging is real, but watched, since it leaves one mutation to stand for several writes.
+
+bool real_merge(Process&, const Mutation&, Description*) asm(
+    "__real__ZN5ahead11merge_writeERNS_7ProcessERKNS_8MutationEPNS_11DescriptionE");
+bool wrapped_merge(Process&, const Mutation&, Description*) asm(
+    "__wrap__ZN5ahead11merge_writeERNS_7ProcessERKNS_8MutationEPNS_11DescriptionE");
+
+bool wrapped_merge(Process& actor, const Mutation& write, Description* through) {
+  std::map<const Patch*, std::string> before;
+  const Overlay::Node* node = job().overlay.find(write.ino);
+  for (const Patch* patch = node ? node->body.newest() : nullptr; patch;
+       patch = patch->link.previous) {
+    if (patch->verb == Verb::write) before[patch].assign(patch->data, patch->length);
+  }
+  if (!real_merge(actor, write, through)) return false;
+  sim::count("writes merged");
+  for (const auto& [patch, old] : before) {
+    const std::string now(patch->data, patch->length);
+    if (now == old) continue;
+    std::vector<std::string> writes = sim::witness().writes_in(old);
+    if (now.find(write.data) != now.npos) writes.emplace_back(write.data);
+    sim::witness().merged[now] = writes;
+  }
+  return true;
 }
 
 // The job's heap is real, but watched. What is freed is overwritten, so that a late use shows.

@@ -57,12 +57,17 @@ struct Witness {
   Time tick() { return ++ticks; }
   // The calls that stand, of every process that stands.
   std::map<Life, std::vector<Call>> survivors() const;
+  // The programs' writes that a mutation with these bytes stands for.
+  std::vector<std::string> writes_in(const std::string& bytes) const {
+    return merged.contains(bytes) ? merged.at(bytes) : std::vector{bytes};
+  }
 
   Time ticks = 0;
   std::vector<Call> calls;
   std::map<Life, int> last_calls;
   std::vector<Call> colleague;
   std::vector<std::string> lines;  // of the job's output
+  std::map<std::string, std::vector<std::string>> merged;
   bool has_bystanders = false;
 };
 

@@ -1,9 +1,12 @@
 #include "job/body.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <deque>
 #include <random>
+
+#include "job/job.h"
 
 namespace ahead {
 namespace {
@@ -16,23 +19,38 @@ void carry_out(const Patch& patch, std::string& file) {
   }
 }
 
-TEST(Body, ReadsAsTheFileWouldWhilePatchesComeAndGoAtBothEnds) {
-  constexpr size_t kSize = 400'000, kLongest = 5000;
+// Patches start and end at multiples of the parameter.
+class BodyTest : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(mmap(&job(), kJobBytes, PROT_READ | PROT_WRITE,
+                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0),
+              &job());
+  }
+  void TearDown() override { munmap(&job(), kJobBytes); }
+
+  size_t rounded(size_t bytes) const { return bytes - bytes % GetParam(); }
+};
+
+TEST_P(BodyTest, ReadsAsTheFileWouldWhilePatchesComeAndGoAtBothEnds) {
+  constexpr size_t kSize = 400'000, kLongest = 9000;
   std::mt19937 random(1);
   std::string noise(kSize, '\0');
   for (char& byte : noise) byte = static_cast<char>(random());
   std::string saved(noise.rbegin(), noise.rend());
   std::deque<Patch> patches;
   Body body;
-  size_t near = 0;
+  size_t near = 0, holders = 0;
   for (int turn = 0; turn < 4000; turn++) {
     const unsigned choice = random() % 10;
-    if (turn % 50 == 0) near = random() % (kSize - 3 * kLongest);
+    if (turn % 50 == 0) near = random() % (kSize - 4 * kLongest);
     if (choice < 7 || patches.empty()) {
       body.push(patches.emplace_back(Patch{.verb = random() % 500 ? Verb::write : Verb::resize,
-                                           .offset = near + random() % kLongest,
-                                           .length = random() % kLongest,
+                                           .offset = rounded(near + random() % kLongest),
+                                           .length = rounded(random() % kLongest),
                                            .data = &noise[random() % kLongest]}));
+      if (choice == 0 && patches.back().verb == Verb::write)
+        body.extend_newest(rounded(random() % kLongest));
     } else if (choice < 9) {
       body.remove(patches.back());
       patches.pop_back();
@@ -49,8 +67,17 @@ TEST(Body, ReadsAsTheFileWouldWhilePatchesComeAndGoAtBothEnds) {
     read.resize(length);
     body.lay_over(read, offset);
     ASSERT_TRUE(read == expected.substr(offset, length)) << "turn " << turn;
+    const size_t start = rounded(near + random() % kLongest);
+    if (const Patch* holder = body.holder_of(start, 100)) {
+      ASSERT_EQ(std::string(holder->data + (start - holder->offset), 100),
+                expected.substr(start, 100));
+      holders++;
+    }
   }
+  EXPECT_GT(holders, 100);
 }
+
+INSTANTIATE_TEST_SUITE_P(Grain, BodyTest, testing::Values(1, 4096));
 
 }  // namespace
 }  // namespace ahead

@@ -1,0 +1,34 @@
+#include "job/page_index.h"
+
+#include <bit>
+
+#include "job/job.h"
+
+namespace ahead {
+namespace {
+
+std::span<Patch*> under(const Patch& patch, std::span<Patch*> pages) {
+  constexpr uint64_t kPage = PageIndex::kPage;
+  const uint64_t end = std::min(patch.end(), pages.size() * kPage);
+  if (patch.offset >= end) return {};
+  return pages.first((end + kPage - 1) / kPage).subspan(patch.offset / kPage);
+}
+
+}  // namespace
+
+void PageIndex::reset(uint64_t reach) {
+  if (pages_) job().heap.free(newest_, pages_ * sizeof(Patch*));
+  pages_ = reach ? std::bit_ceil(reach / kPage + 1) : 0;
+  newest_ = pages_ ? static_cast<Patch**>(job().heap.allocate(pages_ * sizeof(Patch*))) : nullptr;
+  std::fill_n(newest_, pages_, nullptr);
+}
+
+void PageIndex::add_newest(Patch& patch) {
+  std::ranges::fill(under(patch, {newest_, pages_}), &patch);
+}
+
+void PageIndex::remove_oldest(const Patch& patch) {
+  std::ranges::replace(under(patch, {newest_, pages_}), &patch, nullptr);
+}
+
+}  // namespace ahead
