@@ -25,6 +25,7 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   const Glancing glancing;
   const Program& mine = program();
   if (mine.forbids_glances || mine.still.ino != Ino::none || actor().wary_for > 0) return false;
+  if (mine.had_shared_memory || mine.watched_count > 0) return false;  // see dispatch()
   const Position after = job().journal.published();
   const Ino start = start_of(base, path);
   const std::string_view name = plain_last_name(path);
