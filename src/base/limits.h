@@ -99,6 +99,9 @@ inline constexpr uint32_t kSetbacksUntilWary = 3, kWaryFacts = 12;
 inline constexpr uint32_t kMostSetbacks = 8;  // by then a checkpoint serves only until the next cut
 inline constexpr size_t kMaxArrivals = 8;  // signals from outside that a rollback can deliver again
 inline constexpr size_t kMaxPendingSignals = 65536;  // blocked ones that it keeps
+inline constexpr size_t kMaxTimers =
+    32;  // that a process may ever create and still be checkpointed
+inline constexpr size_t kMaxInterests = 256;  // of its pipes in epoll sets; further ones turn real
 inline constexpr uint32_t kMaxOutlets = 900;
 inline constexpr int kMaxDescriptors = 65536;
 

@@ -139,6 +139,7 @@ bool Outlets::is_broken(FileId id) const {
 }
 
 void Outlets::drop(LocalName& name) {
+  files_dropped++;
   names_.remove(name);
   all_names_.remove(name);
   job().heap.destroy(name, name.length);

@@ -104,8 +104,7 @@ class Outlets {
   void set_broken(FileId id) { broken_[broken_count_++ % kMaxBroken] = id; }
 
   Bell arrivals;
-  // Rises just before a file is forgotten, after which only the kernel knows of its held writes or
-  // removal.
+  // Rises just before a file or name is forgotten, after which only the kernel knows what was held.
   std::atomic<uint64_t> files_dropped;
 
  private:

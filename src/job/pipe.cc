@@ -56,6 +56,7 @@ bool Pipe::observe_readers_gone(Process& observer) {
 
 void Pipe::write(Process& actor, std::span<const char> bytes) {
   const bool was_empty = unread_ == 0;
+  changes++;
   while (!bytes.empty()) {
     const size_t size = std::min(bytes.size(), kLargest);
     Piece& piece = job().heap.make<Piece>(size);
@@ -73,7 +74,8 @@ void Pipe::write(Process& actor, std::span<const char> bytes) {
     writer_->last_use = record.at;
     piece.mark.affect(record);
   }
-  if (was_empty) announce();
+  // Somebody may poll for an edge.
+  if (was_empty || polled) announce();
 }
 
 void Pipe::drain(std::span<char> bytes) {
@@ -94,6 +96,7 @@ void Pipe::read(Process& actor, std::span<char> bytes) {
   record.pipe = this;
   record.from = cursor_;
   record.bytes = bytes.size();
+  changes++;
   drain(bytes);
   record.reached = cursor_.piece;
   actor.note_effect(record);
@@ -123,6 +126,7 @@ void Pipe::retire_read(const Piece* reached) {
 }
 
 void Pipe::announce() {
+  changes++;
   bell.ring();
   if (!polled) return;
   polled = false;
@@ -145,7 +149,8 @@ void Pipe::begin_turning_real() {
 bool Pipe::may_turn_real() const { return frozen_at_ <= job().journal.released; }
 
 void Pipe::forget(const Description& end) {
-  (reader_ == &end ? reader_ : writer_) = nullptr;
+  if (reader_ == &end) reader_ = nullptr;
+  if (writer_ == &end) writer_ = nullptr;
   if (reader_ || writer_) return;
   retire_read(nullptr);
   job().heap.destroy(*this);

@@ -78,6 +78,8 @@ class Pipe {
   uint64_t inode = 0;  // of the real pipe
   Nature nature{};
   bool polled = false;
+  bool counts = false;  // it stands for an eventfd: each write is a number, and a read sums them
+  uint64_t changes = 1;
   Bell bell;
 
  private:

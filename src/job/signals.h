@@ -16,14 +16,17 @@ inline constexpr uint64_t kFaults =
     kMemoryFaults | bit_of(SIGFPE) | bit_of(SIGILL) | bit_of(SIGTRAP);
 inline constexpr uint64_t kTimerSignals = bit_of(SIGALRM) | bit_of(SIGVTALRM) | bit_of(SIGPROF);
 
+inline bool names_sender(const siginfo_t& info) {
+  return info.si_code <= 0 && info.si_code != SI_TIMER;
+}
+
 // What a process brings on itself it does again after a rollback, if it should, and its timers are
 // set back and ring again.
 inline bool from_outside(const siginfo_t& info, pid_t real_pid) {
   const uint64_t bit = bit_of(info.si_signo);
   if (info.si_signo == SIGCHLD || (bit & kFaults && info.si_code > 0)) return false;
-  if (bit & kTimerSignals && info.si_code == SI_KERNEL) return false;
-  return info.si_errno != 0 || info.si_code > 0 || info.si_code == SI_TIMER ||
-         info.si_pid != real_pid;
+  if (info.si_code == SI_TIMER || (bit & kTimerSignals && info.si_code == SI_KERNEL)) return false;
+  return info.si_errno != 0 || info.si_code > 0 || info.si_pid != real_pid;
 }
 
 // One from outside that the kernel has handed over.

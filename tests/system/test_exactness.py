@@ -32,10 +32,11 @@ def test_a_confirmed_crash_leaves_a_core_if_the_limit_allows(lab):
 
 
 @pytest.mark.parametrize("what, kept", [
-    ("own_signals", f"[(10, True), ({QUEUED}, True), ({QUEUED}, True)]\n[(10, True)]"), ("processor_time", "True"), ("thread_name", "0")],
-    ids=["own signals", "processor time", "thread name"])
+    ("own_signals", f"[(10, True), ({QUEUED}, True), ({QUEUED}, True)]\n[(10, True)]"), ("processor_time", "True"), ("thread_name", "0"),
+    ("timers", "True -1 0"), ("thread_settings", "True")], ids=lambda text: text.isidentifier() and text or "")
 def test_a_rollback_keeps(lab, what, kept):
-    assert Stale(lab, f"{KEEPS} {what}").heal().output == f"{NEW} {kept}\n"
+    job = Stale(lab, f"{KEEPS} {what}").heal()
+    assert job.output == f"{NEW} {kept}\n" and "a process that cannot be checkpointed" not in job.stats["waits"]
 
 
 @pytest.mark.parametrize("state", ["blocked", "taken"])
@@ -152,3 +153,16 @@ for turn in range(3):
     saved = sum(job.finish().output.count("saved") for job in jobs)
     assert saved == 36 or (machines == 2 and saved >= 18)
     assert lab.client("fresh").plain("sqlite3 db 'pragma integrity_check; select count(*) from t'").output == f"ok\n{saved}\n"
+
+
+def test_errors_are_those_of_local_disk_while_names_are_held(lab):
+    script = python(f"""import os, tempfile
+for place in ".", "{lab.scratch}":
+    os.chdir(tempfile.mkdtemp(dir=place))
+    os.symlink("file", "link"), os.symlink("file/", "slashed"), os.mkdir("d"), os.open("d/file", os.O_CREAT)
+    for change in lambda: os.open("file", os.O_CREAT), lambda: os.unlink("file"):
+        for call in (lambda: os.chdir("file"), lambda: os.stat("link/x"), lambda: os.open("slashed", os.O_CREAT)):
+            os.path.exists(os.environ["PWD"] + "/guess"), os.path.exists("file") and os.unlink("file"), os.open("file", os.O_CREAT), change()
+            try: call()
+            except OSError as error: print(error.errno)""")
+    assert lab.client("client", rtt="30ms").run(script).output == local(script, lab.scratch).output

@@ -14,7 +14,7 @@ from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, process
 PROGRAMS = Path(__file__).with_name("programs")
 
 
-@pytest.mark.parametrize("way", """pipe fifo socket_pair event closing shared_name temporary_name shared_file temporary_file
+@pytest.mark.parametrize("way", """pipe fifo socket_pair event epoll closing shared_name temporary_name shared_file temporary_file
                                    offset exit_status signals mapping lock thread""".split())
 def test_one_bit_is_undone_at_every_hop(lab, way):
     job = Stale(lab, f"exec {PYTHON} {PROGRAMS}/relay.py {way}").heal()

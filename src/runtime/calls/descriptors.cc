@@ -29,6 +29,7 @@ long duplicate(int fd, bool cloexec, auto copy) {
   }
   Descriptor same = descriptor(fd);
   same.cloexec = cloexec;
+  same.in_epoll = false;
   OwnedFd made(copy());
   AHEAD_PASS(made.get());
   forget(made.get());

@@ -4,6 +4,7 @@
 
 #include "runtime/calls/change.h"
 #include "runtime/core/pointers.h"
+#include "runtime/files/facts.h"
 #include "runtime/files/local.h"
 
 namespace ahead {
@@ -17,6 +18,17 @@ long find_vacancy(int base, const char* path, bool for_folder, Target& target) {
 
 Mutation creation(const Target& target, mode_t mode) {
   return {.verb = Verb::create, .folder = target.folder, .name = target.name, .mode = mode};
+}
+
+// Linux looks for this before it minds a slash.
+long refuse_if_above(const Target& upper, const Target& lower, int error) {
+  if (!upper.present || !upper.is_folder()) return 0;
+  if (!upper.in_share) return is_within_local(lower, FileId::of(upper.status)) ? -error : 0;
+  for (Ino at = lower.folder; at != upper.inode.ino;) {
+    if (at == Ino::root || at == Ino::none) return 0;
+    AHEAD_PASS(know_name(at, "..", {}, at));
+  }
+  return -error;
 }
 
 }  // namespace
@@ -100,8 +112,14 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
   if (!old.present) return -ENOENT;
   if (fresh.present && flags == RENAME_NOREPLACE) return -EEXIST;
   if (!fresh.present && flags == RENAME_EXCHANGE) return -ENOENT;
-  if (old.ends_in_slash && !old.is_folder()) return -ENOTDIR;
-  if (fresh.ends_in_slash && !(flags == RENAME_EXCHANGE ? fresh : old).is_folder()) return -ENOTDIR;
+  const bool slash_after_file =
+      (old.ends_in_slash && !old.is_folder()) ||
+      (fresh.ends_in_slash && !(flags == RENAME_EXCHANGE ? fresh : old).is_folder());
+  if (slash_after_file) {
+    AHEAD_PASS(refuse_if_above(old, fresh, EINVAL));
+    AHEAD_PASS(refuse_if_above(fresh, old, flags == RENAME_EXCHANGE ? EINVAL : ENOTEMPTY));
+    return -ENOTDIR;
+  }
   const Mutation rename{.verb = Verb::rename,
                         .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                  (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),

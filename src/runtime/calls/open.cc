@@ -142,7 +142,10 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   Target target;
   if (flags & O_CREAT && readable_text(path).value_or("").ends_with('/'))
     return resolve_name(base, path, target) ?: -EISDIR;
-  AHEAD_PASS(resolve(base, path, follow_unless(flags & O_NOFOLLOW || exclusive), target));
+  const Follow follow = flags & O_NOFOLLOW || exclusive ? Follow::no
+                        : flags & O_CREAT               ? Follow::to_create
+                                                        : Follow::yes;
+  AHEAD_PASS(resolve(base, path, follow, target));
   if (flags & O_CREAT && target.ends_in_slash) return -EISDIR;
   if (target.present && exclusive) return -EEXIST;
   if (!target.present && !(flags & O_CREAT)) return -ENOENT;

@@ -5,7 +5,9 @@
 
 #include <csignal>
 
+#include <sys/eventfd.h>
 #include <sys/ioctl.h>
+#include <numeric>
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
@@ -53,8 +55,47 @@ long with_pipe(int fd, auto attempt) {
   return kRestart;
 }
 
+uint64_t sum_of(std::span<const uint64_t> counts) {
+  return std::accumulate(counts.begin(), counts.end(), uint64_t{0});
+}
+
+std::span<char> bytes_of(std::span<uint64_t> counts) {
+  return {reinterpret_cast<char*>(counts.data()), counts.size_bytes()};
+}
+
+long read_count(int fd, std::span<char> bytes) {
+  if (bytes.size() < sizeof(uint64_t)) return -EINVAL;
+  if (!writable(bytes.data(), sizeof(uint64_t))) return -EFAULT;
+  return with_pipe(fd, [&](Pipe& pipe, bool nonblocking) -> long {
+    if (pipe.unread() == 0 && !nonblocking) return need_bell(pipe.bell);
+    if (!pipe.observe_contents(actor(), pipe.unread())) return need_checkpoint();
+    if (pipe.unread() == 0) return -EAGAIN;
+    const std::span<uint64_t> unread = scratch<uint64_t>(pipe.unread() / sizeof(uint64_t));
+    pipe.read(actor(), bytes_of(unread));
+    const uint64_t sum = sum_of(unread);
+    return memcpy(bytes.data(), &sum, sizeof sum), sizeof sum;
+  });
+}
+
+long write_count(int fd, std::span<const char> bytes) {
+  uint64_t count;
+  if (bytes.size() != sizeof count) return -EINVAL;
+  memcpy(&count, bytes.data(), sizeof count);
+  return with_pipe(fd, [&](Pipe& pipe, bool) -> long {
+    if (count > UINT32_MAX || pipe.room() == 0) return kTurningReal;
+    if (count > 0) pipe.write(actor(), bytes);
+    return sizeof count;
+  });
+}
+
 long move_into_kernel(int fd, Pipe& pipe) {
   if (pipe.unread() == 0) return 0;
+  if (pipe.counts) {
+    const std::span<uint64_t> counts = scratch<uint64_t>(pipe.unread() / sizeof(uint64_t));
+    pipe.drain(bytes_of(counts));
+    const uint64_t sum = sum_of(counts);
+    return sys(SYS_write, fd, &sum, sizeof sum);
+  }
   Path path;
   set_path_by_descriptor(path, fd);
   const OwnedFd real(sys(SYS_open, path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
@@ -109,7 +150,22 @@ long sys_pipe2(int* ends, int flags) {
   return std::min({0, ends[0], ends[1]});
 }
 
+long sys_eventfd2(unsigned count, int flags) {
+  if (count != 0 || flags & EFD_SEMAPHORE) return sys(SYS_eventfd2, count, flags);
+  OwnedFd real(sys(SYS_eventfd2, 0, flags));
+  AHEAD_PASS(real.get());
+  Descriptor counter{.kind = Descriptor::Kind::pipe, .cloexec = (flags & EFD_CLOEXEC) != 0};
+  AHEAD_PASS(step([&] {
+    counter.shared =
+        &Description::open(actor(), process(), {.flags = O_RDWR | (flags & EFD_NONBLOCK)});
+    Pipe::between(*counter.shared, *counter.shared).counts = true;
+    return 0;
+  }));
+  return install(real, counter);
+}
+
 long read_pipe(int fd, std::span<char> bytes) {
+  if (program().descriptors[fd].shared->pipe->counts) return read_count(fd, bytes);
   if (bytes.empty()) return 0;
   if (program().forked_lately) checkpoint_while_idle();
   std::optional<Bell::Ticket> hang_back;
@@ -138,6 +194,7 @@ long read_pipe(int fd, std::span<char> bytes) {
 }
 
 long write_pipe(int fd, std::span<const char> bytes) {
+  if (program().descriptors[fd].shared->pipe->counts) return write_count(fd, bytes);
   Pipe::touch_room(bytes.size());
   if (outsider_has_written(fd)) return make_pipe_real(fd) ?: kRestart;
   const size_t least = bytes.size() <= kAtomicWrite ? bytes.size() : 1;
@@ -173,6 +230,10 @@ long pipe_events(int fd, short wanted) {
   const Descriptor& end = program().descriptors[fd];
   Pipe& pipe = *end.shared->pipe;
   if (pipe.nature != Pipe::Nature::ours) return wanted;  // the call that follows finds out
+  if (pipe.counts) {
+    if (pipe.unread() > 0 && !pipe.observe_contents(actor(), 1)) return need_checkpoint();
+    return wanted & (POLLOUT | (pipe.unread() > 0 ? POLLIN : 0));
+  }
   if (end.may_write()) {
     const long room = pipe.room() >= kAtomicWrite ? wanted & (POLLOUT | POLLWRNORM) : 0;
     if (pipe.has_readers()) return room;

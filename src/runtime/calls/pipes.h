@@ -5,6 +5,7 @@
 namespace ahead {
 
 long sys_pipe2(int* ends, int flags);
+long sys_eventfd2(unsigned count, int flags);
 long read_pipe(int fd, std::span<char> bytes);
 long write_pipe(int fd, std::span<const char> bytes);
 long unread_in_pipe(int fd);

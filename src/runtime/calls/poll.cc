@@ -1,5 +1,6 @@
 #include "runtime/calls/poll.h"
 
+#include "runtime/calls/epoll.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
 #include "runtime/core/pointers.h"
@@ -23,7 +24,7 @@ void stop_polling() {
 }
 
 // Returns how many pipes are ready. If none is, and we `will_sleep`, asks to be poked.
-long check_pipes(std::span<pollfd> fds, bool will_sleep) {
+long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep) {
   return step([&]() -> long {
     long ready = 0;
     uint64_t watched = 0;
@@ -31,8 +32,12 @@ long check_pipes(std::span<pollfd> fds, bool will_sleep) {
       if (polled.fd < 0 || polled.fd >= program().descriptor_end) continue;
       const Descriptor& end = program().descriptors[polled.fd];
       if (end.kind != Kind::pipe) continue;
-      const long events = pipe_events(polled.fd, polled.events);
+      PipeEdge* edge = edges ? &edges[&polled - fds.data()] : nullptr;
+      const long events = edge && edge->reported == end.shared->pipe->changes
+                              ? 0
+                              : pipe_events(polled.fd, polled.events);
       AHEAD_PASS(events);
+      if (edge) edge->now = end.shared->pipe->changes;
       polled.revents = static_cast<short>(events);
       ready += events != 0;
       end.shared->pipe->polled = true;
@@ -45,10 +50,6 @@ long check_pipes(std::span<pollfd> fds, bool will_sleep) {
     job().pollers.push(poller);
     return 0;
   });
-}
-
-bool has_passed(const timespec* timeout) {
-  return timeout && timeout->tv_sec == 0 && timeout->tv_nsec == 0;
 }
 
 // Takes the time that it has slept off `timeout`.
@@ -66,8 +67,9 @@ long sleep_on(std::span<pollfd> fds, timespec* timeout, bool has_pipes, const ui
   return result;
 }
 
-// Returns how many are ready; perhaps 0 before the time is up.
-long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask) {
+}  // namespace
+
+long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, PipeEdge* edges) {
   const std::span<pollfd> theirs = scratch<pollfd>(fds.size());
   long ready = 0;
   bool any_pipe = false, any_theirs = false;
@@ -87,7 +89,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask) {
   }
   if (any_theirs) AHEAD_PASS(await_held_streams());
   const bool may_sleep = ready == 0 && !has_passed(timeout);
-  const long pipes = any_pipe ? check_pipes(fds, may_sleep) : 0;
+  const long pipes = any_pipe ? check_pipes(fds, edges, may_sleep) : 0;
   AHEAD_PASS(pipes);
   ready += pipes;
 
@@ -106,16 +108,11 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask) {
   return ready + result;
 }
 
-std::optional<timespec> from_milliseconds(int milliseconds) {
-  return milliseconds < 0 ? std::nullopt : std::optional(to_span(milliseconds * kMillisecond));
-}
-
-}  // namespace
-
 long sys_ppoll(pollfd* fds, size_t count, timespec* timeout, const uint64_t* mask) {
   if (count > kMostPolled) return -EINVAL;
   if (!writable(fds, count) || (timeout && !readable(timeout)) || (mask && !readable(mask)))
     return -EFAULT;
+  for (const pollfd& polled : std::span(fds, count)) AHEAD_PASS(hand_over_epoll(polled.fd));
   for (;;) {
     const bool last_look = has_passed(timeout);
     const long ready = poll_once({fds, count}, timeout, mask);
@@ -174,38 +171,6 @@ long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeva
   const long result = sys_pselect6(count, in, out, urgent, &left, nullptr);
   *timeout = {left.tv_sec, left.tv_nsec / 1000};
   return result;
-}
-
-long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
-  const Descriptor& watched = descriptor(fd);
-  if (watched.kind == Kind::share || watched.kind == Kind::local) return -EPERM;
-  if (watched.kind == Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
-  return pass(words(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "",
-              "epoll");
-}
-
-// Events are input that cannot be put back, but waiting for them is harmless.
-long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec* timeout,
-                      const uint64_t* mask) {
-  if (timeout && !readable(timeout)) return -EFAULT;
-  timespec left = timeout ? *timeout : timespec{};
-  for (;;) {
-    pollfd ready{.fd = epoll, .events = POLLIN};
-    const long woken = sys_ppoll(&ready, 1, timeout ? &left : nullptr, mask);
-    if (woken <= 0) return woken;
-    AHEAD_PASS(settle("epoll"));
-    if (const long got = sys(SYS_epoll_wait, epoll, events, count, 0)) return got;
-  }
-}
-
-long sys_epoll_pwait(int epoll, epoll_event* events, int count, int milliseconds,
-                     const uint64_t* mask) {
-  const auto timeout = from_milliseconds(milliseconds);
-  return sys_epoll_pwait2(epoll, events, count, timeout ? &*timeout : nullptr, mask);
-}
-
-long sys_epoll_wait(int epoll, epoll_event* events, int count, int milliseconds) {
-  return sys_epoll_pwait(epoll, events, count, milliseconds, nullptr);
 }
 
 // These are trapped only so that freezing a thread does not cut its sleep short.

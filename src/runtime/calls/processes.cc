@@ -85,6 +85,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Program& mine = program();
   mine.process = mine.actor = child;
   mine.start_afresh();
+  mine.timer_count = 0;
   mine.borrows_memory = mine.forked_lately = false;
   forget_other_threads();
   thread().used_before = 0;
@@ -117,6 +118,7 @@ Thread* lend_thread() {
   copy.threads.push(*spawn);
   copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
   copy.start_afresh();
+  copy.timer_count = copy.interest_count = 0;
   copy.borrows_memory = true;
   spawn->number = thread().number;  // we sleep while it guesses for us
   return spawn;

@@ -162,12 +162,6 @@ long sys_tgkill(pid_t pid, pid_t tid, int signal) {
   return pass(words(SYS_tgkill, pid, tid, signal), "ii", "a signal");
 }
 
-long sys_set_timer(const Words& call) {
-  program().has_interval_timers = true;
-  process().raised |= kTimerSignals;
-  return call_now(call);
-}
-
 long translate_pid(long& id) {
   const auto pid = static_cast<pid_t>(id);
   if (pid <= 0) return 0;

@@ -16,8 +16,6 @@ long read_signals(const Words& call);
 long sys_sigaltstack(const stack_t* stack, stack_t* old);
 long sys_kill(pid_t pid, int signal);
 long sys_tgkill(pid_t pid, pid_t tid, int signal);
-// alarm and setitimer.
-long sys_set_timer(const Words& call);
 
 // Turns the id of a process or thread of the job into the real one.
 long translate_pid(long& id);

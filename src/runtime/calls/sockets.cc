@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/un.h>
 
+#include "runtime/calls/epoll.h"
 #include "runtime/calls/io.h"
 #include "runtime/calls/offsets.h"
 #include "runtime/calls/pass.h"
@@ -34,6 +35,7 @@ long prepare_address(long pointer, size_t length, bool must_exist) {
 // The receiver of a descriptor gets a real one, at the same offset but no longer sharing it.
 long make_passable(int& fd, std::span<int> to_close, size_t& closing) {
   if (is_hidden(fd)) return -EBADF;
+  AHEAD_PASS(hand_over_epoll(fd));
   if (descriptor(fd).kind == Descriptor::Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
   const Descriptor& file = descriptor(fd);
   if (!file.is_ours()) return 0;

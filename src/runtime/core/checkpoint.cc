@@ -2,11 +2,11 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/time.h>
 
 #include "runtime/core/arrivals.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
+#include "runtime/core/timers.h"
 #include "runtime/core/turn.h"
 #include "runtime/core/usage.h"
 
@@ -53,14 +53,8 @@ bool can_be_cloned() {
 // What a clone does not inherit: timers, processor time, and what is kept in the job's memory.
 class Uninherited {
  public:
-  Uninherited() { each(SYS_getitimer); }
-
   void restore() {
-    for (itimerval& timer : timers_) {
-      // One that has just rung shows as stopped until its signal is taken.
-      if (!timerisset(&timer.it_value)) timer.it_value = timer.it_interval;
-    }
-    each(SYS_setitimer);
+    timers_.restore();
     recall_arrivals();
     program().used_before = used_;
     process().raised = raised_;
@@ -68,13 +62,7 @@ class Uninherited {
   }
 
  private:
-  void each(long call) {
-    for (int which = 0; which < 3 && program().has_interval_timers; which++) {
-      sys(call, which, &timers_[which], 0);
-    }
-  }
-
-  itimerval timers_[3] = {};
+  SavedTimers timers_;
   const rusage used_ = own_usage();
   const uint64_t raised_ = process().raised;
   const bool reaps_automatically_ = process().reaps_automatically;

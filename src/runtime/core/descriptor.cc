@@ -23,7 +23,7 @@ Descriptor& descriptor(int fd) {
   Descriptor& found = mine.descriptors[fd];
   if (found.kind == Descriptor::Kind::pipe && found.shared->pipe->nature == Pipe::Nature::real) {
     sys(SYS_fcntl, fd, F_SETFL, found.flags());
-    forget(fd);
+    forget(fd, {.in_epoll = found.in_epoll});
     mine.touches_outside = true;
   }
   return found;
@@ -51,7 +51,7 @@ Description* find_process_locks(Ino ino) {
   return nullptr;
 }
 
-Description* forget(int fd) {
+Description* forget(int fd, Descriptor becomes) {
   Descriptor unknown;
   Descriptor& closed = fd < program().descriptor_end ? program().descriptors[fd] : unknown;
   // Closing any descriptor of a file ends the process's fcntl locks on it.
@@ -69,10 +69,11 @@ Description* forget(int fd) {
       const Remark& remark = job().journal.append<Remark>(&actor());
       actor().note_effect(remark);
       actor().horizon = remark.at;
+      if (closed.kind == Descriptor::Kind::outside) job().journal.last_sent = remark.at;
     }
   }
   Description* left = last ? nullptr : closed.shared;
-  closed = {};
+  closed = becomes;
   // A shell keeps a high descriptor or two, which its children would go on paying for.
   Program& mine = program();
   while (mine.descriptor_end > 0 && mine.descriptor_end <= kFirstHiddenFd &&

@@ -42,6 +42,8 @@ struct Descriptor {
   bool reads_signals = false;
   bool took_local_lock = false;   // with fcntl, and may still have it
   bool is_temporary = false;      // in the job's temporary folder
+  bool in_epoll = false;          // its Interests still stand
+  uint32_t epoll_set = 0;         // it is one that may have Interests
   bool met_end = false;           // the last read was at the end of the file
   Description* shared = nullptr;  // once it has been duplicated or inherited
   Description::State own;         // until then
@@ -85,7 +87,7 @@ void unshare_if_alone(Description& description);
 // The owner of the process's fcntl locks on a file of the share, if it has any.
 Description* find_process_locks(Ino ino);
 // The real descriptor is being closed. Returns its description, if another descriptor has it too.
-Description* forget(int fd);
+Description* forget(int fd, Descriptor becomes = {});
 
 // Part of a step: before using its offset.
 long observe_state(Description& description);

@@ -50,7 +50,7 @@ void PendingSignals::save(bool with_shared) {
 void PendingSignals::restore() {
   for (Saved& saved : std::span(saved_, count_)) {
     if (from_outside(saved.info, saved_as_)) continue;  // see arrivals.h
-    if (saved.info.si_code <= 0) saved.info.si_pid = program().real_pid;
+    if (names_sender(saved.info)) saved.info.si_pid = program().real_pid;
     queue_signal(saved.info, saved.for_thread);
   }
   forget();

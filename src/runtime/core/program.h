@@ -32,6 +32,23 @@ struct WatchedMapping {
   Version version;  // of the copy
 };
 
+// From timer_create.
+struct Timer {
+  clockid_t clock;
+  int signal;
+  sigval value;
+  bool deleted;
+};
+
+// One of the job's pipes in an epoll set. See calls/epoll.h.
+struct Interest {
+  uint32_t set;
+  int fd;
+  uint32_t events;  // 0 once a one-shot has been reported
+  uint64_t data;
+  uint64_t reported;  // Pipe::changes, at the last edge
+};
+
 // What lasts through execve.
 struct Lineage {
   // What fork does not pass on.
@@ -84,6 +101,9 @@ struct Program : Lineage {
   bool had_shared_memory;
   bool maps_copies;
   bool watches_all_local;  // it has more such mappings than `watched` holds
+  size_t timer_count;
+  size_t interest_count;
+  uint32_t epoll_sets;
   size_t watched_count;
   uint64_t watched_bytes;
   uint64_t writes_followed;
@@ -118,6 +138,8 @@ struct Program : Lineage {
   Path cwd_path;         // in the share; a hint until it is checked
   Path executable_path;  // on local disk
   Descriptor descriptors[kMaxDescriptors];
+  Timer timers[kMaxTimers];
+  Interest interests[kMaxInterests];
   WatchedMapping watched[kMaxWatchedMappings];
 };
 

@@ -141,11 +141,12 @@ bool receive_signal(int signal, siginfo_t& info) {
   } else if (from_outside(info, program().real_pid)) {
     if (!take_arrival(info)) return false;
     const Turn turn;
-    const bool sent = info.si_code <= 0 && info.si_code != SI_TIMER;
-    if (const Process* sender = sent ? job().processes.find_real(info.si_pid) : nullptr) {
+
+    if (const Process* sender =
+            names_sender(info) ? job().processes.find_real(info.si_pid) : nullptr) {
       info.si_pid = sender->pid;
     }
-  } else if (info.si_code <= 0) {
+  } else if (names_sender(info)) {
     info.si_pid = process().pid;
   }
   return true;

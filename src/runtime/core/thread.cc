@@ -66,6 +66,7 @@ void on_freeze(int, siginfo_t*, Frame* frame) {
   me.frozen.frame = frame;
   save_kernel_state(me);
   me.frozen.signals.save(false);
+  me.frozen.settings.save();
   const uint32_t round = freezing.round;
   if (--freezing.awaited == 0) sys(SYS_futex, &freezing.awaited, FUTEX_WAKE_PRIVATE, 1);
   while (freezing.round == round) sys(SYS_futex, &freezing.round, FUTEX_WAIT_PRIVATE, round);
@@ -77,6 +78,7 @@ void on_freeze(int, siginfo_t*, Frame* frame) {
 extern "C" [[gnu::used, noreturn]] void begin_thread(Thread* me) {
   sys(SYS_arch_prctl, ARCH_SET_GS, me);
   restore_kernel_state(*me);
+  me->frozen.settings.restore();
   if (me->program->borrows_memory) {
     me->masked = true;
     begin_child();

@@ -15,6 +15,7 @@
 #include "job/job.h"
 #include "job/notes.h"
 #include "runtime/core/pending.h"
+#include "runtime/core/settings.h"
 #include "runtime/core/thread_layout.h"
 
 // Returns from the calling function if a call gave an error, which includes kRestart and kAgain.
@@ -80,6 +81,7 @@ struct Thread {
   bool blocks_faults;
   bool may_block_faults_unseen;                // by returning from a handler
   bool waits_at_end;                           // this call has a Checkpoint::Kind::call
+  bool awaits_events;                          // in epoll_wait
   bool cautious;                               // this call must not run ahead
   std::optional<uint64_t> mask_after_handler;  // as after sigsuspend
   Time used_before;  // of the processor, by the threads whose place it took in rollbacks
@@ -91,6 +93,7 @@ struct Thread {
     size_t robust_list_bytes;
     Time used;
     PendingSignals signals;
+    ThreadSettings settings;
   } frozen;
   Need need;
 

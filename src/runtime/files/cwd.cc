@@ -37,6 +37,7 @@ long leads_straight_to(std::string_view path, Ino folder) {
 long enter_folder(Target& folder, const char* path) {
   Program& mine = program();
   if (!folder.present) return -ENOENT;
+  if (!folder.is_folder()) return -ENOTDIR;
   if (!folder.in_share) {
     AHEAD_PASS(await_verdict());
     const OwnedFd opened(
@@ -47,7 +48,7 @@ long enter_folder(Target& folder, const char* path) {
     mine.local_cwd = 0;
     return 0;
   }
-  if (!folder.inode.is_folder()) return -ENOTDIR;
+
   AHEAD_PASS(require(X_OK, folder));
   AHEAD_PASS(await_verdict());
   if (mine.cwd == Ino::none && path && *path != '/') get_cwd(mine.cwd_path);

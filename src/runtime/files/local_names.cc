@@ -103,6 +103,15 @@ long confirm_name(const Target& target, const Folder& folder) {
 
 [[gnu::noinline]] long require_local_folder(const Target& target) { return Folder(target).error; }
 
+bool is_within_local(const Target& target, FileId folder) {
+  Folder above(target);
+  for (FileId below; !above.error && above.id() != below && above.path.append("/..");) {
+    if ((below = above.id()) == folder) return true;
+    above.error = sys(SYS_newfstatat, target.base, above.path.c_str(), &above.status, 0);
+  }
+  return false;
+}
+
 long await_held_names(FileId folder) {
   if (job().journal.last_local <= job().journal.released) return 0;
   Position last;

@@ -43,7 +43,8 @@ struct Target {
 };
 
 // Of a link at the end of a path. `no` still follows one that a slash comes after.
-enum class Follow : uint8_t { no, yes };
+// `to_create` stops at a name that a slash comes after in a link, as open() does.
+enum class Follow : uint8_t { no, yes, to_create };
 inline Follow follow_unless(bool not_wanted) { return not_wanted ? Follow::no : Follow::yes; }
 
 // 0 even if the last name is absent. With AT_EMPTY_PATH in `at_flags`, an empty path means `base`.

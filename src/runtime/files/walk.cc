@@ -4,6 +4,7 @@
 
 #include "protocol/by_inode.h"
 #include "runtime/files/content.h"
+#include "runtime/files/local.h"
 #include "runtime/files/memo.h"
 
 namespace ahead {
@@ -17,7 +18,13 @@ long Walk::start_at(int base) {
 long Walk::run(int base, std::string_view path) {
   rest_ = path;
   long result = path.starts_with('/') ? kGoOn : start_at(base);
+  bool slash = false;
   while (result == kGoOn) {
+    if (const size_t end = rest_.find_last_not_of('/') + 1;
+        creates_ && end > 0 && end < rest_.size()) {
+      AHEAD_PASS(go_on({rest_.substr(0, end)}));
+      slash = true, follow_ = false;
+    }
     if (rest_.starts_with('/')) folder_ = strip_mount(rest_) ? Ino::root : Ino::none;
     if (folder_ != Ino::none) {
       result = in_share();
@@ -25,7 +32,9 @@ long Walk::run(int base, std::string_view path) {
       result = rest_.starts_with("/proc/") ? in_proc() : on_disk();
     }
   }
-  return result;
+  if (result < 0 || !slash) return result;
+  target_.ends_in_slash = true;
+  return target_.in_share || target_.present ? 0 : require_local_folder(target_);
 }
 
 long Walk::go_on(std::initializer_list<std::string_view> parts) {

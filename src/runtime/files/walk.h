@@ -8,7 +8,8 @@ namespace ahead {
 // kGoOn once it has said where to go on from. `rest_` always ends in a zero byte.
 class Walk {
  public:
-  Walk(Target& target, Follow follow) : target_(target), follow_(follow == Follow::yes) {}
+  Walk(Target& target, Follow follow)
+      : target_(target), follow_(follow != Follow::no), creates_(follow == Follow::to_create) {}
 
   long run(int base, std::string_view path);
 
@@ -37,7 +38,8 @@ class Walk {
   long leave_to_kernel();
 
   Target& target_;
-  const bool follow_;
+  bool follow_;
+  const bool creates_;
   std::string_view rest_;
   Ino folder_{};  // where a relative path starts: this folder of the share, or else `base_`
   int base_ = AT_FDCWD;

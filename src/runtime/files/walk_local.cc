@@ -46,6 +46,7 @@ std::string_view last_name_of(std::string_view path) { return path.substr(path.r
   if (at.text().ends_with('/')) at.cut_to(at.length - 1);
   std::string_view path = rest_;
   int links = 0;
+  size_t after_link = SIZE_MAX;  // how much of `path` comes after the text of links
   for (std::string_view name; !(name = next_name(path)).empty();) {
     if (name == "..") drop_last_name(at);
     if (name == "." || name == "..") continue;
@@ -53,9 +54,15 @@ std::string_view last_name_of(std::string_view path) { return path.substr(path.r
     const bool into_proc = at.text() == "/proc" && path.size() > 1;
     if (at.text() == job().settings.mount.text() || into_proc) return go_on({at.text(), path});
     if (path.empty()) break;
+    // A link that leads to no folder may lead to a held name, which only its text shows.
+    struct stat status;
+    if (path.size() >= after_link && (sys(SYS_lstat, at.c_str(), &status) < 0 ||
+                                      !(S_ISDIR(status.st_mode) || S_ISLNK(status.st_mode))))
+      return go_on({at.text(), path});
     const long length = sys(SYS_readlink, at.c_str(), link.bytes, kMaxPath - 1);
     if (length == -EINVAL) continue;
     if (length < 0 || ++links > kMaxSymlinks) break;
+    after_link = std::min(after_link, path.size());
     link.cut_to(length);
     if (!link.append(path)) break;
     spare.assign(link.text());
@@ -82,7 +89,7 @@ long Walk::examine_held_folders(std::string_view folder) {
     if (target_.held) return target_.present ? -ENOTDIR : -ENOENT;
   }
   target_.name = last;
-  return 0;
+  return job().outlets.files_dropped == target_.files_dropped ? 0 : kRestart;
 }
 
 long Walk::examine(std::string_view folder) {

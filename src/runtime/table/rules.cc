@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "runtime/calls/epoll.h"
 #include "runtime/calls/io.h"
 #include "runtime/calls/locks.h"
 #include "runtime/calls/memory.h"
@@ -15,6 +16,7 @@
 #include "runtime/calls/signals.h"
 #include "runtime/calls/sockets.h"
 #include "runtime/calls/status.h"
+#include "runtime/core/timers.h"
 #include "runtime/core/usage.h"
 #include "runtime/loader/exec.h"
 #include "runtime/table/older.h"
@@ -99,8 +101,9 @@ constexpr Rule kRules[] = {
     OWN(undoable, dup3), OWN(undoable, fcntl), OWN(undoable, ioctl), OWN(undoable, flock),
     OWN(undoable, pipe), OWN(undoable, pipe2),
     OWN(undoable, poll), OWN(undoable, ppoll), OWN(undoable, select), OWN(undoable, pselect6),
-    UNTRAPPED(epoll_create), UNTRAPPED(epoll_create1), OWN(waits, epoll_ctl), OWN(waits, epoll_wait),
-    OWN(waits, epoll_pwait), OWN(waits, epoll_pwait2), UNTRAPPED(eventfd), UNTRAPPED(eventfd2),
+    UNTRAPPED(epoll_create), OWN(harmless, epoll_create1), OWN(undoable, epoll_ctl),
+    OWN(undoable, epoll_wait), OWN(undoable, epoll_pwait), OWN(undoable, epoll_pwait2),
+    UNTRAPPED(eventfd), OWN(undoable, eventfd2),
     UNTRAPPED(timerfd_create), UNTRAPPED(timerfd_gettime), UNTRAPPED(inotify_init),
     UNTRAPPED(inotify_init1), WAITS(inotify_add_watch, "-p"), WAITS(fanotify_mark, "---dp"),
 
@@ -168,7 +171,8 @@ constexpr Rule kRules[] = {
     WAITS(rt_tgsigqueueinfo, "ii"), OWN(harmless, nanosleep), OWN(harmless, clock_nanosleep),
     UNTRAPPED(time), UNTRAPPED(gettimeofday), OWN(harmless, clock_gettime), UNTRAPPED(clock_getres),
     UNTRAPPED(getitimer), BY(harmless, alarm, sys_set_timer), BY(harmless, setitimer, sys_set_timer),
-    BY(waits, timer_create, give_up_cloning), UNTRAPPED(timer_gettime), UNTRAPPED(timer_getoverrun),
+    OWN(harmless, timer_create), OWN(harmless, timer_delete), UNTRAPPED(timer_settime),
+    UNTRAPPED(timer_gettime), UNTRAPPED(timer_getoverrun),
 };
 // clang-format on
 

@@ -65,6 +65,31 @@ def processor_time():
     print(guess(), all(now >= then for now, then in zip(clocks(), before)))
 
 
+def timers():
+    libc, made = ctypes.CDLL(None), [ctypes.c_void_p() for _ in range(2)]
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+    for timer in made:
+        libc.timer_create(time.CLOCK_MONOTONIC, None, ctypes.byref(timer))
+    libc.timer_delete(made[0])
+    libc.timer_settime(made[1], 0, (ctypes.c_long * 4)(0, 10**7, 0, 10**7), None)
+    pause()
+    print(guess(), all(signal.sigtimedwait([signal.SIGALRM], 30) for _ in range(3)), libc.timer_delete(made[0]), libc.timer_delete(made[1]))
+
+
+def thread_settings():
+    def worker():
+        os.sched_setaffinity(0, one := {max(os.sched_getaffinity(0))})
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        nice = os.nice(1)
+        meet.wait(), meet.wait()
+        print(value, (os.sched_getaffinity(0), os.sched_getscheduler(0), os.nice(0)) == (one, os.SCHED_BATCH, nice))
+    meet = threading.Barrier(2)
+    threading.Thread(target=worker).start()
+    meet.wait(), pause()
+    value = guess()
+    meet.wait()
+
+
 def thread_name():
     go, libc = threading.Event(), ctypes.CDLL(None)
     other = threading.Thread(target=go.wait)

@@ -64,6 +64,17 @@ def event():
     relay(lambda value, _: os.eventfd_write(counter, value + 1), lambda: os.eventfd_read(counter) - 1)
 
 
+def epoll():
+    reader, writer = os.pipe()
+
+    def receive():
+        watched = select.epoll()
+        watched.register(reader, select.EPOLLIN | select.EPOLLET)
+        watched.poll()
+        return len(os.read(reader, 9)) - 1
+    relay(lambda value, _: os.write(writer, b"x" * (value + 1)), receive)
+
+
 def closing():
     pause()
     pipes, (done, tell) = (os.pipe(), os.pipe()), os.pipe()

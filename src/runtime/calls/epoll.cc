@@ -1,0 +1,156 @@
+#include "runtime/calls/epoll.h"
+
+#include "runtime/calls/pass.h"
+#include "runtime/calls/pipes.h"
+#include "runtime/calls/poll.h"
+#include "runtime/core/pointers.h"
+
+namespace ahead {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+std::span<Interest> interests() { return {program().interests, program().interest_count}; }
+
+// The rest keep their order.
+void drop(Interest& interest) {
+  std::copy(&interest + 1, interests().data() + interests().size(), &interest);
+  program().interest_count--;
+}
+
+// Forgets those that have been closed, and gives the kernel those of this set that have turned
+// real.
+long tidy(int epoll) {
+  for (size_t i = interests().size(); i-- > 0;) {
+    Interest& interest = interests()[i];
+    const Descriptor& end = descriptor(interest.fd);
+    if (end.in_epoll && (end.kind == Kind::pipe || interest.set != descriptor(epoll).epoll_set))
+      continue;
+    if (end.in_epoll) {
+      epoll_event event{interest.events ?: EPOLLONESHOT, {.u64 = interest.data}};
+      AHEAD_PASS(settle("epoll"));
+      AHEAD_PASS(sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event));
+    }
+    drop(interest);
+  }
+  return 0;
+}
+
+Interest* find_interest(uint32_t set, int fd) {
+  const auto found = std::ranges::find_if(
+      interests(), [&](const Interest& one) { return one.set == set && one.fd == fd; });
+  return found == interests().end() ? nullptr : &*found;
+}
+
+long change_interest(uint32_t set, int operation, int fd, const epoll_event* event) {
+  Interest* interest = find_interest(set, fd);
+  if (operation != EPOLL_CTL_ADD && operation != EPOLL_CTL_MOD && operation != EPOLL_CTL_DEL)
+    return -EINVAL;
+  if (operation != EPOLL_CTL_DEL && !readable(event)) return -EFAULT;
+  if ((operation == EPOLL_CTL_ADD) == (interest != nullptr)) return interest ? -EEXIST : -ENOENT;
+  if (operation == EPOLL_CTL_DEL) return drop(*interest), 0;
+  if (!interest) interest = &program().interests[program().interest_count++];
+  *interest = {set, fd, event->events | EPOLLERR | EPOLLHUP, event->data.u64};
+  program().descriptors[fd].in_epoll = true;
+  for (const Thread& other : program().threads) {
+    if (other.awaits_events) sys(SYS_tgkill, program().real_pid, other.real_tid, kPokeSignal);
+  }
+  return 0;
+}
+
+// Returns how many events there are; perhaps 0 before the time is up.
+long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, const uint64_t* mask) {
+  AHEAD_PASS(tidy(epoll));
+  const uint32_t set = descriptor(epoll).epoll_set;
+  pollfd fds[1 + kMaxInterests];
+  PipeEdge edges[1 + kMaxInterests];
+  fds[0] = {.fd = epoll, .events = POLLIN};
+  size_t count = 1;
+  for (const Interest& interest : interests()) {
+    if (interest.set != set || interest.events == 0) continue;
+    edges[count] = {interest.events & EPOLLET ? interest.reported : 0};
+    fds[count++] = {.fd = interest.fd, .events = static_cast<short>(interest.events)};
+  }
+  thread().awaits_events = true;
+  const long ready = poll_once({fds, count}, timeout, mask, edges);
+  thread().awaits_events = false;
+  if (ready <= 0) return ready;
+  AHEAD_PASS(fds[0].revents ? settle("epoll") : await_verdict());
+  const long theirs =
+      fds[0].revents ? sys(SYS_epoll_wait, epoll, events.data(), events.size(), 0) : 0;
+  AHEAD_PASS(theirs);
+  size_t filled = theirs;
+  for (size_t i = 1; i < count && filled < events.size(); i++) {
+    Interest* found = fds[i].revents ? find_interest(set, fds[i].fd) : nullptr;
+    if (!found) continue;
+    events[filled++] = {static_cast<uint16_t>(fds[i].revents), {.u64 = found->data}};
+    found->reported = edges[i].now;
+    if (found->events & EPOLLONESHOT) found->events = 0;
+    // To the back, so that each gets its turn.
+    std::rotate(found, found + 1, interests().data() + interests().size());
+  }
+  return static_cast<long>(filled);
+}
+
+}  // namespace
+
+long sys_epoll_create1(int flags) {
+  OwnedFd made(sys(SYS_epoll_create1, flags));
+  return install(made,
+                 {.cloexec = flags != 0, .epoll_set = flags != 0 ? ++program().epoll_sets : 0});
+}
+
+long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
+  if (is_file(fd)) return -EPERM;
+  AHEAD_PASS(hand_over_epoll(fd));
+  const bool is_pipe = descriptor(fd).kind == Kind::pipe;
+  AHEAD_PASS(tidy(epoll));
+  const uint32_t set = descriptor(epoll).epoll_set;
+  if (is_pipe && set && (interests().size() < kMaxInterests || find_interest(set, fd))) {
+    return descriptor(fd).kind == Kind::pipe ? change_interest(set, operation, fd, event)
+                                             : kRestart;
+  }
+  if (is_pipe) AHEAD_PASS(make_pipe_real(fd));
+  return pass(words(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "",
+              "epoll");
+}
+
+long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec* timeout,
+                      const uint64_t* mask) {
+  if (count <= 0) return -EINVAL;
+  if ((timeout && !readable(timeout)) || (mask && !readable(mask)) || !writable(events, count))
+    return -EFAULT;
+  timespec left = timeout ? *timeout : timespec{};
+  for (;;) {
+    const bool last_look = timeout && has_passed(&left);
+    const long got =
+        look_once(epoll, {events, static_cast<size_t>(count)}, timeout ? &left : nullptr, mask);
+    if (got != 0 || last_look) return got;
+  }
+}
+
+long sys_epoll_pwait(int epoll, epoll_event* events, int count, int milliseconds,
+                     const uint64_t* mask) {
+  const auto timeout = from_milliseconds(milliseconds);
+  return sys_epoll_pwait2(epoll, events, count, timeout ? &*timeout : nullptr, mask);
+}
+
+long sys_epoll_wait(int epoll, epoll_event* events, int count, int milliseconds) {
+  return sys_epoll_pwait(epoll, events, count, milliseconds, nullptr);
+}
+
+long hand_over_epoll(int fd) {
+  const uint32_t set = descriptor(fd).epoll_set;
+  if (set == 0) return 0;
+  for (const Interest& interest : interests()) {
+    if (interest.set == set && descriptor(interest.fd).in_epoll)
+      AHEAD_PASS(make_pipe_real(interest.fd));
+  }
+  AHEAD_PASS(tidy(fd));
+  for (Descriptor& same : std::span(program().descriptors, program().descriptor_end)) {
+    if (same.epoll_set == set) same.epoll_set = 0;
+  }
+  return 0;
+}
+
+}  // namespace ahead
