@@ -14,8 +14,8 @@ struct Description {
   // The offset after an append, until somebody asks what it is. Finding out takes a guess, which
   // one who only appends is spared.
   static constexpr uint64_t kAtEnd = ~uint64_t{0};
-  // For `appended.end`: the verdict was lost with a connection; the real descriptor's offset tells.
-  static constexpr uint64_t kEndLost = kAtEnd - 1, kEndInKernel = kAtEnd - 2;
+  // For `appended.end`: the verdict was lost with a connection.
+  static constexpr uint64_t kEndLost = kAtEnd - 1;
 
   struct State {
     uint64_t offset = 0;
@@ -36,7 +36,6 @@ struct Description {
 
   Link<Description> link;  // in Job::unheld
   bool listed = false;
-  bool was_inherited = false;
   uint32_t holders = 0;
   Position opened_at = 0;  // also names it as the owner of a lock
   Position last_use = 0;

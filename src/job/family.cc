@@ -88,9 +88,8 @@ Process& Processes::bear(Process& parent, Process& actor) {
   child.local_horizon = actor.local_horizon;
   child.reaps_automatically = parent.reaps_automatically;
   for (const Hold& hold : parent.holds) {
-    if (hold.description->role == Description::Role::process_locks) continue;
-    hold.description->add_holder(child);
-    hold.description->was_inherited = true;
+    if (hold.description->role != Description::Role::process_locks)
+      hold.description->add_holder(child);
   }
   return child;
 }

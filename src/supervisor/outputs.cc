@@ -27,15 +27,15 @@ Status patch_file(int fd, Output& output) {
   const Patch& patch = output.patch;
   if (patch.verb == Verb::resize)
     return ::ftruncate(fd, static_cast<off_t>(patch.offset)) == 0 ? Status() : system_error("");
+  const bool tells_end = output.appends && output.description;
   for (uint64_t done = 0; done < patch.length;) {
     const iovec rest{const_cast<char*>(patch.data + done), patch.length - done};
-    const ssize_t written = output.appends
-                                ? ::pwritev2(fd, &rest, 1, -1, RWF_APPEND)
-                                : ::pwritev(fd, &rest, 1, static_cast<off_t>(patch.offset + done));
+    const off_t offset = tells_end ? -1 : static_cast<off_t>(patch.offset + done);
+    const ssize_t written = ::pwritev2(fd, &rest, 1, offset, output.appends ? RWF_APPEND : 0);
     if (written < 0) return system_error("");
     done += written;
   }
-  if (output.appends) output.append_end = ::lseek(fd, 0, SEEK_CUR);
+  if (tells_end) output.append_end = ::lseek(fd, 0, SEEK_CUR);
   return {};
 }
 

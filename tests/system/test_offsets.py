@@ -1,6 +1,8 @@
 """File offsets, which the runtime keeps in place of the kernel."""
+import subprocess
+
 import pytest
-from harness import PYTHON
+from harness import PYTHON, local
 
 
 # Each record is found again where the offset says that it ended.
@@ -47,3 +49,21 @@ os.wait()
 print(sum(int(os.pread(file, 8, i * SIZE)) <= stamp + 1 for i, stamp in enumerate(seen)))
 """)
     assert lab.client("a", "10ms").run(f"{PYTHON} {lab.scratch}/race.py").output == "20\n"
+
+
+def test_a_held_append_does_not_move_the_offset_of_an_earlier_one(lab):
+    client = lab.client("a", "10ms")
+    assert client.run(f"""{PYTHON} -c 'import os, sys
+log, other = (os.open("{lab.scratch}/log", os.O_RDWR | os.O_APPEND | os.O_CREAT) for _ in "ab")
+print(file=sys.stderr, flush=True); os.read(0, 1)
+os.write(log, b"one")
+os.path.exists("guess")
+os.pwrite(log, b"two", 0), os.write(other, b"three")
+os.read(0, 1)
+print(os.lseek(log, 0, os.SEEK_CUR), os.lseek(other, 0, os.SEEK_CUR))'""", stdin=subprocess.PIPE).output == "3 11\n"
+
+
+def test_duplicates_share_an_offset_through_fork_and_exec(lab):
+    script = """printf '%s\\n' 1 2 3 4 5 6 7 >f; exec 3<f 4<&3 5<f 6<&5; read a <&3; read b <&4; read c <&6; exec 3<&-
+(read d <&4); read e <&4; echo $a $b $c $e; exec bash -c 'read a <&5; read b <&6; read c <&4; echo $a $b $c'"""
+    assert lab.client("a").run(script).output == local(f"cd {lab.scratch}; {script}").output

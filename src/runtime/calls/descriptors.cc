@@ -24,9 +24,8 @@ constexpr int kChangeableFlags = O_APPEND | O_NONBLOCK | O_NOATIME;
 // `copy` makes the real descriptor.
 long duplicate(int fd, bool cloexec, auto copy) {
   if (is_hidden(fd)) return -EBADF;
-  if (descriptor(fd).is_ours() && !descriptor(fd).shared) {
-    AHEAD_PASS(step([&] { return share_description(descriptor(fd)), 0; }));
-  }
+  if (Descriptor& what = descriptor(fd); what.is_ours() && !what.shared && what.twins == 0)
+    what.twins = ++program().last_twins;
   Descriptor same = descriptor(fd);
   same.cloexec = cloexec;
   same.in_epoll = false;
@@ -93,8 +92,7 @@ bool only_asks(unsigned request) {
 long sys_close(int fd) {
   if (is_hidden(fd)) return -EBADF;
   const long result = sys(SYS_close, fd);
-  if (result == -EBADF) return result;
-  if (Description* left = forget(fd)) unshare_if_alone(*left);
+  if (result != -EBADF) forget(fd);
   return result;
 }
 

@@ -33,10 +33,9 @@ long size_after_append(const Descriptor& file) {
 }
 
 // Part of a step.
-long end_of_append(int fd, const Descriptor& file) {
+long end_of_append(const Descriptor& file) {
   const uint64_t end = file.shared->appended.end;
   const bool released = file.shared->written.at() <= job().journal.released;
-  if (released && end == Description::kEndInKernel) return sys(SYS_lseek, fd, 0, SEEK_CUR);
   if (released && end != Description::kEndLost) return end;
   const bool hot = !released && job().hot.has(key_of(file.ino, Aspect::content));
   const long size = hot ? kWrittenSince : size_after_append(file);
@@ -63,7 +62,7 @@ long current_offset(int fd, uint64_t& offset) {
     Description& description = *file.shared;
     AHEAD_PASS(observe_state(description));
     if (description.state.offset == Description::kAtEnd) {
-      const long end = end_of_append(fd, file);
+      const long end = end_of_append(file);
       AHEAD_PASS(end);
       description.move(actor(), {static_cast<uint64_t>(end), description.state.flags});
     }

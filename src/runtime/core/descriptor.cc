@@ -14,6 +14,15 @@ bool held_elsewhere(const Description& description, int except) {
   return false;
 }
 
+void update_twins(Descriptor& what) {
+  if (what.twins == 0) return;
+  int count = 0;
+  for (Descriptor& twin : std::span(program().descriptors, program().descriptor_end)) {
+    if (twin.twins == what.twins) twin.own = what.own, twin.shared = what.shared, count++;
+  }
+  if (count == 1) what.twins = 0;
+}
+
 }  // namespace
 
 Descriptor& descriptor(int fd) {
@@ -39,8 +48,14 @@ long install(OwnedFd& fd, const Descriptor& what) {
 }
 
 void share_description(Descriptor& what) {
-  if (what.is_ours() && !what.shared)
-    what.shared = &Description::open(actor(), process(), what.own);
+  if (!what.is_ours() || what.shared) return;
+  what.shared = &Description::open(actor(), process(), what.own);
+  update_twins(what);
+}
+
+void set_own_offset(Descriptor& what, uint64_t offset) {
+  what.own.offset = offset;
+  update_twins(what);
 }
 
 Description* find_process_locks(Ino ino) {
@@ -51,7 +66,7 @@ Description* find_process_locks(Ino ino) {
   return nullptr;
 }
 
-Description* forget(int fd, Descriptor becomes) {
+void forget(int fd, Descriptor becomes) {
   Descriptor unknown;
   Descriptor& closed = fd < program().descriptor_end ? program().descriptors[fd] : unknown;
   // Closing any descriptor of a file ends the process's fcntl locks on it.
@@ -72,27 +87,12 @@ Description* forget(int fd, Descriptor becomes) {
       if (closed.kind == Descriptor::Kind::outside) job().journal.last_sent = remark.at;
     }
   }
-  Description* left = last ? nullptr : closed.shared;
   closed = becomes;
   // A shell keeps a high descriptor or two, which its children would go on paying for.
   Program& mine = program();
   while (mine.descriptor_end > 0 && mine.descriptor_end <= kFirstHiddenFd &&
          mine.descriptors[mine.descriptor_end - 1] == Descriptor{})
     mine.descriptor_end--;
-  return left;
-}
-
-void unshare_if_alone(Description& description) {
-  Program& mine = program();
-  const bool plain = !description.pipe && description.locked == Ino::none &&
-                     description.state.offset != Description::kAtEnd;
-  if (!plain || description.was_inherited || mine.is_threaded()) return;
-  const std::span all(mine.descriptors, mine.descriptor_end);
-  if (std::ranges::count(all, &description, &Descriptor::shared) != 1) return;
-  Descriptor& last = *std::ranges::find(all, &description, &Descriptor::shared);
-  const Turn turn;
-  last.own = std::exchange(last.shared, nullptr)->state;
-  description.release(actor(), process());
 }
 
 long observe_state(Description& description) {
@@ -114,7 +114,7 @@ long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expec
                 std::optional<uint32_t> seeks) {
   if (!what.shared) {
     AHEAD_PASS(await_verdict());
-    what.own.offset = offset;
+    set_own_offset(what, offset);
     return 0;
   }
   return step([&]() -> long {
@@ -130,6 +130,7 @@ long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expec
 long set_flags(Descriptor& what, int flags) {
   if (flags == what.flags()) return 0;
   what.own.flags = flags;
+  update_twins(what);
   if (!what.shared) return 0;
   return step([&]() -> long {
     AHEAD_PASS(observe_state(*what.shared));

@@ -45,8 +45,9 @@ struct Descriptor {
   bool in_epoll = false;          // its Interests still stand
   uint32_t epoll_set = 0;         // it is one that may have Interests
   bool met_end = false;           // the last read was at the end of the file
-  Description* shared = nullptr;  // once it has been duplicated or inherited
-  Description::State own;         // until then
+  Description* shared = nullptr;  // once it has been inherited, locked or appended to
+  Description::State own;         // until then; using this takes no lock and is no effect
+  uint64_t twins = 0;             // duplicates have the same, and keep `own` the same
   FileId id;                      // local or inherited
   Ino ino{};
   Ino folder{};  // where it was found
@@ -79,15 +80,14 @@ inline bool is_hidden(int fd) { return fd >= kFirstHiddenFd && fd < kHiddenFdEnd
 
 // Takes over `fd`, and returns its number.
 long install(OwnedFd& fd, const Descriptor& what);
-// Before it is duplicated or inherited. Needs the job's lock.
+// Before it is inherited. Needs the job's lock.
 void share_description(Descriptor& what);
-// Every use of a shared offset takes the job's lock, so one that is no longer shared is taken back.
-// Needs the process to hold it.
-void unshare_if_alone(Description& description);
+// Needs it not to be shared.
+void set_own_offset(Descriptor& what, uint64_t offset);
 // The owner of the process's fcntl locks on a file of the share, if it has any.
 Description* find_process_locks(Ino ino);
-// The real descriptor is being closed. Returns its description, if another descriptor has it too.
-Description* forget(int fd, Descriptor becomes = {});
+// The real descriptor is being closed.
+void forget(int fd, Descriptor becomes = {});
 
 // Part of a step: before using its offset.
 long observe_state(Description& description);

@@ -65,6 +65,7 @@ struct Lineage {
   bool touches_outside = false;  // outsiders can tell when its descriptors close
   uint64_t ignored = 0;          // signals
   uint64_t oddity = 0;
+  uint64_t last_twins = 0;  // see Descriptor
   SharedFile executable;
   rlimit core_limit{};  // see core/core_limit.h
 

@@ -29,7 +29,11 @@ long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
   const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
   const long written = sys(SYS_pwritev2, fd, &part, 1, -1, 0, RWF_APPEND);
   AHEAD_PASS(written);
-  file.shared->appended.end = Description::kEndInKernel;
+  {
+    // Under the lock, so that of two who share the description the later has the last word.
+    const Turn turn;
+    file.shared->appended.end = sys(SYS_lseek, fd, 0, SEEK_CUR);
+  }
   completely([&] { return set_offset(file, Description::kAtEnd); });
   return written;
 }
@@ -144,7 +148,7 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
     note_local_copy(file);
     return 0;
   }));
-  if (!offset && !through) file.own.offset = start + bytes.size();
+  if (!offset && !through) set_own_offset(file, start + bytes.size());
   return bytes.size();
 }
 

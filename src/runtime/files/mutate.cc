@@ -134,7 +134,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     if (up_to_date && !thread().waits_at_end) file.vouched = {inode.content_version, true};
     return 0;
   }));
-  if (!offset && !through) file.own.offset = start + bytes.size();
+  if (!offset && !through) set_own_offset(file, start + bytes.size());
   return bytes.size();
 }
 
