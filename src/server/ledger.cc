@@ -4,7 +4,7 @@ namespace ahead {
 namespace {
 
 // About what an inode and a name take in memory together.
-constexpr size_t kBytesPerFile = 480;
+constexpr size_t kBytesPerFile = 512;
 
 }  // namespace
 
@@ -28,11 +28,11 @@ void Ledger::take_expected(Needs& needs) {
   cache<StreamRow>().take_expected(needs.missing, needs.streams);
 }
 
-void Ledger::warm(const Needs& needs) {
-  cache<InodeRow>().warm(needs.inodes);
-  cache<NameRow>().warm(needs.names);
-  cache<LeaseRow>().warm(needs.leases);
-  cache<StreamRow>().warm(needs.streams);
+void Ledger::warm(const Needs& needs, size_t part, size_t parts) {
+  cache<InodeRow>().warm(needs.inodes, part, parts);
+  cache<NameRow>().warm(needs.names, part, parts);
+  cache<LeaseRow>().warm(needs.leases, part, parts);
+  cache<StreamRow>().warm(needs.streams, part, parts);
 }
 
 void Ledger::land(std::string_view key, const std::optional<std::string>& value) {

@@ -37,7 +37,7 @@ class Ledger {
   }
   void take_expected(Needs& needs);
   void land(std::string_view key, const std::optional<std::string>& value);
-  void warm(const Needs& needs);
+  void warm(const Needs& needs, size_t part, size_t parts);
 
   // Tentative changes.
   template <class Row>

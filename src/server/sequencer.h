@@ -37,8 +37,8 @@ class Sequencer {
   Needs prepare(std::span<const Batch* const> batches);
   void land(std::span<const std::string> keys, std::span<const std::optional<std::string>> values,
             Needs& needs);
-  // Just before it handles them.
-  void warm(const Needs& needs) { ledger_.warm(needs); }
+  // Shortly before it handles that part of them.
+  void warm(const Needs& needs, size_t part, size_t parts) { ledger_.warm(needs, part, parts); }
   // Whether the batch follows one that did not pass, so that handling it costs next to nothing.
   static bool is_doomed(const Caller& caller, const Batch& batch);
   static bool answers(const Request& request);

@@ -44,6 +44,9 @@ void Sessions::end_stream(const Caller& caller, StreamId stream) {
 }
 
 void Sessions::expire(Time now) {
+  // Looking at ten thousand takes milliseconds.
+  if (now < next_expiry_) return;
+  next_expiry_ = now + lock_lease_ / 30;
   for (auto& [id, session] : sessions_) {
     if (session.caller) session.note(session.caller->heard);
     const Time silence = now - session.heard;

@@ -65,6 +65,7 @@ class Sessions {
 
   Ledger& ledger_;
   const Time lock_lease_;
+  Time next_expiry_ = 0;
   std::map<Id, Session> sessions_;
 };
 

@@ -158,8 +158,13 @@ void Term::land_loaded(Sequencer& sequencer) {
 
 void Term::handle_first(Sequencer& sequencer) {
   sequencer.set_busy(turns_.size() > kGroupTurns || groups_.front().work.size() >= kGroupTurns);
-  sequencer.warm(groups_.front().needs);
-  for (Work& work : groups_.front().work) {
+  Group& group = groups_.front();
+  size_t warmed = 0;
+  for (size_t reached = 0; Work & work : group.work) {
+    // Only a few turns ahead, or the rows would be out of the processor's cache again.
+    for (reached++; warmed < std::min(reached + 2, group.work.size()); warmed++) {
+      sequencer.warm(group.needs, warmed, group.work.size());
+    }
     if (!work.message) {
       sequencer.disconnect(*work.caller);
       continue;

@@ -1,5 +1,7 @@
 #include "server/truth.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "protocol/steps.h"
 #include "server/access.h"
 

@@ -21,6 +21,7 @@ std::shared_ptr<const Loader::Load> Loader::start(std::vector<std::string> keys,
   load->parts_left = parts;
   for (size_t part = 0; part < parts; part++) {
     asio::post(threads_, [=, this] {
+      thread_local const int named [[maybe_unused]] = pthread_setname_np(pthread_self(), "loader");
       read(*load, count * part / parts, count * (part + 1) / parts);
       if (--load->parts_left == 0) on_done_();
     });

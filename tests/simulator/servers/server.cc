@@ -120,7 +120,7 @@ void Server::wake() {
 }
 
 void Server::load(const Needs& needs) {
-  sequencer_->warm(needs);
+  sequencer_->warm(needs, 0, 1);
   if (!needs.missing.empty()) loads_.push_back({needs.missing, store_.read_many(needs.missing)});
 }
 
