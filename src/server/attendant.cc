@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "content/abridge.h"
+#include "server/truth.h"
 
 namespace ahead {
 namespace {
@@ -145,8 +146,9 @@ void Attendant::deliver(ToClient message) {
     welcomed_ = true;
     begin_stream(session_);
   }
-  if (const auto* judgement = std::get_if<Judgement>(&message); judgement && subscribed_) {
-    watch(folders_told(*judgement));
+  if (auto* judgement = std::get_if<Judgement>(&message)) {
+    add_small_contents(services_.store.latest(), judgement->facts);
+    if (subscribed_) watch(folders_told(*judgement));
   }
   std::string bytes = encode(message);
   if (bytes.size() > kMaxMessageBytes) return refuse("a batch was too large to answer");

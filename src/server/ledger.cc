@@ -4,7 +4,7 @@ namespace ahead {
 namespace {
 
 // About what an inode and a name take in memory together.
-constexpr size_t kBytesPerFile = 512;
+constexpr size_t kBytesPerFile = 480;
 
 }  // namespace
 

@@ -1,11 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/hash/hash.h>
 
 #include <memory>
 
-#include "server/slot_table.h"
 #include "store/entry.h"
 #include "store/state.h"
 
@@ -16,7 +15,7 @@ namespace ahead {
 template <class Value>
 class RowCache {
  public:
-  struct alignas(64) Slot {
+  struct Slot {
     std::string_view key() const { return {key_bytes.data(), key_bytes.size()}; }
 
     absl::InlinedVector<char, 40> key_bytes;
@@ -40,9 +39,9 @@ class RowCache {
   // expected share one wait for the table, one for their slots, and one for the store.
   void expect(const Key<Value>& key) {
     const std::string_view bytes = key;
-    const size_t hash = hash_of(bytes);
-    shard_of(hash).prefetch(hash);
-    expected_.push_back({hash, expected_keys_.size(), bytes.size()});
+    const Probe probe{hash_of(bytes)};
+    shard_of(probe.hash).prefetch(probe);
+    expected_.push_back({probe.hash, expected_keys_.size(), bytes.size()});
     expected_keys_ += bytes;
   }
 
@@ -51,7 +50,7 @@ class RowCache {
   void take_expected(std::vector<std::string>& missing, std::vector<size_t>& hashes) {
     for (const auto& [hash, start, size] : expected_) {
       hashes.push_back(hash);
-      if (likely_slot(hash)) continue;
+      if (shard_of(hash).contains(Probe{hash})) continue;
       add(hash, missing.emplace_back(expected_keys_, start, size)).awaited = true;
     }
     expected_.clear();
@@ -62,19 +61,22 @@ class RowCache {
   // the table, so that the waits overlap.
   void warm(std::span<const size_t> hashes, size_t part, size_t parts) {
     constexpr size_t kAhead = 16;
-    const size_t count = hashes.size();
-    for (size_t i = count * part / parts; i < count * (part + 1) / parts; i++) {
-      if (i + kAhead < count) shard_of(hashes[i + kAhead]).prefetch(hashes[i + kAhead]);
-      const char* const slot = reinterpret_cast<const char*>(likely_slot(hashes[i]));
-      for (size_t line = 0; slot && line < sizeof(Slot); line += 64)
-        __builtin_prefetch(slot + line);
+    for (size_t i = hashes.size() * part / parts; i < hashes.size() * (part + 1) / parts; i++) {
+      if (i + kAhead < hashes.size())
+        shard_of(hashes[i + kAhead]).prefetch(Probe{hashes[i + kAhead]});
+      Shard& shard = shard_of(hashes[i]);
+      const auto found = shard.find(Probe{hashes[i]});
+      if (found == shard.end()) continue;
+      const char* const slot = reinterpret_cast<const char*>(found->slot.get());
+      for (size_t line = 0; line < sizeof(Slot); line += 64) __builtin_prefetch(slot + line);
     }
   }
 
   // A slot that is still blank has not been changed since it was missed, so the value is right.
   const Slot& land(std::string_view key, const std::optional<std::string>& value,
                    const State& store) {
-    Slot& slot = *slot_of(hash_of(key), key);
+    const Probe probe{hash_of(key), key};
+    Slot& slot = *shard_of(probe.hash).find(probe)->slot;
     if (std::exchange(slot.blank, false) && value) slot.row = store.parse<Value>(*value);
     slot.awaited = false;
     slot.used = true;
@@ -116,7 +118,8 @@ class RowCache {
       if (looked_at > size_ - most) return;
       Shard& shard = shards_[hand_++ % kShards];
       looked_at += shard.size();
-      size_ -= shard.erase_if([&](Slot& slot) {
+      size_ -= absl::erase_if(shard, [&](const Item& item) {
+        Slot& slot = *item.slot;
         return !std::exchange(slot.used, false) && slot.written <= committed && !slot.awaited;
       });
     }
@@ -124,9 +127,26 @@ class RowCache {
 
  private:
   // Growing or trimming one of many small tables causes no pause that matters.
-  static constexpr size_t kShards = 256;
+  static constexpr size_t kShards = 512;
 
-  using Shard = SlotTable<Slot>;
+  struct Item {
+    size_t hash = 0;
+    std::unique_ptr<Slot> slot;
+  };
+  // Without a key, it matches on the hash alone, and touches no slot.
+  struct Probe {
+    size_t hash = 0;
+    std::string_view key;
+  };
+  struct Rules {
+    using is_transparent = void;
+    size_t operator()(const auto& item) const { return item.hash; }
+    bool operator()(const Item& a, const Item& b) const { return a.slot == b.slot; }
+    bool operator()(const Item& item, const Probe& probe) const {
+      return item.hash == probe.hash && (probe.key.empty() || item.slot->key() == probe.key);
+    }
+  };
+  using Shard = absl::flat_hash_set<Item, Rules, Rules>;
 
   struct Undo {
     Slot* slot = nullptr;
@@ -143,31 +163,24 @@ class RowCache {
   }
   Shard& shard_of(size_t hash) { return shards_[(hash >> 40) % kShards]; }
 
-  // By the hash alone, so that it touches no slot.
-  Slot* likely_slot(size_t hash) {
-    return shard_of(hash).find(hash, [](const Slot&) { return true; });
-  }
-  Slot* slot_of(size_t hash, std::string_view key) {
-    return shard_of(hash).find(hash, [key](const Slot& slot) { return slot.key() == key; });
-  }
-
   Slot& add(size_t hash, std::string_view key) {
     size_++;
-    Slot& slot = shard_of(hash).add(hash);
-    slot.key_bytes.assign(key.begin(), key.end());
-    return slot;
+    Item item{hash, std::make_unique<Slot>()};
+    item.slot->key_bytes.assign(key.begin(), key.end());
+    return *shard_of(hash).insert(std::move(item)).first->slot;
   }
 
   Slot& load(const Key<Value>& key, const State& store) {
-    const size_t hash = hash_of(key);
-    Slot* const found = slot_of(hash, key);
-    Slot& slot = found ? *found : add(hash, key);
+    const Probe probe{hash_of(key), key};
+    Shard& shard = shard_of(probe.hash);
+    const auto found = shard.find(probe);
+    Slot& slot = found != shard.end() ? *found->slot : add(probe.hash, key);
     if (std::exchange(slot.blank, false)) slot.row = store.get(key);
     slot.used = true;
     return slot;
   }
 
-  std::vector<Shard> shards_ = std::vector<Shard>(kShards);
+  std::vector<Shard> shards_{kShards};
   size_t size_ = 0;
   size_t hand_ = 0;
   std::vector<Undo> undo_;

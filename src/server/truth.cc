@@ -10,12 +10,11 @@ namespace {
 
 class Truth {
  public:
-  Truth(Ledger& ledger, const Identity& user, Facts& facts, size_t content_budget)
+  Truth(Ledger& ledger, const Identity& user, Facts& facts)
       : ledger_(ledger),
         user_(user),
         facts_(facts),
-        reach_(user, [&ledger](Ino ino) { return ledger.find(ino); }),
-        content_budget_(content_budget) {}
+        reach_(user, [&ledger](Ino ino) { return ledger.find(ino); }) {}
 
   // Returns who last changed what the step is about, if the user may know.
   uint32_t tell(const Guess& guess) {
@@ -40,20 +39,10 @@ class Truth {
     if (full() || !told_.insert(ino).second) return row;
     if (row) {
       facts_.inodes.push_back(shown_to(user_, row->inode));
-      tell_content(facts_.inodes.back());
     } else {
       facts_.gone.push_back(ino);
     }
     return row;
-  }
-
-  void tell_content(const Inode& inode) {
-    if (inode.content.empty() || inode.content == kHiddenContent) return;
-    if (inode.size > std::min(kSmallContentBytes, content_budget_)) return;
-    content_budget_ -= inode.size;
-    if (auto bytes = ledger_.chunk(inode.content)) {
-      facts_.chunks.push_back({ChunkKind::whole, std::move(*bytes)});
-    }
   }
 
   void tell_name(Ino ino, std::string_view name) {
@@ -73,7 +62,6 @@ class Truth {
   const Identity& user_;
   Facts& facts_;
   Reach reach_;
-  uint64_t content_budget_;
   absl::flat_hash_set<Ino> told_;
 };
 
@@ -81,7 +69,7 @@ class Truth {
 
 void explain_objections(Ledger& ledger, const Identity& user, const Batch& batch,
                         Judgement& judgement) {
-  Truth truth(ledger, user, judgement.facts, kBatchTargetBytes);
+  Truth truth(ledger, user, judgement.facts);
   StepReader reader(batch.steps);
   uint32_t index = 0;
   for (Objection& objection : judgement.verdict.objections) {
@@ -94,12 +82,25 @@ void explain_objections(Ledger& ledger, const Identity& user, const Batch& batch
 
 void explain_repeat(Ledger& ledger, const Identity& user, const Batch& batch,
                     Judgement& judgement) {
-  Truth truth(ledger, user, judgement.facts, 0);
+  Truth truth(ledger, user, judgement.facts);
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
     if (const auto* mutation = std::get_if<Mutation>(&*step)) truth.tell(*mutation);
   }
   judgement.verdict.inodes = std::exchange(judgement.facts.inodes, {});
+}
+
+void add_small_contents(const State& store, Facts& facts) {
+  uint64_t budget = kBatchTargetBytes;
+  for (const Inode& inode : facts.inodes) {
+    if (inode.content.empty() || inode.content == kHiddenContent) continue;
+    if (inode.size > std::min(kSmallContentBytes, budget)) continue;
+    budget -= inode.size;
+    // It may have been rewritten and swept since.
+    if (auto bytes = store.read(chunk_key(inode.content))) {
+      facts.chunks.push_back({ChunkKind::whole, std::move(*bytes)});
+    }
+  }
 }
 
 }  // namespace ahead

@@ -12,4 +12,7 @@ void explain_objections(Ledger& ledger, const Identity& user, const Batch& batch
 // About each mutation of a batch that was applied earlier.
 void explain_repeat(Ledger& ledger, const Identity& user, const Batch& batch, Judgement& judgement);
 
+// For a Judgement's facts, once the sequencer has let it go: that thread must not wait for a disk.
+void add_small_contents(const State& store, Facts& facts);
+
 }  // namespace ahead

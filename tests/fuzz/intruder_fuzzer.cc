@@ -7,6 +7,7 @@
 #include "inventor.h"
 #include "server/fetch.h"
 #include "server/sequencer.h"
+#include "server/truth.h"
 #include "store/entry.h"
 #include "store/fsck.h"
 
@@ -152,6 +153,7 @@ class Siege {
                       [this](ToClient answer) { heard_ = std::move(answer); });
     sequencer_.seal();
     sequencer_.committed(share_.last);
+    if (auto* judged = std::get_if<Judgement>(&heard_)) add_small_contents(share_, judged->facts);
     return std::exchange(heard_, {});
   }
 

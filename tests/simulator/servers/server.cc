@@ -1,6 +1,7 @@
 #include "simulator/servers/server.h"
 
 #include "content/abridge.h"
+#include "server/truth.h"
 
 namespace ahead::sim {
 namespace {
@@ -159,8 +160,10 @@ void Server::work() {
       sequencer_->disconnect(caller);
       continue;
     }
-    sequencer_->handle(guest->caller, *message,
-                       [this, to = guest](const ToClient& answer) { reply(*to, answer); });
+    sequencer_->handle(guest->caller, *message, [this, to = guest](ToClient answer) {
+      if (auto* judged = std::get_if<Judgement>(&answer)) add_small_contents(store_, judged->facts);
+      reply(*to, answer);
+    });
     if (caller.current) history_.heard(epoch_, caller.session);
     if (!caller.current && std::holds_alternative<Batch>(*message)) count("batches from zombies");
   }

@@ -8,6 +8,7 @@
 #include "protocol/steps.h"
 #include "server/fetch.h"
 #include "server/sequencer.h"
+#include "server/truth.h"
 #include "store/store.h"
 
 namespace ahead {
@@ -104,8 +105,11 @@ struct Rig : testing::Test {
   }
 
   void send(User& user, const ToServer& message) {
-    sequencer->handle(user.caller, message,
-                      [&user](ToClient answer) { user.heard.push_back(std::move(answer)); });
+    sequencer->handle(user.caller, message, [this, &user](ToClient answer) {
+      if (auto* judged = std::get_if<Judgement>(&answer))
+        add_small_contents(store->latest(), judged->facts);
+      user.heard.push_back(std::move(answer));
+    });
   }
 
   template <class Answer>
