@@ -47,8 +47,14 @@ Status DirectLink::ask(Request::Question question,
   link_->ask(std::move(question), Lane::bulk, [&, begun = uint64_t{0}](Reply reply) mutable {
     ended = !reply.more;
     if (!outcome) return;
-    if (reply.error == EIO && link_->failure().code != 0) return void(outcome = link_->failure());
-    if (reply.error) return void(outcome = Error{reply.error, std::strerror(reply.error)});
+    if (reply.error == EIO && link_->failure().code != 0) {
+      outcome = link_->failure();
+      return;
+    }
+    if (reply.error) {
+      outcome = Error{reply.error, std::strerror(reply.error)};
+      return;
+    }
     const bool restart = begun != 0 && begun != welcomes_;
     begun = welcomes_;
     outcome = take(std::move(reply), restart);
@@ -94,7 +100,10 @@ Status DirectLink::send_batch() {
   link_->submit({*stream_, batches_, batches_ - 1, std::exchange(steps_, {}).finish()},
                 [this](const Batch&, Result<Judgement> judged) {
                   if (!refused_) return;
-                  if (!judged) return void(refused_ = judged.error());
+                  if (!judged) {
+                    refused_ = judged.error();
+                    return;
+                  }
                   for (const Objection& objection : judged->verdict.objections) {
                     refused_ = Error{objection.error, concat("the servers refused a change: ",
                                                              std::strerror(objection.error))};

@@ -100,7 +100,10 @@ void Session::receive(Judgement judgement) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return;
   Stream& stream = found->second;
-  if (stream.obsolete > 0) return void(stream.obsolete--);
+  if (stream.obsolete > 0) {
+    stream.obsolete--;
+    return;
+  }
   if (stream.last_bulk == batch) stream.last_bulk = 0;
   // Those behind a failed one have been answered already.
   if (stream.sent == 0 || stream.open.front().batch.id != batch) return;

@@ -112,7 +112,8 @@ std::optional<TreeNode> Supplier::first_missing(Want& want) {
   TreeWalk walk(want.root, want.size, want.offset, want.length);
   while (const auto node = walk.next()) {
     const uint64_t cached = std::max(node->offset, want.offset) - want.offset;
-    want.offset += cached, want.length -= cached;
+    want.offset += cached;
+    want.length -= cached;
     const auto place = cache_.view().find_chunk(node->hash);
     if (!place) return node;
     if (place->segment != checked && !cache_.segments().check(place->segment)) return node;

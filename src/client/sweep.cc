@@ -82,7 +82,10 @@ void Sweep::add_neighbours(Ino file, Ino area, uint64_t bytes) {
     for (const Entry& entry : entries) {
       if (entry.is_folder && area != Ino::none && entry.ino != home) folders.push_back(entry.ino);
       const auto inode = found_bytes < bytes ? lacking_content(fetcher_, entry.ino) : std::nullopt;
-      if (inode && entry.ino != file) found.push_back(entry.ino), found_bytes += inode->size;
+      if (inode && entry.ino != file) {
+        found.push_back(entry.ino);
+        found_bytes += inode->size;
+      }
     }
   }
   neighbours_.insert(neighbours_.begin(), found.begin(), found.end());

@@ -51,7 +51,10 @@ void ClusterLog::confirm(Epoch epoch, std::function<void()> done) {
 
 void ClusterLog::catch_up(std::function<void(bool)> done) {
   std::unique_lock lock(mutex_);
-  if (!term_) return lock.unlock(), readers_.enlist(std::move(done));
+  if (!term_) {
+    lock.unlock();
+    return readers_.enlist(std::move(done));
+  }
   // A follower may have applied, and shown, what has committed and is yet to be applied here.
   term_->confirm([this, done = std::move(done)]() mutable {
     readers_.await(context_.peers.head(), std::move(done));
@@ -196,7 +199,10 @@ std::optional<Control> ClusterLog::try_claim() {
   const Control& control = claim->control;
   context_.peers.learn(control.roster);
   context_.peers.publish([&](Report& self) {
-    if (control.epoch >= self.epoch) self.epoch = control.epoch, self.leading = claim->won;
+    if (control.epoch >= self.epoch) {
+      self.epoch = control.epoch;
+      self.leading = claim->won;
+    }
     self.head = std::max(self.head, control.head.position);
   });
   if (claim->won) return control;

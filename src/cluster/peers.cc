@@ -71,7 +71,10 @@ Peers::Peers(const ClusterConfig& config, std::shared_ptr<Tls> tls, Report self)
 Status Peers::start(Service service) {
   service_ = std::move(service);
   const auto on_accept = [this](std::shared_ptr<Connection> connection) {
-    if (!connection->peer().is_server()) return connection->close(), Connection::Handlers{};
+    if (!connection->peer().is_server()) {
+      connection->close();
+      return Connection::Handlers{};
+    }
     return Connection::Handlers{
         .on_message = [=, this](std::string message) { on_call(connection, std::move(message)); },
         .on_drained = [] {},
@@ -116,7 +119,10 @@ void Peers::learn(const Roster& roster) {
 
 void Peers::learn(Epoch epoch) {
   publish([&](Report& self) {
-    if (epoch > self.epoch) self.epoch = epoch, self.leading = false;
+    if (epoch > self.epoch) {
+      self.epoch = epoch;
+      self.leading = false;
+    }
   });
 }
 
@@ -166,7 +172,10 @@ void Peers::on_report(ServerId id, const Result<std::string>& body) {
     if (seen == self_.sightings.end()) seen = self_.sightings.insert(seen, {.id = id});
     seen->mark = std::max(seen->mark, report->mark);
     self_.head = std::max(self_.head, report->head);
-    if (report->epoch > self_.epoch) self_.epoch = report->epoch, self_.leading = false;
+    if (report->epoch > self_.epoch) {
+      self_.epoch = report->epoch;
+      self_.leading = false;
+    }
     if (report->roster.version > self_.roster.version) adopt(report->roster);
   }
   find_sequencer();

@@ -4,7 +4,10 @@ namespace ahead::cluster {
 
 void Readers::enlist(Done done) {
   std::unique_lock lock(mutex_);
-  if (away_) return lock.unlock(), done(false);
+  if (away_) {
+    lock.unlock();
+    return done(false);
+  }
   enlisted_.push_back(std::move(done));
   enlisted_one_.notify_one();
 }
@@ -28,7 +31,10 @@ void Readers::turn_away(bool away) {
 
 void Readers::await(Position goal, Done done) {
   std::unique_lock lock(mutex_);
-  if (goal <= applied_) return lock.unlock(), done(true);
+  if (goal <= applied_) {
+    lock.unlock();
+    return done(true);
+  }
   waiting_.emplace(goal, std::move(done));
   stirred_ = true;
   awaits_one_.notify_one();

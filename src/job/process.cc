@@ -38,7 +38,10 @@ void Process::seal() {
 void Process::seal(const Process& by, Position effect) {
   start_was_seen |= &by != parent && (!checkpoint || effect < checkpoint->at);
   if (seer != &by) others_saw = std::max(others_saw, std::min(effect, seer_saw));
-  if (effect >= seer_saw) seer = &by, seer_saw = effect;
+  if (effect >= seer_saw) {
+    seer = &by;
+    seer_saw = effect;
+  }
 }
 
 void Process::depend_through(Position position) {

@@ -72,7 +72,10 @@ Result<Inode> OpenInode::attributes() {
   uint64_t end = 0;
   std::optional<Time> time;
   for_each_unsaved([&](const Write& write) {
-    if (!write.append) end = std::max(end, end_of(write)), time = write.time;
+    if (!write.append) {
+      end = std::max(end, end_of(write));
+      time = write.time;
+    }
   });
   lock.unlock();
   Result<Inode> inode = share_.inode(ino_);

@@ -12,7 +12,10 @@ void Walk::resume() {
   std::optional<SystemCall> call = caller_.system_call();
   if (call && call == call_) return;
   // Guesses that are open stay so if we merely failed to look.
-  if (call) trail_ = {}, some_confirmed_ = careful_ = doomed_ = false;
+  if (call) {
+    trail_ = {};
+    some_confirmed_ = careful_ = doomed_ = false;
+  }
   climbs_.forget();
   call_ = std::move(call);
   paths_ = call_ ? call_->paths : std::vector<CallPath>{};
@@ -43,7 +46,10 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
 Result<Inode> Walk::look_up(Ino ino) {
   answer_ = Answer::none;
   Result<Inode> found = confirmed(ino);
-  if (found) found_ = *found, answer_ = Answer::confirmed;
+  if (found) {
+    found_ = *found;
+    answer_ = Answer::confirmed;
+  }
   return found;
 }
 

@@ -27,13 +27,13 @@ void Fetch::begin(const FetchInodes& question) {
 
 void Fetch::begin(const FetchPath& question) {
   content_up_to_ = question.content_up_to;
-  if (question.names.size() > kMaxPath) return void(reply_.error = EINVAL);
+  if (question.names.size() > kMaxPath) return refuse(EINVAL);
   auto at = open(question.folder);
   if (at && !at->inode.is_folder()) reply_.error = ENOTDIR;
   for (const std::string& name : question.names) {
     if (!at || !at->inode.is_folder()) return;
-    if (!user_.may(X_OK, at->inode)) return void(reply_.error = EACCES);
-    if (name.size() > kMaxName) return void(reply_.error = ENAMETOOLONG);
+    if (!user_.may(X_OK, at->inode)) return refuse(EACCES);
+    if (name.size() > kMaxName) return refuse(ENAMETOOLONG);
     const NameRow found = state_.get(name_key(at->inode.ino, name)).value_or(NameRow{});
     reply_.facts.names.push_back({.folder = at->inode.ino,
                                   .kind = Names::Kind::some,
@@ -48,8 +48,8 @@ void Fetch::begin(const FetchListing& question) {
   content_up_to_ = question.content_up_to;
   const auto row = open(question.folder);
   if (!row) return;
-  if (!row->inode.is_folder()) return void(reply_.error = ENOTDIR);
-  if (!user_.may(R_OK, row->inode)) return void(reply_.error = EACCES);
+  if (!row->inode.is_folder()) return refuse(ENOTDIR);
+  if (!user_.may(R_OK, row->inode)) return refuse(EACCES);
   list(row->inode);
 }
 
@@ -65,8 +65,8 @@ void Fetch::begin(const FetchContent& question) {
   const auto row = open(question.ino);
   if (!row) return;
   const Inode& inode = row->inode;
-  if (!may_read_content(user_, inode)) return void(reply_.error = EACCES);
-  if (question.ranges.size() > kMaxRanges) return void(reply_.error = EINVAL);
+  if (!may_read_content(user_, inode)) return refuse(EACCES);
+  if (question.ranges.size() > kMaxRanges) return refuse(EINVAL);
   // The client cannot have the index of a root that is new to it.
   const bool needs_index =
       inode.content != question.root && question.parts == FetchContent::Parts::leaves;
@@ -80,12 +80,12 @@ void Fetch::begin(const FetchXattrs& question) {
   const auto row = open(question.ino);
   if (!row) return;
   const bool allowed = user_.owns(row->inode) || user_.may(R_OK, row->inode);
-  if (!allowed) return void(reply_.error = EACCES);
+  if (!allowed) return refuse(EACCES);
   if (auto xattrs = state_.get(xattrs_key(question.ino))) reply_.xattrs = std::move(xattrs->bytes);
 }
 
 void Fetch::begin(const FetchBackup&) {
-  if (!user_.is_root()) return void(reply_.error = EACCES);
+  if (!user_.is_root()) return refuse(EACCES);
   begin(FetchTree{{Ino::root}, UINT64_MAX, UINT64_MAX});
   everything_ = true;
 }
@@ -109,9 +109,18 @@ Reply Fetch::next() {
 }
 
 bool Fetch::step() {
-  if (!walks_.empty()) return step_walk(), true;
-  if (listing_) return step_listing(), true;
-  if (!inos_.empty()) return step_inodes(), true;
+  if (!walks_.empty()) {
+    step_walk();
+    return true;
+  }
+  if (listing_) {
+    step_listing();
+    return true;
+  }
+  if (!inos_.empty()) {
+    step_inodes();
+    return true;
+  }
   return step_tree();
 }
 

@@ -39,7 +39,8 @@ class Fetch {
   void begin(const FetchContent& question);
   void begin(const FetchXattrs& question);
   void begin(const FetchBackup& question);
-  void begin(const auto&) { reply_.error = EINVAL; }
+  void begin(const auto&) { refuse(EINVAL); }
+  void refuse(int error) { reply_.error = error; }
 
   // Each does a bounded piece of what is left.
   bool step();

@@ -74,7 +74,10 @@ bool Ledger::keep() {
   // The rows share an entry, so the changes commit whole or not at all.
   make_room(rows.size());
   open_.add(rows);
-  if (rows.empty()) return undo(), true;
+  if (rows.empty()) {
+    undo();
+    return true;
+  }
   each_cache([&](auto& cache) { cache.keep(open_position()); });
   seen_ = open_position();
   return true;

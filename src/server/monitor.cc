@@ -54,7 +54,10 @@ void Monitor::serve(const std::shared_ptr<Exchange>& exchange) {
   exchange->timer.async_wait([exchange](std::error_code error) { exchange->socket.close(error); });
   asio::async_read_until(exchange->socket, asio::dynamic_buffer(exchange->bytes, 8 * kKiB),
                          "\r\n\r\n", [this, exchange](std::error_code error, size_t) {
-                           if (error) return void(exchange->timer.cancel());
+                           if (error) {
+                             exchange->timer.cancel();
+                             return;
+                           }
                            exchange->bytes = respond(exchange->bytes);
                            asio::async_write(
                                exchange->socket, asio::buffer(exchange->bytes),

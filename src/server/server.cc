@@ -81,7 +81,8 @@ class RunningServer final : public Server, private LogListener {
   Status open(std::shared_ptr<Tls> tls) {
     tls_ = std::move(tls);
     store_.latest().scan(prefix_of(Table::revoked), {}, [this](std::string_view key, auto) {
-      return shut_out(Serial{number_of(key)}), true;
+      shut_out(Serial{number_of(key)});
+      return true;
     });
     auto listener = Listener::open(
         loops_[0].io, tls_,
@@ -105,14 +106,18 @@ class RunningServer final : public Server, private LogListener {
  private:
   Connection::Handlers attend(std::shared_ptr<Connection> connection) {
     std::lock_guard lock(mutex_);
-    if (stopping_) return connection->close(), Connection::Handlers{};
+    if (stopping_) {
+      connection->close();
+      return Connection::Handlers{};
+    }
     const uint32_t uid = connection->peer().user.uid;
     if (connections_of_[uid] >= config_.max_connections_per_user &&
         !connection->peer().is_server()) {
       const std::string reason = concat("this user has ", config_.max_connections_per_user,
                                         " connections already (max_connections_per_user)");
       connection->send(encode(ToClient{Refusal{.reason = reason}}));
-      return connection->finish(), Connection::Handlers{};
+      connection->finish();
+      return Connection::Handlers{};
     }
     connections_of_[uid]++;
     const auto attendant = std::make_shared<Attendant>(services_, std::move(connection));

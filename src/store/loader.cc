@@ -17,7 +17,10 @@ std::shared_ptr<const Loader::Load> Loader::start(std::vector<std::string> keys,
   load->values.resize(count);
   const size_t parts = std::clamp<size_t>(count * seconds_per_key_ / kSecondsPerPart, 1,
                                           std::min(count, kThreads / 2));
-  if (idle && parts == 1) return read(*load, 0, count), load;
+  if (idle && parts == 1) {
+    read(*load, 0, count);
+    return load;
+  }
   load->parts_left = parts;
   for (size_t part = 0; part < parts; part++) {
     asio::post(threads_, [=, this] {

@@ -18,7 +18,10 @@ class Seen {
   bool add(uint64_t hash) {
     for (size_t i = hash;; i++) {
       uint64_t& slot = slots_[i & (slots_.size() - 1)];
-      if (slot == 0) return slot = hash, true;
+      if (slot == 0) {
+        slot = hash;
+        return true;
+      }
       if (slot == hash) return false;
     }
   }

@@ -76,6 +76,34 @@ int end_like(int status) {
   return 128 + WTERMSIG(status);
 }
 
+Result<LinkReport> ask_link(DaemonSocket& daemon) {
+  AHEAD_TRY(daemon.send(AskLink{}));
+  for (;;) {
+    const auto message = daemon.receive();
+    AHEAD_TRY(message);
+    if (const auto* link = std::get_if<LinkReport>(&*message)) return *link;
+  }
+}
+
+// Meanwhile it passes signals on, and says why if the servers do not answer.
+int await_child(pid_t child, DaemonSocket& daemon, const Signals& signals) {
+  pollfd sources[] = {{signals.fd(), POLLIN}, {daemon.fd(), POLLIN}};
+  int status = 0;
+  while (::waitpid(child, &status, WNOHANG) == 0) {
+    if (::poll(sources, std::size(sources), -1) < 0) continue;
+    if (sources[0].revents) {
+      const signalfd_siginfo info = signals.next();
+      if (needs_passing_on(info)) ::kill(child, static_cast<int>(info.ssi_signo));
+    }
+    if (!sources[1].revents) continue;
+    const auto message = daemon.receive();
+    if (!message) sources[1].fd = -1;  // the command hears of it from the mount
+    const auto* link = message ? std::get_if<LinkReport>(&*message) : nullptr;
+    if (link && !link->trouble.empty()) tell_user("waiting: " + link->trouble);
+  }
+  return status;
+}
+
 Result<int> run_waiting(const JobOptions& options, JobClient& client, const Signals& signals) {
   Account account{.start = read_clock(), .processes = 1};
   const pid_t child = ::fork();
@@ -85,20 +113,13 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
     ::sigprocmask(SIG_SETMASK, &signals.original_mask(), nullptr);
     execute(options.command);
   }
-  int status = 0;
-  while (::waitpid(child, &status, WNOHANG) == 0) {
-    if (const auto info = signals.next(); needs_passing_on(info))
-      ::kill(child, static_cast<int>(info.ssi_signo));
-  }
+  const int status = await_child(child, client.socket, signals);
   account.command_end = account.end = read_clock();
   account.waits["--wait"] = account.end - account.start;
-  AHEAD_TRY(client.socket.send(AskLink{}));
-  for (const LinkReport* link = nullptr; !link;) {
-    const auto message = client.socket.receive();
-    AHEAD_TRY(message);
-    if ((link = std::get_if<LinkReport>(&*message)))
-      account.bytes_sent = link->bytes_sent, account.bytes_received = link->bytes_received;
-  }
+  const auto link = ask_link(client.socket);
+  AHEAD_TRY(link);
+  account.bytes_sent = link->bytes_sent;
+  account.bytes_received = link->bytes_received;
   AHEAD_TRY(account.publish(options));
   return status;
 }
@@ -169,7 +190,10 @@ Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals
   theirs = Fd();
 
   const std::optional<int> status = await_status(ours, signals);
-  if (status) return skip_what_was_written(mount), *status;
+  if (status) {
+    skip_what_was_written(mount);
+    return *status;
+  }
   temp.remove();
   int ending = 0;
   ::waitpid(supervisor, &ending, 0);

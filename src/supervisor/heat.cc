@@ -18,7 +18,10 @@ void Heat::note_failure(Key key, Time now, Time round_trip) {
 
 void Heat::cool(Time now) {
   for (auto& [key, fact] : facts_) {
-    if (fact.hot_until != 0 && fact.hot_until < now) job().hot.remove(key), fact.hot_until = 0;
+    if (fact.hot_until != 0 && fact.hot_until < now) {
+      job().hot.remove(key);
+      fact.hot_until = 0;
+    }
   }
   std::erase_if(facts_, [&](const auto& entry) { return entry.second.remembered_until < now; });
 }

@@ -68,7 +68,10 @@ void close_all_but(std::set<int> keep) {
   ::close_range(next, ~0u, 0);
   // So that nothing else is given their numbers.
   for (int fd; (fd = ::open("/dev/null", O_RDWR)) >= 0;) {
-    if (fd > STDERR_FILENO) return static_cast<void>(::close(fd));
+    if (fd > STDERR_FILENO) {
+      ::close(fd);
+      return;
+    }
   }
 }
 

@@ -26,7 +26,10 @@ const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<Claim>& claims)
   std::unordered_set<const Process*> guessers;
   std::vector<const BufferedGuess*> guesses;
   for (const Claim& claim : claims) {
-    if (claim.guess) guessers.insert(claim.process), guesses.push_back(claim.guess);
+    if (claim.guess) {
+      guessers.insert(claim.process);
+      guesses.push_back(claim.guess);
+    }
   }
   const double all_right = std::pow(1 - parts_.chaos, guessers.size());
   return std::bernoulli_distribution(all_right)(random_) ? nullptr

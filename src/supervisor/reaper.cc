@@ -23,7 +23,10 @@ void record(Process& process, int status, const rusage& usage) {
   }
   process.usage = usage;
   for (Poller& poller : job().pollers) {
-    if (poller.process == &process) job().pollers.remove(poller), job().heap.destroy(poller);
+    if (poller.process == &process) {
+      job().pollers.remove(poller);
+      job().heap.destroy(poller);
+    }
   }
   job().processes.exit(process, status);
 }

@@ -74,8 +74,10 @@ class Rollback {
     job().lock.wake_everybody();
     for (Poller& poller : job().pollers) {
       const auto rewind = rewinds_.find(poller.process);
-      if (rewind != rewinds_.end() && rewind->second.kills())
-        job().pollers.remove(poller), job().heap.destroy(poller);
+      if (rewind != rewinds_.end() && rewind->second.kills()) {
+        job().pollers.remove(poller);
+        job().heap.destroy(poller);
+      }
     }
   }
 

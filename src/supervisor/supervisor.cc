@@ -136,7 +136,10 @@ Time Supervisor::next_deadline() const {
 
 void Supervisor::cut_if_due(Time now) {
   const Urgency urgency = job().journal.urgency();
-  if (urgency == Urgency::idle) return void(due_since_ = put_off_since_ = 0);
+  if (urgency == Urgency::idle) {
+    due_since_ = put_off_since_ = 0;
+    return;
+  }
   if (due_since_ == 0) due_since_ = now;
   if (!put_off_since_ &&
       now < (urgency == Urgency::urgent ? last_cut_ + kUrgentGap : due_since_ + lazy_gap()))

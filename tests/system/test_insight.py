@@ -3,6 +3,7 @@ import json
 import os
 import pwd
 import re
+import subprocess
 
 from harness import BIN, eventually, local
 from harness.stale import PAUSE, Stale
@@ -21,6 +22,17 @@ def test_a_stalled_job_says_why_and_shows_in_status_and_top(lab):
     top = lab.client("idle").start_plain(f"exec {BIN}/ahead top --every 10ms {stale.office.mount}")
     eventually(lambda: re.match(r"traffic .*B/s\)", top.read_line()))
     stale.heal()
+
+
+def test_a_stalled_job_says_why_under_wait_too(lab):
+    client = lab.client("client")
+    job = client.start(f"{PAUSE}; echo saved >file", "--wait", stdin=subprocess.PIPE)
+    job.read_line()
+    client.link("--cut")
+    job.tell()
+    eventually(lambda: "ahead: waiting: no answer from the servers" in job.errors)
+    client.link("--heal")
+    job.finish()
 
 
 def test_a_rollback_is_blamed_on_a_file_and_its_writer(lab):

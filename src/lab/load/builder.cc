@@ -26,7 +26,10 @@ std::string name_of(Ino ino) { return std::to_string(static_cast<uint64_t>(ino))
 
 void Builder::prepare() {
   folder_ = floor_.sources.outputs();
-  if (floor_.plan.one_folder) return void(floor_.tally.ready++);
+  if (floor_.plan.one_folder) {
+    floor_.tally.ready++;
+    return;
+  }
   const Ino own = new_ino();
   StepWriter steps;
   steps.add(create(std::exchange(folder_, own), name_of(own), own, S_IFDIR | 0755));
@@ -157,7 +160,10 @@ void Builder::fetch_file(Ino folder, std::string name, Clock::time_point due,
 }
 
 void Builder::verify() {
-  if (files_ == 0) return void(floor_.tally.finished++);
+  if (files_ == 0) {
+    floor_.tally.finished++;
+    return;
+  }
   link_.ask(FetchPath{folder_, {name_of(sample_.ino)}, UINT32_MAX}, Lane::urgent,
             [this](const Reply& reply) {
               const Facts& facts = reply.facts;

@@ -77,7 +77,10 @@ void Crew::offer_due() {
     builders_[floor_.random() % builders_.size()].fetch(next_fetch_);
   }
   for (; header_writer_ && next_header_ < now; next_header_ += 1s) header_writer_->rewrite();
-  if (now == end_) return void(floor_.tally.crews_done++);
+  if (now == end_) {
+    floor_.tally.crews_done++;
+    return;
+  }
   timer_.expires_after(1ms);
   timer_.async_wait([this](std::error_code) { offer_due(); });
 }

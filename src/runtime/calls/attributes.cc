@@ -49,7 +49,8 @@ long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags) {
   if (uid == kUnchanged && gid == kUnchanged) return 0;
   Mutation chown = setting(target, (uid == kUnchanged ? 0u : Mutation::kSetUid) |
                                        (gid == kUnchanged ? 0u : Mutation::kSetGid));
-  chown.uid = uid, chown.gid = gid;
+  chown.uid = uid;
+  chown.gid = gid;
   return change(chown, {&target}, "chown on local disk", [&] {
     return words(SYS_fchownat, target.base, target.path, uid, gid, target.at_flags());
   });
@@ -72,7 +73,10 @@ long sys_utimensat(int base, const char* path, const timespec* times, int flags)
   Mutation touch = setting(target, (times[0].tv_nsec == UTIME_OMIT ? 0u : Mutation::kSetAtime) |
                                        (times[1].tv_nsec == UTIME_OMIT ? 0u : Mutation::kSetMtime) |
                                        (now ? Mutation::kTimesAreNow : 0u));
-  if (!now) touch.atime = clamped(times[0]), touch.mtime = clamped(times[1]);
+  if (!now) {
+    touch.atime = clamped(times[0]);
+    touch.mtime = clamped(times[1]);
+  }
   return change(touch, {&target}, "setting times on local disk", [&] {
     return words(SYS_utimensat, target.base, target.path, times, target.at_flags());
   });

@@ -172,7 +172,8 @@ long sys_ioctl(int fd, unsigned request, long argument) {
   if (kind == Kind::share || kind == Kind::pipe) return -ENOTTY;
   if (request == TIOCGPGRP) {
     AHEAD_PASS(call_now(call));
-    return *number = known_group(*number), 0;
+    *number = known_group(*number);
+    return 0;
   }
   if (request == TIOCSPGRP && readable(number)) {
     const pid_t group = real_group(*number);

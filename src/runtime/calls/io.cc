@@ -112,8 +112,10 @@ long write_ours(int fd, std::span<const char> bytes, Offset offset) {
 // In the scratch room, unless there is only one part. Cut short if it is too large for that, or at
 // a bad pointer.
 long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
-  if (parts.size() == 1)
-    return bytes = {static_cast<char*>(parts[0].iov_base), parts[0].iov_len}, 0;
+  if (parts.size() == 1) {
+    bytes = {static_cast<char*>(parts[0].iov_base), parts[0].iov_len};
+    return 0;
+  }
   const std::span<char> room = scratch<char>(Thread::kScratchBytes);
   size_t size = 0;
   for (const iovec& part : parts) {
@@ -125,7 +127,8 @@ long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
     if (taken < wanted && size == 0) return -EFAULT;
     if (taken < wanted) break;
   }
-  return bytes = room.first(size), 0;
+  bytes = room.first(size);
+  return 0;
 }
 
 long write_stream_now(const Words& call, const Descriptor& stream) {

@@ -75,7 +75,10 @@ long test(const Descriptor& file, const Mutation& lock, bool by_process, struct 
                          lock.length};
   AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
   const LockRange& conflict = process().answer.conflict;
-  if (conflict.type == F_UNLCK) return range.l_type = F_UNLCK, 0;
+  if (conflict.type == F_UNLCK) {
+    range.l_type = F_UNLCK;
+    return 0;
+  }
   range = {.l_type = static_cast<short>(conflict.type),
            .l_start = static_cast<off_t>(conflict.offset),
            .l_len = static_cast<off_t>(conflict.length)};

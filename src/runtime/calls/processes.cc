@@ -152,7 +152,8 @@ long set_death_signal(unsigned long signal) {
   AHEAD_PASS(settle("a signal for the parent's end"));
   return step([&]() -> long {
     AHEAD_PASS(await_fate_of(process().parent));
-    return process().death_signal = static_cast<int>(signal), 0;
+    process().death_signal = static_cast<int>(signal);
+    return 0;
   });
 }
 
@@ -268,7 +269,8 @@ long sys_prctl(const Words& call) {
       return give(answer, process().death_signal);
     case PR_SET_CHILD_SUBREAPER:
       AHEAD_PASS(settle("adopting orphans"));
-      return process().adopts_orphans = call.arguments[1] != 0, 0;
+      process().adopts_orphans = call.arguments[1] != 0;
+      return 0;
     case PR_GET_CHILD_SUBREAPER:
       return give<int>(answer, process().adopts_orphans);
     case PR_SET_SECCOMP:

@@ -127,7 +127,8 @@ long read_signals(const Words& call) {
                    .si_code = record.ssi_code};
     info.si_pid = record.ssi_pid;
     receive_signal(record.ssi_signo, info);
-    record.ssi_code = info.si_code, record.ssi_pid = info.si_pid;
+    record.ssi_code = info.si_code;
+    record.ssi_pid = info.si_pid;
     if (record.ssi_signo == SIGCHLD) record.ssi_status = info.si_status;
   }
   return bytes;
@@ -165,7 +166,10 @@ long sys_tgkill(pid_t pid, pid_t tid, int signal) {
 long translate_pid(long& id) {
   const auto pid = static_cast<pid_t>(id);
   if (pid <= 0) return 0;
-  if (const Thread* ours = find_thread(pid)) return id = ours->real_tid, 0;
+  if (const Thread* ours = find_thread(pid)) {
+    id = ours->real_tid;
+    return 0;
+  }
   return step([&]() -> long {
     Process* named = job().processes.find(pid);
     if (!named) return 0;

@@ -58,7 +58,10 @@ struct statx to_statx(const struct stat& status) {
 
 long canonical_local_path(const char* path, Path& canonical) {
   const OwnedFd opened(sys(SYS_open, path, O_PATH | O_CLOEXEC));
-  if (opened.get() < 0) return canonical.assign(path), 0;
+  if (opened.get() < 0) {
+    canonical.assign(path);
+    return 0;
+  }
   AHEAD_PASS(absolute_local_path(static_cast<int>(opened.get()), "", canonical));
   canonical.cut_to(canonical.length - 1);
   return 0;
@@ -73,7 +76,10 @@ long path_of(SharedFile file, Path& path) {
 
 long read_own_link(const Target& link, Path& text) {
   const Program& mine = program();
-  if (link.own_link == Target::OwnLink::self) return text.assign(Decimal(process().pid)), 0;
+  if (link.own_link == Target::OwnLink::self) {
+    text.assign(Decimal(process().pid));
+    return 0;
+  }
   if (link.own_link == Target::OwnLink::cwd) return get_cwd(text);
   if (link.own_link == Target::OwnLink::descriptor) {
     return path_of({descriptor(link.fd).ino, descriptor(link.fd).folder}, text);
@@ -212,8 +218,10 @@ long sys_statfs(const Words& call) {
   auto& space = job().space;
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!writable(answer)) return -EFAULT;
-  if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor)
-    return *answer = space.answer, 0;
+  if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor) {
+    *answer = space.answer;
+    return 0;
+  }
   AHEAD_PASS(sys(SYS_statfs, job().settings.mount.c_str(), answer));
   const Turn turn;
   space = {read_clock(), *answer};

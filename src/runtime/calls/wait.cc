@@ -72,7 +72,10 @@ long wait_for(const Wanted& wanted, Report& report) {
       if (actor().speculative()) return need_progress("a stopped child");
       actor().seal();
       report = {child->pid, child->job_status};
-      if (!keeps) child->job_status = 0, me.unreported_children--;
+      if (!keeps) {
+        child->job_status = 0;
+        me.unreported_children--;
+      }
       return 0;
     }
     if (!child->life.observe(actor())) return need_checkpoint();

@@ -81,7 +81,9 @@ void repay_arrivals(uint64_t awaited) {
     if (arrival.expected && !ready) continue;
     mine.arrivals_owed &= ~(1u << slot);
     siginfo_t info{.si_signo = arrival.signal, .si_errno = arrival.serial, .si_code = arrival.code};
-    info.si_pid = arrival.sender, info.si_uid = arrival.user, info.si_ptr = arrival.value;
+    info.si_pid = arrival.sender;
+    info.si_uid = arrival.user;
+    info.si_ptr = arrival.value;
     queue_signal(info, false);
   }
 }

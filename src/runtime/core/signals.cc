@@ -88,12 +88,19 @@ extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame*
   log_arrival(*info, !is_default(me.program->actions[signal]));
   enter_runtime(*frame);
   const SignalAction action = program().actions[signal];
-  if (is_default(action) && bit_of(signal) & caught_by_default()) return die_of(signal), nullptr;
+  if (is_default(action) && bit_of(signal) & caught_by_default()) {
+    die_of(signal);
+    return nullptr;
+  }
   if (is_default(action)) {  // another thread has just changed it
     sys(SYS_rt_tgsigqueueinfo, program().real_pid, me.real_tid, signal, info);
-    return leave_runtime(), nullptr;
+    leave_runtime();
+    return nullptr;
   }
-  if (!receive_signal(signal, *info) || is_ignored(action)) return leave_runtime(), nullptr;
+  if (!receive_signal(signal, *info) || is_ignored(action)) {
+    leave_runtime();
+    return nullptr;
+  }
   follow_writes();
   if (action.flags & SA_RESETHAND) {
     const SignalAction none{};
@@ -119,11 +126,13 @@ siginfo_t describe_child(pid_t pid, int status) {
   info.si_pid = pid;
   info.si_uid = job().settings.user.uid;
   if (WIFCONTINUED(status)) {
-    info.si_code = CLD_CONTINUED, info.si_status = SIGCONT;
+    info.si_code = CLD_CONTINUED;
+    info.si_status = SIGCONT;
   } else if (WIFSIGNALED(status)) {
-    info.si_code = WCOREDUMP(status) ? CLD_DUMPED : CLD_KILLED, info.si_status = WTERMSIG(status);
+    info.si_code = WCOREDUMP(status) ? CLD_DUMPED : CLD_KILLED;
+    info.si_status = WTERMSIG(status);
   } else {
-    info.si_code = WIFSTOPPED(status) ? CLD_STOPPED : CLD_EXITED,
+    info.si_code = WIFSTOPPED(status) ? CLD_STOPPED : CLD_EXITED;
     info.si_status = WEXITSTATUS(status);
   }
   return info;

@@ -50,10 +50,16 @@ long read_chunk(const ChunkPlace& place, uint64_t offset, std::span<char> bytes)
 long find_block(const Tree& tree, uint64_t offset, ChunkPlace& place) {
   Hash hash = tree.root;
   for (int height = height_for(tree.size);; height--) {
-    if (hash.empty()) return place = {}, 0;
+    if (hash.empty()) {
+      place = {};
+      return 0;
+    }
     const std::optional<ChunkPlace> found = program().cache.find_chunk(hash, tree.ino);
     if (!found) return -ENOENT;
-    if (height == 0) return place = *found, 0;
+    if (height == 0) {
+      place = *found;
+      return 0;
+    }
     AHEAD_PASS(read_chunk(*found, child_towards(offset, height) * sizeof hash,
                           {reinterpret_cast<char*>(&hash), sizeof hash}));
   }
@@ -98,7 +104,9 @@ class Mapper {
     if (place.segment != segment_ || place.offset + offset != offset_ + length_ ||
         memory.data() != memory_ + length_) {
       AHEAD_PASS(flush());
-      segment_ = place.segment, offset_ = place.offset + offset, memory_ = memory.data();
+      segment_ = place.segment;
+      offset_ = place.offset + offset;
+      memory_ = memory.data();
     }
     length_ += (stored + kPage - 1) / kPage * kPage;
     return 0;
@@ -166,13 +174,17 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
   std::optional<Version> version = vouched.version;
   bool in_overlay = vouched.in_overlay;
   const long result = patiently([&]() -> long {
-    if (thread().need.miss.offset != stuck_at) tries = 0, stuck_at = thread().need.miss.offset;
+    if (thread().need.miss.offset != stuck_at) {
+      tries = 0;
+      stuck_at = thread().need.miss.offset;
+    }
     if (++tries > kMaxTries) return -EIO;
     Inode inode;
     AHEAD_PASS(peek(ino, inode));
     if (version != inode.content_version) {
       AHEAD_PASS(know(ino, Aspect::content, inode));
-      version = inode.content_version, in_overlay = false;
+      version = inode.content_version;
+      in_overlay = false;
     }
     if (job().overlay.might_have(ino)) {
       Room room(bytes);
@@ -181,7 +193,8 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
       if (Overlay::Node* node = job().overlay.find(ino)) {
         if (!in_overlay || version != node->now.content_version)
           AHEAD_PASS(know_in_turn(ino, Aspect::content, inode));
-        version = node->now.content_version, in_overlay = true;
+        version = node->now.content_version;
+        in_overlay = true;
         return read_patched(*node, room, offset);
       }
     }

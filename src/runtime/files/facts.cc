@@ -62,7 +62,10 @@ long guess_in_turn(const Guess& guess, const Mark* overlay_mark) {
 }
 
 long peek_in_turn(Ino ino, Inode& inode) {
-  if (const Overlay::Node* node = job().overlay.find(ino)) return inode = node->now, 0;
+  if (const Overlay::Node* node = job().overlay.find(ino)) {
+    inode = node->now;
+    return 0;
+  }
   return program().cache.find_inode(ino, inode) ? 0 : need_inode(ino);
 }
 

@@ -77,7 +77,8 @@ long try_to_list(Ino folder, Ino parent, bool confirmed) {
   const Overlay::Node* node = job().overlay.find(folder);
   const Version least = node ? node->saved.content_version : inode.content_version;
   if (node && node->saved.ino == Ino::none) {
-    cached = Listing{}, bytes = 0;
+    cached = Listing{};
+    bytes = 0;
   } else if (!cached || cached->version < least) {
     return need_cached({.kind = Miss::Kind::listing, .ino = folder, .version = least});
   }

@@ -77,7 +77,10 @@ void Target::use_mount() {
   const std::string_view copy(last, has_plain_name() ? name.copy(last, sizeof last) : 0);
   Path& through = buffers[0];
   set_path_by_inode(through, copy.empty() ? inode.ino : folder);
-  if (!copy.empty()) through.append("/"), through.append(copy);
+  if (!copy.empty()) {
+    through.append("/");
+    through.append(copy);
+  }
   name = through.text().substr(through.length - copy.size());
   base = AT_FDCWD;
   path = through.c_str();

@@ -25,7 +25,10 @@ long Walk::in_own_proc(std::string_view path) {
   if (path.empty() && !follow_) {
     if (name == "cwd") target_.own_link = OwnLink::cwd;
     if (name == "exe") target_.own_link = OwnLink::executable;
-    if (in_share) target_.own_link = OwnLink::descriptor, target_.fd = fd;
+    if (in_share) {
+      target_.own_link = OwnLink::descriptor;
+      target_.fd = fd;
+    }
   } else if (name == "task") {
     // After a rollback a thread has another id than the one that it knows.
     const Thread* named =

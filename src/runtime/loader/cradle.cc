@@ -52,7 +52,10 @@ void make_wanted_clones(Cradle& cradle) {
 
 void note_signal(Cradle& cradle, int signal) {
   constexpr uint64_t kStops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
-  if (signal == SIGCONT) return void(cradle.signals &= ~kStops);
+  if (signal == SIGCONT) {
+    cradle.signals &= ~kStops;
+    return;
+  }
   cradle.retired = true;
   cradle.signals |= bit_of(signal);
 }

@@ -66,7 +66,8 @@ std::optional<ElfImage> parse_elf(std::string_view head) {
     if (header.p_type == PT_GNU_STACK) image.executable_stack = header.p_flags & PF_X;
     if (header.p_type == PT_INTERP) {
       if (header.p_filesz < 2 || header.p_filesz > kMaxPath) return std::nullopt;
-      image.interpreter_offset = header.p_offset, image.interpreter_bytes = header.p_filesz;
+      image.interpreter_offset = header.p_offset;
+      image.interpreter_bytes = header.p_filesz;
     }
   }
   if (image.start == image.end) return std::nullopt;

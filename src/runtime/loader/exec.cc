@@ -126,8 +126,12 @@ long sys_execveat(int base, const char* path, const char* const* given,
   if (!path) return -EFAULT;
   launch.name.assign(path);
   if (base != AT_FDCWD && *path != '/') {
-    launch.name.assign("/dev/fd/"), launch.name.append(Decimal(base));
-    if (*path) launch.name.append("/"), launch.name.append(path);
+    launch.name.assign("/dev/fd/");
+    launch.name.append(Decimal(base));
+    if (*path) {
+      launch.name.append("/");
+      launch.name.append(path);
+    }
   }
   Arguments arguments(given);
   for (const char* name = launch.name.c_str();; name = arguments.list()[0]) {

@@ -41,7 +41,10 @@ bool add_descriptor(int fd, bool is_program, Digest& digest) {
   if (open.kind == Kind::outside) return true;
   digest.add(fd, open.kind);
   if (open.kind == Kind::share) return true;  // placeholders are all alike
-  if (open.shared) return digest.add(open.shared->opened_at), true;
+  if (open.shared) {
+    digest.add(open.shared->opened_at);
+    return true;
+  }
   struct stat status;
   if (open.kind == Kind::harmless && sys(SYS_fstat, fd, &status) == 0)
     digest.add(status.st_rdev, sys(SYS_fcntl, fd, F_GETFL));

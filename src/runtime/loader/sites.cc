@@ -72,8 +72,9 @@ class Assembler {
   void copy(const uint8_t* from, size_t size) { at_ = std::copy_n(from, size, at_); }
   void jump(const uint8_t* to) { bytes({0xe9}), relative(to); }
   void enter_runtime(const uint8_t* syscall) {
-    bytes({0x48, 0x8d, 0x0d}), relative(syscall);                // lea syscall(%rip),%rcx
-    bytes({0x65, 0xff, 0x24, 0x25}), number(THREAD_FAST_ENTRY);  // jmp *%gs:...
+    bytes({0x48, 0x8d, 0x0d}), relative(syscall);  // lea syscall(%rip),%rcx
+    bytes({0x65, 0xff, 0x24, 0x25});
+    number(THREAD_FAST_ENTRY);  // jmp *%gs:...
   }
   static constexpr size_t kEnterBytes = 15;
 

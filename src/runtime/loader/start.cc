@@ -66,7 +66,10 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
   Frame frame{.mask = continues ? launch.signal_mask : real_mask(job().settings.signal_mask)};
   enter_runtime(frame);
   if (!continues) start_first_program(stack);
-  if (again) recall_arrivals(), deliver_arrivals();
+  if (again) {
+    recall_arrivals();
+    deliver_arrivals();
+  }
   checkpoint_before_loading(launch, stack);
   load_and_enter(launch, stack);
 }

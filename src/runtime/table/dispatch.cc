@@ -172,9 +172,15 @@ void print_table() {
       {refused, "refused"}};
   for (const auto& [treatment, title] : kRows) {
     Path row;
-    row.assign("| "), row.append(title), row.append(" |");
+    row.assign("| ");
+    row.append(title);
+    row.append(" |");
     for (const Rule& rule : all_rules()) {
-      if (rule.treatment == treatment) row.append(" `"), row.append(rule.name), row.append("`");
+      if (rule.treatment == treatment) {
+        row.append(" `");
+        row.append(rule.name);
+        row.append("`");
+      }
     }
     row.append(" |\n");
     sys(SYS_write, 1, row.bytes, row.length);
