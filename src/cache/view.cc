@@ -46,6 +46,15 @@ std::optional<Ino> CacheView::find_name(Ino folder, std::string_view name) const
   });
 }
 
+std::optional<Version> CacheView::listed_version(Ino folder) const {
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return consistently(index_, [&](const Roots& roots) -> std::optional<Version> {
+    const Ref names = names_of(index_, roots, folder);
+    const uint64_t exact = names ? at<NameTable>(index_, names).exact.load() : 0;
+    return exact ? std::optional(exact - 1) : std::nullopt;
+  });
+}
+
 std::optional<Listing> CacheView::list(Ino folder, std::span<char> buffer) const {
   return consistently(index_, [&](const Roots& roots) -> std::optional<Listing> {
     const Ref names = names_of(index_, roots, folder);

@@ -46,6 +46,8 @@ class CacheView {
   bool find_inode(Ino ino, Inode& inode) const;
   // Ino::none if the name is absent; empty if the cache does not know. Not for "." or "..".
   std::optional<Ino> find_name(Ino folder, std::string_view name) const;
+  // As Listing::version.
+  std::optional<Version> listed_version(Ino folder) const;
   // Fills `buffer`, which is aligned to 8, with ListedNames. Empty unless all names are cached.
   std::optional<Listing> list(Ino folder, std::span<char> buffer) const;
   // Naming the `file` whose root it may be saves touching a far part of the index.

@@ -65,6 +65,9 @@ class Daemon final : public Client {
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
   CacheView cache() const override { return cache_->view(); }
 
+  bool is_assured(std::span<const Guess> guesses) override {
+    return engine_.assurance().covers(guesses);
+  }
   HeldLocks& held_locks() override { return engine_.held_locks(); }
   void hear_of_names(std::function<void(const Names&)> hear) override {
     call<bool>([&](auto done) { engine_.hear_of_names(hear), done(true); });

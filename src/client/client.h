@@ -13,6 +13,7 @@
 #include "cache/view.h"
 #include "client/config.h"
 #include "client/held_locks.h"
+#include "files/guess.h"
 #include "files/mutation.h"
 #include "protocol/local.h"
 #include "protocol/messages.h"
@@ -39,6 +40,8 @@ class Client {
   // Committed state, perhaps stale. Any thread may read it, for as long as the client lives.
   virtual CacheView cache() const = 0;
 
+  // Whether the server is sure to confirm these guesses, so that it need not be asked.
+  virtual bool is_assured(std::span<const Guess> guesses) = 0;
   virtual HeldLocks& held_locks() = 0;
   // `hear` runs on the client's own thread and must not wait. It is told, as a hint, of the names
   // that jobs and other clients change, once the cache shows them. An empty one ends that.

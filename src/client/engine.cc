@@ -43,6 +43,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       fetcher_(cache, intake_, route_, [this] { save_later(), supplier_.look_again(); }),
       prefetcher_(fetcher_, user_),
       supplier_(fetcher_, prefetcher_),
+      assurance_(io, link_, fetcher_),
       keep_open_timer_(io),
       save_timer_(io) {}
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/clock.h"
+#include "client/assurance.h"
 #include "client/config.h"
 #include "client/held_locks.h"
 #include "client/office_route.h"
@@ -32,6 +33,7 @@ class Engine {
   Link& link() { return link_; }
   const Link& link() const { return link_; }
   Cache& cache() { return cache_; }
+  Assurance& assurance() { return assurance_; }
   HeldLocks& held_locks() { return held_locks_; }
   Fetcher& fetcher() { return fetcher_; }
   Prefetcher& prefetcher() { return prefetcher_; }
@@ -66,6 +68,7 @@ class Engine {
   Fetcher fetcher_;
   Prefetcher prefetcher_;
   Supplier supplier_;
+  Assurance assurance_;
   HeldLocks held_locks_;
   std::function<void(const Names&)> hear_;
 

@@ -8,14 +8,14 @@ bool Trail::has_name(std::string_view name) const {
   return std::ranges::count(open_, name, &OpenGuess::name) > 0;
 }
 
-StepWriter Trail::take() {
+std::vector<Guess> Trail::take() {
   taken_ = std::exchange(open_, {});
-  StepWriter steps;
+  std::vector<Guess> guesses;
   for (OpenGuess& open : taken_) {
     open.guess.name = open.name;
-    steps.add(open.guess);
+    guesses.push_back(open.guess);
   }
-  return steps;
+  return guesses;
 }
 
 bool Trail::judge(const Verdict& verdict) {

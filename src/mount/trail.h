@@ -17,8 +17,8 @@ class Trail {
   bool empty() const { return open_.empty(); }
   bool has_name(std::string_view name) const;
 
-  // The open guesses, as the first steps of a batch.
-  StepWriter take();
+  // The open guesses, to be the first steps of a batch. They last until the next take().
+  std::vector<Guess> take();
   // Whether those held.
   bool judge(const Verdict& verdict);
 

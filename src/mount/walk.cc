@@ -7,6 +7,15 @@
 #include "mount/foresight.h"
 
 namespace ahead::mount {
+namespace {
+
+StepWriter steps_of(std::span<const Guess> guesses) {
+  StepWriter steps;
+  for (const Guess& guess : guesses) steps.add(guess);
+  return steps;
+}
+
+}  // namespace
 
 void Walk::resume() {
   std::optional<SystemCall> call = caller_.system_call();
@@ -100,7 +109,7 @@ bool Walk::goes_on(Ino folder, std::string_view name, const Inode& found) const 
 // A fresh answer cannot be wrong, so a name that keeps changing starves nobody.
 Result<Inode> Walk::fetch(Ino folder, std::string_view name) {
   std::future<Result<Verdict>> earlier;
-  if (!trail_.empty()) earlier = share_.submit(trail_.take());
+  if (!trail_.empty()) earlier = share_.submit(steps_of(trail_.take()));
   Result<Inode> found = share_.fresh_name(folder, name, names_after(paths_, name));
   if (earlier.valid()) {
     const Result<Verdict> verdict = earlier.get();
@@ -150,10 +159,10 @@ Status Walk::settle() {
 }
 
 Result<bool> Walk::settle_with(std::span<const Guess> more) {
-  StepWriter steps = trail_.take();
-  for (const Guess& guess : more) steps.add(guess);
-  if (steps.count() == 0) return true;
-  const Result<Verdict> verdict = share_.submit(std::move(steps)).get();
+  std::vector<Guess> guesses = trail_.take();
+  guesses.insert(guesses.end(), more.begin(), more.end());
+  if (guesses.empty() || share_.client().is_assured(guesses)) return true;
+  const Result<Verdict> verdict = share_.submit(steps_of(guesses)).get();
   AHEAD_TRY(verdict);
   if (!trail_.judge(*verdict)) return start_again();
   return passed(*verdict);
@@ -164,7 +173,7 @@ Status Walk::change(std::vector<Mutation> mutations) {
   if (std::exchange(doomed_, false) || trail_.take_unwalked() ||
       trail_.is_suspect(mutations[0].ino))
     return start_again();
-  StepWriter steps = trail_.take();
+  StepWriter steps = steps_of(trail_.take());
   for (Mutation& mutation : mutations) {
     mutation.time = share_.client().now();
     steps.add(mutation);

@@ -160,13 +160,35 @@ struct Findings {
   AHEAD_FIELDS(inodes, content_bytes, problems)
 };
 
+struct InodeAt {
+  Ino ino{};
+  Version version = 0;
+
+  AHEAD_FIELDS(ino, version)
+};
+
+// Asks for a promise that no change to these inodes, nor to those of this connection's earlier
+// questions, is logged within kAssuranceNanoseconds. Answered at once, with Reply::assured.
+struct Assure {
+  std::vector<InodeAt> inodes;
+
+  AHEAD_FIELDS(inodes)
+};
+
+struct Assured {
+  bool afresh = false;      // the earlier questions have been forgotten
+  std::vector<Ino> broken;  // not promised, now or later, unless asked about again
+
+  AHEAD_FIELDS(afresh, broken)
+};
+
 // The answer shows everything that was saved before the request arrived. Requests are answered in
 // any order, and may see batches that were sent after them. The session then watches what it was
 // told about.
 struct Request {
   using Question =
       std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent, FetchXattrs,
-                   TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare>;
+                   TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, Assure>;
 
   uint64_t id = 0;
   Question question;
@@ -194,9 +216,10 @@ struct Reply {
   std::vector<XattrsOf> all_xattrs;
   std::optional<Findings> findings;
   std::vector<Digest> digests;
+  std::optional<Assured> assured;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
-               findings, digests)
+               findings, digests, assured)
 };
 
 }  // namespace ahead

@@ -102,8 +102,14 @@ void Ledger::make_room(size_t bytes) {
 void Ledger::append(bool continued) {
   if (open_.empty() || !store_.sound()) return;
   uncommitted_bytes_ += uncommitted_.emplace_back(open_.size());
-  log_.append(epoch_, open_.finish(continued));
+  held_.emplace_back(hold_until_, open_.finish(continued));
   sealed_++;
+  set_clock(now_);
+}
+
+void Ledger::set_clock(Clock::time_point now) {
+  for (now_ = now; next_due() <= now; held_.pop_front())
+    log_.append(epoch_, std::move(held_.front().second));
 }
 
 void Ledger::committed(Position position) {

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <unordered_map>
 
+#include "base/clock.h"
 #include "server/row_cache.h"
 
 namespace ahead {
@@ -56,6 +57,13 @@ class Ledger {
 
   // Appends the open entry to the log, if it holds anything, and trims the caches.
   void seal();
+  // The open entry, and so all later ones, go to the log no sooner than this.
+  void hold_until(Clock::time_point time) { hold_until_ = std::max(hold_until_, time); }
+  // Appends the entries that have been held for long enough.
+  void set_clock(Clock::time_point now);
+  Clock::time_point next_due() const {
+    return held_.empty() ? Clock::time_point::max() : held_.front().first;
+  }
   // The store has the entries up to `position`.
   void committed(Position position);
 
@@ -91,6 +99,8 @@ class Ledger {
   Position committed_;
   Position seen_ = 0;
   EntryWriter open_;
+  Clock::time_point now_, hold_until_;
+  std::deque<std::pair<Clock::time_point, std::string>> held_;
   std::deque<size_t> uncommitted_;  // the size of each entry after `committed_`
   size_t uncommitted_bytes_ = 0;
 

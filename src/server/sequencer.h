@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "server/assurances.h"
 #include "server/counters.h"
 #include "server/orphans.h"
 #include "server/sessions.h"
@@ -42,7 +43,13 @@ class Sequencer {
   // Whether the batch follows one that did not pass, so that handling it costs next to nothing.
   static bool is_doomed(const Caller& caller, const Batch& batch);
   static bool answers(const Request& request);
-  void disconnect(Caller& caller) { sessions_.disconnect(caller); }
+  void disconnect(Caller& caller) { sessions_.disconnect(caller), assurances_.disconnect(caller); }
+
+  // Only a driver that passes on Assure needs these. It gives the time after each arrival and
+  // before handle(), and again by next_due().
+  void take_office(Clock::time_point now);
+  void set_clock(Clock::time_point now) { ledger_.set_clock(clock_ = now); }
+  Clock::time_point next_due() const { return ledger_.next_due(); }
 
   // Whether many callers wait for their turn, which verdicts then say.
   void set_busy(bool busy) { busy_ = busy; }
@@ -79,6 +86,8 @@ class Sequencer {
   Ledger ledger_;
   Sessions sessions_;
   Orphans orphans_;
+  Assurances assurances_{ledger_};
+  Clock::time_point clock_;
   Time now_ = 0;  // since this term began
   bool disk_full_ = false;
   bool busy_ = false;

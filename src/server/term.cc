@@ -72,6 +72,7 @@ void Term::stop() {
 
 void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
   Clock::time_point next_tick = Clock::now();
+  sequencer.take_office(next_tick);
   const auto can_take = [&] { return !turns_.empty() && groups_.size() < kGroupsAtOnce; };
   const auto can_handle = [&] {
     return !groups_.empty() && !groups_.front().load && !sequencer.congested();
@@ -80,7 +81,7 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
   for (Position committed = 0;;) {
     {
       std::unique_lock lock(mutex_);
-      changed_.wait_until(lock, next_tick, [&] {
+      changed_.wait_until(lock, std::min(next_tick, sequencer.next_due()), [&] {
         return stopping_ || !inbox_.empty() || committed_ != committed || loaded_ || can_take() ||
                can_handle();
       });
@@ -90,6 +91,7 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
       loaded_ = false;
     }
     const Clock::time_point start = Clock::now();
+    sequencer.set_clock(start);
     sequencer.committed(committed);
     courier_->dispatch();
     while (!arrived.empty()) {

@@ -7,6 +7,7 @@ import os
 import signal
 import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -70,6 +71,28 @@ def test_no_answer_is_stale(lab, clients):
     for number, (what, (change, function, path, expected)) in enumerate(CHANGES.items()):
         near.plain(change, cwd=str(number))
         assert outcome(function, far.mount / str(number) / path) == expected, what
+
+
+def test_a_busy_reader_that_seldom_asks_is_never_stale(clients):
+    """One that is beside the servers answers from its cache while the sequencer holds writers back.
+    If it hears nothing more, it must stop doing so in time."""
+    near, far = clients
+    near.plain("mkdir -p d{0..7}/sub; touch d{0..7}/sub/{f,gone}")
+    far.plain("ls -lR; sleep 1")
+    changes = [(lambda sub: os.truncate(sub / "f", 5), lambda sub: os.path.getsize(sub / "f") == 5),
+               (lambda sub: create(sub / "g"), lambda sub: os.path.exists(sub / "g")),
+               (lambda sub: os.unlink(sub / "gone"), lambda sub: not os.path.exists(sub / "gone")),
+               (lambda sub: os.rename(sub, sub / "../moved"), lambda sub: not os.path.exists(sub / "f"))]
+    for number, (change, shows) in enumerate(changes * 2):
+        sub = f"d{number}/sub"
+        for _ in range(500):
+            assert not shows(far.mount / sub)
+        if number >= len(changes):
+            far.link("--cut-down")
+        change(near.mount / sub)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(far.link, "--heal")
+            assert shows(far.mount / sub), number
 
 
 def test_a_file_that_keeps_changing_starves_nobody(clients):
