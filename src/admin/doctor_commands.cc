@@ -134,6 +134,22 @@ void check_clock(Findings& findings, const Probe& probe) {
                  "Programs that compare file times with it will be misled. Run NTP on both.");
 }
 
+// A buffer holds a round trip's bytes, and about as much again for the kernel's records and losses.
+void check_window(Findings& findings, const Probe& probe) {
+  constexpr uint64_t kGigabitBytes = 125'000'000;
+  const uint64_t needed = 2 * kGigabitBytes * (probe.round_trip / 1ms) / 1000;
+  for (const char* limit : {"tcp_wmem", "tcp_rmem"}) {
+    const auto sizes = read_file(concat("/proc/sys/net/ipv4/", limit));
+    uint64_t least = 0, first = 0, most = 0;
+    if (!sizes || !(std::istringstream(*sizes) >> least >> first >> most) || most >= needed)
+      continue;
+    findings.doubt(
+        "network",
+        concat(limit, " allows ", format_size(most), ", too little to fill a gigabit link"),
+        "As root, here and on the servers: sysctl -p /usr/lib/sysctl.d/30-aheadfs.conf");
+  }
+}
+
 void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
                    const std::vector<std::string>& servers) {
   std::vector<std::future<Result<Probe>>> probes;
@@ -165,7 +181,7 @@ void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
                          : trouble.empty() ? "it is a follower"
                                            : trouble));
   }
-  if (sequencer) return check_clock(findings, *sequencer);
+  if (sequencer) return check_window(findings, *sequencer), check_clock(findings, *sequencer);
   findings.fault("cluster", "none of the servers that you can use is the sequencer",
                  "Most servers must be up. An administrator can run `ahead cluster status`.");
 }

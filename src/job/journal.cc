@@ -64,7 +64,8 @@ Record& Journal::cut() {
     job().processes.guessing = process->next_guessing;
     process->stop_guessing();
   }
-  Record& record = append<Cut>(nullptr);
+  Cut& record = append<Cut>(nullptr);
+  record.mid_spawn = job().processes.spawning > 0;
   last_cut_ = record.at;
   uncut_bytes_ = rewritten_bytes_ = 0;
   has_more_than_guesses_ = false;

@@ -12,7 +12,9 @@ struct RecordOf : Record {
   static constexpr Kind kKind = which;
 };
 
-struct Cut : RecordOf<Record::Kind::cut> {};
+struct Cut : RecordOf<Record::Kind::cut> {
+  bool mid_spawn;  // some vfork child still borrows its parent's memory
+};
 
 // BufferedGuesses follow it. They belong where they were made, which is earlier in the same batch.
 struct Guesses : RecordOf<Record::Kind::guesses> {

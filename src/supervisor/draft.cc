@@ -30,6 +30,15 @@ class Seen {
   std::vector<uint64_t> slots_;
 };
 
+// Gives the file the same size and versions, which later guesses may have named.
+Mutation hollow(Mutation mutation) {
+  if (mutation.verb != Verb::write || mutation.is_append() || mutation.data.empty())
+    return mutation;
+  mutation.offset += mutation.data.size() - 1;
+  mutation.data = {"", 1};
+  return mutation;
+}
+
 }  // namespace
 
 std::vector<Claim> claims_in(const Stretch& stretch) {
@@ -60,11 +69,13 @@ std::vector<Claim> steps_of(std::vector<Claim> claims, const BufferedGuess* spoi
   return claims;
 }
 
-std::string encode_steps(const std::vector<Claim>& steps, const BufferedGuess* spoiled) {
+std::string encode_steps(const std::vector<Claim>& steps, const BufferedGuess* spoiled,
+                         const std::unordered_set<Ino>& dead) {
   StepWriter writer;
   for (const Claim& step : steps) {
     if (step.change) {
-      writer.add(step.change->mutation);
+      const Mutation& mutation = step.change->mutation;
+      writer.add(dead.contains(mutation.ino) ? hollow(mutation) : mutation);
     } else {
       Guess guess = step.guess->guess();
       if (step.guess == spoiled) guess.value += uint64_t{1} << 55;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <unordered_set>
 #include <vector>
 
 #include "job/job.h"
@@ -26,7 +27,9 @@ std::vector<Claim> claims_in(const Stretch& stretch);
 // One for each step: a guess that repeats an earlier one is left out, since a batch is checked as
 // one.
 std::vector<Claim> steps_of(std::vector<Claim> claims, const BufferedGuess* spoiled);
-// The guess `spoiled`, if any, is sent with a wrong value.
-std::string encode_steps(const std::vector<Claim>& steps, const BufferedGuess* spoiled);
+// The guess `spoiled`, if any, is sent with a wrong value, and the `dead` files without their
+// bytes.
+std::string encode_steps(const std::vector<Claim>& steps, const BufferedGuess* spoiled,
+                         const std::unordered_set<Ino>& dead);
 
 }  // namespace ahead

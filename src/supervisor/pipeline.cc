@@ -3,6 +3,7 @@
 #include "supervisor/blame.h"
 #include "supervisor/region.h"
 #include "supervisor/rollback.h"
+#include "supervisor/temporaries.h"
 
 namespace ahead {
 
@@ -44,9 +45,10 @@ void Pipeline::send(Pending& batch, bool first_time) {
   batch.passed = claims.empty();
   batch.id = batch.passed ? 0 : ++last_id_;
   if (batch.passed) return;
+  const std::unordered_set<Ino> dead = dead_temporaries(batch.stretch, claims);
   const std::vector<Claim> steps = steps_of(std::move(claims), batch.spoiled);
   Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id),
-                encode_steps(steps, batch.spoiled)};
+                encode_steps(steps, batch.spoiled, dead)};
   batch.flight = {.sent = read_clock(), .steps = steps.size(), .bytes = message.steps.size()};
   parts_.send(std::move(message));
 }

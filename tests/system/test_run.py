@@ -74,6 +74,27 @@ os.wait() if os.fork() else test()'"""
     assert lab.client("client").run(script).output == local(script, lab.scratch).output
 
 
+def test_a_temporary_file_that_dies_young_is_not_sent(lab):
+    """A cut may fall within the life of some, so it is enough that a few of the hundred are not."""
+    client = lab.client("client", rtt="60ms")
+    local("for n in {1..100}; do head -c 50000 /dev/urandom >$n; done", lab.scratch)
+    before = client.wire_bytes()[0]
+    client.run(f"""for noise in {lab.scratch}/{{1..100}}; do
+        perl -e 'undef $/; $bytes = <>; open F, ">temporary"; print F $bytes; close F; unlink "temporary"' $noise
+    done""")
+    assert client.wire_bytes()[0] - before < 95 * 50000
+
+
+def test_a_removed_file_keeps_its_bytes_for_whoever_has_it_open(lab):
+    """The opener lives on; then only its child does; then the file has a second name."""
+    script = """for n in {1..5}; do
+        (echo own >f); exec 3<f; rm f; sleep 0.2; cat <&3
+        (echo inherited >f; exec 3<f; rm f; (sleep 0.2; cat <&3) &) | cat
+        (echo linked >f; ln f g; rm f); sleep 0.1; cat g; rm g
+    done"""
+    assert lab.client("client", rtt="20ms").run(script).output == "own\ninherited\nlinked\n" * 5
+
+
 @pytest.mark.lab(settings=['lock_lease = "1s"'])
 def test_a_holder_that_was_cut_off_is_fenced(lab):
     office, centre = lab.client("office"), lab.client("centre")
