@@ -33,16 +33,19 @@ def verilator(lab, options):
                      f"{options.make} -f regression.mk", "rm -rf out", "cat out/*.log")
 
 
+IMPORTS = """PYTHONHOME=$PWD bin/python3 -c 'if True:
+    import argparse, asyncio, decimal, email.message, json, logging, os, sqlite3, unittest, xml.dom.minidom
+    print(os.path.relpath(json.__file__), json.dumps(str(decimal.Decimal(2).sqrt())))'"""
+
+
+def copy_python(folder):
+    local("mkdir bin lib; cp -L /usr/bin/python3 bin; cp -a /usr/lib/python3.* lib", folder)
+
+
 @benchmark
 def python(lab, options):
     """The interpreter and its library on the share"""
-    def create(folder):
-        local("mkdir bin lib; cp -L /usr/bin/python3 bin; cp -a /usr/lib/python3.* lib", folder)
-
-    script = """PYTHONHOME=$PWD bin/python3 -c 'if True:
-        import argparse, asyncio, decimal, email.message, json, logging, os, sqlite3, unittest, xml.dom.minidom
-        print(os.path.relpath(json.__file__), json.dumps(str(decimal.Decimal(2).sqrt())))'"""
-    return warm_runs(lab, 5 * options.runs, "Python started from the share", create, script)
+    return warm_runs(lab, 5 * options.runs, "Python started from the share", copy_python, IMPORTS)
 
 
 @benchmark
