@@ -23,7 +23,7 @@ file(GLOB real CONFIGURE_DEPENDS
      ${src}/job/*.cc ${src}/runtime/calls/*.cc ${src}/runtime/core/*.cc ${src}/runtime/files/*.cc
      ${src}/runtime/table/*.cc)
 list(FILTER real EXCLUDE REGEX "/libc\\.cc$")
-foreach(part account blame checkpoints cradles draft heat pipeline releaser rollback)
+foreach(part account blame checkpoints cradles draft heat pipeline releaser rollback temporaries)
   list(APPEND real ${src}/supervisor/${part}.cc)
 endforeach()
 ahead_simulator(job ${real})
@@ -34,4 +34,5 @@ target_link_options(simulate-job PRIVATE
     -no-pie LINKER:--unresolved-symbols=ignore-all
     LINKER:--wrap=kill,--wrap=_ZN5ahead10unlock_jobEv
     LINKER:--wrap=_ZN5ahead11merge_writeERNS_7ProcessERKNS_8MutationEPNS_11DescriptionE
+    LINKER:--wrap=_ZN5ahead16dead_temporariesERKNS_7StretchERKSt6vectorINS_5ClaimESaIS4_EE
     LINKER:--wrap=_ZN5ahead4Heap8allocateEm,--wrap=_ZN5ahead4Heap4freeEPvm)

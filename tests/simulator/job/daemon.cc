@@ -54,8 +54,16 @@ Verdict Daemon::judge(const Batch& batch, Facts& facts) {
           uint64_t(mutation.ino), " ", mutation.name, " ", mutation.to_name, mutation.data);
     if (!passed && !objected) continue;
     if (passed && mutation.verb == Verb::write) {
-      for (const auto& write : witness().writes_in(std::string(mutation.data)))
-        saved_writes_.insert(write);
+      std::string bytes(mutation.data);
+      if (bytes == std::string(1, '\0')) {
+        auto& unsent = witness().unsent[mutation.ino];
+        expect(
+            !before.has(mutation.ino) && share_.inode(mutation.ino).links == 0 && !unsent.empty(),
+            "a file that outlives its batch was sent without its bytes");
+        bytes = unsent.front(), unsent.pop_front();
+        count("writes to dead temporaries left out");
+      }
+      for (const auto& write : witness().writes_in(bytes)) saved_writes_.insert(write);
     }
     add(mutation.ino, facts);
     for (const std::string_view name : {mutation.name, mutation.to_name}) {

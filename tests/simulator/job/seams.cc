@@ -11,6 +11,7 @@
 #include "supervisor/outputs.h"
 #include "supervisor/region.h"
 #include "supervisor/rescue.h"
+#include "supervisor/temporaries.h"
 #include "supervisor/worker.h"
 
 namespace ahead {
@@ -143,6 +144,25 @@ bool wrapped_merge(Process& actor, const Mutation& write, Description* through) 
     sim::witness().merged[now] = writes;
   }
   return true;
+}
+
+// So is leaving out a dead temporary's bytes.
+
+std::unordered_set<Ino> real_dead(const Stretch&, const std::vector<Claim>&) asm(
+    "__real__ZN5ahead16dead_temporariesERKNS_7StretchERKSt6vectorINS_5ClaimESaIS4_EE");
+std::unordered_set<Ino> wrapped_dead(const Stretch&, const std::vector<Claim>&) asm(
+    "__wrap__ZN5ahead16dead_temporariesERKNS_7StretchERKSt6vectorINS_5ClaimESaIS4_EE");
+
+std::unordered_set<Ino> wrapped_dead(const Stretch& stretch, const std::vector<Claim>& claims) {
+  std::unordered_set<Ino> dead = real_dead(stretch, claims);
+  for (const Ino file : dead) sim::witness().unsent.erase(file);
+  for (const Claim& claim : claims) {
+    if (!claim.change) continue;
+    const Mutation& write = claim.change->mutation;
+    if (write.verb == Verb::write && !write.is_append() && dead.contains(write.ino))
+      sim::witness().unsent[write.ino].emplace_back(write.data);
+  }
+  return dead;
 }
 
 // The job's heap is real, but watched. What is freed is overwritten, so that a late use shows.

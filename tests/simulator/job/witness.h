@@ -2,6 +2,7 @@
 // call names the one before it, so a rollback leaves behind a branch that nothing leads to.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -68,6 +69,7 @@ struct Witness {
   std::vector<Call> colleague;
   std::vector<std::string> lines;  // of the job's output
   std::map<std::string, std::vector<std::string>> merged;
+  std::map<Ino, std::deque<std::string>> unsent;  // what the writes to a dead temporary held
   bool has_bystanders = false;
 };
 
