@@ -39,6 +39,7 @@ struct Checkpoint {
   uint64_t cost = 0;
   uint64_t signals_due = 0;      // from outside: they ended the process, or came after it had ended
   bool follows_guesses = false;  // its process was speculative when it was taken
+  bool of_threads = false;       // each page that is copied for it then interrupts them all
   bool holds_outside = false;    // others can tell when its descriptors close
 };
 

@@ -22,7 +22,9 @@ constexpr long kTurningReal = -1010, kWriterIsBusy = -1011;
 // Seeing a write costs its writer a new checkpoint at its next guess. One that guesses and writes
 // by turns, as `cat *` does, would spend its time forking; so its reader hangs back until it rests,
 // and then sees many writes at once.
-constexpr timespec kLongestHangBack = to_span(20 * kMillisecond);
+constexpr timespec kHangBack = to_span(20 * kMillisecond);
+// For a writer with threads, whose checkpoints are dearer, while it shows signs of work.
+constexpr int kMostHangBacks = 6;
 
 Process* busy_writer(const Pipe& pipe) {
   const Mark* write = pipe.next_write();
@@ -168,12 +170,16 @@ long read_pipe(int fd, std::span<char> bytes) {
   if (program().descriptors[fd].shared->pipe->counts) return read_count(fd, bytes);
   if (bytes.empty()) return 0;
   if (program().forked_lately) checkpoint_while_idle();
-  std::optional<Bell::Ticket> hang_back;
+  Bell::Ticket hang_back;
+  int hang_backs = 0;
+  Position writer_was_at = 0;
   Room room(bytes);
   const auto attempt = [&](Pipe& pipe, bool nonblocking) -> long {
     if (pipe.unread() == 0 && outsider_has_written(fd)) return kTurningReal;
     if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking) return need_bell(pipe.bell);
-    if (Process* writer = hang_back || nonblocking ? nullptr : busy_writer(pipe)) {
+    Process* writer = nonblocking ? nullptr : busy_writer(pipe);
+    if (writer && hang_backs++ < (writer->checkpoint->of_threads ? kMostHangBacks : 1) &&
+        std::exchange(writer_was_at, writer->last_record) != writer->last_record) {
       pipe.stretch();
       hang_back = writer->rest_bell.listen();
       return kWriterIsBusy;
@@ -187,10 +193,10 @@ long read_pipe(int fd, std::span<char> bytes) {
   };
   room.fit(std::max<uint64_t>(descriptor(fd).shared->pipe->unread(), kAtomicWrite));
   descriptor(fd).shared->pipe->touch_unread();
-  const long result = with_pipe(fd, attempt);
-  if (result != kWriterIsBusy) return result;
-  sys(SYS_futex, hang_back->word, FUTEX_WAIT, hang_back->value, &kLongestHangBack);
-  return with_pipe(fd, attempt);
+  long result;
+  while ((result = with_pipe(fd, attempt)) == kWriterIsBusy)
+    sys(SYS_futex, hang_back.word, FUTEX_WAIT, hang_back.value, &kHangBack);
+  return result;
 }
 
 long write_pipe(int fd, std::span<const char> bytes) {

@@ -13,6 +13,9 @@
 namespace ahead {
 namespace {
 
+// How many times as long a checkpoint takes them, for their memory's size.
+constexpr uint64_t kCostOfThreads = 4;
+
 // What a clone comes to cost if the process goes on to dirty every page that it has.
 uint64_t private_memory() {
   const OwnedFd statm(sys(SYS_open, "/proc/self/statm", O_RDONLY | O_CLOEXEC));
@@ -96,6 +99,9 @@ Checkpoint* reserve_checkpoint(uint64_t cost) {
   if (job().undo_bytes() + cost > job().settings.max_undo) return nullptr;
   Checkpoint& checkpoint = actor().add_checkpoint(Checkpoint::Kind::clone, cost);
   checkpoint.holds_outside = program().touches_outside;
+  checkpoint.of_threads = program().is_threaded();
+  if (checkpoint.of_threads)
+    job().dearest_checkpoint = std::max(job().dearest_checkpoint, kCostOfThreads * cost);
   job().statistics.checkpoints++;
   return &checkpoint;
 }

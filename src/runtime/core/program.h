@@ -131,6 +131,12 @@ struct Program : Lineage {
     Hash root;
     uint64_t size;
   } still;
+  struct {
+    Hash root;
+    int height;  // of the root; 0 if there are none
+    uint64_t start;
+    Hash hashes[16];
+  } leaves;             // of the blocks around the last to be read
   uintptr_t stack_top;  // of the first thread
   int descriptor_end;
 

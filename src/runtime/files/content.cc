@@ -47,22 +47,36 @@ long read_chunk(const ChunkPlace& place, uint64_t offset, std::span<char> bytes)
 }
 
 // A hole has an empty place.
+long find_chunk(const Tree& tree, const Hash& hash, ChunkPlace& place) {
+  const std::optional<ChunkPlace> found =
+      hash.empty() ? ChunkPlace{} : program().cache.find_chunk(hash, tree.ino);
+  place = found.value_or(ChunkPlace{});
+  return found ? 0 : -ENOENT;
+}
+
+// Of the index chunk at `height`, from its child that leads to `offset` on.
+long read_hashes(const Tree& tree, Hash index, int height, uint64_t offset,
+                 std::span<Hash> hashes) {
+  ChunkPlace place;
+  AHEAD_PASS(find_chunk(tree, index, place));
+  return read_chunk(place, child_towards(offset, height) * sizeof(Hash),
+                    {reinterpret_cast<char*>(hashes.data()), hashes.size_bytes()});
+}
+
 long find_block(const Tree& tree, uint64_t offset, ChunkPlace& place) {
-  Hash hash = tree.root;
-  for (int height = height_for(tree.size);; height--) {
-    if (hash.empty()) {
-      place = {};
-      return 0;
-    }
-    const std::optional<ChunkPlace> found = program().cache.find_chunk(hash, tree.ino);
-    if (!found) return -ENOENT;
-    if (height == 0) {
-      place = *found;
-      return 0;
-    }
-    AHEAD_PASS(read_chunk(*found, child_towards(offset, height) * sizeof hash,
-                          {reinterpret_cast<char*>(&hash), sizeof hash}));
+  const int top = height_for(tree.size);
+  if (top == 0) return find_chunk(tree, tree.root, place);
+  auto& leaves = program().leaves;
+  const uint64_t start = offset - offset % (std::size(leaves.hashes) * kBlockBytes);
+  if (leaves.root != tree.root || leaves.height != top || leaves.start != start) {
+    Hash index = tree.root;
+    for (int height = top; height > 1; height--)
+      AHEAD_PASS(read_hashes(tree, index, height, offset, {&index, 1}));
+    leaves = {.root = tree.root, .start = start};
+    AHEAD_PASS(read_hashes(tree, index, 1, start, leaves.hashes));
+    leaves.height = top;
   }
+  return find_chunk(tree, leaves.hashes[(offset - start) / kBlockBytes], place);
 }
 
 // Calls `visit(place, offset in the block, part of bytes)` for each block in turn.

@@ -1,7 +1,5 @@
 #include "runtime/loader/sites.h"
 
-#include <sys/syscall.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -10,16 +8,8 @@
 namespace ahead {
 namespace {
 
-// Frequent calls that need nothing from a signal frame.
-constexpr uint32_t kFastCalls[] = {
-    SYS_openat,       SYS_newfstatat,     SYS_close,     SYS_write,  SYS_pread64,
-    SYS_pwrite64,     SYS_mmap,           SYS_lseek,     SYS_access, SYS_readlink,
-    SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_fstat,     SYS_stat,   SYS_lstat,
-    SYS_statx,        SYS_getdents64,     SYS_fcntl,     SYS_getpid, SYS_ioctl,
-    SYS_fadvise64,    SYS_faccessat2,     SYS_prlimit64, SYS_getcwd, SYS_writev};
-
-// xor %eax,%eax; syscall; cmp $-4096,%rax: how libc calls read, whose number is 0.
-constexpr uint8_t kRead[] = {0x31, 0xc0, 0x0f, 0x05, 0x48, 0x3d, 0x00, 0xf0, 0xff, 0xff};
+// syscall; cmp $-4096,%rax: how most of libc's wrappers end.
+constexpr uint8_t kChecked[] = {0x0f, 0x05, 0x48, 0x3d, 0x00, 0xf0, 0xff, 0xff};
 constexpr size_t kJumpBytes = 5, kMostStubBytes = 32, kPage = 4096;
 
 template <class T>
@@ -29,19 +19,27 @@ T load(const uint8_t* at) {
   return value;
 }
 
-// mov $number,%eax; syscall. Only the mov is replaced, so a jump straight to the syscall still
-// works.
-bool is_numbered_site(const uint8_t* syscall) {
-  return syscall[-5] == 0xb8 && std::ranges::count(kFastCalls, load<uint32_t>(syscall - 4));
+bool sets_fast_number(const uint8_t* instruction) {
+  return instruction[0] == 0xb8 && is_fast_call(load<uint32_t>(instruction + 1));
 }
 
-// This one is replaced whole, so nothing may jump into it. Bytes that only look like a jump count
-// too.
-bool is_read_site(std::span<const uint8_t> code, size_t syscall) {
+// mov $number,%eax; syscall. Only the mov is replaced, so a jump straight to the syscall still
+// works.
+bool is_numbered_site(const uint8_t* syscall) { return sets_fast_number(syscall - kJumpBytes); }
+
+// The number is set further back, or by the xor that is how libc calls read. We may be wrong about
+// that, which costs only time. kChecked is replaced whole, so nothing may jump into it. Bytes that
+// only look like a jump count too.
+bool is_checked_site(std::span<const uint8_t> code, size_t start) {
   constexpr size_t kNear = 1024;  // libc's wrappers are a few dozen bytes long
-  const size_t start = syscall - 2;
-  if (memcmp(&code[start], kRead, sizeof kRead) != 0) return false;
-  const auto inside = [&](size_t target) { return target - (start + 1) < sizeof kRead - 1; };
+  constexpr size_t kFurthestNumber = 20;
+  if (start < kFurthestNumber || memcmp(&code[start], kChecked, sizeof kChecked) != 0) return false;
+  bool is_fast = code[start - 2] == 0x31 && code[start - 1] == 0xc0;
+  for (size_t back = kJumpBytes + 1; back <= kFurthestNumber && code[start - kJumpBytes] != 0xb8;
+       back++)
+    is_fast |= sets_fast_number(&code[start - back]);
+  if (!is_fast) return false;
+  const auto inside = [&](size_t target) { return target - (start + 1) < sizeof kChecked - 1; };
   for (size_t at = start - std::min(start, kNear); at + 6 < std::min(code.size(), start + kNear);
        at++) {
     const uint8_t op = code[at];
@@ -108,12 +106,11 @@ void patch_sites(std::span<uint8_t> code) {
       stubs.copy(syscall - kJumpBytes, kJumpBytes);
       stubs.enter_runtime(syscall);
       Assembler(syscall - kJumpBytes).jump(stub);
-    } else if (is_read_site(code.first(used), at)) {
-      stubs.copy(kRead, 2);
+    } else if (is_checked_site(code.first(used), at)) {
       stubs.enter_runtime(stubs.at() + Assembler::kEnterBytes);
-      stubs.copy(kRead + 2, sizeof kRead - 2);
-      stubs.jump(syscall - 2 + sizeof kRead);
-      Assembler(syscall - 2).jump(stub);
+      stubs.copy(kChecked, sizeof kChecked);
+      stubs.jump(syscall + sizeof kChecked);
+      Assembler(syscall).jump(stub);
     }
     return true;
   });

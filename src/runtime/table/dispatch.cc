@@ -9,6 +9,7 @@
 #include "runtime/core/signals.h"
 #include "runtime/files/glance.h"
 #include "runtime/files/watched.h"
+#include "runtime/loader/sites.h"
 #include "runtime/table/table.h"
 
 extern "C" const char __executable_start[];
@@ -98,13 +99,15 @@ extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
 }
 
 extern "C" [[gnu::used]] long handle_fast_call(const Words* call) {
+  if (!is_fast_call(call->number)) return kRestart;
   if (const std::optional<long> result = glance(*call)) return *result;
   enter_runtime_fast();
   // A thread that is cancelled while it blocks must be unwound from the program's own code.
   const bool transfers =
       call->number == SYS_read || call->number == SYS_write || call->number == SYS_writev;
   const bool may_be_cancelled =
-      transfers && program().is_threaded() && !is_file(static_cast<int>(call->arguments[0]));
+      program().is_threaded() &&
+      (call->number == SYS_wait4 || (transfers && !is_file(static_cast<int>(call->arguments[0]))));
   const long result = may_be_cancelled ? kRestart : dispatch(*call);
   unlock_program();
   return result;
