@@ -71,8 +71,8 @@ struct Pong {
   AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
 };
 
-// Each Batch gets one Judgement, in the order sent. Whenever it sends a batch, for the first time
-// or again, the client must
+// Each Batch gets one Judgement, in its stream's order. Whenever it sends a batch, for the first
+// time or again, the client must
 //  - set `after` to 0 if it has heard that that batch passed (a pass without mutations is
 //    remembered only by the connection), and
 //  - not send it at all if it has heard that that batch failed or was skipped.

@@ -239,9 +239,13 @@ Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) 
 
 void Sequencer::answer(Caller& caller, Respond respond, ToClient message) {
   if (!ledger_.store().sound()) return;
-  caller.waits_for = std::max(caller.waits_for, ledger_.take_seen());
-  if (caller.waits_for <= ledger_.last_committed()) return respond(std::move(message));
-  held_[caller.waits_for].push_back({std::move(respond), std::move(message)});
+  // Only a stream's own verdicts keep their order, so a look-up need not wait for another's upload.
+  const auto* judgement = std::get_if<Judgement>(&message);
+  Position& waits_for =
+      judgement ? caller.streams[judgement->verdict.stream].waits_for : caller.waits_for;
+  waits_for = std::max({waits_for, caller.waits_for, ledger_.take_seen()});
+  if (waits_for <= ledger_.last_committed()) return respond(std::move(message));
+  held_[waits_for].push_back({std::move(respond), std::move(message)});
 }
 
 void Sequencer::committed(Position position) {

@@ -19,6 +19,7 @@ struct Caller {
   // The ids of a stream's last batches on this connection to pass, and not to.
   struct Latest {
     uint64_t passed = 0, refused = 0;
+    Position waits_for = 0;  // the entry that its latest verdict depends on
   };
 
   Identity user;
@@ -29,7 +30,7 @@ struct Caller {
   Time heard = 0;
   Respond dismiss;
   absl::flat_hash_map<StreamId, Latest> streams;
-  Position waits_for = 0;  // the entry that its latest answer depends on
+  Position waits_for = 0;  // the entry that all its later answers wait for
 };
 
 // Which connection speaks for each session, and what becomes of a silent session's streams.
