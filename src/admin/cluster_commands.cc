@@ -113,8 +113,10 @@ Status status(const Arguments& arguments) {
     led |= report && report->leading;
   }
   const size_t needed = survey->roster().majority();
-  if (voting < needed)
-    return Error{EAGAIN, concat("no majority: ", voting, " of ", needed, " votes")};
+  if (voting < needed) {
+    return Error{
+        EAGAIN, concat("no majority: it has ", voting, " of the ", needed, " votes that it needs")};
+  }
   if (!led) return Error{EAGAIN, "there is no sequencer"};
   std::cout << "Serving; " << voting - needed << " more may fail.\n";
   return {};

@@ -88,7 +88,11 @@ void Link::dial_server(Server& server) {
   Line& line = lines_.emplace_back(Line{.server = &server, .dialled = Clock::now()});
   line.silent_since = line.dialled;
   line.connection = dial(io_, options_.tls, server.address,
-                         {.on_open = [this, &line] { line.open = true, ping(line); },
+                         {.on_open =
+                              [this, &line] {
+                                line.open = true;
+                                ping(line);
+                              },
                           .on_message = [this, &line](std::string bytes) { receive(line, bytes); },
                           .on_drained = [] {},
                           .on_close = [this, &line](Error why) { on_close(line, why); }});

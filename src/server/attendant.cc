@@ -37,8 +37,16 @@ Attendant::~Attendant() {
 Connection::Handlers Attendant::handlers(std::function<void()> on_close) {
   const auto self = shared_from_this();
   return {.on_message = [self](std::string bytes) { self->receive(std::move(bytes)); },
-          .on_drained = [self] { self->regulate(), self->run_fetches(); },
-          .on_close = [self, on_close](const Error&) { self->closed(), on_close(); }};
+          .on_drained =
+              [self] {
+                self->regulate();
+                self->run_fetches();
+              },
+          .on_close =
+              [self, on_close](const Error&) {
+                self->closed();
+                on_close();
+              }};
 }
 
 void Attendant::later(const std::weak_ptr<Attendant>& weak, std::function<void(Attendant&)> call) {

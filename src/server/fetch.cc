@@ -40,7 +40,9 @@ void Fetch::begin(const FetchPath& question) {
                                   .version = at->inode.content_version,
                                   .names = {{name, found.ino, found.type}}});
     at = found.ino == Ino::none ? std::nullopt : state_.get(inode_key(found.ino));
-    if (at) &name == &question.names.back() ? tell_with_content(at->inode) : tell(at->inode);
+    if (!at) return;
+    if (&name == &question.names.back()) return tell_with_content(at->inode);
+    tell(at->inode);
   }
 }
 
