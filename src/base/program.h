@@ -2,11 +2,15 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace ahead {
 
 // The path of another of our programs: they are all installed side by side.
 std::string sibling_program(std::string_view name);
+
+// As exec takes its arguments or environment. They point into `words`.
+std::vector<char*> pointers_to(std::vector<std::string>& words);
 
 // Lets this process open as many descriptors as its hard limit does.
 void allow_many_descriptors();

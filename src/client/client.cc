@@ -54,14 +54,14 @@ class Daemon final : public Client {
   }
 
   void stop() override {
-    call<bool>([&](auto done) { engine_.stop(), done(true); });
+    call<bool>([&](auto done) {
+      engine_.stop();
+      done(true);
+    });
   }
 
   Identity user() const override { return engine_.user(); }
-  Time now() const override {
-    const auto ours = wall_time();
-    return ours / std::chrono::nanoseconds(1) + engine_.link().timing().clock_offset();
-  }
+  Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
   CacheView cache() const override { return cache_->view(); }
 
@@ -70,7 +70,10 @@ class Daemon final : public Client {
   }
   HeldLocks& held_locks() override { return engine_.held_locks(); }
   void hear_of_names(std::function<void(const Names&)> hear) override {
-    call<bool>([&](auto done) { engine_.hear_of_names(hear), done(true); });
+    call<bool>([&](auto done) {
+      engine_.hear_of_names(hear);
+      done(true);
+    });
   }
 
   Result<Ino> new_ino() override {
@@ -217,8 +220,6 @@ class Daemon final : public Client {
 }  // namespace
 
 Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
-  if (config.servers.empty()) return Error{EINVAL, "no servers are configured"};
-  if (config.cache_bytes < kMinCacheBytes) return Error{EINVAL, "the cache needs at least 4 MiB"};
   auto tls = Tls::load(config.credentials);
   AHEAD_TRY(tls);
   AHEAD_TRY(make_folder(config.folder));

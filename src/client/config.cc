@@ -1,6 +1,10 @@
 #include "client/config.h"
 
+#include <algorithm>
+
+#include "base/units.h"
 #include "config/config.h"
+#include "net/address.h"
 
 namespace ahead {
 
@@ -18,6 +22,15 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
   file->read("discover_servers", config.discover_servers);
   file->read("patience", config.patience);
   if (config.servers.empty()) file->reject("servers", "must name at least one server");
+  if (!std::ranges::all_of(config.servers, Address::is_valid)) {
+    file->reject("servers", "must each be \"host:port\"");
+  }
+  if (!config.office_cache.empty() && !Address::is_valid(config.office_cache)) {
+    file->reject("office_cache", "must be \"host:port\"");
+  }
+  if (config.cache_bytes < kMinCacheBytes) {
+    file->reject("cache_size", "must be at least " + format_size(kMinCacheBytes));
+  }
   AHEAD_TRY(file->finish());
   return config;
 }

@@ -9,6 +9,7 @@
 
 namespace ahead {
 
+// See docs/client.md.
 struct ClientConfig {
   static constexpr char kUsualFile[] = "~/.config/ahead/client.toml";
   static Result<ClientConfig> load(const std::string& path);

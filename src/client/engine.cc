@@ -40,7 +40,11 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       office_(io, config.office_cache),
       route_(link_, office_, cache),
       intake_(cache),
-      fetcher_(cache, intake_, route_, [this] { save_later(), supplier_.look_again(); }),
+      fetcher_(cache, intake_, route_,
+               [this] {
+                 save_later();
+                 supplier_.look_again();
+               }),
       prefetcher_(fetcher_, user_),
       supplier_(fetcher_, prefetcher_),
       assurance_(io, link_, fetcher_),

@@ -43,7 +43,6 @@ Status serve(const std::string& path) {
   }
   // The rest may wait for the other servers, which an administrator has yet to start.
   announce_ready();
-  ::unsetenv("NOTIFY_SOCKET");  // etcd would use it too
   if (!peers) return cluster::serve_alone(config, *tls, stop_at_signal());
   cluster::Node::prepare();
   return cluster::serve_in_cluster(config, *peers, *tls, stop_at_signal());

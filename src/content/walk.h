@@ -30,8 +30,4 @@ class TreeWalk {
   std::vector<TreeNode> stack_;
 };
 
-// The bytes in that range, which is cut short at the file's end.
-Result<std::string> read_range(const ChunkSource& source, const Hash& root, uint64_t size,
-                               uint64_t offset, uint64_t length);
-
 }  // namespace ahead

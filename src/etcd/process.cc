@@ -14,6 +14,7 @@
 #include "base/durable.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/program.h"
 #include "trust/credentials.h"
 
 namespace ahead::etcd {
@@ -85,13 +86,6 @@ std::vector<std::string> environment() {
 bool has_file(const std::string& folder, std::string_view ending) {
   const auto names = list_folder(folder);
   return names && std::ranges::any_of(*names, [&](auto& name) { return name.ends_with(ending); });
-}
-
-std::vector<char*> pointers_to(std::vector<std::string>& words) {
-  std::vector<char*> pointers;
-  for (std::string& word : words) pointers.push_back(word.data());
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 }  // namespace

@@ -96,9 +96,7 @@ Status Part::start(const std::vector<std::string>& command) const {
   return start([words = command, settings = environment]() mutable {
     for (std::string& setting : settings) ::putenv(setting.data());
     words[0] = sibling_program(words[0]);
-    std::vector<char*> argv(words.size() + 1);
-    std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
-    ::execv(argv[0], argv.data());
+    ::execv(words[0].c_str(), pointers_to(words).data());
     log_error(system_error(words[0]).message);
     return 127;
   });

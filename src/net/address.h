@@ -13,6 +13,7 @@ struct Address {
 
   // "host:port", or "[v6 address]:port".
   static Result<Address> parse(std::string_view text);
+  static bool is_valid(std::string_view text) { return bool(parse(text)); }
   std::string text() const;
 };
 

@@ -73,35 +73,37 @@ void Attendant::receive(std::string bytes) {
   }
   auto message = decode<ToServer>(bytes);
   if (!message) return refuse("a message is malformed");
-  Ticket ticket = issue_ticket(bytes.size());
+  dispatch(std::move(*message), issue_ticket(bytes.size()));
+}
 
-  if (const auto* ping = std::get_if<Ping>(&*message)) {
+void Attendant::dispatch(ToServer message, Ticket ticket) {
+  if (const auto* ping = std::get_if<Ping>(&message)) {
     pong(*ping);
-  } else if (const auto* hello = std::get_if<Hello>(&*message)) {
+  } else if (const auto* hello = std::get_if<Hello>(&message)) {
     return greet(*hello, std::move(ticket));
-  } else if (auto* asked = std::get_if<Request>(&*message);
+  } else if (auto* asked = std::get_if<Request>(&message);
              asked && !term_ && any_server_answers(asked->question)) {
     return queue_fetch(std::move(*asked), std::move(ticket));
-  } else if (const auto* wish = std::get_if<Subscribe>(&*message)) {
+  } else if (const auto* wish = std::get_if<Subscribe>(&message)) {
     subscribe(*wish, std::move(ticket));
-  } else if (std::holds_alternative<Unsubscribe>(*message)) {
+  } else if (std::holds_alternative<Unsubscribe>(message)) {
     end_stream();
-  } else if (const auto* watched = std::get_if<Watch>(&*message)) {
+  } else if (const auto* watched = std::get_if<Watch>(&message)) {
     watch(watched->folders);
   } else if (!welcomed_) {
     return refuse("a message came before the welcome");
-  } else if (const auto* abridged = std::get_if<AbridgedBatch>(&*message)) {
+  } else if (const auto* abridged = std::get_if<AbridgedBatch>(&message)) {
     Batch whole = unabridge(*abridged, [this](const Hash& hash) -> Result<std::string> {
       if (auto chunk = services_.store.latest().read(chunk_key(hash))) return std::move(*chunk);
       return Error{ENOENT};
     });
     ticket = issue_ticket(whole.steps.size());
     return to_sequencer(std::move(whole), std::move(ticket));
-  } else if (auto* request = std::get_if<Request>(&*message);
+  } else if (auto* request = std::get_if<Request>(&message);
              request && !Sequencer::answers(*request)) {
     queue_fetch(std::move(*request), std::move(ticket));
   } else {
-    return to_sequencer(std::move(*message), std::move(ticket));
+    return to_sequencer(std::move(message), std::move(ticket));
   }
   // The sequencer sees none of those, but must know that the session lives.
   if (const auto now = connection_->last_heard(); welcomed_ && now > vouched_ + 250ms) {

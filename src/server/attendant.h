@@ -40,6 +40,7 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   using JobRef = std::list<Job>::iterator;
 
   void receive(std::string bytes);
+  void dispatch(ToServer message, Ticket ticket);
   void greet(const Hello& hello, Ticket ticket);
   void pong(const Ping& ping);
   void to_sequencer(ToServer message, Ticket ticket);

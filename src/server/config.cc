@@ -1,5 +1,7 @@
 #include "server/config.h"
 
+#include "net/address.h"
+
 namespace ahead {
 
 void ServerConfig::read(ConfigFile& file) {
@@ -16,6 +18,9 @@ void ServerConfig::read(ConfigFile& file) {
   file.read("sweep_every", sweep_every);
   file.read("root_owner", root_owner);
   file.read("root_group", root_group);
+  if (!Address::is_valid(listen)) file.reject("listen", "must be \"host:port\"");
+  if (!metrics.empty() && !Address::is_valid(metrics))
+    file.reject("metrics", "must be \"host:port\"");
   if (threads < 1 || threads > 256) file.reject("threads", "must be from 1 to 256");
   if (max_connections_per_user < 1) file.reject("max_connections_per_user", "must be at least 1");
   if (lock_lease < std::chrono::seconds(1)) file.reject("lock_lease", "must be at least 1s");

@@ -75,13 +75,6 @@ void close_all_but(std::set<int> keep) {
   }
 }
 
-std::vector<char*> pointers_to(std::vector<std::string>& words) {
-  std::vector<char*> pointers;
-  for (std::string& word : words) pointers.push_back(word.data());
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
 [[noreturn]] void become_runtime(std::vector<std::string> command, const rlimit& files) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::setrlimit(RLIMIT_NOFILE, &files);

@@ -7,6 +7,7 @@
 
 namespace ahead {
 
+// What `ahead run` was asked to do.
 struct JobOptions {
   std::vector<std::string> command;
   bool wait = false;

@@ -5,6 +5,7 @@
 
 namespace ahead {
 
+// A folder on local disk, reached by ordinary system calls.
 class LocalTree : public Tree {
  public:
   explicit LocalTree(std::string path) : path_(std::move(path)) {}

@@ -6,6 +6,7 @@
 
 namespace ahead {
 
+// A folder on the share, reached through the client's daemon rather than its mount.
 class ShareTree : public Tree {
  public:
   // `path` is a folder on a mount, absolute and without symlinks.

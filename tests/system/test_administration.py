@@ -25,8 +25,12 @@ def test_the_doctor_finds_each_fault_and_no_other(lab):
     lab.server(1, "kill")
     assert re.search("FAULT +cluster", doctor(config, status=1))
 
-    config.write_text(config.read_text() + "cach_size = '1GiB'\n")
-    assert "client.toml:6: unknown key 'cach_size'" in doctor(config, status=1)
+    sound = config.read_text()
+    for mistake, complaint in (("cach_size = '1GiB'", "unknown key 'cach_size'"),
+                               ("cache_size = '1KiB'", "'cache_size' must be at least 4.0 MiB"),
+                               ("office_cache = 'no-port'", "'office_cache' must be \"host:port\"")):
+        config.write_text(f"{sound}{mistake}\n")
+        assert f"client.toml:6: {complaint}" in doctor(config, status=1)
 
 
 @pytest.mark.lab(servers=3)

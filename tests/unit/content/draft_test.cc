@@ -6,7 +6,7 @@
 #include <random>
 #include <unordered_map>
 
-#include "content/walk.h"
+#include "content/read_range.h"
 #include "files/blocks.h"
 
 namespace ahead {

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/durable.h"
-#include "content/walk.h"
+#include "content/read_range.h"
 #include "protocol/steps.h"
 #include "server/fetch.h"
 #include "server/sequencer.h"
