@@ -1,10 +1,10 @@
 """Programs that start alike share one parked clone, and each must come back as it was."""
 import os
 import signal
-from pathlib import Path
+from contextlib import suppress
 
 from harness import PYTHON, local
-from harness.stale import NEW, PAUSE, Stale, await_rest, processes
+from harness.stale import NEW, PAUSE, Stale, await_rest, proc_file, processes
 
 
 REPORT = """read value <"$1"
@@ -33,7 +33,7 @@ def test_each_program_comes_back_with_what_the_kernel_kept_for_it(lab):
 
 def test_programs_that_start_alike_leave_one_clone(lab):
     stale = Stale(lab, f"{PAUSE}; for i in {{1..40}}; do cat header </dev/null & done; wait")
-    parked = [pid for pid in processes(stale.job) if Path(f"/proc/{pid}/cmdline").read_text().startswith("cat")]
+    parked = [pid for pid in processes(stale.job) if proc_file(pid, "cmdline").startswith("cat")]
     assert len(parked) < 20
     assert stale.heal().output == f"{NEW}\n" * 40
 
@@ -43,9 +43,10 @@ def test_one_that_has_ended_comes_back_to_a_signal_that_was_sent_to_its_group(la
 signal.signal(signal.SIGUSR1, lambda *_: None)
 print("ready"); input()
 print([child.wait() for child in [subprocess.Popen(["grep", "-q", "stale", "header"]) for _ in "ab"]])'""")
-    group = next(os.getpgid(pid) for pid in processes(stale.job) if Path(f"/proc/{pid}/cmdline").read_text().startswith("grep"))
+    group = next(os.getpgid(pid) for pid in processes(stale.job) if proc_file(pid, "cmdline").startswith("grep"))
     for pid in processes(stale.job):
-        if os.getpgid(pid) == group and "ahead\0run" not in Path(f"/proc/{pid}/cmdline").read_text():
-            os.kill(pid, signal.SIGUSR1)
+        with suppress(ProcessLookupError):
+            if os.getpgid(pid) == group and "ahead\0run" not in proc_file(pid, "cmdline"):
+                os.kill(pid, signal.SIGUSR1)
     await_rest(stale.job)
     assert stale.heal().output == f"[{-signal.SIGUSR1}, {-signal.SIGUSR1}]\n"

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON, local
-from harness.stale import NEW, PAUSE, Stale, await_rest, processes
+from harness.stale import NEW, PAUSE, Stale, await_rest, proc_file, processes
 
 KEEPS = f"exec {PYTHON} {Path(__file__).with_name('programs')}/keeps.py"
 QUEUED = signal.SIGRTMIN + 2
@@ -43,7 +43,7 @@ def test_a_rollback_keeps(lab, what, kept):
 @pytest.mark.parametrize("to", ["process", "group"])
 def test_signals_from_outside_come_once_each_and_name_their_sender(lab, state, to):
     stale = Stale(lab, f"trap '' USR1 {QUEUED}; set -m; ({KEEPS} {state}_signals); exit")
-    pid = min(pid for pid in processes(stale.job) if "keeps.py\0" in Path(f"/proc/{pid}/cmdline").read_text() and os.getpgid(pid) == pid)
+    pid = min(pid for pid in processes(stale.job) if "keeps.py\0" in proc_file(pid, "cmdline") and os.getpgid(pid) == pid)
     for number in signal.SIGUSR1, QUEUED, QUEUED:
         os.kill(pid if to == "process" else -pid, number)
     await_rest(stale.job)
