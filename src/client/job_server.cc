@@ -104,12 +104,21 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                          .index_path = engine_.cache().index().path(),
                          .segments_folder = engine_.cache().segments().folder(),
                          .clock_offset = link.timing().clock_offset(),
-                         .round_trip = link.timing().round_trip()});
+                         .round_trip = link.timing().round_trip(),
+                         .space = space_});
     share_undo();
     job->send(InoRange{numbers->first + 1, numbers->count - 1});
     if (!link.trouble().empty()) handle(job, AskLink{});
   });
   link.measure_round_trip();
+  refresh_space();
+}
+
+void JobServer::refresh_space() {
+  if (Clock::now() < next_space_) return;
+  next_space_ = Clock::now() + std::chrono::seconds(5);
+  engine_.fetcher().fetch({FetchSpace{}},
+                          [this](Fetcher::Outcome& outcome) { space_ = outcome.last.space; });
 }
 
 void JobServer::handle(const JobPtr& job, Batch batch) {

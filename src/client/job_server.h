@@ -45,6 +45,7 @@ class JobServer {
   void serve(asio::local::stream_protocol::socket socket, pid_t pid);
   void finish(Job& job);
   void share_undo();
+  void refresh_space();
   void handle(const JobPtr& job, JobHello hello);
   void handle(const JobPtr& job, Batch batch);
   void handle(const JobPtr& job, Want want);
@@ -61,6 +62,8 @@ class JobServer {
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;
+  std::optional<Space> space_;
+  Clock::time_point next_space_;
 };
 
 }  // namespace ahead

@@ -130,6 +130,7 @@ struct Job {
   Statistics statistics;
   struct {
     Time asked;
+    bool is_from_earlier_job;
     struct statfs answer;
   } space;  // of the share
   // Hashes of local folder paths that lead through no link into the share or /proc.

@@ -2,6 +2,8 @@
 
 #include "mount/operations.h"
 
+#include "protocol/space.h"
+
 namespace ahead::mount {
 namespace {
 
@@ -87,18 +89,10 @@ Status check_access(Request& request, fuse_ino_t node, int wanted) {
 }
 
 Status report_space(Request& request, fuse_ino_t) {
-  constexpr uint64_t kUnit = 4 * kKiB;
   const Result<Space> space = request.mount.share.client().space();
   AHEAD_TRY(space);
-  const uint64_t total = space->total_bytes / kUnit, free = space->free_bytes / kUnit;
-  const struct statvfs report = {.f_bsize = kUnit,
-                                 .f_frsize = kUnit,
-                                 .f_blocks = total,
-                                 .f_bfree = free,
-                                 .f_bavail = free,
-                                 .f_files = total,  // only the disks limit the number of files
-                                 .f_ffree = free,
-                                 .f_namemax = kMaxName};
+  struct statvfs report = {.f_namemax = kMaxName};
+  describe_space(*space, report);
   request.reply(fuse_reply_statfs, &report);
   return {};
 }

@@ -19,7 +19,7 @@ namespace ahead {
 inline constexpr char kMountType[] = "fuse.aheadfs";
 inline constexpr char kSocketName[] = "socket";
 // These messages carry the servers' batches and verdicts, so their version is part of this one.
-inline constexpr uint32_t kLocalProtocolVersion = 100 * kProtocolVersion + 1;
+inline constexpr uint32_t kLocalProtocolVersion = 101 * kProtocolVersion + 1;
 
 // The first message. Answered at once, from what the daemon knows.
 struct JobHello {
@@ -49,8 +49,9 @@ struct JobWelcome {
   std::string segments_folder;  // holds each ChunkPlace's segment, named by its decimal number
   Time clock_offset = 0;        // add to this machine's clock; 0 unless the skew is certain
   Time round_trip = 0;
+  std::optional<Space> space;  // as of an earlier job
 
-  AHEAD_FIELDS(stream, user, index_path, segments_folder, clock_offset, round_trip)
+  AHEAD_FIELDS(stream, user, index_path, segments_folder, clock_offset, round_trip, space)
 };
 
 // A process found nothing in the cache, and waits until Supplied says that it is there.

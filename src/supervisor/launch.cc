@@ -1,13 +1,16 @@
 #include "supervisor/launch.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/statvfs.h>
 
 #include <set>
 
 #include "base/program.h"
+#include "protocol/space.h"
 #include "supervisor/region.h"
 
 namespace ahead {
@@ -43,6 +46,17 @@ Result<Fd> open_socket(int theirs) {
   return ours;
 }
 
+// As the kernel would give it for the mount.
+void note_space(const Space& space) {
+  constexpr int kFlagsAreValid = 0x20;
+  job().space = {.asked = read_clock(),
+                 .is_from_earlier_job = true,
+                 .answer = {.f_type = FUSE_SUPER_MAGIC,
+                            .f_namelen = kMaxName,
+                            .f_flags = kFlagsAreValid | ST_NOSUID | ST_NODEV | ST_NOATIME}};
+  describe_space(space, job().space.answer);
+}
+
 void fill_settings(const JobOptions& options, const JobClient& client,
                    const std::string& temp_folder, const sigset_t& mask) {
   Settings& settings = job().settings;
@@ -57,6 +71,7 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.temp_folder.assign(temp_folder.empty() ? "\n" : temp_folder + "/");
   settings.mount.assign(client.mount.point);
   settings.segments.assign(client.welcome.segments_folder + "/");
+  if (client.welcome.space) note_space(*client.welcome.space);
 }
 
 void close_all_but(std::set<int> keep) {

@@ -4,7 +4,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import local
+from harness import eventually, local
 
 PROGRAM = Path(__file__).with_name("programs") / "random_calls.py"
 SEEDS, STEPS = range(int(os.environ.get("AHEAD_SEEDS", 3))), 1000
@@ -39,6 +39,17 @@ def test_holes_are_found_as_on_the_mount_but_without_waiting(lab):
     unsaved, saved = client.run(python + write + seek), client.run(python + seek)
     assert unsaved.output == saved.output == client.plain(python + seek).output
     assert "looking for holes" not in unsaved.stats["waits"] | saved.stats["waits"]
+
+
+def test_fstatfs_describes_the_mount_without_waiting(lab):
+    client = lab.client("client")
+    script = """/usr/bin/python3 -BISc 'import ctypes, os
+fd, raw = os.open(".", os.O_RDONLY), (ctypes.c_long * 15)()
+ctypes.CDLL(None).fstatfs(fd, raw)
+raw[3] = raw[4] = raw[6] = raw[3] > 0
+print(*raw)'"""
+    eventually(lambda: "free space" not in client.run(script).stats["waits"])
+    assert client.run(script).output == client.plain(script).output
 
 
 def test_a_local_file_keeps_its_size_while_its_held_writes_leave(lab):

@@ -213,18 +213,22 @@ long sys_statfs(const Words& call) {
   AHEAD_PASS(find_first_argument(call, call.number == SYS_fstatfs, 0, target));
   if (target.held) return pass(call, "p", "statfs");
   if (!target.in_share) return sys(SYS_statfs, target.path, call.arguments[1]);
-  // find and its like ask only for the type, but of every folder; the figures may be this old.
+  // find and its like ask only for the type, but of every folder, by its descriptor. So the figures
+  // may be this old, and at first they get those of an earlier job.
   constexpr Time kFreshFor = 5 * kSecond;
   auto& space = job().space;
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!writable(answer)) return -EFAULT;
-  if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor) {
+  if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor &&
+                       (call.number == SYS_fstatfs || !space.is_from_earlier_job)) {
     *answer = space.answer;
     return 0;
   }
+  const Time start = read_clock();
   AHEAD_PASS(sys(SYS_statfs, job().settings.mount.c_str(), answer));
   const Turn turn;
-  space = {read_clock(), *answer};
+  space = {.asked = read_clock(), .answer = *answer};
+  job().statistics.waits["free space"].total += space.asked - start;
   return 0;
 }
 
