@@ -163,8 +163,9 @@ def judge(record, processes=4):
     on_disk, at_peer, outages = by_room("disk"), by_room("peer"), record.all("outages")
     rooms = [Room(room, finals.get(room["room"]), faults + outages, on_disk[room["room"]], at_peer[room["room"]])
              for room in record.all("rooms")]
-    findings = [("trouble", text) for text in record.all("troubles")]
+    findings = [("trouble", text) for text in record.all("troubles")] + [("stale", text) for text in record.all("stale")]
     counts = Counter(f"faults, {fault['kind']}" for fault in faults) + Counter(faults=len(faults))
+    counts["looks just after a change"] += sum(record.all("looks"))
     with multiprocessing.get_context("spawn").Pool(processes) as pool:
         for found, counted in pool.imap(_judge, rooms, 4):
             findings += found

@@ -67,6 +67,9 @@ BUGS = {
     "follower-answers-while-behind": Bug([
         ("cluster/cluster_log.cc", "readers_.enlist(std::move(done));", "done(true);")],
         ("order",), "--crowded --only partition_deaf"),
+    "assurance-not-kept": Bug([
+        ("server/assurances.cc", "    ledger_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
+        ("stale",), "--servers 1 --rooms 0 --only"),
     "restart-takes-other-limits": Bug([
         ("runtime/loader/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],
         ("twin",), "twins --only settings shell execute"),

@@ -32,7 +32,7 @@ def audit(site, seconds, rooms=3, gap=2.0, only=None, seed=0):
 
     try:
         witness = Witness(site, site.record, seed)
-        load = [begin(witness.work, over) for _ in range(rooms)]
+        load = [begin(witness.work, over) for _ in range(rooms)] + [begin(task, over) for task in site.side_loads()]
         watch = [begin(site.watch_servers, quiet)]
         harm = [begin(kind(site, witness, Random(f"{seed} {kind.__name__}")).inflict, calm, gap, only)
                 for kind in site.faults]

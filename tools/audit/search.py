@@ -78,7 +78,7 @@ class Search:
                                               for lane, place in self.readers.get((step.thing, before), ()))
 
 
-def objection(lanes, final_log, budget=400_000):
+def objection(lanes, final_log, budget=4_000_000):
     """None if some order explains the lanes. Each thing is tried alone first, which says best what is wrong."""
     for thing in THINGS:
         search = Search([[step for step in steps if step.thing == thing] for steps in lanes], final_log)

@@ -12,6 +12,7 @@ from harness import BIN, Job, eventually, local
 
 from . import faults
 from .record import tokens_on_disk
+from .vigil import Vigil
 
 DEFECT = re.compile(r"internal error at|terminate called|Sanitizer|runtime error:")
 SKEWS = [0, 300, 0, -420]  # seconds, for each client in turn
@@ -56,6 +57,9 @@ class Site:
     def fresh_mount(self):
         return self._client("fresh", 0, []).mount
 
+    def side_loads(self):
+        return []
+
     def inspect(self):
         fsck = _ahead("fsck", self.cluster)
         self.record.add("troubles", *[f"fsck: {fsck.stdout}{fsck.stderr}"] * (fsck.returncode != 0))
@@ -82,6 +86,10 @@ class LabSite(Site):
 
     def _logs(self):
         return self.lab.logs()
+
+    def side_loads(self):
+        vigil = Vigil(self)
+        return [vigil.keep, vigil.deafen]
 
     def disk(self, server):
         return self.lab.folder / f"server-{server}/data"
