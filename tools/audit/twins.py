@@ -16,7 +16,7 @@ from harness import Lab, local
 from .record import tokens_in, tokens_on_disk
 from .witness import HANG_SECONDS, PROGRAMS, PYTHON
 
-ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks "
+ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks burst bequest "
            "pipe stream datagrams eventfd fifo epoll ends passing signals settings state standard_input "
            "nap fork execute shell thread crowd victim helper").split()
 BELLS = "pipe stream eventfd fifo signal name lock".split()

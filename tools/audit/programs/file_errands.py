@@ -3,6 +3,7 @@ import fcntl
 import mmap
 import os
 import stat
+import time
 
 ROOTS = os.environ["ROOTS"].split(":")  # on the share, on local disk, or in the job's own temporary folder
 SLOTS, FOLDER = range(100, 104), 104  # open files and a folder, which children share
@@ -158,3 +159,42 @@ def vectors(dice, token):
 @errand
 def locks(dice, _):
     return fcntl.flock(dice.choice(SLOTS), dice.choice([fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_UN]) | fcntl.LOCK_NB)
+
+
+@errand
+def burst(dice, token):
+    """Small writes in a row, which may be merged, through one description or its duplicate."""
+    def write(file):
+        seen, copy = [], os.dup(file)
+        for _ in range(dice.randrange(12)):
+            end, part = dice.choice([file, copy]), token.encode()[:dice.randrange(1, 16)]
+            seen.append(dice.choice([lambda: os.write(end, part)] * 3 + [lambda: os.pwrite(end, part, dice.randrange(20))] * 2
+                                    + [lambda: os.lseek(end, 0, os.SEEK_CUR), lambda: os.lseek(end, 3, os.SEEK_SET),
+                                       lambda: os.read(end, 5), lambda: os.fstat(end).st_size])())
+        os.close(copy)
+        return seen, os.pread(file, 999, 0)
+    return opened(dice, path(dice, token), os.O_RDWR | os.O_CREAT | dice.choice([0, 0, os.O_TRUNC, os.O_APPEND]), write)
+
+
+@errand
+def bequest(dice, token):
+    """A child makes a file, removes it and ends. It lives on in its parent's descriptor, or in an orphan's."""
+    name, (answers, answer), by_name = f"{dice.choice(ROOTS)}/left-{token}", os.pipe(), dice.random() < 0.5
+
+    def in_child(call):
+        return os.fork() or os._exit(call() and 0 or 0)
+
+    def tell_later(file):
+        time.sleep(0.06)
+        os.write(answer, os.pread(file, 99, 0))
+
+    def make():
+        os.write(file := os.open(name, os.O_RDWR | os.O_CREAT, 0o644), token.encode())
+        by_name or (os.unlink(name), in_child(lambda: tell_later(file)))
+
+    os.waitpid(in_child(make), 0)
+    if by_name:
+        opened(dice, name, os.O_RDONLY, lambda file: (os.waitpid(in_child(lambda: os.unlink(name)), 0), tell_later(file)))
+    os.close(answer)
+    with open(answers, "rb") as pipe:
+        return pipe.read()

@@ -12,7 +12,7 @@ import time
 from file_errands import ERRANDS, ROOTS, SLOTS, errand
 
 QUEUES = {"pipe": 110, "stream": 112, "datagrams": 114, "eventfd": 116, "fifo": 118}  # read there, write at the next
-SPARE = range(120, 123)
+SPARE, POLLER = range(120, 123), 123
 SIGNALS = [signal.SIGUSR1, signal.SIGRTMIN + 2]  # always blocked; the second counts
 CORES = list(map(int, os.environ.setdefault("ALL_CORES", " ".join(map(str, sorted(os.sched_getaffinity(0))))).split()))
 LIBC, PR_SET_TIMERSLACK, PR_GET_TIMERSLACK = ctypes.CDLL(None), 29, 30
@@ -33,9 +33,12 @@ for kind in QUEUES:
 
 @errand
 def epoll(dice, _):
-    with select.epoll() as poller:
-        poller.register(dice.choice(list(QUEUES.values())), select.EPOLLIN)
-        return poller.poll(0)
+    """A set of its own, or the one that the family shares."""
+    with select.epoll() if dice.random() < 0.3 else select.epoll.fromfd(os.dup(POLLER)) as poller:
+        source, events = dice.choice(list(QUEUES.values())), select.EPOLLIN | dice.choice([0, 0, select.EPOLLONESHOT])
+        dice.choice([lambda: poller.register(source, events), lambda: poller.modify(source, events),
+                     lambda: poller.unregister(source), lambda: None])()
+        return sorted(poller.poll(0))
 
 
 @errand

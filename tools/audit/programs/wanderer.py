@@ -7,6 +7,7 @@ import _socket
 import _thread
 import errno
 import os
+import select
 import signal
 import sys
 import time
@@ -15,7 +16,7 @@ from random import Random
 
 sys.path.insert(0, os.path.dirname(__file__))
 from file_errands import ERRANDS, FOLDER, ROOTS, SLOTS, pair  # noqa: E402
-from process_errands import QUEUES, SIGNALS  # noqa: E402
+from process_errands import POLLER, QUEUES, SIGNALS  # noqa: E402
 
 HEADERS, CHOSEN, SCRATCH = os.environ["HEADERS"], os.environ["CHOSEN"].split(), os.environ["SCRATCH"]
 GO, DONE = signal.SIGRTMIN, signal.SIGRTMIN + 1
@@ -209,6 +210,8 @@ def found_the_family():
     for number, (source, sink) in zip(QUEUES.values(), ends):
         os.set_blocking(os.dup2(source, number), False)
         os.set_blocking(os.dup2(sink, number + 1), False)
+    with select.epoll() as poller:
+        os.dup2(poller.fileno(), POLLER)
     os.dup2(os.open(ROOTS[-1], os.O_DIRECTORY), FOLDER)
     for slot in SLOTS:
         os.dup2(os.open(f"{ROOTS[slot % len(ROOTS)]}/slot{slot}", os.O_RDWR | os.O_CREAT, 0o644), slot)
