@@ -2,7 +2,6 @@
 import re
 import statistics
 import time
-from collections import defaultdict
 from pathlib import Path
 
 from builds import workspace
@@ -12,23 +11,33 @@ from harness import BIN, Client, local
 from harness.workspace import FULL_SIZE
 
 
-@benchmark
-def big_file(lab, options):
-    """Writing 2 GB that do not compress, and reading them into an empty cache"""
+def write_and_read(lab, options, way, where):
     size, source = 2 * 10**9 * options.size // FULL_SIZE, lab.scratch / "big"
-    writer, seconds = lab.client("writer", milliseconds(RTT)), defaultdict(list)
-    for turn, (way, where) in enumerate([(Client.run, "under `ahead run`"), (Client.plain, "on the mount")] * options.runs):
+    writer, seconds = lab.client("writer", milliseconds(RTT)), {"Writing": [], "Reading": []}
+    for turn in range(options.runs):
         checksum = local(f"head -c {size} /dev/urandom | tee {source} | cksum").output
-        seconds["Writing", where].append(way(writer, f"cp {source} big", timeout=PATIENCE).seconds)
+        seconds["Writing"].append(way(writer, f"cp {source} big", timeout=PATIENCE).seconds)
         reader = lab.client(f"reader{turn}", milliseconds(RTT))
         read = way(reader, "cksum <big", timeout=PATIENCE)
         assert read.output == checksum, "the file came back changed"
-        seconds["Reading", where].append(read.seconds)
+        seconds["Reading"].append(read.seconds)
         reader.daemon("stop")
         local(f"rm -rf {reader.folder}/state")
-    for (verb, where), samples in seconds.items():
+    for verb, samples in seconds.items():
         share = 100 * size * 8 / 1e9 / statistics.median(samples)
         yield Figure(f"{verb} a {size / 1e9:g} GB file {where}", share, "% of the link", "85", share >= 85)
+
+
+@benchmark
+def big_file(lab, options):
+    """Writing 2 GB that do not compress, and reading them into an empty cache"""
+    return write_and_read(lab, options, Client.run, "under `ahead run`")
+
+
+@benchmark
+def big_on_mount(lab, options):
+    """The same on the plain mount"""
+    return write_and_read(lab, options, Client.plain, "on the mount")
 
 
 def milliseconds_for(client, command):
