@@ -17,7 +17,7 @@ from .record import tokens_in, tokens_on_disk
 from .witness import HANG_SECONDS, PROGRAMS, PYTHON
 
 ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks burst bequest "
-           "pipe stream datagrams eventfd fifo epoll ends passing signals settings state standard_input "
+           "pipe stream datagrams eventfd fifo epoll ends conversation counter passing signals settings state standard_input "
            "nap fork execute shell thread crowd victim helper").split()
 BELLS = "pipe stream eventfd fifo signal name lock".split()
 MODES = [["--chaos", "30"], ["--chaos", "10"], ["--chaos", "10", "--max-undo", "16MiB"], []]

@@ -64,6 +64,46 @@ def ends(dice, token):
     return seen
 
 
+def _series(dice, calls):
+    seen = []
+    for call in dice.choices(calls, k=dice.randrange(12)):
+        try:
+            seen.append(call())
+        except OSError as error:
+            seen.append(-error.errno)
+    return seen
+
+
+@errand
+def conversation(dice, token):
+    """Whatever may be done to a new pair of stream sockets."""
+    pair = _socket.socketpair(_socket.AF_UNIX, _socket.SOCK_STREAM | _socket.SOCK_NONBLOCK)
+
+    def end():
+        return dice.choice(pair)
+
+    def ready(one):
+        return [len(kind) for kind in select.select([one], [one], [], 0)] if one.fileno() >= 0 else None
+
+    return _series(dice, [
+        lambda: end().send(token[:5].encode()), lambda: os.write(end().fileno(), b"written"), lambda: end().sendmsg([b"a", b"b"]),
+        lambda: end().recv(dice.choice([0, 3, 99]), dice.choice([0, _socket.MSG_PEEK, _socket.MSG_WAITALL])),
+        lambda: os.read(end().fileno(), 4), lambda: end().recvmsg(9, 99), lambda: end().shutdown(dice.randrange(3)),
+        lambda: end().close(), lambda: ready(end()), lambda: end().getsockopt(_socket.SOL_SOCKET, _socket.SO_TYPE),
+        lambda: end().setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF, 99_999), lambda: os.fstat(end().fileno()).st_mode >> 12])
+
+
+@errand
+def counter(dice, _):
+    event = os.eventfd(dice.randrange(3), os.EFD_NONBLOCK | dice.choice([0, os.EFD_SEMAPHORE]))
+    try:
+        return _series(dice, [lambda: os.eventfd_write(event, dice.choice([0, 1, 5, 2**64 - 3, 2**64 - 1])),
+                              lambda: os.eventfd_read(event), lambda: os.read(event, dice.choice([4, 16])),
+                              lambda: [len(kind) for kind in select.select([event], [event], [], 0)]])
+    finally:
+        os.close(event)
+
+
 @errand
 def passing(dice, _):
     """Sends an open file through the datagrams' socket, and takes whatever is first."""
