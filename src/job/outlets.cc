@@ -9,6 +9,20 @@
 
 namespace ahead {
 
+namespace {
+
+void set_attributes(Output& output) {
+  Outlet& file = *output.outlet;
+  AttributeChange& change = output.change();
+  change.before = file.attributes;
+  output.time_before = to_time(file.status.st_mtim);
+  if (change.mode) file.attributes.mode = *change.mode, file.attributes.mode_at = output.at;
+  if (change.atime) file.attributes.atime = *change.atime, file.attributes.atime_at = output.at;
+  if (change.mtime) file.status.st_mtim = to_span(*change.mtime);
+}
+
+}  // namespace
+
 Outlet* Outlets::find(FileId id) const {
   return outlets_.find(id.key(), [&](const Outlet& outlet) { return outlet.id == id; });
 }
@@ -60,6 +74,7 @@ Outlet* Outlets::open(int fd, Outlet::Kind kind, const struct stat& status) {
 }
 
 void Outlets::apply(Output& output) {
+  if (output.action == Output::Action::set_attributes) return set_attributes(output);
   if (!output.has_patch()) return;
   Outlet& outlet = *output.outlet;
   Patch& patch = output.patch;
@@ -77,6 +92,10 @@ void Outlets::apply(Output& output) {
 }
 
 void Outlets::take_back(Output& output) {
+  if (output.action == Output::Action::set_attributes) {
+    output.outlet->attributes = output.change().before;
+    output.outlet->status.st_mtim = to_span(output.time_before);
+  }
   if (!output.has_patch()) return;
   Outlet& outlet = *output.outlet;
   outlet.held_bytes -= output.patch.length;
@@ -87,6 +106,11 @@ void Outlets::take_back(Output& output) {
 }
 
 void Outlets::retire(Output& output) {
+  if (output.action == Output::Action::set_attributes) {
+    struct stat& status = output.outlet->status;
+    if (const auto mode = output.change().mode) status.st_mode = S_IFREG | *mode;
+    if (const auto atime = output.change().atime) status.st_atim = to_span(*atime);
+  }
   if (output.naming.removal) drop(*output.naming.removal);
   if (!output.has_patch()) return;
   Outlet& outlet = *output.outlet;

@@ -3,6 +3,7 @@
 // Needs the job's lock, but for the might_ calls.
 #pragma once
 
+#include <optional>
 #include "job/body.h"
 #include "job/mark.h"
 
@@ -17,6 +18,21 @@ struct FileId {
   static FileId of(const struct stat& status) { return {status.st_dev, status.st_ino}; }
   Key key() const { return mix(device, inode); }
   bool operator==(const FileId&) const = default;
+};
+
+// A file's held mode and access time. Each counts while its position has not been released.
+struct HeldAttributes {
+  mode_t mode = 0;
+  Position mode_at = 0;
+  Time atime = 0;
+  Position atime_at = 0;
+};
+
+// What follows an Output that sets attributes.
+struct AttributeChange {
+  std::optional<mode_t> mode;
+  std::optional<Time> atime, mtime;
+  HeldAttributes before;
 };
 
 struct Outlet {
@@ -36,7 +52,8 @@ struct Outlet {
   Position last_use = 0;
   Position created_at = 0;
   uint64_t held_bytes = 0;
-  struct stat status {};    // as the job sees it
+  struct stat status {};  // as the job sees it
+  HeldAttributes attributes;
   uint64_t saved_size = 0;  // of a stream, the kernel's offset
   Body body;
   Mark mark;

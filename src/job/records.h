@@ -75,7 +75,17 @@ inline Key refusal_key(const Mutation& mutation) {
 struct Output : Writing {
   static constexpr Kind kKind = Kind::output;
 
-  enum class Action : uint8_t { patch, sync, create, remove, append_from_now };
+  // A rename is a `vacate`, for the name that it leaves, and then a `rename` with both paths.
+  enum class Action : uint8_t {
+    patch,
+    sync,
+    set_attributes,
+    create,
+    remove,
+    vacate,
+    rename,
+    append_from_now
+  };
 
   Action action;
   Outlet* outlet;  // null for a removal
@@ -91,6 +101,7 @@ struct Output : Writing {
   } naming;
 
   char* data() { return reinterpret_cast<char*>(this + 1); }
+  AttributeChange& change() { return *reinterpret_cast<AttributeChange*>(this + 1); }
 };
 
 inline Writing* as_writing(Record& record) {

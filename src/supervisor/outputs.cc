@@ -39,6 +39,23 @@ Status patch_file(int fd, Output& output) {
   return {};
 }
 
+Status change_file(int fd, Output& output) {
+  if (output.action == Action::patch) return patch_file(fd, output);
+  if (output.action == Action::sync) return ::fsync(fd) == 0 ? Status() : system_error("");
+  const AttributeChange& change = output.change();
+  const auto span = [](std::optional<Time> time) {
+    return time ? to_span(*time) : timespec{.tv_nsec = UTIME_OMIT};
+  };
+  const timespec times[2] = {span(change.atime), span(change.mtime)};
+  const bool done = (!change.mode || ::fchmod(fd, *change.mode) == 0) && ::futimens(fd, times) == 0;
+  return done ? Status() : system_error("");
+}
+
+Status rename(const char* from) {
+  const char* to = from + std::strlen(from) + 1;
+  return std::rename(from, to) == 0 ? Status() : system_error(std::string("cannot rename ") + from);
+}
+
 Status create(Output& output) {
   Outlet& file = *output.outlet;
   if (::linkat(AT_FDCWD, path_of(file.fd).c_str(), AT_FDCWD, output.data(), AT_SYMLINK_FOLLOW) == 0)
@@ -63,6 +80,8 @@ class Carrier {
       return {};
     }
     if (output.action == Action::create) return create(output);
+    if (output.action == Action::vacate) return {};
+    if (output.action == Action::rename) return rename(output.data());
     if (output.action == Action::remove) {
       return ::unlink(output.data()) == 0 || errno == ENOENT
                  ? Status()
@@ -75,12 +94,11 @@ class Carrier {
     }
     for (const int fd : {outlet->fd, outlet->diverted_to}) {
       if (fd < 0) continue;
-      const Status done = output.action == Action::patch ? patch_file(fd, output)
-                          : ::fsync(fd) == 0             ? Status()
-                                                         : system_error("");
+      const Status done = change_file(fd, output);
       if (!done) return failure(*outlet, done.error());
     }
     if (output.action == Action::patch) times_[outlet->fd] = output.time;
+    if (output.action == Action::set_attributes && output.change().mtime) times_.erase(outlet->fd);
     return {};
   }
 

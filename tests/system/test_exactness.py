@@ -166,3 +166,15 @@ for place in ".", "{lab.scratch}":
             try: call()
             except OSError as error: print(error.errno)""")
     assert lab.client("client", rtt="30ms").run(script).output == local(script, lab.scratch).output
+
+
+def test_a_new_local_file_is_renamed_and_given_a_mode_and_times_without_waiting(lab):
+    script = f"""ln -s $PWD/header {lab.scratch}/header; cd {lab.scratch}; mkdir place; echo old >place/kept; {PAUSE}
+        read v <header; cd place; echo "echo $v" >new; chmod +x new; touch -d @${{#v}} new
+        perl -e 'rename "new", "kept"'; [ -x kept -a ! -e new ]; stat -c '%a %X %Y %h' kept; ./kept
+        [ $v = {NEW} ] || chmod 700 kept; exec -a done cat"""
+    stale = Stale(lab, script)
+    assert "done\0" in [Path(f"/proc/{pid}/cmdline").read_text() for pid in processes(stale.job)]
+    assert local(f"cd {lab.scratch}/place; stat -c '%n %A' *; cat *").output.split()[::2] == ["kept", "old"]
+    assert stale.heal().output == local(f"cd {lab.scratch}/place; stat -c '%a 11 %Y %h' *; ./kept").output
+    assert stale.job.output.split()[1:] == ["11", "11", "1", NEW] and os.listdir(lab.scratch / "place") == ["kept"]

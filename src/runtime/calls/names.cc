@@ -120,6 +120,9 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
     AHEAD_PASS(refuse_if_above(fresh, old, flags == RENAME_EXCHANGE ? EINVAL : ENOTEMPTY));
     return -ENOTDIR;
   }
+  if (const long held = old.in_share ? kUseMount : hold_rename(old, fresh, flags);
+      held != kUseMount)
+    return held;
   const Mutation rename{.verb = Verb::rename,
                         .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                  (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),

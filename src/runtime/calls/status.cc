@@ -140,11 +140,7 @@ long sys_faccessat2(int base, const char* path, int rights, int flags) {
   AHEAD_PASS(find(base, path, flags, target));
   if (rights == F_OK) return 0;
   if (target.in_share) return require(rights, target);
-  if (!target.held)
-    return sys(SYS_faccessat2, target.base, target.path, rights,
-               (flags & AT_EACCESS) | target.at_flags());
-  const Inode own{.mode = target.status.st_mode, .uid = target.status.st_uid};
-  return Identity{.uid = own.uid}.may(rights, own) ? 0 : -EACCES;
+  return require_local(rights, target, flags & AT_EACCESS);
 }
 
 long sys_readlinkat(int base, const char* path, char* buffer, int size) {

@@ -52,6 +52,10 @@ struct Descriptor {
   Ino ino{};
   Ino folder{};  // where it was found
   Vouched vouched;
+  struct Times {
+    Time modified = 0, changed = 0;
+    bool operator==(const Times&) const = default;
+  } times_seen;  // of a local file with held writes
 };
 
 // Closes a real descriptor unless it is kept.

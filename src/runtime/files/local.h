@@ -17,6 +17,11 @@ bool is_within_local(const Target& target, FileId folder);
 long add_held_writes(Target& target);
 // After that, for a descriptor.
 long steady_change_time(Descriptor& file, Target& target);
+// As faccessat2 does, with a held mode.
+long require_local(int rights, Target& target, int flags);
+// These are held for a file that the job has just written, and otherwise give kUseMount.
+long hold_attributes(Target& target, AttributeChange change);
+long hold_rename(Target& from, Target& to, unsigned flags);
 // Waits for the held names in a folder, so that the kernel can list it.
 long await_held_names(FileId folder);
 

@@ -81,6 +81,9 @@ long add_held_writes(Target& target) {
       status.st_size = outlet->status.st_size;
       status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);
       status.st_mtim = outlet->status.st_mtim;
+      const HeldAttributes& held = outlet->attributes;
+      if (held.mode_at > target.released) status.st_mode = S_IFREG | held.mode;
+      if (held.atime_at > target.released) status.st_atim = to_span(held.atime);
       if (outlet->created_at > target.released) status.st_nlink = 1;
     }
     Removal* removal = outlets.find_removal(id);
@@ -99,10 +102,44 @@ long steady_change_time(Descriptor& file, Target& target) {
     AHEAD_PASS(await_held_names(file.id));
     return job().journal.released == target.released ? 0 : sys(SYS_fstat, target.fd, &status);
   }
-  const auto modified = static_cast<Version>(to_time(status.st_mtim));
-  if (job().outlets.might_have(file.id) && status.st_nlink > 0) file.vouched.version = modified;
-  if (file.vouched.version == modified) status.st_ctim = status.st_mtim;
+  const Time modified = to_time(status.st_mtim);
+  if (file.times_seen.changed && file.times_seen.modified == modified) {
+    status.st_ctim = to_span(file.times_seen.changed);
+  } else if (job().outlets.might_have(file.id)) {
+    file.times_seen = {modified, to_time(status.st_ctim)};
+  }
   return 0;
+}
+
+long require_local(int rights, Target& target, int flags) {
+  if (!target.held && !job().outlets.might_have(FileId::of(target.status)))
+    return sys(SYS_faccessat2, target.base, target.path, rights, flags | target.at_flags());
+  AHEAD_PASS(add_held_writes(target));
+  const Inode file{.mode = target.status.st_mode, .uid = target.status.st_uid};
+  if (file.uid != sys(SYS_geteuid))
+    return sys(SYS_faccessat2, target.base, target.path, rights, flags | target.at_flags());
+  return Identity{.uid = file.uid}.may(rights, file) ? 0 : -EACCES;
+}
+
+// Opening a file goes by the kernel's mode, so a change to the owner's right to that is not held.
+long hold_attributes(Target& target, AttributeChange change) {
+  const struct stat& status = target.status;
+  const FileId id = FileId::of(status);
+  const mode_t mode = change.mode.value_or(status.st_mode);
+  const bool opens_alike = status.st_uid == 0 || !((mode ^ status.st_mode) & (S_IRUSR | S_IWUSR));
+  const Descriptor& file = descriptor(target.fd);
+  const bool writable = file.kind == Descriptor::Kind::local && file.may_write() && !is_settled();
+  if (!S_ISREG(status.st_mode) || !opens_alike || (mode | status.st_mode) & (S_ISUID | S_ISGID) ||
+      (!writable && !job().outlets.might_have(id)) || status.st_uid != sys(SYS_geteuid))
+    return kUseMount;
+  return step([&]() -> long {
+    Outlet* outlet = job().outlets.find(id);
+    if (!outlet && writable) AHEAD_PASS(find_outlet(target.fd, id, Outlet::Kind::file, outlet));
+    if (!outlet || outlet->kind != Outlet::Kind::file) return kUseMount;
+    const std::string_view bytes(reinterpret_cast<const char*>(&change), sizeof change);
+    job().outlets.apply(hold(Output::Action::set_attributes, outlet, bytes));
+    return 0;
+  });
 }
 
 long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset) {

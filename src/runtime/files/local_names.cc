@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include <cstdio>
 #include "runtime/files/held.h"
 #include "runtime/files/local.h"
 
@@ -73,10 +74,21 @@ long create_now(Target& target, int flags, mode_t mode, bool temporary) {
   return install_file(opened, target.status, flags, temporary);
 }
 
+// Whether the kernel will let the name be removed or replaced. Links are followed by the kernel, so
+// theirs are never held.
+bool may_change_name(const Target& target, const Folder& folder) {
+  if (folder.error || !target.has_plain_name()) return false;
+  const bool guarded =
+      folder.status.st_mode & S_ISVTX && target.status.st_uid != job().settings.user.uid;
+  if (target.present && (guarded || S_ISLNK(target.status.st_mode))) return false;
+  return sys(SYS_faccessat, target.base, folder.path.c_str(), W_OK | X_OK) == 0;
+}
+
 // Part of a step: kRestart unless the name is still present, or still absent.
 long confirm_name(const Target& target, const Folder& folder) {
   if (LocalName* name = job().outlets.find(folder.id(), target.name)) {
     if ((name->file != nullptr) != target.present) return kRestart;
+    if (name->file && name->file->id != FileId::of(target.status)) return kRestart;
     return name->mark.observe(actor()) ? 0 : need_checkpoint();
   }
   if (job().journal.released == target.released && !target.held) return 0;
@@ -183,13 +195,44 @@ long create_unnamed_local_file(Target& folder, int flags, mode_t mode) {
   return install_file(opened, folder.status, flags, true);
 }
 
+long hold_rename(Target& from, Target& to, unsigned flags) {
+  const FileId id = FileId::of(from.status);
+  if (!S_ISREG(from.status.st_mode) || !job().outlets.might_have(id) || flags & ~RENAME_NOREPLACE)
+    return kUseMount;
+  if (to.present && (!S_ISREG(to.status.st_mode) || FileId::of(to.status) == id)) return kUseMount;
+  const Folder left(from), entered(to);
+  Path paths, second;
+  AHEAD_PASS(absolute_local_path(from.base, from.path, paths));
+  AHEAD_PASS(absolute_local_path(to.base, to.path, second));
+  // Two folders may be on two mounts, and a name outside the job's own may be taken at any time.
+  const bool temporary = is_temporary(paths.text()) && is_temporary(second.text());
+  const bool sure_to_succeed =
+      may_change_name(from, left) && may_change_name(to, entered) &&
+      (temporary ? left.id().device == entered.id().device : left.id() == entered.id() && !flags);
+  if (!sure_to_succeed || !paths.append({"", 1}) || !paths.append(second.text())) return kUseMount;
+  return step([&]() -> long {
+    Outlets& outlets = job().outlets;
+    if (job().journal.released != from.released) return kRestart;
+    AHEAD_PASS(confirm_name(from, left));
+    AHEAD_PASS(confirm_name(to, entered));
+    Outlet* file = outlets.find(id);
+    if (!file || file->kind != Outlet::Kind::file) return kUseMount;
+    // A held name's status comes from here.
+    file->status.st_mode = from.status.st_mode;
+    file->status.st_nlink = from.status.st_nlink;
+    file->status.st_uid = from.status.st_uid, file->status.st_gid = from.status.st_gid;
+    Output& vacated = hold(Output::Action::vacate, nullptr);
+    outlets.name(vacated, left.id(), from.name);
+    if (to.present) outlets.note_removal(vacated, to.status);
+    outlets.name(hold(Output::Action::rename, file, paths.text()), entered.id(), to.name);
+    (temporary ? program().temp_horizon : actor().local_horizon) = actor().horizon;
+    return 0;
+  });
+}
+
 long remove_local_file(Target& target) {
   const Folder folder(target);
-  const Identity& user = job().settings.user;
-  const bool sure_to_succeed =
-      !folder.error && target.has_plain_name() && !S_ISLNK(target.status.st_mode) &&
-      (!(folder.status.st_mode & S_ISVTX) || target.status.st_uid == user.uid) &&
-      sys(SYS_faccessat, target.base, folder.path.c_str(), W_OK | X_OK) == 0;
+  const bool sure_to_succeed = may_change_name(target, folder);
   if (!sure_to_succeed || (is_settled() && !target.held)) {
     AHEAD_PASS(sure_to_succeed ? settle("unlink") : settle_files("unlink"));
     job().plain_folders_generation += S_ISLNK(target.status.st_mode);

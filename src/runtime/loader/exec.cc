@@ -49,8 +49,8 @@ long open_program(Target& target) {
     AHEAD_PASS(require(X_OK, target));
     return open_shared(target, O_RDONLY);
   }
-  if (!S_ISREG(target.status.st_mode) || !(target.status.st_mode & 0111)) return -EACCES;
-  if (!target.held) AHEAD_PASS(sys(SYS_faccessat2, target.base, target.path, X_OK, AT_EACCESS));
+  if (!S_ISREG(target.status.st_mode)) return -EACCES;
+  AHEAD_PASS(require_local(X_OK, target, AT_EACCESS));
   return open_local_file(target, O_RDONLY);
 }
 
