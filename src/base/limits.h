@@ -95,6 +95,8 @@ inline constexpr uint64_t kMaxRecordData = 64 * kKiB;
 inline constexpr uint64_t kProcessCost = 64 * kKiB;  // what the kernel spends on a small process
 inline constexpr uint64_t kPipeBytes = 64 * kKiB;
 inline constexpr uint64_t kStretchedPipeBytes = 512 * kKiB;
+inline constexpr uint64_t kSocketPairBytes =
+    256 * kKiB;  // each way; more than the kernel would take
 inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;  // a larger one is paged in by the mount
 inline constexpr size_t kMaxWatchedMappings = 1024;      // of one process; further ones wait
 inline constexpr uint64_t kMaxPatchedBytes = 64 * kMiB;

@@ -69,6 +69,7 @@ void Description::remove_holder(Process& holder) {
   }
   if (--holders > 0) return;
   if (pipe) pipe->announce();
+  if (pipe && pipe->partner) pipe->partner->announce();
   if (!listed) job().unheld.push(*this);
   listed = true;
 }
@@ -79,6 +80,8 @@ void sweep_descriptions() {
     job().unheld.remove(description);
     description.listed = false;
     if (description.holders > 0) continue;
+    if (description.pipe && description.pipe->partner)
+      description.pipe->partner->forget(description);
     if (description.pipe) description.pipe->forget(description);
     if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
     job().heap.destroy(description);

@@ -93,6 +93,7 @@ class Outlets {
   Position last_naming_in(FileId folder) const;
 
   uint64_t held_bytes() const;
+  bool is_half_full() const { return count_ >= kMaxOutlets / 2; }
 
   // Sends `fd` to the supervisor. Null if there is no room just now.
   Outlet* open(int fd, Outlet::Kind kind, const struct stat& status);

@@ -22,8 +22,20 @@ Pipe& Pipe::between(Description& reader, Description& writer) {
   return pipe;
 }
 
+void Pipe::join(Description& one, Description& other) {
+  Pipe &there = between(other, one), &back = between(one, other);
+  there.partner = one.pipe = &back;
+  back.partner = other.pipe = &there;
+}
+
+void Pipe::close_inlet() {
+  if (inlet) std::exchange(inlet, nullptr)->last_use = job().journal.tail();
+}
+
 uint64_t Pipe::room() const {
-  const uint64_t capacity = stretched_ ? kStretchedPipeBytes : kPipeBytes;
+  const uint64_t capacity = partner      ? kSocketPairBytes
+                            : stretched_ ? kStretchedPipeBytes
+                                         : kPipeBytes;
   return capacity - std::min(capacity, unread_);
 }
 
@@ -152,6 +164,7 @@ void Pipe::forget(const Description& end) {
   if (reader_ == &end) reader_ = nullptr;
   if (writer_ == &end) writer_ = nullptr;
   if (reader_ || writer_) return;
+  close_inlet();
   retire_read(nullptr);
   job().heap.destroy(*this);
 }

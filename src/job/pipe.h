@@ -20,6 +20,8 @@ struct Piece {
   char* data() { return reinterpret_cast<char*>(this + 1); }
 };
 
+struct Outlet;
+
 // A thread in poll or select.
 struct Poller {
   Link<Poller> link;
@@ -37,6 +39,11 @@ class Pipe {
   };
 
   static Pipe& between(Description& reader, Description& writer);
+
+  // The two ends of a socket pair. Each end's `pipe` is the one that it reads.
+  static void join(Description& one, Description& other);
+  // For the end that reads this one: the pipe that it writes.
+  Pipe& outgoing() { return partner ? *partner : *this; }
 
   bool has_readers() const { return reader_ && reader_->holders > 0; }
   bool has_writers() const { return writer_ && writer_->holders > 0; }
@@ -72,6 +79,7 @@ class Pipe {
   // Wakes all who wait for it.
   void announce();
   uint64_t bit() const { return uint64_t{1} << mix(reinterpret_cast<uint64_t>(this), 0) % 64; }
+  void close_inlet();
   // Frees the pipe with its second end.
   void forget(const Description& end);
 
@@ -80,6 +88,10 @@ class Pipe {
   bool polled = false;
   bool counts = false;  // it stands for an eventfd: each write is a number, and a read sums them
   uint64_t changes = 1;
+  Pipe* partner = nullptr;  // the other direction of a socket pair
+  // The supervisor's copy of the socket that writes here, through which the kernel gets what is
+  // unread if the pair turns real.
+  Outlet* inlet = nullptr;
   Bell bell;
 
  private:

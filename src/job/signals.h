@@ -33,7 +33,8 @@ inline bool from_outside(const siginfo_t& info, pid_t real_pid) {
 struct Arrival {
   int serial = 0;
   uint8_t signal = 0;
-  bool expected = false;
+  // How the program met it. A rollback may go back to before it was ready to.
+  enum class Met : uint8_t { by_default, by_handler, by_waiting } met{};
   int16_t code = 0;
   pid_t sender = 0;
   uid_t user = 0;

@@ -41,7 +41,10 @@ bool copy_queue(Process& process) {
       continue;
     }
     next.off++;
-    const bool logged = info.si_errno != 0;
+    const int serial = std::exchange(info.si_errno, 0);
+    const bool logged =
+        serial != 0 &&
+        process.arrivals[static_cast<unsigned>(serial) % kMaxArrivals].serial == serial;
     if (logged || info.si_signo == SIGSTOP || !from_outside(info, pid)) continue;
     QueuedSignal& queued = job().heap.make<QueuedSignal>();
     queued.info = info;

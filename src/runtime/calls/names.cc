@@ -71,7 +71,12 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
                   (flags & AT_EMPTY_PATH) | (flags & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW),
                   old));
   AHEAD_PASS(find_vacancy(to_base, to, false, added));
-  if (old.in_share != added.in_share) return -EXDEV;
+  if (old.in_share != added.in_share) {
+    Inode folder;
+    if (added.in_share) AHEAD_PASS(know(added.folder, Aspect::access, folder));
+    return (added.in_share ? folder.links == 0 : is_in_removed_local_folder(added)) ? -ENOENT
+                                                                                    : -EXDEV;
+  }
   return change(
       {.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
       {&old, &added}, "a link on local disk", [&] {

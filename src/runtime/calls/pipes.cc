@@ -7,16 +7,19 @@
 
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <numeric>
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
+#include "runtime/files/held.h"
 #include "runtime/files/path.h"
 
 namespace ahead {
 namespace {
 
 constexpr size_t kAtomicWrite = 4096;
+constexpr int kReadable = POLLIN | POLLRDNORM, kWritable = POLLOUT | POLLWRNORM;
 constexpr long kTurningReal = -1010, kWriterIsBusy = -1011;
 
 // Seeing a write costs its writer a new checkpoint at its next guess. One that guesses and writes
@@ -41,6 +44,11 @@ bool outsider_has_written(int fd) {
   int unread = 0;
   sys(SYS_ioctl, fd, FIONREAD, &unread);
   return unread > 0;
+}
+
+// The other end of a socket pair has closed with bytes unread. The kernel is left to report that.
+bool is_reset(const Pipe& pipe) {
+  return pipe.partner && !pipe.has_writers() && pipe.partner->unread() > 0;
 }
 
 // Runs a step on the pipe, unless it is being handed to the kernel.
@@ -111,16 +119,29 @@ long move_into_kernel(int fd, Pipe& pipe) {
   return sys(SYS_write, real.get(), room.data(), ours + theirs);
 }
 
+void move_through_inlet(Pipe* pipe) {
+  const std::span<char> bytes = scratch<char>(pipe->unread());
+  pipe->drain(bytes);
+  hold_write(*pipe->inlet, bytes, 0, false, nullptr);
+  job().journal.append<Remark>(&actor());  // so that there is a release, which closes it
+  pipe->close_inlet();
+  pipe->begin_turning_real();
+}
+
 long turn_real(int fd, auto find_pipe) {
   AHEAD_PASS(settle("a pipe that the kernel must know"));
   return step([&]() -> long {
     Pipe* pipe = find_pipe();
     if (!pipe || pipe->nature == Pipe::Nature::real) return 0;
-    if (pipe->nature == Pipe::Nature::ours) pipe->begin_turning_real();
-    if (!pipe->may_turn_real()) return need_progress("a pipe that the kernel must know");
+    Pipe* const directions[] = {pipe, &pipe->outgoing()};
+    for (Pipe* each : directions) {
+      if (each->nature == Pipe::Nature::ours) each->begin_turning_real();
+    }
+    if (pipe->inlet && pipe->may_turn_real()) std::ranges::for_each(directions, move_through_inlet);
+    if (!pipe->may_turn_real() || !directions[1]->may_turn_real())
+      return need_progress("a pipe that the kernel must know");
     AHEAD_PASS(move_into_kernel(fd, *pipe));
-    pipe->nature = Pipe::Nature::real;
-    pipe->announce();
+    for (Pipe* each : directions) each->nature = Pipe::Nature::real, each->announce();
     return 0;
   });
 }
@@ -166,7 +187,7 @@ long sys_eventfd2(unsigned count, int flags) {
   return install(real, counter);
 }
 
-long read_pipe(int fd, std::span<char> bytes) {
+long read_pipe(int fd, std::span<char> bytes, int flags) {
   if (program().descriptors[fd].shared->pipe->counts) return read_count(fd, bytes);
   if (bytes.empty()) return 0;
   if (program().forked_lately) checkpoint_while_idle();
@@ -175,7 +196,8 @@ long read_pipe(int fd, std::span<char> bytes) {
   Position writer_was_at = 0;
   Room room(bytes);
   const auto attempt = [&](Pipe& pipe, bool nonblocking) -> long {
-    if (pipe.unread() == 0 && outsider_has_written(fd)) return kTurningReal;
+    nonblocking |= flags & MSG_DONTWAIT;
+    if (pipe.unread() == 0 && (outsider_has_written(fd) || is_reset(pipe))) return kTurningReal;
     if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking) return need_bell(pipe.bell);
     Process* writer = nonblocking ? nullptr : busy_writer(pipe);
     if (writer && hang_backs++ < (writer->checkpoint->of_threads ? kMostHangBacks : 1) &&
@@ -199,7 +221,7 @@ long read_pipe(int fd, std::span<char> bytes) {
   return result;
 }
 
-long write_pipe(int fd, std::span<const char> bytes) {
+long write_pipe(int fd, std::span<const char> bytes, int flags) {
   if (program().descriptors[fd].shared->pipe->counts) return write_count(fd, bytes);
   Pipe::touch_room(bytes.size());
   if (outsider_has_written(fd)) return make_pipe_real(fd) ?: kRestart;
@@ -207,7 +229,9 @@ long write_pipe(int fd, std::span<const char> bytes) {
   size_t done = 0;
   long result = 0;
   while (done < bytes.size() && result >= 0) {
-    result = with_pipe(fd, [&](Pipe& pipe, bool nonblocking) -> long {
+    result = with_pipe(fd, [&](Pipe& incoming, bool nonblocking) -> long {
+      Pipe& pipe = incoming.outgoing();
+      nonblocking |= flags & MSG_DONTWAIT;
       if (!pipe.has_readers())
         return pipe.observe_readers_gone(actor()) ? -EPIPE : need_checkpoint();
       if (pipe.room() < least) return nonblocking ? -EAGAIN : need_bell(pipe.bell);
@@ -217,7 +241,7 @@ long write_pipe(int fd, std::span<const char> bytes) {
     });
     if (result > 0) done += result;
   }
-  if (result == -EPIPE) {
+  if (result == -EPIPE && !(flags & MSG_NOSIGNAL)) {
     AHEAD_PASS(await_verdict());
     process().raised |= bit_of(SIGPIPE);
     sys(SYS_tgkill, program().real_pid, thread().real_tid, SIGPIPE);
@@ -240,13 +264,23 @@ long pipe_events(int fd, short wanted) {
     if (pipe.unread() > 0 && !pipe.observe_contents(actor(), 1)) return need_checkpoint();
     return wanted & (POLLOUT | (pipe.unread() > 0 ? POLLIN : 0));
   }
+  if (pipe.partner) {
+    if (pipe.unread() > 0 && !pipe.observe_contents(actor(), 1)) return need_checkpoint();
+    if (!pipe.has_writers() && !pipe.partner->observe_readers_gone(actor()))
+      return need_checkpoint();
+    if (!pipe.has_writers())
+      return (wanted & (kReadable | kWritable | POLLRDHUP)) | POLLHUP |
+             (is_reset(pipe) ? POLLERR : 0);
+    return wanted & ((pipe.unread() > 0 ? kReadable : 0) |
+                     (pipe.partner->room() >= kAtomicWrite ? kWritable : 0));
+  }
   if (end.may_write()) {
-    const long room = pipe.room() >= kAtomicWrite ? wanted & (POLLOUT | POLLWRNORM) : 0;
+    const long room = pipe.room() >= kAtomicWrite ? wanted & kWritable : 0;
     if (pipe.has_readers()) return room;
     return pipe.observe_readers_gone(actor()) ? room | POLLERR : need_checkpoint();
   }
   if (pipe.unread() == 0 && outsider_has_written(fd)) return wanted;
-  const long data = pipe.unread() > 0 ? wanted & (POLLIN | POLLRDNORM) : 0;
+  const long data = pipe.unread() > 0 ? wanted & kReadable : 0;
   // The hang-up is reported once the data has been read, which spares a second dependency.
   const long events = data ? data : pipe.unread() == 0 && !pipe.has_writers() ? POLLHUP : 0;
   return events == 0 || pipe.observe_contents(actor(), 1) ? events : need_checkpoint();

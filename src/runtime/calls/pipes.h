@@ -6,8 +6,9 @@ namespace ahead {
 
 long sys_pipe2(int* ends, int flags);
 long sys_eventfd2(unsigned count, int flags);
-long read_pipe(int fd, std::span<char> bytes);
-long write_pipe(int fd, std::span<const char> bytes);
+// `flags` may have MSG_DONTWAIT and MSG_NOSIGNAL.
+long read_pipe(int fd, std::span<char> bytes, int flags = 0);
+long write_pipe(int fd, std::span<const char> bytes, int flags = 0);
 long unread_in_pipe(int fd);
 
 // Part of a step: which of POLLIN, POLLOUT, POLLHUP and POLLERR hold.

@@ -32,16 +32,17 @@ long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep) {
       if (polled.fd < 0 || polled.fd >= program().descriptor_end) continue;
       const Descriptor& end = program().descriptors[polled.fd];
       if (end.kind != Kind::pipe) continue;
+      Pipe &incoming = *end.shared->pipe, &outgoing = incoming.outgoing();
+      const uint64_t changes = incoming.changes + outgoing.changes;
       PipeEdge* edge = edges ? &edges[&polled - fds.data()] : nullptr;
-      const long events = edge && edge->reported == end.shared->pipe->changes
-                              ? 0
-                              : pipe_events(polled.fd, polled.events);
+      const long events =
+          edge && edge->reported == changes ? 0 : pipe_events(polled.fd, polled.events);
       AHEAD_PASS(events);
-      if (edge) edge->now = end.shared->pipe->changes;
+      if (edge) edge->now = changes;
       polled.revents = static_cast<short>(events);
       ready += events != 0;
-      end.shared->pipe->polled = true;
-      watched |= end.shared->pipe->bit();
+      incoming.polled = outgoing.polled = true;
+      watched |= incoming.bit() | outgoing.bit();
     }
     if (ready > 0 || !will_sleep) return ready;
     Poller& poller = job().heap.make<Poller>();

@@ -89,6 +89,7 @@ long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size
 }
 
 long sys_rt_sigpending(uint64_t* set) {
+  repay_arrivals(0);
   AHEAD_PASS(sys(SYS_rt_sigpending, set, 8));
   *set &= program_mask() & ~kReservedSignals;
   return 0;
@@ -101,9 +102,9 @@ long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* t
   const uint64_t wanted = *set & ~kReservedSignals;
   repay_arrivals(wanted);
   siginfo_t got;
-  const long signal = sleep_in(words(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8));
+  const long signal = sleep_in(words(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8), &got);
   AHEAD_PASS(signal);
-  log_arrival(got, true);
+
   if (!receive_signal(static_cast<int>(signal), got)) return kRestart;
   return give_if_wanted(info, got) ?: signal;
 }

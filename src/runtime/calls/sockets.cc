@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/un.h>
 
+#include <array>
 #include "runtime/calls/epoll.h"
 #include "runtime/calls/io.h"
 #include "runtime/calls/offsets.h"
@@ -67,15 +68,64 @@ long make_all_passable(std::span<char> control, std::span<int> to_close, size_t&
   return 0;
 }
 
-long not_a_socket(int fd) {
+bool is_paired(int fd) {
+  return descriptor(fd).kind == Descriptor::Kind::pipe && descriptor(fd).shared->pipe->partner;
+}
+
+// For a call that only the kernel can make.
+long require_socket(int fd) {
+  if (is_paired(fd)) AHEAD_PASS(make_pipe_real(fd));
   return is_hidden(fd) ? -EBADF : descriptor(fd).is_ours() ? -ENOTSOCK : 0;
+}
+
+// Part of a step. Null if the supervisor can take no more descriptors just now.
+Outlet* open_inlet(int fd) {
+  struct stat status;
+  sys(SYS_fstat, fd, &status);
+  const int room = kSocketPairBytes;  // the supervisor must never block on it
+  sys(SYS_setsockopt, fd, SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
+  return job().outlets.open(fd, Outlet::Kind::stream, status);
 }
 
 }  // namespace
 
-long make_outside_descriptor(const Words& call) {
-  program().touches_outside |= call.number == SYS_socketpair;
-  return call_now(call);
+long sys_socketpair(int domain, int type, int protocol, int* ends) {
+  AHEAD_PASS(sys(SYS_socketpair, domain, type, protocol, ends));
+  OwnedFd one(ends[0]), other(ends[1]);
+  Descriptor first, second;
+  AHEAD_PASS(step([&] {
+    if ((type & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) != SOCK_STREAM || job().outlets.is_half_full())
+      return 0;
+    Outlet* const inlets[] = {open_inlet(ends[0]), open_inlet(ends[1])};
+    if (!inlets[0] || !inlets[1]) return 0;
+    for (Descriptor* end : {&first, &second}) {
+      *end = {.kind = Descriptor::Kind::pipe,
+              .cloexec = (type & SOCK_CLOEXEC) != 0,
+              .shared = &Description::open(actor(), process(),
+                                           {.flags = O_RDWR | (type & SOCK_NONBLOCK)})};
+    }
+    Pipe::join(*first.shared, *second.shared);
+    second.shared->pipe->inlet = inlets[0], first.shared->pipe->inlet = inlets[1];
+    for (Outlet* inlet : inlets) inlet->last_use = UINT64_MAX;
+    return 0;
+  }));
+  program().touches_outside |= !first.is_ours();
+  AHEAD_PASS(install(one, first));
+  return std::min(0L, install(other, second));
+}
+
+// The size of a buffer is a hint, which a pair of the job's own does not need.
+long sys_setsockopt(const Words& call) {
+  const auto [fd, level, name] =
+      std::array{static_cast<int>(call.arguments[0]), static_cast<int>(call.arguments[1]),
+                 static_cast<int>(call.arguments[2])};
+  if (is_paired(fd) && level == SOL_SOCKET && (name == SO_SNDBUF || name == SO_RCVBUF)) return 0;
+  return sys_use_socket(call);
+}
+
+long sys_use_socket(const Words& call) {
+  AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
+  return pass(call, "", "a socket");
 }
 
 long sys_memfd_create(const char* name, unsigned flags) {
@@ -91,7 +141,7 @@ long sys_memfd_create(const char* name, unsigned flags) {
 }
 
 long sys_use_address(const Words& call) {
-  AHEAD_PASS(not_a_socket(static_cast<int>(call.arguments[0])));
+  AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
   AHEAD_PASS(prepare_address(call.arguments[1], static_cast<socklen_t>(call.arguments[2]),
                              call.number == SYS_connect));
   program().touches_outside = true;
@@ -101,20 +151,23 @@ long sys_use_address(const Words& call) {
 long sys_sendto(const Words& call) {
   const long* a = call.arguments;
   const int fd = static_cast<int>(a[0]);
-  AHEAD_PASS(not_a_socket(fd));
-  AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5]), true));
   const bool as_write =
       !a[4] && a[2] > 0 && !(static_cast<int>(a[3]) & ~(MSG_NOSIGNAL | MSG_DONTWAIT));
+  const std::span bytes(reinterpret_cast<const char*>(a[1]), static_cast<size_t>(a[2]));
+  if (as_write && is_paired(fd))
+    return readable(bytes.data(), bytes.size()) ? write_pipe(fd, bytes, static_cast<int>(a[3]))
+                                                : -EFAULT;
+  AHEAD_PASS(require_socket(fd));
+  AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5]), true));
   if (as_write && !is_settled() && descriptor(fd).kind == Descriptor::Kind::outside) {
-    const long held = hold_stream_write(
-        fd, descriptor(fd), {reinterpret_cast<const char*>(a[1]), static_cast<size_t>(a[2])});
+    const long held = hold_stream_write(fd, descriptor(fd), bytes);
     if (held != -EWOULDBLOCK) return held;
   }
   return pass(call, "", "a socket");
 }
 
 long sys_sendmsg(int fd, const msghdr* message, int flags) {
-  AHEAD_PASS(not_a_socket(fd));
+  AHEAD_PASS(require_socket(fd));
   if (!readable(message)) return -EFAULT;
   AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen, true));
   alignas(cmsghdr) char control[2048];  // more than the most descriptors that one message takes
@@ -131,7 +184,13 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
 }
 
 long sys_receive(const Words& call) {
-  AHEAD_PASS(not_a_socket(static_cast<int>(call.arguments[0])));
+  const long* a = call.arguments;
+  const int fd = static_cast<int>(a[0]);
+  if (call.number == SYS_recvfrom && !a[4] && !(static_cast<int>(a[3]) & ~MSG_DONTWAIT) &&
+      is_paired(fd))
+    return read_pipe(fd, {reinterpret_cast<char*>(a[1]), static_cast<size_t>(a[2])},
+                     static_cast<int>(a[3]));
+  AHEAD_PASS(require_socket(fd));
   const bool accepts = call.number == SYS_accept || call.number == SYS_accept4;
   const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];
   if (flags & (MSG_OOB | MSG_ERRQUEUE)) return pass(call, "", "a socket");

@@ -7,7 +7,10 @@
 namespace ahead {
 
 // A call that makes descriptors which nobody else can see yet.
-long make_outside_descriptor(const Words& call);
+// A stream pair is two of the job's pipes, until something is done that only the kernel can do.
+long sys_socketpair(int domain, int type, int protocol, int* ends);
+long sys_setsockopt(const Words& call);
+long sys_use_socket(const Words& call);
 long sys_memfd_create(const char* name, unsigned flags);
 // bind and connect.
 long sys_use_address(const Words& call);

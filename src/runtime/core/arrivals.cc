@@ -8,6 +8,14 @@ namespace {
 
 size_t slot_of(int serial) { return static_cast<unsigned>(serial) % kMaxArrivals; }
 
+bool merges_with_pending(int signal) {
+  constexpr int kFirstRealTime = 32;
+  uint64_t pending = 0;
+  block_signals();
+  sys(SYS_rt_sigpending, &pending, sizeof pending);
+  return signal < kFirstRealTime && pending & bit_of(signal);
+}
+
 // A signal that was sent to the whole group has reached the checkpoint too.
 void drop_copy(int signal) {
   const uint64_t copy = bit_of(signal);
@@ -27,12 +35,12 @@ void queue_signal(const siginfo_t& info, bool for_thread) {
   }
 }
 
-void log_arrival(siginfo_t& info, bool expected) {
+void log_arrival(siginfo_t& info, Arrival::Met met) {
   if (info.si_errno != 0 || !from_outside(info, program().real_pid)) return;
   info.si_errno = ++process().arrived;
   process().arrivals[slot_of(info.si_errno)] = {.serial = info.si_errno,
                                                 .signal = static_cast<uint8_t>(info.si_signo),
-                                                .expected = expected,
+                                                .met = met,
                                                 .code = static_cast<int16_t>(info.si_code),
                                                 .sender = info.si_pid,
                                                 .user = info.si_uid,
@@ -42,7 +50,9 @@ void log_arrival(siginfo_t& info, bool expected) {
 bool take_arrival(siginfo_t& info) {
   const int serial = std::exchange(info.si_errno, 0);
   if (serial == 0) return true;
-  if (std::exchange(program().arrivals_taken[slot_of(serial)], serial) == serial) return false;
+  int& taken = program().arrivals_taken[slot_of(serial)];
+  if (taken == serial) return false;
+  taken = std::max(taken, serial);
   // No rollback may go further back than the log does.
   if (serial % (kMaxArrivals / 2) == 0) completely([] { return settle("many signals"); });
   return true;
@@ -77,9 +87,16 @@ void repay_arrivals(uint64_t awaited) {
     const size_t slot = (process().arrived + age) % kMaxArrivals;
     const Arrival& arrival = process().arrivals[slot];
     if (!(mine.arrivals_owed & 1u << slot)) continue;
-    const bool ready = mine.actions[arrival.signal].handler || awaited & bit_of(arrival.signal);
-    if (arrival.expected && !ready) continue;
+    const uint64_t bit = bit_of(arrival.signal);
+    const bool ready = arrival.met == Arrival::Met::by_default ||
+                       mine.actions[arrival.signal].handler || awaited & bit ||
+                       (arrival.met == Arrival::Met::by_waiting && program_mask() & bit);
+    if (!ready) continue;
     mine.arrivals_owed &= ~(1u << slot);
+    if (merges_with_pending(arrival.signal)) {
+      mine.arrivals_taken[slot] = arrival.serial;
+      continue;
+    }
     siginfo_t info{.si_signo = arrival.signal, .si_errno = arrival.serial, .si_code = arrival.code};
     info.si_pid = arrival.sender;
     info.si_uid = arrival.user;

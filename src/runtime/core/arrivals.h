@@ -4,16 +4,15 @@
 // The number rides in si_errno while the signal is put back or delivered again.
 #pragma once
 
-#include <csignal>
-#include <cstdint>
+#include "job/signals.h"
 
 namespace ahead {
 
 // To the calling thread, or to its process.
 void queue_signal(const siginfo_t& info, bool for_thread);
 
-// Needs no lock. `expected`: the program has a handler for it, or waits for it.
-void log_arrival(siginfo_t& info, bool expected);
+// Needs no lock.
+void log_arrival(siginfo_t& info, Arrival::Met met);
 // False if it has been taken already.
 bool take_arrival(siginfo_t& info);
 
@@ -21,8 +20,8 @@ bool take_arrival(siginfo_t& info);
 void recall_arrivals();
 // After that, once it has its threads again.
 void deliver_arrivals();
-// A rollback may go back to before a handler was set. So a signal that was expected is delivered
-// again only once it has a handler again, or is `awaited`.
+// Delivers those that the program is ready for again: it has a handler for them, or blocks them if
+// it waited for them before, or they are `awaited` now.
 void repay_arrivals(uint64_t awaited);
 
 }  // namespace ahead

@@ -35,6 +35,11 @@ uint64_t caught_by_default() { return kDumpCore | (program().catches_endings ? k
 bool is_default(const SignalAction& action) { return action.handler == nullptr; }
 bool is_ignored(const SignalAction& action) { return action.handler == reinterpret_cast<void*>(1); }
 
+Arrival::Met how_met(int signal) {
+  return is_default(program().actions[signal]) ? Arrival::Met::by_default
+                                               : Arrival::Met::by_handler;
+}
+
 long install_action(int signal, const SignalAction* action, SignalAction* old = nullptr) {
   return sys(SYS_rt_sigaction, signal, action, old, 8);
 }
@@ -70,7 +75,7 @@ void die_of(int signal) {
 extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
   if (abandon_touch(signal, *info, *frame)) return;
-  log_arrival(*info, !is_default(me.program->actions[signal]));
+  log_arrival(*info, how_met(signal));
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   me.interrupted = true;
   me.restarts = me.program->actions[signal].flags & SA_RESTART;
@@ -85,7 +90,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
 // Returns the program's handler, or null if there is none to run.
 extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
-  log_arrival(*info, !is_default(me.program->actions[signal]));
+  log_arrival(*info, how_met(signal));
   enter_runtime(*frame);
   const SignalAction action = program().actions[signal];
   if (is_default(action) && bit_of(signal) & caught_by_default()) {

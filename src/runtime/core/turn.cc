@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <poll.h>
 
+#include "runtime/core/arrivals.h"
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/signals.h"
 
@@ -173,13 +174,14 @@ long ask_supervisor(Note note, const char* reason) {
   }
 }
 
-long sleep_in(const Words& call) {
+long sleep_in(const Words& call, siginfo_t* taken) {
   AHEAD_PASS(await_verdict());
   const Asleep asleep;
   long result;
   do {
     set_signal_mask(program_mask());
     result = guarded_syscall(&call);
+    if (taken && result > 0) log_arrival(*taken, Arrival::Met::by_waiting);
     set_signal_mask(kAllSignals);
   } while (result == -EINTR && !thread().interrupted);
   return result;

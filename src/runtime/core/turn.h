@@ -88,7 +88,8 @@ Words words(long number, auto... arguments) { return {number, {as_word(arguments
 
 // A system call that may block, during which signals come and other threads run. It returns -EINTR
 // or kRestart for a signal, as the kernel would have it.
-long sleep_in(const Words& call);
+// If it takes a signal, that is `taken`, which is logged before anything can hold us up.
+long sleep_in(const Words& call, siginfo_t* taken = nullptr);
 // The same for one that takes a signal mask, and is given `mask_slot` for it. A poke ends it early.
 long sleep_with_mask(const Words& call, uint64_t& mask_slot, const uint64_t* program_mask);
 // A system call that the world can see. The process must be settled.

@@ -77,7 +77,7 @@ long create_now(Target& target, int flags, mode_t mode, bool temporary) {
 // Whether the kernel will let the name be removed or replaced. Links are followed by the kernel, so
 // theirs are never held.
 bool may_change_name(const Target& target, const Folder& folder) {
-  if (folder.error || !target.has_plain_name()) return false;
+  if (folder.error || folder.status.st_nlink == 0 || !target.has_plain_name()) return false;
   const bool guarded =
       folder.status.st_mode & S_ISVTX && target.status.st_uid != job().settings.user.uid;
   if (target.present && (guarded || S_ISLNK(target.status.st_mode))) return false;
@@ -114,6 +114,11 @@ long confirm_name(const Target& target, const Folder& folder) {
 }
 
 [[gnu::noinline]] long require_local_folder(const Target& target) { return Folder(target).error; }
+
+bool is_in_removed_local_folder(const Target& target) {
+  const Folder folder(target);
+  return !folder.error && folder.status.st_nlink == 0;
+}
 
 bool is_within_local(const Target& target, FileId folder) {
   Folder above(target);
@@ -167,6 +172,7 @@ long create_local_file(Target& target, int flags, mode_t mode) {
 
   const Folder folder(target);
   AHEAD_PASS(folder.error);
+  if (folder.status.st_nlink == 0) return -ENOENT;
   OwnedFd unnamed(sys(SYS_openat, target.base, folder.path.c_str(),
                       O_TMPFILE | O_RDWR | (flags & O_CLOEXEC), mode));
   if (unnamed.get() == -EOPNOTSUPP) return create_now(target, flags, mode, temporary);

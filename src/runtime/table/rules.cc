@@ -132,11 +132,12 @@ constexpr Rule kRules[] = {
     REFUSED(setxattrat), REFUSED(removexattrat), REFUSED(file_setattr),
 
     // Sockets.
-    BY(harmless, socket, make_outside_descriptor), BY(harmless, socketpair, make_outside_descriptor),
+    HARMLESS(socket, ""), OWN(undoable, socketpair), OWN(waits, setsockopt),
+    BY(waits, shutdown, sys_use_socket), BY(waits, sendmmsg, sys_use_socket),
     UNTRAPPED(getsockname), UNTRAPPED(getpeername), UNTRAPPED(getsockopt),
     BY(waits, bind, sys_use_address), BY(waits, connect, sys_use_address), OWN(undoable, sendto),
     OWN(waits, sendmsg), BY(waits, accept, sys_receive), BY(waits, accept4, sys_receive),
-    BY(waits, recvfrom, sys_receive), BY(waits, recvmsg, sys_receive), BY(waits, recvmmsg, sys_receive),
+    BY(undoable, recvfrom, sys_receive), BY(waits, recvmsg, sys_receive), BY(waits, recvmmsg, sys_receive),
 
     // Processes and threads. clone3 keeps its flags in memory; libc falls back to clone.
     OWN(undoable, fork), OWN(undoable, vfork), OWN(undoable, clone), REFUSED(clone3),

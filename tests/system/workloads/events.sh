@@ -19,7 +19,7 @@ for kind in 0, EPOLLET, EPOLLONESHOT:
     os.close(writer), show(), os.close(reader), watched.unregister(counter), show()
 
 # From another thread, while this one waits; then beside the kernel's own, and as the kernel's own.
-(reader, writer), (near, far) = os.pipe(), socket.socketpair()
+(reader, writer), (near, far) = os.pipe(), socket.socketpair(type=socket.SOCK_SEQPACKET)
 other = threading.Timer(0.05, add, ["late", writer, EPOLLOUT | EPOLLONESHOT])
 other.start(), show(30), other.join()
 add("pipe", reader, EPOLLIN), add("counter", counter, EPOLLIN), add("socket", near.fileno(), EPOLLIN)
@@ -29,6 +29,29 @@ for _ in range(9000):
 show(), print(os.eventfd_read(counter)), show()
 print(len(select.select([watched], [], [], 0)[0])), show(), os.read(reader, 1), show()
 os.stat("log"), far.close(), show()
+
+# A socket pair, which the kernel takes over with bytes on their way in both directions.
+def tried(call, *arguments):
+    os.stat("log")
+    try:
+        print(call(*arguments), flush=True)
+    except OSError as error:
+        print(error.errno, flush=True)
+for ending in "close", "reset", "shutdown", "peek", "pass":
+    near, far = socket.socketpair()
+    add("near", near.fileno(), EPOLLIN | EPOLLOUT), show(), tried(near.recv, 9, socket.MSG_DONTWAIT)
+    near.sendall(b"n" * 150_000), far.sendall(b"far"), show(), tried(near.recv, 1)
+    if ending == "shutdown":
+        near.shutdown(socket.SHUT_WR)
+    if ending == "peek":
+        tried(near.recv, 9, socket.MSG_PEEK)
+    if ending == "pass":
+        socket.send_fds(far, [b"+"], [reader])
+    left = 150_000
+    while left and ending != "reset":
+        left -= len(far.recv(left))
+    tried(far.recv, 1, socket.MSG_DONTWAIT), far.close(), show()
+    tried(near.recv, 9), tried(near.recv, 9), tried(near.send, b"x"), near.close()
 
 async def child(n):
     started = await asyncio.create_subprocess_shell(f"echo {n} >f{n}; cat f{n}", stdout=asyncio.subprocess.PIPE)
