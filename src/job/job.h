@@ -133,6 +133,11 @@ struct Job {
     bool is_from_earlier_job;
     struct statfs answer;
   } space;  // of the share
+  // A local folder that a process is waiting to rename or remove, below which no name may be held.
+  struct {
+    pid_t real_pid;
+    FileId id;
+  } moving_folder;
   // Hashes of local folder paths that lead through no link into the share or /proc.
   alignas(64) std::atomic<uint64_t> plain_folders_generation;
   std::atomic<uint64_t> plain_folders[1024];

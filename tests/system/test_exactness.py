@@ -178,3 +178,10 @@ def test_a_new_local_file_is_renamed_and_given_a_mode_and_times_without_waiting(
     assert local(f"cd {lab.scratch}/place; stat -c '%n %A' *; cat *").output.split()[::2] == ["kept", "old"]
     assert stale.heal().output == local(f"cd {lab.scratch}/place; stat -c '%a 11 %Y %h' *; ./kept").output
     assert stale.job.output.split()[1:] == ["11", "11", "1", NEW] and os.listdir(lab.scratch / "place") == ["kept"]
+
+
+@pytest.mark.parametrize("undo", ["rmdir $L/d", "mv $L/d $L/gone$n"], ids=["removed", "moved"])
+def test_a_local_folder_may_go_while_a_sibling_makes_files_in_it(lab, undo):
+    lab.client("client", rtt="20ms").run(f"""L={lab.scratch}
+        until [ -e $L/done ]; do [ -e guess ] || {{ echo >$L/d/file && sleep 0.01 && rm $L/d/file; }} || :; sleep 0.01; done 2>/dev/null &
+        for n in $(seq 25); do mkdir -p $L/d; [ -e guess ] || {undo} 2>/dev/null || :; done; : >$L/done; wait""")

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/files/local.h"
 #include "runtime/files/mutate.h"
 #include "runtime/files/path.h"
 
@@ -13,6 +14,8 @@ long change(Mutation mutation, std::initializer_list<Target*> targets, const cha
     const long result = mutate(mutation);
     if (result != kUseMount) return result;
     reason = "a file that keeps changing";
+  } else if (mutation.verb <= Verb::rename) {
+    return change_local(targets, by_kernel(), reason);
   }
   for (Target* target : targets) target->use_mount();
   AHEAD_PASS(settle_files(reason));

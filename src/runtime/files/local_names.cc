@@ -84,8 +84,17 @@ bool may_change_name(const Target& target, const Folder& folder) {
   return sys(SYS_faccessat, target.base, folder.path.c_str(), W_OK | X_OK) == 0;
 }
 
+// Needs the job's lock. The mover may have been killed, or rolled back.
+bool a_folder_is_moving() {
+  const pid_t mover = job().moving_folder.real_pid;
+  return mover && job().processes.find_real(mover);
+}
+
 // Part of a step: kRestart unless the name is still present, or still absent.
 long confirm_name(const Target& target, const Folder& folder) {
+  if (target.folders_generation != job().plain_folders_generation) return kRestart;
+  if (a_folder_is_moving() && is_within_local(target, job().moving_folder.id))
+    return need_progress("a local folder that is moving");
   if (LocalName* name = job().outlets.find(folder.id(), target.name)) {
     if ((name->file != nullptr) != target.present) return kRestart;
     if (name->file && name->file->id != FileId::of(target.status)) return kRestart;
@@ -163,7 +172,8 @@ long open_local_file(Target& target, int flags) {
 long create_local_file(Target& target, int flags, mode_t mode) {
   if (!target.has_plain_name()) return -EISDIR;
   Path absolute;
-  AHEAD_PASS(absolute_local_path(target.base, target.path, absolute));
+  if (absolute_local_path(target.base, target.path, absolute) < 0)
+    return create_now(target, flags, mode, false);
   // Nothing can confirm that an exclusive create will succeed, except where only the job makes
   // names. There the table of held names decides who was first, so every creation goes through it.
   const bool temporary = is_temporary(absolute.text());
@@ -201,6 +211,36 @@ long create_unnamed_local_file(Target& folder, int flags, mode_t mode) {
   return install_file(opened, folder.status, flags, true);
 }
 
+long change_local(std::span<Target* const> targets, const Words& call, const char* reason) {
+  const Target& first = *targets[0];
+  const bool moves_folder = first.present && first.is_folder() &&
+                            (call.number == SYS_unlinkat || call.number == SYS_renameat2);
+  if (moves_folder)
+    AHEAD_PASS(step([&]() -> long {
+      if (a_folder_is_moving()) return need_progress("a local folder that is moving");
+      return job().moving_folder = {program().real_pid, FileId::of(first.status)}, 0;
+    }));
+  long result = settle_files(reason);
+  // Another process may have had a name held meanwhile.
+  for (const Target* target : targets) {
+    if (result < 0 || !target->has_plain_name() || !job().outlets.might_have_name(target->name))
+      continue;
+    const Folder folder(*target);
+    if (const Turn turn; !folder.error && job().outlets.find(folder.id(), target->name))
+      result = kRestart;
+  }
+  // Other threads stay out meanwhile, since one that waited for us would keep us from coming back
+  // in.
+  const long* a = call.arguments;
+  if (result == 0) result = sys(call.number, a[0], a[1], a[2], a[3], a[4]);
+  job().plain_folders_generation++;
+  if (!moves_folder) return result;
+  const Turn turn;
+  job().moving_folder = {};
+  job().journal.progress.ring();
+  return result;
+}
+
 long hold_rename(Target& from, Target& to, unsigned flags) {
   const FileId id = FileId::of(from.status);
   if (!S_ISREG(from.status.st_mode) || !job().outlets.might_have(id) || flags & ~RENAME_NOREPLACE)
@@ -208,8 +248,9 @@ long hold_rename(Target& from, Target& to, unsigned flags) {
   if (to.present && (!S_ISREG(to.status.st_mode) || FileId::of(to.status) == id)) return kUseMount;
   const Folder left(from), entered(to);
   Path paths, second;
-  AHEAD_PASS(absolute_local_path(from.base, from.path, paths));
-  AHEAD_PASS(absolute_local_path(to.base, to.path, second));
+  if (absolute_local_path(from.base, from.path, paths) < 0 ||
+      absolute_local_path(to.base, to.path, second) < 0)
+    return kUseMount;
   // Two folders may be on two mounts, and a name outside the job's own may be taken at any time.
   const bool temporary = is_temporary(paths.text()) && is_temporary(second.text());
   const bool sure_to_succeed =
@@ -238,14 +279,14 @@ long hold_rename(Target& from, Target& to, unsigned flags) {
 
 long remove_local_file(Target& target) {
   const Folder folder(target);
-  const bool sure_to_succeed = may_change_name(target, folder);
+  Path absolute;
+  const bool sure_to_succeed = may_change_name(target, folder) &&
+                               absolute_local_path(target.base, target.path, absolute) == 0;
   if (!sure_to_succeed || (is_settled() && !target.held)) {
     AHEAD_PASS(sure_to_succeed ? settle("unlink") : settle_files("unlink"));
     job().plain_folders_generation += S_ISLNK(target.status.st_mode);
     return sys(SYS_unlinkat, target.base, target.path, 0);
   }
-  Path absolute;
-  AHEAD_PASS(absolute_local_path(target.base, target.path, absolute));
   return step([&]() -> long {
     AHEAD_PASS(confirm_name(target, folder));
     Output& output = hold(Output::Action::remove, nullptr, absolute.text());

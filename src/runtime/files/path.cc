@@ -65,6 +65,7 @@ long absolute_local_path(int base, std::string_view path, Path& absolute) {
     }
     if (length < 0) return -ENOENT;
     absolute.cut_to(length);
+    if (absolute.text().ends_with(" (deleted)")) return -ENOENT;
     if (length > 1) absolute.append("/");
   }
   return absolute.append(path) ? 0 : -ENAMETOOLONG;

@@ -33,8 +33,9 @@ struct Target {
   bool held = false;                           // its creation or removal has not happened yet
   Position released = job().journal.released;  // before we looked
   uint64_t files_dropped = job().outlets.files_dropped;  // before we looked
-  bool kernel_follows = false;                           // it is in /proc, whose links are not text
-  int fd = -1;                                           // it is this descriptor of ours
+  uint64_t folders_generation = job().plain_folders_generation;
+  bool kernel_follows = false;  // it is in /proc, whose links are not text
+  int fd = -1;                  // it is this descriptor of ours
 
   // A link in /proc whose text only the runtime knows.
   enum class OwnLink : uint8_t { none, cwd, executable, descriptor, self } own_link{};
@@ -59,7 +60,7 @@ long find_descriptor(int fd, Target& target);
 // -EACCES unless the user has these rights to a file of the share.
 long require(int rights, Target& target);
 
-// For the kernel, whatever the working folder.
+// For the kernel, whatever the working folder. There is none that starts in a removed folder.
 long absolute_local_path(int base, std::string_view path, Path& absolute);
 void set_path_by_inode(Path& path, Ino ino);
 void set_path_by_descriptor(Path& path, int fd);
