@@ -35,6 +35,9 @@ folders were copied over HTTP rather than with `scp`.
 - A follower's last log line said that it had no majority, long after it had one.
 - `--explain` named one file three times, and its writer only by number. `ahead warm` on a forbidden folder reported success.
 
+Reading the code afterwards showed two more. Under `ahead run --wait`, a stalled job did not say why. And an address without its port
+was not reported with its line, but as a server that never answered.
+
 ## A wrong guess of ours
 
 `make` failed to link in the restored copy, and we suspected the backup. It had caught `ar` between creating an archive and

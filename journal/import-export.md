@@ -18,3 +18,7 @@ of 115 MiB, verification included: import 3.3 s (19 MB up, 7 MB down); the same 
 copy, 2.8 s; export through an empty cache 6.5 s.
 One file of 1 GB that does not compress: import 10.3 s, export 15.9 s (110 and 104 MiB/s while copying;
 the rest is syncing and verifying). `cp` to the plain mount took 9.1 s, and reading it cold 8.4 s.
+
+**Access lists, found by reading.** The share has none, so an import left them out and copied the mode. But on a file with a list, the
+mode's group bits show the list's mask. A file that its group could not read, and one named user could, so became readable to the
+whole group. The copy now gets the group's own entry, and each such file gets a warning.

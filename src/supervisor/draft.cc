@@ -35,7 +35,8 @@ Mutation hollow(Mutation mutation) {
   if (mutation.verb != Verb::write || mutation.is_append() || mutation.data.empty())
     return mutation;
   mutation.offset += mutation.data.size() - 1;
-  mutation.data = {"", 1};
+  static constexpr char kZero = 0;
+  mutation.data = {&kZero, 1};
   return mutation;
 }
 
