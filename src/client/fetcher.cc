@@ -13,7 +13,8 @@ void Fetcher::fetch(Order order, Done done) {
   };
   const auto progress = std::make_shared<Progress>(order.chunks);
   progress->done = std::move(done);
-  if (const auto* tree = std::get_if<FetchTree>(&order.question)) progress->trees = tree->folders;
+  if (const auto* tree = std::get_if<FetchTree>(&order.question); tree && !order.is_survey)
+    progress->trees = tree->folders;
   chunks_.insert(progress->chunks.begin(), progress->chunks.end());
   trees_.insert(progress->trees.begin(), progress->trees.end());
 

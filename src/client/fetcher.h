@@ -17,6 +17,7 @@ class Fetcher {
     Request::Question question;
     Lane lane = Lane::urgent;
     std::vector<Hash> chunks;  // that it is to bring: one for each of its inodes or ranges
+    bool is_survey = false;    // a tree's names alone, which nothing waits for
   };
 
   class Route {

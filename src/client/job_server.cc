@@ -134,8 +134,10 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
 
 void JobServer::handle(const JobPtr& job, Want want) {
   // Not before the first miss, so that a warm cache pays nothing for it.
-  if (!want.fresh && job->status.misses++ == 0)
+  if (!want.fresh && job->status.misses++ == 0) {
     engine_.prefetcher().expect(habits_.recall(job->hello));
+    engine_.prefetcher().survey(job->hello.folder);
+  }
   const uint64_t id = want.id;
   engine_.supplier().want(std::move(want), [this, job, id](int error) {
     if (error == EIO) return job->send(JobRefused{engine_.explain(error).message});

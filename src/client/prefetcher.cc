@@ -3,6 +3,7 @@
 #include <dirent.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/clock.h"
 
@@ -12,8 +13,9 @@ namespace {
 constexpr auto kEpisodeEndsAfter = std::chrono::seconds(20);
 constexpr uint64_t kGrantStep = 256 * kKiB;  // the nth miss earns n of these
 constexpr uint64_t kMaxGrant = 4 * kMiB;
-constexpr uint64_t kGrantPerUse = 8;      // times what was used
-constexpr size_t kSeveral = 3;            // misses that make a pattern
+constexpr uint64_t kSurveyBytes = 1 * kMiB;  // about 10,000 names
+constexpr uint64_t kGrantPerUse = 8;         // times what was used
+constexpr size_t kSeveral = 3;               // misses that make a pattern
 constexpr uint32_t kFewSubfolders = 4;    // among so few, one miss is evidence enough for the rest
 constexpr uint64_t kNamesPerMiss = 3000;  // a larger folder is listed only after several misses
 constexpr size_t kMaxCommonNames = 16;
@@ -72,6 +74,19 @@ void Prefetcher::pump() {
 void Prefetcher::expect(const Habit& habit) {
   // What it fetches by number the office could not share.
   if (!fetcher_.is_shared()) replay_.start(habit);
+}
+
+void Prefetcher::survey(std::string_view path) {
+  if (replay_.busy() || fetcher_.is_shared()) return;
+  std::optional<Ino> folder = Ino::root;
+  for (const auto name : std::views::split(path, '/')) {
+    if (folder && !name.empty())
+      folder = index_.view().find_name(*folder, {name.begin(), name.end()});
+  }
+  keep_episode();
+  if (!folder || folder == Ino::none || !episode_.surveyed.insert(*folder).second) return;
+  fetcher_.fetch(
+      {.question = FetchTree{{*folder}, 0, kSurveyBytes}, .lane = Lane::bulk, .is_survey = true});
 }
 
 void Prefetcher::missed(const Want& want, size_t waiting) {

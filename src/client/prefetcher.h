@@ -24,6 +24,8 @@ class Prefetcher {
 
   // Knowing beats guessing, so misses earn nothing until this has arrived.
   void expect(const Habit& habit);
+  // Fetches the names below the folder in which a job works, which is a path from the root.
+  void survey(std::string_view path);
   // `waiting` is how many others wait too.
   void missed(const Want& want, size_t waiting);
   // A program has relied on that aspect of the inode. Follow a run of these with end_of_uses().
@@ -56,7 +58,7 @@ class Prefetcher {
     std::unordered_map<Ino, Trail> trails;
     std::map<std::string, absl::flat_hash_set<Ino>> folders_by_name;  // in which it was missed
     std::vector<std::string> common_names;
-    absl::flat_hash_set<Ino> read, looked_at;
+    absl::flat_hash_set<Ino> read, looked_at, surveyed;
     uint64_t read_bytes = 0;
     uint64_t content_before = 0, duplicates_before = 0;  // the Intake's counts
     Clock::time_point last_event;
