@@ -2,23 +2,36 @@
 import re
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from builds import workspace
-from measure import PATIENCE, RTT, Figure, benchmark, milliseconds
+from measure import PATIENCE, RTT, Figure, benchmark, milliseconds, slowest_percent
 
 from harness import BIN, Client, local
 from harness.workspace import FULL_SIZE
 
 
+def with_probe(client, work, samples):
+    """Times a look-up on the mount, again and again, for as long as the work takes."""
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(work)
+        while not job.done():
+            start = time.monotonic()
+            (client.mount / "absent").exists()
+            samples.append((time.monotonic() - start) * 1000)
+    return job.result()
+
+
 def write_and_read(lab, options, way, where):
     size, source = 2 * 10**9 * options.size // FULL_SIZE, lab.scratch / "big"
     writer, seconds = lab.client("writer", milliseconds(RTT)), {"Writing": [], "Reading": []}
+    probes = {verb: [] for verb in seconds}
     for turn in range(options.runs):
         checksum = local(f"head -c {size} /dev/urandom | tee {source} | cksum").output
-        seconds["Writing"].append(way(writer, f"cp {source} big", timeout=PATIENCE).seconds)
+        seconds["Writing"].append(with_probe(writer, lambda: way(writer, f"cp {source} big", timeout=PATIENCE), probes["Writing"]).seconds)
         reader = lab.client(f"reader{turn}", milliseconds(RTT))
-        read = way(reader, "cksum <big", timeout=PATIENCE)
+        read = with_probe(reader, lambda: way(reader, "cksum <big", timeout=PATIENCE), probes["Reading"])
         assert read.output == checksum, "the file came back changed"
         seconds["Reading"].append(read.seconds)
         reader.daemon("stop")
@@ -26,6 +39,8 @@ def write_and_read(lab, options, way, where):
     for verb, samples in seconds.items():
         share = 100 * size * 8 / 1e9 / statistics.median(samples)
         yield Figure(f"{verb} a {size / 1e9:g} GB file {where}", share, "% of the link", "85", share >= 85)
+        for name, value in ("median", statistics.median(probes[verb])), ("slowest 1%", slowest_percent(probes[verb])):
+            yield Figure(f"A look-up meanwhile, {name}", value, "ms", "a round trip and 50", value < RTT * 1000 + 50)
 
 
 @benchmark

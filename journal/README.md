@@ -33,10 +33,11 @@ below are the place to start.
 | [client-prefetch](client-prefetch.md) | How is a cold cache filled without downloading the whole share? |
 | [client-link](client-link.md) | How does a client tell a dead sequencer from a slow link? |
 | [office-cache](office-cache.md) | How can an office share downloads through a machine that nobody trusts? |
+| [bytes-on-the-wire](bytes-on-the-wire.md) | Does a large file fill a real link, and which temporary files need not cross it? |
 | [mount-one-round-trip](mount-one-round-trip.md) | How can a call through FUSE cost one round trip and never be stale? |
 | [mount-writes](mount-writes.md) | Who buffers writes on the mount, and how did some get lost? |
 | [mount-moves-and-fences](mount-moves-and-fences.md) | What does the kernel answer without asking, and whom does a lost lock stop? |
-| [mount-speed](mount-speed.md) | How fast is the plain mount beside the servers? |
+| [mount-speed](mount-speed.md) | How can the plain mount stop asking, yet be never stale and stall no writer? |
 | [import-export](import-export.md) | How does a copy resume and verify itself without a state file? |
 
 ## The servers

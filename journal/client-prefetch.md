@@ -46,6 +46,27 @@ The real build, in the acceptance check at a load average of 70 on 32 cores: col
 local disk, and warm 12.67 and 8.74 s. The cold cache's cost is lost in that noise. In version 2 the real build had about 150
 misses, for which its processes waited 8.6 s in all, or 0.27 s for each of the 32 jobs.
 
+## Work that it has never seen
+
+A log of misses for `git status`, ninja and Python showed no round trip for each file, but a chain of 9 to 24 misses, most of them for
+names, and no prefetch at all while the first wait was for a large file (git's index, the interpreter). Names are cheap, so a job's first
+miss now also asks for those below its working folder. Seconds of fetching, summed over a job's processes, and MB down; one run each on a busy machine:
+
+| | Python's imports | `git status`, 9,000 files | `ninja -n` | One core of 60 | `cat` of 36,000 files, 32 at once | Linux: tinyconfig, prepare, `init/` |
+|---|---|---|---|---|---|---|
+| Before | 1.30, 11.8 | 1.19, 10.2 | 0.26, 2.2 | 2.28, 0.4 | 25.4, 15.4 | 3.18, 31.9 |
+| Credit four times as fast | 1.34, 13.4 | 1.21, 10.8 | 0.09, 1.5 | 2.13, 0.9 | 26.2, 15.8 | 2.74, 36.9 |
+| **1 MiB of names** | 1.20, 13.2 | 0.77, 7.5 | 0.10, 1.3 | 0.68, 0.9 | 28.0, 15.8 | 2.89, 33.9 |
+| 4 MiB of names | 0.99, 13.2 | 0.82, 7.3 | 0.10, 0.9 | 0.79, 2.4 | 24.6, 16.8 | 2.94, 31.9 |
+
+We had guessed that more credit would help; it bought little but bytes. The names help small jobs and git, and do nothing for a job that reads everything. The full
+build's 7.6 s of waiting for names is 0.24 s for each of 32 jobs, about the time that the workspace takes to cross the link; it cost 0.4 s of 5.1.
+
+## A cache of half the workspace
+
+At full size on a quiet machine, a full build took 1.37 times local, against 1.24 with room for everything. It fetched 29 MB again each time, and
+waited 0.64 s in each of its 32 jobs. That is gentle, so nothing was changed.
+
 ## What is left
 
 The daemon's one thread takes in about 250 MB/s, and so is the limit here, not the link: a fifth each for zstd, for hashing

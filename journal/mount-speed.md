@@ -1,7 +1,8 @@
 # The plain mount beside the servers
 
 **The target** is six times local disk at 0 ms, which CephFS reaches by lending clients the right to
-cache. We lend nothing, so that an absent client stalls no writer; every call with a path is a round trip.
+cache. At first we lent nothing, so that an absent client would stall no writer; every call with a path was a round trip.
+The last section says what changed that.
 
 **The work.** A full build of a tenth of the chip workspace makes 49,000 of them, mostly failed look-ups
 along the header search path. The machine was shared and busy (load 7 to 90 on 32 cores), so each figure
@@ -13,8 +14,8 @@ is rough, and each is one run unless it says otherwise.
 | First version, three servers | 55.9 | 11.4 |
 | First version, one server | 21.8 | 4.0 to 4.3 |
 | Local disk, load about 70, two runs | 5.6, 7.2 | 1.6, 1.3 |
-| Now, three servers, load about 70 | 32.5 | 11.6 |
-| Now, one server, load about 70 | 22.1 | 4.9 |
+| Second version, three servers, load about 70 | 32.5 | 11.6 |
+| Second version, one server, load about 70 | 22.1 | 4.9 |
 
 Under the same load that is about 5 and 8 times local with three servers, and 3.4 with one. But load slows
 the local build too: against the quieter local figures it is 8.5 and 24, and 5.8 and 10. **We do not claim
@@ -33,8 +34,30 @@ so most of it is waking a core. Polling `/dev/fuse` for 60 us before sleeping (t
 /dev/fuse", removed by the next) gave 21.8, 19.9 and 21.9 s against 22.0, 25.7 and 19.0 at `-j2`, and 6.6,
 8.1 and 7.2 against 5.4, 6.7 and 7.8 at `-j32`. Nothing that the noise did not explain.
 
-**What is left.** The daemon's profile is a third context switches, and no function of ours stands out. Only
-fewer round trips would change the picture. One way, not built: a commit takes milliseconds anyway, so a
-server could promise that no write is acknowledged sooner than that after it is sequenced. A client that
-has just heard of every sequenced change could then answer from its cache for as long, and no writer would
-wait for it.
+## Assurances
+
+On a quiet machine the second version took 21.6 times local at `-j32` (13.1 s) and 16.0 at `-j8`. The daemon's profile was a third
+context switches, and no function stood out. In one build the daemon used 10 s of processor time and the servers 15, to confirm some
+65,000 calls one by one. Only fewer round trips could help.
+
+| Option | |
+|---|---|
+| Leases that are called back, as in CephFS | Its writer waited 63 s for a client that was cut off |
+| Delay every commit by a few ms, and tell clients of every change | Slows the whole firm, and tells users of files that they may not see |
+| Let the kernel cache names for those few ms | It starts its timer when the caller wakes, which may be any time later |
+| **Promise each busy client 10 ms for the inodes that it uses, and hold back only an entry that changes one** | Built |
+
+The entry is held before the log, which is the one place that verdicts, followers and the change stream all come after. Inodes that changed in
+the last second are not asked for, or a build would wait 10 ms for each file that it makes in its own output folder.
+
+Reading the sequencer for this showed another cost. A client's verdicts left in the order of its batches, so a look-up waited for the commit of
+any write that another process on that client had sent before it. They now keep their order only within a stream.
+
+| Quiet machine, three servers | Local, s | Before | With both |
+|---|---|---|---|
+| `-j32` | 0.56 to 0.61 | 13.1 (two runs) | 4.87 (4.75 to 5.11) |
+| `-j8`, one run | 1.39 to 1.46 | 23.4 | 7.73 |
+
+That is 5.6 times local at `-j8`, and **8.7 at `-j32`, which misses the bar**. The build now sends 7,000 batches, but still makes 240,000 FUSE
+requests: 150,000 look-ups, since the kernel asks for each name of each path, 40,000 GETATTRs, and 10,000 each of opens, flushes and releases.
+The daemon's time goes on sleeping and waking for them (40%) and on looking at its callers in `/proc` (16%).
