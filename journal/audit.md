@@ -20,8 +20,8 @@ Two checks needed a trick:
 - **Leaks.** A value from a wrong guess was true a moment earlier, so finding it on a disk proves nothing. Instead each *execution* makes a
   token with the time in it. Only one execution is kept, so any other token is a leak. Every kept token was also found on the servers'
   disks, which shows that the search would find one.
-- **Bystanders.** A gap in a process's timestamps would be noise on a loaded machine. But a resumed checkpoint is a clone, whose CPU
-  clock starts at zero. Under `--chaos` bystanders notice this, and otherwise they must not.
+- **Bystanders.** A gap in a process's timestamps would be noise on a loaded machine. But a resumed checkpoint is a clone, which
+  has another pid in the text of `/proc`. (At first it was the CPU clock that showed it, until that was made to carry on.) Under `--chaos` bystanders notice this, and otherwise they must not.
 
 ## Planted bugs: the first try missed four of ten
 
@@ -46,6 +46,23 @@ descriptor now remembers which kind it has. The merging of equal guesses in a ba
 guess. A test aimed at it failed 3 times of 3 before the fix. It needs no fault at all, only two processes in one job and a busy file, and the
 tests and the simulator had passed.
 
+## Twins
+
+Rooms found one wrong answer in 700,000 operations, and all of it on the share. What a rollback must restore is mostly elsewhere: signals,
+descriptors, sockets, the kernel's settings. The tests of those ran a fixed program under `--chaos` and compared it with local disk. That is
+weak, since an execution that is undone does just what the next one will, so most residue looks right.
+
+So a twin's program seeds its dice from the clock after each guess. An undone execution then did something else, and whatever it leaves is
+foreign. There is no model: the seeds that came out are played again on Linux. Each run draws only a few kinds of errand, because one that waits
+ends the running ahead. The first run, of 20 seconds, failed 5 times in 21, on code that had passed an hour of rooms with no finding.
+
+## A lease and a deposed sequencer
+
+The servers' simulator had been corrected not to count a ping to a deposed sequencer as a sign of life, and nobody else had checked that. It is
+needed, since the successor cannot know of such a ping. Leases cut to three quarters fail 188 seeds of 400, and ignoring pings 257. But the judge
+let a silence run on across an election, where the documents promise a fresh lease. A sequencer that inherits half a lease's silence failed 100 seeds;
+now that the judge starts afresh too, 208.
+
 ## False alarms
 
 - The first client with its clock ahead never connected. That was libfaketime, which also shifts timers on the monotonic clock. The lab
@@ -53,5 +70,6 @@ tests and the simulator had passed.
 - Three *leaks* were `tee` writing its second file after a dead mount had refused the first, and two wrong *orders* were a failed `ls`
   reported as an empty listing. Each job's own error output shows it, at the moment when its daemon was killed. The load now stops at
   the first error. The judge was not changed.
+- A twin differed in a link count, since `mv` between two of its folders was a rename on local disk and a copy from the share. It now moves within one.
 - One run ended when a fault tried to copy a cache that the fault before had deleted.
 - The first run on separate machines was thrown away, after another test killed its servers and took their ports.
