@@ -71,6 +71,18 @@ TEST_F(SessionTest, NeverResendsWhatFollowsAFailure) {
   EXPECT_THAT(heard, ElementsAre("1 failed", "2 skipped", "3 skipped"));
 }
 
+TEST_F(SessionTest, SendsLittleAheadAfterFailingOnABusyServer) {
+  submit(1, 0);
+  session.receive(Judgement{.verdict = {kStream, 1, failed, {{0}}}, .busy = true});
+  take_sent();
+  submit(2, 0), submit(3, 2), submit(4, 3), submit(5, 4), submit(6, 5), submit(7, 6);
+  EXPECT_THAT(take_sent(), ElementsAre("2 after 0", "3 after 2", "4 after 3"));
+  session.receive(Judgement{.verdict = {kStream, 2, passed}, .busy = true});
+  EXPECT_THAT(take_sent(), ElementsAre("5 after 4"));
+  judge(3, passed);
+  EXPECT_THAT(take_sent(), ElementsAre("6 after 5", "7 after 6"));
+}
+
 TEST_F(SessionTest, HoldsAnUnchainedBatchUntilItIsFirst) {
   submit(1, 0), submit(2, 0);
   EXPECT_THAT(take_sent(), ElementsAre("1 after 0"));
