@@ -2,6 +2,7 @@
 #include <linux/close_range.h>
 #include <linux/fs.h>
 
+#include "runtime/calls/epoll.h"
 #include "runtime/calls/io.h"
 #include "runtime/calls/locks.h"
 #include "runtime/calls/offsets.h"
@@ -24,6 +25,7 @@ constexpr int kChangeableFlags = O_APPEND | O_NONBLOCK | O_NOATIME;
 // `copy` makes the real descriptor.
 long duplicate(int fd, bool cloexec, auto copy) {
   if (is_hidden(fd)) return -EBADF;
+  if (!cloexec) AHEAD_PASS(hand_over_epoll(fd));
   if (Descriptor& what = descriptor(fd); what.is_ours() && !what.shared && what.twins == 0)
     what.twins = ++program().last_twins;
   Descriptor same = descriptor(fd);
@@ -36,7 +38,9 @@ long duplicate(int fd, bool cloexec, auto copy) {
 }
 
 long set_cloexec(int fd, bool cloexec) {
-  if (descriptor(fd).kind != Kind::outside) descriptor(fd).cloexec = cloexec;
+  if (!cloexec) AHEAD_PASS(hand_over_epoll(fd));
+  if (descriptor(fd).kind != Kind::outside || descriptor(fd).shared)
+    descriptor(fd).cloexec = cloexec;
   return sys(SYS_fcntl, fd, F_SETFD, cloexec ? FD_CLOEXEC : 0);
 }
 

@@ -29,11 +29,19 @@ long tidy(int epoll) {
     if (end.in_epoll) {
       epoll_event event{interest.events ?: EPOLLONESHOT, {.u64 = interest.data}};
       AHEAD_PASS(settle("epoll"));
-      AHEAD_PASS(sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event));
+      const long added = sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event);
+      if (added != -EEXIST) AHEAD_PASS(added);
     }
     drop(interest);
   }
   return 0;
+}
+
+// Of the harmless devices, only this one can be polled.
+bool is_random(int fd) {
+  constexpr dev_t kRandom = 1 << 8 | 8;
+  struct stat status;
+  return sys(SYS_fstat, fd, &status) == 0 && status.st_rdev == kRandom;
 }
 
 Interest* find_interest(uint32_t set, int fd) {
@@ -58,8 +66,25 @@ long change_interest(uint32_t set, int operation, int fd, const epoll_event* eve
   return 0;
 }
 
+// Interests are one process's own, so a set that is used while two processes have it is handed
+// over.
+long claim(int epoll) {
+  Description* set = descriptor(epoll).epoll_set ? descriptor(epoll).shared : nullptr;
+  if (!set) return 0;
+  // A child that is on its way through execve is about to let go.
+  constexpr timespec kMoment = to_span(kMillisecond / 4);
+  for (int tries = 0; tries < 80 && set->holders > 1 && !set->handed_over; tries++)
+    sys(SYS_nanosleep, &kMoment, 0);
+  const long shared = step([&]() -> long {
+    if (set->holders > 1 || set->handed_over) return 1;
+    return set->released.observe(actor()) ? 0 : need_checkpoint();
+  });
+  return shared == 1 ? hand_over_epoll(epoll) : shared;
+}
+
 // Returns how many events there are; perhaps 0 before the time is up.
 long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, const uint64_t* mask) {
+  AHEAD_PASS(claim(epoll));
   AHEAD_PASS(tidy(epoll));
   const uint32_t set = descriptor(epoll).epoll_set;
   pollfd fds[1 + kMaxInterests];
@@ -96,13 +121,17 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
 
 long sys_epoll_create1(int flags) {
   OwnedFd made(sys(SYS_epoll_create1, flags));
-  return install(made,
-                 {.cloexec = flags != 0, .epoll_set = flags != 0 ? ++program().epoll_sets : 0});
+  if (made.get() < 0 || flags == 0) return made.keep();
+  Descriptor set{.cloexec = true, .epoll_set = ++program().epoll_sets};
+  AHEAD_PASS(step(
+      [&] { return set.shared = &Description::open(actor(), process(), {.flags = O_RDWR}), 0; }));
+  return install(made, set);
 }
 
 long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
-  if (is_file(fd)) return -EPERM;
+  if (is_file(fd) || (descriptor(fd).kind == Kind::harmless && !is_random(fd))) return -EPERM;
   AHEAD_PASS(hand_over_epoll(fd));
+  AHEAD_PASS(claim(epoll));
   const bool is_pipe = descriptor(fd).kind == Kind::pipe;
   AHEAD_PASS(tidy(epoll));
   const uint32_t set = descriptor(epoll).epoll_set;
@@ -142,11 +171,19 @@ long sys_epoll_wait(int epoll, epoll_event* events, int count, int milliseconds)
 long hand_over_epoll(int fd) {
   const uint32_t set = descriptor(fd).epoll_set;
   if (set == 0) return 0;
-  for (const Interest& interest : interests()) {
-    if (interest.set == set && descriptor(interest.fd).in_epoll)
-      AHEAD_PASS(make_pipe_real(interest.fd));
+  AHEAD_PASS(settle("epoll"));
+  // If another process has done it, those that it knew of have turned real, and may be gone again.
+  const bool second = std::atomic_ref(descriptor(fd).shared->handed_over).exchange(true);
+  for (size_t i = interests().size(); i-- > 0;) {
+    Interest& interest = interests()[i];
+    if (interest.set != set || !descriptor(interest.fd).in_epoll) continue;
+    if (second && descriptor(interest.fd).kind != Kind::pipe) {
+      drop(interest);
+    } else {
+      completely([&] { return make_pipe_real(interest.fd); });
+    }
   }
-  AHEAD_PASS(tidy(fd));
+  AHEAD_PASS(completely([&] { return tidy(fd); }));
   for (Descriptor& same : std::span(program().descriptors, program().descriptor_end)) {
     if (same.epoll_set == set) same.epoll_set = 0;
   }

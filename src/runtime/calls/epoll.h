@@ -1,6 +1,7 @@
 // The kernel's epoll set has the kernel's descriptors, and changing it or taking an event waits.
 // The job's own pipes and eventfds are Interests in the process's memory instead, which a rollback
-// restores. That is done only for a set that ends at execve, as memory does.
+// restores. That is done only while one process uses the set, and it ends at execve, as memory
+// does.
 #pragma once
 
 #include <sys/epoll.h>

@@ -15,6 +15,7 @@ void ThreadSettings::save() {
   nice_ = kNiceBias - static_cast<int>(sys(SYS_getpriority, PRIO_PROCESS, 0));
   sys(SYS_sched_getparam, 0, &priority_);
   timer_slack_ = sys(SYS_prctl, PR_GET_TIMERSLACK);
+  personality_ = sys(SYS_personality, ~0u);
   processors_ = {};
   sys(SYS_sched_getaffinity, 0, sizeof processors_, &processors_);
 }
@@ -22,6 +23,7 @@ void ThreadSettings::save() {
 void ThreadSettings::restore() const {
   if (!saved_) return;
   sys(SYS_prctl, PR_SET_NAME, name_);
+  sys(SYS_personality, personality_);
   sys(SYS_sched_setscheduler, 0, policy_, &priority_);
   sys(SYS_setpriority, PRIO_PROCESS, 0, nice_);
   sys(SYS_prctl, PR_SET_TIMERSLACK, timer_slack_);

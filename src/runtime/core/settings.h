@@ -18,6 +18,7 @@ class ThreadSettings {
   int nice_;
   sched_param priority_;
   long timer_slack_;
+  long personality_;
   cpu_set_t processors_;
 };
 

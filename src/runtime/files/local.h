@@ -12,7 +12,7 @@ long find_held_name(Target& target);
 // The error, if there is no folder for the target's last name to be in.
 long require_local_folder(const Target& target);
 bool is_in_removed_local_folder(const Target& target);
-// Whether the target's last name is somewhere below that folder.
+// Whether the target's last name is somewhere below that folder, or its own has just gone.
 bool is_within_local(const Target& target, FileId folder);
 // Brings a status up to date with held writes.
 long add_held_writes(Target& target);

@@ -135,7 +135,7 @@ bool is_within_local(const Target& target, FileId folder) {
     if ((below = above.id()) == folder) return true;
     above.error = sys(SYS_newfstatat, target.base, above.path.c_str(), &above.status, 0);
   }
-  return false;
+  return above.error == -ENOENT;
 }
 
 long await_held_names(FileId folder) {

@@ -30,6 +30,19 @@ show(), print(os.eventfd_read(counter)), show()
 print(len(select.select([watched], [], [], 0)[0])), show(), os.read(reader, 1), show()
 os.stat("log"), far.close(), show()
 
+# A set that a child shares, or that outlives execve.
+def in_child(work):
+    print(os.waitpid(os.fork() or os._exit(work() or 0), 0)[1] >> 8, flush=True)
+for turn in range(4):
+    shared, (full, filler) = select.epoll(), os.pipe()
+    os.write(filler, b"x"), turn and shared.register(full, EPOLLIN), os.stat("log")
+    if turn == 3:
+        os.set_inheritable(shared.fileno(), True), os.set_inheritable(full, True)
+    again = f"import os, select; os._exit(len(select.epoll.fromfd({shared.fileno()}).poll(0)))"
+    in_child([lambda: shared.register(full, EPOLLIN), lambda: len(shared.poll(0)), lambda: shared.unregister(full),
+              lambda: os.execl("/usr/bin/python3", "python3", "-ISc", again)][turn])
+    print(len(shared.poll(0)), flush=True)
+
 # A socket pair, which the kernel takes over with bytes on their way in both directions.
 def tried(call, *arguments):
     os.stat("log")
