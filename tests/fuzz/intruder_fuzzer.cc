@@ -151,6 +151,7 @@ class Siege {
     if (second_hello || (request && !Sequencer::answers(*request))) return {};
     sequencer_.handle(user.caller, message,
                       [this](ToClient answer) { heard_ = std::move(answer); });
+    sequencer_.set_clock(now_ += std::chrono::nanoseconds(kAssuranceNanoseconds));
     sequencer_.seal();
     sequencer_.committed(share_.last);
     if (auto* judged = std::get_if<Judgement>(&heard_)) add_small_contents(share_, judged->facts);
@@ -159,6 +160,7 @@ class Siege {
 
   Share share_;
   Counters counters_;
+  Clock::time_point now_;
   Sequencer sequencer_{
       {.cache_bytes = 0,
        .lock_lease = 5,
