@@ -3,6 +3,7 @@
 #include "runtime/core/pointers.h"
 #include "runtime/files/memo.h"
 #include "runtime/files/path.h"
+#include "runtime/files/watched.h"
 
 namespace ahead {
 namespace {
@@ -25,7 +26,7 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   const Glancing glancing;
   const Program& mine = program();
   if (mine.forbids_glances || mine.still.ino != Ino::none || actor().wary_for > 0) return false;
-  if (mine.had_shared_memory || mine.watched_count > 0) return false;  // see dispatch()
+  if (mine.had_shared_memory) return false;  // see dispatch()
   const Position after = job().journal.published();
   const Ino start = start_of(base, path);
   const std::string_view name = plain_last_name(path);
@@ -63,6 +64,7 @@ std::optional<long> glance(const Words& call) {
   if (!path || path->size() >= kMaxPath ||
       !look_up(static_cast<int>(arguments[0]), *path, flags == 0, inode))
     return std::nullopt;
+  if (has_writes_to_follow()) return std::nullopt;
   if (inode.ino == Ino::none) return -ENOENT;
   return give(reinterpret_cast<struct stat*>(arguments[2]), to_stat(inode, job().settings.device));
 }

@@ -83,9 +83,7 @@ void watch(const WatchedMapping& mapping) {
 }
 
 void check_watched() {
-  const uint64_t writes =
-      job().journal.last_change + job().journal.last_local + job().calls_on_mount;
-  if (std::exchange(program().writes_followed, writes) == writes) return;
+  program().writes_followed = count_of_writes();
   if (program().watches_all_local && job().journal.last_local > job().journal.released)
     completely([] { return settle_files("a mapped file"); });
   if (completely([] { return sift(catch_up); }) < 0)

@@ -13,9 +13,16 @@ namespace ahead {
 char* place_to_watch(size_t length);
 void watch(const WatchedMapping& mapping);
 
+// Rises with every write that the job makes.
+inline uint64_t count_of_writes() {
+  return job().journal.last_change + job().journal.last_local + job().calls_on_mount;
+}
+inline bool has_writes_to_follow() {
+  return program().watched_count > 0 && program().writes_followed != count_of_writes();
+}
 void check_watched();
 inline void follow_writes() {
-  if (program().watched_count > 0) check_watched();
+  if (has_writes_to_follow()) check_watched();
 }
 // Under a lock, a copy must show other clients' writes too.
 long refresh_watched(Ino ino);
