@@ -23,6 +23,7 @@ below are the place to start.
 | [interception](interception.md) | How do we get between an unmodified program and the kernel? |
 | [checkpoints](checkpoints.md) | When must a process be cloned, and when can an old clone serve? |
 | [rollback-bugs](rollback-bugs.md) | What did real programs find wrong with rollback? |
+| [exactness](exactness.md) | What could still leak or be silently wrong, and which waits can go without risking that? |
 | [build-speed](build-speed.md) | Where does the main job's time go, and what won some of it back? |
 
 ## The client and its mount

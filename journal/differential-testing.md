@@ -22,4 +22,4 @@ answered before the held writes left, and we had looked for them after. A count 
 restarts such a call. A run that timed out showed one more: a process that could not be cloned, killed
 while its guess was wrong, was "resumed" with nothing to run, and its job hung.
 
-What still differs is in [docs/posix.md](../docs/posix.md).
+What differed after that, and how it was mended, is in [exactness](exactness.md).

@@ -256,7 +256,8 @@ long hold_rename(Target& from, Target& to, unsigned flags) {
   const bool sure_to_succeed =
       may_change_name(from, left) && may_change_name(to, entered) &&
       (temporary ? left.id().device == entered.id().device : left.id() == entered.id() && !flags);
-  if (!sure_to_succeed || !paths.append({"", 1}) || !paths.append(second.text())) return kUseMount;
+  if (!sure_to_succeed || !paths.append(std::string_view("\0", 1)) || !paths.append(second.text()))
+    return kUseMount;
   return step([&]() -> long {
     Outlets& outlets = job().outlets;
     if (job().journal.released != from.released) return kRestart;

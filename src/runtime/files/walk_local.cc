@@ -48,6 +48,8 @@ std::string_view last_name_of(std::string_view path) { return path.substr(path.r
   int links = 0;
   size_t after_link = SIZE_MAX;  // how much of `path` comes after the text of links
   for (std::string_view name; !(name = next_name(path)).empty();) {
+    struct stat status;
+    if (name == ".." && sys(SYS_lstat, at.c_str(), &status) == 0 && !S_ISDIR(status.st_mode)) break;
     if (name == "..") drop_last_name(at);
     if (name == "." || name == "..") continue;
     if (!at.append("/") || !at.append(name)) return 0;
@@ -55,7 +57,7 @@ std::string_view last_name_of(std::string_view path) { return path.substr(path.r
     if (at.text() == job().settings.mount.text() || into_proc) return go_on({at.text(), path});
     if (path.empty()) break;
     // A link that leads to no folder may lead to a held name, which only its text shows.
-    struct stat status;
+
     if (path.size() >= after_link && (sys(SYS_lstat, at.c_str(), &status) < 0 ||
                                       !(S_ISDIR(status.st_mode) || S_ISLNK(status.st_mode))))
       return go_on({at.text(), path});

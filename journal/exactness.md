@@ -1,0 +1,53 @@
+# The last leaks, and the waits that could go
+
+Running ahead had a list of "known deviations". Several were not deviations but leaks or silent wrong answers. Of the first 28 tests
+that we wrote for them (`tests/system/test_exactness.py`), 23 fail on the code before.
+
+## Leaks and wrong answers
+
+| Problem | Options | Chosen |
+|---|---|---|
+| A stack overflow under a wrong guess wrote a core file | An alternate stack of our own catches overflows, but not a fault whose signal is blocked, as in most worker threads | The kernel's limit is one byte (zero does not stop a pipe to a collector) until a crash is confirmed. A crash that cannot be caught leaves no core |
+| Signals from outside came twice, or without their sender | Deliver only when settled: Ctrl-C then costs a round trip, and a frozen thread can still have one in hand | Each gets a serial number, in `si_errno`. The log is in the job's memory, and what was taken in the process's own. Those still queued are read with `PTRACE_PEEKSIGINFO` |
+| A read-only shared mapping did not show later writes | Map through the mount: two round trips for each, and nearly none ever meets a write. A mirror file: a copy of everything | Keep the copy, and look at the end of each call. `munmap` is not trapped, so copies get addresses that are never used twice |
+| SQLite's WAL mode on two machines | Saving changed bytes instead of pages would make it work, but needs a twin of each page. Refusing a second mapping breaks programs that lock the whole file, which work | The server lets range locks on a mapped file conflict between clients. SQLite always holds one, so the second machine waits or gives up |
+| An outsider's write to a job's pipe was lost | Mode 0 does not stop root. `O_ASYNC` also rings at every close | One `FIONREAD` before each write and at each empty read |
+
+Processor time, pending signals, timers and threads' own settings are now saved with a checkpoint; subreapers and parent-death
+signals are carried out when the exit is released.
+
+## What the fixes got wrong
+
+- We repaid a signal that had been taken with `sigwait` only when it was waited for again, so `sigpending` missed it. The audit's
+  twins found that, and that `epoll` sets in a process's memory are wrong once a child uses them.
+- Handing a set to the kernel whenever two processes had it gave Go and node their waits back: a child keeps it until its `execve`
+  is through. We now look again for 20 ms first.
+- Reasoning about folders, we guessed at a narrow race between `rmdir` and a sibling's held creation. A test ended the job within a
+  second. The first fix passed once and then failed: a waiting creator looked between the `rmdir` and the news of it.
+- Random calls differed in 7 of 160 seeds at first. After those fixes 540 new seeds found 3 more (two ended the job: a creation in a
+  removed folder), the next run 1 of 600, and the next 1 of 400, which one of our own fixes had made.
+
+## Waits
+
+Small scripts over 60 ms, one run each, on a busy machine; the waits are summed over processes. Every output matched local disk's.
+
+| Script | Largest wait before, s | Change | Time before and after, s |
+|---|---|---|---|
+| npm and node | eventfd, 12.1 | An eventfd is a pipe of numbers; `epoll` watches the job's pipes itself | 16.7, 2.2 |
+| `xargs -P4` and `timeout` | `timer_create`, 4.3 | Timers are made again after a rollback | 2.1, 0.3 |
+| asyncio with children | socket pair, 0.4 | A stream pair is two pipes. The supervisor keeps both real ends, to fill them if the pair turns real | 1.8, 0.4 |
+| `go build` | `epoll` and its pipes, 1.7 | As for node; `mkdir` is left | 6.5 with a cold build cache, 2.3 |
+| Python copying into `$TMPDIR` | `chmod` and times, 1.7 | Held, for a file that the job has just written | 4.2, 1.8 |
+
+The machine was busier for the first figures (local disk took about twice as long), so trust the waits more than the times.
+
+## What still waits, and why
+
+- **Writable shared memory**: javac 33 s against 1.7 on local disk, 20 inserts in WAL mode 27 s, a `multiprocessing` pool 5.3 s. For
+  a file that one process maps, a kernel lease would keep outsiders away while a checkpoint kept a copy. But if the job is
+  abandoned, stores made under a wrong guess stay in the file, which breaks promise 3. We did not build it.
+- **`mkdir` in `$TMPDIR`**. Holding `chmod` and `rename` did nothing for a script that makes a folder, fills it and removes it: the
+  listing waits instead (0.62 s for 0.69). One wait covers all that follows it, so only holding folders whole would help.
+  That needs a real folder under another name, which outsiders could see.
+- **Standard input from a file**. Its offset is shared with whoever started the job, so a private one could give two readers the same bytes.
+- **FIFOs and `kill`**: a round trip each. Not tried.
