@@ -7,6 +7,15 @@
 
 namespace ahead {
 
+bool Checkpoint::is_being_made() const {
+  return kind == Kind::clone && (cradle ? cradle->pid == 0 || start->is_unfinished : pid == 0);
+}
+
+void Checkpoint::leave_cradle() {
+  if (cradle && --std::exchange(cradle, nullptr)->users == 0) job().has_idle_cradles = true;
+  discard(start);
+}
+
 bool Process::speculative() const { return horizon > job().journal.confirmed; }
 
 bool Process::effect_was_cut() const {
@@ -124,8 +133,7 @@ void Process::remove_checkpoint(Checkpoint& removed) {
   while (*link != &removed) link = &(*link)->earlier;
   *link = removed.earlier;
   if (removed.earlier) removed.earlier->signals_due |= removed.signals_due;
-  if (removed.cradle && --removed.cradle->users == 0) job().has_idle_cradles = true;
-  discard(removed.start);
+  removed.leave_cradle();
   job().checkpoints.remove(removed);
   job().checkpoint_bytes -= removed.cost;
   job().heap.destroy(removed);

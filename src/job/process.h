@@ -22,7 +22,8 @@ struct Checkpoint {
   enum class Kind : uint8_t { clone, call };
   static constexpr pid_t kDied = -1;
 
-  bool is_being_made() const { return kind == Kind::clone && (cradle ? cradle->pid : pid) == 0; }
+  bool is_being_made() const;
+  void leave_cradle();
 
   Link<Checkpoint> link;  // in the job
   Checkpoint* earlier = nullptr;

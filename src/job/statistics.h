@@ -35,6 +35,7 @@ class Waits {
 
 struct Statistics {
   uint64_t checkpoints;
+  uint64_t forks_spared;  // checkpoints that found a cradle
   uint64_t peak_undo_bytes;
   Waits waits;
 };

@@ -33,6 +33,7 @@ Json stats(const Account& account) {
           {"guesses", account.guesses},
           {"wrong_guesses", account.wrong_guesses},
           {"checkpoints", account.checkpoints},
+          {"checkpoint_forks", account.checkpoint_forks},
           {"processes", account.processes},
           {"processes_rolled_back", account.processes_rolled_back},
           {"rollbacks", account.rollback_count},

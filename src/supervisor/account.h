@@ -42,6 +42,7 @@ struct Account {
   uint64_t guesses = 0;
   uint64_t wrong_guesses = 0;
   uint64_t checkpoints = 0;
+  uint64_t checkpoint_forks = 0;
   uint64_t processes = 0;
   uint64_t processes_rolled_back = 0;
   uint64_t rollback_count = 0;

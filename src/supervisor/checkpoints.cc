@@ -33,8 +33,8 @@ void Checkpoints::collect(Time now) {
     if (process.setbacks > 0) process.setbacks--;
     discard(checkpoint);
   }
-  if (short_of_room && job().checkpoint_bytes < bytes_before) job().journal.progress.ring();
   if (std::exchange(job().has_idle_cradles, false)) end_idle_cradles();
+  if (short_of_room && job().checkpoint_bytes < bytes_before) job().journal.progress.ring();
 }
 
 void Checkpoints::end_idle_cradles() {
@@ -44,6 +44,7 @@ void Checkpoints::end_idle_cradles() {
   });
   for (Cradle* cradle : idle) {
     job().cradles.remove(*cradle);
+    job().checkpoint_bytes -= cradle->cost;
     if (cradle->pid > 0) {
       dismiss(cradle->pid);
       dying_cradles_[cradle->pid] = cradle;

@@ -290,7 +290,9 @@ int Supervisor::set_group(const Note& note) {
   if (::getsid(child->real_pid) != ::getsid(0)) return 0;
   if (::setpgid(child->real_pid, note.group) < 0) return errno;
   for (Checkpoint* kept = child->checkpoint; kept; kept = kept->earlier) {
-    if (kept->pid > 0) ::setpgid(kept->pid, note.group ?: child->real_pid);
+    // Its cradle is its own, since it has not called execve.
+    const pid_t clone = kept->cradle ? kept->cradle->pid : kept->pid;
+    if (clone > 0) ::setpgid(clone, note.group ?: child->real_pid);
   }
   job().processes.note_group(*child);
   return 0;
@@ -320,6 +322,7 @@ void Supervisor::finish_command(const LinkReport& link) {
   account_.bytes_sent = link.bytes_sent;
   account_.bytes_received = link.bytes_received;
   account_.checkpoints = job().statistics.checkpoints;
+  account_.checkpoint_forks = account_.checkpoints - job().statistics.forks_spared;
   account_.peak_undo_bytes = job().statistics.peak_undo_bytes;
   for (const Waits::Reason& reason : job().statistics.waits.reasons) {
     if (reason.total) account_.waits[reason.name] = reason.total;

@@ -9,6 +9,7 @@
 #include "runtime/core/timers.h"
 #include "runtime/core/turn.h"
 #include "runtime/core/usage.h"
+#include "runtime/cradle/image.h"
 
 namespace ahead {
 namespace {
@@ -71,23 +72,25 @@ class Uninherited {
   const bool reaps_automatically_ = process().reaps_automatically;
 };
 
-bool clone_into(Checkpoint& checkpoint) {
-  Uninherited state;
-  freeze_other_threads();
+Outcome clone_into(Checkpoint& checkpoint) {
   const long pid = clone_for(checkpoint.pid);
-  if (pid == 0) {
-    park();
-    state.restore();
-    revive_threads();
-    deliver_arrivals();
-  } else {
-    thaw_other_threads();
-  }
-  return pid >= 0;
+  if (pid == 0) park();
+  return pid == 0 ? Outcome::resumed : pid > 0 ? Outcome::taken : Outcome::failed;
 }
 
 bool complete(Checkpoint& checkpoint) {
-  if (clone_into(checkpoint)) return true;
+  Uninherited state;
+  freeze_other_threads();
+  Outcome outcome = take_image(checkpoint);
+  if (outcome == Outcome::failed) outcome = clone_into(checkpoint);
+  if (outcome == Outcome::resumed) {
+    state.restore();
+    revive_threads();
+    deliver_arrivals();
+    return true;
+  }
+  thaw_other_threads();
+  if (outcome == Outcome::taken) return true;
   const Turn turn;
   actor().remove_checkpoint(checkpoint);
   return false;
@@ -107,6 +110,7 @@ Checkpoint* reserve_checkpoint(uint64_t cost) {
 }
 
 long clone_for(pid_t& pid) {
+  spoil_images();
   return sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &pid);
 }
 

@@ -54,7 +54,7 @@ struct Lineage {
   // What fork does not pass on.
   void start_afresh();
   // After a call that may have changed something that the kernel keeps for the process, and that
-  // loader/kernel_state.h does not ask for.
+  // cradle/kernel_state.h does not ask for.
   void note_oddity();
 
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
@@ -94,6 +94,8 @@ struct Program : Lineage {
   struct {
     std::atomic<uint32_t> awaited, round;
   } freezing;
+  uint32_t clones_before_image;  // see cradle/image.cc
+  uint32_t images_missed;
   uint32_t spawns;      // by vfork
   bool forked_lately;   // and has not slept since
   int calls_outside;    // of other threads, whose results a rollback would lose

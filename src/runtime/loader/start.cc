@@ -4,7 +4,7 @@
 #include "runtime/core/arrivals.h"
 #include "runtime/core/signals.h"
 #include "runtime/core/usage.h"
-#include "runtime/loader/cradle.h"
+#include "runtime/cradle/restart.h"
 #include "runtime/loader/first.h"
 #include "runtime/loader/load.h"
 #include "runtime/table/table.h"

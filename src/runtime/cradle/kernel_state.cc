@@ -1,25 +1,14 @@
-#include "runtime/loader/kernel_state.h"
+#include "runtime/cradle/kernel_state.h"
 
 #include <linux/stat.h>
 #include <poll.h>
+
+#include "runtime/cradle/digest.h"
 
 namespace ahead {
 namespace {
 
 using Kind = Descriptor::Kind;
-
-class Digest {
- public:
-  void add(auto... words) { ((hash_ = mix(hash_, static_cast<uint64_t>(words))), ...); }
-  template <class T>
-  void add_bytes(const T& object) {
-    hash_ = hash_text({reinterpret_cast<const char*>(&object), sizeof object}, hash_);
-  }
-  Key hash() const { return hash_; }
-
- private:
-  Key hash_ = 0;
-};
 
 // Some calls that make descriptors are not trapped, so the table cannot tell.
 bool has_unknown_descriptors() {
@@ -39,7 +28,7 @@ bool has_unknown_descriptors() {
 bool add_descriptor(int fd, bool is_program, Digest& digest) {
   const Descriptor& open = descriptor(fd);
   if (open.kind == Kind::outside) return true;
-  digest.add(fd, open.kind);
+  digest.add(fd, open.kind, open.cloexec);
   if (open.kind == Kind::share) return true;  // placeholders are all alike
   if (open.shared) {
     digest.add(open.shared->opened_at);
@@ -78,12 +67,18 @@ void add_attributes(Digest& digest) {
 
 }  // namespace
 
+bool holds_nothing_outside(int program_fd) {
+  for (int fd = 0; fd < program().descriptor_end; fd++) {
+    if (descriptor(fd).kind == Kind::local && fd != program_fd) return false;  // it may be locked
+  }
+  return program().descriptor_end <= kFirstHiddenFd && !has_unknown_descriptors();
+}
+
 std::optional<Key> kernel_state(int program_fd) {
   const Program& mine = program();
-  uint64_t pending = 0;
-  sys(SYS_rt_sigpending, &pending, sizeof pending);
-  if (pending || mine.has_interval_timers || mine.took_local_locks || mine.leads_session ||
-      mine.touches_outside || mine.descriptor_end > kFirstHiddenFd || has_unknown_descriptors())
+  if (mine.timer_count > 0 || mine.has_interval_timers || mine.took_local_locks ||
+      mine.leads_session || mine.touches_outside || mine.descriptor_end > kFirstHiddenFd ||
+      has_unknown_descriptors())
     return std::nullopt;
   Digest digest;
   digest.add(mine.oddity, mine.umask, mine.ignored);
