@@ -43,10 +43,13 @@ bool Pages::read_layout(Digest& digest) {
   // The kernel gives whole lines.
   while ((got = sys(SYS_read, maps.get(), buffer, sizeof buffer)) > 0) {
     std::string_view text(buffer, got);
-    digest.add_text(text);
     for (size_t end; !text.empty(); text.remove_prefix(end + 1)) {
       end = text.find('\n');
-      if (end == text.npos || !add_mapping(text.substr(0, end))) return false;
+      const std::string_view line = text.substr(0, end);
+      if (end == text.npos || !add_mapping(line)) return false;
+      // brk can put the heap's end back.
+      digest.add_text(line.ends_with("[heap]") ? line.substr(0, line.find('-')) : line);
+      if (line.ends_with("[heap]")) digest.add_text(line.substr(line.find(' ')));
     }
   }
   return got == 0;
