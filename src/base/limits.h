@@ -91,8 +91,6 @@ inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the res
 inline constexpr uint64_t kMaxUncutBytes = 4 * kBatchTargetBytes;
 inline constexpr uint64_t kMaxUncutGuessBytes = 128 * kKiB;
 inline constexpr uint64_t kMaxUncutRewrittenBytes = kMaxMessageBytes * 3 / 4;
-inline constexpr uint64_t kMaxHandoffBytes =
-    128 * kMiB;  // all together, for a new image to be made
 inline constexpr uint64_t kMaxRecordData = 64 * kKiB;
 inline constexpr uint64_t kProcessCost = 64 * kKiB;  // what the kernel spends on a small process
 inline constexpr uint64_t kPipeBytes = 64 * kKiB;

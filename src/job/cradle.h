@@ -1,9 +1,7 @@
-// A fork costs much more than what sets one checkpoint apart from the next. So many checkpoints are
-// only a record and a cradle: one parked clone that serves all those for which the kernel keeps the
-// same descriptors, limits and so on. To go back, the cradle forks and its child follows the
-// record. That is the arguments of execve for a program that has not been loaded yet
-// (runtime/cradle/ restart.h), and otherwise the pages that have changed since the cradle was made
-// (image.h).
+// A program that has not been loaded yet has no memory worth a clone. Its checkpoint is only the
+// arguments of its execve, and a cradle: one parked clone that serves all the programs for which the
+// kernel keeps the same descriptors, limits and so on. To go back, the cradle forks and the child
+// calls execve again. A build's compilers share a few.
 #pragma once
 
 #include <sys/types.h>

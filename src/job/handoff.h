@@ -1,34 +1,28 @@
 #pragma once
 
-#include <utility>
-
 #include "job/job.h"
 
 namespace ahead {
 
 // What a process carries across execve. Only the runtime knows what its data mean. One that is part
-// of a checkpoint has the arguments and the environment too, or is an image.
+// of a checkpoint has the arguments and the environment too.
 struct Handoff {
   size_t string_bytes;
   size_t argument_count;
   size_t data_bytes;
-  bool is_unfinished;
 
   char* strings() { return reinterpret_cast<char*>(this + 1); }
   char* data() { return strings() + string_bytes; }
 };
 
 inline Handoff& make_handoff(size_t string_bytes, size_t data_bytes) {
-  job().handoff_bytes += string_bytes + data_bytes;
   Handoff& handoff = job().heap.make<Handoff>(string_bytes + data_bytes);
   return handoff = {.string_bytes = string_bytes, .data_bytes = data_bytes};
 }
 
 inline void discard(Handoff*& handoff) {
-  if (!handoff) return;
-  const size_t bytes = handoff->string_bytes + handoff->data_bytes;
-  job().handoff_bytes -= bytes;
-  job().heap.destroy(*std::exchange(handoff, nullptr), bytes);
+  if (handoff) job().heap.destroy(*handoff, handoff->string_bytes + handoff->data_bytes);
+  handoff = nullptr;
 }
 
 }  // namespace ahead

@@ -60,7 +60,6 @@ struct Settings {
   Time clock_offset;
   uint64_t max_undo;  // but this follows the client's other jobs
   bool patches_code;
-  bool makes_images;
   uint64_t index_bytes;
   uint64_t signal_mask;  // for the first program
   dev_t device;          // of the mount
@@ -121,7 +120,6 @@ struct Job {
   List<Checkpoint> checkpoints;
   bool has_idle_cradles;
   uint64_t checkpoint_bytes;
-  uint64_t handoff_bytes;
   uint64_t dearest_checkpoint;  // of those that the last cut has made necessary
   List<Description> unheld;
   List<Poller> pollers;

@@ -1,6 +1,7 @@
 #include "job/process.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "job/handoff.h"
 #include "job/job.h"
@@ -8,7 +9,7 @@
 namespace ahead {
 
 bool Checkpoint::is_being_made() const {
-  return kind == Kind::clone && (cradle ? cradle->pid == 0 || start->is_unfinished : pid == 0);
+  return kind == Kind::clone && (cradle ? cradle->pid : pid) == 0;
 }
 
 void Checkpoint::leave_cradle() {

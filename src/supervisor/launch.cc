@@ -57,12 +57,6 @@ void note_space(const Space& space) {
   describe_space(space, job().space.answer);
 }
 
-// An image needs XSAVE, and takes a page that is shared to be unchanged, which merging would undo.
-bool can_make_images() {
-  const auto merging = read_file("/sys/kernel/mm/ksm/run");
-  return __builtin_cpu_supports("avx") && !(merging && merging->starts_with('1'));
-}
-
 void fill_settings(const JobOptions& options, const JobClient& client,
                    const std::string& temp_folder, const sigset_t& mask) {
   Settings& settings = job().settings;
@@ -72,7 +66,6 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.clock_offset = client.welcome.clock_offset;
   settings.max_undo = options.max_undo;
   settings.patches_code = !std::getenv("AHEAD_NO_FAST_PATH");
-  settings.makes_images = can_make_images();
   settings.device = client.mount.device;
   std::memcpy(&settings.signal_mask, &mask, sizeof settings.signal_mask);
   settings.temp_folder.assign(temp_folder.empty() ? "\n" : temp_folder + "/");

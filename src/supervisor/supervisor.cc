@@ -290,9 +290,7 @@ int Supervisor::set_group(const Note& note) {
   if (::getsid(child->real_pid) != ::getsid(0)) return 0;
   if (::setpgid(child->real_pid, note.group) < 0) return errno;
   for (Checkpoint* kept = child->checkpoint; kept; kept = kept->earlier) {
-    // Its cradle is its own, since it has not called execve.
-    const pid_t clone = kept->cradle ? kept->cradle->pid : kept->pid;
-    if (clone > 0) ::setpgid(clone, note.group ?: child->real_pid);
+    if (kept->pid > 0) ::setpgid(kept->pid, note.group ?: child->real_pid);
   }
   job().processes.note_group(*child);
   return 0;

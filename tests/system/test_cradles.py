@@ -50,11 +50,3 @@ print([child.wait() for child in [subprocess.Popen(["grep", "-q", "stale", "head
                 os.kill(pid, signal.SIGUSR1)
     await_rest(stale.job)
     assert stale.heal().output == f"[{-signal.SIGUSR1}, {-signal.SIGUSR1}]\n"
-
-
-def test_an_image_brings_back_memory_as_it_was(lab):
-    games = lab.scratch / "games"
-    local(f"g++ -O1 -w {Path(__file__).with_name('programs')}/memory_games.cc -o {games}")
-    job = lab.client("client", "30ms").run(f"exec {games}", "--chaos", "20")
-    assert job.output == local(f"cd {lab.scratch}; {games}").output
-    assert job.stats["processes_rolled_back"] > 0 and job.stats["checkpoints"] - job.stats["checkpoint_forks"] > 10

@@ -8,7 +8,6 @@
 #include "runtime/calls/pass.h"
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/shared_memory.h"
-#include "runtime/cradle/image.h"
 #include "runtime/files/content.h"
 #include "runtime/files/path.h"
 #include "runtime/files/watched.h"
@@ -138,7 +137,6 @@ long sys_mremap(const Words& call) {
   const auto* address = reinterpret_cast<const char*>(call.arguments[0]);
   const size_t length = call.arguments[1], wanted = call.arguments[2];
   AHEAD_PASS(stop_watching(address));
-  spoil_images();
   if (wanted <= length || !program().maps_copies || !is_copy(address, length))
     return call_now(call);
   complain(

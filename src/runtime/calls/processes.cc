@@ -12,7 +12,6 @@
 #include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
 #include "runtime/core/usage.h"
-#include "runtime/cradle/image.h"
 
 namespace ahead {
 namespace {
@@ -80,7 +79,6 @@ long finish_birth(Process& child, long real_pid) {
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child;
   AHEAD_PASS(bear_child(false, child));
-  spoil_images();
   const long pid =
       sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
   if (pid != 0) return finish_birth(*child, pid);
@@ -290,8 +288,6 @@ long sys_prctl(const Words& call) {
 }
 
 long sys_arch_prctl(const Words& call) {
-  // Such as leave to use registers that an image does not save.
-  if (call.arguments[0] > ARCH_GET_GS) program().clones_before_image = UINT32_MAX;
   return call.arguments[0] == ARCH_SET_GS ? -EPERM : call_now(call);
 }
 

@@ -9,7 +9,6 @@
 #include "runtime/core/timers.h"
 #include "runtime/core/turn.h"
 #include "runtime/core/usage.h"
-#include "runtime/cradle/image.h"
 
 namespace ahead {
 namespace {
@@ -72,25 +71,23 @@ class Uninherited {
   const bool reaps_automatically_ = process().reaps_automatically;
 };
 
-Outcome clone_into(Checkpoint& checkpoint) {
-  const long pid = clone_for(checkpoint.pid);
-  if (pid == 0) park();
-  return pid == 0 ? Outcome::resumed : pid > 0 ? Outcome::taken : Outcome::failed;
-}
-
-bool complete(Checkpoint& checkpoint) {
+bool clone_into(Checkpoint& checkpoint) {
   Uninherited state;
   freeze_other_threads();
-  Outcome outcome = take_image(checkpoint);
-  if (outcome == Outcome::failed) outcome = clone_into(checkpoint);
-  if (outcome == Outcome::resumed) {
+  const long pid = clone_for(checkpoint.pid);
+  if (pid == 0) {
+    park();
     state.restore();
     revive_threads();
     deliver_arrivals();
-    return true;
+  } else {
+    thaw_other_threads();
   }
-  thaw_other_threads();
-  if (outcome == Outcome::taken) return true;
+  return pid >= 0;
+}
+
+bool complete(Checkpoint& checkpoint) {
+  if (clone_into(checkpoint)) return true;
   const Turn turn;
   actor().remove_checkpoint(checkpoint);
   return false;
@@ -110,7 +107,6 @@ Checkpoint* reserve_checkpoint(uint64_t cost) {
 }
 
 long clone_for(pid_t& pid) {
-  spoil_images();
   return sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &pid);
 }
 

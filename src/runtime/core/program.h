@@ -94,8 +94,6 @@ struct Program : Lineage {
   struct {
     std::atomic<uint32_t> awaited, round;
   } freezing;
-  uint32_t clones_before_image;  // see cradle/image.cc
-  uint32_t images_missed;
   uint32_t spawns;      // by vfork
   bool forked_lately;   // and has not slept since
   int calls_outside;    // of other threads, whose results a rollback would lose

@@ -3,12 +3,23 @@
 #include <linux/stat.h>
 #include <poll.h>
 
-#include "runtime/cradle/digest.h"
-
 namespace ahead {
 namespace {
 
 using Kind = Descriptor::Kind;
+
+class Digest {
+ public:
+  void add(auto... words) { ((hash_ = mix(hash_, static_cast<uint64_t>(words))), ...); }
+  template <class T>
+  void add_bytes(const T& object) {
+    hash_ = hash_text({reinterpret_cast<const char*>(&object), sizeof object}, hash_);
+  }
+  Key hash() const { return hash_; }
+
+ private:
+  Key hash_ = 0;
+};
 
 // Some calls that make descriptors are not trapped, so the table cannot tell.
 bool has_unknown_descriptors() {
@@ -76,7 +87,7 @@ bool holds_nothing_outside(int program_fd) {
 
 std::optional<Key> kernel_state(int program_fd) {
   const Program& mine = program();
-  if (mine.timer_count > 0 || mine.has_interval_timers || mine.took_local_locks ||
+  if (mine.has_interval_timers || mine.took_local_locks ||
       mine.leads_session || mine.touches_outside || mine.descriptor_end > kFirstHiddenFd ||
       has_unknown_descriptors())
     return std::nullopt;

@@ -5,7 +5,6 @@
 #include <dirent.h>
 
 #include "runtime/core/turn.h"
-#include "runtime/cradle/image.h"
 #include "simulator/job/daemon.h"
 #include "simulator/job/kernel.h"
 #include "simulator/job/witness.h"
@@ -30,10 +29,6 @@ long raw_syscall(long number, long a, long b, long c, long d, long e, long f) {
 extern "C" long guarded_syscall(const Words* call) {
   return Kernel::instance().call(call->number, call->arguments);
 }
-
-Outcome take_image(Checkpoint&) { return Outcome::failed; }
-
-void spoil_images() {}
 
 extern "C" bool try_touch(uintptr_t, bool) { return true; }
 
