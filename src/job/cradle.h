@@ -1,7 +1,7 @@
 // A program that has not been loaded yet has no memory worth a clone. Its checkpoint is only the
-// arguments of its execve, and a cradle: one parked clone that serves all the programs for which the
-// kernel keeps the same descriptors, limits and so on. To go back, the cradle forks and the child
-// calls execve again. A build's compilers share a few.
+// arguments of its execve, and a cradle: one parked clone that serves all the programs for which
+// the kernel keeps the same descriptors, limits and so on. To go back, the cradle forks and the
+// child calls execve again. A build's compilers share a few.
 #pragma once
 
 #include <sys/types.h>

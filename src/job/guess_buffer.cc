@@ -46,6 +46,7 @@ void GuessBuffer::flush(Process& owner) {
 
 void GuessBuffer::free() {
   if (bytes_) job().heap.free(bytes_, kBytes);
+  bytes_ = nullptr;
 }
 
 }  // namespace ahead

@@ -10,18 +10,19 @@ struct Handoff {
   size_t string_bytes;
   size_t argument_count;
   size_t data_bytes;
+  bool is_filled;
 
   char* strings() { return reinterpret_cast<char*>(this + 1); }
   char* data() { return strings() + string_bytes; }
 };
 
 inline Handoff& make_handoff(size_t string_bytes, size_t data_bytes) {
-  Handoff& handoff = job().heap.make<Handoff>(string_bytes + data_bytes);
+  Handoff& handoff = job().bulk.make<Handoff>(string_bytes + data_bytes);
   return handoff = {.string_bytes = string_bytes, .data_bytes = data_bytes};
 }
 
 inline void discard(Handoff*& handoff) {
-  if (handoff) job().heap.destroy(*handoff, handoff->string_bytes + handoff->data_bytes);
+  if (handoff) job().bulk.destroy(*handoff, handoff->string_bytes + handoff->data_bytes);
   handoff = nullptr;
 }
 

@@ -9,19 +9,23 @@ namespace ahead {
 namespace {
 
 constexpr size_t kSmallest = 64, kPage = 4096, kSlab = 64 * kKiB;
+// Its beginning shares a page table with the rest.
+constexpr size_t kBulkStart = kGiB - 128 * kMiB;
 
 int size_class(size_t bytes) { return std::bit_width(std::max(bytes, kSmallest) - 1); }
 
 }  // namespace
 
-size_t Heap::end() const { return (sizeof(Job) + kSlab - 1) / kSlab * kSlab + used_; }
+size_t Heap::start() const {
+  return this == &job().bulk ? kBulkStart : (sizeof(Job) + kSlab - 1) / kSlab * kSlab;
+}
 
 void* Heap::carve(size_t bytes) {
-  const size_t start = end();
+  const size_t at = end();
   used_ += bytes;
   // The caps keep a job far below this. Dying with the lock held ends the job, and loses nothing.
-  if (start + bytes > kJobBytes) __builtin_trap();
-  return reinterpret_cast<char*>(&job()) + start;
+  if (end() > (start() < kBulkStart ? kBulkStart : kJobBytes)) __builtin_trap();
+  return reinterpret_cast<char*>(&job()) + at;
 }
 
 void* Heap::allocate(size_t bytes) {

@@ -7,13 +7,14 @@
 
 namespace ahead {
 
-// Hands out the job's shared memory in powers of two. Needs the job's lock.
+// Hands out a part of the job's shared memory in powers of two. Needs the job's lock.
 class Heap {
  public:
   void* allocate(size_t bytes);
   void free(void* block, size_t bytes);
-  // How much of the job's memory has ever been used. Needs no lock.
-  size_t end() const;
+  // The part of the job's memory that it has ever used. These need no lock.
+  size_t start() const;
+  size_t end() const { return start() + used_; }
 
   // Needs no lock: faults in the block that the next allocation of this size is likely to get.
   void touch_next(size_t bytes) const;

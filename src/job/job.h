@@ -111,11 +111,14 @@ struct Job {
 
   Settings settings;
   alignas(64) Mutex lock;
-  std::atomic<int> waking;  // how many have left the lock with wake-ups to send
+  alignas(64) std::atomic<int> waking;  // how many have left the lock with wake-ups to send
   Wakeups wakeups;
   std::atomic<int> child_signals[64];  // on their way, by the parent's real pid
   Journal journal;
-  Heap heap;
+  // A page fault under the lock holds everybody up. So what all processes use is kept close
+  // together, where each can map it beforehand, apart from the journal and the bytes in pipes.
+  Heap heap, bulk;
+  std::atomic<size_t> huge_bytes;  // at the start of the job's memory
   Process* first_process;
   List<Checkpoint> checkpoints;
   bool has_idle_cradles;

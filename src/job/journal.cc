@@ -15,7 +15,7 @@ struct Journal::Segment {
 void* Journal::reserve(size_t bytes) {
   bytes = (bytes + 7) & ~size_t{7};
   if (!last_segment_ || last_segment_->used + bytes > sizeof last_segment_->bytes) {
-    auto* segment = static_cast<Segment*>(job().heap.allocate(sizeof(Segment)));
+    auto* segment = static_cast<Segment*>(job().bulk.allocate(sizeof(Segment)));
     segment->next = nullptr;
     segment->used = 0;
     (last_segment_ ? last_segment_->next : first_segment_) = segment;
@@ -80,7 +80,7 @@ void Journal::release_through(Record& cut) {
   while (!first_segment_->holds(&cut)) {
     Segment& spent = *first_segment_;
     first_segment_ = spent.next;
-    job().heap.destroy(spent);
+    job().bulk.destroy(spent);
   }
   released = cut.at;
   progress.ring();

@@ -134,6 +134,7 @@ void Outlets::name(Output& output, FileId folder, std::string_view text) {
     std::copy(text.begin(), text.end(), reinterpret_cast<char*>(name + 1));
     names_.add(hash_text(text), *name);
     all_names_.push(*name);
+    folders_[slot_of(folder)]++;
   }
   output.naming = {name, name->file, name->at};
   name->file = output.outlet;
@@ -166,6 +167,7 @@ void Outlets::drop(LocalName& name) {
   files_dropped++;
   names_.remove(name);
   all_names_.remove(name);
+  folders_[slot_of(name.folder)]--;
   job().heap.destroy(name, name.length);
 }
 

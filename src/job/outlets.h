@@ -86,6 +86,7 @@ class Outlets {
   // By the name alone, so that most paths are ruled out without finding their folder.
   bool might_have_name(std::string_view text) const { return names_.might_have(hash_text(text)); }
   bool might_have_removal(FileId id) const { return removals_.might_have(id.key()); }
+  bool might_have_names_in(FileId folder) const { return folders_[slot_of(folder)] > 0; }
   Outlet* find(FileId id) const;
   Removal* find_removal(FileId id) const;
   LocalName* find(FileId folder, std::string_view text) const;
@@ -128,6 +129,9 @@ class Outlets {
  private:
   static constexpr int kMaxBroken = 8;
 
+  static constexpr size_t kFolderSlots = 128;
+
+  static size_t slot_of(FileId folder) { return folder.key() % kFolderSlots; }
   void drop(LocalName& name);
   void drop(Outlet& outlet);
   void drop(Removal& removal);
@@ -137,6 +141,7 @@ class Outlets {
   uint32_t count_;
   uint32_t broken_count_;
   FileId broken_[kMaxBroken];
+  std::atomic<uint32_t> folders_[kFolderSlots];  // how many names each has
   Table<Outlet> outlets_;
   Table<LocalName> names_;
   Table<Removal> removals_;

@@ -10,7 +10,7 @@ namespace ahead {
 constexpr size_t kLargest = 16 * kKiB - sizeof(Piece);
 
 void Pipe::touch_room(size_t bytes) {
-  job().heap.touch_next(sizeof(Piece) + std::min(bytes, kLargest));
+  job().bulk.touch_next(sizeof(Piece) + std::min(bytes, kLargest));
 }
 
 Pipe& Pipe::between(Description& reader, Description& writer) {
@@ -18,7 +18,7 @@ Pipe& Pipe::between(Description& reader, Description& writer) {
   reader.pipe = writer.pipe = &pipe;
   pipe.reader_ = &reader;
   pipe.writer_ = &writer;
-  pipe.cursor_.piece = pipe.oldest_ = pipe.newest_ = &job().heap.make<Piece>();
+  pipe.cursor_.piece = pipe.oldest_ = pipe.newest_ = &job().bulk.make<Piece>();
   return pipe;
 }
 
@@ -71,7 +71,7 @@ void Pipe::write(Process& actor, std::span<const char> bytes) {
   changes++;
   while (!bytes.empty()) {
     const size_t size = std::min(bytes.size(), kLargest);
-    Piece& piece = job().heap.make<Piece>(size);
+    Piece& piece = job().bulk.make<Piece>(size);
     piece.capacity = piece.size = size;
     memcpy(piece.data(), bytes.data(), size);
     bytes = bytes.subspan(size);
@@ -133,7 +133,7 @@ void Pipe::retire_read(const Piece* reached) {
   while (oldest_ != reached) {
     Piece& spent = *oldest_;
     oldest_ = spent.next;
-    job().heap.destroy(spent, spent.capacity);
+    job().bulk.destroy(spent, spent.capacity);
   }
 }
 

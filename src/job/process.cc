@@ -9,7 +9,7 @@
 namespace ahead {
 
 bool Checkpoint::is_being_made() const {
-  return kind == Kind::clone && (cradle ? cradle->pid : pid) == 0;
+  return kind == Kind::clone && (cradle ? cradle->pid == 0 || !start->is_filled : pid == 0);
 }
 
 void Checkpoint::leave_cradle() {
@@ -88,6 +88,11 @@ void Process::stop_guessing() {
   first_buffer_.close(*this);
   if (!more_buffers_) return;
   for (GuessBuffer& buffer : more_buffers_->each) buffer.close(*this);
+}
+
+void Process::give_up_buffer() {
+  first_buffer_.close(*this);
+  first_buffer_.free();
 }
 
 void Process::free_buffers() {

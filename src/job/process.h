@@ -76,6 +76,9 @@ struct Process {
   // Needs no lock. Null until the thread first guesses.
   GuessBuffer* guesses_of(uint32_t thread);
   void stop_guessing();
+  // When it exits and has no other thread, so that the next process gets memory that is still in
+  // the cache.
+  void give_up_buffer();
   void free_buffers();
 
   // A signal that no rollback takes back. If it has ended, it gets that should it come back.

@@ -25,7 +25,12 @@ void HugePages::keep_up(uint64_t processes_started) {
   processes_seen_ = processes_started;
   worker_.post([this] {
     // Ahead of the heap, while nobody uses the pages.
-    cover(kJobAddress, kJobAddress + std::min(job().heap.end() + 2 * kHugePage, kMostCollapsed));
+    for (const Heap* heap : {&job().heap, &job().bulk}) {
+      const size_t ahead = heap == &job().bulk ? 2 * kHugePage : kHugePage / 2;
+      const size_t end = std::min(heap->end() + ahead, heap->start() + kMostCollapsed);
+      cover(kJobAddress + heap->start(), kJobAddress + end);
+    }
+    while (done_.contains(kJobAddress + job().huge_bytes)) job().huge_bytes += kHugePage;
     for (off_t start, end = 0; (start = ::lseek(index_.get(), end, SEEK_DATA)) >= 0;) {
       end = ::lseek(index_.get(), start, SEEK_HOLE);
       if (end - start >= off_t{kHugePage}) cover(kIndexAddress + start, kIndexAddress + end);

@@ -195,6 +195,7 @@ long sys_exit_group(int status) {
     const rusage usage = own_usage();
     const Turn turn;
     process().usage = usage;
+    if (!program().is_threaded()) process().give_up_buffer();
     job().processes.exit(process(), (status & 0xff) << 8);
   }
   return sys(SYS_exit_group, status);

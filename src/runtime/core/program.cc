@@ -18,6 +18,12 @@ void Lineage::start_afresh() {
 
 void Lineage::note_oddity() { oddity = ++job().oddities; }
 
+void map_job_memory() {
+  constexpr size_t kHugePage = 2 * kMiB, kMostMapped = 16 * kMiB;
+  const size_t end = std::min({job().heap.end(), job().huge_bytes.load(), kMostMapped});
+  for (size_t at = 0; at < end; at += kHugePage) touch(reinterpret_cast<char*>(&job()) + at);
+}
+
 void end_with_supervisor() {
   sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
   if (sys(SYS_getppid) != program().supervisor) sys(SYS_exit_group, 125);
@@ -26,6 +32,7 @@ void end_with_supervisor() {
 void begin_child() {
   Program& mine = program();
   end_with_supervisor();
+  map_job_memory();
   mine.real_pid = thread().real_tid = mine.process->real_pid;
   {
     const Turn turn;

@@ -154,6 +154,8 @@ inline Program& program() { return *thread().program; }
 inline Process& process() { return *program().process; }
 inline Process& actor() { return *program().actor; }
 
+// In a new address space: see Job::heap.
+void map_job_memory();
 void end_with_supervisor();
 // What a new process does first. Its Program already names its Process.
 void begin_child();

@@ -49,17 +49,19 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
 
   launch.again = {own_usage(), process().raised, process().reaps_automatically};
   Checkpoint* checkpoint;
+  Cradle* found;
+  job().bulk.touch_next(sizeof(Handoff) + strings.size() + kKiB);
   {
     const Turn turn;
     checkpoint = reserve_checkpoint(strings.size() + 4 * kKiB);
     if (!checkpoint) return;
-    Cradle* found = find_cradle(*state);
+    found = find_cradle(*state);
     use_cradle(*checkpoint, found ? *found : add_cradle(*state, 2 * kProcessCost),
-               write_handoff(launch, strings));
-    checkpoint->start->argument_count = stack.top[0];
-    if (found) return;
+               reserve_handoff(launch, strings));
   }
-  if (fork_cradle(*checkpoint->cradle, start_again)) return;
+  checkpoint->start->argument_count = stack.top[0];
+  fill_handoff(*checkpoint->start, launch, strings);
+  if (found || fork_cradle(*checkpoint->cradle, start_again)) return;
   const Turn turn;
   actor().remove_checkpoint(*checkpoint);
 }

@@ -139,7 +139,7 @@ bool is_within_local(const Target& target, FileId folder) {
 }
 
 long await_held_names(FileId folder) {
-  if (job().journal.last_local <= job().journal.released) return 0;
+  if (!job().outlets.might_have_names_in(folder)) return 0;
   Position last;
   {
     const Turn turn;

@@ -105,11 +105,13 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
   mine.executable = target.in_share ? SharedFile{target.inode.ino, target.folder} : SharedFile{};
   if (!target.in_share) absolute_local_path(target.base, target.path, mine.executable_path);
   launch.signal_mask = program_mask();
+  job().bulk.touch_next(kKiB + sizeof(Handoff));
   {
     const Turn turn;
     discard(process().handoff);
-    process().handoff = &write_handoff(launch);
+    process().handoff = &reserve_handoff(launch);
   }
+  fill_handoff(*process().handoff, launch);
   const long error = sys(SYS_execveat, kRuntimeFd, "", arguments, environment, AT_EMPTY_PATH);
   mine.executable = old_file;
   mine.executable_path.assign(old_path.text());
@@ -158,19 +160,23 @@ long sys_execveat(int base, const char* path, const char* const* given,
   }
 }
 
-Handoff& write_handoff(Launch& launch, std::string_view strings) {
+Handoff& reserve_handoff(Launch& launch, std::string_view strings) {
   size_t total = 0;
   handed_over(program(), launch, [&](void*, size_t bytes) { total += bytes; });
-  Handoff& handoff = make_handoff(strings.size(), total);
+  return make_handoff(strings.size(), total);
+}
+
+void fill_handoff(Handoff& handoff, Launch& launch, std::string_view strings) {
   memcpy(handoff.strings(), strings.data(), strings.size());
   char* next = handoff.data();
   handed_over(program(), launch,
               [&](void* from, size_t bytes) { memcpy(next, from, bytes), next += bytes; });
-  return handoff;
+  __atomic_store_n(&handoff.is_filled, true, __ATOMIC_RELEASE);
 }
 
 bool receive_handoff(Launch& launch) {
   Program& mine = program();
+  map_job_memory();
   job().processes.touch_real(mine.real_pid);
   {
     const Turn turn;

@@ -23,8 +23,9 @@ struct Launch {
   Path name;  // as execve was given it
 };
 
-// Needs the job's lock.
-Handoff& write_handoff(Launch& launch, std::string_view strings = {});
+// The first needs the job's lock, and the second is better off without.
+Handoff& reserve_handoff(Launch& launch, std::string_view strings = {});
+void fill_handoff(Handoff& handoff, Launch& launch, std::string_view strings = {});
 // Restores the Program. False in the job's first process, which has been left nothing.
 bool receive_handoff(Launch& launch);
 

@@ -33,7 +33,7 @@ void make_copy(PatchedCode& entry, std::span<const uint8_t> code) {
     const Turn turn;
     if (job().patched_bytes + code.size() > kMaxPatchedBytes) return;
     job().patched_bytes += code.size();
-    copy = static_cast<uint8_t*>(job().heap.allocate(code.size()));
+    copy = static_cast<uint8_t*>(job().bulk.allocate(code.size()));
   }
   const uint64_t offset = reinterpret_cast<uintptr_t>(copy) - kJobAddress;
   // One write is much cheaper than a fault for each page.
