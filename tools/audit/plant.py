@@ -55,7 +55,8 @@ BUGS = {
         ("server/trial.cc", "return found == Ino{guess.value};", "return guess.value == 0 || found == Ino{guess.value};")],
         ("order",)),
     "acknowledged-before-fsync": Bug([
-        ("log/local_log.cc", "if (::fdatasync(tail_.get()) != 0)", "if (last_ % 64 == 0 && ::fdatasync(tail_.get()) != 0)")],
+        ("log/local_log.cc", "  if (::fdatasync(tail_.get()) != 0)",  # its mark too, or the server notices by itself
+         "  if (last_ % 64 != 0) return {};\n  if (::fdatasync(tail_.get()) != 0)")],
         ("lost", "order"), "--servers 1 --only lose_power"),
     "retry-applied-twice": Bug([
         ("server/sequencer.cc", "if (batch.id <= applied)", "if (batch.id < applied)")],
