@@ -22,6 +22,8 @@ below are the place to start.
 | [guesses-and-batches](guesses-and-batches.md) | What does a guess say, and why does a batch pass whole or not at all? |
 | [interception](interception.md) | How do we get between an unmodified program and the kernel? |
 | [checkpoints](checkpoints.md) | When must a process be cloned, and when can an old clone serve? |
+| [cheaper-checkpoints](cheaper-checkpoints.md) | Which forks can be spared without rolling back a bystander? |
+| [offsets](offsets.md) | How can an append guess nothing, and still know where it ended? |
 | [rollback-bugs](rollback-bugs.md) | What did real programs find wrong with rollback? |
 | [exactness](exactness.md) | What could still leak or be silently wrong, and which waits can go without risking that? |
 | [build-speed](build-speed.md) | Where does the main job's time go, and what won some of it back? |

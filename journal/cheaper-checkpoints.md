@@ -1,0 +1,66 @@
+# Cheaper checkpoints
+
+**The problem.** A profile of the whole machine during a full build, on 12 cores, showed 14 to 20% more processor time
+than on local disk. Half of that was checkpoints: 15,700 forks, their deaths, and the pages copied after them.
+
+Figures here are in tenths of a percent of the local build's processor time. The machine was busy, so each profile is scaled by
+the time that the compiler spent in its own code, which we do not change.
+
+I had believed that a fork costs in proportion to memory, so that the one in the loader was nearly free. It is the other way round.
+A fork and the death of its clone cost 390 µs for an empty process, and 560 µs with 4 MB. What matters is how many there are.
+
+| Who forked, and why | At first | Now |
+|---|---|---|
+| Every new program, in the loader | 6,800 | about 1,000 |
+| `gcc`, to hear from `cc1` and from `as` | 4,700 | 2,100 |
+| `make`, to hear from a child after starting another | 2,500 | 2,400 |
+| `cat`, whose reader had seen its writes | 950 | 330 |
+
+## What was kept
+
+**A parent hears from its only new child on its old checkpoint.** If the news is wrong, the child starts over anyway, and nobody can
+tell that it is also born again. So the same processes go back as before. It needs the child's whole life to lie in one batch.
+The first version saved a tenth of what I expected, for three reasons that only a count by cause showed:
+
+- A stranger that saw an *old* effect of the parent ended its checkpoint's service.
+- `gcc` depended afresh on the temporary file of a `cc1` that it had already waited for.
+- It depended on a child that had closed a pipe but guessed nothing.
+
+**Cuts grow rarer while a job keeps spawning,** up to 150 ms: 347 batches became 70. Without that, few children's lives fit in one.
+A lull in spawning or a rollback brings them back to 20 ms, so a linker's output still streams out as it is written. Held output of a busy
+job is up to 130 ms later.
+
+**A reader hangs back until its busy writer rests,** instead of for 2 ms. The simulator found that a writer whose birth is undone
+never rested.
+
+**Cradles.** A program that has not been loaded is only its arguments and what the kernel keeps for it: descriptors, limits, priority
+and so on. Programs that agree in the second share one parked clone, which forks and calls `execve` again if one must go back.
+The loader's share fell from 35 to 22. We ask the kernel for that state, in 30 calls, rather than track it, since outsiders can change it
+too. Calls that might change anything else mark the process as odd, and its descendants then share only among themselves.
+The test for this found an older bug: a file in `/proc` that was opened through its folder's descriptor had its writes held.
+
+**A duplicate of a private descriptor stays private.** `ld` duplicates each archive 20 times. That made its 70,000 seeks and reads
+take the job's lock, and was an effect that cost it a 100 MB checkpoint.
+
+## What lost
+
+**Images** (built in 2a09dd0, removed in 4df7d35). `make` has 4 MB, and changes 60 pages between two checkpoints. So its first
+checkpoint was a cradle, and each later one a copy of the pages that `/proc/self/pagemap` showed to be no longer shared. It worked, under
+thousands of rollbacks, and spared 1,900 forks. A spike had promised 290 µs against 1,270; in place it took 420, and `make`'s share fell by about
+10 where I had hoped for 26. Over nine alternating builds on 32 cores, on a noisy host:
+
+| | Median, s | Range | Processor, s |
+|---|---|---|---|
+| With images | 6.21 | 4.85 to 6.85 | 128.5 |
+| Without | 6.10 | 4.74 to 6.62 | 131.8 |
+| With images, and cuts at most 50 ms apart | 6.25 | 4.39 to 6.93 | 132.0 |
+
+That is a tie, for 400 lines that had to be right about the zero page, `mremap`, page merging and vector registers. They also did
+nothing for a process that has a new pipe open at each checkpoint, which is the usual way to run a command.
+
+**Huge pages for a heap that is forked often.** With 100 pages dirtied after each fork: 810 to 1,210 µs, against 890 to 1,000 without.
+
+## Not built
+
+**One checkpoint across several children in a row** would remove nearly all that is left, in serial scripts most of all. But a wrong
+guess in the third child would run the first two again, and promise 4 says that nothing else goes back.
