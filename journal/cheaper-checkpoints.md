@@ -11,7 +11,7 @@ A fork and the death of its clone cost 390 µs for an empty process, and 560 µs
 
 | Who forked, and why | At first | Now |
 |---|---|---|
-| Every new program, in the loader | 6,800 | about 1,000 |
+| Every new program, in the loader | 6,800 | 370 |
 | `gcc`, to hear from `cc1` and from `as` | 4,700 | 2,100 |
 | `make`, to hear from a child after starting another | 2,500 | 2,400 |
 | `cat`, whose reader had seen its writes | 950 | 330 |
@@ -45,8 +45,8 @@ take the job's lock, and was an effect that cost it a 100 MB checkpoint.
 ## What lost
 
 **Images** (built in 2a09dd0, removed in 4df7d35). `make` has 4 MB, and changes 60 pages between two checkpoints. So its first
-checkpoint was a cradle, and each later one a copy of the pages that `/proc/self/pagemap` showed to be no longer shared. It worked, under
-thousands of rollbacks, and spared 1,900 forks. A spike had promised 290 µs against 1,270; in place it took 420, and `make`'s share fell by about
+checkpoint was a cradle, and each later one a copy of the pages that `/proc/self/pagemap` showed to be no longer shared. It passed the
+tests in chaos mode, and spared 1,900 forks. A spike had promised 290 µs against 1,270; in place it took 420, and `make`'s share fell by about
 10 where I had hoped for 26. Over nine alternating builds on 32 cores, on a noisy host:
 
 | | Median, s | Range | Processor, s |
