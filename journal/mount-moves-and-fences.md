@@ -21,6 +21,8 @@ We did not catch that one in a trace; the kernel acts on our answer some time af
 - **The traces of those ESTALEs showed a wrong answer.** We had believed that ESTALE makes the kernel begin the call again. If it comes in the second path of
   a rename or link, only that path is walked again. So `mv a/b/f n/f`, just after a colleague's `mv a o`, moved `o/b/f`. What a refuted walk reached is
   now suspect until it is reached anew (`mount/trail.h`), and `test_no_answer_is_stale` has three such cases.
+- That fix had a fault of its own, which failed the racing test about once in 30 runs under load. A change was refused until the wrong name had been looked up
+  again, and a second walk never comes to it if a name before it has changed meanwhile. Such a walk now counts.
 
 getcwd sends no request at all, so short of a lease it can only follow. A change through `..` holds the very lock that the move needs,
 so it fails with ESTALE until the move is made.

@@ -35,7 +35,10 @@ bool Trail::judge(const Verdict& verdict) {
 }
 
 void Trail::note_look_up(const Place& place, Ino found) {
-  if (refuted_ == place) refuted_.reset();
+  // A new walk misses the wrong name if one before it has changed too.
+  const bool diverged =
+      std::exchange(answers_.try_emplace(place, found).first->second, found) != found;
+  if (refuted_ == place || diverged) refuted_.reset();
   suspects_.erase(found);
   reached_.insert(found);
 }

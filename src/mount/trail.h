@@ -5,6 +5,7 @@
 // suspect until it has been reached anew.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "mount/places.h"
@@ -25,8 +26,8 @@ class Trail {
   void note_look_up(const Place& place, Ino found);
   bool has_reached(Ino ino) const { return reached_.contains(ino); }
   bool is_suspect(Ino ino) const { return suspects_.contains(ino); }
-  // True once if the name that was wrong has not been looked up since.
-  bool take_unwalked() { return std::exchange(refuted_, std::nullopt).has_value(); }
+  // Whether the path with the name that was wrong has yet to be walked again.
+  bool is_unwalked() const { return refuted_.has_value(); }
 
  private:
   struct OpenGuess {
@@ -36,6 +37,7 @@ class Trail {
 
   std::vector<OpenGuess> open_, taken_;
   std::set<Ino> reached_, suspects_;
+  std::map<Place, Ino> answers_;
   std::optional<Place> refuted_;
 };
 

@@ -170,9 +170,11 @@ Result<bool> Walk::settle_with(std::span<const Guess> more) {
 
 Status Walk::change(std::vector<Mutation> mutations) {
   guess_climbs();
-  if (std::exchange(doomed_, false) || trail_.take_unwalked() ||
-      trail_.is_suspect(mutations[0].ino))
+  if (std::exchange(doomed_, false) || trail_.is_unwalked() ||
+      trail_.is_suspect(mutations[0].ino)) {
+    trail_ = {};  // from here, the kernel does begin the whole call again
     return start_again();
+  }
   StepWriter steps = steps_of(trail_.take());
   for (Mutation& mutation : mutations) {
     mutation.time = share_.client().now();
