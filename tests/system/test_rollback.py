@@ -158,10 +158,11 @@ def test_a_signal_is_delivered_again_once_its_handler_is_back(lab):
 
 
 def test_a_timer_that_a_stale_value_set_does_not_ring(lab):
-    script = f"""{PAUSE}; perl -e '$_ = <>; if (/stale/) {{ alarm 1; sleep }} print' header"""
+    script = f"""{PAUSE}; perl -e '$_ = <>; if (/stale/) {{ alarm 1; sleep }} print' header ||
+                 exec -a "ended with $?" /usr/bin/head -1"""
     stale = Stale(lab, script)
-    running = len(processes(stale.job))
-    eventually(lambda: len(processes(stale.job)) < running)
+    rang = f"ended with {128 + signal.SIGALRM}"
+    eventually(lambda: any(proc_file(pid, "cmdline").startswith(rang) for pid in processes(stale.job)))
     assert stale.heal().output == f"{NEW}\n"
 
 
