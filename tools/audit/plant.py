@@ -72,7 +72,7 @@ BUGS = {
         ("server/assurances.cc", "    ledger_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
         ("stale",), "--servers 1 --rooms 0 --only"),
     "restart-takes-other-limits": Bug([
-        ("runtime/loader/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],
+        ("runtime/cradle/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],
         ("twin",), "twins --only settings shell execute"),
     "failed-batch-written-to-disk": Bug([
         ("server/sequencer.cc", "namespace ahead {", "#include <filesystem>\n#include <fstream>\nnamespace ahead {"),

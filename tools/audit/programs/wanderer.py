@@ -35,6 +35,10 @@ SCRIPTS = ['echo $token >>"$4"', 'echo $token | cat - $HEADERS/1 >"$4"', 'mkdir 
            'cat $HEADERS/5 - $HEADERS/6 <&102 | cksum']
 
 
+def socket_pair(kind=_socket.SOCK_STREAM):
+    return [end.detach() for end in _socket.socketpair(_socket.AF_UNIX, kind)]
+
+
 class Bell:
     """One rings and another waits, through one kind of channel."""
 
@@ -42,7 +46,7 @@ class Bell:
         self.kind, self.number, self.name = kind, number, f"{SCRATCH}/{name}-{number}"
         if kind == "fifo":
             os.mkfifo(self.name)
-        makers = {"pipe": os.pipe, "stream": lambda: [end.detach() for end in _socket.socketpair()],
+        makers = {"pipe": os.pipe, "stream": socket_pair,
                   "eventfd": lambda: [os.eventfd(0)], "fifo": lambda: [os.open(self.name, os.O_RDWR)]}
         self.ends = makers.get(kind, list)()
         self.lock = _thread.allocate_lock()
@@ -204,14 +208,15 @@ def found_the_family():
     for folder in (*ROOTS, SCRATCH):
         os.makedirs(folder, exist_ok=True)
     os.mkfifo(f"{SCRATCH}/fifo")
-    pairs = [_socket.socketpair(_socket.AF_UNIX, kind) for kind in (_socket.SOCK_STREAM, _socket.SOCK_DGRAM)]
-    ends = [os.pipe(), *([end.detach() for end in pair] for pair in pairs), [os.eventfd(0)] * 2,
-            [os.open(f"{SCRATCH}/fifo", os.O_RDWR)] * 2]
-    for number, (source, sink) in zip(QUEUES.values(), ends):
-        os.set_blocking(os.dup2(source, number), False)
-        os.set_blocking(os.dup2(sink, number + 1), False)
-    with select.epoll() as poller:
-        os.dup2(poller.fileno(), POLLER)
+    makers = {"pipe": os.pipe, "stream": socket_pair, "datagrams": lambda: socket_pair(_socket.SOCK_DGRAM),
+              "eventfd": lambda: [os.eventfd(0)] * 2, "fifo": lambda: [os.open(f"{SCRATCH}/fifo", os.O_RDWR)] * 2}
+    for kind, number in QUEUES.items():  # one that is merely open already changes how programs are checkpointed
+        if kind == "pipe" or {kind, "epoll", "passing"} & set(CHOSEN):
+            for place, end in enumerate(makers[kind](), number):
+                os.set_blocking(os.dup2(end, place), False)
+    if "epoll" in CHOSEN:
+        with select.epoll() as poller:
+            os.dup2(poller.fileno(), POLLER)
     os.dup2(os.open(ROOTS[-1], os.O_DIRECTORY), FOLDER)
     for slot in SLOTS:
         os.dup2(os.open(f"{ROOTS[slot % len(ROOTS)]}/slot{slot}", os.O_RDWR | os.O_CREAT, 0o644), slot)
