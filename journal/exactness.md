@@ -20,6 +20,8 @@ signals are carried out when the exit is released.
 
 - We repaid a signal that had been taken with `sigwait` only when it was waited for again, so `sigpending` missed it. The audit's
   twins found that, and that `epoll` sets in a process's memory are wrong once a child uses them.
+- Blocked signals still got lost in the twins. We closed three narrow windows, and nothing changed. The cause was wide: after a rollback
+  the thread that took the checkpoint is the first, and once it has ended it cannot be traced.
 - Handing a set to the kernel whenever two processes had it gave Go and node their waits back: a child keeps it until its `execve`
   is through. We now look again for 20 ms first.
 - Reasoning about folders, we guessed at a narrow race between `rmdir` and a sibling's held creation. A test ended the job within a

@@ -5,6 +5,7 @@
 
 #include "job/handoff.h"
 #include "job/job.h"
+#include "job/pipe.h"
 
 namespace ahead {
 namespace {
@@ -84,10 +85,13 @@ Process& Processes::bear(Process& parent, Process& actor) {
   parent.children.push(child);
   child.parent = &parent;
   child.group = parent.group;
+
   child.horizon = actor.horizon;
   child.local_horizon = actor.local_horizon;
   child.reaps_automatically = parent.reaps_automatically;
   for (const Hold& hold : parent.holds) {
+    const Pipe* pipe = hold.description->pipe;
+    child.has_real_pipes |= pipe && pipe->nature != Pipe::Nature::ours;
     if (hold.description->role != Description::Role::process_locks)
       hold.description->add_holder(child);
   }

@@ -102,6 +102,16 @@ void Process::free_buffers() {
   job().heap.destroy(*more_buffers_);
 }
 
+void Process::keep_queued(siginfo_t info) {
+  const int serial = std::exchange(info.si_errno, 0);
+  const bool logged =
+      serial != 0 && arrivals[static_cast<unsigned>(serial) % kMaxArrivals].serial == serial;
+  if (logged || info.si_signo == SIGSTOP || !from_outside(info, real_pid)) return;
+  QueuedSignal& kept = job().heap.make<QueuedSignal>();
+  kept.info = info;
+  queued.push(kept);
+}
+
 void Process::send(int signal) {
   if (real_pid) {
     await_wakeups();

@@ -83,6 +83,8 @@ struct Process {
 
   // A signal that no rollback takes back. If it has ended, it gets that should it come back.
   void send(int signal);
+  // Adds a pending signal to `queued`, unless a rollback sees to it in another way.
+  void keep_queued(siginfo_t info);
 
   Checkpoint& add_checkpoint(Checkpoint::Kind kind, uint64_t cost);
   void remove_checkpoint(Checkpoint& checkpoint);
@@ -107,7 +109,8 @@ struct Process {
   std::atomic<int> arrived = 0;
   Arrival arrivals[kMaxArrivals];
   List<QueuedSignal> queued;
-  int death_signal = 0;  // it gets this when its parent ends
+  uint64_t signals_in_checkpoint = 0;  // pending there when it was resumed
+  int death_signal = 0;                // it gets this when its parent ends
   bool adopts_orphans = false;
   rusage usage{};
   rusage children_usage{};
@@ -118,6 +121,7 @@ struct Process {
   int last_child_status = 0;
   bool owed_child_signal = false;
   List<Hold> holds;
+  bool has_real_pipes = false;  // which its runtime may not have noticed yet
   Handoff* handoff = nullptr;
   bool spawning = false;  // a vfork child that still borrows its parent's memory
 

@@ -11,6 +11,7 @@ namespace ahead {
 
 constexpr uint64_t bit_of(int signal) { return uint64_t{1} << (signal - 1); }
 
+inline constexpr int kFirstRealTimeSignal = 32;  // those below do not queue
 inline constexpr uint64_t kMemoryFaults = bit_of(SIGSEGV) | bit_of(SIGBUS);
 inline constexpr uint64_t kFaults =
     kMemoryFaults | bit_of(SIGFPE) | bit_of(SIGILL) | bit_of(SIGTRAP);

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "supervisor/region.h"
+#include "supervisor/rescue.h"
 
 namespace ahead {
 namespace {
@@ -70,6 +71,8 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   job().processes.set_real_pid(process, pid);
   job().processes.note_group(process);
 
+  if (process.arrived || !process.queued.empty())
+    process.signals_in_checkpoint = pending_signals(pid);
   if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);
   for (; signals; signals &= signals - 1) ::kill(pid, std::countr_zero(signals) + 1);
   job().wakeups.poke({pid, pid});

@@ -45,8 +45,11 @@ void Releaser::retire(const Stretch& stretch) {
     const JobLock lock;
     for (Output* output : outputs) job().outlets.retire(*output);
     for (Writing* append : appends) append->description->appended.end = append->append_end;
-    job().outlets.sweep(stretch.cut->at,
-                        [&](const Outlet& outlet) { closing.emplace_back(outlet.fd); });
+    job().outlets.sweep(stretch.cut->at, [&](const Outlet& outlet) {
+      closing.emplace_back(outlet.fd);
+      // Its peer must see it closed by the time that this counts as released.
+      if (S_ISSOCK(outlet.status.st_mode) || S_ISFIFO(outlet.status.st_mode)) closing.pop_back();
+    });
     for (Process* process : exited) job().processes.leave_orphans(*process);
     job().journal.release_through(*stretch.cut);
     sweep_descriptions();

@@ -50,6 +50,10 @@ def test_signals_from_outside_come_once_each_and_name_their_sender(lab, state, t
     assert stale.heal().output.split() == [NEW] + [f"{number}:{os.getpid()}" for number in (10, QUEUED, QUEUED)]
 
 
+def test_a_blocked_signal_is_kept_when_the_first_thread_has_ended(lab):
+    lab.client("client", rtt="4ms").run(f"echo >header; {KEEPS} blocked_signals_after_threads", "--chaos", "40")
+
+
 @pytest.mark.parametrize("reader", ["cat", f"{PYTHON} -c 'import os, select\nwhile select.select([0], [], []) and os.write(1, os.read(0, 99)): pass'"],
                          ids=["reads", "polls"])
 @pytest.mark.parametrize("followed", [True, False])

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <linux/magic.h>
 #include "runtime/calls/io.h"
 #include "runtime/calls/offsets.h"
 #include "runtime/calls/pipes.h"
@@ -118,13 +119,21 @@ bool times_out(int fd) {
   return timeout.tv_sec || timeout.tv_usec || (raw && terminal.c_cc[VMIN] == 0);
 }
 
+// An eventfd and its like refuse such a read before they look for input.
+bool is_too_short(const Words& call) {
+  if (call.number != SYS_read || static_cast<size_t>(call.arguments[2]) >= sizeof(uint64_t))
+    return false;
+  struct statfs kind;
+  return sys(SYS_fstatfs, call.arguments[0], &kind) == 0 && kind.f_type == ANON_INODE_FS_MAGIC;
+}
+
 // 0 once there is something to read.
 long await_input(int fd, bool nonblocking) {
   AHEAD_PASS(await_held_streams());
   pollfd input{.fd = fd, .events = POLLIN};
   if (sys(SYS_poll, &input, 1, 0) != 0) return 0;
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
-  if ((flags & O_ACCMODE) == O_WRONLY) return 0;
+  if (flags < 0 || (flags & O_ACCMODE) == O_WRONLY) return 0;
   if (nonblocking || flags & O_NONBLOCK) return -EAGAIN;
   // While one thread is in the call itself, the others cannot run ahead.
   if (!program().is_threaded() || times_out(fd)) return 0;
@@ -152,7 +161,7 @@ long pass_at_once(const Words& call, std::string_view roles) {
 }
 
 long take_input(const Words& call, const char* reason, bool nonblocking) {
-  if (!is_settled() || program().is_threaded()) {
+  if ((!is_settled() || program().is_threaded()) && !is_too_short(call)) {
     AHEAD_PASS(await_input(static_cast<int>(call.arguments[0]), nonblocking));
   }
   return pass(call, "", reason);

@@ -119,6 +119,18 @@ long move_into_kernel(int fd, Pipe& pipe) {
   return sys(SYS_write, real.get(), room.data(), ours + theirs);
 }
 
+// From now on it shows when a real end closes, and a checkpoint may have one that its process has
+// closed.
+void note_real_ends(const Pipe& pipe) {
+  for (Checkpoint& checkpoint : job().checkpoints) checkpoint.holds_outside = true;
+  job().processes.for_each([&](Process& holder) {
+    for (const Hold& hold : holder.holds) {
+      const Pipe* held = hold.description->pipe;
+      if (held && (held == &pipe || held == pipe.partner)) holder.has_real_pipes = true;
+    }
+  });
+}
+
 void move_through_inlet(Pipe* pipe) {
   const std::span<char> bytes = scratch<char>(pipe->unread());
   pipe->drain(bytes);
@@ -137,6 +149,7 @@ long turn_real(int fd, auto find_pipe) {
     for (Pipe* each : directions) {
       if (each->nature == Pipe::Nature::ours) each->begin_turning_real();
     }
+    note_real_ends(*pipe);
     if (pipe->inlet && pipe->may_turn_real()) std::ranges::for_each(directions, move_through_inlet);
     if (!pipe->may_turn_real() || !directions[1]->may_turn_real())
       return need_progress("a pipe that the kernel must know");

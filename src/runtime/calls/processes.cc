@@ -7,6 +7,7 @@
 
 #include "runtime/calls/pass.h"
 #include "runtime/calls/signals.h"
+#include "runtime/core/arrivals.h"
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/core_limit.h"
 #include "runtime/core/pointers.h"
@@ -190,8 +191,9 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
 
 long sys_exit_group(int status) {
   stop_glances();
+  if (process().speculative()) keep_pending_signals();
   // The parent can be told at once, unless it may expect the kernel to have closed something.
-  if (!program().touches_outside) {
+  if (!touches_outside()) {
     const rusage usage = own_usage();
     const Turn turn;
     process().usage = usage;

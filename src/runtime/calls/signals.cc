@@ -22,6 +22,15 @@ long signal_self(pid_t real_tid, int signal) {
   return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
 }
 
+// Under the job's lock, so that a rollback finds it either pending or logged.
+long take_pending(uint64_t wanted, siginfo_t& got) {
+  const timespec at_once{};
+  const Turn turn;
+  const long signal = sys(SYS_rt_sigtimedwait, &wanted, &got, &at_once, sizeof wanted);
+  if (signal > 0) log_arrival(got, Arrival::Met::by_waiting);
+  return signal;
+}
+
 // SIGCONT withdraws a stop that has not been waited for, before the reaper hears of it. A stopped
 // process that is rolled back stops a second time, which must not look like a new stop after `fg`.
 void withdraw_stop(Process& process) {
@@ -42,6 +51,9 @@ long signal_other(pid_t pid, int signal) {
       if (signal && bit_of(signal) & kReservedSignals) return -EINVAL;
       if (signal != 0) await_wakeups();
       if (signal == SIGCONT) withdraw_stop(*target);
+      // It may merge with one that the target has sent itself, and that a rollback takes back.
+      if (signal && signal < kFirstRealTimeSignal && target->checkpoint)
+        target->checkpoint->signals_due |= bit_of(signal) & target->raised;
       return target->real_pid ? sys(SYS_kill, target->real_pid, signal) : 0;
     });
     if (result != kUnsettled) return result;
@@ -102,7 +114,9 @@ long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* t
   const uint64_t wanted = *set & ~kReservedSignals;
   repay_arrivals(wanted);
   siginfo_t got;
-  const long signal = sleep_in(words(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8), &got);
+  long signal = take_pending(wanted, got);
+  if (signal == -EAGAIN)
+    signal = sleep_in(words(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8), &got);
   AHEAD_PASS(signal);
 
   if (!receive_signal(static_cast<int>(signal), got)) return kRestart;

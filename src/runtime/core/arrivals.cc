@@ -9,16 +9,15 @@ namespace {
 size_t slot_of(int serial) { return static_cast<unsigned>(serial) % kMaxArrivals; }
 
 bool merges_with_pending(int signal) {
-  constexpr int kFirstRealTime = 32;
   uint64_t pending = 0;
   block_signals();
   sys(SYS_rt_sigpending, &pending, sizeof pending);
-  return signal < kFirstRealTime && pending & bit_of(signal);
+  return signal < kFirstRealTimeSignal && pending & bit_of(signal);
 }
 
 // A signal that was sent to the whole group has reached the checkpoint too.
 void drop_copy(int signal) {
-  const uint64_t copy = bit_of(signal);
+  const uint64_t copy = bit_of(signal) & process().signals_in_checkpoint;
   const timespec at_once{};
   sys(SYS_rt_sigtimedwait, &copy, 0, &at_once, sizeof copy);
 }
@@ -79,6 +78,17 @@ void deliver_arrivals() {
     process().queued.remove(queued);
     job().heap.destroy(queued);
   }
+}
+
+void keep_pending_signals() {
+  const uint64_t kept = ~(kReservedSignals | bit_of(SIGCHLD));
+  uint64_t pending = 0;
+  sys(SYS_rt_sigpending, &pending, sizeof pending);
+  if (!(pending & kept)) return;
+  const Turn turn;
+  const timespec at_once{};
+  for (siginfo_t info; sys(SYS_rt_sigtimedwait, &kept, &info, &at_once, sizeof kept) > 0;)
+    process().keep_queued(info);
 }
 
 void repay_arrivals(uint64_t awaited) {

@@ -16,6 +16,9 @@ void log_arrival(siginfo_t& info, Arrival::Met met);
 // False if it has been taken already.
 bool take_arrival(siginfo_t& info);
 
+// Before exit, which may be undone.
+void keep_pending_signals();
+
 // In a checkpoint that has been resumed: what was logged and has not been taken is owed.
 void recall_arrivals();
 // After that, once it has its threads again.

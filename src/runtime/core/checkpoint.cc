@@ -98,7 +98,7 @@ bool complete(Checkpoint& checkpoint) {
 Checkpoint* reserve_checkpoint(uint64_t cost) {
   if (job().undo_bytes() + cost > job().settings.max_undo) return nullptr;
   Checkpoint& checkpoint = actor().add_checkpoint(Checkpoint::Kind::clone, cost);
-  checkpoint.holds_outside = program().touches_outside;
+  checkpoint.holds_outside = touches_outside();
   checkpoint.of_threads = program().is_threaded();
   if (checkpoint.of_threads)
     job().dearest_checkpoint = std::max(job().dearest_checkpoint, kCostOfThreads * cost);

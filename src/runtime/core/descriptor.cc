@@ -74,7 +74,7 @@ void forget(int fd, Descriptor becomes) {
       closed.kind == Descriptor::Kind::share ? find_process_locks(closed.ino) : nullptr;
   const bool last = closed.shared && !held_elsewhere(*closed.shared, fd);
   // A checkpoint keeps it open, so that must go before anything that follows reaches the world.
-  const bool kept = program().touches_outside && closed.kind != Descriptor::Kind::share &&
+  const bool kept = touches_outside() && closed.kind != Descriptor::Kind::share &&
                     closed.kind != Descriptor::Kind::harmless && actor().checkpoint;
   if (locks || last || kept) {
     const Turn turn;
@@ -84,7 +84,9 @@ void forget(int fd, Descriptor becomes) {
       const Remark& remark = job().journal.append<Remark>(&actor());
       actor().note_effect(remark);
       actor().horizon = remark.at;
-      if (closed.kind == Descriptor::Kind::outside) job().journal.last_sent = remark.at;
+      const bool real = closed.kind == Descriptor::Kind::pipe &&
+                        closed.shared->pipe->nature != Pipe::Nature::ours;
+      if (real || closed.kind == Descriptor::Kind::outside) job().journal.last_sent = remark.at;
     }
   }
   closed = becomes;

@@ -38,6 +38,8 @@ void PendingSignals::save(bool with_shared) {
   if (memory < 0) return;
   saved_ = reinterpret_cast<Saved*>(memory);
   saved_as_ = program().real_pid;
+  // A rollback must not find them gone meanwhile. A frozen thread cannot take a Turn.
+  job().lock.acquire(saved_as_);
   for (const timespec at_once{}; count_ < kMaxPendingSignals; count_++) {
     const uint64_t own = pending_for_thread() & kSaved;
     const uint64_t wanted = own ? bit_of(std::countr_zero(own) + 1) : with_shared ? kSaved : 0;
@@ -45,6 +47,7 @@ void PendingSignals::save(bool with_shared) {
     if (sys(SYS_rt_sigtimedwait, &wanted, &saved_[count_].info, &at_once, sizeof wanted) < 0) break;
   }
   for (const Saved& saved : std::span(saved_, count_)) queue_signal(saved.info, saved.for_thread);
+  unlock_job();
 }
 
 void PendingSignals::restore() {

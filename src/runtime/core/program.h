@@ -157,6 +157,9 @@ inline Process& actor() { return *program().actor; }
 // In a new address space: see Job::heap.
 void map_job_memory();
 void end_with_supervisor();
+// Whether others can tell when its descriptors close.
+inline bool touches_outside() { return program().touches_outside || process().has_real_pipes; }
+
 // What a new process does first. Its Program already names its Process.
 void begin_child();
 

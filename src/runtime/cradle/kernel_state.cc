@@ -88,7 +88,7 @@ bool holds_nothing_outside(int program_fd) {
 std::optional<Key> kernel_state(int program_fd) {
   const Program& mine = program();
   if (mine.has_interval_timers || mine.took_local_locks || mine.leads_session ||
-      mine.touches_outside || mine.descriptor_end > kFirstHiddenFd || has_unknown_descriptors())
+      touches_outside() || mine.descriptor_end > kFirstHiddenFd || has_unknown_descriptors())
     return std::nullopt;
   Digest digest;
   digest.add(mine.oddity, mine.umask, mine.ignored);

@@ -47,6 +47,18 @@ def blocked_signals():
     print(value, *(f"{info.si_signo}:{info.si_pid}" for info in iter(lambda: signal.sigtimedwait(BOTH, 0), None)))
 
 
+def blocked_signals_after_threads():
+    """The thread that is rolled back first becomes the process's first, and then ends."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, BOTH)
+    os.kill(os.getpid(), QUEUED), signal.sigwait([QUEUED])
+    for _ in range(30):
+        other = threading.Thread(target=lambda: print(guess(), flush=True))
+        other.start(), other.join()
+        os.waitpid(os.fork() or os._exit(os.kill(os.getppid(), QUEUED) or 0), 0)
+        guess(), time.sleep(0.03)
+        assert pending() == [(QUEUED, False)]
+
+
 def taken_signals():
     signal.pthread_sigmask(signal.SIG_BLOCK, BOTH)
     pause()
