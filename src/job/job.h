@@ -123,6 +123,7 @@ struct Job {
   List<Checkpoint> checkpoints;
   bool has_idle_cradles;
   uint64_t checkpoint_bytes;
+  uint64_t uncut_checkpoint_bytes;
   uint64_t dearest_checkpoint;  // of those that the last cut has made necessary
   List<Description> unheld;
   List<Poller> pollers;

@@ -70,6 +70,7 @@ Record& Journal::cut() {
   uncut_bytes_ = rewritten_bytes_ = 0;
   has_more_than_guesses_ = false;
   urgency_ = Urgency::idle;
+  job().uncut_checkpoint_bytes = 0;
   job().processes.cut_waits = false;
   job().processes.cut_done.ring();
   return record;

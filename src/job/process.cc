@@ -138,7 +138,11 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
   job().checkpoints.push(added);
   job().checkpoint_bytes += cost;
   job().note_undo_peak();
-  job().journal.ask_for_cut(Journal::Urgency::due);
+  // None can go before its batch has passed, so a batch must not take much of the cap. But a cut on
+  // account of a few large ones would only make their processes take more.
+  const uint64_t uncut = job().uncut_checkpoint_bytes += cost;
+  const bool many = uncut > job().settings.max_undo / 12 && uncut > 4 * cost;
+  job().journal.ask_for_cut(many ? Journal::Urgency::urgent : Journal::Urgency::due);
   return added;
 }
 
