@@ -50,6 +50,8 @@ below are the place to start.
 | [server-validation](server-validation.md) | How are guesses checked, on more data than fits in memory? |
 | [server-storage](server-storage.md) | Where does content live, and how is it collected and backed up? |
 | [server-scale](server-scale.md) | What was the bottleneck under 2,400 clients, from each fix to the next? |
+| [server-last-write](server-last-write.md) | How does a single server tell a damaged last write from a torn one? |
+| [server-followers](server-followers.md) | How do followers serve fetches and changes without ever being stale? |
 | [cluster-log](cluster-log.md) | What goes through etcd, and what goes beside it? |
 | [cluster-failover](cluster-failover.md) | Who becomes the sequencer, and how long do clients wait? |
 | [cluster-old-disks](cluster-old-disks.md) | What stops a server that has forgotten writes from erasing them? |

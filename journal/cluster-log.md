@@ -92,5 +92,5 @@ be unhelpful but not wrong. Eighteen cold clients each read a file of 200 MB, on
 | 6 | 18, 10, 10, 21, 16, 26 | 9.8 |
 | 9 | 12, 5, 16, 5, 5, 5, 15, 15, 21 | 5.2 |
 
-Small files, listings and the change stream still all come from the sequencer, and content is not divided among servers. That would
-need a client that takes metadata from a server that may be behind, and a store that may lack a chunk.
+Later, followers came to serve all fetches and the change stream: see [server-followers](server-followers.md). Content is still not
+divided among servers; that would need a store that may lack a chunk.

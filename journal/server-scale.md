@@ -44,5 +44,47 @@ gave 133,000, and raised what is confirmed at twice the limit from 396,000 to 51
 machines, though). The first is still a miss. What is left is that the sequencer waits for its group's slowest
 read; the next step is to load the next group while it judges this one.
 
-**Not tried.** Several sequencers: one has 2.7 times the target. After the sequencer's thread, the
-next limit is the one that applies entries to RocksDB, which is 55% busy at 500,000 a second.
+**6. The machines themselves.** A second round, on another day's machines, began with what looked like a halving of
+the peak. It was the host: the same program took 36 µs for a batch on one machine and 59 on two others, and some had 40%
+of their time stolen. Since then every figure is kept with the machine's stolen time. In a run of ten minutes, a
+minute with 3 s stolen from the sequencer had a median of 77 ms, and one with 28 s had 89. This probably also explains the
+two elections of the first round, and its 550,000 against 300,000 with more servers; neither came back, so that is not proved.
+
+**7. More servers.** The other suspect was ours. A client whose answer was late pinged *every* other server 40 times a
+second, so with nine servers an overload could bring 770,000 pings a second. It now searches quickly only when its
+sequencer does not answer pings either. The sequencer also starts at most one round of confirmation in 2 ms when many wait.
+
+**8. Doomed batches.** In an overload each client had 32 batches in flight, and every seventh failed, so most of what the
+server decrypted and decompressed was thrown away. Verdicts now say when the sequencer is busy, and a stream that
+fails keeps three in flight. Offered 600,000 a second, on the same three machines:
+
+| | Confirmed |
+|---|---|
+| Before this round, with no fetches; which machine led is not known | 456,000 |
+| With fetches on followers, before the narrow window | 342,000 |
+| After it, with the same sequencer; other changes came with it | 572,000 |
+| The same, but with 6 million files written and the host busier | 394,000 |
+
+Nine servers went from 178,000 to 366,000, with 7 and 8 and the changes in [server-followers](server-followers.md) together.
+
+**9. Rows loaded off the sequencer's thread.** As planned in 5: up to six groups now wait for their rows while an earlier one is
+judged. With 21 million files in use it gave only 90,000 a second, on slower machines than had given 133,000. The profile showed the
+thread still inside RocksDB: it read the *content* that goes with a failed verdict, for one batch in seven. The connection's
+thread now adds that, which gave 110,000 to 155,000. What is left is the sequencer's waits for memory: each guess looks up its row and every
+folder above it, and with 210,000 folders few of those are in the processor's cache.
+
+**10. What did not help.** Those look-ups take a quarter to a third of the thread even though their rows are prefetched. Why the prefetch does so
+little on these virtual machines was not found.
+
+| µs of the sequencer for a batch, at 200,000/s, two runs | Machine A | B | C |
+|---|---|---|---|
+| Abseil's table | 37, 35 | 61, 59 | 57, 60 |
+| A table of our own with one read for each look-up (e3296f9, removed in 141e897) | 40, 40 | 57, 60 | 60, 60 |
+| That, and huge pages (`MALLOC_CONF=thp:always`; 130 MB more) | 37, 45 | 49, 51 | 54, 57 |
+
+**The main job** was checked after all this, with one client on one machine and three runs each. The sequencer took 1.24 to 1.32 µs for an operation
+before and 1.24 to 1.39 after, in batches of 100,000; and 1.64 to 1.71 before and 1.48 to 1.83 after, in batches of 2,000. The whole server's CPU time differed
+by no more than the runs did.
+
+**Not tried.** Several sequencers: one has about twice the target on the slowest day, and the whole machine is then 70% busy, so a
+quicker thread would gain little on 8 cores. Remembering across batches which folders a user may search would take away half of the look-ups.
