@@ -62,8 +62,8 @@ fails keeps three in flight. Offered 600,000 a second, on the same three machine
 |---|---|
 | Before this round, with no fetches; which machine led is not known | 456,000 |
 | With fetches on followers, before the narrow window | 342,000 |
-| After it, with the same sequencer; other changes came with it | 572,000 |
-| The same, but with 6 million files written and the host busier | 394,000 |
+| After it, with the same sequencer; other changes came with it. Three times one machine of clients | 572,000 |
+| The same, but with 8 million files written and the host busier | 394,000 |
 
 Nine servers went from 178,000 to 366,000, with 7 and 8 and the changes in [server-followers](server-followers.md) together.
 
@@ -82,9 +82,14 @@ little on these virtual machines was not found.
 | A table of our own with one read for each look-up (e3296f9, removed in 141e897) | 40, 40 | 57, 60 | 60, 60 |
 | That, and huge pages (`MALLOC_CONF=thp:always`; 130 MB more) | 37, 45 | 49, 51 | 54, 57 |
 
+**11. Still missed.** Ten minutes gave 122 and 196 ms against bars of 110 and 180, and fetches are not why: without them the same machines
+were no quicker. Of the 18 ms that a quiet machine adds to the round trip, a round of confirmation took 2.3, making a parcel durable 2.7 and etcd's
+transaction 4.3, and each of those must first wait for the one before. For the occasional stalls of 0.3 s, a probe of `fdatasync` beside the servers saw
+nothing over 80 ms in five minutes, but no such stall came in those minutes either.
+
 **The main job** was checked after all this, with one client on one machine and three runs each. The sequencer took 1.24 to 1.32 µs for an operation
 before and 1.24 to 1.39 after, in batches of 100,000; and 1.64 to 1.71 before and 1.48 to 1.83 after, in batches of 2,000. The whole server's CPU time differed
 by no more than the runs did.
 
-**Not tried.** Several sequencers: one has about twice the target on the slowest day, and the whole machine is then 70% busy, so a
+**Not tried.** Several sequencers: one has three times the target on a quiet machine and about twice on a busy one, which is then itself 70% busy, so a
 quicker thread would gain little on 8 cores. Remembering across batches which folders a user may search would take away half of the look-ups.
