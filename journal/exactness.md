@@ -53,3 +53,8 @@ The machine was busier for the first figures (local disk took about twice as lon
   That needs a real folder under another name, which outsiders could see.
 - **Standard input from a file**. Its offset is shared with whoever started the job, so a private one could give two readers the same bytes.
 - **FIFOs and `kill`**: a round trip each. Not tried.
+
+## The hang in the shell test
+
+One batch of runs of `test_shell.py` had once hung, and its output was not kept. We ran the test 130 more times under `--chaos 30` on a
+busy machine, and it never did. The old code could lose a signal in several ways, which would look the same, but that is a guess.
