@@ -20,7 +20,14 @@ Mutation creation(const Target& target, mode_t mode) {
   return {.verb = Verb::create, .folder = target.folder, .name = target.name, .mode = mode};
 }
 
-// Linux looks for this before it minds a slash.
+// Linux looks for these two before it minds a slash or a second file system.
+long refuse_if_folder_is_gone(const Target& target) {
+  if (!target.in_share) return is_in_removed_local_folder(target) ? -ENOENT : 0;
+  Inode folder;
+  AHEAD_PASS(know(target.folder, Aspect::access, folder));
+  return folder.links == 0 ? -ENOENT : 0;
+}
+
 long refuse_if_above(const Target& upper, const Target& lower, int error) {
   if (!upper.present || !upper.is_folder()) return 0;
   if (!upper.in_share) return is_within_local(lower, FileId::of(upper.status)) ? -error : 0;
@@ -71,12 +78,7 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
                   (flags & AT_EMPTY_PATH) | (flags & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW),
                   old));
   AHEAD_PASS(find_vacancy(to_base, to, false, added));
-  if (old.in_share != added.in_share) {
-    Inode folder;
-    if (added.in_share) AHEAD_PASS(know(added.folder, Aspect::access, folder));
-    return (added.in_share ? folder.links == 0 : is_in_removed_local_folder(added)) ? -ENOENT
-                                                                                    : -EXDEV;
-  }
+  if (old.in_share != added.in_share) return refuse_if_folder_is_gone(added) ?: -EXDEV;
   return change(
       {.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
       {&old, &added}, "a link on local disk", [&] {
@@ -121,6 +123,7 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
       (old.ends_in_slash && !old.is_folder()) ||
       (fresh.ends_in_slash && !(flags == RENAME_EXCHANGE ? fresh : old).is_folder());
   if (slash_after_file) {
+    AHEAD_PASS(refuse_if_folder_is_gone(fresh));
     AHEAD_PASS(refuse_if_above(old, fresh, EINVAL));
     AHEAD_PASS(refuse_if_above(fresh, old, flags == RENAME_EXCHANGE ? EINVAL : ENOTEMPTY));
     return -ENOTDIR;
