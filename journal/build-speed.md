@@ -55,9 +55,8 @@ By a profile of the whole machine, before the huge pages, in CPU-seconds over lo
 9, starting the runtime 4, pipes 3, the three servers and their etcd 4, the supervisor 1.4. No one thing is large.
 Profiling the job alone with `perf` misleads: it makes every fork several times dearer.
 
-Outside the main job: a serial script pays about 1.5 ms a process, for two checkpoints and the runtime's start. The threads of one
-process enter the runtime one at a time, which I suspect is why `git status`, with twenty, is so far off; spinning before
-sleeping on that lock took 52,000 threaded look-ups from 172 ms to 145. `git checkout` and Linux's no-op build have not been profiled.
+Outside the main job: a serial script pays about 1.5 ms a process, for two checkpoints and the runtime's start.
+Git and Linux are in [everyday-speed](everyday-speed.md).
 
 Not tried: letting a parent keep its checkpoint across one short child (about 1%); checkpoints of small processes by copying
 their memory rather than forking; a lock for each pipe.
