@@ -28,7 +28,8 @@ signals are carried out when the exit is released.
   second. The first fix passed once and then failed: a waiting creator looked between the `rmdir` and the news of it.
 - Random calls differed in 7 of 160 seeds at first. After those fixes 540 new seeds found 3 more (two ended the job: a creation in a
   removed folder), the next run 1 of 600, and the next 1 of 400, which one of our own fixes had made. Then 800 were the same, and
-  300 new ones found one more errno, for a call with two faults. New seeds may well find others.
+  300 new ones found one more errno, for a call with two faults. Of 300 more, one differed in a local folder's time, which lags a held name; waiting for that would cost
+  a round trip at each step of a build into a local folder, so it stays. New seeds may well find others.
 
 ## Waits
 
