@@ -15,7 +15,7 @@ The link is not what costs: no process waits for it in a warm build. It is all p
 
 ## The job's lock
 
-The baseline used 1.27 times local's CPU and took twice as long. I had assumed that a lock held for a microsecond or
+The baseline used 1.27 times local's CPU and took twice as long. We had assumed that a lock held for a microsecond or
 two would not matter. Counting the time slept on it, on a machine with other work, gave 120 s in a 10 s build.
 
 | Change | Slept on the lock, s |
@@ -27,13 +27,13 @@ two would not matter. Counting the time slept on it, on a machine with other wor
 | Huge pages for the job's memory and the cache's index | 9 to 11 |
 
 Half of the time under the lock was page faults: each new process maps the job's memory afresh, 33 faults at several
-microseconds each. I had expected tables and copying. `MADV_COLLAPSE` gives shared memory huge pages even where the
+microseconds each. We had expected tables and copying. `MADV_COLLAPSE` gives shared memory huge pages even where the
 system's setting is `never`; it takes milliseconds, so a thread does it beside the job.
 
 These were measured beside other work, which makes the lock dearer. On a quiet machine the gain of the last three is small:
 1.37 to 1.32.
 
-Then I tried the scheduler, two or three runs each: yielding instead of sleeping on the lock, spinning ten times as long,
+Then we tried the scheduler, two or three runs each: yielding instead of sleeping on the lock, spinning ten times as long,
 `SCHED_BATCH` or `SCHED_IDLE` for dying checkpoints, and reaping in batches. Yielding halved the time slept (12 s to 6), and none
 of them moved the build's time (4.9 to 5.1 s as it was; 4.8 to 5.6 with yielding). None was kept. So the lock no longer sets the pace.
 

@@ -6,7 +6,7 @@ than on local disk. Half of that was checkpoints: 15,700 forks, their deaths, an
 Figures here are in tenths of a percent of the local build's processor time. The machine was busy, so each profile is scaled by
 the time that the compiler spent in its own code, which we do not change.
 
-I had believed that a fork costs in proportion to memory, so that the one in the loader was nearly free. It is the other way round.
+We had believed that a fork costs in proportion to memory, so that the one in the loader was nearly free. It is the other way round.
 A fork and the death of its clone cost 390 µs for an empty process, and 560 µs with 4 MB. What matters is how many there are.
 
 | Who forked, and why | At first | Now |
@@ -20,7 +20,7 @@ A fork and the death of its clone cost 390 µs for an empty process, and 560 µs
 
 **A parent hears from its only new child on its old checkpoint.** If the news is wrong, the child starts over anyway, and nobody can
 tell that it is also born again. So the same processes go back as before. It needs the child's whole life to lie in one batch.
-The first version saved a tenth of what I expected, for three reasons that only a count by cause showed:
+The first version saved a tenth of what we expected, for three reasons that only a count by cause showed:
 
 - A stranger that saw an *old* effect of the parent ended its checkpoint's service.
 - `gcc` depended afresh on the temporary file of a `cc1` that it had already waited for.
@@ -47,7 +47,7 @@ take the job's lock, and was an effect that cost it a 100 MB checkpoint.
 **Images** (built in 2a09dd0, removed in 4df7d35). `make` has 4 MB, and changes 60 pages between two checkpoints. So its first
 checkpoint was a cradle, and each later one a copy of the pages that `/proc/self/pagemap` showed to be no longer shared. It passed the
 tests in chaos mode, and spared 1,900 forks. A spike had promised 290 µs against 1,270; in place it took 420, and `make`'s share fell by about
-10 where I had hoped for 26. Over nine alternating builds on 32 cores, on a noisy host:
+10 where we had hoped for 26. Over nine alternating builds on 32 cores, on a noisy host:
 
 | | Median, s | Range | Processor, s |
 |---|---|---|---|

@@ -17,7 +17,7 @@ each child that it hears from.
 
 - **`cat * | cksum`.** The reader sees each write at once, so each `open` would need a checkpoint. The reader now hangs
   back for 2 ms when its writer is busy guessing, and the pipe stretches. The build's `cat`s take about 700.
-- **`gcc` took three, where I expected two.** It learns of a failed exec from a pipe that both it and its child close, and a
+- **`gcc` took three, where we expected two.** It learns of a failed exec from a pipe that both it and its child close, and a
   mark could not tell that the earlier closer was the reader itself. Remembering who took `gcc`'s from 6,200 to 4,700.
 - **vfork.** The child runs in its parent's memory, so it cannot have its own. Its guesses are the parent's. If a cut falls
   between the vfork and the guess, the child has to wait a round trip: 6 s in all in a cold kernel build. The cut was

@@ -67,7 +67,7 @@ the read of etcd is still there.
 | **Roll call** | 1.17 | 3.26 | 5.77 |
 | Roll call, and etcd's batch interval at 100 ms instead of 10 | 1.16 | 3.24 | 5.71 |
 
-In a quieter minute one server gave 0.58, 1.00 and 1.66, and three with the roll call 0.88, 2.71 and 4.80. I had
+In a quieter minute one server gave 0.58, 1.00 and 1.66, and three with the roll call 0.88, 2.71 and 4.80. We had
 guessed that etcd's frequent commits of its database delayed appends; they do not. With the confirmation taken out
 altogether, `test_a_deposed_sequencer_confirms_nothing` reads a stale file and fails, as it should.
 
@@ -79,4 +79,4 @@ altogether, `test_a_deposed_sequencer_confirms_nothing` reads a stale file and f
 - Founding took 2.5 s. Members that start together each wait a second for every other one. They now take turns: 0.4 s.
 - A sequencer whose own disk was full gave clients ENOSPC while two other disks were empty. It now resigns.
 - Debian's RocksDB keeps its assertions, and aborts on writing to its own log file after that has failed once, so a full disk
-  ended the server without a word. I first blamed closing the database. RocksDB now logs to standard error.
+  ended the server without a word. We first blamed closing the database. RocksDB now logs to standard error.

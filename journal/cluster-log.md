@@ -23,7 +23,7 @@ The price: content is written twice on each server, and every server holds all o
 | 1.5 GB, no link, at a load of 55 to 70 | 197 | 122, 178 |
 | Separate machines of 2 cores, whose tunnels use those cores (1 GB; 2 GB) | 104 | 69 |
 
-On one machine the three servers share a disk that takes 243 MB/s of synced writes from one writer. I guessed that the slow runs were the
+On one machine the three servers share a disk that takes 243 MB/s of synced writes from one writer. We guessed that the slow runs were the
 8 MiB that a client may have unanswered; with 32 MiB the first row was 116, 114, 116, but the load had fallen by then, so that shows
 only that 8 is enough on a quiet machine. The threshold of 64 KiB was not tuned: a commit just above it costs 0.1 ms more than one of 40 KB.
 
@@ -61,7 +61,7 @@ The guess was Go's collector; it is about a tenth. The largest part found was co
 bought no latency (journal/cluster-failover.md) and no safety, since the write-ahead log is what is synced before an answer.
 Slower heartbeats would slow failover, so they stay.
 
-Later the servers were 3.5% of the main build's CPU, so I measured again, all variants at once on 14 busy cores. The job makes 42 appends a second.
+Later the servers were 3.5% of the main build's CPU, so we measured again, all variants at once on 14 busy cores. The job makes 42 appends a second.
 Milliseconds of CPU a second for all three, two runs each:
 
 | | Idle: etcd | servers | Job: etcd | servers |

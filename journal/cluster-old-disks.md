@@ -59,7 +59,7 @@ evidence from somewhere else. Each of these was worked out on paper, and none wa
   killed; at most one disk forgotten at a time), under two writers: no error, all 12,955 saved files there, once.
 - On separate machines a wiped server copied a store of 3.9 GB and voted again after 19 s, with a peak of 50 MB of memory. Writers
   saw no gap over 0.25 s.
-- A new learner often answered only after 5.6 s instead of 0.2. I guessed that it lost its first proposal. Its log showed otherwise: a member proposes
+- A new learner often answered only after 5.6 s instead of 0.2. We guessed that it lost its first proposal. Its log showed otherwise: a member proposes
   its own address and serves nobody until it has *applied* that entry, and once the leader has compacted its log, the entry comes back inside
   a snapshot, which wakes no waiter. It is now restarted as soon as the snapshot is in place. From `start` to its vote, under two writers on a busy
   machine: 8 of 22 rejoins took 6.1 to 6.5 s before; afterwards 1 of 72 took over 4.4 s (5.9, when all took 3 or 4), and the median was 1.5.

@@ -34,13 +34,13 @@ it also rewrites the 8 MB index, which on six cores added 65 ms to the wait at t
 | Smaller batches of guesses, and a cheaper guess in the server and the daemon | 392 to 440 |
 | A hash that does not stall; and the measurement no longer adds a round trip of its own | 283 to 359 |
 
-I considered taking the lock lazily, wherever a call turns out to need it. Every path that a `stat` can take would have had to
+We considered taking the lock lazily, wherever a call turns out to need it. Every path that a `stat` can take would have had to
 be safe without it. Instead `files/glance.h` does one narrow thing, and gives up at anything else: a plain name, in a folder that this thread has
 walked to in this batch, which the job has not changed. A checkpoint waits for glances to end.
 
 With the lock gone, 190,000 guesses were made in 30 ms, and the supervisor, daemon and sequencer then took 25, 30 and 100 ms over them, one
 after another. Batches that hold only guesses are now cut at 128 KiB, which costs no checkpoint and lets the stages overlap. A fifth of the sequencer's time was copying
-decoded steps. I blamed the hash function for another seventh, but xxHash gained little: the key is written in two pieces and
+decoded steps. We blamed the hash function for another seventh, but xxHash gained little: the key is written in two pieces and
 was read back in others, which stalls the processor. Guessing a folder's whole listing in place of its names would halve the guesses; it was not built, since
 a neighbour's new file would then cost a round trip.
 

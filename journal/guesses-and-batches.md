@@ -22,7 +22,7 @@ A job must predict the version that its own writes lead to. A hash chain of muta
 incompressible bytes a guess. A count does too: anybody else's mutation makes the true count larger than the
 prediction, so the guess fails, and a count is usually one byte.
 
-**What I missed:** that holds only between a prediction and the server. A predicted 7 and a cached 7 may be
+**What we missed:** that holds only between a prediction and the server. A predicted 7 and a cached 7 may be
 different contents. The runtime compared the two to skip a guess, and a reader was shown a log that never
 existed. The history checker found it; see [rollback-bugs.md](rollback-bugs.md) and the audit.
 

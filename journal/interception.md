@@ -15,9 +15,9 @@ So the runtime is in the process, every `execve` starts it, and the filter is th
 
 ## Who changes the job's state
 
-Sending every effect to the supervisor would have kept it all in ordinary C++, safe from processes that die. I
+Sending every effect to the supervisor would have kept it all in ordinary C++, safe from processes that die. We
 counted 40 such calls for each compile, each two context switches on a machine with no idle core, through one
-thread. I chose shared memory and one lock, and did not build the other. The lock then became the bottleneck:
+thread. We chose shared memory and one lock, and did not build the other. The lock then became the bottleneck:
 [build-speed.md](build-speed.md). A process that is killed from outside while it holds it ends the job.
 
 ## What is ours and what is the kernel's

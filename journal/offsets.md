@@ -16,7 +16,7 @@ between, and the size is the answer.
 The ends are not in the log, so the verdict on a batch that was sent twice lacks them. If somebody else has also written, the call fails with
 `EIO`: promise 5 allows an error, and not a wrong answer.
 
-**What failed.** For a local file I first left the answer in the kernel's offset, to be read when asked for. An independent audit showed that a
+**What failed.** For a local file we first left the answer in the kernel's offset, to be read when asked for. An independent audit showed that a
 later held append moves that. It is now read at once.
 
 ## A read against a seeker

@@ -22,19 +22,19 @@ certain, and needs no timing.
 | Python made no progress at `--chaos 50` | A checkpoint serves for 2 s, and the process never survived that many batches | Each rollback cuts the service sixteenfold; each checkpoint passed restores it |
 | A program with a 2 ms timer died of SIGALRM, or never got another | Pending signals were carried back to before the handler. And a timer that has just rung reads as stopped | A process's own signals are saved with the checkpoint, and not carried back |
 
-My first guess at the starvation was that each new header is a new inode, whose own facts never get hot. I fixed
+Our first guess at the starvation was that each new header is a new inode, whose own facts never get hot. We fixed
 that (a file behind a hot name is not guessed either) and the test still failed. Printing whether the failed fact
 was hot at the time showed the real cause in one run. 
-Later I tried a dozen other ways for a colleague to keep changing things, and three more starved or crawled. A link that keeps
+Later we tried a dozen other ways for a colleague to keep changing things, and three more starved or crawled. A link that keeps
 moving to a new folder (30 s for five reads) has new facts each time, so now a process that has gone back three times asks
 for its next facts, whatever they are (5 s). Truncating a file whose mode keeps changing never got through, and now
 trusts the right that `open` has just confirmed. Reading a log that a sibling and a colleague both keep appending to starved, and
-reading it through the mount only made `cat` chase its end for ever; the reader now keeps the content that the server last gave it. With the general rule in place I took the
+reading it through the mount only made `cat` chase its end for ever; the reader now keeps the content that the server last gave it. With the general rule in place we took the
 first fix out again: 40 compilations against a replaced header went from 4.9 s and 9 rollbacks to 8.1 s and 58, so it is back.
 
 ## Found by reading
 
-I fixed these before seeing them fail, so their tests guard the fix but do not prove the fault.
+We fixed these before seeing them fail, so their tests guard the fix but do not prove the fault.
 
 - A refused lock was remembered by inode, so on the way back an earlier `open(O_TRUNC)` of that file got `EAGAIN`.
 - A checkpoint taken while a thread was ending lost the kernel's wake-up of whoever joined it.
