@@ -17,6 +17,11 @@ higher limits. The package now sets the limits, and `ahead doctor` checks them. 
 
 The 70% that we first measured in the lab came of a busy machine: the same path gave 87 and 91% on a quiet one.
 
+**Two misses remain.** In the lab, with three servers on one disk, the mount writes at 77 and 78%, though it reached 91% to one separate server. We first blamed the
+file that the run before had left; a lab of its own gave the same. We have no profile of it. And a look-up during an upload takes 72 ms, but 150 at worst (122 and 277 on a busy machine): a server
+stops reading a connection that has 8 MiB unanswered, and then the urgent lane waits too. Raising that would let one client hold up the others' commits. The client could keep
+its uploads under it instead; that is not built.
+
 ## Temporary files
 
 Promise 1 lets a write vanish if nobody can ever read it. Removal is not enough, since the file may still be open, and closing is not either: a

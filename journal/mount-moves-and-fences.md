@@ -9,8 +9,8 @@ if it gets two locks at the first try: 6 of 36,000 racing calls failed with ESTA
 **Now.** A path that climbs adds a guess for each step, "this folder's parent is that one", taken from the kernel's own
 view through `/proc/TID/cwd`. It goes in the call's one batch. On a wrong guess, or on news of a move, the daemon walks the new
 path on its own mount, which makes the kernel move the folder. Until it has, a call that could not survive an ESTALE gets a
-stand-in node for the folder. With renames between folders, the racing test then had 1 ESTALE in 576,000 calls.
-We did not catch that one in a trace; the kernel acts on our answer some time after we give it, which leaves room for one.
+stand-in node for the folder. With renames between folders, the racing program had no ESTALE in 1.3 million calls, once the
+faults below were mended. The kernel acts on our answer some time after we give it, which leaves room for one in theory.
 
 - Rejected on paper: answering for the right parent when the kernel asks the wrong one. It would file other folders under it.
 - At first the daemon's walk was confirmed like anybody's. At 200 ms, a caller that retried `unlink("../f")` then held the old
