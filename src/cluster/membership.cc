@@ -134,13 +134,13 @@ Result<std::string> Membership::rejoin() {
   AHEAD_TRY(set_votes(context_, false));
   if (doubt_.empty()) doubt_ = "its etcd member keeps failing, or is damaged";
   AHEAD_TRY(memory_.distrust());
-  log_warning(doubt_, ", so it joins as a new member");
 
   const std::string url = etcd_peer_url({.address = context_.config.address()});
   AHEAD_TRY(remove_members(context_, [&](const std::string& other) { return other == url; }));
   const auto added =
       context_.etcd.any([&](auto& member) { return member.add_learner(url, kCallTimeout); });
   AHEAD_TRY(added);
+  log_warning(doubt_, ", so it joins as a new member");
   std::string members;
   for (const etcd::api::Member& member : added->members()) {
     const std::string& other = member.peer_urls(0);

@@ -38,6 +38,8 @@ Descriptor& descriptor(int fd) {
   return found;
 }
 
+Descriptor& same_descriptor(int fd) { return program().descriptors[fd]; }
+
 long install(OwnedFd& fd, const Descriptor& what) {
   AHEAD_PASS(fd.get());
   if (fd.get() >= kMaxDescriptors) return -EMFILE;

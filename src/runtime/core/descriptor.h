@@ -76,6 +76,9 @@ class OwnedFd {
 
 // An outside one for any number that is out of range. A pipe that has turned real is noticed here.
 Descriptor& descriptor(int fd);
+// As descriptor() last gave it. Another process may turn a pipe real at any moment, so a call that
+// has gone by a descriptor's kind must not look it up afresh.
+Descriptor& same_descriptor(int fd);
 inline bool is_file(int fd) {
   const Descriptor::Kind kind = descriptor(fd).kind;
   return kind == Descriptor::Kind::local || kind == Descriptor::Kind::share;
