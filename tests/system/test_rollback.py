@@ -263,3 +263,17 @@ with contextlib.suppress(OSError):
 input("ready\\n")
 print(open("header").read().strip(), page[0])""")
     assert Stale(lab, f"exec {PYTHON} {lab.scratch}/wipe.py").heal().output == f"{NEW} 7\n"
+
+
+def test_folders_move_while_the_facts_about_them_keep_changing(lab):
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    centre.plain("mkdir -p p/c/a q")
+    colleague = centre.start_plain("until [ -e done ]; do chmod 775 p q; chmod 755 p q; done")
+    job = office.run(f"""{PYTHON} -c 'import errno, os
+def move(*paths):
+    try: return os.rename(*paths) or "moved"
+    except OSError as error: return errno.errorcode[error.errno]
+print({{(move("p/c/a", "p/c"), move("p/c", "p/c/a/z"), move("p/c", "q/c"), move("q/c/a", "p/a"), move("q/c", "p/c"),
+        move("p/a", "p/c/a")) for _ in range(4)}})'; : >done""")
+    colleague.finish()
+    assert job.output == f"{ {('ENOTEMPTY', 'EINVAL', 'moved', 'moved', 'moved', 'moved')} }\n"

@@ -6,6 +6,22 @@
 
 namespace ahead {
 
+// The kernel keeps a folder in one place, which may be where it was last reached by inode, and
+// cannot move it during a rename. A look beforehand does, unless another process undoes that.
+inline long rename_on_mount(std::initializer_list<Target*> targets, const Words& call) {
+  constexpr int kMostTries = 20;
+  for (int tries = 1;; tries++) {
+    struct stat status;
+    for (const Target* target : targets) {
+      if (target->present && target->is_folder())
+        call_outside(
+            words(SYS_newfstatat, target->base, target->path, &status, AT_SYMLINK_NOFOLLOW));
+    }
+    const long result = call_outside(call);
+    if (result != -ESTALE || tries == kMostTries) return result;
+  }
+}
+
 // Runs ahead of a change to the share. Otherwise waits, and makes the call that `by_kernel` gives
 // once the targets name real paths.
 long change(Mutation mutation, std::initializer_list<Target*> targets, const char* reason,
@@ -19,7 +35,8 @@ long change(Mutation mutation, std::initializer_list<Target*> targets, const cha
   }
   for (Target* target : targets) target->use_mount();
   AHEAD_PASS(settle_files(reason));
-  const long result = call_outside(by_kernel());
+  const long result = mutation.verb == Verb::rename ? rename_on_mount(targets, by_kernel())
+                                                    : call_outside(by_kernel());
   if (mutation.verb <= Verb::rename) job().plain_folders_generation++;
   return result;
 }

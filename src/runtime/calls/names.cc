@@ -122,12 +122,15 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
   const bool slash_after_file =
       (old.ends_in_slash && !old.is_folder()) ||
       (fresh.ends_in_slash && !(flags == RENAME_EXCHANGE ? fresh : old).is_folder());
-  if (slash_after_file) {
+  // The mount cannot tell these two, should the call come to wait.
+  const bool moves_folder = old.in_share && old.folder != fresh.folder &&
+                            (old.is_folder() || (fresh.present && fresh.is_folder()));
+  if (slash_after_file || moves_folder) {
     AHEAD_PASS(refuse_if_folder_is_gone(fresh));
     AHEAD_PASS(refuse_if_above(old, fresh, EINVAL));
     AHEAD_PASS(refuse_if_above(fresh, old, flags == RENAME_EXCHANGE ? EINVAL : ENOTEMPTY));
-    return -ENOTDIR;
   }
+  if (slash_after_file) return -ENOTDIR;
   if (const long held = old.in_share ? kUseMount : hold_rename(old, fresh, flags);
       held != kUseMount)
     return held;
