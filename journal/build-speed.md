@@ -49,14 +49,38 @@ while a large process needs checkpoints. The link gained about 60 ms, and lost 3
 build whose output was a file. Both now run ahead. Entering the first folder was a guess, so even `ahead run true`
 took a round trip; the kernel already knows which folder it is.
 
+## Fewer forks, and the lock again
+
+A second profile put half of the extra processor time in checkpoints. [cheaper-checkpoints](cheaper-checkpoints.md) tells how 15,700 forks
+became 5,800, and what lost. Profiling the job alone with `perf` misleads: it makes every fork several times dearer.
+
+On 32 cores that gained less than the profile of 12 had promised, and `--stats` said why: on a noisy host a build slept 27 to 33 s on the job's
+lock. So I had been wrong that the lock no longer mattered. Whenever its holder is held up, everybody is. I timed every use of it:
+
+| On 12 cores, 370,000 times in a build | Held, s | Waited for, s |
+|---|---|---|
+| At first (with images, which made the job's memory larger) | 0.79 | 1.75 |
+| Records that all processes use are kept apart from the journal and pipes, and mapped before the lock is taken; an exiting process gives its guess buffer to the next | 0.47 | 0.71 |
+| Arguments are copied outside it; a folder without held names is ruled out without it | 0.36 | 0.58 |
+
+It was page faults again. The shared records had been spread over 120 MB, so each new process met one huge page after another for the first time
+with the lock in its hand. They now fit in 2 MB.
+
+The acceptance check, four alternating runs. The host took processor time from us in all but the last of each:
+
+| | Cold | Warm | Incremental | No-op | Time lost to the host, s |
+|---|---|---|---|---|---|
+| Before (b869b91) | 1.32, 1.38, 1.34, 1.35 | 1.30, 1.34, 1.42, 1.36 | 1.28, 1.40, 1.27, 1.23 | 1.15, 1.23, 1.15, 1.27 | 15, 38, 20, 1 |
+| After (827f6f9) | 1.20, 1.26, 1.23, 1.19 | 1.30, 1.27, 1.30, 1.18 | 1.23, 1.18, 1.25, 1.19 | 1.22, 1.18, 1.26, 1.25 | 44, 14, 11, 1 |
+
+With its two round trips allowed, the warm build missed its bar in all four, by 0.02 s in the quiet one. The incremental build met its bar in two.
+
 ## What is left
 
-By a profile of the whole machine, before the huge pages, in CPU-seconds over local's 95: checkpoints in `gcc` and `make`
-9, starting the runtime 4, pipes 3, the three servers and their etcd 4, the supervisor 1.4. No one thing is large.
-Profiling the job alone with `perf` misleads: it makes every fork several times dearer.
+In tenths of a percent of the local build's processor time, on 12 cores: forks of `make` and `gcc` 50, the runtime's own code 24 and its page
+faults 17, the three servers, the daemon and the supervisor 34, looking at local paths 6. Opening files costs 12 less than on ext4. No one thing is large.
 
-Outside the main job: a serial script pays about 1.5 ms a process, for two checkpoints and the runtime's start.
-Git and Linux are in [everyday-speed](everyday-speed.md).
+A serial script is bound by its shell's checkpoints: more than one for each command, since `bash` looks at its working folder between
+`fork` and `execve`. Git and Linux are in [everyday-speed](everyday-speed.md).
 
-Not tried: letting a parent keep its checkpoint across one short child (about 1%); checkpoints of small processes by copying
-their memory rather than forking; a lock for each pipe.
+Not tried: one clone that serves both a parent and the child that it has just forked; temporary files in memory; a lock for each pipe.
