@@ -56,6 +56,16 @@ So a twin's program seeds its dice from the clock after each guess. An undone ex
 foreign. There is no model: the seeds that came out are played again on Linux. Each run draws only a few kinds of errand, because one that waits
 ends the running ahead. The first run, of 20 seconds, failed 5 times in 21, on code that had passed an hour of rooms with no finding.
 
+The other findings came within minutes of each new errand, three of them in changes less than an hour old. Lost signals took three rounds of fixes, and
+our guess at the last cause, a race with saving them, was only part of it: the process's first thread had ended, so its queue could not be read.
+
+A planted bug showed a blind spot. Programs that start alike share one parked clone, and 385 twins had passed on that change. But with the limits left
+out of "alike" they still passed: every family held a FIFO open, and a program that has one shares no clone. A family now opens only the channels that it
+uses, and the bug is caught.
+
+The planted acknowledgement before fsync stopped losing data, since the server now notices by its mark that saved entries are missing, and refuses to
+start. The bug now skips the mark too.
+
 ## A lease and a deposed sequencer
 
 The servers' simulator had been corrected not to count a ping to a deposed sequencer as a sign of life, and nobody else had checked that. It is
