@@ -58,7 +58,7 @@ struct Description {
   Ino mapped{};
   Ino locked{};  // its locks on this file end with its last holder
   bool flocked = false;
-  bool handed_over = false;  // an epoll set, which the kernel has whole
+  bool handed_over = false;  // an epoll set or the end of a pipe, which the kernel has whole
   Change* unlock = nullptr;
 };
 

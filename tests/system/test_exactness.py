@@ -189,3 +189,8 @@ def test_a_local_folder_may_go_while_a_sibling_makes_files_in_it(lab, undo):
     lab.client("client", rtt="20ms").run(f"""L={lab.scratch}
         until [ -e $L/done ]; do [ -e guess ] || {{ echo >$L/d/file && sleep 0.01 && rm $L/d/file; }} || :; sleep 0.01; done 2>/dev/null &
         for n in $(seq 25); do mkdir -p $L/d; [ -e guess ] || {undo} 2>/dev/null || :; done; : >$L/done; wait""")
+
+
+def test_a_pipe_may_turn_real_while_another_process_uses_it(lab):
+    program = Path(__file__).with_name("programs") / "pipes_turning_real.py"
+    assert lab.client("client").run(f"{PYTHON} {program}").output == "done\n"

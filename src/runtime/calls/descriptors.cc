@@ -71,7 +71,7 @@ long set_status_flags(int fd, int flags) {
 }
 
 long count_unread(int fd, int* count) {
-  if (same_descriptor(fd).kind == Kind::pipe) {
+  if (descriptor(fd).kind == Kind::pipe) {
     const long unread = unread_in_pipe(fd);
     AHEAD_PASS(unread);
     return give(count, static_cast<int>(unread));

@@ -132,13 +132,11 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
   if (is_file(fd) || (descriptor(fd).kind == Kind::harmless && !is_random(fd))) return -EPERM;
   AHEAD_PASS(hand_over_epoll(fd));
   AHEAD_PASS(claim(epoll));
-  const bool is_pipe = descriptor(fd).kind == Kind::pipe;
   AHEAD_PASS(tidy(epoll));
+  const bool is_pipe = descriptor(fd).kind == Kind::pipe;
   const uint32_t set = descriptor(epoll).epoll_set;
-  if (is_pipe && set && (interests().size() < kMaxInterests || find_interest(set, fd))) {
-    return descriptor(fd).kind == Kind::pipe ? change_interest(set, operation, fd, event)
-                                             : kRestart;
-  }
+  if (is_pipe && set && (interests().size() < kMaxInterests || find_interest(set, fd)))
+    return change_interest(set, operation, fd, event);
   if (is_pipe) AHEAD_PASS(make_pipe_real(fd));
   return pass(words(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "",
               "epoll");
@@ -174,6 +172,7 @@ long hand_over_epoll(int fd) {
   AHEAD_PASS(settle("epoll"));
   // If another process has done it, those that it knew of have turned real, and may be gone again.
   const bool second = std::atomic_ref(descriptor(fd).shared->handed_over).exchange(true);
+  notice_real_pipes();
   for (size_t i = interests().size(); i-- > 0;) {
     Interest& interest = interests()[i];
     if (interest.set != set || !descriptor(interest.fd).in_epoll) continue;

@@ -72,14 +72,14 @@ long read_sequentially(int fd, std::span<char> bytes) {
 }
 
 long read_ours(int fd, std::span<char> bytes, Offset offset) {
-  const Descriptor& file = same_descriptor(fd);
+  const Descriptor& file = descriptor(fd);
   if (!file.may_read()) return -EBADF;
   if (file.kind == Kind::pipe) return offset ? -ESPIPE : read_pipe(fd, bytes);
   return offset ? read_at(fd, bytes, *offset) : read_sequentially(fd, bytes);
 }
 
 long write_part(int fd, std::span<const char> bytes, Offset offset) {
-  Descriptor& file = same_descriptor(fd);
+  Descriptor& file = descriptor(fd);
   if (file.kind == Kind::pipe) return offset ? -ESPIPE : write_pipe(fd, bytes);
   if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));
   if (file.kind == Kind::local) return write_local(fd, file, bytes, offset);
@@ -90,7 +90,7 @@ long write_part(int fd, std::span<const char> bytes, Offset offset) {
 }
 
 long write_ours(int fd, std::span<const char> bytes, Offset offset) {
-  if (!same_descriptor(fd).may_write()) return -EBADF;
+  if (!descriptor(fd).may_write()) return -EBADF;
   for (size_t done = 0; done < bytes.size();) {
     auto part = bytes.subspan(done, std::min(bytes.size() - done, kLargestWrite));
     part = part.first(readable_bytes(part.data(), part.size()));
@@ -99,7 +99,7 @@ long write_ours(int fd, std::span<const char> bytes, Offset offset) {
       return write_part(fd, part, offset ? Offset(*offset + done) : offset);
     };
     // Once part of it is written, the call can no longer start over.
-    const bool insists = done > 0 && same_descriptor(fd).kind != Kind::pipe;
+    const bool insists = done > 0 && descriptor(fd).kind != Kind::pipe;
     long written = insists ? completely(write) : write();
     if (written >= 0 && await_verdict() < 0) written = kRestart;
     if (written < 0) return partly(done, written);

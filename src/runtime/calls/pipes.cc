@@ -54,7 +54,7 @@ bool is_reset(const Pipe& pipe) {
 // Runs a step on the pipe, unless it is being handed to the kernel.
 long with_pipe(int fd, auto attempt) {
   const long result = step([&]() -> long {
-    const Descriptor& end = same_descriptor(fd);
+    const Descriptor& end = descriptor(fd);
     if (end.kind != Descriptor::Kind::pipe) return kRestart;  // another thread has closed it
     Pipe& pipe = *end.shared->pipe;
     return pipe.nature == Pipe::Nature::ours ? attempt(pipe, end.flags() & O_NONBLOCK)
@@ -142,7 +142,7 @@ void move_through_inlet(Pipe* pipe) {
 
 long turn_real(int fd, auto find_pipe) {
   AHEAD_PASS(settle("a pipe that the kernel must know"));
-  return step([&]() -> long {
+  AHEAD_PASS(step([&]() -> long {
     Pipe* pipe = find_pipe();
     if (!pipe || pipe->nature == Pipe::Nature::real) return 0;
     Pipe* const directions[] = {pipe, &pipe->outgoing()};
@@ -155,8 +155,11 @@ long turn_real(int fd, auto find_pipe) {
       return need_progress("a pipe that the kernel must know");
     AHEAD_PASS(move_into_kernel(fd, *pipe));
     for (Pipe* each : directions) each->nature = Pipe::Nature::real, each->announce();
+    job().real_pipes++;
     return 0;
-  });
+  }));
+  notice_real_pipes();
+  return 0;
 }
 
 }  // namespace
@@ -201,7 +204,7 @@ long sys_eventfd2(unsigned count, int flags) {
 }
 
 long read_pipe(int fd, std::span<char> bytes, int flags) {
-  if (same_descriptor(fd).shared->pipe->counts) return read_count(fd, bytes);
+  if (descriptor(fd).shared->pipe->counts) return read_count(fd, bytes);
   if (bytes.empty()) return 0;
   if (program().forked_lately) checkpoint_while_idle();
   Bell::Ticket hang_back;
@@ -226,8 +229,8 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
     pipe.read(actor(), bytes.first(size));
     return size;
   };
-  room.fit(std::max<uint64_t>(same_descriptor(fd).shared->pipe->unread(), kAtomicWrite));
-  same_descriptor(fd).shared->pipe->touch_unread();
+  room.fit(std::max<uint64_t>(descriptor(fd).shared->pipe->unread(), kAtomicWrite));
+  descriptor(fd).shared->pipe->touch_unread();
   long result;
   while ((result = with_pipe(fd, attempt)) == kWriterIsBusy)
     sys(SYS_futex, hang_back.word, FUTEX_WAIT, hang_back.value, &kHangBack);
@@ -235,7 +238,7 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
 }
 
 long write_pipe(int fd, std::span<const char> bytes, int flags) {
-  if (same_descriptor(fd).shared->pipe->counts) return write_count(fd, bytes);
+  if (descriptor(fd).shared->pipe->counts) return write_count(fd, bytes);
   Pipe::touch_room(bytes.size());
   if (outsider_has_written(fd)) return make_pipe_real(fd) ?: kRestart;
   const size_t least = bytes.size() <= kAtomicWrite ? bytes.size() : 1;
@@ -270,7 +273,7 @@ long unread_in_pipe(int fd) {
 }
 
 long pipe_events(int fd, short wanted) {
-  const Descriptor& end = same_descriptor(fd);
+  const Descriptor& end = descriptor(fd);
   Pipe& pipe = *end.shared->pipe;
   if (pipe.nature != Pipe::Nature::ours) return wanted;  // the call that follows finds out
   if (pipe.counts) {
@@ -301,7 +304,7 @@ long pipe_events(int fd, short wanted) {
 
 long make_pipe_real(int fd) {
   return turn_real(fd, [&]() -> Pipe* {
-    const Descriptor& end = same_descriptor(fd);
+    const Descriptor& end = descriptor(fd);
     return end.kind == Descriptor::Kind::pipe ? end.shared->pipe : nullptr;
   });
 }

@@ -76,8 +76,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
   bool any_pipe = false, any_theirs = false;
   for (size_t i = 0; i < fds.size(); i++) {
     const Kind kind = descriptor(fds[i].fd).kind;
-    if (kind == Kind::pipe &&
-        same_descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
+    if (kind == Kind::pipe && descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
       AHEAD_PASS(make_pipe_real(fds[i].fd));
       return 0;
     }

@@ -69,7 +69,7 @@ long make_all_passable(std::span<char> control, std::span<int> to_close, size_t&
 }
 
 bool is_paired(int fd) {
-  return descriptor(fd).kind == Descriptor::Kind::pipe && same_descriptor(fd).shared->pipe->partner;
+  return descriptor(fd).kind == Descriptor::Kind::pipe && descriptor(fd).shared->pipe->partner;
 }
 
 // For a call that only the kernel can make.

@@ -26,19 +26,25 @@ void update_twins(Descriptor& what) {
 }  // namespace
 
 Descriptor& descriptor(int fd) {
-  Program& mine = program();
   static Descriptor none;
-  if (fd < 0 || fd >= mine.descriptor_end) return none;
-  Descriptor& found = mine.descriptors[fd];
-  if (found.kind == Descriptor::Kind::pipe && found.shared->pipe->nature == Pipe::Nature::real) {
-    sys(SYS_fcntl, fd, F_SETFL, found.flags());
-    forget(fd, {.in_epoll = found.in_epoll});
-    mine.touches_outside = true;
-  }
-  return found;
+  return fd < 0 || fd >= program().descriptor_end ? none : program().descriptors[fd];
 }
 
-Descriptor& same_descriptor(int fd) { return program().descriptors[fd]; }
+void notice_real_pipes() {
+  Program& mine = program();
+  if (mine.real_pipes_noticed == job().real_pipes) return;
+  mine.real_pipes_noticed = job().real_pipes;
+  for (int fd = 0; fd < mine.descriptor_end; fd++) {
+    const Descriptor& end = mine.descriptors[fd];
+    if (end.kind != Descriptor::Kind::pipe || end.shared->pipe->nature != Pipe::Nature::real)
+      continue;
+    // Whoever noticed first may have changed the kernel's flags since.
+    if (const Turn turn; !std::exchange(end.shared->handed_over, true))
+      sys(SYS_fcntl, fd, F_SETFL, end.flags());
+    forget(fd, {.in_epoll = end.in_epoll});
+    mine.touches_outside = true;
+  }
+}
 
 long install(OwnedFd& fd, const Descriptor& what) {
   AHEAD_PASS(fd.get());

@@ -74,11 +74,11 @@ class OwnedFd {
   long number_;
 };
 
-// An outside one for any number that is out of range. A pipe that has turned real is noticed here.
+// An outside one for any number that is out of range.
 Descriptor& descriptor(int fd);
-// As descriptor() last gave it. Another process may turn a pipe real at any moment, so a call that
-// has gone by a descriptor's kind must not look it up afresh.
-Descriptor& same_descriptor(int fd);
+// Another process may turn a pipe real at any moment. Our descriptors for it become outside ones
+// only here, at the start of a call or when the call itself turns it, so none changes unawares.
+void notice_real_pipes();
 inline bool is_file(int fd) {
   const Descriptor::Kind kind = descriptor(fd).kind;
   return kind == Descriptor::Kind::local || kind == Descriptor::Kind::share;

@@ -94,6 +94,7 @@ struct Program : Lineage {
   struct {
     std::atomic<uint32_t> awaited, round;
   } freezing;
+  uint64_t real_pipes_noticed;
   uint32_t spawns;      // by vfork
   bool forked_lately;   // and has not slept since
   int calls_outside;    // of other threads, whose results a rollback would lose

@@ -74,6 +74,7 @@ class Filter {
 }  // namespace
 
 long dispatch(const Words& call) {
+  notice_real_pipes();
   if (!only_copies_still(call)) program().still.ino = Ino::none;
   const long result = follow_rule(call);
   if (await_verdict() < 0 || result == kRestart) return kRestart;
