@@ -1,7 +1,12 @@
 """A short audit. `./dev audit` is the long one, and docs/audit.md says what it checks."""
+from functools import cache
+from itertools import count
+from math import inf
+from random import Random
+
 import pytest
 from audit.judge import judge
-from audit.model import steps_of
+from audit.model import START, Step, apply, steps_of
 from audit.record import Record
 from audit.run import audit_in_lab
 from audit.search import objection
@@ -39,3 +44,52 @@ def test_the_search_tells_possible_histories_from_impossible_ones():
     dead = lane(unreported=["put:001:over0", "put:002:over1"])
     assert not objection([dead, lane(("get:-:over0", 1, 2, "001"), ("get:-:over1", 3, 4, "000"))], [])
     assert objection([dead, lane(("get:-:over1", 1, 2, "002"), ("get:-:over0", 3, 4, "000"))], [])
+
+
+def random_history(random):
+    """A true one, in which some lanes died, and then perhaps with two steps' results or times mixed up."""
+    lanes, held, numbers = [[] for _ in range(4)], dict(START), count(1)
+    for time in range(12):
+        number, name, steps = f"{next(numbers):03}", random.choice(["file0", "file1"]), random.choice(lanes)
+        thing, action, argument = random.choice([
+            (random.choice(["over0", "over1"]), *random.choice([("read", None), ("write", number), ("write", "255")])),
+            (random.choice(["over0", "over1"]), "read", None), ("tally", "increment", None),
+            ("names", random.choice(["probe", "create", "remove"]), name), ("log", *random.choice([("read", None), ("append", number)]))])
+        held[thing], result = apply(Step(thing, action, argument, None, 0, 0, ""), held[thing])
+        steps.append([thing, action, argument, result, time - random.choice([0, 3, 99]), time + random.choice([0, 3, 99])])
+    for steps in lanes:
+        for early, late in zip(steps, steps[1:]):
+            late[4:] = max(early[4], late[4]), max(early[5], late[5])
+        if len(steps) > 1 and random.random() < 0.5:
+            one, other = random.sample(steps, 2)
+            one[:4], other[:4] = other[:4], one[:4]
+        for step in steps[random.choice([0, 1, 99, 99]):]:
+            step[3], step[5] = None, inf
+    lanes.append([[thing, "read", None, held[thing], 200, 200] for thing in ("over0", "names", "log")])
+    return [[Step(*step, "") for step in steps] for steps in lanes], held["log"]
+
+
+def has_an_order(lanes, final_log):
+    """By trying all."""
+    @cache
+    def can_finish(places, held):
+        heads = {lane: steps[place] for lane, (steps, place) in enumerate(zip(lanes, places)) if place < len(steps)}
+        horizon = min((step.end for step in heads.values()), default=inf)
+        for lane, step in heads.items():
+            after, result = apply(step, dict(held)[step.thing])
+            moved = tuple(place + (other == lane) for other, place in enumerate(places))
+            outcomes = [after] + [dict(held)[step.thing]] * (step.action == "increment" and step.result is None)
+            if step.start <= horizon and step.result in (None, result) and (step.thing != "log" or after == final_log[:len(after)]):
+                if any(can_finish(moved, tuple({**dict(held), step.thing: outcome}.items())) for outcome in outcomes):
+                    return True
+        return horizon == inf
+    return can_finish((0,) * len(lanes), tuple(START.items()))
+
+
+def test_the_search_agrees_with_trying_every_order():
+    random, verdicts = Random(1), []
+    for _ in range(1500):
+        lanes, final_log = random_history(random)
+        verdicts.append(has_an_order(lanes, final_log))
+        assert (objection(lanes, final_log) is None) == verdicts[-1], lanes
+    assert 200 < sum(verdicts) < 1300

@@ -1,90 +1,162 @@
 """Looks for one order of all steps that keeps each lane's order and real time, and gives every result.
 
 This is Wing and Gong's search, with Lowe's memory of the states already tried. Lanes' own order
-has to be added, because operations that run ahead overlap in real time.
+has to be added, because operations that run ahead overlap in real time. Each thing is searched alone,
+which tells the search of them all together which steps may come next, and which need no trying in both orders.
+test_audit.py holds all that against plainly trying every order.
 """
+import sys
+from dataclasses import replace
+from itertools import pairwise, takewhile
 from math import inf
 
 from .model import START, apply
+from .plan import EMPTY
 
-THINGS = {thing: place for place, thing in enumerate(START)}
+sys.setrecursionlimit(max(sys.getrecursionlimit(), 5000))  # one level for each step of a room
 
 
 class TooHard(Exception):
     pass
 
 
+class Budget:
+    def __init__(self, states):
+        self.left = states
+
+    def spend(self):
+        self.left -= 1
+        if self.left < 0:
+            raise TooHard
+
+
+def _with(values, index, value):
+    return values[:index] + (value,) + values[index + 1:]
+
+
 class Search:
-    def __init__(self, lanes, final_log):
-        self.lanes, self.final_log = lanes, tuple(final_log)
-        self.readers = {}  # of each value that is written only once: (lane, place)
-        for lane, steps in enumerate(lanes):
-            for place, step in enumerate(steps):
-                if step.action == "read" and step.end < inf and isinstance(step.result, str) and step.result != "255":
-                    self.readers.setdefault((step.thing, step.result), []).append((lane, place))
+    """A state is each lane's place, and what is held. A lane may stop before any step that has no end."""
+
+    def __init__(self, lanes, budget):
+        self.lanes, self.budget, self._known = lanes, budget, {}
         self.furthest = (0,) * len(lanes)
 
-    def explains(self, budget):
-        tried, stack = set(), [(self.furthest, tuple(START.values()))]
-        while stack:
-            places, state = stack.pop()
-            places = self._after_looks(places, state)
-            if (places, state) in tried:
-                continue
-            tried.add((places, state))
-            if len(tried) > budget:
-                raise TooHard
-            if all(step.end == inf for _, step in self._next(places)):
-                return True
+    def can_finish(self, places, held):
+        if (known := self._known.get((places, held))) is None:
+            self.budget.spend()
             self.furthest = max(self.furthest, places, key=sum)
-            stack += reversed(list(self._moves(places, state)))
-        return False
+            due = self.due(places)
+            known = all(step.end == inf for _, step in self._next(places))
+            for state in self._moves(places, held, due) if due and not known else ():
+                if known := self.can_finish(*state):
+                    break
+            self._known[places, held] = known
+        return known
+
+    def due(self, places):
+        """Lanes' next steps, by their ends. Nothing goes before a step that had ended when it started."""
+        steps = sorted(self._next(places), key=lambda pair: pair[1].end)
+        return [(lane, step) for lane, step in steps if step.start <= steps[0][1].end]
 
     def stuck_at(self):
         return [step.label for _, step in self._next(self.furthest) if step.end < inf]
 
     def _next(self, places):
-        return [(lane, steps[place]) for lane, (steps, place) in enumerate(zip(self.lanes, places))
-                if place < len(steps)]
+        return [(lane, steps[place]) for lane, (steps, place) in enumerate(zip(self.lanes, places)) if place < len(steps)]
 
-    def _due(self, places):
-        """Nothing goes before a step that had ended when it started."""
-        steps = self._next(places)
-        horizon = min((step.end for _, step in steps), default=inf)
-        return [(lane, step) for lane, step in steps if step.start <= horizon]
 
-    def _after_looks(self, places, state):
-        """A step that changes nothing can as well be taken as soon as it fits."""
-        while fitting := [lane for lane, step in self._due(places)
-                          if step.only_looks and apply(step, state[THINGS[step.thing]])[1] == step.result]:
-            places = tuple(place + (lane in fitting) for lane, place in enumerate(places))
-        return places
+class Alone(Search):
+    """The steps on one thing."""
 
-    def _moves(self, places, state):
-        for lane, step in sorted(self._due(places), key=lambda due: due[1].end):
-            slot = THINGS[step.thing]
-            after, result = apply(step, state[slot])
-            if step.only_looks or step.result not in (None, result) or self._hopeless(step, places, state[slot], after):
-                continue
-            moved = places[:lane] + (places[lane] + 1,) + places[lane + 1:]
-            yield moved, state[:slot] + (after,) + state[slot + 1:]
+    def __init__(self, thing, lanes, final_log, budget):
+        super().__init__([[step for step in steps if step.thing == thing] for steps in lanes], budget)
+        self.start, self.final_log = (self.furthest, START[thing]), tuple(final_log)
+        self.readers = {}  # of each value that is written only once: (lane, place)
+        for lane, steps in enumerate(self.lanes):
+            for place, step in enumerate(steps):
+                if step.action == "read" and step.end < inf and step.result != EMPTY:
+                    self.readers.setdefault(step.result, []).append((lane, place))
+
+    def outcomes(self, places, held, lane, step):
+        after, result = apply(step, held)
+        if step.result in (None, result) and not self._hopeless(step, places, held, after):
+            yield (moved := _with(places, lane, places[lane] + 1)), after
             if step.action == "increment" and step.argument is None and step.result is None:  # the lock was taken
-                yield moved, state
+                yield moved, held
+
+    def _moves(self, places, held, due):
+        """A step that changes nothing can as well be taken as soon as it fits."""
+        moves = [(step, state) for lane, step in due for state in self.outcomes(places, held, lane, step)]
+        return [state for step, state in moves if step.only_looks][:1] or [state for _, state in moves]
 
     def _hopeless(self, step, places, before, after):
         if step.action in ("append", "place"):
             return after != self.final_log[:len(after)]
-        return step.action == "write" and any(places[lane] <= place
-                                              for lane, place in self.readers.get((step.thing, before), ()))
+        return step.action == "write" and any(places[lane] <= place for lane, place in self.readers.get(before, ()))
 
 
-def objection(lanes, final_log, budget=4_000_000):
+class Together(Search):
+    """What is held is the state of each thing's own search."""
+
+    def __init__(self, things, lanes, budget):
+        super().__init__(lanes, budget)
+        self.things, self.slots = things, {thing: slot for slot, thing in enumerate(things)}
+        self.start = self.furthest, tuple(alone.start for alone in things.values())
+
+    def _outcomes(self, held, lane, step):
+        """Those after which the step's thing can still come to its end."""
+        alone, slot = self.things[step.thing], self.slots[step.thing]
+        return (_with(held, slot, state) for state in alone.outcomes(*held[slot], lane, step) if alone.can_finish(*state))
+
+    def _moves(self, places, held, due):
+        looks = (pair for pair in due if pair[1].only_looks and any(self._outcomes(held, *pair)))
+        look = next(looks, None)
+        for lane, step in [look] if look else self._rivals(places, held, due):
+            for after in self._outcomes(held, lane, step):
+                yield _with(places, lane, places[lane] + 1), after
+
+    def _rivals(self, places, held, due):
+        """The most urgent lane, those that could get to its next thing before it, and so on. The others can wait."""
+        rivals = [due[0][0]]
+        for lane in rivals:
+            thing = self.lanes[lane][places[lane]].thing
+            rivals += [other for other, step in self.things[thing].due(held[self.slots[thing]][0])
+                       if other not in rivals and any(self._outcomes(held, other, step))]
+        return [(lane, step) for lane, step in due if lane in rivals]
+
+
+def _narrowed(lanes, final_log):
+    """Shortens the time in which each step may have happened, by the steps that must come before and after it.
+    So an unreported write that somebody saw gets an end, and a lane stops at an append that was not saved."""
+    entry_before = dict(zip(final_log[1:], final_log))
+
+    def appends(step):
+        return step.action in ("append", "place")
+
+    def needs(step):
+        if step.action == "read":
+            return step.thing, step.result[-1] if step.thing == "log" and step.result else step.result
+        return "log", appends(step) and entry_before.get(step.argument)
+
+    def possible(step):
+        return step.end < inf or not appends(step) or step.argument in final_log
+
+    lanes = [[(step, [step.start, step.end]) for step in takewhile(possible, steps)] for steps in lanes]
+    makers = {(step.thing, step.argument): window for steps in lanes for step, window in steps
+              if appends(step) or step.action == "write" and step.argument != EMPTY}
+    in_order = [(early, late) for steps in lanes for (_, early), (_, late) in pairwise(steps)]
+    in_order += [(makers[needs(step)], window) for steps in lanes for step, window in steps if needs(step) in makers]
+    while loose := [(early, late) for early, late in in_order if early[0] > late[0] or early[1] > late[1]]:
+        for early, late in loose:
+            late[0], early[1] = max(early[0], late[0]), min(early[1], late[1])
+    return [[replace(step, start=start, end=end) for step, (start, end) in steps] for steps in lanes]
+
+
+def objection(lanes, final_log, states=4_000_000):
     """None if some order explains the lanes. Each thing is tried alone first, which says best what is wrong."""
-    for thing in THINGS:
-        search = Search([[step for step in steps if step.thing == thing] for steps in lanes], final_log)
-        if not search.explains(budget):
-            return f"no order explains {thing}; none can follow of {search.stuck_at()}"
-    search = Search(lanes, final_log)
-    if not search.explains(budget):
-        return f"no one order explains all files together; none can follow of {search.stuck_at()}"
+    lanes, budget = _narrowed(lanes, final_log), Budget(states)
+    things = {thing: Alone(thing, lanes, final_log, budget) for thing in START}
+    for what, search in {**things, "all files together": Together(things, lanes, budget)}.items():
+        if not search.can_finish(*search.start):
+            return f"no order explains {what}; none can follow of {search.stuck_at()}"
     return None
