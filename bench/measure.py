@@ -39,7 +39,7 @@ class Figure:
     met: bool
 
     def cells(self):
-        return [self.name, "", "", f"{self.value:.3g} {self.unit}", self.bar, "yes" if self.met else "NO", "", ""]
+        return [self.name, "", "", f"{self.value:.3g} {self.unit}", self.bar, "yes" if self.met else "NO", "", "", ""]
 
 
 @dataclass
@@ -53,6 +53,7 @@ class Times:
     local: list = field(default_factory=list)
     bytes_up: list = field(default_factory=list)
     bytes_down: list = field(default_factory=list)
+    saving: list = field(default_factory=list)  # seconds from the command's end to the last verdict
     waits: dict = field(default_factory=dict)  # seconds by reason, over all runs
     processes_rolled_back: int = 0
 
@@ -74,6 +75,7 @@ class Times:
         for total, now, then in zip((self.bytes_up, self.bytes_down), client.wire_bytes(), before):
             total.append(now - then)
         if not plain:
+            self.saving.append(job.stats.get("seconds_saving", 0))
             self.waits = dict(Counter(self.waits) + Counter(job.stats["waits"]))
             self.processes_rolled_back += job.stats["processes_rolled_back"]
         return job.output
@@ -88,10 +90,11 @@ class Times:
         wire = " / ".join(f"{statistics.median(total) / 1e6:.2f}" for total in (self.bytes_up, self.bytes_down))
         waits = ", ".join(f"{why} {seconds / len(self.share):.2f}" for why, seconds in Counter(self.waits).most_common(3))
         verdict = "" if self.bar is None else "yes" if self.met else "NO"
-        return [self.name, f"{self.typical(self.local):.2f}", spread, f"{self.ratio:.2f}", str(self.bar or ""), verdict, wire, waits]
+        saving = f"{statistics.median(self.saving):.2f}" if self.saving else ""
+        return [self.name, f"{self.typical(self.local):.2f}", spread, f"{self.ratio:.2f}", str(self.bar or ""), verdict, wire, saving, waits]
 
 
-COLUMNS = ["Work", "Local, s", "AheadFS, s", "Ratio or figure", "Bar", "Met", "MB up / down", "Longest waits, s"]
+COLUMNS = ["Work", "Local, s", "AheadFS, s", "Ratio or figure", "Bar", "Met", "MB up / down", "Saving at the end, s", "Longest waits, s"]
 
 
 class Twin:

@@ -30,6 +30,7 @@ Json stats(const Account& account) {
   Json waits = Json::object();
   for (const auto& [reason, time] : account.waits) waits[reason] = seconds(time);
   return {{"seconds", seconds(account.end - account.start)},
+          {"seconds_saving", seconds(account.end - account.command_end)},
           {"guesses", account.guesses},
           {"wrong_guesses", account.wrong_guesses},
           {"checkpoints", account.checkpoints},
