@@ -216,7 +216,7 @@ bool Processes::try_to_forget(Process& process) {
       orphan.parent = nullptr;
     }
   }
-  if (process.parent && process.state != State::reaped) return false;
+  if (process.parent && (process.state != State::reaped || process.being_born)) return false;
   if (process.parent) process.parent->former_children.remove(process);
   by_pid_.remove(process);
   process.free_buffers();
@@ -230,7 +230,7 @@ bool Processes::try_to_forget(Process& process) {
 
 void Processes::undo_birth(Process& child) {
   spawning -= child.spawning;
-  child.spawning = false;
+  child.spawning = child.being_born = false;
   child.rest_bell.ring();
   set_real_pid(child, 0);
   for (const Hold& hold : child.holds) hold.description->remove_holder(child);

@@ -19,9 +19,14 @@ std::atomic<int>& child_signals(pid_t parent) {
   return job().child_signals[parent % std::size(job().child_signals)];
 }
 
+// await_zero() may have written this sender off already.
+void count_down(std::atomic<int>& senders) {
+  if (senders-- <= 0) senders++;
+}
+
 void send_child_signal(pid_t parent) {
   sys(SYS_kill, parent, SIGCHLD);
-  child_signals(parent)--;
+  count_down(child_signals(parent));
 }
 
 // The sender may have been stopped or killed from outside, so this gives up in the end.
@@ -109,7 +114,7 @@ void unlock_job() {
   shared.waking++;
   shared.lock.release();
   due.send();
-  shared.waking--;
+  count_down(shared.waking);
 }
 
 void await_child_signal(pid_t parent) { await_zero(child_signals(parent)); }

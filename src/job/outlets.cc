@@ -51,22 +51,26 @@ uint64_t Outlets::held_bytes() const {
   return bytes;
 }
 
-Outlet* Outlets::open(int fd, Outlet::Kind kind, const struct stat& status) {
+Outlet* Outlets::open(int fd, FileId id, Outlet::Kind kind) {
   if (count_ == kMaxOutlets) return nullptr;
   Outlet& outlet = job().heap.make<Outlet>();
   if (send_outlet(&outlet, fd) < 0) {
     job().heap.destroy(outlet);
     return nullptr;
   }
-  outlet.id = FileId::of(status);
+  outlet.id = id;
   outlet.kind = kind;
-  outlet.status = status;
+  outlets_.add(id.key(), outlet);
+  // Whoever changes the file itself looks for an outlet afterwards, so one of us sees the other.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  struct stat& status = outlet.status;
+  sys(SYS_fstat, fd, &status);
   outlet.saved_size = status.st_size;
   if (kind == Outlet::Kind::stream && S_ISREG(status.st_mode) &&
       !(sys(SYS_fcntl, fd, F_GETFL) & O_APPEND)) {
     outlet.saved_size = sys(SYS_lseek, fd, 0, SEEK_CUR);
   }
-  outlets_.add(outlet.id.key(), outlet);
+
   all_.push(outlet);
   count_++;
   job().wakeups.supervisor = true;
@@ -178,7 +182,7 @@ void Outlets::drop(Removal& removal) {
 }
 
 void Outlets::drop(Outlet& outlet) {
-  if (outlet.kind == Outlet::Kind::file) files_dropped++;
+  if (S_ISREG(outlet.status.st_mode)) files_dropped++;
   outlets_.remove(outlet);
   all_.remove(outlet);
   job().heap.destroy(outlet);

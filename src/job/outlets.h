@@ -45,8 +45,10 @@ struct Outlet {
   Link<Outlet> link;
   FileId id;
   Kind kind{};
-  bool inherited = false;  // from whoever started the job
-  int fd = -1;             // the supervisor's, once it has arrived
+  // A process changed the file itself as another began to hold writes for it. Nobody uses what the
+  // job knows of it any more.
+  bool outdated = false;
+  int fd = -1;  // the supervisor's, once it has arrived
   // An outsider made a file of the same name first. Its descriptor gets every write as well.
   int diverted_to = -1;
   Position last_use = 0;
@@ -97,7 +99,7 @@ class Outlets {
   bool is_half_full() const { return count_ >= kMaxOutlets / 2; }
 
   // Sends `fd` to the supervisor. Null if there is no room just now.
-  Outlet* open(int fd, Outlet::Kind kind, const struct stat& status);
+  Outlet* open(int fd, FileId id, Outlet::Kind kind);
   void apply(Output& output);
   void take_back(Output& output);
   void name(Output& output, FileId folder, std::string_view text);
@@ -112,6 +114,7 @@ class Outlets {
       if (name.at <= released) drop(name);
     }
     for (Outlet& outlet : all_) {
+      outlet.outdated &= outlet.diverted_to < 0;  // such a one stays for good
       if (outlet.last_use > released || outlet.fd < 0 || outlet.diverted_to >= 0) continue;
       close(outlet);
       drop(outlet);

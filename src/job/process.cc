@@ -102,6 +102,14 @@ void Process::free_buffers() {
   job().heap.destroy(*more_buffers_);
 }
 
+void Process::drop_pollers() {
+  for (Poller& poller : job().pollers) {
+    if (poller.process != this) continue;
+    job().pollers.remove(poller);
+    job().heap.destroy(poller);
+  }
+}
+
 void Process::keep_queued(siginfo_t info) {
   const int serial = std::exchange(info.si_errno, 0);
   const bool logged =

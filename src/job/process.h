@@ -80,6 +80,8 @@ struct Process {
   // the cache.
   void give_up_buffer();
   void free_buffers();
+  // Once its threads are dead, or about to be.
+  void drop_pollers();
 
   // A signal that no rollback takes back. If it has ended, it gets that should it come back.
   void send(int signal);
@@ -123,7 +125,8 @@ struct Process {
   List<Hold> holds;
   bool has_real_pipes = false;  // which its runtime may not have noticed yet
   Handoff* handoff = nullptr;
-  bool spawning = false;  // a vfork child that still borrows its parent's memory
+  bool being_born = false;  // its parent has yet to return from clone
+  bool spawning = false;    // a vfork child that still borrows its parent's memory
 
   // Its place in the journal.
   Position horizon = 0;        // it may affect the world once this is released

@@ -22,12 +22,7 @@ void record(Process& process, int status, const rusage& usage) {
     process.checkpoint->signals_due |= bit_of(WTERMSIG(status));
   }
   process.usage = usage;
-  for (Poller& poller : job().pollers) {
-    if (poller.process == &process) {
-      job().pollers.remove(poller);
-      job().heap.destroy(poller);
-    }
-  }
+  process.drop_pollers();
   job().processes.exit(process, status);
 }
 

@@ -72,12 +72,8 @@ class Rollback {
       for (const pid_t pid : dying) await_death(pid);
     }
     job().lock.wake_everybody();
-    for (Poller& poller : job().pollers) {
-      const auto rewind = rewinds_.find(poller.process);
-      if (rewind != rewinds_.end() && rewind->second.kills()) {
-        job().pollers.remove(poller);
-        job().heap.destroy(poller);
-      }
+    for (const auto& [process, rewind] : rewinds_) {
+      if (rewind.kills()) process->drop_pollers();
     }
   }
 

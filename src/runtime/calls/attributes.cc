@@ -35,7 +35,8 @@ std::optional<Time> local_time(const timespec& time) {
 
 long change_bytes(const Words& call, Mutation mutation) {
   const long result = job().overlay.is_mapped(mutation.ino) ? kUseMount : mutate(mutation);
-  return result == kUseMount ? pass(call, "f", "a mapped file") : result;
+  return result == kUseMount ? pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file")
+                             : result;
 }
 
 }  // namespace
@@ -136,6 +137,15 @@ long sys_truncate(const char* path, int64_t size) {
   AHEAD_PASS(find(AT_FDCWD, path, 0, target));
   if (!S_ISREG(target.in_share ? target.inode.mode : target.status.st_mode))
     return target.is_folder() ? -EISDIR : -EINVAL;
+  const Words call = words(SYS_truncate, path, size);
+  if (target.in_share) {
+    AHEAD_PASS(require(W_OK, target));
+    return change_bytes(
+        call,
+        {.verb = Verb::resize, .ino = target.inode.ino, .offset = static_cast<uint64_t>(size)});
+  }
+  // Holding it takes a descriptor, and closing that would end the process's locks on the file.
+  if (program().took_local_locks) return pass(call, "p", "a lock on local disk");
   const long fd = sys_openat(AT_FDCWD, path, O_WRONLY | O_CLOEXEC, 0);
   AHEAD_PASS(fd);
   const long result = sys_ftruncate(static_cast<int>(fd), size);
@@ -159,9 +169,9 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
   if (mode != 0) return pass(call, "f", "fallocate");
   Inode inode;
   AHEAD_PASS(know(file.ino, Aspect::content, inode));
-  return end <= inode.size
-             ? 0
-             : change_bytes(call, {.verb = Verb::resize, .ino = file.ino, .offset = end});
+  if (end <= inode.size) return 0;
+  // Unlike a resize, an empty write cannot cut off what somebody else has added meanwhile.
+  return change_bytes(call, {.verb = Verb::write, .ino = file.ino, .offset = end});
 }
 
 // On the share it returns at once: nobody can learn that it has returned until the write is saved.

@@ -39,8 +39,7 @@ long duplicate(int fd, bool cloexec, auto copy) {
 
 long set_cloexec(int fd, bool cloexec) {
   if (!cloexec) AHEAD_PASS(hand_over_epoll(fd));
-  if (descriptor(fd).kind != Kind::outside || descriptor(fd).shared)
-    descriptor(fd).cloexec = cloexec;
+  if (descriptor(fd) != Descriptor{}) descriptor(fd).cloexec = cloexec;
   return sys(SYS_fcntl, fd, F_SETFD, cloexec ? FD_CLOEXEC : 0);
 }
 
@@ -62,7 +61,7 @@ long set_status_flags(int fd, int flags) {
   const long now = sys(SYS_fcntl, fd, F_GETFL);
   if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT)))
     return std::min(now, 0L);
-  if (file.kind == Kind::inherited && flags == (now | O_APPEND) && !is_settled())
+  if (file.holds_output && flags == (now | O_APPEND) && !is_settled())
     return hold_append_mode(fd, file);
   AHEAD_PASS(pass(words(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl"));
   if (file.kind == Kind::inherited)
@@ -110,7 +109,7 @@ long sys_close_range(unsigned first, unsigned last, unsigned flags) {
   for (unsigned fd = first; fd <= last && fd < static_cast<unsigned>(program().descriptor_end);
        fd++) {
     if (!flags) forget(fd);
-    if (flags && descriptor(fd).kind != Kind::outside) descriptor(fd).cloexec = true;
+    if (flags && descriptor(fd) != Descriptor{}) descriptor(fd).cloexec = true;
   }
   return 0;
 }

@@ -89,24 +89,38 @@ long write_part(int fd, std::span<const char> bytes, Offset offset) {
               "a mapped file");
 }
 
-long write_ours(int fd, std::span<const char> bytes, Offset offset) {
-  if (!descriptor(fd).may_write()) return -EBADF;
-  for (size_t done = 0; done < bytes.size();) {
-    auto part = bytes.subspan(done, std::min(bytes.size() - done, kLargestWrite));
-    part = part.first(readable_bytes(part.data(), part.size()));
-    if (part.empty()) return partly(done, -EFAULT);
-    const auto write = [&] {
-      return write_part(fd, part, offset ? Offset(*offset + done) : offset);
-    };
-    // Once part of it is written, the call can no longer start over.
-    const bool insists = done > 0 && descriptor(fd).kind != Kind::pipe;
-    long written = insists ? completely(write) : write();
-    if (written >= 0 && await_verdict() < 0) written = kRestart;
-    if (written < 0) return partly(done, written);
-    done += written;
-    if (static_cast<size_t>(written) < part.size()) return done;
+// Calls `move(bytes, offset)` for one piece after another, until one falls short.
+long in_pieces(int fd, std::span<const iovec> parts, Offset offset, auto move) {
+  size_t done = 0;
+  for (const iovec& part : parts) {
+    for (std::span rest(static_cast<char*>(part.iov_base), part.iov_len); !rest.empty();) {
+      const std::span<char> piece = rest.first(std::min(rest.size(), kLargestWrite));
+      const auto attempt = [&] { return move(piece, offset ? Offset(*offset + done) : offset); };
+      // Once part of it is done, the call can no longer start over.
+      const bool insists = done > 0 && descriptor(fd).kind != Kind::pipe;
+      long moved = insists ? completely(attempt) : attempt();
+      if (moved >= 0 && await_verdict() < 0) moved = kRestart;
+      if (moved < 0) return partly(done, moved);
+      done += moved;
+      if (static_cast<size_t>(moved) < piece.size()) return done;
+      rest = rest.subspan(moved);
+    }
   }
-  return bytes.size();
+  return done;
+}
+
+long write_ours(int fd, std::span<const iovec> parts, Offset offset) {
+  if (!descriptor(fd).may_write()) return -EBADF;
+  return in_pieces(fd, parts, offset, [&](std::span<const char> piece, Offset at) -> long {
+    const size_t good = readable_bytes(piece.data(), piece.size());
+    return good > 0 ? write_part(fd, piece.first(good), at) : -EFAULT;
+  });
+}
+
+bool is_too_long_to_join(std::span<const iovec> parts) {
+  size_t size = 0;
+  for (const iovec& part : parts) size += std::min(part.iov_len, Thread::kScratchBytes + 1);
+  return parts.size() > 1 && size > Thread::kScratchBytes;
 }
 
 // In the scratch room, unless there is only one part. Cut short if it is too large for that, or at
@@ -185,6 +199,10 @@ long sys_read(const Words& call) {
   if (!descriptor(fd).is_ours()) return take_input(call, "reading from outside");
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
+  if (is_too_long_to_join(transfer.parts) && is_file(fd)) {
+    return in_pieces(fd, transfer.parts, transfer.offset,
+                     [&](std::span<char> piece, Offset at) { return read_ours(fd, piece, at); });
+  }
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, false, bytes));
   const long got = read_ours(fd, bytes, transfer.offset);
@@ -206,9 +224,12 @@ long sys_write(const Words& call) {
   if (!to.is_ours() && is_settled()) return write_stream_now(call, to);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
+  if (to.is_ours() && is_too_long_to_join(transfer.parts))
+    return write_ours(fd, transfer.parts, transfer.offset);
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, true, bytes));
-  if (to.is_ours()) return write_ours(fd, bytes, transfer.offset);
+  const iovec whole{bytes.data(), bytes.size()};
+  if (to.is_ours()) return write_ours(fd, {&whole, 1}, transfer.offset);
   const bool small = !transfer.offset && bytes.size() <= kLargestWrite;
   const long held = small ? hold_stream_write(fd, to, bytes) : -EWOULDBLOCK;
   return held == -EWOULDBLOCK ? write_stream_now(call, to) : held;

@@ -53,6 +53,8 @@ class StandIn {
 
   void finish() {
     if (real_ != ours_) job().calls_on_mount++;
+    if (const Descriptor& file = descriptor(ours_); file.kind == Kind::local && file.may_write())
+      note_direct_change(file.id);
     const long offset = ours_ < 0 ? -1 : sys(SYS_lseek, real_, 0, SEEK_CUR);
     if (offset < 0 || static_cast<uint64_t>(offset) == offset_) return;
     completely([&] { return set_offset(descriptor(ours_), offset); });

@@ -58,6 +58,7 @@ long bear_child(bool borrows_memory, Process*& child) {
     for (int fd = 0; fd < program().descriptor_end; fd++)
       share_description(program().descriptors[fd]);
     child = &job().processes.bear(process(), actor());
+    child->being_born = true;
     child->spawning = borrows_memory;
     job().processes.spawning += borrows_memory;
     if (!borrows_memory) actor().seal(*child, job().journal.tail());
@@ -71,6 +72,7 @@ long bear_child(bool borrows_memory, Process*& child) {
 long finish_birth(Process& child, long real_pid) {
   const Turn turn;
   Processes& processes = job().processes;
+  child.being_born = false;
   processes.name(child);
   processes.wean(child);
   if (real_pid < 0) processes.stillborn(child);
@@ -197,7 +199,7 @@ long sys_exit_group(int status) {
     const rusage usage = own_usage();
     const Turn turn;
     process().usage = usage;
-    if (!program().is_threaded()) process().give_up_buffer();
+    program().is_threaded() ? process().drop_pollers() : process().give_up_buffer();
     job().processes.exit(process(), (status & 0xff) << 8);
   }
   return sys(SYS_exit_group, status);

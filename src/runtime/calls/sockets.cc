@@ -84,7 +84,7 @@ Outlet* open_inlet(int fd) {
   sys(SYS_fstat, fd, &status);
   const int room = kSocketPairBytes;  // the supervisor must never block on it
   sys(SYS_setsockopt, fd, SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
-  return job().outlets.open(fd, Outlet::Kind::stream, status);
+  return job().outlets.open(fd, FileId::of(status), Outlet::Kind::stream);
 }
 
 }  // namespace

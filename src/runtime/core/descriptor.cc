@@ -80,6 +80,7 @@ void forget(int fd, Descriptor becomes) {
   // Closing any descriptor of a file ends the process's fcntl locks on it.
   Description* locks =
       closed.kind == Descriptor::Kind::share ? find_process_locks(closed.ino) : nullptr;
+  if (locks && closed.flags() & O_PATH) locks = nullptr;
   const bool last = closed.shared && !held_elsewhere(*closed.shared, fd);
   // A checkpoint keeps it open, so that must go before anything that follows reaches the world.
   const bool kept = touches_outside() && closed.kind != Descriptor::Kind::share &&

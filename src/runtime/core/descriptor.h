@@ -39,6 +39,7 @@ struct Descriptor {
   Kind kind{};
   bool cloexec = false;
   bool is_folder = false;
+  bool holds_output = false;  // inherited, and any amount may be held for it
   bool reads_signals = false;
   bool took_local_lock = false;   // with fcntl, and may still have it
   bool is_temporary = false;      // in the job's temporary folder

@@ -17,21 +17,34 @@ struct Tree {
   uint64_t size;
 };
 
+// Calls `use` with the descriptor that `make` opens. If the program has taken every number, that of
+// a segment is borrowed.
+long with_descriptor(auto make, auto use) {
+  if (const OwnedFd made(make()); made.get() != -EMFILE)
+    return made.get() < 0 ? made.get() : use(made.get());
+  const auto fill_place = [] { return sys(SYS_dup3, kPlaceholderFd, kFirstSegmentFd, 0); };
+  if (fill_place() < 0) return -EMFILE;  // it is above the limit
+  program().segments[0].reset();
+  sys(SYS_close, kFirstSegmentFd);
+  const long made = make();
+  const long result = made < 0 ? made : use(made);
+  fill_place();
+  return result;
+}
+
 // Calls `use` with a descriptor for the segment. The last few stay open.
 long with_segment(uint32_t segment, auto use) {
   const int slot = segment % Program::kSegmentFds;
   std::optional<uint32_t>& kept = program().segments[slot];
-  if (kept != segment) {
-    Path path;
-    path.assign(job().settings.segments.text());
-    path.append(Decimal(segment));
-    const OwnedFd opened(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
-    AHEAD_PASS(opened.get());
-    kept.reset();
-    if (sys(SYS_dup3, opened.get(), kFirstSegmentFd + slot, 0) < 0) return use(opened.get());
-    kept = segment;
-  }
-  return use(kFirstSegmentFd + slot);
+  if (kept == segment) return use(kFirstSegmentFd + slot);
+  Path path;
+  path.assign(job().settings.segments.text());
+  path.append(Decimal(segment));
+  const auto open = [&] { return sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC); };
+  return with_descriptor(open, [&](long opened) {
+    if (sys(SYS_dup3, opened, kFirstSegmentFd + slot, 0) >= 0) kept = segment;
+    return use(opened);
+  });
 }
 
 // A chunk reads as zeros beyond its end. -ENOENT if the cache has lost it.
@@ -266,12 +279,13 @@ long map_share(Ino ino, Vouched& vouched, std::span<char> memory, uint64_t offse
 }
 
 long back_by_file(std::span<char> memory) {
-  const OwnedFd file(sys(SYS_memfd_create, "ahead-copy", MFD_CLOEXEC));
-  AHEAD_PASS(file.get());
-  if (sys(SYS_write, file.get(), memory.data(), memory.size()) != static_cast<long>(memory.size()))
-    return -ENOMEM;
-  return std::min(0L, sys(SYS_mmap, memory.data(), memory.size(), PROT_READ | PROT_WRITE,
-                          MAP_PRIVATE | MAP_FIXED, file.get(), 0));
+  const auto create = [] { return sys(SYS_memfd_create, "ahead-copy", MFD_CLOEXEC); };
+  return with_descriptor(create, [&](long file) -> long {
+    if (sys(SYS_write, file, memory.data(), memory.size()) != as_word(memory.size()))
+      return -ENOMEM;
+    return std::min(0L, sys(SYS_mmap, memory.data(), memory.size(), PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_FIXED, file, 0));
+  });
 }
 
 }  // namespace ahead

@@ -31,11 +31,20 @@ uint64_t room_in(int fd, const struct stat& status) {
 
 long find_outlet(int fd, FileId id, Outlet::Kind kind, Outlet*& outlet) {
   outlet = job().outlets.find(id);
-  if (outlet) return outlet->kind == kind ? 0 : need_progress("a file that is written in two ways");
-  struct stat status;
-  AHEAD_PASS(sys(SYS_fstat, fd, &status));
-  outlet = job().outlets.open(fd, kind, status);
+  if (outlet)
+    return outlet->kind == kind && !outlet->outdated
+               ? 0
+               : need_progress("a file that is written in two ways");
+  outlet = job().outlets.open(fd, id, kind);
   return outlet ? 0 : need_progress("too many local files with held writes");
+}
+
+void note_direct_change(FileId id) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (!job().outlets.might_have(id)) return;
+  const Turn turn;
+  Outlet* outlet = job().outlets.find(id);
+  if (outlet && outlet->kind == Outlet::Kind::file) outlet->outdated = true;
 }
 
 Output& hold(Output::Action action, Outlet* outlet, std::string_view data) {
@@ -97,7 +106,7 @@ long hold_append_mode(int fd, Descriptor& stream) {
 }
 
 long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> bytes) {
-  const bool inherited = stream.kind == Descriptor::Kind::inherited;
+  const bool inherited = stream.holds_output;
   FileId id = stream.id;
   uint64_t room = UINT64_MAX;
   if (inherited && !stream.may_write()) return -EBADF;
@@ -114,7 +123,7 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
       return -EWOULDBLOCK;
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, id, Outlet::Kind::stream, outlet));
-    outlet->inherited |= inherited;
+
     hold_write(*outlet, bytes, 0, false, nullptr);
     if (!inherited) job().journal.last_sent = job().journal.tail();
     return bytes.size();

@@ -12,6 +12,9 @@ Output& hold(Output::Action action, Outlet* outlet, std::string_view data = {});
 void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends,
                 Description* through);
 
+// After the kernel has changed a local file for us. See Outlet::outdated.
+void note_direct_change(FileId id);
+
 // Before a look at such a stream that may find nothing. What the process knows to have been written
 // must have left, since it may be the very reader, or about to time the answer.
 long await_held_streams();

@@ -13,7 +13,31 @@ long observe_file(FileId id, Outlet*& outlet) {
   outlet = job().outlets.find(id);
   if (!outlet) return 0;
   if (outlet->kind != Outlet::Kind::file) return need_progress("reading the job's own output");
+  if (outlet->outdated) return need_progress("a file that is written in two ways");
   return outlet->mark.observe(actor()) ? 0 : need_checkpoint();
+}
+
+constexpr long kNothingHeld = -ENODATA;
+constexpr size_t kLargestHeldRead = 1 * kMiB;  // it is copied under the job's lock
+
+long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
+  Room room(bytes);
+  room.fit(64 * kKiB);
+  return step([&]() -> long {
+    Outlet* outlet;
+    AHEAD_PASS(observe_file(id, outlet));
+    if (!outlet) return kNothingHeld;
+    const uint64_t size = outlet->status.st_size;
+    const long fitting = room.fit(size - std::min(size, offset));
+    AHEAD_PASS(fitting);
+    const std::span<char> part = room.first(fitting);
+    const uint64_t saved = outlet->body.showing_through(offset, part.size(), outlet->saved_size);
+    const long got = saved ? sys(SYS_pread64, fd, part.data(), saved, offset) : 0;
+    AHEAD_PASS(got);
+    memset(part.data() + got, 0, part.size() - got);
+    outlet->body.lay_over(part, offset);
+    return part.size();
+  });
 }
 
 bool must_hold(const Descriptor& file) {
@@ -28,6 +52,7 @@ long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
   AHEAD_PASS(settle("writing a local file"));
   const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
   const long written = sys(SYS_pwritev2, fd, &part, 1, -1, 0, RWF_APPEND);
+  note_direct_change(file.id);
   AHEAD_PASS(written);
   {
     // Under the lock, so that of two who share the description the later has the last word.
@@ -55,6 +80,7 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes,
   AHEAD_PASS(settle("writing a local file"));
   const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
   const long written = sys(SYS_pwritev2, fd, &part, 1, at, 0, appends ? RWF_APPEND : 0);
+  note_direct_change(file.id);
   if (!offset && static_cast<size_t>(written) != bytes.size()) {
     completely([&] { return set_offset(file, at + std::max(written, 0L), at + bytes.size()); });
   }
@@ -73,10 +99,13 @@ long add_held_writes(Target& target) {
     return outlets.files_dropped == target.files_dropped ? 0 : kRestart;
   };
   if (!outlets.might_have(id) && !outlets.might_have_removal(id)) return still_true();
-  return step([&]() -> long {
+  // Programs ask for the status of their standard output to choose a buffer, and must not wait.
+  const bool is_output = descriptor(target.fd).kind == Descriptor::Kind::inherited;
+  Position output_until = 0;
+  const long result = step([&]() -> long {
     AHEAD_PASS(still_true());
-    // Programs ask for the status of their standard output to choose a buffer, and must not wait.
-    if (Outlet* outlet = outlets.find(id); outlet && outlet->kind == Outlet::Kind::file) {
+    Outlet* outlet = outlets.find(id);
+    if (outlet && outlet->kind == Outlet::Kind::file) {
       AHEAD_PASS(observe_file(id, outlet));
       status.st_size = outlet->status.st_size;
       status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);
@@ -85,6 +114,8 @@ long add_held_writes(Target& target) {
       if (held.mode_at > target.released) status.st_mode = S_IFREG | held.mode;
       if (held.atime_at > target.released) status.st_atim = to_span(held.atime);
       if (outlet->created_at > target.released) status.st_nlink = 1;
+    } else if (outlet && S_ISREG(status.st_mode) && !is_output) {
+      output_until = outlet->last_use;
     }
     Removal* removal = outlets.find_removal(id);
     if (!removal) return 0;
@@ -92,6 +123,10 @@ long add_held_writes(Target& target) {
     status.st_nlink = 0;
     return removal->mark.observe(actor()) ? 0 : need_checkpoint();
   });
+  if (result < 0 || output_until == 0) return result;
+  // As in `ahead run script > log`: only the kernel knows where the job's own output lands.
+  AHEAD_PASS(settle("reading the job's own output", output_until));
+  return sys(SYS_newfstatat, target.base, target.path, &status, target.at_flags());
 }
 
 // tar compares a file's change time before and after reading it, and that moves when held writes
@@ -143,29 +178,18 @@ long hold_attributes(Target& target, AttributeChange change) {
 }
 
 long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset) {
-  constexpr long kNothingHeld = -ENODATA;
-  if (job().outlets.might_have(file.id)) {
-    bytes = bytes.first(std::min<size_t>(bytes.size(), kMiB));
-    Room room(bytes);
-    room.fit(64 * kKiB);
-    const long result = step([&]() -> long {
-      Outlet* outlet;
-      AHEAD_PASS(observe_file(file.id, outlet));
-      if (!outlet) return kNothingHeld;
-      const uint64_t size = outlet->status.st_size;
-      const long fitting = room.fit(size - std::min(size, offset));
-      AHEAD_PASS(fitting);
-      const std::span<char> part = room.first(fitting);
-      const uint64_t saved = outlet->body.showing_through(offset, part.size(), outlet->saved_size);
-      const long got = saved ? sys(SYS_pread64, fd, part.data(), saved, offset) : 0;
-      AHEAD_PASS(got);
-      memset(part.data() + got, 0, part.size() - got);
-      outlet->body.lay_over(part, offset);
-      return part.size();
-    });
-    if (result != kNothingHeld) return result;
+  size_t done = 0;
+  while (job().outlets.might_have(file.id)) {
+    const std::span<char> piece =
+        bytes.subspan(done, std::min(bytes.size() - done, kLargestHeldRead));
+    const long got = read_held(fd, file.id, piece, offset + done);
+    if (got == kNothingHeld) break;
+    if (got < 0) return got == -EFAULT && done > 0 ? static_cast<long>(done) : got;
+    done += got;
+    if (static_cast<size_t>(got) < kLargestHeldRead) return done;
   }
-  return sys(SYS_pread64, fd, bytes.data(), bytes.size(), offset);
+  const long got = sys(SYS_pread64, fd, bytes.data() + done, bytes.size() - done, offset + done);
+  return done > 0 ? static_cast<long>(done) + std::max(got, 0L) : got;
 }
 
 long write_local(int fd, Descriptor& file, std::span<const char> bytes,
@@ -192,7 +216,9 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
 long resize_local(int fd, const Descriptor& file, uint64_t size) {
   if (!must_hold(file)) {
     AHEAD_PASS(settle("writing a local file"));
-    return sys(SYS_ftruncate, fd, size);
+    const long result = sys(SYS_ftruncate, fd, size);
+    note_direct_change(file.id);
+    return result;
   }
   return step([&]() -> long {
     Outlet* outlet;

@@ -7,8 +7,9 @@
 namespace ahead {
 namespace {
 
-// The kernel's descriptor never appends, so that the supervisor can write anywhere through it.
-constexpr int kOurFlags = O_CREAT | O_EXCL | O_TRUNC | O_APPEND;
+// The kernel's descriptor has neither, so that the supervisor can write any bytes anywhere through
+// it.
+constexpr int kOurFlags = O_APPEND | O_DIRECT;
 
 // The folder that a target's last name is in.
 struct Folder {
@@ -68,7 +69,7 @@ long open_held(const Target& target, int flags) {
 long create_now(Target& target, int flags, mode_t mode, bool temporary) {
   AHEAD_PASS(
       settle_files(flags & O_EXCL ? "an exclusive create on local disk" : "creating a local file"));
-  OwnedFd opened(sys(SYS_openat, target.base, target.path, flags & ~O_APPEND, mode));
+  OwnedFd opened(sys(SYS_openat, target.base, target.path, flags & ~kOurFlags, mode));
   AHEAD_PASS(opened.get());
   AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
   return install_file(opened, target.status, flags, temporary);
@@ -149,7 +150,8 @@ long await_held_names(FileId folder) {
 }
 
 long open_local_file(Target& target, int flags) {
-  int real_flags = (flags & ~kOurFlags) | (target.kernel_follows ? 0 : O_NOFOLLOW);
+  int real_flags = (flags & ~(kOurFlags | O_CREAT | O_EXCL | O_TRUNC)) |
+                   (target.kernel_follows ? 0 : O_NOFOLLOW);
   if (flags & O_TRUNC && (flags & O_ACCMODE) == O_RDONLY) real_flags |= O_RDWR;  // Linux truncates
   OwnedFd opened(target.held ? open_held(target, real_flags)
                              : sys(SYS_openat, target.base, target.path, real_flags));
@@ -184,7 +186,7 @@ long create_local_file(Target& target, int flags, mode_t mode) {
   AHEAD_PASS(folder.error);
   if (folder.status.st_nlink == 0) return -ENOENT;
   OwnedFd unnamed(sys(SYS_openat, target.base, folder.path.c_str(),
-                      O_TMPFILE | O_RDWR | (flags & O_CLOEXEC), mode));
+                      O_TMPFILE | O_RDWR | (flags & (O_CLOEXEC | O_SYNC)), mode));
   if (unnamed.get() == -EOPNOTSUPP) return create_now(target, flags, mode, temporary);
   AHEAD_PASS(unnamed.get());
   AHEAD_PASS(sys(SYS_fstat, unnamed.get(), &target.status));
@@ -205,7 +207,7 @@ long create_local_file(Target& target, int flags, mode_t mode) {
 
 long create_unnamed_local_file(Target& folder, int flags, mode_t mode) {
   AHEAD_PASS(await_verdict());
-  OwnedFd opened(sys(SYS_openat, folder.base, folder.path, flags & ~O_APPEND, mode));
+  OwnedFd opened(sys(SYS_openat, folder.base, folder.path, flags & ~kOurFlags, mode));
   AHEAD_PASS(opened.get());
   AHEAD_PASS(sys(SYS_fstat, opened.get(), &folder.status));
   return install_file(opened, folder.status, flags, true);

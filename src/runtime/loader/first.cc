@@ -1,6 +1,8 @@
 #include "runtime/loader/first.h"
 
 #include <dirent.h>
+#include <sys/ioctl.h>
+#include <termios.h>
 
 #include "runtime/calls/open.h"
 
@@ -14,14 +16,24 @@ namespace {
 
 using Kind = Descriptor::Kind;
 
-// As in `ahead run make > log`. Left to the mount, each fstat of it would take a round trip.
-void adopt_shared_output(int fd, Descriptor& adopted) {
+// Output is held by inode, and one inode can stand for many devices or eventfds.
+bool can_hold_output(int fd, const struct stat& status) {
+  if (!S_ISCHR(status.st_mode))
+    return S_ISREG(status.st_mode) || S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode);
+  constexpr dev_t kTerminalMasters = 5 << 8 | 2;
+  termios settings;
+  return status.st_rdev != kTerminalMasters && sys(SYS_ioctl, fd, TCGETS, &settings) == 0;
+}
+
+// Left to the mount, a folder would not show the job's changes, and each fstat of the log in `ahead
+// run make > log` would take a round trip.
+void adopt_from_share(int fd, Descriptor& adopted) {
   adopted.kind = Kind::share;
   adopted.ino = Ino{adopted.id.inode};
-  adopted.own.offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
+  if (!adopted.is_folder) adopted.own.offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
   sys(SYS_dup3, kPlaceholderFd, fd, 0);
   const Turn turn;
-  for (int other = 0; other < fd && !adopted.shared; other++) {
+  for (int other = 0; other < fd && !adopted.shared && !adopted.is_folder; other++) {
     if (descriptor(other).ino == adopted.ino) adopted.shared = descriptor(other).shared;
   }
   share_description(adopted);
@@ -39,11 +51,16 @@ void adopt(int fd) {
     .st_mode = status.stx_mode, .st_rdev = device(status.stx_rdev_major, status.stx_rdev_minor)
   };
   Descriptor adopted{.kind = kind_of(brief) == Kind::harmless ? Kind::harmless : Kind::inherited,
+                     .is_folder = S_ISDIR(status.stx_mode),
                      .own = {.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL))},
                      .id = {device(status.stx_dev_major, status.stx_dev_minor), status.stx_ino}};
-  if (adopted.id.device == job().settings.device && S_ISREG(status.stx_mode) &&
-      adopted.may_write()) {
-    adopt_shared_output(fd, adopted);
+  const bool is_output = S_ISREG(status.stx_mode) && adopted.may_write();
+  if (adopted.id.device == job().settings.device && (is_output || adopted.is_folder)) {
+    adopt_from_share(fd, adopted);
+  } else if (adopted.is_folder) {
+    adopted.kind = Kind::local;
+  } else {
+    adopted.holds_output = can_hold_output(fd, brief);
   }
   OwnedFd kept(fd);
   install(kept, adopted);

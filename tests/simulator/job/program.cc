@@ -314,7 +314,10 @@ void run_first_program() {
   mine.supervisor = job().settings.supervisor;
   begin_child();
   OwnedFd output(1);
-  install(output, {.kind = Descriptor::Kind::inherited, .own = {.flags = O_WRONLY}, .id = {1, 1}});
+  install(output, {.kind = Descriptor::Kind::inherited,
+                   .holds_output = true,
+                   .own = {.flags = O_WRONLY},
+                   .id = {1, 1}});
   checkpoint_in_advance(true);
   Script().run_first();
 }

@@ -1,0 +1,55 @@
+"""Rare uses of common calls, which must come out as they do outside a job."""
+from pathlib import Path
+
+import pytest
+from harness import BIN, PYTHON, local
+
+PROGRAMS = Path(__file__).with_name("programs")
+CORNERS = f"{PYTHON} -u {PROGRAMS}/corners.py"
+
+
+@pytest.mark.parametrize("case", [
+    "long_read", "long_vectors", "locks_outlast_other_calls", "direct_write", "allocating_beside_a_writer",
+    "reading_without_a_free_descriptor"])
+def test_a_job_does_as_the_kernel_does(lab, case):
+    client = lab.client("client", "20ms")
+    for folder in "expected", "job":
+        (lab.scratch / folder).mkdir()
+    expected = local(f"{CORNERS} {case} .", lab.scratch / "expected").output
+    assert client.run(f"{CORNERS} {case} .").output == expected
+    assert client.run(f"{CORNERS} {case} {lab.scratch}/job").output == expected
+
+
+def test_a_job_sees_the_size_of_the_file_that_its_output_goes_to(lab):
+    log = lab.scratch / "log"
+    lab.client("client", "20ms").plain(f"{BIN}/ahead run -- sh -c '[ -e absent ]; echo text; stat -c %s {log}; [ -e absent ]; wc -c <{log}' >{log}")
+    assert log.read_text() == "text\n5\n7\n"
+
+
+@pytest.mark.parametrize("where", ["share", "local disk"])
+def test_an_inherited_folder_shows_the_jobs_changes(lab, where):
+    client = lab.client("client", "20ms")
+    folder = f"{client.mount if where == 'share' else lab.scratch}/folder"
+    program = f"""import os
+os.path.exists("absent"), os.close(os.open("{folder}/new", os.O_CREAT))
+print(os.access("new", os.F_OK, dir_fd=3), os.listdir(3))"""
+    assert client.plain(f"mkdir {folder}; {BIN}/ahead run -- {PYTHON} -c '{program}' 3<{folder}").output == "True ['new']\n"
+
+
+def test_output_to_two_inherited_counters_is_kept_apart(lab):
+    inner = 'import os; os.path.exists("absent"); [os.eventfd_write(fd, fd) for fd in (3, 4, 4)]'
+    outer = f"""import os, sys
+counters = [os.eventfd(0, os.EFD_NONBLOCK) for _ in range(2)]
+os.spawnv(os.P_WAIT, "{BIN}/ahead", ["ahead", "run", "--", sys.executable, "-c", sys.argv[1]])
+print(*map(os.eventfd_read, counters))"""
+    assert lab.client("client", "20ms").plain(f"{PYTHON} -c '{outer}' '{inner}'").output == "3 8\n"
+
+
+def test_a_parent_learns_the_pid_of_a_child_that_is_long_gone(lab):
+    program = lab.scratch / "stopped_in_vfork"
+    local(f"gcc {PROGRAMS}/stopped_in_vfork.c -o {program}")
+    script = f"""{program} & parent=$!
+until grep -q stopped /proc/$parent/status; do sleep 0.05; done
+sleep 0.3; for _ in $(seq 20); do sleep 0.5 & done
+kill -CONT $parent; wait"""
+    assert lab.client("client").run(script).output == "its pid\n"
