@@ -29,6 +29,8 @@ bool Process::may_guess() const {
 
 const Process* Process::may_hear_from() const {
   if (!checkpoint || checkpoint->kind != Checkpoint::Kind::clone) return nullptr;
+  // A child that is born again forgets why it went back, and could do the same for ever.
+  if (setbacks > 0) return nullptr;
   const bool uncut = first_effect > job().journal.last_cut();
   if (!uncut || others_saw >= checkpoint->at || seer_saw < checkpoint->at) return nullptr;
   const bool newborn = seer->parent == this && seer->born_at > checkpoint->at;

@@ -16,7 +16,8 @@ def test_a_job_does_as_the_kernel_does(lab, case):
     for folder in "expected", "job":
         (lab.scratch / folder).mkdir()
     expected = local(f"{CORNERS} {case} .", lab.scratch / "expected").output
-    assert client.run(f"{CORNERS} {case} .").output == expected
+    job = client.run(f"{CORNERS} {case} .")
+    assert job.output == expected and job.stats["rollbacks"] < 20
     assert client.run(f"{CORNERS} {case} {lab.scratch}/job").output == expected
 
 
