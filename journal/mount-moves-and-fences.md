@@ -49,3 +49,17 @@ a thread that has given up the daemon's descriptors. Without that last step, the
 ## O_TMPFILE
 
 libfuse 3.14 does not know the request. It has the layout of a CREATE, so we change its opcode as it is read.
+
+## An append's offset, and two holders of one lock
+
+The kernel sets an append's offset from the size that it last heard. No reply to the write can change it, and `lseek` sends no request.
+So it cannot be exact while others append, unless the bytes go where the kernel thinks, which is how NFS loses them. Close-to-open asks less: that it count
+what was closed before the `open`. We had written it off as a limit, and a test of just that promise failed: an open through `/proc/self/fd` looks nothing up, and a
+lock did not always refresh the size. Both now make the kernel look the file up, again if it ignores the reply.
+
+The test of appends under a lock still failed, once in 240. We first suspected replies that overtook each other. The times showed **two clients holding one exclusive `flock`**.
+The kernel names a lock's owner by the address of the open file, reports the last `close` without waiting, and gives the same address to the next `open`.
+The new holder's lock was granted as one that it had already, and the old holder's release then took it away. Such owners are now named by our own handles, which are never used again.
+
+getcwd is the same case as an open file: `chdir` confirms the path, and later moves arrive as news. Only a lease, for which a mover would wait, could do better.
+But news that was lost left it stale for good. After a gap in the stream the daemon now confirms the places of all working folders, in one batch.

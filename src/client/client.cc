@@ -75,6 +75,12 @@ class Daemon final : public Client {
       done(true);
     });
   }
+  void hear_of_gaps(std::function<void()> hear) override {
+    call<bool>([&](auto done) {
+      engine_.hear_of_gaps(hear);
+      done(true);
+    });
+  }
 
   Result<Ino> new_ino() override {
     const auto number = take_number(inos_);

@@ -46,6 +46,8 @@ class Client {
   // `hear` runs on the client's own thread and must not wait. It is told, as a hint, of the names
   // that jobs and other clients change, once the cache shows them. An empty one ends that.
   virtual void hear_of_names(std::function<void(const Names&)> hear) = 0;
+  // Likewise, of the times when such news may have been lost.
+  virtual void hear_of_gaps(std::function<void()> hear) = 0;
 
   // Rarely waits. Numbers taken one after another are mostly consecutive.
   virtual Result<Ino> new_ino() = 0;

@@ -63,7 +63,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
   }
   const std::vector<Ino> folders = cache_.index().folders_with_names();
   in_pieces(folders, [&](auto piece) { link_.watch(std::move(piece)); });
-  if (!folders.empty()) prefetcher_.missed_changes();
+  if (!folders.empty()) note_gap();
   cache_.index().put_inode(welcome.root);
   // Every path starts there, so an empty cache need not wait for the first miss.
   prefetcher_.missed({.kind = Want::Kind::listing, .ino = Ino::root}, 0);
@@ -73,10 +73,15 @@ Status Engine::on_welcome(const Welcome& welcome) {
 }
 
 void Engine::on_changes(Changes changes) {
-  if (changes.missed) prefetcher_.missed_changes();
+  if (changes.missed) note_gap();
   std::ignore = intake_.take(changes.facts);  // only a hint
   tell_of_names(changes.facts);
   save_later();
+}
+
+void Engine::note_gap() {
+  prefetcher_.missed_changes();
+  if (hear_of_gap_) hear_of_gap_();
 }
 
 void Engine::tell_of_names(const Facts& facts) const {

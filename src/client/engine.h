@@ -24,6 +24,7 @@ class Engine {
   void hold(Ino ino);
   void release(Ino ino);
   void hear_of_names(std::function<void(const Names&)> hear) { hear_ = std::move(hear); }
+  void hear_of_gaps(std::function<void()> hear) { hear_of_gap_ = std::move(hear); }
   // Fails all work, and saves the cache.
   void stop();
 
@@ -47,6 +48,7 @@ class Engine {
 
   Status on_welcome(const Welcome& welcome);
   void on_changes(Changes changes);
+  void note_gap();
   void tell_of_names(const Facts& facts) const;
   void note_uses(const Batch& batch, Usage* usage);
   void note_use(Ino ino, Aspect aspect, Usage* usage);
@@ -71,6 +73,7 @@ class Engine {
   Assurance assurance_;
   HeldLocks held_locks_;
   std::function<void(const Names&)> hear_;
+  std::function<void()> hear_of_gap_;
 
   std::deque<InoRange> leases_;
   std::deque<Taker> takers_;

@@ -107,6 +107,16 @@ Result<struct stat> status_of(Request& request, const Inode& inode) {
   return to_stat(*shown, 0);
 }
 
+void tell_size(MountState& mount, Ino file) {
+  // The kernel ignores a reply if it has taken another meanwhile, even an older one.
+  constexpr int kTries = 20;
+  for (int tries = 0; tries < kTries; tries++) {
+    const Result<Inode> saved = mount.share.inode(file);
+    const Result<uint64_t> size = mount.visitor.look_up(file);
+    if (!saved || !size || *size >= saved->size) return;
+  }
+}
+
 Result<Inode> presume_access(Request& request, Ino ino, int wanted) {
   Result<Inode> inode = request.walk().presumed(ino);
   if (!inode || request.mount.share.user().may(wanted, *inode)) return inode;

@@ -44,6 +44,7 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
   const Result<Inode> inode = request.is_visit() ? request.mount.share.inode(ino_of(node))
                                                  : admit(request, ino_of(node), file->flags);
   AHEAD_TRY(inode);
+  if ((file->flags & O_APPEND) && !(file->flags & O_TRUNC)) tell_size(request.mount, inode->ino);
   const HandleId id = open_handle(request, *inode, *file);
   if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, id, inode->ino);
   return {};

@@ -25,6 +25,7 @@ struct Handle {
   pid_t writer = 0;
   Guards guards;
   std::optional<uint64_t> guards_generation;
+  std::map<uint64_t, uint64_t> lock_owners;  // our name for each of the kernel's
 };
 
 class Handles {

@@ -9,17 +9,28 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Mutation lock_request(fuse_ino_t node, const fuse_file_info& file, const struct flock& range) {
+// The kernel names an owner by its address. That of an open file is used again as soon as it is
+// closed, which may be before we have released its locks. So we name it by its handle.
+uint64_t range_owner(const Request& request, Handle& handle, const fuse_file_info& file) {
+  const std::lock_guard lock(handle.mutex);
+  const auto [owner, added] = handle.lock_owners.try_emplace(file.lock_owner, file.lock_owner);
+  const auto call = added ? Caller(request.thread).system_call() : std::nullopt;
+  if (call && call->locks_for_open_file) owner->second = file.fh;
+  return owner->second;
+}
+
+Mutation lock_request(fuse_ino_t node, uint64_t owner, const struct flock& range) {
   return {.verb = Verb::lock,
           .ino = ino_of(node),
           .mode = static_cast<uint32_t>(range.l_type),
           .offset = static_cast<uint64_t>(range.l_start),
           .length = static_cast<uint64_t>(range.l_len),
-          .owner = file.lock_owner};
+          .owner = owner};
 }
 
 // The holder of a lock must see what the one before it wrote, even through a mapping.
-Status drop_old_pages(MountState& mount, Ino ino) {
+Status show_latest(MountState& mount, Ino ino) {
+  tell_size(mount, ino);
   const Result<Inode> file = mount.share.inode(ino);
   AHEAD_TRY(file);
   if (mount.handles.pages_are_current(*file) || mount.visitor.drop_pages(ino)) return {};
@@ -43,7 +54,7 @@ Status take(Request& request, const fuse_file_info& file, const Mutation& lock, 
   bool second_chance = inode.has_locks();
   for (auto pause = 2ms;; pause = std::min(2 * pause, 100ms)) {
     const Status taken = inode.lock(lock, (*handle)->id);
-    if (taken) return lock.mode == F_UNLCK ? Status{} : drop_old_pages(request.mount, lock.ino);
+    if (taken) return lock.mode == F_UNLCK ? Status{} : show_latest(request.mount, lock.ino);
     if (taken.error().code != EAGAIN) return taken;
     if (!waits && !std::exchange(second_chance, false)) return taken;
     if (waits && request.interrupted()) return Error{EINTR};
@@ -53,9 +64,9 @@ Status take(Request& request, const fuse_file_info& file, const Mutation& lock, 
 
 Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, struct flock* range,
                       int waits) {
-  Mutation lock = lock_request(node, *file, *range);
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  Mutation lock = lock_request(node, range_owner(request, **handle, *file), *range);
   const bool partial = lock.offset != 0 || lock.length != 0;
   if (!partial || !(*handle)->writes || !maps_for_writing(request.thread, node))
     return take(request, *file, lock, waits);
@@ -67,7 +78,7 @@ Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, s
 }
 
 Status set_whole_lock(Request& request, fuse_ino_t node, fuse_file_info* file, int operation) {
-  Mutation lock = lock_request(node, *file, {.l_type = F_UNLCK});
+  Mutation lock = lock_request(node, file->fh, {.l_type = F_UNLCK});
   lock.flags = Mutation::kFlock;
   if (operation & LOCK_UN) return take(request, *file, lock, false);
   lock.mode = operation & LOCK_EX ? F_WRLCK : F_RDLCK;
@@ -84,7 +95,8 @@ Status test_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file,
                        struct flock* range) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
-  const auto held = (*handle)->inode->test_lock(lock_request(node, *file, *range));
+  const auto held = (*handle)->inode->test_lock(
+      lock_request(node, range_owner(request, **handle, *file), *range));
   AHEAD_TRY(held);
   const HeldLock lock = held->value_or(HeldLock{.type = F_UNLCK});
   const struct flock answer = {.l_type = static_cast<short>(lock.type),

@@ -106,6 +106,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   WriteBudget& budget_;
   const Ino ino_;
 
+  // An owner whose handle is being closed may be another's already, if we could not see its call.
+  std::mutex locking_;  // before turn_
   std::mutex turn_;  // held to add to the stream, and across a batch that may fail; before mutex_
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -13,6 +13,7 @@ LockOwner owner_of(const Mutation& request) {
 
 Status OpenInode::lock(const Mutation& request, HandleId through) {
   if (request.mode == F_UNLCK) return unlock(request);
+  const Lock locking(locking_);
   drain();
   const Result<Inode> inode = share_.inode(ino_);
   AHEAD_TRY(inode);
@@ -77,6 +78,7 @@ Status OpenInode::release_locks(LockOwner owner) {
 }
 
 void OpenInode::release_locks(HandleId taken_through) {
+  const Lock locking(locking_);
   Lock lock(mutex_);
   const auto owners = lock_owners_;
   lock.unlock();

@@ -39,6 +39,9 @@ Result<struct stat> status_of(Request& request, const Inode& inode);
 Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
                                   const Inode& inode);
 
+// The kernel works out an append's offset from the size that it last heard, and does not ask.
+void tell_size(MountState& mount, Ino file);
+
 // Returns the new inode.
 Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
                            std::string_view target = {});

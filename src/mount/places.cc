@@ -1,5 +1,7 @@
 #include "mount/places.h"
 
+#include "mount/system_call.h"
+
 namespace ahead::mount {
 namespace {
 
@@ -18,9 +20,17 @@ Places::Places(Share& share, Visitor& visitor)
   share_.client().hear_of_names([this](const Names& names) {
     for (const Name& name : names.names) saw({names.folder, name.name}, name.ino);
   });
+  share_.client().hear_of_gaps([this] {
+    const std::lock_guard lock(mutex_);
+    news_lost_ = true;
+    changed_.notify_all();
+  });
 }
 
-Places::~Places() { share_.client().hear_of_names({}); }
+Places::~Places() {
+  share_.client().hear_of_names({});
+  share_.client().hear_of_gaps({});
+}
 
 void Places::told(Ino folder, const Place& place) {
   const std::lock_guard lock(mutex_);
@@ -98,10 +108,42 @@ Ino Places::take(const Place& place) {
   return occupant.mapped();
 }
 
+void Places::check_working_folders() {
+  const std::set<Ino> working = working_folders(visitor_.device());
+  std::map<Ino, Place> places;
+  std::unique_lock lock(mutex_);
+  for (Ino at : working) {
+    while (folders_.contains(at) && places.emplace(at, folders_[at].place).second) {
+      at = places[at].folder;
+    }
+  }
+  lock.unlock();
+  if (places.empty()) return;
+  StepWriter steps;
+  for (const auto& [folder, place] : places) {
+    if (place != Place{})
+      steps.add(Guess{Aspect::name, place.folder, place.name, uint64_t(folder)});
+  }
+  std::ignore =
+      share_.submit(std::move(steps)).get();  // if it fails, its verdict corrects the cache
+  lock.lock();
+  for (const auto& [folder, place] : places) {
+    const bool stays = share_.cache().find_name(place.folder, place.name) == folder;
+    if (!stays && folders_.contains(folder)) doubt(folder);
+  }
+}
+
 void Places::correct_doubtful(std::stop_token stop) {
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return !doubtful_.empty(); }) &&
+  while (changed_.wait(lock, stop, [this] { return news_lost_ || !doubtful_.empty(); }) &&
          !stop.stop_requested()) {
+    if (doubtful_.empty()) {
+      news_lost_ = false;
+      lock.unlock();
+      check_working_folders();
+      lock.lock();
+      continue;
+    }
     const Ino folder = doubtful_.front();
     doubtful_.pop_front();
     if (!folders_.contains(folder)) continue;

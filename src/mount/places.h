@@ -51,6 +51,8 @@ class Places {
   void doubt(Ino folder);
   void put(Ino folder, const Place& place);
   Ino take(const Place& place);
+  // Doubts the working folders, and those above them, that are no longer in their places.
+  void check_working_folders();
   void correct_doubtful(std::stop_token stop);
   // Where the kernel has it afterwards. ENOENT if it has been removed.
   Result<Place> correct(Ino folder, bool fresh);
@@ -63,6 +65,7 @@ class Places {
   std::map<Ino, Known> folders_;
   std::map<Place, Ino> occupants_;
   std::deque<Ino> doubtful_;
+  bool news_lost_ = false;
   uint64_t renames_ = 0;
   std::jthread corrector_;
 };

@@ -8,8 +8,9 @@
 #include <array>
 #include <cstdio>
 #include <cstring>
-
 #include <fstream>
+
+#include "base/durable.h"
 #include "base/limits.h"
 
 namespace ahead::mount {
@@ -176,15 +177,29 @@ std::optional<SystemCall> Caller::system_call() {
   }
   call.on_descriptor = number == SYS_fstat || (!call.paths.empty() && call.paths[0].text.empty());
   call.changes_folder = number == SYS_chdir;
+  const int command = number == SYS_fcntl ? static_cast<int>(arguments[1]) : 0;
+  call.locks_for_open_file =
+      command == F_OFD_GETLK || command == F_OFD_SETLK || command == F_OFD_SETLKW;
   return call;
 }
 
 std::optional<KernelInode> kernel_inode(const std::string& path) {
   struct statx found;
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &found) != 0)
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &found) != 0)
     return std::nullopt;
   return KernelInode{makedev(found.stx_dev_major, found.stx_dev_minor), Ino{found.stx_ino},
-                     (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0};
+                     (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0, found.stx_size};
+}
+
+std::set<Ino> working_folders(dev_t device) {
+  std::set<Ino> folders;
+  const auto names = list_folder("/proc");
+  if (!names) return folders;
+  for (const std::string& name : *names) {
+    const auto folder = isdigit(name[0]) ? kernel_inode("/proc/" + name + "/cwd") : std::nullopt;
+    if (folder && folder->device == device) folders.insert(folder->ino);
+  }
+  return folders;
 }
 
 bool maps_for_writing(pid_t thread, uint64_t inode) {

@@ -6,6 +6,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,8 +42,9 @@ struct CallPath {
 struct SystemCall {
   std::string registers;  // as /proc shows them
   std::vector<CallPath> paths;
-  bool on_descriptor = false;   // fstat and its like
-  bool changes_folder = false;  // chdir
+  bool on_descriptor = false;        // fstat and its like
+  bool changes_folder = false;       // chdir
+  bool locks_for_open_file = false;  // F_OFD_SETLK and its like
 
   bool operator==(const SystemCall&) const = default;
 };
@@ -68,8 +70,12 @@ struct KernelInode {
   dev_t device = 0;
   Ino ino{};
   bool is_mount_root = false;
+  uint64_t size = 0;
 };
 std::optional<KernelInode> kernel_inode(const std::string& path);
+
+// Of the processes that we may look at, those on this device.
+std::set<Ino> working_folders(dev_t device);
 
 // The st_ino of kByInodeFolder.
 inline constexpr Ino kByInodeIno{uint64_t{1} << 63};

@@ -35,9 +35,19 @@ Result<Ino> Visitor::look_up(const std::string& path) {
   return found->ino;
 }
 
+Result<uint64_t> Visitor::look_up(Ino file) {
+  std::optional<KernelInode> found;
+  AHEAD_TRY(visit([&] { return (found = kernel_inode(path_of(file))).has_value(); }));
+  return found->size;
+}
+
+std::string Visitor::path_of(Ino file) const {
+  return concat(mount_path_, "/", kByInodeFolder, "/", uint64_t(file));
+}
+
 // The mount tells the kernel to keep no pages when a visitor opens a file.
 Status Visitor::drop_pages(Ino file) {
-  const std::string path = concat(mount_path_, "/", kByInodeFolder, "/", uint64_t(file));
+  const std::string path = path_of(file);
   return visit([&] { return bool(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))); });
 }
 

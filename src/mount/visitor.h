@@ -1,5 +1,5 @@
-// The daemon as a user of its own mount, which is how it makes the kernel move a folder or drop a
-// file's pages.
+// The daemon as a user of its own mount, which is how it makes the kernel move a folder, learn a
+// file's size or drop its pages.
 //
 // Such a call can wait, unkillably, for a request that only the daemon can answer. If the waiting
 // thread kept /dev/fuse open, a killed daemon would never end, and neither would its callers. So
@@ -31,10 +31,13 @@ class Visitor {
 
   // Walks the path, which starts with a slash at the share's root. The cache answers.
   Result<Ino> look_up(const std::string& path);
+  // Returns the size that the kernel then has.
+  Result<uint64_t> look_up(Ino file);
   // Mapped ones too.
   Status drop_pages(Ino file);
 
  private:
+  std::string path_of(Ino file) const;
   // `call` gives false and sets errno if it fails. It may use no descriptor of the daemon's.
   Status visit(const std::function<bool()>& call);
 

@@ -138,6 +138,19 @@ def test_getcwd_follows_a_folder_that_is_moved(clients, mover):
     assert sitter.finish().output == f"{far.mount}/new/d/c\n"
 
 
+def test_getcwd_follows_a_move_whose_news_was_lost(lab, clients):
+    near, far = clients
+    near.plain("mkdir -p a/b/c new")
+    sitter = far.start_plain("echo; read", cwd="a/b/c", stdin=subprocess.PIPE)
+    sitter.read_line()
+    far.link("--cut")
+    lab.server(1, "kill")
+    lab.server(1, "start")
+    near.plain("mv a/b new/d")
+    far.link("--heal")
+    eventually(lambda: os.readlink(f"/proc/{sitter.process.pid}/cwd") == str(far.mount / "new/d/c"))
+
+
 def test_a_moved_folder_can_be_used_while_its_old_parent_is_busy(clients):
     near, far = clients
     near.plain("mkdir -p old/here/down new; echo kept > old/here/down/f")
@@ -183,6 +196,48 @@ def test_appends_from_two_clients_lose_nothing(clients):
     lines = [line.split() for line in read(clients[0].mount / "log").splitlines()]
     for client in clients:
         assert [int(number) for name, number in lines if name == client.name] == list(range(1, 301))
+
+
+def append_and_tell(file, record):
+    os.write(file, record)
+    return os.lseek(file, 0, os.SEEK_CUR)
+
+
+@pytest.mark.parametrize("way", ["open", "open by descriptor", "lock"])
+def test_an_append_ends_after_all_that_was_closed_before_its_open_or_lock(clients, way):
+    near, far = clients
+    early = os.open(far.mount / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    far.link("--rtt", SLOW)
+    near.plain("printf theirs >> log")
+    if way == "lock":
+        fcntl.flock(early, fcntl.LOCK_EX)
+        file = os.dup(early)
+    else:
+        file = os.open(far.mount / "log" if way == "open" else f"/proc/self/fd/{early}", os.O_WRONLY | os.O_APPEND)
+    assert append_and_tell(file, b"ours") == len("theirsours")
+    os.close(file)
+    os.close(early)
+
+
+def lock_open_file(file, _):
+    fcntl.fcntl(file, fcntl.F_OFD_SETLKW, struct.pack("hhqqi", fcntl.F_WRLCK, 0, 0, 0, 0))
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, lock_open_file])
+def test_appends_under_a_lock_know_where_they_ended(clients, lock):
+    """Each lock is released by closing, and the next open file may have the same address in the kernel."""
+    def append(path, writer):
+        ends = {}
+        for number in range(100):
+            file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+            lock(file, fcntl.LOCK_EX)
+            ends[f"{writer} {number}\n"] = append_and_tell(file, f"{writer} {number}\n".encode())
+            os.close(file)
+        return ends
+    with ThreadPoolExecutor(6) as pool:
+        reports = list(pool.map(append, [client.mount / "log" for client in clients] * 3, range(6)))
+    text = read(clients[0].mount / "log")
+    assert [record for ends in reports for record, end in ends.items() if not text[:end].endswith(record)] == []
 
 
 def test_a_reader_that_stays_open_sees_new_lines(clients):
