@@ -43,3 +43,8 @@ At first every client dialled its follower within 2 s of its welcome. 2,400 hand
 on the threads that also answer fetches. The delay now grows with the crowd, by 4 ms for each connection. Using the idle
 connection that a client already has to each server would save the handshake; it was not built, because that connection
 must be ready for a `Hello` the moment its server takes over.
+
+## The stream of a follower that lags
+
+Revoking before applying was not enough. A follower that had been paused went through the log piece by piece, and told a revoked user of every change that came before the
+revocation. The stream now calls `Log::catch_up` before each round in which it has something to tell, as a fetch does.

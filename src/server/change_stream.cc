@@ -16,8 +16,8 @@ constexpr size_t kMostItems = 20'000;      // in one message
 
 }  // namespace
 
-ChangeStream::ChangeStream(Store& store, Counters& counters)
-    : store_(store), counters_(counters), thread_([this] { run(); }) {}
+ChangeStream::ChangeStream(Store& store, Log& log, Counters& counters)
+    : store_(store), log_(log), counters_(counters), thread_([this] { run(); }) {}
 
 void ChangeStream::publish(std::vector<std::string> changes) {
   std::lock_guard lock(mutex_);
@@ -42,6 +42,7 @@ void ChangeStream::stop() {
     inbox_ = {};
   }
   changed_.notify_one();
+  answered_.notify_one();
   if (thread_.joinable()) thread_.join();
   watchers_.clear();
 }
@@ -69,13 +70,17 @@ void ChangeStream::run() {
       if (watchers_.empty()) break;
       if (auto change = decode<Change>(bytes)) merge(*change);
     }
-    announce_due(start);
+    const Clock::duration merging = Clock::now() - start;
+    const bool may_announce = has_news_due(start) && catch_up();
+    const Clock::time_point resumed = Clock::now();
+    if (may_announce) announce_due(start);
     if (inbox.overflowed) {
       news_.clear();
       for (const auto& watcher : watchers_) note_missed(watcher.get());
     }
     // The busier it is, the more each round merges.
-    std::this_thread::sleep_for(std::clamp<Clock::duration>(Clock::now() - start, 1ms, 100ms));
+    std::this_thread::sleep_for(
+        std::clamp<Clock::duration>(merging + (Clock::now() - resumed), 1ms, 100ms));
   }
 }
 
@@ -120,6 +125,31 @@ void ChangeStream::merge(Change& change) {
   for (const Change::Touched& touched : change.inodes) {
     if (News* const news = news_of(touched.folder)) news->inodes[touched.ino] |= touched.content;
   }
+}
+
+bool ChangeStream::has_news_due(Clock::time_point now) {
+  // Most news is of a folder that only its author watches.
+  absl::erase_if(news_, [this](const auto& item) {
+    const auto is_author = [&](Watcher* one) { return one->session == item.second.sole_author; };
+    return std::ranges::all_of(audiences_.at(item.first), is_author);
+  });
+  return std::ranges::any_of(news_,
+                             [&](const auto& item) { return resting_until_[item.first] <= now; });
+}
+
+bool ChangeStream::catch_up() {
+  std::unique_lock lock(mutex_);
+  const uint64_t round = ++rounds_;
+  caught_up_.reset();
+  lock.unlock();
+  log_.catch_up([this, round](bool current) {
+    const std::lock_guard lock(mutex_);
+    if (round == rounds_) caught_up_ = current;
+    answered_.notify_one();
+  });
+  lock.lock();
+  answered_.wait_for(lock, 1s, [this] { return stopping_ || caught_up_; });
+  return caught_up_.value_or(false);
 }
 
 void ChangeStream::announce_due(Clock::time_point now) {

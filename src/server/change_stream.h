@@ -29,7 +29,7 @@ class ChangeStream {
     std::vector<Ino> folders;
   };
 
-  ChangeStream(Store& store, Counters& counters);
+  ChangeStream(Store& store, Log& log, Counters& counters);
   ~ChangeStream() { stop(); }
 
   // Safe on any thread, and quick.
@@ -57,6 +57,9 @@ class ChangeStream {
   void run();
   void update_watches(const std::shared_ptr<Watcher>& watcher, const std::vector<Ino>& folders);
   void merge(Change& change);
+  bool has_news_due(Clock::time_point now);
+  // False if this server is too far behind to know who may still be told.
+  bool catch_up();
   void announce_due(Clock::time_point now);
   // Returns what it cost.
   uint64_t announce(const State& state, Ino folder, News& news);
@@ -64,12 +67,15 @@ class ChangeStream {
   void tell_missed();
 
   Store& store_;
+  Log& log_;
   Counters& counters_;
 
   std::mutex mutex_;
-  std::condition_variable changed_;
+  std::condition_variable changed_, answered_;
   Inbox inbox_;
   bool stopping_ = false;
+  uint64_t rounds_ = 0;            // of catch_up()
+  std::optional<bool> caught_up_;  // in the latest
 
   // The thread's.
   absl::flat_hash_set<std::shared_ptr<Watcher>> watchers_;

@@ -198,7 +198,7 @@ class RunningServer final : public Server, private LogListener {
   const Alarms alarms_;
   std::shared_ptr<Tls> tls_;
   Counters counters_;
-  ChangeStream changes_{store_, counters_};
+  ChangeStream changes_{store_, log_, counters_};
   Services services_{
       config_, store_, log_, counters_, changes_, readers_, [this] { return standing(); }};
 

@@ -93,6 +93,32 @@ def test_a_follower_that_lags_shows_nothing_to_a_user_who_has_been_shut_out(lab,
     assert b"classified" not in answer_on(connection)
 
 
+def cluster_id(lab, leader, client):
+    """As a Welcome encodes it."""
+    def hello(version):
+        with connect(address_of(lab, leader), client.folder / "credentials") as connection:
+            connection.sendall(frame(bytes([0, version, 1, 1])))
+            return answer_on(connection)[3:]
+    version = int(re.search(rb"and the server (\d+)", hello(0))[1])
+    return re.match(rb"\x01([\x80-\xff]*.)", hello(version), re.S)[1]
+
+
+@pytest.mark.lab(servers=3)
+def test_a_follower_that_lags_tells_no_changes_to_a_user_who_has_been_revoked(lab):
+    owner, reader = lab.client("owner"), lab.client("reader", user=BOB)
+    leader, follower, _ = roles(lab)
+    connection = connect(address_of(lab, follower), reader.folder / "credentials")
+    connection.sendall(frame(b"\x08" + cluster_id(lab, leader, reader) + b"\0"))  # a Subscribe
+    eventually(lambda: owner.plain("mktemp -p . public.XXXXXX") and b"public" in answer_on(connection))
+    lab.server(follower, "pause")
+    # So much follows it that the follower will have this to tell long before it meets the revocation.
+    owner.plain("touch classified; head -c 40M /dev/urandom >ballast")
+    ahead("user", "revoke", lab.folder, "reader")
+    lab.server(follower, "resume")
+    told = b"".join(iter(lambda: answer_on(connection), b""))
+    assert b"classified" not in told
+
+
 @pytest.mark.lab(settings=["max_connections_per_user = 3"])
 def test_a_user_with_too_many_connections_shuts_out_nobody_else(lab):
     server = address_of(lab, 1)
