@@ -22,3 +22,18 @@ goes in passes that fit the free room.
 RocksDB checkpoint would be faster, but would hold deleted content, tie backups to the store's
 format, and need a way to put state into a cluster other than through its log. The 60,000-file
 workspace backs up in 1.4 s, and `fsck` checks it in 1.4 s.
+
+## Small writes to large files
+
+A 4 KiB write made a 64 KiB block and an index chunk, which stayed for ten minutes at least: a database could fill a disk. Reading the sweep for this showed worse. It gave
+room back only once a third of the store was garbage, which a disk over two thirds full can never hold.
+
+| Option, all but the last on paper | |
+|---|---|
+| Smaller blocks | Every large file pays, in hashes and keys |
+| Sweep only young chunks | A young chunk may be an old one written again, and RocksDB frees the oldest blob files first |
+| Patches in the log | Saves the network too. But servers sweep at different times, so a base that the sequencer has may be gone elsewhere; and a write that is taken back makes a cycle |
+| Patches on a whole block only | One more read at most, but 21 KiB for a 4 KiB write |
+| **The log says what a chunk was made from, and each store makes its own patch, up to 15 deep** | About 8 KiB. The store checks the base under the lock that the sweep erases with, and never patches a chunk that it has |
+
+The log and the network still carry the whole block. Sweeps now also go by the room that is left. Nothing slows a writer that outruns them: it gets `ENOSPC` until the sweep ends.

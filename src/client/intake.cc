@@ -127,7 +127,7 @@ void Intake::keep_written(const Batch& batch) {
   for (const auto& [ino, draft] : drafts) {
     std::ignore =
         draft.finish([&](const Hash& hash) { return cache_.read_chunk(hash); },
-                     [&](const Hash& hash, Chunk chunk) {
+                     [&](const Hash& hash, Chunk chunk, const Hash&) {
                        chunks.push_back({hash, bytes.emplace_back(std::move(chunk.bytes))});
                      });
   }

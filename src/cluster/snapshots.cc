@@ -74,7 +74,8 @@ void Lender::set_store(Store* store) {
 
 Result<std::string> Lender::chunk(const Hash& hash) {
   std::lock_guard lock(store_mutex_);
-  if (auto bytes = store_ ? store_->sound_chunk(hash) : std::nullopt) return std::move(*bytes);
+  if (auto chunk = store_ ? store_->sound_chunk(hash) : std::nullopt)
+    return std::move(chunk->bytes);
   return Error{ENOENT, "it has no sound copy of the chunk"};
 }
 

@@ -26,8 +26,9 @@ std::string to_hex(const Hash& hash);
 
 // Gives a chunk's bytes. Never asked for the empty chunk.
 using ChunkSource = std::function<Result<std::string>(const Hash&)>;
-// Takes a new chunk, children before their parent. Never given the empty chunk.
-using ChunkSink = std::function<void(const Hash&, Chunk)>;
+// Takes a new chunk, children before their parent. Never given the empty chunk. `origin` is
+// the chunk of which it keeps a part, or else empty.
+using ChunkSink = std::function<void(const Hash&, Chunk, const Hash& origin)>;
 
 }  // namespace ahead
 

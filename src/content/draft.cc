@@ -65,10 +65,10 @@ class Draft::Builder {
     return hash.empty() ? Result(std::string()) : source_(hash);
   }
 
-  Hash emit(ChunkKind kind, std::string bytes) const {
+  Hash emit(ChunkKind kind, std::string bytes, const Hash& origin) const {
     bytes.resize(without_trailing_zeros(bytes).size());
     const Hash hash = hash_chunk(bytes);
-    if (!hash.empty()) sink_(hash, {kind, std::move(bytes)});
+    if (!hash.empty()) sink_(hash, {kind, std::move(bytes)}, origin);
     return hash;
   }
 
@@ -82,7 +82,8 @@ class Draft::Builder {
       extent.bytes ? std::memcpy(target, extent.bytes, extent.end - from)
                    : std::memset(target, 0, extent.end - from);
     });
-    return emit(draft_.size_ > kBlockBytes ? ChunkKind::leaf : ChunkKind::whole, std::move(*block));
+    return emit(draft_.size_ > kBlockBytes ? ChunkKind::leaf : ChunkKind::whole, std::move(*block),
+                old);
   }
 
   Result<Hash> build_index(int height, uint64_t start, const Old& old) {
@@ -97,7 +98,7 @@ class Draft::Builder {
       index += bytes_of(*hash);
       start += span_at(height - 1);
     }
-    return emit(ChunkKind::index, std::move(index));
+    return emit(ChunkKind::index, std::move(index), grown ? Hash{} : old.hash);
   }
 
   const Draft& draft_;

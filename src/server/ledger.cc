@@ -5,6 +5,8 @@ namespace {
 
 // About what an inode and a name take in memory together.
 constexpr size_t kBytesPerFile = 480;
+// A smaller chunk is not worth the reads that it takes to keep it as a patch.
+constexpr size_t kLeastPatchedBytes = 4 * kKiB;
 
 }  // namespace
 
@@ -46,10 +48,10 @@ void Ledger::land(std::string_view key, const std::optional<std::string>& value)
   if (row && !row->homes.empty()) expect(inode_key(row->homes.front().folder));
 }
 
-void Ledger::add_chunk(const Hash& hash, std::string bytes) {
+void Ledger::add_chunk(const Hash& hash, std::string bytes, const Hash& origin) {
   tentative_bytes_ += bytes.size();
   if (tentative_bytes_ <= kMaxBatchChunkBytes) {
-    tentative_chunks_.emplace_back(hash, std::move(bytes));
+    tentative_chunks_.push_back({hash, std::move(bytes), origin});
   }
 }
 
@@ -60,11 +62,14 @@ bool Ledger::keep() {
     undo();
     return false;
   }
-  for (auto& [hash, bytes] : tentative_chunks_) {
+  for (auto& [hash, bytes, origin] : tentative_chunks_) {
     make_room(bytes.size());
     PendingChunk& pending = pending_chunks_[hash];
     if (pending.written == open_position()) continue;
     open_.add({chunk_key(hash), bytes});
+    if (!origin.empty() && bytes.size() >= kLeastPatchedBytes) {
+      open_.add({origin_key(hash), bytes_of(origin)});
+    }
     pending = {std::move(bytes), open_position()};
     pending_order_.emplace_back(open_position(), hash);
   }

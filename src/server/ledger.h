@@ -47,7 +47,7 @@ class Ledger {
     seen_ = std::max(seen_, slot.written);
     return slot.row;
   }
-  void add_chunk(const Hash& hash, std::string bytes);
+  void add_chunk(const Hash& hash, std::string bytes, const Hash& origin);
 
   // Puts the tentative changes in the open entry. If they are too many, undoes them instead.
   bool keep();
@@ -76,6 +76,11 @@ class Ledger {
   const State& store() const { return store_; }
 
  private:
+  struct TentativeChunk {
+    Hash hash;
+    std::string bytes;
+    Hash origin;
+  };
   struct PendingChunk {
     std::string bytes;
     Position written = 0;
@@ -108,7 +113,7 @@ class Ledger {
              RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>,
              RowCache<RevokedRow>>
       caches_;
-  std::vector<std::pair<Hash, std::string>> tentative_chunks_;
+  std::vector<TentativeChunk> tentative_chunks_;
   size_t tentative_bytes_ = 0;
   std::unordered_map<Hash, PendingChunk> pending_chunks_;
   std::deque<std::pair<Position, Hash>> pending_order_;

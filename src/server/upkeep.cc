@@ -36,25 +36,34 @@ void Upkeep::keep_flushing(Store& store, Log& log) {
   }
 }
 
+// A sweep reads everything, so it waits until enough has been written to pay for that, or until a
+// long while has passed, or the disk is filling.
+bool SweepSigns::call_for_a_sweep() const {
+  constexpr int kMostPeriods = 144;
+  constexpr uint64_t kLeastUrgentBytes = 32 * kMiB;
+  // All that was written may be garbage, and the next period may be too late.
+  const uint64_t room = free - std::min(free, kDiskReserveBytes);
+  if (written > std::max(room / 4, kLeastUrgentBytes)) return true;
+  const bool pays = written > held / 4 || (written > 0 && held < kGiB);
+  return periods >= (pays || room < held / 4 || room == 0 ? 1 : kMostPeriods);
+}
+
 void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
-  // A sweep reads everything, so it waits until enough has been written to pay for that, or until
-  // a long while has passed, or the disk is filling.
-  constexpr int kMostSkipped = 144;
   uint64_t swept_bytes = 0;
-  for (int skipped = 0; rest(every); skipped++) {
-    const uint64_t written = store.bytes_applied() - swept_bytes;
-    const uint64_t held = store.chunk_bytes();
-    const bool pays = written > held / 4 || (written > 0 && held < kGiB);
-    const bool filling = store.space().free_bytes < held / 4 + kDiskReserveBytes;
-    if (!pays && !filling && skipped < kMostSkipped) continue;
+  for (Clock::time_point last = Clock::now(); rest(std::min<Clock::duration>(every, 1s));) {
+    const SweepSigns signs{.periods = (Clock::now() - last) / std::max(every, 1ns),
+                           .written = store.bytes_stored() - swept_bytes,
+                           .held = store.chunk_bytes(),
+                           .free = store.space().free_bytes};
+    if (!signs.call_for_a_sweep()) continue;
 
     auto swept = sweep(store, stopping_);
     while (!swept && swept.error().code == EAGAIN && rest(10ms)) swept = sweep(store, stopping_);
     if (!swept) return;
     log_info("swept ", format_size(swept->dead_bytes), " of dead chunks, and checked ",
              format_size(swept->live_bytes));
-    swept_bytes += written;
-    skipped = 0;
+    swept_bytes += signs.written;
+    last = Clock::now();
   }
 }
 

@@ -8,6 +8,15 @@
 
 namespace ahead {
 
+struct SweepSigns {
+  bool call_for_a_sweep() const;
+
+  int64_t periods = 0;   // since the last sweep
+  uint64_t written = 0;  // likewise
+  uint64_t held = 0;
+  uint64_t free = 0;
+};
+
 // What every server does in the background to keep its disk from growing: it flushes the store so
 // that the log can be trimmed, and sweeps dead chunks.
 class Upkeep {

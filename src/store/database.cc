@@ -96,7 +96,7 @@ class DatabaseState final : public State {
     rocksdb::ReadOptions options = options_;
     options.iterate_upper_bound = &bound;
     options.fill_cache = prefix.size() > 1;  // a whole table would push out everything else
-    options.verify_checksums = table_of(prefix) != Table::chunks;
+    options.verify_checksums = !holds_content(table_of(prefix));
     const std::unique_ptr<rocksdb::Iterator> at(
         database_.db().NewIterator(options, database_.family_of(prefix)));
     at->Seek(std::max(prefix, from));
@@ -109,10 +109,14 @@ class DatabaseState final : public State {
 
  private:
   std::optional<std::string> instead(std::string_view key, const rocksdb::Status& status) const {
-    if (status.IsNotFound()) return std::nullopt;
-    if (table_of(key) == Table::chunks) return database_.mend(hash_of(key), status.ToString());
-    std::ignore = database_.check(status);
-    return std::nullopt;
+    if (table_of(key) != Table::chunks) {
+      if (!status.IsNotFound()) std::ignore = database_.check(status);
+      return std::nullopt;
+    }
+    Result<Assembled> chunk = database_.assemble(hash_of(key), options_);
+    if (chunk) return std::move(chunk->bytes);
+    if (chunk.error().code == ENOENT) return std::nullopt;
+    return database_.mend(hash_of(key), chunk.error().message);
   }
 
   Database& database_;
@@ -158,6 +162,15 @@ Database::~Database() {
 
 std::unique_ptr<State> Database::state(bool frozen) {
   return std::make_unique<DatabaseState>(*this, frozen);
+}
+
+Result<Assembled> Database::assemble(const Hash& hash, const rocksdb::ReadOptions& options) const {
+  return ahead::assemble(hash, [&](std::string_view key) -> Result<std::string> {
+    std::string value;
+    const rocksdb::Status status = db_->Get(options, chunks(), key, &value);
+    if (status.ok()) return value;
+    return status.IsNotFound() ? Error{ENOENT} : Error{EIO, status.ToString()};
+  });
 }
 
 Status Database::write(rocksdb::WriteBatch& batch) {

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <memory>
 
+#include "store/patch.h"
 #include "store/state.h"
 
 namespace ahead {
@@ -19,10 +20,12 @@ class Database {
   rocksdb::ColumnFamilyHandle* rows() const { return families_[0]; }
   rocksdb::ColumnFamilyHandle* chunks() const { return families_[1]; }
   rocksdb::ColumnFamilyHandle* family_of(std::string_view key) const {
-    return table_of(key) == Table::chunks ? chunks() : rows();
+    return holds_content(table_of(key)) ? chunks() : rows();
   }
 
   std::unique_ptr<State> state(bool frozen);
+  // Reports no damage, and mends none.
+  Result<Assembled> assemble(const Hash& hash, const rocksdb::ReadOptions& options = {}) const;
   Status write(rocksdb::WriteBatch& batch);
   uint64_t property(rocksdb::ColumnFamilyHandle* family, const std::string& name) const;
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "store/schema.h"
@@ -22,7 +23,8 @@ struct Row {
 struct Entry {
   bool continued = false;  // it has chunks that only a later entry will refer to
   std::vector<Row> rows;
-  std::vector<std::string_view> changes;  // for the change stream, and not for the store
+  std::vector<std::string_view> changes;   // for the change stream, and not for the store
+  std::unordered_map<Hash, Hash> origins;  // what some of its chunks were made from
 
   static Result<Entry> parse(std::string_view bytes);
 };

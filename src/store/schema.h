@@ -11,12 +11,14 @@
 
 namespace ahead {
 
-inline constexpr uint8_t kStoreFormat = 1;
+inline constexpr uint8_t kStoreFormat = 2;
 
 // A key's first byte.
 enum class Table : char {
   changes = 'a',  // only in entries
+  origins = 'b',  // only in entries
   chunks = 'c',
+  patches = 'd',
   inodes = 'i',
   locks = 'l',
   share = 'm',
@@ -165,6 +167,14 @@ inline Key<OrphanRow> orphan_key(Position since, Ino ino) {
 inline std::string chunk_key(const Hash& hash) {
   return prefix_of(Table::chunks).append(bytes_of(hash));
 }
+inline std::string patch_key(const Hash& hash) {
+  return prefix_of(Table::patches).append(bytes_of(hash));
+}
+// Its value is the hash of the chunk that this one was made from.
+inline std::string origin_key(const Hash& hash) {
+  return prefix_of(Table::origins).append(bytes_of(hash));
+}
+inline bool holds_content(Table table) { return table == Table::chunks || table == Table::patches; }
 inline Hash hash_of(std::string_view chunk_key) { return child_of(chunk_key.substr(1), 0); }
 
 }  // namespace ahead

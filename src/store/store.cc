@@ -40,12 +40,10 @@ void Store::mend_from(std::function<std::optional<std::string>(const Hash&)> fin
   database_->find_copy = std::move(find_copy);
 }
 
-std::optional<std::string> Store::sound_chunk(const Hash& hash) const {
-  std::string bytes;
-  const auto status =
-      database_->db().Get({}, database_->chunks(), std::string_view(chunk_key(hash)), &bytes);
-  if (!status.ok() || hash_chunk(bytes) != hash) return std::nullopt;
-  return bytes;
+std::optional<Assembled> Store::sound_chunk(const Hash& hash) const {
+  Result<Assembled> chunk = database_->assemble(hash);
+  if (!chunk || hash_chunk(chunk->bytes) != hash) return std::nullopt;
+  return std::move(*chunk);
 }
 
 void Store::mend(const Hash& hash) {
@@ -71,7 +69,11 @@ Status Store::apply(Position first, std::span<const std::string> entries,
     progress.continued = entry->continued;
     for (const Row& row : entry->rows) {
       auto* const family = database_->family_of(row.key);
-      row.value ? batch.Put(family, row.key, *row.value) : batch.Delete(family, row.key);
+      if (const auto patch = patch_for(row, *entry)) {
+        batch.Put(family, patch_key(hash_of(row.key)), *patch);
+      } else {
+        row.value ? batch.Put(family, row.key, *row.value) : batch.Delete(family, row.key);
+      }
       if (spared_ && table_of(row.key) == Table::chunks) spared_->insert(hash_of(row.key));
     }
   }
@@ -81,7 +83,27 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   applied_ = progress.applied;
   continued_ = progress.continued;
   bytes_ += bytes;
+  stored_ += batch.GetDataSize();
   return {};
+}
+
+std::optional<std::string> Store::patch_for(const Row& chunk, const Entry& entry) {
+  if (entry.origins.empty() || table_of(chunk.key) != Table::chunks || !chunk.value) return {};
+  const auto origin = entry.origins.find(hash_of(chunk.key));
+  if (origin == entry.origins.end()) return {};
+  const auto& [hash, base_hash] = *origin;
+  // One that is here already may be among its origin's bases, as when a write is taken back.
+  for (const std::string& key : {chunk_key(hash), patch_key(hash)}) {
+    rocksdb::PinnableSlice value;
+    if (!database_->db().Get({}, database_->chunks(), key, &value).IsNotFound()) return {};
+  }
+  const Result<Assembled> base = database_->assemble(base_hash);
+  if (!base) return {};
+  if (spared_) {
+    spared_->insert(base_hash);
+    spared_->insert(base->bases.begin(), base->bases.end());
+  }
+  return make_patch(*chunk.value, base_hash, *base);
 }
 
 Result<Position> Store::flush() {
@@ -139,7 +161,9 @@ Status Store::erase_chunks(std::span<const Hash> hashes) {
   std::lock_guard lock(writing_);
   rocksdb::WriteBatch batch;
   for (const Hash& hash : hashes) {
-    if (!spared_->contains(hash)) batch.Delete(database_->chunks(), chunk_key(hash));
+    if (spared_->contains(hash)) continue;
+    batch.Delete(database_->chunks(), chunk_key(hash));
+    batch.Delete(database_->chunks(), patch_key(hash));
   }
   return database_->write(batch);
 }

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "store/entry.h"
+#include "store/patch.h"
 #include "store/state.h"
 
 namespace ahead {
@@ -27,8 +28,8 @@ class Store {
   void on_damage(std::function<void(Error)> hook);
   // Where to get a copy of a damaged chunk. If that works the store stays sound. Set it first.
   void mend_from(std::function<std::optional<std::string>(const Hash&)> find_copy);
-  // For another server's mending: empty if it is missing or damaged here too.
-  std::optional<std::string> sound_chunk(const Hash& hash) const;
+  // Empty if it is missing or damaged, which it neither mends nor reports.
+  std::optional<Assembled> sound_chunk(const Hash& hash) const;
   // Mends a chunk that does not match its hash, or reports the damage.
   void mend(const Hash& hash);
 
@@ -47,6 +48,7 @@ class Store {
   Space space() const;
   uint64_t chunk_bytes() const;                      // on disk, garbage included
   uint64_t bytes_applied() const { return bytes_; }  // since it was opened
+  uint64_t bytes_stored() const { return stored_; }  // for those
 
   // For store/sweep.h. Until end_sweep(), erase_chunks() spares every chunk that has been written
   // since this snapshot. Null while there are chunks whose inode is yet to come.
@@ -59,12 +61,14 @@ class Store {
  private:
   explicit Store(std::unique_ptr<Database> database);
 
+  // Nothing if the chunk is better kept whole.
+  std::optional<std::string> patch_for(const Row& chunk, const Entry& entry);
   void drop_snapshot();
 
   std::unique_ptr<Database> database_;
   std::unique_ptr<State> latest_;
   std::atomic<Position> applied_ = 0;
-  std::atomic<uint64_t> bytes_ = 0;
+  std::atomic<uint64_t> bytes_ = 0, stored_ = 0;
 
   // Making one takes the database's lock, so readers share it until the next write.
   mutable std::mutex sharing_;

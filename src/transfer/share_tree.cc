@@ -105,7 +105,7 @@ Result<Hash> ShareTree::root_of(const TreeEntry& file, uint64_t length) {
   Draft start(file.inode.content, file.inode.size);
   start.resize(length);
   return start.finish([&](const Hash& hash) { return chunk(file, hash, length - 1); },
-                      [](const Hash&, Chunk) {});
+                      [](auto&&...) {});
 }
 
 void ShareTree::expect(const TreeEntry& file, uint64_t from) {

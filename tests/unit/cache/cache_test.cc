@@ -120,7 +120,8 @@ TEST_F(CacheTest, ReadsAcrossBlocksAndHoles) {
   const std::string bytes = noise(70'000) + std::string(200'000, '\0') + noise(10) + '\0';
   Draft draft;
   draft.write(0, bytes);
-  const auto root = draft.finish({}, [&](const Hash&, Chunk chunk) { store(chunk.bytes); });
+  const auto root =
+      draft.finish({}, [&](const Hash&, Chunk chunk, const Hash&) { store(chunk.bytes); });
   const Inode file{.size = bytes.size(), .content = *root};
   for (const uint64_t offset : {0, 65'530, 69'999, 140'000, 270'005}) {
     std::string got(bytes.size() - offset, 'x');

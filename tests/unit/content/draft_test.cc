@@ -18,7 +18,9 @@ struct DraftTest : testing::Test {
   std::unordered_map<Hash, std::string> chunks;
   int reads = 0;
   ChunkSource source = [this](const Hash& hash) { return reads++, chunks.at(hash); };
-  ChunkSink sink = [this](const Hash& hash, Chunk chunk) { chunks[hash] = chunk.bytes; };
+  ChunkSink sink = [this](const Hash& hash, Chunk chunk, const Hash&) {
+    chunks[hash] = chunk.bytes;
+  };
 };
 
 TEST_F(DraftTest, AOneBlockFileIsItsChunk) {
@@ -59,7 +61,7 @@ TEST_F(DraftTest, RandomChangesMatchAPlainString) {
     root = finish(draft);
     Draft at_once;
     at_once.write(0, model);
-    ASSERT_EQ(root, *at_once.finish(source, [](const Hash&, Chunk) {}));
+    ASSERT_EQ(root, *at_once.finish(source, [](auto&&...) {}));
     ASSERT_TRUE(*read_range(source, root, model.size(), 0, UINT64_MAX) == model);
     const uint64_t at = random() % (model.size() + 1);
     ASSERT_TRUE(*read_range(source, root, model.size(), at, 70000) == model.substr(at, 70000));

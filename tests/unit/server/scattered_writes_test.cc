@@ -1,0 +1,82 @@
+// Small writes all over a large file, as a database makes them.
+#include <random>
+
+#include "files/blocks.h"
+#include "server/rig.h"
+#include "server/upkeep.h"
+#include "store/sweep.h"
+
+namespace ahead {
+namespace {
+
+constexpr size_t kPage = 4 * kKiB;
+
+struct ScatteredWrites : Rig {
+  ScatteredWrites() {
+    run(ann, {create(Ino::root, "db", file)});
+    write(0, noise(16 * kBlockBytes));
+  }
+
+  std::string noise(size_t size) {
+    std::string bytes(size, '\0');
+    for (char& byte : bytes) byte = random();
+    return bytes;
+  }
+  void write(uint64_t offset, const std::string& bytes) {
+    ASSERT_TRUE(
+        passes(ann, {Mutation{.verb = Verb::write, .ino = file, .offset = offset, .data = bytes}}));
+    model.resize(std::max(model.size(), offset + bytes.size()));
+    model.replace(offset, bytes.size(), bytes);
+  }
+  void write_a_page() { write(random() % (model.size() / kPage) * kPage, noise(kPage)); }
+
+  std::mt19937 random;
+  const Ino file = ann.new_ino();
+  std::string model;
+  std::atomic<bool> stop = false;
+};
+
+TEST_F(ScatteredWrites, CostLittleMoreThanTheirBytes) {
+  for (int i = 0; i < 1000; i++) write_a_page();
+  ASSERT_TRUE(store->flush());
+  EXPECT_LT(store->chunk_bytes(), model.size() + 1000 * 3 * kPage);
+  ASSERT_TRUE(sweep(*store, stop));
+  EXPECT_LT(store->chunk_bytes(), 2 * model.size());
+  EXPECT_TRUE(content(file) == model);
+}
+
+TEST_F(ScatteredWrites, SurviveSweepsThoughWritesAreTakenBack) {
+  std::jthread sweeper([&](std::stop_token done) {
+    while (!done.stop_requested()) EXPECT_TRUE(sweep(*store, stop));
+  });
+  // Few values in few places, so that dead chunks keep coming back to life.
+  for (int i = 0; i < 1000; i++) {
+    write(random() % 4 * kPage, std::string(100, 'a' + random() % 3));
+    ASSERT_TRUE(content(file) == model) << i;
+  }
+}
+
+TEST_F(ScatteredWrites, ADamagedBaseIsMendedWithTheChunkThatNeedsIt) {
+  const std::string base = model.substr(0, kBlockBytes);
+  write(0, noise(kPage));
+  EntryWriter damage;
+  damage.add({chunk_key(hash_chunk(base)), std::string(kBlockBytes, 'x')});
+  ASSERT_TRUE(store->apply(store->applied() + 1, std::array{damage.finish()}));
+  // Another server has only what is live.
+  store->mend_from([&](const Hash&) { return model.substr(0, kBlockBytes); });
+  ASSERT_TRUE(sweep(*store, stop));
+  EXPECT_TRUE(content(file) == model);
+}
+
+TEST(SweepSigns, ASweepBeginsLongBeforeGarbageCouldFillTheDisk) {
+  const auto due = [](uint64_t written, uint64_t free, int64_t periods = 0) {
+    return SweepSigns{periods, written, 100 * kGiB, free}.call_for_a_sweep();
+  };
+  EXPECT_TRUE(due(3 * kGiB, 10 * kGiB));
+  EXPECT_FALSE(due(3 * kGiB, 1000 * kGiB));
+  EXPECT_FALSE(due(kMiB, 0));
+  EXPECT_TRUE(due(kMiB, 0, 1));
+}
+
+}  // namespace
+}  // namespace ahead
