@@ -13,21 +13,23 @@ struct Record;
 struct Patch {
   uint64_t end() const { return verb == Verb::resize ? UINT64_MAX : offset + length; }
 
+  bool covers(uint64_t from, uint64_t to) const { return offset <= from && end() >= to; }
+
   Link<Patch> link;
-  Verb verb{};  // write, resize or zero
-  bool ends_run = false;
+  Verb verb{};          // write, resize or zero
   uint64_t offset = 0;  // for resize, the new size
   uint64_t length = 0;
   const char* data = nullptr;
   Record* record = nullptr;  // of a change to the share
 
-  // Some patches head a run, which a read of other bytes skips whole. A linker has thousands
-  // pending.
-  struct Run {
-    const Patch* last = nullptr;
-    uint64_t start = 0, end = 0;
-    uint64_t pages = 0;  // a bit for each, modulo 64
-  } run;
+  // While there is an index: the patch before it to touch its first page, and its last. That may
+  // have been removed since, which its serial tells.
+  struct Below {
+    Patch* patch = nullptr;
+    uint64_t serial = 0;
+  } below[2];
+  uint64_t serial = 0;
+  Patch* above = nullptr;  // see Body::stack_on
 };
 
 // The patches that lie over a file's saved bytes, oldest first. Undoing one is removing it.
@@ -48,19 +50,15 @@ class Body {
   void lay_over(std::span<char> bytes, uint64_t offset);
 
  private:
-  // Calls `visit` with each patch that may touch these bytes, oldest first.
-  void for_each_near(uint64_t start, uint64_t end, auto visit) const;
-  // Runs are no help against scattered writes. False if an index that far is not worth its memory.
+  // False if an index that far is not worth its memory.
   bool index_up_to(uint64_t end);
-  // Calls `visit(start, end, the one patch that decides those bytes or null)` for each page's part
-  // of these bytes. False, and it stops, where the index cannot tell.
-  bool for_each_page(uint64_t start, uint64_t end, auto visit);
-  void forget_run_ending_at(Patch& patch);
+  // Links the patches that decide these bytes of one page by `above`, and returns the lowest.
+  Patch* stack_on(uint64_t from, uint64_t to);
 
   List<Patch> patches_;
   PageIndex index_;
   uint64_t written_end_ = 0;
-  uint32_t pushed_ = 0;
+  uint64_t pushed_ = 0;
   uint32_t count_ = 0;
 };
 

@@ -24,7 +24,15 @@ void PageIndex::reset(uint64_t reach) {
 }
 
 void PageIndex::add_newest(Patch& patch) {
-  std::ranges::fill(under(patch, {newest_, pages_}), &patch);
+  const std::span<Patch*> pages = under(patch, {newest_, pages_});
+  if (pages.empty()) return;
+  Patch* const before[] = {pages.front(), pages.back()};
+  for (const int end : {0, 1}) {
+    // It is there already if it has been extended.
+    if (before[end] != &patch)
+      patch.below[end] = {before[end], before[end] ? before[end]->serial : 0};
+  }
+  std::ranges::fill(pages, &patch);
 }
 
 void PageIndex::remove_oldest(const Patch& patch) {

@@ -16,22 +16,6 @@ namespace {
 // How many times as long a checkpoint takes them, for their memory's size.
 constexpr uint64_t kCostOfThreads = 4;
 
-// What a clone comes to cost if the process goes on to dirty every page that it has.
-uint64_t private_memory() {
-  const OwnedFd statm(sys(SYS_open, "/proc/self/statm", O_RDONLY | O_CLOEXEC));
-  char line[128];
-  const long length = sys(SYS_read, statm.get(), line, sizeof line);
-  uint64_t pages[3] = {};  // all, resident, and resident but shared
-  for (long i = 0, field = 0; i < length && field < 3; i++) {
-    if (line[i] == ' ') {
-      field++;
-    } else {
-      pages[field] = pages[field] * 10 + (line[i] - '0');
-    }
-  }
-  return (pages[1] - pages[2]) * 4096;
-}
-
 // A clone would not have them.
 bool holds_local_locks() {
   const Program& mine = program();

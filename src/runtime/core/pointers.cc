@@ -24,9 +24,10 @@ bool is_our_own(uintptr_t address) {
 }
 
 // What is in use of the first thread's stack needs no trying. Nothing else is mapped so near it.
+// Of any other stack, we know only the page that is in use now.
 bool is_on_stack(uintptr_t start, uintptr_t end) {
   const uintptr_t pointer = as_word((*thread().frame)[REG_RSP]), top = program().stack_top;
-  return top - pointer < 64 * kMiB && start >= pointer && end <= top;
+  return start >= pointer && end <= (top - pointer < 64 * kMiB ? top : page_after(pointer));
 }
 
 bool populate(uintptr_t start, uintptr_t end, bool to_write) {

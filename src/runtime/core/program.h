@@ -95,6 +95,9 @@ struct Program : Lineage {
     std::atomic<uint32_t> awaited, round;
   } freezing;
   uint64_t real_pipes_noticed;
+  struct {
+    uint64_t pages, faults;
+  } pages_counted;      // see private_memory()
   uint32_t spawns;      // by vfork
   bool forked_lately;   // and has not slept since
   int calls_outside;    // of other threads, whose results a rollback would lose

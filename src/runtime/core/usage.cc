@@ -29,7 +29,33 @@ Time translate(clockid_t& clock) {
   return of_thread ? named->used_before : processor_time(program().used_before);
 }
 
+uint64_t count_private_pages() {
+  const OwnedFd statm(sys(SYS_open, "/proc/self/statm", O_RDONLY | O_CLOEXEC));
+  char line[128];
+  const long length = sys(SYS_read, statm.get(), line, sizeof line);
+  uint64_t pages[3] = {};  // all, resident, and resident but shared
+  for (long i = 0, field = 0; i < length && field < 3; i++) {
+    if (line[i] == ' ') {
+      field++;
+    } else {
+      pages[field] = pages[field] * 10 + (line[i] - '0');
+    }
+  }
+  return pages[1] - pages[2];
+}
+
 }  // namespace
+
+// Asking /proc would add a tenth to a small checkpoint. So while the process is too small for huge
+// pages to matter, each of a few faults counts as one more page.
+uint64_t private_memory() {
+  constexpr uint64_t kFewFaults = 256, kSmall = 32 * kMiB;
+  const rusage usage = own_usage();
+  auto& counted = program().pages_counted;
+  if (usage.ru_minflt - counted.faults > kFewFaults || usage.ru_maxrss * kKiB > kSmall)
+    counted = {count_private_pages(), static_cast<uint64_t>(usage.ru_minflt)};
+  return (counted.pages + usage.ru_minflt - counted.faults) * 4096;
+}
 
 void add_usage(rusage& sum, const rusage& more) {
   add(sum.ru_utime, more.ru_utime);

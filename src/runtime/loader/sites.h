@@ -24,7 +24,8 @@ inline bool is_fast_call(uint64_t number) {
           SYS_renameat,   SYS_renameat2, SYS_mkdir,      SYS_mkdirat,      SYS_fchmod,
           SYS_fchown,     SYS_utimensat, SYS_umask,      SYS_rt_sigaction, SYS_rt_sigprocmask,
           SYS_getpid,     SYS_prlimit64, SYS_wait4,      SYS_rseq,         SYS_clone3,
-          SYS_setresuid,  SYS_getppid,   SYS_arch_prctl, SYS_chdir,        SYS_set_tid_address})
+          SYS_setresuid,  SYS_getppid,   SYS_arch_prctl, SYS_chdir,        SYS_set_tid_address,
+          SYS_execve})
       table[call] = true;
     return table;
   }();

@@ -188,7 +188,7 @@ long Kernel::call(long number, std::span<const long, 6> arguments) {
     case SYS_renameat2:
       return change_on_mount(Verb::rename, pointer<char>(b), pointer<char>(d));
     case SYS_getrusage:
-      return *pointer<rusage>(b) = {}, 0;
+      return *pointer<rusage>(b) = {.ru_maxrss = INT32_MAX}, 0;
 
     case SYS_arch_prctl:
     case SYS_dup3:
