@@ -82,6 +82,13 @@ class Daemon final : public Client {
     });
   }
 
+  void after(std::chrono::nanoseconds delay, std::function<void()> call) override {
+    const auto timer = std::make_shared<asio::steady_timer>(io_, delay);
+    timer->async_wait([this, timer, call = std::move(call)](std::error_code) {
+      if (!engine_.stopped()) call();
+    });
+  }
+
   Result<Ino> new_ino() override {
     const auto number = take_number(inos_);
     AHEAD_TRY(number);

@@ -49,6 +49,9 @@ class Client {
   // Likewise, of the times when such news may have been lost.
   virtual void hear_of_gaps(std::function<void()> hear) = 0;
 
+  // Runs `call` on the client's own thread, unless that has stopped. It must not wait.
+  virtual void after(std::chrono::nanoseconds delay, std::function<void()> call) = 0;
+
   // Rarely waits. Numbers taken one after another are mostly consecutive.
   virtual Result<Ino> new_ino() = 0;
 

@@ -27,6 +27,7 @@ class Engine {
   void hear_of_gaps(std::function<void()> hear) { hear_of_gap_ = std::move(hear); }
   // Fails all work, and saves the cache.
   void stop();
+  bool stopped() const { return stopped_; }
 
   ClientStatus status() const;  // without its jobs
   Error explain(int error) const;

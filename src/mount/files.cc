@@ -29,7 +29,7 @@ HandleId open_handle(Request& request, const Inode& inode, fuse_file_info& file)
   handle->writer = request.thread;
   file.fh = static_cast<uint64_t>(handle->id);
   // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.
-  file.direct_io = (file.flags & O_ACCMODE) == O_WRONLY && (file.flags & O_APPEND);
+  file.direct_io = handle->direct = (file.flags & O_ACCMODE) == O_WRONLY && (file.flags & O_APPEND);
   file.keep_cache = handles.pages_are_current(inode) && !request.is_visit();
   return handle->id;
 }
@@ -112,6 +112,7 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   AHEAD_TRY(handle.inode->report_loss_since(handle.earlier_losses));
   AHEAD_TRY(handle.inode->write({.offset = static_cast<uint64_t>(offset),
                                  .append = (file->flags & O_APPEND) && !file->writepage,
+                                 .paged = !handle.direct,
                                  .data = {bytes, size}},
                                 guards_of_write(request, handle, file->writepage)));
   // A mapping can outlast its descriptor, so no close need follow the writing of its pages.

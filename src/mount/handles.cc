@@ -63,7 +63,10 @@ Status Handles::refresh_each() {
   return {};
 }
 
-void Handles::drain_all(std::chrono::seconds at_most) { budget_.wait_for_verdicts(at_most); }
+void Handles::drain_all(std::chrono::seconds at_most) {
+  for (const auto& open : open_inodes()) open->send_now();
+  budget_.wait_for_verdicts(at_most);
+}
 
 bool Handles::pages_are_current(const Inode& file) {
   const std::lock_guard lock(mutex_);

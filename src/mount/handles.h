@@ -17,6 +17,7 @@ struct Handle {
   HandleId id{};
   std::shared_ptr<OpenInode> inode;
   bool writes = false;
+  bool direct = false;  // its writes pass by the page cache
   // Any later loss fails it for good: were it reported once, a child's close could swallow it.
   uint64_t earlier_losses = 0;
   std::mutex mutex;

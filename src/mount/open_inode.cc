@@ -8,6 +8,7 @@ namespace ahead::mount {
 namespace {
 
 constexpr uint64_t kPageBytes = 4096;
+constexpr std::chrono::milliseconds kPatienceForTheRest(200);
 
 uint64_t end_of(const Write& write) { return write.offset + write.data.size(); }
 
@@ -101,7 +102,7 @@ Result<size_t> OpenInode::read(uint64_t offset, std::span<char> buffer) {
     const uint64_t from = std::max(offset, write.offset), to = std::min(limit, end_of(write));
     end = std::max(end, to);
     if (from < to)
-      pieces.push_back({from, false, write.data.substr(from - write.offset, to - from)});
+      pieces.push_back({.offset = from, .data = write.data.substr(from - write.offset, to - from)});
   });
   lock.unlock();
 
@@ -151,8 +152,10 @@ Status OpenInode::write(Write write, const Guards& guards) {
   Lock lock(mutex_);
   AHEAD_TRY(need_stream(lock));
 
-  // The kernel splits a write at the end of a page, and an append must stay in one piece.
-  unfinished_ = write.append && end_of(write) % kPageBytes == 0;
+  // An append must stay in one piece.
+  writes_++;
+  unfinished_ = write.append && write.paged && end_of(write) % kPageBytes == 0;
+  if (unfinished_) await_the_rest();
   write.time = share_.client().now();
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
   const bool continues = last && last->append == write.append && end_of(*last) == write.offset;
@@ -169,6 +172,20 @@ Status OpenInode::write(Write write, const Guards& guards) {
   // As in Nagle's algorithm, writes gather only while an earlier batch is on its way.
   if (unsent_.bytes >= kBatchTargetBytes || (sent_.empty() && !unfinished_)) send_unsent();
   return {};
+}
+
+void OpenInode::await_the_rest() {
+  share_.client().after(kPatienceForTheRest, [weak = weak_from_this(), writes = writes_] {
+    const auto self = weak.lock();
+    if (!self) return;
+    const Lock lock(self->mutex_);
+    if (self->writes_ == writes) self->send_unsent();
+  });
+}
+
+void OpenInode::send_now() {
+  const Lock lock(mutex_);
+  send_unsent();
 }
 
 Status OpenInode::change(std::vector<Mutation> mutations, Guards guards) {

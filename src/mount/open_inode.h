@@ -33,6 +33,7 @@ class WriteBudget {
 struct Write {
   uint64_t offset = 0;
   bool append = false;
+  bool paged = false;  // the kernel may have split it at the end of a page
   std::string data;
   Time time = 0;
 };
@@ -64,6 +65,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Status write(Write write, const Guards& guards);
   // Saves them in this stream, and gives them their time.
   Status change(std::vector<Mutation> mutations, Guards guards);
+  void send_now();
   // Waits until every earlier write has been saved or has failed.
   void drain();
   // How often writes have been lost.
@@ -96,6 +98,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void drain(Lock& lock);
   Status need_stream(Lock& lock);
   void send_unsent();
+  void await_the_rest();
   void on_verdict(const Result<Verdict>& verdict);
   void lose_stream();
   Result<Verdict> exchange(StepWriter steps, Guards guards = {},
@@ -116,6 +119,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   std::deque<Parcel> sent_;
   Parcel unsent_;
   bool unfinished_ = false;  // unsent_ ends with what may be only a part of one append
+  uint64_t writes_ = 0;
   uint64_t parcels_sent_ = 0;
   uint64_t losses_ = 0;
   int loss_error_ = EIO;

@@ -247,6 +247,14 @@ def test_a_reader_that_stays_open_sees_new_lines(clients):
         assert eventually(reader.read) == "news"
 
 
+@pytest.mark.parametrize("mode", ["ab", "a+b"])
+def test_an_append_that_ends_with_a_page_leaves_without_a_close(clients, mode):
+    near, far = clients
+    with open(near.mount / "log", mode, buffering=0) as writer:
+        writer.write(b"x" * 4096)
+        eventually(lambda: os.path.getsize(far.mount / "log") == 4096)
+
+
 def test_a_refused_write_is_reported_by_close(lab):
     owner, other = lab.client("owner"), lab.client("other", user="4242:4242")
     owner.plain("touch f; chmod 666 f")
