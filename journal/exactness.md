@@ -60,3 +60,23 @@ The machine was busier for the first figures (local disk took about twice as lon
 
 One batch of runs of `test_shell.py` had once hung, and its output was not kept. We ran the test 130 more times under `--chaos 30` on a
 busy machine, and it never did. The old code could lose a signal in several ways, which would look the same, but that is a guess.
+
+## Signals in the instant of a rollback
+
+A rollback read `/proc/PID/status`, and then killed. A signal could come in between, or have left the kernel's queue without having
+reached our log. The second is easy to provoke: send `SIGUSR1` and `SIGSTOP` together, and the process stops at the first instruction of
+the handler. It was lost in the first run of each of two such tests.
+
+| Option | Outcome |
+|---|---|
+| Stop the process, look, and then kill it | Not built: the gap only gets narrower, and a parent in `vfork` cannot be stopped |
+| Keep the old process as a husk that passes signals on, which would also make pid files good | Not built: it must leave its group, loses the order between a signal and later input, and does nothing for a process that had exited under a guess |
+| Kill first, and look as its tracer at `PTRACE_EVENT_EXIT` | Chosen. The kernel queues nothing for a process that is exiting, and its memory is still there |
+
+The handler's first instruction notes where the signal is, so one instruction is left to recognise by its address. The kill is aimed at
+each thread, or an outsider's `SIGKILL` could not be told from ours.
+
+A signal whose handler had been set after the checkpoint waited for that handler for ever. Delivering it at once is always a possible
+run, but would kill a `dd` that got `SIGUSR1` a second after it started. So it still waits, but not past input, exit, or 5 s.
+
+We had left a local folder's time behind its held names, as harmless. Python lists a folder of modules again only when that time changes.

@@ -31,6 +31,8 @@ inline constexpr int kFirstSegmentFd = 1020, kHiddenFdEnd = 1024;
 // Signals that the program cannot have.
 inline constexpr int kPokeSignal = 63;    // ends a poll, or resumes a checkpoint
 inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint
+inline constexpr uint64_t kReservedSignals =
+    bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
 
 // A system call that only the runtime knows, and answers with 0.
 inline constexpr long kInsideJobCall = 0xa4ead;
@@ -64,6 +66,7 @@ struct Settings {
   uint64_t signal_mask;  // for the first program
   dev_t device;          // of the mount
   Path temp_folder;      // private to the job, with a final slash
+  FileId temp_folder_id;
   Path mount;
   Path segments;
 };
@@ -120,6 +123,7 @@ struct Job {
   Heap heap, bulk;
   std::atomic<size_t> huge_bytes;  // at the start of the job's memory
   Process* first_process;
+  uintptr_t signal_entry;  // where a thread of the runtime is as it gets a signal
   List<Checkpoint> checkpoints;
   bool has_idle_cradles;
   uint64_t checkpoint_bytes;

@@ -37,14 +37,6 @@ Removal* Outlets::find_removal(FileId id) const {
   return removals_.find(id.key(), [&](const Removal& removal) { return removal.file == id; });
 }
 
-Position Outlets::last_naming_in(FileId folder) const {
-  Position last = 0;
-  for (const LocalName& name : all_names_) {
-    if (name.folder == folder) last = std::max(last, name.at);
-  }
-  return last;
-}
-
 uint64_t Outlets::held_bytes() const {
   uint64_t bytes = 0;
   for (const Outlet& outlet : all_) bytes += outlet.held_bytes;
@@ -140,7 +132,8 @@ void Outlets::name(Output& output, FileId folder, std::string_view text) {
     all_names_.push(*name);
     folders_[slot_of(folder)]++;
   }
-  output.naming = {name, name->file, name->at};
+  output.naming = {name, name->file, name->at, name->time};
+  name->time = output.time;
   name->file = output.outlet;
   name->at = output.at;
   name->mark.supersede(output);
@@ -160,6 +153,7 @@ void Outlets::undo_naming(const Output& output) {
   if (!name) return;
   name->file = output.naming.file_before;
   name->at = output.naming.at_before;
+  name->time = output.naming.time_before;
   if (name->at <= job().journal.released) drop(*name);
 }
 

@@ -68,6 +68,7 @@ struct LocalName {
   FileId folder;
   Outlet* file = nullptr;  // null if removed
   Position at = 0;
+  Time time = 0;
   uint8_t length = 0;
   Mark mark;
 
@@ -92,8 +93,14 @@ class Outlets {
   Outlet* find(FileId id) const;
   Removal* find_removal(FileId id) const;
   LocalName* find(FileId folder, std::string_view text) const;
-  // The last held creation or removal in a folder, or 0.
-  Position last_naming_in(FileId folder) const;
+  // The last held creation or removal in a folder that is `wanted`, or null.
+  LocalName* last_name_in(FileId folder, auto wanted) const {
+    LocalName* last = nullptr;
+    for (LocalName& name : all_names_) {
+      if (name.folder == folder && (!last || name.at > last->at) && wanted(name)) last = &name;
+    }
+    return last;
+  }
 
   uint64_t held_bytes() const;
   bool is_half_full() const { return count_ >= kMaxOutlets / 2; }

@@ -48,7 +48,7 @@ const Mark* Pipe::next_write() const {
 
 bool Pipe::observe_contents(Process& observer, uint64_t bytes) {
   if (!reads_.observe(observer)) return false;
-  if (unread_ == 0) return has_writers() || !writer_ || writer_->released.observe(observer);
+  if (unread_ == 0) return has_writers() || observe_writers_gone(observer);
   // Of a run of writes by one process, the last stands for all.
   Piece* pending = nullptr;
   uint32_t skipped = cursor_.offset;
@@ -60,6 +60,10 @@ bool Pipe::observe_contents(Process& observer, uint64_t bytes) {
     pending = piece;
   }
   return !pending || pending->mark.observe(observer);
+}
+
+bool Pipe::observe_writers_gone(Process& observer) {
+  return !writer_ || writer_->released.observe(observer);
 }
 
 bool Pipe::observe_readers_gone(Process& observer) {

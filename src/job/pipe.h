@@ -54,6 +54,7 @@ class Pipe {
 
   // Each is false if `observer` must first take a checkpoint.
   [[nodiscard]] bool observe_contents(Process& observer, uint64_t bytes);
+  [[nodiscard]] bool observe_writers_gone(Process& observer);
   [[nodiscard]] bool observe_readers_gone(Process& observer);
 
   void write(Process& actor, std::span<const char> bytes);

@@ -110,6 +110,8 @@ struct Process {
   uint64_t raised = 0;  // the signals that it or its timers have sent it
   std::atomic<int> arrived = 0;
   Arrival arrivals[kMaxArrivals];
+  std::atomic<uint32_t> arrivals_owed = 0;  // since its last rollback; a bit for each
+  Time owed_since = 0;
   List<QueuedSignal> queued;
   uint64_t signals_in_checkpoint = 0;  // pending there when it was resumed
   int death_signal = 0;                // it gets this when its parent ends

@@ -97,6 +97,7 @@ struct Output : Writing {
     LocalName* name;
     Outlet* file_before;
     Position at_before;
+    Time time_before;
     Removal* removal;
   } naming;
 

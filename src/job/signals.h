@@ -32,6 +32,14 @@ inline bool from_outside(const siginfo_t& info, pid_t real_pid) {
 
 // One from outside that the kernel has handed over.
 struct Arrival {
+  siginfo_t describe() const {
+    siginfo_t info{.si_signo = signal, .si_errno = serial, .si_code = code};
+    info.si_pid = sender;
+    info.si_uid = user;
+    info.si_ptr = value;
+    return info;
+  }
+
   int serial = 0;
   uint8_t signal = 0;
   // How the program met it. A rollback may go back to before it was ready to.

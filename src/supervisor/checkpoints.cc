@@ -69,6 +69,7 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   // Whoever killed the clone meant to kill the process.
   if (pid == Checkpoint::kDied) return job().processes.exit(process, SIGKILL);
   job().processes.set_real_pid(process, pid);
+  process.arrivals_owed = 0;
   job().processes.note_group(process);
 
   if (process.arrived || !process.queued.empty())

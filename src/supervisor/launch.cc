@@ -69,6 +69,8 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.device = client.mount.device;
   std::memcpy(&settings.signal_mask, &mask, sizeof settings.signal_mask);
   settings.temp_folder.assign(temp_folder.empty() ? "\n" : temp_folder + "/");
+  if (struct stat folder; ::stat(temp_folder.c_str(), &folder) == 0)
+    settings.temp_folder_id = FileId::of(folder);
   settings.mount.assign(client.mount.point);
   settings.segments.assign(client.welcome.segments_folder + "/");
   if (client.welcome.space) note_space(*client.welcome.space);

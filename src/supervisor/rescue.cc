@@ -1,73 +1,29 @@
 #include "supervisor/rescue.h"
 
 #include <sys/ptrace.h>
+#include <sys/user.h>
+#include <sys/wait.h>
 
+#include <algorithm>
 #include <filesystem>
 
-#include <sys/wait.h>
-#include <algorithm>
-#include <vector>
 #include "base/fd.h"
 #include "job/job.h"
+#include "runtime/core/thread_layout.h"
 
 namespace ahead {
 namespace {
 
-// Threads stop one after another, so any one tells.
-bool is_stopping(pid_t pid, const std::string& status) {
-  const auto says_stopped = [](const std::string& text) {
-    return text.find("\nState:\tT") != text.npos;
-  };
-  if (status.find("\nThreads:\t1\n") != status.npos) return says_stopped(status);
+// Time enough for a program to get back to where it set its handler.
+constexpr Time kLongestOwed = 5 * kSecond;
+constexpr uint64_t kPlain = bit_of(SIGCHLD) | bit_of(SIGKILL) | bit_of(SIGSTOP);
+
+std::vector<pid_t> threads_of(pid_t pid) {
+  std::vector<pid_t> threads;
   std::error_code error;
   std::filesystem::directory_iterator task("/proc/" + std::to_string(pid) + "/task", error), end;
-  for (; task != end; task.increment(error)) {
-    const auto text = read_file(task->path() / "status");
-    if (text && says_stopped(*text)) return true;
-  }
-  return false;
-}
-
-// All of them, since any may be ending or in vfork. None if we may not be their tracer.
-std::vector<pid_t> stop_threads(pid_t pid) {
-  std::vector<pid_t> traced;
-  std::error_code error;
-  std::filesystem::directory_iterator task("/proc/" + std::to_string(pid) + "/task", error), end;
-  for (; task != end; task.increment(error)) {
-    const pid_t tid = std::stoi(task->path().filename());
-    if (sys(SYS_ptrace, PTRACE_SEIZE, tid, 0, 0) < 0) continue;
-    sys(SYS_ptrace, PTRACE_INTERRUPT, tid, 0, 0);
-    traced.push_back(tid);
-  }
-  return traced;
-}
-
-// Only a tracer is told who sent each signal, and how often. False if the thread has not stopped.
-bool peek_queue(Process& process, pid_t tid) {
-  for (__ptrace_peeksiginfo_args next{.flags = PTRACE_PEEKSIGINFO_SHARED, .nr = 1};; next.off++) {
-    siginfo_t info;
-    const long found = sys(SYS_ptrace, PTRACE_PEEKSIGINFO, tid, &next, &info);
-    if (found <= 0) return found == 0;
-    process.keep_queued(info);
-  }
-}
-
-bool copy_queue(Process& process) {
-  const std::vector<pid_t> traced = stop_threads(process.real_pid);
-  const Time deadline = read_clock() + 200 * kMillisecond;
-  bool copied = false;
-  while (!traced.empty() && !copied && read_clock() < deadline) {
-    sys(SYS_sched_yield);
-    copied = std::ranges::any_of(traced, [&](pid_t tid) { return peek_queue(process, tid); });
-  }
-  // The process cannot end until its other threads have been reaped.
-  ::kill(process.real_pid, SIGKILL);
-  for (const pid_t tid : traced) {
-    for (int status;
-         tid != process.real_pid && ::waitpid(tid, &status, __WALL) == tid && WIFSTOPPED(status);) {
-    }
-  }
-  return copied;
+  for (; task != end; task.increment(error)) threads.push_back(std::stoi(task->path().filename()));
+  return threads;
 }
 
 std::string status_of(pid_t pid) {
@@ -75,24 +31,121 @@ std::string status_of(pid_t pid) {
   return status ? *status : "";
 }
 
-uint64_t pending_in(const std::string& status) {
-  constexpr std::string_view kLabel = "ShdPnd:";
-  const size_t at = status.find(kLabel);
-  return at == status.npos ? 0 : std::strtoull(&status[at + kLabel.size()], nullptr, 16);
+// False if the thread has ended without stopping, as one does that was on its way out already.
+bool await_exit_stop(pid_t tid) {
+  for (siginfo_t info; ::waitid(P_PID, tid, &info, WEXITED | WSTOPPED | WNOWAIT | __WALL) == 0;) {
+    if (info.si_code != CLD_TRAPPED && info.si_code != CLD_STOPPED) break;
+    if (info.si_status >> 8 == PTRACE_EVENT_EXIT) return true;
+  }
+  return false;
+}
+
+template <class T>
+bool peek(pid_t tid, uintptr_t address, T& object) {
+  for (size_t at = 0; at < sizeof object; at += sizeof(long)) {
+    if (sys(SYS_ptrace, PTRACE_PEEKDATA, tid, address + at, as_word(&object) + at) < 0)
+      return false;
+  }
+  return true;
 }
 
 }  // namespace
 
-uint64_t pending_signals(pid_t pid) { return pending_in(status_of(pid)); }
+Rescue::Rescue(Process& process) : process_(process) {
+  const pid_t pid = process.real_pid;
+  std::vector<pid_t> tried;
+  for (size_t before = SIZE_MAX; before != tried.size();) {
+    before = tried.size();
+    for (const pid_t tid : threads_of(pid)) {
+      if (std::ranges::count(tried, tid) > 0) continue;
+      tried.push_back(tid);
+      // A thread in execve cannot be traced until those that we have traced are gone.
+      if (traced_.empty() || !process.handoff) trace(tid);
+    }
+    if (traced_.empty()) break;
+  }
+  if (process.handoff) tried.push_back(pid);  // that thread takes this id
+  // Aimed at threads, so that it can be told from an outsider's.
+  for (const pid_t tid : tried) sys(SYS_tgkill, pid, tid, SIGKILL);
+}
 
-uint64_t rescue_signals(Process& process) {
-  const std::string status = status_of(process.real_pid);
-  const uint64_t pending = pending_in(status);
-  const uint64_t stopped = is_stopping(process.real_pid, status) ? bit_of(SIGSTOP) : 0;
+// From here on the thread takes no signal, unless it has just stopped to tell us of one.
+void Rescue::trace(pid_t tid) {
+  if (sys(SYS_ptrace, PTRACE_SEIZE, tid, 0, PTRACE_O_TRACEEXIT) < 0) {
+    if (status_of(tid).find("\nState:\tT") != std::string::npos) plain_ |= bit_of(SIGSTOP);
+    return;
+  }
+  traced_.push_back(tid);
+  sys(SYS_ptrace, PTRACE_INTERRUPT, tid, 0, 0);
+  siginfo_t info;
+  if (sys(SYS_ptrace, PTRACE_GETSIGINFO, tid, 0, &info) < 0) return;
+  const bool is_event = info.si_code > 0xff;
+  if (!is_event) keep(info);
+  if (is_event && info.si_signo != SIGTRAP) plain_ |= bit_of(SIGSTOP);
+}
 
-  constexpr uint64_t kPlain = bit_of(SIGCHLD) | bit_of(SIGKILL) | bit_of(SIGSTOP);
-  const bool copied = pending & ~kPlain && !(pending & bit_of(SIGKILL)) && copy_queue(process);
-  return stopped | (pending & ~process.raised & (copied ? kPlain : ~uint64_t{0}));
+void Rescue::keep(const siginfo_t& info) {
+  if (info.si_signo <= 0 || bit_of(info.si_signo) & kReservedSignals) return;
+  plain_ |= bit_of(info.si_signo) & kPlain;
+  process_.keep_queued(info);
+}
+
+// Only a tracer is told who sent each signal, and how often.
+void Rescue::keep_queue(pid_t tid, uint32_t which) {
+  siginfo_t info;
+  for (__ptrace_peeksiginfo_args next{.flags = which, .nr = 1};
+       sys(SYS_ptrace, PTRACE_PEEKSIGINFO, tid, &next, &info) > 0; next.off++)
+    keep(info);
+}
+
+// One that the kernel has handed over, and the thread has not logged yet.
+void Rescue::keep_in_hand(pid_t tid) {
+  user_regs_struct registers;
+  if (sys(SYS_ptrace, PTRACE_GETREGS, tid, 0, &registers) < 0) return;
+  for (const int field : {THREAD_AWAITED, THREAD_IN_HAND}) {
+    uintptr_t address = 0;
+    peek(tid, registers.gs_base + field, address);
+    if (field == THREAD_IN_HAND && registers.rip == job().signal_entry) address = registers.rsi;
+    if (siginfo_t info; address && peek(tid, address, info)) keep(info);
+  }
+}
+
+uint64_t Rescue::finish() {
+  const pid_t pid = process_.real_pid;
+  bool copied = false;
+  // The first thread cannot end until the others have been reaped.
+  std::ranges::partition(traced_, [&](pid_t tid) { return tid != pid; });
+  for (const pid_t tid : traced_) {
+    while (await_exit_stop(tid)) {
+      keep_in_hand(tid);
+      keep_queue(tid, 0);
+      if (!std::exchange(copied, true)) keep_queue(tid, PTRACE_PEEKSIGINFO_SHARED);
+      if (sys(SYS_ptrace, PTRACE_CONT, tid, 0, 0) == 0 && tid == pid) break;
+    }
+    if (tid != pid) ::waitpid(tid, nullptr, __WALL);
+  }
+  const uint64_t pending = pending_signals(pid) & ~kReservedSignals & ~process_.raised;
+  return plain_ | (copied ? pending & kPlain : pending);
+}
+
+uint64_t pending_signals(pid_t pid) {
+  constexpr std::string_view kLabel = "ShdPnd:";
+  const std::string status = status_of(pid);
+  const size_t at = status.find(kLabel);
+  return at == status.npos ? 0 : std::strtoull(&status[at + kLabel.size()], nullptr, 16);
+}
+
+void send_overdue_signals(Time now) {
+  job().processes.for_each([&](Process& process) {
+    if (!process.arrivals_owed || !process.real_pid || now < process.owed_since + kLongestOwed)
+      return;
+    await_wakeups();
+    for (uint32_t owed = process.arrivals_owed.exchange(0); owed; owed &= owed - 1) {
+      siginfo_t info = process.arrivals[std::countr_zero(owed)].describe();
+      info.si_code = SI_QUEUE;  // no other origin may be given to another process
+      sys(SYS_rt_sigqueueinfo, process.real_pid, info.si_signo, &info);
+    }
+  });
 }
 
 }  // namespace ahead

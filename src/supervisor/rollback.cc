@@ -144,11 +144,18 @@ class Rollback {
   }
 
   std::vector<pid_t> kill_those_alive() {
-    std::vector<pid_t> dying;
+    std::unordered_map<Process*, Rescue> rescues;
+    std::vector<Process*> alive;
     for (auto& [process, rewind] : rewinds_) {
       if (!rewind.kills() || rewind.killed || !process->real_pid) continue;
-      if (rewind.checkpoint) rewind.signals = rescue_signals(*process);
+      alive.push_back(process);
+      if (rewind.checkpoint) rescues.emplace(process, *process);
+      if (!rewind.checkpoint) ::kill(process->real_pid, SIGKILL);
       rewind.killed = true;
+    }
+    for (auto& [process, rescue] : rescues) rewinds_[process].signals = rescue.finish();
+    std::vector<pid_t> dying;
+    for (Process* process : alive) {
       dying.push_back(process->real_pid);
       checkpoints_.dismiss(process->real_pid);
       job().processes.set_real_pid(*process, 0);

@@ -7,6 +7,7 @@
 
 #include "supervisor/reaper.h"
 #include "supervisor/region.h"
+#include "supervisor/rescue.h"
 
 namespace ahead {
 namespace {
@@ -190,6 +191,7 @@ void Supervisor::keep_house(Time now) {
   send([&] {
     const JobLock lock;
     checkpoints_.collect(now);
+    send_overdue_signals(now);
     return report();
   }());
 }

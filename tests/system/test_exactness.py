@@ -1,12 +1,13 @@
 """Corners in which a job could leak, or be given a wrong answer without a word."""
+import contextlib
 import os
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import PYTHON, local
-from harness.stale import NEW, PAUSE, Stale, await_rest, proc_file, processes
+from harness import PYTHON, eventually, local
+from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
 
 KEEPS = f"exec {PYTHON} {Path(__file__).with_name('programs')}/keeps.py"
 QUEUED = signal.SIGRTMIN + 2
@@ -48,6 +49,33 @@ def test_signals_from_outside_come_once_each_and_name_their_sender(lab, state, t
         os.kill(pid if to == "process" else -pid, number)
     await_rest(stale.job)
     assert stale.heal().output.split() == [NEW] + [f"{number}:{os.getpid()}" for number in (10, QUEUED, QUEUED)]
+
+
+@pytest.mark.parametrize("how", ["handled", "awaited"])
+def test_a_signal_that_the_kernel_is_handing_over_survives_a_rollback(lab, how):
+    """A stop right behind it holds the process at the first instruction that has the signal."""
+    stale = Stale(lab, f"echo $$ >{lab.scratch}/pid; {KEEPS} {how}_signal")
+    pid = int((lab.scratch / "pid").read_text())
+    os.sched_setscheduler(pid, os.SCHED_BATCH, os.sched_param(0))  # so that it does not come between the two
+    for number in signal.SIGUSR1, signal.SIGSTOP:
+        os.kill(pid, number)
+    eventually(lambda: processes(stale.job)[pid] == "T")
+    stale.office.link("--heal")
+    with contextlib.suppress(AssertionError):  # if it got further and has the job's lock, the rollback waits for it
+        eventually(lambda: pid not in processes(stale.job), seconds=3)
+    stale.job.tell()
+    eventually(lambda: stale.job.process.poll() is not None or os.killpg(stale.job.process.pid, signal.SIGCONT))
+    assert stale.heal().output == f"{NEW} {signal.SIGUSR1}\n"
+
+
+@pytest.mark.parametrize("then", ["exit", "read", "exec sleep 100"], ids=["exits", "reads", "sleeps"])
+def test_a_signal_whose_handler_never_comes_back_has_its_default_action(lab, then):
+    stale = Stale(lab, f"""{PAUSE}; read v <header
+        if [ $v = {OLD} ]; then trap : USR1; while :; do sleep 100 & wait || :; done; fi; {then}""")
+    stale.job.process.send_signal(signal.SIGUSR1)
+    await_rest(stale.job)
+    stale.heal(status=None)
+    assert stale.job.status in (-signal.SIGUSR1, 128 + signal.SIGUSR1)
 
 
 def test_a_blocked_signal_is_kept_when_the_first_thread_has_ended(lab):
@@ -124,6 +152,27 @@ for path in "{lab.scratch}/one", "{lab.scratch}/two":
     os.path.exists("guess"), os.unlink(path)
     print(os.fstat(file).st_nlink)""")
     assert lab.client("client", rtt="100ms").run(script).output == "0\n1\n"
+
+
+def test_a_local_folders_time_shows_a_held_name(lab):
+    """Python lists a folder of modules again only if its time has changed."""
+    assert lab.client("client", rtt="30ms").run(python(f"""import os, sys
+for folder in "{lab.scratch}", os.environ["TMPDIR"]:
+    sys.path.insert(0, folder)
+    for name in [f"m{{len(sys.path)}}_{{n}}" for n in range(3)]:
+        os.listdir(folder), os.utime(folder, (0, 0)), os.path.exists(name), os.close(os.open(f"{{folder}}/{{name}}.py", os.O_CREAT, 0o644))
+        print(os.stat(folder).st_mtime > 0), __import__(name), os.unlink(f"{{folder}}/{{name}}.py")""")).output == "True\n" * 6
+
+
+def test_polls_see_a_hang_up_behind_data_and_a_closed_descriptor_that_has_a_twin(lab):
+    script = python("""import os, select
+for kind in select.poll, select.epoll:
+    (out, into), watcher = os.pipe(), kind()
+    os.path.exists("guess"), watcher.register(out, select.POLLIN), os.write(into, b"x"), os.close(into)
+    print([events for _, events in watcher.poll(0)])
+os.dup(out), os.close(out)
+print([events for _, events in watcher.poll(0)])""")
+    assert lab.client("client", rtt="10ms").run(script).output == local(script).output
 
 
 def test_a_local_file_does_not_seem_to_change_while_it_is_read(lab):

@@ -2,7 +2,8 @@
 import subprocess
 
 import pytest
-from harness import PYTHON, local
+from harness import BIN, PYTHON, Job, local
+from harness.stale import await_rest
 
 
 # Each record is found again where the offset says that it ended.
@@ -30,6 +31,23 @@ def test_the_offset_after_an_append_is_where_it_ended(lab, place):
         appender = f"{PYTHON} {lab.scratch}/appender.py {log}"
         jobs.append(client.start(f"{appender} & {appender}; wait"))
     assert [job.finish().output.split() for job in jobs] == [["30", "30"]] * 2
+
+
+@pytest.mark.parametrize("opener", ["the job", "its starter"])
+def test_the_offset_after_a_held_append_counts_what_outsiders_append_first(lab, opener):
+    client, log = lab.client("a"), lab.scratch / "log"
+    client.run("ls")
+    log.write_text("start ")
+    (lab.scratch / "append.py").write_text(f"""import os, sys
+log = int(sys.argv[1]) or os.open("{log}", os.O_WRONLY | os.O_APPEND)
+print("ready", flush=True), os.read(0, 1), os.path.exists("guess"), os.write(log, b"ours ")
+print(os.lseek(log, 0, os.SEEK_CUR))""")
+    job = Job(f"{BIN}/ahead run {PYTHON} {lab.scratch}/append.py " + ("0" if opener == "the job" else f"3 3>>{log}"),
+              client.mount, stdin=subprocess.PIPE)
+    job.read_line(), client.link("--cut"), job.tell(), await_rest(job)
+    local(f"printf 'theirs ' >>{log}")
+    client.link("--heal")
+    assert job.finish().output == f"{len(log.read_text())}\n" and log.read_text() == "start theirs ours "
 
 
 def test_a_read_gets_through_while_another_process_seeks_without_pause(lab):

@@ -166,6 +166,18 @@ long sys_epoll_wait(int epoll, epoll_event* events, int count, int milliseconds)
   return sys_epoll_pwait(epoll, events, count, milliseconds, nullptr);
 }
 
+long keep_in_epoll(int fd) {
+  if (!descriptor(fd).in_epoll || descriptor(fd).kind != Kind::pipe) return 0;
+  const Description* end = descriptor(fd).shared;
+  const std::span all(program().descriptors, program().descriptor_end);
+  if (end->holders < 2 && std::ranges::count(all, end, &Descriptor::shared) < 2) return 0;
+  for (const Descriptor& set : all) {
+    if (set.epoll_set && find_interest(set.epoll_set, fd))
+      AHEAD_PASS(hand_over_epoll(static_cast<int>(&set - all.data())));
+  }
+  return 0;
+}
+
 long hand_over_epoll(int fd) {
   const uint32_t set = descriptor(fd).epoll_set;
   if (set == 0) return 0;

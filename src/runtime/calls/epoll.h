@@ -20,5 +20,7 @@ long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec*
 
 // If `fd` is an epoll set, the kernel gets all of it, for good.
 long hand_over_epoll(int fd);
+// Before `fd` is closed. It stays in its sets while it has a duplicate, as only the kernel's can.
+long keep_in_epoll(int fd);
 
 }  // namespace ahead

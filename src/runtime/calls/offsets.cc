@@ -20,7 +20,9 @@ long size_after_append(const Descriptor& file) {
   if (file.kind == Kind::local) {
     Outlet* outlet = job().outlets.find(file.id);
     const Position append = description.written.at();
-    if (!outlet || outlet->mark.at() != append || append <= job().journal.last_rollback)
+    // Nothing could confirm that no outsider appends first, except where only the job makes files.
+    if (!file.is_temporary || !outlet || outlet->mark.at() != append ||
+        append <= job().journal.last_rollback)
       return kWrittenSince;
     return outlet->mark.observe(actor()) ? outlet->status.st_size : need_checkpoint();
   }

@@ -11,6 +11,7 @@
 #include "runtime/calls/pipes.h"
 #include "runtime/calls/poll.h"
 #include "runtime/calls/signals.h"
+#include "runtime/core/arrivals.h"
 #include "runtime/files/held.h"
 #include "runtime/files/path.h"
 
@@ -163,6 +164,7 @@ long pass_at_once(const Words& call, std::string_view roles) {
 }
 
 long take_input(const Words& call, const char* reason, bool nonblocking) {
+  AHEAD_PASS(repay_all_arrivals());
   if ((!is_settled() || program().is_threaded()) && !is_too_short(call)) {
     AHEAD_PASS(await_input(static_cast<int>(call.arguments[0]), nonblocking));
   }

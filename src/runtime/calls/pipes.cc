@@ -297,8 +297,8 @@ long pipe_events(int fd, short wanted) {
   }
   if (pipe.unread() == 0 && outsider_has_written(fd)) return wanted;
   const long data = pipe.unread() > 0 ? wanted & kReadable : 0;
-  // The hang-up is reported once the data has been read, which spares a second dependency.
-  const long events = data ? data : pipe.unread() == 0 && !pipe.has_writers() ? POLLHUP : 0;
+  if (!pipe.has_writers() && !pipe.observe_writers_gone(actor())) return need_checkpoint();
+  const long events = data | (pipe.has_writers() ? 0 : POLLHUP);
   return events == 0 || pipe.observe_contents(actor(), 1) ? events : need_checkpoint();
 }
 

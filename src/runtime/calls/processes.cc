@@ -192,6 +192,7 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
 }
 
 long sys_exit_group(int status) {
+  AHEAD_PASS(repay_all_arrivals());
   stop_glances();
   if (process().speculative()) keep_pending_signals();
   // The parent can be told at once, unless it may expect the kernel to have closed something.

@@ -34,16 +34,21 @@ void queue_signal(const siginfo_t& info, bool for_thread) {
   }
 }
 
+// A rollback may come between any two of these stores, and goes by the serial in the log.
 void log_arrival(siginfo_t& info, Arrival::Met met) {
-  if (info.si_errno != 0 || !from_outside(info, program().real_pid)) return;
-  info.si_errno = ++process().arrived;
-  process().arrivals[slot_of(info.si_errno)] = {.serial = info.si_errno,
-                                                .signal = static_cast<uint8_t>(info.si_signo),
-                                                .met = met,
-                                                .code = static_cast<int16_t>(info.si_code),
-                                                .sender = info.si_pid,
-                                                .user = info.si_uid,
-                                                .value = info.si_ptr};
+  if (info.si_errno == 0 && from_outside(info, program().real_pid)) {
+    const int serial = info.si_errno = ++process().arrived;
+    Arrival& arrival = process().arrivals[slot_of(serial)];
+    arrival = {.signal = static_cast<uint8_t>(info.si_signo),
+               .met = met,
+               .code = static_cast<int16_t>(info.si_code),
+               .sender = info.si_pid,
+               .user = info.si_uid,
+               .value = info.si_ptr};
+    __atomic_store_n(&arrival.serial, serial, __ATOMIC_RELEASE);
+  }
+  std::atomic_signal_fence(std::memory_order_release);
+  thread().in_hand = nullptr;
 }
 
 bool take_arrival(siginfo_t& info) {
@@ -59,11 +64,12 @@ bool take_arrival(siginfo_t& info) {
 
 void recall_arrivals() {
   Program& mine = program();
-  mine.arrivals_owed = 0;
+  process().arrivals_owed = 0;
+  process().owed_since = read_clock();
   for (size_t slot = 0; slot < kMaxArrivals; slot++) {
     const Arrival& arrival = process().arrivals[slot];
     if (arrival.serial <= mine.arrivals_taken[slot]) continue;
-    mine.arrivals_owed |= 1u << slot;
+    process().arrivals_owed |= 1u << slot;
     drop_copy(arrival.signal);
   }
   const Turn turn;
@@ -93,26 +99,28 @@ void keep_pending_signals() {
 
 void repay_arrivals(uint64_t awaited) {
   Program& mine = program();
-  for (size_t age = 1; age <= kMaxArrivals && mine.arrivals_owed; age++) {
+  std::atomic<uint32_t>& owed = process().arrivals_owed;
+  for (size_t age = 1; age <= kMaxArrivals && owed; age++) {
     const size_t slot = (process().arrived + age) % kMaxArrivals;
     const Arrival& arrival = process().arrivals[slot];
-    if (!(mine.arrivals_owed & 1u << slot)) continue;
+    if (!(owed & 1u << slot)) continue;
     const uint64_t bit = bit_of(arrival.signal);
     const bool ready = arrival.met == Arrival::Met::by_default ||
                        mine.actions[arrival.signal].handler || awaited & bit ||
                        (arrival.met == Arrival::Met::by_waiting && program_mask() & bit);
-    if (!ready) continue;
-    mine.arrivals_owed &= ~(1u << slot);
+    if (!ready || !(owed.fetch_and(~(1u << slot)) & 1u << slot)) continue;
     if (merges_with_pending(arrival.signal)) {
       mine.arrivals_taken[slot] = arrival.serial;
       continue;
     }
-    siginfo_t info{.si_signo = arrival.signal, .si_errno = arrival.serial, .si_code = arrival.code};
-    info.si_pid = arrival.sender;
-    info.si_uid = arrival.user;
-    info.si_ptr = arrival.value;
-    queue_signal(info, false);
+    queue_signal(arrival.describe(), false);
   }
+}
+
+long repay_all_arrivals() {
+  if (!process().arrivals_owed) return 0;
+  repay_arrivals(kAllSignals);
+  return kRestart;
 }
 
 }  // namespace ahead

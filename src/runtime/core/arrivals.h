@@ -26,5 +26,8 @@ void deliver_arrivals();
 // Delivers those that the program is ready for again: it has a handler for them, or blocks them if
 // it waited for them before, or they are `awaited` now.
 void repay_arrivals(uint64_t awaited);
+// Before input is taken, which may have been sent after them, and before exit. kRestart if there
+// were any. The supervisor sends those that a program leaves owed for long without doing either.
+long repay_all_arrivals();
 
 }  // namespace ahead

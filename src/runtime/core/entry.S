@@ -49,6 +49,7 @@ FUNCTION(return_from_signal):
 // A signal that the program catches, with every signal blocked. Its handler never runs inside the
 // runtime, and finds the frame as the kernel made it.
 FUNCTION(signal_entry):
+  mov %rsi, %gs:THREAD_IN_HAND
   cmpl $0, %gs:THREAD_INSIDE
   jne defer_signal
   mov %rsp, %rbx

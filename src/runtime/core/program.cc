@@ -13,7 +13,6 @@ void Lineage::start_afresh() {
   took_local_locks = has_interval_timers = leads_session = false;
   children = used_before = {};
   std::ranges::fill(arrivals_taken, 0);
-  arrivals_owed = 0;
 }
 
 void Lineage::note_oddity() { oddity = ++job().oddities; }

@@ -72,7 +72,6 @@ struct Lineage {
   rusage children{};
   rusage used_before{};                   // by the real processes whose place it took in rollbacks
   int arrivals_taken[kMaxArrivals] = {};  // see core/arrivals.h
-  uint32_t arrivals_owed = 0;
 };
 
 struct Program : Lineage {
@@ -104,6 +103,7 @@ struct Program : Lineage {
   bool borrows_memory;  // a vfork child
   bool unclonable;      // it has something that a clone would not get right
   bool had_shared_memory;
+  bool has_held_output;  // to a stream that the job inherited
   bool maps_copies;
   bool watches_all_local;  // it has more such mappings than `watched` holds
   size_t timer_count;

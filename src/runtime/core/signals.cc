@@ -74,7 +74,10 @@ void die_of(int signal) {
 
 extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
-  if (abandon_touch(signal, *info, *frame)) return;
+  if (abandon_touch(signal, *info, *frame)) {
+    me.in_hand = nullptr;
+    return;
+  }
   log_arrival(*info, how_met(signal));
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   me.interrupted = true;
@@ -171,7 +174,8 @@ void catch_reserved(int signal, void* handler) {
   install_action(signal, &action);
 }
 
-void learn_ignored_signals() {
+void begin_signals() {
+  job().signal_entry = as_word(signal_entry);
   for (int signal = 1; signal <= 64; signal++) {
     SignalAction action{};
     install_action(signal, nullptr, &action);

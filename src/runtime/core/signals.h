@@ -9,8 +9,6 @@
 namespace ahead {
 
 inline constexpr uint64_t kAllSignals = ~uint64_t{0};
-inline constexpr uint64_t kReservedSignals =
-    bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
 
 // The mask that a thread really has when the program asks for `wanted`.
 constexpr uint64_t real_mask(uint64_t wanted) {
@@ -20,7 +18,7 @@ inline uint64_t& program_mask() { return block_signals(), thread().frame->mask; 
 inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, 8); }
 
 // At the start of the job, and of each program.
-void learn_ignored_signals();
+void begin_signals();
 void take_over_signals();
 void catch_reserved(int signal, void* handler);
 long set_action(int signal, const SignalAction* action, SignalAction* old);

@@ -7,6 +7,7 @@
 
 #include <climits>
 
+#include "runtime/core/arrivals.h"
 #include "runtime/core/pointers.h"
 #include "runtime/core/program.h"
 #include "runtime/core/signals.h"
@@ -63,6 +64,8 @@ void on_freeze(int, siginfo_t*, Frame* frame) {
   const bool failed = (*frame)[REG_RAX] == -EINTR && (*frame)[REG_RCX] == (*frame)[REG_RIP];
   if (failed && !me.inside && resume[-2] == 0x0f && resume[-1] == 0x05) (*frame)[REG_RAX] = 0;
 
+  // Or the clone would log it a second time.
+  if (me.awaited && me.awaited->si_signo) log_arrival(*me.awaited, Arrival::Met::by_waiting);
   me.frozen.frame = frame;
   save_kernel_state(me);
   me.frozen.signals.save(false);

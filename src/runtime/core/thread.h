@@ -67,6 +67,10 @@ struct Thread {
   size_t alternate_bytes;
   bool masked;   // the fast path blocks signals only if it comes to need that
   Frame* frame;  // the program's; on the fast path, `fast_frame`, which has only a mask and %rsp
+  // Where a rollback finds a signal that has been handed over and not logged yet: to the handler,
+  // and to sigtimedwait.
+  siginfo_t* volatile in_hand;
+  siginfo_t* volatile awaited;
   Frame fast_frame;
 
   Link<Thread> link;
@@ -115,6 +119,8 @@ static_assert(offsetof(Thread, alternate_stack) == THREAD_ALTERNATE_STACK);
 static_assert(offsetof(Thread, alternate_bytes) == THREAD_ALTERNATE_BYTES);
 static_assert(offsetof(Thread, masked) == THREAD_MASKED && offsetof(Thread, frame) == THREAD_FRAME);
 static_assert(offsetof(Thread, fast_frame.machine.gregs[REG_RSP]) == THREAD_FAST_STACK_POINTER);
+static_assert(offsetof(Thread, in_hand) == THREAD_IN_HAND);
+static_assert(offsetof(Thread, awaited) == THREAD_AWAITED);
 static_assert(offsetof(Frame, mask) == FRAME_MASK);
 
 inline Thread& thread() {

@@ -1,4 +1,4 @@
-// What entry.S knows of a Thread. thread.h checks it.
+// What entry.S and the supervisor know of a Thread. thread.h checks it.
 #pragma once
 
 #define THREAD_SELF 0
@@ -11,7 +11,9 @@
 #define THREAD_ALTERNATE_BYTES 48
 #define THREAD_MASKED 56
 #define THREAD_FRAME 64
-#define THREAD_FAST_STACK_POINTER 232
+#define THREAD_IN_HAND 72
+#define THREAD_AWAITED 80
+#define THREAD_FAST_STACK_POINTER 248
 #define FRAME_MASK 296
 
 #define STACK_BYTES 0x30000

@@ -177,13 +177,16 @@ long ask_supervisor(Note note, const char* reason) {
 long sleep_in(const Words& call, siginfo_t* taken) {
   AHEAD_PASS(await_verdict());
   const Asleep asleep;
+  if (taken) taken->si_signo = 0;
+  thread().awaited = taken;
   long result;
   do {
     set_signal_mask(program_mask());
     result = guarded_syscall(&call);
-    if (taken && result > 0) log_arrival(*taken, Arrival::Met::by_waiting);
     set_signal_mask(kAllSignals);
+    if (taken && result > 0) log_arrival(*taken, Arrival::Met::by_waiting);
   } while (result == -EINTR && !thread().interrupted);
+  thread().awaited = nullptr;
   return result;
 }
 

@@ -85,6 +85,9 @@ long await_held_streams() {
 long stream_offset(int fd, const Descriptor& stream) {
   const long offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
   if (offset < 0 || !job().outlets.might_have(stream.id)) return offset;
+  // It asks where its own output ended, and an outsider may yet write before that.
+  if (program().has_held_output)
+    return settle("where an append ended") ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
   return step([&]() -> long {
     Outlet* outlet = job().outlets.find(stream.id);
     if (!outlet || outlet->kind != Outlet::Kind::stream) return sys(SYS_lseek, fd, 0, SEEK_CUR);
@@ -124,6 +127,7 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, id, Outlet::Kind::stream, outlet));
 
+    program().has_held_output |= inherited;
     hold_write(*outlet, bytes, 0, false, nullptr);
     if (!inherited) job().journal.last_sent = job().journal.tail();
     return bytes.size();

@@ -48,6 +48,25 @@ void note_local_copy(const Descriptor& file) {
   (file.is_temporary ? program().temp_horizon : actor().local_horizon) = actor().horizon;
 }
 
+// A folder's times show the held names that the process may know of. Every compiler looks at the
+// job's temporary folder, so there only its own count, or all would depend on each other.
+long add_held_names(Target& folder) {
+  const FileId id = FileId::of(folder.status);
+  if (!job().outlets.might_have_names_in(id)) return 0;
+  return step([&]() -> long {
+    LocalName* last = job().outlets.last_name_in(id, [&](const LocalName& name) {
+      const Process* maker = name.mark.maker();
+      if (!maker || maker->shares_fate_of(actor())) return true;
+      return id != job().settings.temp_folder_id && name.at <= actor().horizon;
+    });
+    if (!last) return 0;
+    if (!last->mark.observe(actor())) return need_checkpoint();
+    for (timespec* time : {&folder.status.st_mtim, &folder.status.st_ctim})
+      *time = to_span(std::max(to_time(*time), last->time));
+    return 0;
+  });
+}
+
 long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
   AHEAD_PASS(settle("writing a local file"));
   const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
@@ -93,11 +112,11 @@ long add_held_writes(Target& target) {
   struct stat& status = target.status;
   const FileId id = FileId::of(status);
   Outlets& outlets = job().outlets;
-  if (S_ISDIR(status.st_mode)) return 0;
   // They may have been carried out, and forgotten, since the kernel gave this status.
   const auto still_true = [&] {
     return outlets.files_dropped == target.files_dropped ? 0 : kRestart;
   };
+  if (S_ISDIR(status.st_mode)) return add_held_names(target) ?: still_true();
   if (!outlets.might_have(id) && !outlets.might_have_removal(id)) return still_true();
   // Programs ask for the status of their standard output to choose a buffer, and must not wait.
   const bool is_output = descriptor(target.fd).kind == Descriptor::Kind::inherited;

@@ -144,7 +144,8 @@ long await_held_names(FileId folder) {
   Position last;
   {
     const Turn turn;
-    last = job().outlets.last_naming_in(folder);
+    const LocalName* name = job().outlets.last_name_in(folder, [](auto&) { return true; });
+    last = name ? name->at : 0;
   }
   return last ? settle("listing a local folder with held names", last) : 0;
 }

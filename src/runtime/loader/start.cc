@@ -61,7 +61,7 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
   }
   thread().tid = process().pid;
   thread().used_before = processor_time(mine.used_before);
-  if (!continues) learn_ignored_signals();
+  if (!continues) begin_signals();
   take_over_signals();
   Frame frame{.mask = continues ? launch.signal_mask : real_mask(job().settings.signal_mask)};
   enter_runtime(frame);

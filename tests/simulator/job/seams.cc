@@ -54,7 +54,8 @@ JobLock::JobLock() {
 
 void await_death(pid_t) {}
 
-uint64_t rescue_signals(Process&) { return 0; }
+Rescue::Rescue(Process& process) : process_(process) {}
+uint64_t Rescue::finish() { return 0; }
 
 void abandon_job(const std::string& why) { sim::fail_with("the job was abandoned: " + why); }
 

@@ -2,6 +2,7 @@
 import ctypes
 import os
 import resource
+import select
 import signal
 import sys
 import threading
@@ -64,6 +65,23 @@ def taken_signals():
     pause()
     value, taken = guess(), [signal.sigwaitinfo(BOTH) for _ in range(3)]
     print(value, *(f"{info.si_signo}:{info.si_pid}" for info in sorted(taken)), *pending())
+
+
+def handled_signal():
+    signal.set_wakeup_fd((wakeups := os.pipe2(os.O_NONBLOCK))[1])
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    pause()
+    value = guess()
+    select.select([wakeups[0]], [], [], 30)
+    print(value, *os.read(wakeups[0], 9))
+    os.read(0, 1)
+
+
+def awaited_signal():
+    signal.pthread_sigmask(signal.SIG_BLOCK, BOTH)
+    pause()
+    print(guess(), signal.sigtimedwait(BOTH, 30).si_signo, *pending())
+    os.read(0, 1)
 
 
 def processor_time():
