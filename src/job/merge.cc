@@ -9,10 +9,9 @@ namespace {
 Change* companion(Patch* patch, const Process& actor) {
   if (!patch) return nullptr;
   auto* change = static_cast<Change*>(patch->record);
-  const Position since =
-      std::max(job().journal.last_cut(), actor.checkpoint ? actor.checkpoint->at : 0);
-  const bool fits =
-      change->process == &actor && change->at > since && change->mutation.verb == Verb::write;
+
+  const bool fits = change->process == &actor && change->at > actor.merges_after() &&
+                    change->mutation.verb == Verb::write;
   return fits ? change : nullptr;
 }
 

@@ -1,13 +1,14 @@
 #include "job/pipe.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "job/job.h"
 
 namespace ahead {
 
-constexpr size_t kLargest = 16 * kKiB - sizeof(Piece);
+constexpr size_t kLargest = 32 * kKiB - sizeof(Piece);
 
 void Pipe::touch_room(size_t bytes) {
   job().bulk.touch_next(sizeof(Piece) + std::min(bytes, kLargest));
@@ -70,25 +71,39 @@ bool Pipe::observe_readers_gone(Process& observer) {
   return !reader_ || reader_->released.observe(observer);
 }
 
+bool Pipe::may_add_to_newest(const Process& actor) const {
+  return newest_->size > 0 && newest_->mark.maker() == &actor &&
+         newest_->mark.at() > actor.merges_after();
+}
+
+void Pipe::add_piece(Process& actor, size_t capacity) {
+  Piece& piece = job().bulk.make<Piece>(capacity);
+  piece.capacity = capacity;
+  newest_ = newest_->next = &piece;
+  PipeWrite& record = job().journal.append<PipeWrite>(&actor);
+  record.pipe = this;
+  record.piece = &piece;
+  job().journal.charge(record, capacity);
+  actor.note_effect(record);
+  writer_->last_use = record.at;
+  piece.mark.affect(record);
+}
+
 void Pipe::write(Process& actor, std::span<const char> bytes) {
   const bool was_empty = unread_ == 0;
   changes++;
   while (!bytes.empty()) {
-    const size_t size = std::min(bytes.size(), kLargest);
-    Piece& piece = job().bulk.make<Piece>(size);
-    piece.capacity = piece.size = size;
-    memcpy(piece.data(), bytes.data(), size);
+    // For a writer that keeps ahead of its reader, each piece is twice as large as the last.
+    const bool goes_on = unread_ > 0 && may_add_to_newest(actor);
+    if (!goes_on || newest_->size == newest_->capacity) {
+      const size_t wanted = std::max<size_t>(bytes.size(), goes_on ? 2 * newest_->capacity : 0);
+      add_piece(actor, std::min(std::bit_ceil(sizeof(Piece) + wanted) - sizeof(Piece), kLargest));
+    }
+    const size_t size = std::min<size_t>(bytes.size(), newest_->capacity - newest_->size);
+    memcpy(newest_->data() + newest_->size, bytes.data(), size);
     bytes = bytes.subspan(size);
-    newest_ = newest_->next = &piece;
+    newest_->size += size;
     unread_ += size;
-
-    PipeWrite& record = job().journal.append<PipeWrite>(&actor);
-    record.pipe = this;
-    record.piece = &piece;
-    job().journal.charge(record, size);
-    actor.note_effect(record);
-    writer_->last_use = record.at;
-    piece.mark.affect(record);
   }
   // Somebody may poll for an edge.
   if (was_empty || polled) announce();

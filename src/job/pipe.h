@@ -10,7 +10,7 @@
 
 namespace ahead {
 
-// The bytes of one write follow it.
+// The bytes of one write follow it, or of several in a row.
 struct Piece {
   Piece* next = nullptr;
   uint32_t capacity = 0;
@@ -96,6 +96,9 @@ class Pipe {
   Bell bell;
 
  private:
+  bool may_add_to_newest(const Process& actor) const;
+  void add_piece(Process& actor, size_t capacity);
+
   Description* reader_ = nullptr;
   Description* writer_ = nullptr;
   Piece* oldest_ = nullptr;

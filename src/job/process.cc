@@ -17,6 +17,12 @@ void Checkpoint::leave_cradle() {
   discard(start);
 }
 
+void Checkpoint::set_cost(uint64_t bytes) {
+  const uint64_t change = bytes - std::exchange(cost, bytes);
+  job().checkpoint_bytes += change;
+  if (at > job().journal.last_cut()) job().uncut_checkpoint_bytes += change;
+}
+
 bool Process::speculative() const { return horizon > job().journal.confirmed; }
 
 bool Process::effect_was_cut() const {
@@ -36,6 +42,10 @@ const Process* Process::may_hear_from() const {
   const bool newborn = seer->parent == this && seer->born_at > checkpoint->at;
   const bool starts_over = seer->checkpoints_taken <= 1 && !seer->start_was_seen;
   return newborn && starts_over ? seer : nullptr;
+}
+
+Position Process::merges_after() const {
+  return std::max(job().journal.last_cut(), checkpoint ? checkpoint->at : 0);
 }
 
 bool Process::shares_fate_of(const Process& other) const {
@@ -138,7 +148,6 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
            .process = this,
            .kind = kind,
            .at = job().journal.tick(),
-           .cost = cost,
            .follows_guesses = speculative()};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;
@@ -146,11 +155,11 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
   first_effect = 0;
   checkpoints_taken++;
   job().checkpoints.push(added);
-  job().checkpoint_bytes += cost;
+  added.set_cost(cost);
   job().note_undo_peak();
   // None can go before its batch has passed, so a batch must not take much of the cap. But a cut on
   // account of a few large ones would only make their processes take more.
-  const uint64_t uncut = job().uncut_checkpoint_bytes += cost;
+  const uint64_t uncut = job().uncut_checkpoint_bytes;
   const bool many = uncut > job().settings.max_undo / 12 && uncut > 4 * cost;
   job().journal.ask_for_cut(many ? Journal::Urgency::urgent : Journal::Urgency::due);
   return added;
@@ -162,10 +171,14 @@ void Process::remove_checkpoint(Checkpoint& removed) {
   Checkpoint** link = &checkpoint;
   while (*link != &removed) link = &(*link)->earlier;
   *link = removed.earlier;
-  if (removed.earlier) removed.earlier->signals_due |= removed.signals_due;
+  if (Checkpoint* earlier = removed.earlier) {
+    earlier->signals_due |= removed.signals_due;
+    // It may have been charged less for the pages that the two shared.
+    if (earlier->faults) earlier->set_cost(std::max(earlier->cost, removed.cost));
+  }
   removed.leave_cradle();
   job().checkpoints.remove(removed);
-  job().checkpoint_bytes -= removed.cost;
+  removed.set_cost(0);
   job().heap.destroy(removed);
 }
 

@@ -24,6 +24,7 @@ struct Checkpoint {
 
   bool is_being_made() const;
   void leave_cradle();
+  void set_cost(uint64_t bytes);
 
   Link<Checkpoint> link;  // in the job
   Checkpoint* earlier = nullptr;
@@ -38,6 +39,7 @@ struct Checkpoint {
   Position last_dependency = 0;  // the last that could send the process back here
   Time noticed = 0;              // by the supervisor
   uint64_t cost = 0;
+  uint64_t faults = 0;           // that its process had taken
   uint64_t signals_due = 0;      // from outside: they ended the process, or came after it had ended
   bool follows_guesses = false;  // its process was speculative when it was taken
   bool of_threads = false;       // each page that is copied for it then interrupts them all
@@ -63,6 +65,8 @@ struct Process {
   // A checkpoint that only one child has come after still serves to hear from that child. If the
   // news is wrong the child starts over anyway, and nobody can tell that it is also born again.
   const Process* may_hear_from() const;
+  // What it has done since this position is sent, and undone, exactly when a new effect would be.
+  Position merges_after() const;
   // True if it can be rolled back only when `other` is.
   bool shares_fate_of(const Process& other) const;
   // Its effects so far may have been seen by anybody; those up to `effect`, by `seer`.

@@ -70,6 +70,20 @@ bool clone_into(Checkpoint& checkpoint) {
   return pid >= 0;
 }
 
+// A clone shares with the next one every page that was neither written nor freed in between.
+Checkpoint* reserve_clone(const Footprint& memory) {
+  const uint64_t cost = memory.bytes + kProcessCost;
+  Checkpoint* added = reserve_checkpoint(cost);
+  if (!added) return nullptr;
+  added->faults = memory.faults;
+  if (Checkpoint* last = added->earlier; last && last->faults) {
+    const uint64_t copied = (memory.faults - last->faults) * 4096;
+    const uint64_t freed = last->cost - std::min(last->cost, cost), page_tables = last->cost / 256;
+    last->set_cost(std::min(last->cost, copied + freed + page_tables + 2 * kProcessCost));
+  }
+  return added;
+}
+
 bool complete(Checkpoint& checkpoint) {
   if (clone_into(checkpoint)) return true;
   const Turn turn;
@@ -107,11 +121,11 @@ long take_checkpoint() {
   AHEAD_PASS(await_verdict());
   stop_glances();
   if (can_be_cloned()) {
-    const uint64_t cost = private_memory() + kProcessCost;
+    const Footprint memory = footprint();
     Checkpoint* checkpoint = nullptr;
-    if (cost <= job().settings.max_undo / 2) {
+    if (memory.bytes + kProcessCost <= job().settings.max_undo / 2) {
       AHEAD_PASS(step([&] {
-        checkpoint = reserve_checkpoint(cost);
+        checkpoint = reserve_clone(memory);
         return checkpoint ? 0 : need_progress("the cap on unconfirmed state");
       }));
       const pid_t before = program().real_pid;
@@ -139,7 +153,7 @@ void checkpoint_while_idle() {
 
 void checkpoint_before_growing(uint64_t bytes) {
   if (bytes < kMiB || actor().first_effect == 0 || thread().waits_at_end) return;
-  if (bytes < 2 * private_memory() || !can_be_cloned()) return;
+  if (bytes < 2 * footprint().bytes || !can_be_cloned()) return;
   {
     const Turn turn;
     actor().seal();
@@ -149,13 +163,13 @@ void checkpoint_before_growing(uint64_t bytes) {
 
 void checkpoint_in_advance(bool before_loading) {
   if (!can_be_cloned()) return;
-  const uint64_t cost = (before_loading ? kProcessCost : private_memory()) + kProcessCost;
-  if (cost > job().settings.max_undo / 2) return;
+  const Footprint memory = before_loading ? Footprint{kProcessCost} : footprint();
+  if (memory.bytes + kProcessCost > job().settings.max_undo / 2) return;
   Checkpoint* checkpoint;
   stop_glances();
   {
     const Turn turn;
-    checkpoint = actor().may_guess() ? nullptr : reserve_checkpoint(cost);
+    checkpoint = actor().may_guess() ? nullptr : reserve_clone(memory);
   }
   if (checkpoint) complete(*checkpoint);
 }

@@ -96,7 +96,7 @@ struct Program : Lineage {
   uint64_t real_pipes_noticed;
   struct {
     uint64_t pages, faults;
-  } pages_counted;      // see private_memory()
+  } pages_counted;      // see footprint()
   uint32_t spawns;      // by vfork
   bool forked_lately;   // and has not slept since
   int calls_outside;    // of other threads, whose results a rollback would lose

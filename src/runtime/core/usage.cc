@@ -48,13 +48,14 @@ uint64_t count_private_pages() {
 
 // Asking /proc would add a tenth to a small checkpoint. So while the process is too small for huge
 // pages to matter, each of a few faults counts as one more page.
-uint64_t private_memory() {
+Footprint footprint() {
   constexpr uint64_t kFewFaults = 256, kSmall = 32 * kMiB;
   const rusage usage = own_usage();
+  const auto faults = static_cast<uint64_t>(usage.ru_minflt + usage.ru_majflt);
   auto& counted = program().pages_counted;
-  if (usage.ru_minflt - counted.faults > kFewFaults || usage.ru_maxrss * kKiB > kSmall)
-    counted = {count_private_pages(), static_cast<uint64_t>(usage.ru_minflt)};
-  return (counted.pages + usage.ru_minflt - counted.faults) * 4096;
+  if (faults - counted.faults > kFewFaults || usage.ru_maxrss * kKiB > kSmall)
+    counted = {count_private_pages(), faults};
+  return {(counted.pages + faults - counted.faults) * 4096, faults};
 }
 
 void add_usage(rusage& sum, const rusage& more) {

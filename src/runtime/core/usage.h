@@ -11,8 +11,11 @@ namespace ahead {
 void add_usage(rusage& sum, const rusage& more);
 Time processor_time(const rusage& usage);
 rusage own_usage();
-// What a clone comes to cost if the process goes on to dirty every page that it has.
-uint64_t private_memory();
+struct Footprint {
+  uint64_t bytes = 0;   // what a clone comes to cost if the process goes on to dirty every page
+  uint64_t faults = 0;  // so far
+};
+Footprint footprint();
 
 long sys_clock_gettime(clockid_t clock, timespec* time);
 long sys_getrusage(int who, rusage* usage);
