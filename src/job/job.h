@@ -152,6 +152,13 @@ struct Job {
   std::atomic<uint64_t> plain_folders[1024];
   PatchedCode patched_code[256];
   uint64_t patched_bytes;
+  // Files of the share that were open for writing when the job began. See supervisor/ending.h.
+  struct {
+    int fd;
+    uint64_t offset;
+    const Description* description;
+  } inherited_outputs[kMaxInheritedOutputs];
+  size_t inherited_output_count;
   HotFacts hot;
   Processes processes;
   Table<Cradle> cradles;

@@ -4,9 +4,10 @@
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
-#include <sys/sysmacros.h>
+
 #include <sys/wait.h>
 
+#include "supervisor/ending.h"
 #include "supervisor/region.h"
 #include "supervisor/supervisor.h"
 
@@ -144,10 +145,10 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals) {
     pollfd sources[] = {{supervisor.get(), POLLIN}, {signals.fd(), POLLIN}};
     ::poll(sources, std::size(sources), -1);
     if (sources[0].revents) {
-      int status;
-      return ::read(supervisor.get(), &status, sizeof status) == sizeof status
-                 ? std::optional(status)
-                 : std::nullopt;
+      Ending ending;
+      if (::read(supervisor.get(), &ending, sizeof ending) != sizeof ending) return std::nullopt;
+      ending.hand_back_offsets();
+      return ending.status;
     }
     if (!sources[1].revents) continue;
     const signalfd_siginfo info = signals.next();
@@ -163,22 +164,16 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals) {
   }
 }
 
-// The job wrote these through descriptions of its own, so whoever writes next must not start over.
-void skip_what_was_written(const MountEntry& mount) {
-  for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
-    struct statx status;
-    if (::statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) == 0 &&
-        makedev(status.stx_dev_major, status.stx_dev_minor) == mount.device &&
-        !(::fcntl(fd, F_GETFL) & O_APPEND)) {
-      ::lseek(fd, 0, SEEK_END);
-    }
-  }
+// Or one of our own descriptors would get such a number. The command still finds them closed.
+void fill_standard_descriptors() {
+  for (Fd null;
+       (null = Fd(::open("/dev/null", O_RDWR | O_CLOEXEC))) && null.get() <= STDERR_FILENO;)
+    null.release();
 }
 
 Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals& signals,
                       Time start) {
-  const MountEntry mount = client.mount;
-  const TempFolder temp(mount);
+  const TempFolder temp(client.mount);
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
     return system_error("socketpair");
@@ -189,11 +184,7 @@ Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals
     supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), start);
   theirs = Fd();
 
-  const std::optional<int> status = await_status(ours, signals);
-  if (status) {
-    skip_what_was_written(mount);
-    return *status;
-  }
+  if (const std::optional<int> status = await_status(ours, signals)) return *status;
   temp.remove();
   int ending = 0;
   ::waitpid(supervisor, &ending, 0);
@@ -210,6 +201,7 @@ Result<int> run_job(const JobOptions& options) {
     execute(options.command);
   }
   const Time start = read_clock();
+  fill_standard_descriptors();
   auto client = JobClient::connect(options);
   AHEAD_TRY(client);
   for (const std::string& file : {options.stats_file, options.trace_file}) {

@@ -92,9 +92,25 @@ void close_all_but(std::set<int> keep) {
   }
 }
 
-[[noreturn]] void become_runtime(std::vector<std::string> command, const rlimit& files) {
+// The supervisor needs more than a command may be meant to have.
+class RaisedLimit {
+ public:
+  explicit RaisedLimit(int resource) : resource_(resource) {
+    ::getrlimit(resource, &original_);
+    const rlimit most{original_.rlim_max, original_.rlim_max};
+    ::setrlimit(resource, &most);
+  }
+  void restore() const { ::setrlimit(resource_, &original_); }
+
+ private:
+  int resource_;
+  rlimit original_;
+};
+
+[[noreturn]] void become_runtime(std::vector<std::string> command,
+                                 std::span<const RaisedLimit> limits) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  ::setrlimit(RLIMIT_NOFILE, &files);
+  for (const RaisedLimit& limit : limits) limit.restore();
   command.insert(command.begin(), "ahead-runtime");
   ::fexecve(kRuntimeFd, pointers_to(command).data(), environ);
   tell_user(system_error("cannot start ahead-runtime").message);
@@ -106,10 +122,7 @@ void close_all_but(std::set<int> keep) {
 Result<Launched> launch(const JobOptions& options, const JobClient& client,
                         const std::string& temp_folder, const sigset_t& mask,
                         std::initializer_list<int> keep) {
-  rlimit files;
-  ::getrlimit(RLIMIT_NOFILE, &files);
-  const rlimit most{files.rlim_max, files.rlim_max};
-  ::setrlimit(RLIMIT_NOFILE, &most);
+  const RaisedLimit limits[] = {RaisedLimit(RLIMIT_NOFILE), RaisedLimit(RLIMIT_FSIZE)};
   AHEAD_TRY(hide(create_job_memory(), kJobFd));
   AHEAD_TRY(hide(open_file(client.welcome.index_path, O_RDONLY), kIndexFd));
   AHEAD_TRY(hide(open_file(sibling_program("ahead-runtime"), O_PATH), kRuntimeFd));
@@ -132,7 +145,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   Process& first = *(job().first_process = &job().processes.bear_first());
   first.group = ::getpgrp();
   const pid_t pid = ::fork();
-  if (pid == 0) become_runtime(options.command, files);
+  if (pid == 0) become_runtime(options.command, limits);
   if (pid < 0) return system_error("fork");
   first.real_pid = pid;
   job().processes.name(first);

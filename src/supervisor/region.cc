@@ -21,7 +21,8 @@ Result<Fd> create_job_memory() {
   if (!memory || ::ftruncate(memory.get(), kJobBytes) < 0 ||
       ::mmap(&job(), kJobBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED_NOREPLACE,
              memory.get(), 0) == MAP_FAILED) {
-    return system_error("cannot make the job's shared memory");
+    return system_error(
+        "cannot make the job's 2 GiB of shared memory (see `ulimit -f` and `ulimit -v`)");
   }
   // A page that exists is mapped along with its neighbours, which saves every process many faults.
   std::memset(static_cast<void*>(&job()), 0, sizeof(Job));

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include "supervisor/ending.h"
 #include "supervisor/reaper.h"
 #include "supervisor/region.h"
 #include "supervisor/rescue.h"
@@ -333,7 +334,11 @@ void Supervisor::finish_command(const LinkReport& link) {
     status = W_EXITCODE(125, 0);
   }
   ::dup2(STDIN_FILENO, STDERR_FILENO);  // both are /dev/null now
-  std::ignore = write_all(front_.get(), {reinterpret_cast<const char*>(&status), sizeof status});
+  const Ending ending = [&] {
+    const JobLock lock;
+    return Ending::of_job(status);
+  }();
+  std::ignore = write_all(front_.get(), {reinterpret_cast<const char*>(&ending), sizeof ending});
   front_ = Fd();
 }
 

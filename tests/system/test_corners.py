@@ -10,7 +10,7 @@ CORNERS = f"{PYTHON} -u {PROGRAMS}/corners.py"
 
 @pytest.mark.parametrize("case", [
     "long_read", "long_vectors", "locks_outlast_other_calls", "direct_write", "allocating_beside_a_writer",
-    "reading_without_a_free_descriptor"])
+    "reading_without_a_free_descriptor", "names_of_descriptors", "size_limit", "memory_limits"])
 def test_a_job_does_as_the_kernel_does(lab, case):
     client = lab.client("client", "20ms")
     for folder in "expected", "job":
@@ -35,6 +35,17 @@ def test_an_inherited_folder_shows_the_jobs_changes(lab, where):
 os.path.exists("absent"), os.close(os.open("{folder}/new", os.O_CREAT))
 print(os.access("new", os.F_OK, dir_fd=3), os.listdir(3))"""
     assert client.plain(f"mkdir {folder}; {BIN}/ahead run -- {PYTHON} -c '{program}' 3<{folder}").output == "True ['new']\n"
+
+
+@pytest.mark.parametrize("script", [
+    "exec 3>file; RUN sh -c 'echo one >&3'; echo two >&3; cat file",
+    "printf 0123456789 >file; { RUN printf ab; printf cd; } 1<>file; cat file",
+    "echo first >file; RUN sh -c 'printf F >&3; echo last >&4' 3<>file 4>>file; cat file",
+    "RUN sh -c 'echo text >file; [ -e /dev/fd/2 ] || exit 3' <&- >&- 2>&- || echo $?; cat file",
+    "ulimit -Sf 1000; RUN sh -c 'ulimit -f'"])
+def test_a_job_takes_up_and_hands_back_what_it_inherits(lab, script):
+    expected = local(script.replace("RUN", ""), lab.scratch).output
+    assert lab.client("client", "20ms").plain(script.replace("RUN", f"{BIN}/ahead run --")).output == expected
 
 
 def test_output_to_two_inherited_counters_is_kept_apart(lab):

@@ -126,6 +126,7 @@ long sys_ftruncate(int fd, int64_t size) {
   if (!file.is_ours()) return pass(call, "", "ftruncate");
   if (file.flags() & O_PATH) return -EBADF;
   if (size < 0 || !file.may_write()) return -EINVAL;
+  if (exceeds_size_limit(size)) return pass(call, "f", "a limit on the size of files");
   if (file.kind == Kind::local) return resize_local(fd, file, size);
   return change_bytes(
       call, {.verb = Verb::resize, .ino = file.ino, .offset = static_cast<uint64_t>(size)});
@@ -138,6 +139,7 @@ long sys_truncate(const char* path, int64_t size) {
   if (!S_ISREG(target.in_share ? target.inode.mode : target.status.st_mode))
     return target.is_folder() ? -EISDIR : -EINVAL;
   const Words call = words(SYS_truncate, path, size);
+  if (exceeds_size_limit(size)) return pass(call, "p", "a limit on the size of files");
   if (target.in_share) {
     AHEAD_PASS(require(W_OK, target));
     return change_bytes(
@@ -166,7 +168,7 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
         call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
   }
   if (mode == FALLOC_FL_KEEP_SIZE) return 0;
-  if (mode != 0) return pass(call, "f", "fallocate");
+  if (mode != 0 || exceeds_size_limit(end)) return pass(call, "f", "fallocate");
   Inode inode;
   AHEAD_PASS(know(file.ino, Aspect::content, inode));
   if (end <= inode.size) return 0;

@@ -3,6 +3,7 @@
 #include <linux/fs.h>
 #include <sys/uio.h>
 
+#include "runtime/calls/limits.h"
 #include "runtime/calls/offsets.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
@@ -78,9 +79,24 @@ long read_ours(int fd, std::span<char> bytes, Offset offset) {
   return offset ? read_at(fd, bytes, *offset) : read_sequentially(fd, bytes);
 }
 
+long keep_to_size_limit(int fd, std::span<const char>& bytes, Offset offset) {
+  uint64_t start = offset.value_or(0);
+  if (descriptor(fd).flags() & O_APPEND) {
+    struct stat status;
+    AHEAD_PASS(sys_fstat(fd, &status));
+    start = status.st_size;
+  } else if (!offset) {
+    AHEAD_PASS(current_offset(fd, start));
+  }
+  const uint64_t limit = *program().size_limit;
+  bytes = bytes.first(std::min(bytes.size(), limit - std::min(limit, start)));
+  return bytes.empty() ? refuse_oversize() : 0;
+}
+
 long write_part(int fd, std::span<const char> bytes, Offset offset) {
   Descriptor& file = descriptor(fd);
   if (file.kind == Kind::pipe) return offset ? -ESPIPE : write_pipe(fd, bytes);
+  if (program().size_limit) AHEAD_PASS(keep_to_size_limit(fd, bytes, offset));
   if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));
   if (file.kind == Kind::local) return write_local(fd, file, bytes, offset);
   if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
@@ -230,8 +246,8 @@ long sys_write(const Words& call) {
   AHEAD_PASS(join(transfer.parts, true, bytes));
   const iovec whole{bytes.data(), bytes.size()};
   if (to.is_ours()) return write_ours(fd, {&whole, 1}, transfer.offset);
-  const bool small = !transfer.offset && bytes.size() <= kLargestWrite;
-  const long held = small ? hold_stream_write(fd, to, bytes) : -EWOULDBLOCK;
+  const bool holdable = !transfer.offset && bytes.size() <= kLargestWrite && !program().size_limit;
+  const long held = holdable ? hold_stream_write(fd, to, bytes) : -EWOULDBLOCK;
   return held == -EWOULDBLOCK ? write_stream_now(call, to) : held;
 }
 

@@ -9,7 +9,7 @@
 #include "runtime/calls/signals.h"
 #include "runtime/core/arrivals.h"
 #include "runtime/core/checkpoint.h"
-#include "runtime/core/core_limit.h"
+
 #include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
 #include "runtime/core/usage.h"
@@ -310,15 +310,6 @@ long sys_setpriority(const Words& call) {
     return pass(call, "", "changing another process");
   return who == 0 || find_thread(who) ? pass_at_once(call, "-i")
                                       : pass(call, "-i", "changing another process");
-}
-
-long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before) {
-  if (resource == RLIMIT_CORE) {
-    if (pid == 0 || find_thread(pid)) return change_core_limit(wanted, before);
-    // Only that process knows its limit.
-    if (const Turn turn; job().processes.find(pid)) return -EPERM;
-  }
-  return sys_set_own(words(SYS_prlimit64, pid, resource, wanted, before));
 }
 
 long sys_set_own(const Words& call) {

@@ -21,7 +21,6 @@ long sys_ptrace();
 // A call that sets something of the process that its first argument names, 0 being the caller.
 long sys_set_own(const Words& call);
 
-long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before);
 long sys_setpriority(const Words& call);
 
 // See GroupNames.

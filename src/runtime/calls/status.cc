@@ -17,7 +17,9 @@ long get_status(Target& target) {
   if (!target.in_share) {
     AHEAD_PASS(add_held_writes(target));
     Descriptor& file = descriptor(target.fd);
-    return file.kind == Descriptor::Kind::local ? steady_change_time(file, target) : 0;
+    return file.kind == Descriptor::Kind::local && target.kernel_follows
+               ? steady_change_time(file, target)
+               : 0;
   }
   if (job().overlay.is_mapped(target.inode.ino)) {
     AHEAD_PASS(settle_files("a mapped file"));
@@ -82,7 +84,12 @@ long read_own_link(const Target& link, Path& text) {
   }
   if (link.own_link == Target::OwnLink::cwd) return get_cwd(text);
   if (link.own_link == Target::OwnLink::descriptor) {
-    return path_of({descriptor(link.fd).ino, descriptor(link.fd).folder}, text);
+    const Descriptor& file = descriptor(link.fd);
+    if (file.kind == Descriptor::Kind::share) return path_of({file.ino, file.folder}, text);
+    const long length = sys(SYS_readlink, link.path, text.bytes, kMaxPath - 1);
+    AHEAD_PASS(length);
+    text.cut_to(length);
+    return restore_name(link.fd, text);
   }
   if (mine.executable.ino != Ino::none) return path_of(mine.executable, text);
   return canonical_local_path(mine.executable_path.c_str(), text);

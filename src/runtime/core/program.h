@@ -69,6 +69,7 @@ struct Lineage {
   SharedFile executable;
   rlimit core_limit{};  // see core/core_limit.h
 
+  std::optional<uint64_t> size_limit;  // see calls/limits.h
   rusage children{};
   rusage used_before{};                   // by the real processes whose place it took in rollbacks
   int arrivals_taken[kMaxArrivals] = {};  // see core/arrivals.h
@@ -161,6 +162,9 @@ inline Process& actor() { return *program().actor; }
 // In a new address space: see Job::heap.
 void map_job_memory();
 void end_with_supervisor();
+inline bool exceeds_size_limit(uint64_t size) {
+  return program().size_limit && size > *program().size_limit;
+}
 // Whether others can tell when its descriptors close.
 inline bool touches_outside() { return program().touches_outside || process().has_real_pipes; }
 

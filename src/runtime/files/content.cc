@@ -279,6 +279,7 @@ long map_share(Ino ino, Vouched& vouched, std::span<char> memory, uint64_t offse
 }
 
 long back_by_file(std::span<char> memory) {
+  if (exceeds_size_limit(memory.size())) return 0;
   const auto create = [] { return sys(SYS_memfd_create, "ahead-copy", MFD_CLOEXEC); };
   return with_descriptor(create, [&](long file) -> long {
     if (sys(SYS_write, file, memory.data(), memory.size()) != as_word(memory.size()))

@@ -23,6 +23,10 @@ long require_local(int rights, Target& target, int flags);
 // These are held for a file that the job has just written, and otherwise give kUseMount.
 long hold_attributes(Target& target, AttributeChange change);
 long hold_rename(Target& from, Target& to, unsigned flags);
+// A file whose creation was held was opened without a name, and /proc goes on calling it
+// "FOLDER/#INODE (deleted)". This puts in the name that it has in that folder, if any.
+long restore_name(int fd, Path& link_text);
+
 // Waits for the held names in a folder, so that the kernel can list it.
 long await_held_names(FileId folder);
 

@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include <dirent.h>
 #include <cstdio>
 #include "runtime/files/held.h"
 #include "runtime/files/local.h"
@@ -137,6 +138,27 @@ bool is_within_local(const Target& target, FileId folder) {
     above.error = sys(SYS_newfstatat, target.base, above.path.c_str(), &above.status, 0);
   }
   return above.error == -ENOENT;
+}
+
+long restore_name(int fd, Path& link_text) {
+  const std::string_view last = link_text.text().substr(link_text.text().rfind('/') + 1);
+  if (!last.starts_with('#') || !last.ends_with(" (deleted)")) return 0;
+  Path path = link_text;
+  path.cut_to(path.length - last.size());
+  const OwnedFd folder(sys(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  struct stat status;
+  if (sys(SYS_fstat, folder.get(), &status) < 0) return 0;
+  AHEAD_PASS(await_held_names(FileId::of(status)));
+  const std::span<char> entries = scratch<char>(32 * kKiB);
+  for (long got; (got = sys(SYS_getdents64, folder.get(), entries.data(), entries.size())) > 0;) {
+    for (long at = 0; at < got;) {
+      const auto& entry = reinterpret_cast<const dirent64&>(entries[at]);
+      at += entry.d_reclen;
+      if (entry.d_ino == descriptor(fd).id.inode && path.append(entry.d_name))
+        return link_text = path, 0;
+    }
+  }
+  return 0;
 }
 
 long await_held_names(FileId folder) {

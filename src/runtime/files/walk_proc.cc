@@ -20,12 +20,11 @@ long Walk::in_own_proc(std::string_view path) {
   const int64_t number = name == "fd" ? parse_decimal(next_name(path)).value_or(-1) : -1;
   const int fd = static_cast<int>(std::clamp<int64_t>(number, -1, kMaxDescriptors));
   if (fd == kMaxDescriptors || is_hidden(fd)) return -ENOENT;
-  const bool in_share = descriptor(fd).kind == Descriptor::Kind::share;
 
   if (path.empty() && !follow_) {
     if (name == "cwd") target_.own_link = OwnLink::cwd;
     if (name == "exe") target_.own_link = OwnLink::executable;
-    if (in_share) {
+    if (is_file(fd)) {
       target_.own_link = OwnLink::descriptor;
       target_.fd = fd;
     }

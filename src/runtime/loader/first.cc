@@ -4,8 +4,8 @@
 #include <sys/ioctl.h>
 #include <termios.h>
 
+#include "runtime/calls/limits.h"
 #include "runtime/calls/open.h"
-
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/core_limit.h"
 #include "runtime/files/cwd.h"
@@ -34,9 +34,14 @@ void adopt_from_share(int fd, Descriptor& adopted) {
   sys(SYS_dup3, kPlaceholderFd, fd, 0);
   const Turn turn;
   for (int other = 0; other < fd && !adopted.shared && !adopted.is_folder; other++) {
-    if (descriptor(other).ino == adopted.ino) adopted.shared = descriptor(other).shared;
+    const Descriptor& earlier = descriptor(other);
+    if (earlier.ino == adopted.ino && earlier.own == adopted.own) adopted.shared = earlier.shared;
   }
+  if (adopted.shared || adopted.is_folder) return;
   share_description(adopted);
+  adopted.shared->holders++;  // for whoever started the job
+  job().inherited_outputs[job().inherited_output_count++] = {fd, adopted.own.offset,
+                                                             adopted.shared};
 }
 
 void adopt(int fd) {
@@ -54,7 +59,8 @@ void adopt(int fd) {
                      .is_folder = S_ISDIR(status.stx_mode),
                      .own = {.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL))},
                      .id = {device(status.stx_dev_major, status.stx_dev_minor), status.stx_ino}};
-  const bool is_output = S_ISREG(status.stx_mode) && adopted.may_write();
+  const bool is_output = S_ISREG(status.stx_mode) && adopted.may_write() &&
+                         job().inherited_output_count < kMaxInheritedOutputs;
   if (adopted.id.device == job().settings.device && (is_output || adopted.is_folder)) {
     adopt_from_share(fd, adopted);
   } else if (adopted.is_folder) {
@@ -132,6 +138,7 @@ void start_first_program(const InitialStack& stack) {
   mine.umask = static_cast<mode_t>(sys(SYS_umask, 0));
   sys(SYS_umask, mine.umask);
   take_over_core_limit();
+  learn_size_limit();
   adopt_descriptors();
   if (install_filter() < 0)
     die("this kernel does not allow seccomp filters; use `ahead run --wait`");

@@ -27,7 +27,7 @@ PatchedCode* find_entry(Key key, bool& first) {
 }
 
 void make_copy(PatchedCode& entry, std::span<const uint8_t> code) {
-  if (!has_sites(code)) return;
+  if (program().size_limit || !has_sites(code)) return;  // the limit would stop the write below
   uint8_t* copy;
   {
     const Turn turn;

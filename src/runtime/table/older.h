@@ -3,6 +3,7 @@
 
 #include <sched.h>
 
+#include "runtime/calls/limits.h"
 #include "runtime/calls/names.h"
 #include "runtime/calls/open.h"
 #include "runtime/calls/pass.h"

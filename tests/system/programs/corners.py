@@ -4,6 +4,7 @@ import fcntl
 import mmap
 import os
 import resource
+import signal
 import sys
 
 LIBC = ctypes.CDLL(None)
@@ -91,6 +92,38 @@ def reading_without_a_free_descriptor():
             os.dup(file)
     except OSError:
         print(os.read(file, 9), ctypes.string_at(LIBC.mmap(None, 4, mmap.PROT_READ, mmap.MAP_PRIVATE, file, 0), 4))
+
+
+def names_of_descriptors():
+    guess()
+    for file in os.open(PATH, os.O_WRONLY | os.O_CREAT), os.open(PATH, os.O_RDONLY):
+        print(os.readlink(f"/proc/self/fd/{file}") == os.path.abspath(PATH))
+
+
+def size_limit():
+    def attempt(call, *arguments):
+        guess()
+        try:
+            print(call(*arguments))
+        except OSError as error:
+            print(error.strerror)
+
+    signal.signal(signal.SIGXFSZ, lambda *_: print("signal"))
+    file, appender = os.open(PATH, os.O_RDWR | os.O_CREAT), os.open(PATH, os.O_WRONLY | os.O_APPEND)
+    os.write(file, b"x" * 9000)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (5000, 5000))
+    print(mmap.mmap(file, 0, mmap.MAP_PRIVATE)[-1])
+    attempt(os.write, file, b"x")
+    attempt(os.ftruncate, file, 4000)
+    attempt(os.write, appender, b"x" * 2000)
+    attempt(os.pwrite, file, b"xx", 4999)
+    attempt(os.ftruncate, file, 5001)
+
+
+def memory_limits():
+    for limit in resource.RLIMIT_AS, resource.RLIMIT_DATA:
+        resource.setrlimit(limit, (300 * MIB, resource.RLIM_INFINITY))
+        print(resource.getrlimit(limit), os.system("ulimit -d 9000; /bin/true"), LIBC.mmap(None, 500 * MIB, 3, 0x22, -1, 0) + 1 == 1 << 64)
 
 
 globals()[sys.argv[1]]()

@@ -1,0 +1,34 @@
+#include "supervisor/ending.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "job/description.h"
+
+namespace ahead {
+
+Ending Ending::of_job(int status) {
+  Ending ending{.status = status};
+  for (size_t i = 0; i < job().inherited_output_count; i++) {
+    const auto& [fd, at_start, description] = job().inherited_outputs[i];
+    const bool known = description->last_use <= job().journal.released &&
+                       description->state.offset != Description::kAtEnd;
+    ending.offsets[i] = {fd, at_start,
+                         known ? std::optional(description->state.offset) : std::nullopt};
+  }
+  return ending;
+}
+
+void Ending::hand_back_offsets() const {
+  for (const auto& [fd, at_start, at_end] : offsets) {
+    if (fd < 0 || at_end == at_start) continue;
+    const bool moved_by_others = static_cast<uint64_t>(::lseek(fd, 0, SEEK_CUR)) != at_start;
+    if (at_end && !moved_by_others) {
+      ::lseek(fd, static_cast<off_t>(*at_end), SEEK_SET);
+    } else if (!(::fcntl(fd, F_GETFL) & O_APPEND)) {
+      ::lseek(fd, 0, SEEK_END);
+    }
+  }
+}
+
+}  // namespace ahead
