@@ -10,6 +10,7 @@ from audit.model import START, Step, apply, steps_of
 from audit.record import Record
 from audit.run import audit_in_lab
 from audit.search import objection
+from audit.twins import twins_in_lab
 
 
 @pytest.mark.unsanitized
@@ -19,6 +20,13 @@ def test_the_promises_hold_under_random_faults(tmp_path):
     findings, counts = judge(record, processes=1)
     assert findings == []
     assert counts["operations"] and counts["faults"] and not counts["rooms too hard to order"]
+
+
+@pytest.mark.unsanitized
+def test_random_programs_under_wrong_guesses_match_their_twins(tmp_path):
+    findings, counts = twins_in_lab(Record(tmp_path), seed=1, rooms=2, most=12)
+    assert findings == []
+    assert counts["twins"] == 12 and counts["processes_rolled_back"]
 
 
 def lane(*steps, unreported=()):

@@ -25,11 +25,13 @@ def parse():
     add("--crowded", action="store_true", help="as with many clients, followers answer the fetches")
     add("--clients", type=int, default=6)
     add("--rooms", type=int, default=3, help="how many groups of jobs race at once")
-    add("--gap", type=float, default=2, help="seconds between faults, for each of clients, links and servers")
+    add("--gap", type=float, default=2, help="seconds between faults, for each of clients, links and servers; "
+                                                 "twins get a fifth as many")
     add("--only", nargs="*", metavar="FAULT", help="as named in tools/audit/faults.py; for twins, errands")
     add("--seed", type=int, default=random.randrange(10**6), help="repeats the plans, though not their timing")
     add("--cluster", type=Path, help="use the empty share of real servers: the folder of `ahead cluster init`")
     add("--user", type=Path, help="with --cluster: the folder of `ahead user add`")
+    add("--first-room", type=int, default=0, help="with --cluster: far apart for each machine that runs a load")
     add("--disk", type=Path, help="to scan: a server's data")
     return parser.parse_args()
 
@@ -43,12 +45,12 @@ def main():
     if given.action != "judge":
         print(f"seed {given.seed}, recording in {record.folder}", flush=True)
     if given.action == "twins":
-        return report(*twins_in_lab(record, given.seconds, given.rooms, given.seed, given.only))
+        return report(*twins_in_lab(record, given.seed, given.rooms, given.only, given.seconds, gap=5 * given.gap))
     if given.action == "run":
         options = {name: getattr(given, name) for name in ("rooms", "gap", "only", "seed")}
         if given.cluster:
             with tempfile.TemporaryDirectory() as scratch:
-                site = RemoteSite(record, Path(scratch), given.cluster, given.user, given.clients)
+                site = RemoteSite(record, Path(scratch), given.cluster, given.user, given.clients, given.first_room)
                 audit(site, given.seconds, **options)
         else:
             audit_in_lab(record, given.seconds, given.servers, given.clients, given.crowded, **options)

@@ -40,6 +40,8 @@ class Room:
     def _output(self):
         for name, job, lane in self.lanes:
             indexes = [report[0] for report in lane["reports"]]
+            self.counts.update(f"increments, {operation[0]}" for operation, report in zip(lane["operations"], lane["reports"])
+                               if operation[0] in plan.COUNTERS and report[3] != "no")
             self.counts.update({"operations": len(indexes), f"operations, {job['mode']}": len(indexes)})
             if indexes != list(range(len(lane["operations"]) if job["status"] == 0 else len(indexes))):
                 yield "output", f"lane {name} reported {indexes}, and its job exited with {job['status']}"
@@ -127,12 +129,12 @@ class Room:
         """Only its daemon's death, or losing a lock while cut off, may fail a job."""
         for name, job in enumerate(self.jobs):
             faults = _overlapping(self.faults, job["started"], job["ended"])
-            locks = any(operation[0] in ("tally", "ward", "stock") for lane in job["lanes"] for operation in lane["operations"])
+            locks = any(operation[0] in plan.LOCKED for lane in job["lanes"] for operation in lane["operations"])
             mine = [fault for fault in faults if fault["target"] == job["client"]]
             unplaced = [report for lane in job["lanes"] for operation, report in zip(lane["operations"], lane["reports"])
                         if operation[0] == "place" and report[3] == "yes"]
             self.counts["offsets lost with a connection"] += len(unplaced)
-            if unplaced and not faults:
+            if unplaced and not any(fault["target"] in (job["client"], "servers") for fault in faults):
                 yield "error", f"job {name} could not learn where an append ended"
             if job["hung"]:
                 yield "hang", f"job {name} ({job['mode']}) never ended: {job['errors']}"

@@ -4,7 +4,7 @@ from math import inf
 
 from . import plan
 
-START = {**dict.fromkeys(plan.REGISTERS, plan.FIRST_VALUE),
+START = {**dict.fromkeys([*plan.REGISTERS, plan.HEAVY], plan.FIRST_VALUE),
          "log": (), "names": frozenset(), **dict.fromkeys(plan.COUNTERS, (0, None))}  # a number, and its holder
 
 
@@ -68,6 +68,10 @@ def _calls(operation, result, derived):
     match kind:
         case "get":
             return [(name, "read", None, result)]
+        case "weigh":
+            return [(plan.HEAVY, "read", None, result)]
+        case "heave":
+            return [(plan.HEAVY, "write", number, result)]
         case "log":
             return [("log", "read", None, items)]
         case "size":
@@ -91,7 +95,7 @@ def _calls(operation, result, derived):
         case "count":
             return [("count", "lock", number, result and "yes"), ("count", "increment", number, result),
                     ("count", "unlock", number, None)]
-        case "tally" | "ward" | "stock":  # a dead holder's lock lingers, so "no" says nothing
+        case _ if kind in plan.COUNTERS:  # a dead holder's lock lingers, so "no" says nothing
             return [] if result == "no" else [(kind, "increment", None, result)]
         case "derive":
             value = result.split()[0] if result else derived.get(number, "?")

@@ -6,12 +6,17 @@ that is unique in the room and is the value that it writes, and its arguments.
 """
 import itertools
 import os
+import sqlite3
+from contextlib import closing
 
 OVERWRITTEN, RENAMED = ["over0", "over1"], ["swap0", "swap1"]
+HEAVY = "heavy"  # ten blocks that do not compress, and are patched here and there
 # The value is a time, a size, a mode, behind a symlink to a folder, and behind another of a file's hard links.
 OTHERS = ["stamp", "length", "mode", "pointer", "alias"]
 REGISTERS = OVERWRITTEN + RENAMED + OTHERS
-COUNTERS = ["count", "tally", "ward", "stock"]  # behind a mkdir lock, flock, flock on another file, and an fcntl lock
+DATABASES = ["book", "wal"]  # SQLite's, with a rollback journal and with a shared index
+LOCKED = ["tally", "ward", "stock", *DATABASES]  # behind flock, flock on another file, and fcntl locks
+COUNTERS = ["count", "gate", *LOCKED]  # the first two behind a mkdir lock, on the share and on local disk
 NAMES = [["file0", "file1"], ["folder0", "folder1"]]
 FOLDERS = ["names", "made", "notes", "work"]
 LARGE, LARGE_LINES = "swap1", 20_000  # more than one block
@@ -29,8 +34,10 @@ PROFILES = {
     "namer": dict(probe=5, create=2, remove=2, move=1, list=1),
     "sharer": dict(get=8, log=1, size=1, probe=4, list=2, swap=3, set=3, create=2, remove=2, move=1,
                    count=1, tally=1, ward=1, stock=1),
-    "locker": dict(count=1, tally=1, ward=2, stock=1),
+    "locker": dict(count=1, tally=1, ward=2, stock=1, gate=1),
 }
+GATE = dict(gate=5)
+SPECIALITIES = [None] * 10 + [dict(heave=2, weigh=3), dict(book=3), dict(wal=1), GATE]  # of a room: so many more operations in 20
 MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB"], "wait": ["--wait"], "plain": None}
 
 
@@ -49,9 +56,10 @@ def _operation(random, kind, number, language, focus):
     return [kind, f"{number:03}", *arguments.get(kind, [])]
 
 
-def _lane(random, numbers, mode, focus, profile):
-    language = random.choice(list(CHANNELS))
+def _lane(random, numbers, mode, focus, profile, speciality=None):
+    language = random.choice(list(CHANNELS)) if speciality in (None, GATE) else "python"
     profile = PROFILES[profile or random.choice(["mixed", "mixed", *PROFILES])]
+    profile = {**profile, **{kind: weight * sum(profile.values()) / 20 for kind, weight in (speciality or {}).items()}}
     if mode in ("plain", "wait"):  # there, the offset after an append knows nothing of other clients
         profile = {**profile, "place": 0}
     length = LANE_LENGTH // 3 if mode in ("plain", "wait") else LANE_LENGTH
@@ -65,7 +73,7 @@ def plan_room(random, clients):
     gets one plain job at most, and if that has several lanes, they write in place only under a lock."""
     numbers, jobs = iter(range(1, int(EMPTY))), []
     focus = random.choice([0, 0, 0.8])  # how much of the work is on one file of each kind
-    most_lanes = random.choice([1, 2, 2, 4])
+    speciality, most_lanes = random.choice(SPECIALITIES), random.choice([1, 2, 2, 4])
     for _ in range(random.randint(3, 5) if most_lanes < 4 else 2):
         client = random.choice(clients)
         mode = random.choices(list(MODES), [8, 3, 1, 1, 4])[0]
@@ -75,7 +83,7 @@ def plan_room(random, clients):
         profile = "sharer" if mode == "plain" and lanes > 1 else None
         jobs.append({"client": client, "mode": mode, "warm": random.random() < 0.8,
                      "bystander": mode in ("ahead", "chaos") and random.random() < 0.5,
-                     "lanes": [_lane(random, numbers, mode, focus, profile) for _ in range(lanes)]})
+                     "lanes": [_lane(random, numbers, mode, focus, profile, speciality) for _ in range(lanes)]})
     if random.random() < 0.4:  # a slow reader, which gets through an outage on its cache alone
         jobs.append({"client": random.choice(clients), "mode": "ahead", "warm": True, "bystander": False,
                      "lanes": [{**_lane(random, itertools.repeat(0), "ahead", focus, "reader"), "pace": 0.15}]})
@@ -84,12 +92,14 @@ def plan_room(random, clients):
 
 def survey():
     """Operations that read all of a room."""
-    return [["get", "-", name] for name in REGISTERS + COUNTERS] + [["log", "-"], ["list", "-"]]
+    return [["get", "-", name] for name in REGISTERS + COUNTERS] + [["weigh", "-"], ["log", "-"], ["list", "-"]]
 
 
 def plan_survey(random, clients):
+    """The databases are left out, since a dead client may still have them locked."""
+    operations = [operation for operation in survey() if operation[-1] not in DATABASES]
     return {"client": random.choice(clients), "mode": random.choice(["ahead", "plain"]), "warm": False,
-            "bystander": False, "lanes": [{"language": "python", "pace": 0, "operations": survey()}]}
+            "bystander": False, "lanes": [{"language": "python", "pace": 0, "operations": operations}]}
 
 
 def furnish(folder):
@@ -98,8 +108,12 @@ def furnish(folder):
         (folder / name).mkdir(parents=True)
     (folder / "work/first").mkdir()
     (folder / "work/pointer").symlink_to("first")
-    for name in OVERWRITTEN + COUNTERS + ["calm", "alias", "work/guard", "work/first/value"] + [f"work/{name}" for name in RENAMED]:
-        (folder / name).write_text(FIRST_VALUE + "\n")
+    for name in OVERWRITTEN + COUNTERS + ["calm", "alias"] + [f"work/{name}" for name in [*RENAMED, HEAVY, "guard", "first/value"]]:
+        if name not in DATABASES:
+            (folder / name).write_text(FIRST_VALUE + "\n")
+    for name, journal in zip(DATABASES, ["delete", "wal"]):
+        with closing(sqlite3.connect(folder / "work" / name)) as database:
+            database.executescript(f"pragma page_size = 512; pragma journal_mode = {journal}; create table entries(text)")
     for name in ("log", "stamp", "length", "mode"):
         (folder / name).touch()
     (folder / "mode").chmod(0o400)

@@ -46,8 +46,9 @@ class OfficeCache:
 class Site:
     """Clients have skewed clocks, some use the office cache, and some have little room."""
 
-    def __init__(self, record, scratch, cluster, clients):
+    def __init__(self, record, scratch, cluster, clients, first_room=0):
         self.record, self.scratch, self.cluster = record, scratch, cluster
+        self.first_room, self.wing = first_room, f"rooms-from-{first_room}"  # other machines have other wings
         self.office = OfficeCache(scratch)
         self.steady_mount = self._client("steady", 0, []).mount
         settings = [[], [self.office.setting], ['cache_size = "4MiB"']]
@@ -58,7 +59,8 @@ class Site:
         return self._client("fresh", 0, []).mount
 
     def side_loads(self):
-        return []
+        vigil = Vigil(self, self._client("vigil", 0, []))
+        return [vigil.keep, vigil.deafen]
 
     def inspect(self):
         fsck = _ahead("fsck", self.cluster)
@@ -87,9 +89,9 @@ class LabSite(Site):
     def _logs(self):
         return self.lab.logs()
 
-    def side_loads(self):
-        vigil = Vigil(self)
-        return [vigil.keep, vigil.deafen]
+    @staticmethod
+    def deafen(client, deaf):
+        client.link("--cut-down" if deaf else "--heal")
 
     def disk(self, server):
         return self.lab.folder / f"server-{server}/data"
@@ -153,13 +155,17 @@ class RemoteSite(Site):
     """Somebody else harms the servers and the network, and scans the servers' disks."""
     faults = [faults.ClientFaults]
 
-    def __init__(self, record, scratch, cluster, user, clients):
+    def __init__(self, record, scratch, cluster, user, clients, first_room):
         self._user, self._daemons = user, []
-        super().__init__(record, scratch, cluster, clients)
+        super().__init__(record, scratch, cluster, clients, first_room)
 
     def _client(self, name, skew, settings):
         self._daemons.append(Daemon(self.scratch / name, self._user, skew, settings))
         return self._daemons[-1]
+
+    @staticmethod
+    def deafen(client, deaf):
+        client.daemon("pause" if deaf else "resume")
 
     def watch_servers(self, until):
         """Notes when the sequencer changed or was missing."""

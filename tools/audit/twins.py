@@ -2,26 +2,32 @@
 import contextlib
 import itertools
 import os
+import re
 import shutil
+import socketserver
 import stat
 import threading
 import time
 import zlib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from math import inf
 from random import Random
 
 from harness import Lab, local
 
+from .faults import ClientFaults, LinkFaults, ServerFaults
 from .record import tokens_in, tokens_on_disk
+from .sites import DEFECT
 from .witness import HANG_SECONDS, PROGRAMS, PYTHON
 
 ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks burst bequest "
            "pipe stream datagrams eventfd fifo epoll ends conversation counter passing signals settings state standard_input "
-           "nap fork execute shell thread crowd victim helper").split()
+           "nap fork execute shell thread crowd victim helper scatter board window database outsider pool").split()
 BELLS = "pipe stream eventfd fifo signal name lock".split()
 MODES = [["--chaos", "30"], ["--chaos", "10"], ["--chaos", "10", "--max-undo", "16MiB"], []]
 TURNS = 40
+HARMLESS_FAULTS = "delete_cache pause_daemon cut_link cut_link_up cut_link_down slow_link kill_all_servers pause_all_servers".split()
 
 
 def tree(folder):
@@ -33,10 +39,25 @@ def tree(folder):
                 status = os.lstat(name)
                 content = os.readlink(name) if stat.S_ISLNK(status.st_mode) else ""
                 if stat.S_ISREG(status.st_mode):
-                    with open(name) as file:
+                    with open(name, encoding="latin-1") as file:
                         content = f"{status.st_nlink} {status.st_mtime < 1000 and status.st_mtime} {file.read()}"
                 found[os.path.relpath(name, folder)] = stat.filemode(status.st_mode), content
     return found
+
+
+def comparable(folder, *left_out):
+    """A database's log and index hold random numbers."""
+    return {name: found for name, found in tree(folder).items() if not name.endswith(("-wal", "-shm", "-journal", *left_out))}
+
+
+class Outsider(socketserver.StreamRequestHandler):
+    """Tells a wanderer what it finds in a folder. It sees the share as a colleague, for whom a mapping's writes may be unsaved."""
+
+    def handle(self):
+        folder = self.rfile.readline().decode().strip()
+        on_share = re.sub(r"/lab/office\d+/", "/lab/centre/", folder)
+        found = comparable(on_share, *["board", ".db"] * ("/share" in folder or on_share != folder))
+        self.wfile.write(repr(sorted((name[-9:], mode, zlib.crc32(content.encode())) for name, (mode, content) in found.items())).encode())
 
 
 def script(random, errands, base, share):
@@ -44,9 +65,10 @@ def script(random, errands, base, share):
     places = {"share": str(share), "local": f"{base}/local", "private": "$TMPDIR/private"}
     roots = random.sample(list(places.values()), random.choice([1, 1, 2, 3]))
     chosen = random.sample(errands, min(len(errands), random.choice([2, 4, 8, 99])))
-    chosen += random.choice([[], ["write", "look"], ["settings", "settings", "execute", "shell"], ["names", "rename", "slots"]])
+    chosen += random.choice([[], ["write", "look"], ["settings", "settings", "execute", "shell"], ["names", "rename", "slots"],
+                             ["outsider", "names", "write", "temporary"], ["board", "window", "fork"]])
     return (f"umask 22; export LC_ALL=C; ROOTS={':'.join(roots)} SCRATCH=$TMPDIR/scratch CHOSEN='{' '.join(chosen)}' "
-            f"BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/wanderer.py w {TURNS}")
+            f"OUTSIDER={base.parent}/outsider BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/wanderer.py w {TURNS}")
 
 
 def standard_input():
@@ -57,12 +79,20 @@ def standard_input():
 
 
 class Twins:
-    def __init__(self, lab, record, seed, errands):
+    """It is also a site, as far as the faults need one."""
+
+    def __init__(self, lab, record, seed, errands, numbers):
         self.lab, self.record, self.seed, self.errands = lab, record, seed, errands
-        self.offices = [lab.client(f"office{rtt}", f"{rtt}ms") for rtt in (4, 30)]
-        self.centre, self.kept, self._numbers = lab.client("centre"), set(), itertools.count()
+        self.round_trips = {"office4": "4ms", "office30": "30ms"}
+        self.clients = {name: lab.client(name, round_trip) for name, round_trip in self.round_trips.items()}
+        self.centre, self.kept, self._numbers = lab.client("centre"), set(), numbers
+        self.outsider = socketserver.ThreadingUnixStreamServer(str(lab.scratch / "outsider"), Outsider)
+        threading.Thread(target=self.outsider.serve_forever, daemon=True).start()
         for folder in (self.centre.mount, lab.scratch):
             local("mkdir headers; for n in {0..63}; do echo $n >headers/$n; done", folder)
+
+    def await_all(self):
+        """A lone server is back once it has started."""
 
     def meddle(self, until):
         """Makes guesses truly wrong, though the text stays the same."""
@@ -71,16 +101,15 @@ class Twins:
             with open(self.centre.mount / f"headers/{(number := random.randrange(64))}", "r+") as header:
                 header.write(f"{number}\n")
 
-    def work(self, until):
+    def work(self, deadline):
         findings, counts = [], Counter()
-        while not until.is_set():
-            number = next(self._numbers)
+        while time.monotonic() < deadline and (number := next(self._numbers, None)) is not None:
             findings += [(kind, f"twins {number}: {text}") for kind, text in self._compare(number, counts)]
         return findings, counts
 
     def _compare(self, number, counts):
         random, ahead, waiting = Random(f"{self.seed} {number}"), *(self.lab.scratch / f"{number}{twin}" for twin in "aw")
-        office, flags, plan = random.choice(self.offices), random.choice(MODES), random.random()
+        office, flags, plan = random.choice(list(self.clients.values())), random.choice(MODES), random.random()
         for folder in (ahead / "tmp", waiting / "tmp"):
             folder.mkdir(parents=True)
         job = office.start(script(Random(plan), self.errands, ahead, office.mount / str(number)), *flags, stdin=standard_input(),
@@ -89,7 +118,7 @@ class Twins:
         (replay := self.record.folder / f"{number}.ahead").write_text(f"# {flags} {job.script}\n{output}")
         seeds = [line.split()[2] for line in output.splitlines() if " throws " in line]
         self.kept |= (kept := {f"tok-{seed}-0-000-000-{seed}." for seed in seeds})
-        if job.status is None or not job.stats_file.exists() or job.errors:
+        if job.status is None or not job.stats_file.exists() or re.sub(r"(?m)^ahead: waiting: .*\n", "", job.errors):
             yield "hang" if job.status is None else "error", f"status {job.status}: {job.errors[-600:]}"
             return
         twin = local(script(Random(plan), self.errands, waiting, waiting / "share"), waiting, None, stdin=standard_input(),
@@ -101,7 +130,7 @@ class Twins:
         findings += [("twin", f"line {place}: {one!r}, but on local disk {other!r}")
                      for place, (one, other) in enumerate(lines, 2) if one != other][:1]
         for one, other in ((self.centre.mount / str(number), waiting / "share"), (ahead / "local", waiting / "local")):
-            if not findings and (differing := tree(one).items() ^ tree(other).items()):
+            if not findings and (differing := comparable(one).items() ^ comparable(other).items()):
                 findings.append(("twin", f"the {other.name} files differ: " + str(sorted(
                     (name, mode, content[:20], len(content), zlib.crc32(content.encode())) for name, (mode, content) in differing)[:4])))
         yield from findings
@@ -118,26 +147,30 @@ class Twins:
         with ThreadPoolExecutor(1) as pool:
             output = pool.submit(job.process.stdout.read)
             while job.process.poll() is None and time.monotonic() < deadline:
-                glimpsed |= tokens_in(" ".join(f"{name} {content[:200]} {content[-200:]}" for name, (_, content) in tree(folder).items()))
+                glimpsed |= tokens_in(" ".join(f"{name} {content[:9000]} {content[-9000:]}" for name, (_, content) in tree(folder).items()))
                 time.sleep(0.01)
             job.status = job.process.poll()
             job.kill()
             return glimpsed, output.result()
 
 
-def twins_in_lab(record, seconds, rooms, seed, only=None):
-    """Returns the findings, and counts of what was checked."""
-    with Lab(1) as lab, ThreadPoolExecutor(rooms + 1) as pool:
-        twins, over, quiet = Twins(lab, record, seed, only or ERRANDS), threading.Event(), threading.Event()
-        meddler, runs = pool.submit(twins.meddle, quiet), [pool.submit(twins.work, over) for _ in range(rooms)]
-        time.sleep(seconds)
-        over.set()
+def twins_in_lab(record, seed, rooms, only=None, seconds=inf, most=10**9, gap=None):
+    """Returns the findings, and counts of what was checked. There are faults only with a `gap` between them."""
+    with Lab(1) as lab, ThreadPoolExecutor(rooms + 4) as pool:
+        twins, quiet = Twins(lab, record, seed, only or ERRANDS, iter(range(most))), threading.Event()
+        nuisances = [pool.submit(twins.meddle, quiet)]
+        nuisances += [pool.submit(kind(twins, twins, Random(f"{seed} {kind.__name__}")).inflict, quiet, gap, HARMLESS_FAULTS)
+                      for kind in (ClientFaults, LinkFaults, ServerFaults) if gap]
+        runs = [pool.submit(twins.work, time.monotonic() + seconds) for _ in range(rooms)]
         try:
             results = [run.result() for run in runs]
         finally:
             quiet.set()
-        meddler.result()
+        for nuisance in nuisances:
+            nuisance.result()
+        twins.outsider.shutdown()
         findings = [finding for found, _ in results for finding in found]
         if not any(kind in ("hang", "error") for kind, _ in findings):  # their last output is missing
             findings += [("leak", f"{token} reached a server's disk") for token in tokens_on_disk(lab.folder / "server-1/data") - twins.kept]
-        return findings, sum((counts for _, counts in results), Counter())
+        findings += [("trouble", f"{part}: {line}") for part, log in lab.logs().items() for line in log.splitlines() if DEFECT.search(line)]
+        return findings, sum((counts for _, counts in results), Counter(faults=len(record.all("faults"))))

@@ -6,7 +6,11 @@ import time
 FOLDERS, AHEAD = 300, 20  # enough that each is left alone for over a second, and is looked at well before its turn
 
 
-def _look(folder):
+def _look(folder, by_opening):
+    if by_opening:
+        named = "name" in os.listdir(folder)
+        with open(folder / "file", "rb") as file:
+            return os.fstat(file.fileno()).st_mode & 1, len(file.read()), named
     status = os.stat(folder / "file")
     return status.st_mode & 1, status.st_size, os.path.exists(folder / "name")
 
@@ -25,30 +29,30 @@ def _change(folder, state, turn):
 
 
 class Vigil:
-    def __init__(self, site):
-        self.record, self.writer = site.record, site.steady_mount / "vigil"
-        self.reader = site.lab.client("vigil")
+    def __init__(self, site, reader):
+        self.site, self.record, self.reader = site, site.record, reader
+        self.written, self.read = (mount / f"vigil-{site.first_room}" for mount in (site.steady_mount, reader.mount))
 
     def keep(self, until):
         states, looks = [], 0
         for turn in itertools.takewhile(lambda _: not until.is_set(), itertools.count()):
             lap, number = divmod(turn, FOLDERS)
-            folder = self.writer / str(number)
+            folder = self.written / str(number)
             if lap == 0:
                 os.makedirs(folder)
                 os.mknod(folder / "file", 0o644)
                 states.append((0, 0, False))
                 continue
-            _look(self.reader.mount / f"vigil/{(number + AHEAD) % FOLDERS}")
+            _look(self.read / str((number + AHEAD) % FOLDERS), (number + AHEAD) % 2)
             states[number] = _change(folder, states[number], lap + number)
             looks += 1
-            if (seen := _look(self.reader.mount / f"vigil/{number}")) != states[number]:
+            if (seen := _look(self.read / str(number), number % 2)) != states[number]:
                 self.record.add("stale", f"folder {number} showed {seen} after {states[number]} was saved, at {time.time()}")
         self.record.add("looks", looks)
 
     def deafen(self, until):
         """Only a reader that has not heard the news can be stale."""
         while not until.wait(0.2):
-            self.reader.link("--cut-down")
+            self.site.deafen(self.reader, True)
             time.sleep(0.02)
-            self.reader.link("--heal")
+            self.site.deafen(self.reader, False)

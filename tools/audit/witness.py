@@ -47,7 +47,8 @@ class Witness:
     def __init__(self, site, record, seed):
         self.site, self.record, self.seed = site, record, seed
         self.running = {}  # Job: what is known of it
-        self._numbers = itertools.count(len(os.listdir(site.steady_mount)))  # a run may continue a record
+        (site.steady_mount / site.wing).mkdir()
+        self._numbers = itertools.count(site.first_room)
         self._template = site.scratch / "room"
         plan.furnish(self._template)
         self._listen()
@@ -59,8 +60,8 @@ class Witness:
     def read_finals(self):
         """A client with an empty cache copies everything out."""
         copy = self.site.scratch / "copy"
-        local(f"{BIN}/ahead export {self.site.fresh_mount()} {copy}", timeout=1200)
-        recorded = {copy / str(room["room"]) for room in self.record.all("rooms")}  # a killed run leaves others
+        local(f"{BIN}/ahead export {self.site.fresh_mount() / self.site.wing} {copy}", timeout=1200)
+        recorded = {copy / str(room["room"]) for room in self.record.all("rooms")}
         for room in recorded & set(copy.iterdir()):
             with contextlib.chdir(room):
                 results = [KINDS[kind](*arguments) for kind, *arguments in plan.survey()]
@@ -74,7 +75,8 @@ class Witness:
         random, clients = Random(f"{self.seed} {number}"), list(self.site.clients)
         outside, seen = self.site.scratch / f"outside{number}", set()
         outside.mkdir()
-        local(f"cp -dr --preserve=timestamps,mode,links {self._template} {self.site.steady_mount}/{number}", timeout=HANG_SECONDS)
+        local(f"cp -dr --preserve=timestamps,mode,links {self._template} {self.site.steady_mount / self.site.wing}/{number}",
+              timeout=HANG_SECONDS)
         jobs = plan.plan_room(random, clients)
         together = threading.Barrier(len(jobs))
         with ThreadPoolExecutor(len(jobs)) as pool:
@@ -93,7 +95,7 @@ class Witness:
 
     def _run_job(self, job, name, room, outside, together):
         stats, flags = self.site.scratch / f"stats{room}-{name}", plan.MODES[job["mode"]]
-        launcher = ["env", "-C", self.site.clients[job["client"]].mount / str(room)]
+        launcher = ["env", "-C", self.site.clients[job["client"]].mount / self.site.wing / str(room)]
         launcher += [] if flags is None else [BIN / "ahead", "run", "--stats", stats, *flags, "--"]
         job.update(started=time.time(), other_lines=[], hung=False, killed=False)
         for lane in job["lanes"]:

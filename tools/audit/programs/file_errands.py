@@ -177,6 +177,19 @@ def burst(dice, token):
 
 
 @errand
+def scatter(dice, token):
+    """Small writes all over a file of many blocks."""
+    def write(file):
+        if dice.random() < 0.2:
+            os.write(file, dice.randbytes(200_000).hex().encode())
+        for _ in range(dice.randrange(5)):
+            os.pwrite(file, token.encode(), dice.randrange(700_000))
+        dice.choice([os.fsync, id, lambda _: os.ftruncate(file, dice.randrange(700_000))])(file)
+        return os.pread(file, dice.choice([99, 999_999]), dice.randrange(400_000))
+    return opened(dice, f"{dice.choice(ROOTS)}/{dice.choice('abe')}", os.O_RDWR | os.O_CREAT, write)
+
+
+@errand
 def bequest(dice, token):
     """A child makes a file, removes it and ends. It lives on in its parent's descriptor, or in an orphan's."""
     name, (answers, answer), by_name = f"{dice.choice(ROOTS)}/left-{token}", os.pipe(), dice.random() < 0.5

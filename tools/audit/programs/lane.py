@@ -2,6 +2,7 @@
 import _signal
 import _socket
 import _thread
+import _random
 import fcntl
 import mmap
 import os
@@ -32,6 +33,8 @@ def attempt(complaint, call, *arguments):
 
 
 def value_of(name):
+    if name in ("book", "wal"):
+        return in_database(name, "pragma integrity_check")
     if name in ("stamp", "length", "mode"):
         status = os.stat(name)
         return f"{dict(stamp=int(status.st_mtime), length=status.st_size, mode=status.st_mode & 255)[name]:03}"
@@ -78,6 +81,36 @@ def swap(number, name):
     return "yes"
 
 
+def heavy_content(number):
+    """Returns what is written first, of which half is always the same, and the patches."""
+    size, dice = 320_000, _random.Random(int(number))
+    body = b"".join(source.getrandbits(8 * size).to_bytes(size, "little") for source in (_random.Random(0), dice))
+    return body, {**{9 + dice.getrandbits(19): number.encode() * 9 for _ in range(4)}, 0: number.encode()}
+
+
+def heave(number):
+    body, patches = heavy_content(number)
+    with open(f"work/new{number}", "wb", buffering=0) as file:
+        assert file.write(body) == len(body)
+        for offset, patch in patches.items():
+            os.fsync(file.fileno())
+            os.pwrite(file.fileno(), patch, offset)
+    os.rename(f"work/new{number}", "work/heavy")
+    return "yes"
+
+
+def weigh(_):
+    with open("work/heavy", "rb") as file:
+        found = file.read()
+    if found == b"000\n":
+        return "000"
+    body, patches = heavy_content(number := found[:3].decode())
+    body = bytearray(body)
+    for offset, patch in patches.items():
+        body[offset:offset + len(patch)] = patch
+    return number if found == body else "damaged"
+
+
 def place(number):
     """Appends, and asks where that ended: at once, or when it is saved."""
     with open("log", "ab", buffering=0) as log:
@@ -97,12 +130,34 @@ def haul(number):
     return "yes"
 
 
-def count(_):
-    if attempt(FileExistsError, os.mkdir, "work/lock") == "no":
+def under_mkdir(lock, name):
+    if attempt(FileExistsError, os.mkdir, lock) == "no":
         return "no"
-    value = increment("count")
-    os.rmdir("work/lock")
+    value = increment(name)
+    os.rmdir(lock)
     return value
+
+
+def in_database(name, statement):
+    """Returns how many entries there are afterwards. If the statement has an answer, that must be "ok"."""
+    import _sqlite3
+    database = _sqlite3.connect(f"work/{name}", timeout=0, isolation_level=None)
+    try:
+        database.execute("begin immediate")
+        assert database.execute(statement).fetchall() in ([], [("ok",)])
+        (entries,), = database.execute("select count(*) from entries")
+        database.execute("commit")
+        return f"{entries:03}"
+    except _sqlite3.OperationalError as error:
+        if str(error) not in ("database is locked", "locking protocol"):
+            raise
+        return "no"
+    finally:
+        database.close()
+
+
+def enter(name):
+    return lambda number: in_database(name, f"insert into entries values('{number * 99}')")
 
 
 def under_flock(lock, name):
@@ -234,7 +289,8 @@ KINDS = {
     "append": lambda number: write("log", number + "\n", os.O_APPEND),
     "place": place, "swap": swap, "set": set_value, "create": create, "remove": remove,
     "tally": lambda _: under_flock("tally", "tally"), "ward": lambda _: under_flock("work/guard", "ward"),
-    "count": count, "stock": stock, "derive": derive, "haul": haul}
+    "count": lambda _: under_mkdir("work/lock", "count"), "gate": lambda _: under_mkdir(f"{OUTSIDE}/lock", "gate"),
+    "book": enter("book"), "wal": enter("wal"), "heave": heave, "weigh": weigh, "stock": stock, "derive": derive, "haul": haul}
 
 if __name__ == "__main__":
     lane, pace, *operations = sys.argv[1:]

@@ -52,6 +52,14 @@ increment() {
 }
 export -f increment overwrite
 
+under_mkdir() {
+  attempt "File exists" mkdir "$1"
+  if [[ $result == yes ]]; then
+    result=$(increment "$kind")
+    rmdir "$1"
+  fi
+}
+
 under_flock() { result=$(flock -n -E 9 "$1" bash -c "increment $kind") || { (($? == 9)) && result=no; } || exit 3; }
 
 # Leaves a token that is new in every execution, so that one from an undone execution stands out.
@@ -124,13 +132,8 @@ for operation in "$@"; do
     awk "BEGIN { while (n++ < $lines) print \"$number\" }" | dd of="work/new$number" bs=1M status=none
     mv "work/new$number" "work/$name"
     ;;
-  count)
-    attempt "File exists" mkdir work/lock
-    if [[ $result == yes ]]; then
-      result=$(increment count)
-      rmdir work/lock
-    fi
-    ;;
+  count) under_mkdir work/lock ;;
+  gate) under_mkdir "$OUTSIDE/lock" ;;
   tally) under_flock tally ;;
   ward) under_flock work/guard ;;
   derive) result=$(derive) ;;

@@ -16,10 +16,12 @@ from random import Random
 
 sys.path.insert(0, os.path.dirname(__file__))
 from file_errands import ERRANDS, FOLDER, ROOTS, SLOTS, pair  # noqa: E402
+import shared_errands  # noqa: E402
 from process_errands import POLLER, QUEUES, SIGNALS  # noqa: E402
 
 HEADERS, CHOSEN, SCRATCH = os.environ["HEADERS"], os.environ["CHOSEN"].split(), os.environ["SCRATCH"]
 GO, DONE = signal.SIGRTMIN, signal.SIGRTMIN + 1
+CHANCES = {"window": 1, "database": 0.15}  # other errands that are methods start children, and get rarer with depth
 SEEDS = {}
 if "REPLAY" in os.environ:
     with open(os.environ["REPLAY"]) as replay:
@@ -99,15 +101,18 @@ class Wanderer:
         self.count += 1
         return f"{self.name}.{self.count}"
 
-    def turn(self):
-        name = self.next_name()
+    @staticmethod
+    def glance(name):
         with open(f"{HEADERS}/{zlib.crc32(name.encode()) % 64}") as header:
-            header.read()
+            return header.read()
+
+    def turn(self):
+        self.glance(name := self.next_name())
         seed = SEEDS[name] if SEEDS else time.time_ns() // 1000
         os.write(1, f"{name} throws {seed}\n".encode())
         dice, token = Random(int(seed)), f"tok-{seed}-0-000-000-{seed}."
         for kind in dice.choices(CHOSEN, k=dice.choice([1, 3, 9])):
-            if kind in ERRANDS or dice.random() < 0.5 ** self.name.count("."):
+            if kind in ERRANDS or dice.random() < CHANCES.get(kind, 0.5 ** self.name.count(".")):
                 try:
                     self.say(kind, ERRANDS[kind](dice, token) if kind in ERRANDS else getattr(self, kind)(dice, token))
                 except OSError as error:
@@ -170,6 +175,16 @@ class Wanderer:
             log.seek(0)
             return statuses, sorted(results.items()), sorted(pipe.read()), sorted(log.read().split())
 
+    def window(self, dice, token):
+        """Maps a file shared, and takes a turn meanwhile."""
+        return shared_errands.through_window(dice, token, self.turn)
+
+    def database(self, dice, token):
+        return shared_errands.in_database(dice, token, self.next_name(), self.glance)
+
+    def pool(self, dice, token):
+        return shared_errands.in_pool(dice, token, self.next_name(), self.glance)
+
     def victim(self, dice, _):
         pid, how = os.fork() or os._exit(time.sleep(999) or 0), dice.choice([signal.SIGTERM, signal.SIGKILL])
         if dice.random() < 0.3:
@@ -225,4 +240,6 @@ def found_the_family():
 if __name__ == "__main__":
     if "FIRST" not in os.environ:
         found_the_family()
+    if "board" in CHOSEN:
+        shared_errands.put_up_boards(zlib.crc32(os.environ["CHOSEN"].encode()))
     sys.exit(Wanderer(sys.argv[1]).wander(int(sys.argv[2])))
