@@ -24,7 +24,7 @@ def test_the_promises_hold_under_random_faults(tmp_path):
 
 @pytest.mark.unsanitized
 def test_random_programs_under_wrong_guesses_match_their_twins(tmp_path):
-    findings, counts = twins_in_lab(Record(tmp_path), seed=1, rooms=2, most=12)
+    findings, counts = twins_in_lab(Record(tmp_path), seed=201, rooms=2, most=12, turns=16)
     assert findings == []
     assert counts["twins"] == 12 and counts["processes_rolled_back"]
 

@@ -26,7 +26,6 @@ ERRANDS = ("names rename link attributes truncate look listing write temporary s
            "nap fork execute shell thread crowd victim helper scatter board window database outsider pool").split()
 BELLS = "pipe stream eventfd fifo signal name lock".split()
 MODES = [["--chaos", "30"], ["--chaos", "10"], ["--chaos", "10", "--max-undo", "16MiB"], []]
-TURNS = 40
 HARMLESS_FAULTS = "delete_cache pause_daemon cut_link cut_link_up cut_link_down slow_link kill_all_servers pause_all_servers".split()
 
 
@@ -60,7 +59,7 @@ class Outsider(socketserver.StreamRequestHandler):
         self.wfile.write(repr(sorted((name[-9:], mode, zlib.crc32(content.encode())) for name, (mode, content) in found.items())).encode())
 
 
-def script(random, errands, base, share):
+def script(random, errands, turns, base, share):
     """Few kinds of errand at a time, since any that waits ends the running ahead."""
     places = {"share": str(share), "local": f"{base}/local", "private": "$TMPDIR/private"}
     roots = random.sample(list(places.values()), random.choice([1, 1, 2, 3]))
@@ -68,7 +67,7 @@ def script(random, errands, base, share):
     chosen += random.choice([[], ["write", "look"], ["settings", "settings", "execute", "shell"], ["names", "rename", "slots"],
                              ["outsider", "names", "write", "temporary"], ["board", "window", "fork"]])
     return (f"umask 22; export LC_ALL=C; ROOTS={':'.join(roots)} SCRATCH=$TMPDIR/scratch CHOSEN='{' '.join(chosen)}' "
-            f"OUTSIDER={base.parent}/outsider BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/wanderer.py w {TURNS}")
+            f"OUTSIDER={base.parent}/outsider BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/wanderer.py w {turns}")
 
 
 def standard_input():
@@ -81,8 +80,8 @@ def standard_input():
 class Twins:
     """It is also a site, as far as the faults need one."""
 
-    def __init__(self, lab, record, seed, errands, numbers):
-        self.lab, self.record, self.seed, self.errands = lab, record, seed, errands
+    def __init__(self, lab, record, seed, errands, turns, numbers):
+        self.lab, self.record, self.seed, self.errands, self.turns = lab, record, seed, errands, turns
         self.round_trips = {"office4": "4ms", "office30": "30ms"}
         self.clients = {name: lab.client(name, round_trip) for name, round_trip in self.round_trips.items()}
         self.centre, self.kept, self._numbers = lab.client("centre"), set(), numbers
@@ -112,7 +111,7 @@ class Twins:
         office, flags, plan = random.choice(list(self.clients.values())), random.choice(MODES), random.random()
         for folder in (ahead / "tmp", waiting / "tmp"):
             folder.mkdir(parents=True)
-        job = office.start(script(Random(plan), self.errands, ahead, office.mount / str(number)), *flags, stdin=standard_input(),
+        job = office.start(script(Random(plan), self.errands, self.turns, ahead, office.mount / str(number)), *flags, stdin=standard_input(),
                            env={"HEADERS": str(office.mount / "headers"), "TMPDIR": str(ahead / "tmp")})
         glimpsed, output = self._watch(job, ahead / "local")
         (replay := self.record.folder / f"{number}.ahead").write_text(f"# {flags} {job.script}\n{output}")
@@ -121,7 +120,7 @@ class Twins:
         if job.status is None or not job.stats_file.exists() or re.sub(r"(?m)^ahead: waiting: .*\n", "", job.errors):
             yield "hang" if job.status is None else "error", f"status {job.status}: {job.errors[-600:]}"
             return
-        twin = local(script(Random(plan), self.errands, waiting, waiting / "share"), waiting, None, stdin=standard_input(),
+        twin = local(script(Random(plan), self.errands, self.turns, waiting, waiting / "share"), waiting, None, stdin=standard_input(),
                      env={"HEADERS": str(self.lab.scratch / "headers"), "TMPDIR": str(waiting / "tmp"), "REPLAY": str(replay)})
         counts.update({key: job.stats[key] for key in ("guesses", "wrong_guesses", "processes_rolled_back")},
                       twins=1, operations=output.count("\n"))
@@ -142,22 +141,22 @@ class Twins:
 
     @staticmethod
     def _watch(job, folder):
-        """Returns the tokens that showed there while the job ran, and its output. A job that hangs has no status."""
-        glimpsed, deadline = set(), time.monotonic() + HANG_SECONDS
+        """Returns the tokens that showed there while the job ran, and its output. One that falls silent has no status."""
+        glimpsed, lines = set(), [(time.monotonic(), "")]
         with ThreadPoolExecutor(1) as pool:
-            output = pool.submit(job.process.stdout.read)
-            while job.process.poll() is None and time.monotonic() < deadline:
+            pool.submit(lambda: [lines.append((time.monotonic(), line)) for line in job.process.stdout])
+            while job.process.poll() is None and time.monotonic() < lines[-1][0] + HANG_SECONDS:
                 glimpsed |= tokens_in(" ".join(f"{name} {content[:9000]} {content[-9000:]}" for name, (_, content) in tree(folder).items()))
                 time.sleep(0.01)
             job.status = job.process.poll()
             job.kill()
-            return glimpsed, output.result()
+        return glimpsed, "".join(line for _, line in lines)
 
 
-def twins_in_lab(record, seed, rooms, only=None, seconds=inf, most=10**9, gap=None):
+def twins_in_lab(record, seed, rooms, only=None, seconds=inf, most=10**9, turns=40, gap=None):
     """Returns the findings, and counts of what was checked. There are faults only with a `gap` between them."""
     with Lab(1) as lab, ThreadPoolExecutor(rooms + 4) as pool:
-        twins, quiet = Twins(lab, record, seed, only or ERRANDS, iter(range(most))), threading.Event()
+        twins, quiet = Twins(lab, record, seed, only or ERRANDS, turns, iter(range(most))), threading.Event()
         nuisances = [pool.submit(twins.meddle, quiet)]
         nuisances += [pool.submit(kind(twins, twins, Random(f"{seed} {kind.__name__}")).inflict, quiet, gap, HARMLESS_FAULTS)
                       for kind in (ClientFaults, LinkFaults, ServerFaults) if gap]

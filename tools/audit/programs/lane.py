@@ -160,12 +160,14 @@ def enter(name):
     return lambda number: in_database(name, f"insert into entries values('{number * 99}')")
 
 
-def under_flock(lock, name):
+def under_flock(number, lock, name):
+    """Every other time, only closing the file releases the lock."""
     with open(lock) as file:
         if attempt(BlockingIOError, fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB) == "no":
             return "no"
         value = increment(name)
-        fcntl.flock(file, fcntl.LOCK_UN)
+        if int(number) % 2:
+            fcntl.flock(file, fcntl.LOCK_UN)
         return value
 
 
@@ -288,7 +290,7 @@ KINDS = {
     "clobber": lambda number, name: write(name, number + "\n", os.O_TRUNC),
     "append": lambda number: write("log", number + "\n", os.O_APPEND),
     "place": place, "swap": swap, "set": set_value, "create": create, "remove": remove,
-    "tally": lambda _: under_flock("tally", "tally"), "ward": lambda _: under_flock("work/guard", "ward"),
+    "tally": lambda number: under_flock(number, "tally", "tally"), "ward": lambda number: under_flock(number, "work/guard", "ward"),
     "count": lambda _: under_mkdir("work/lock", "count"), "gate": lambda _: under_mkdir(f"{OUTSIDE}/lock", "gate"),
     "book": enter("book"), "wal": enter("wal"), "heave": heave, "weigh": weigh, "stock": stock, "derive": derive, "haul": haul}
 
