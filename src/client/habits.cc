@@ -17,12 +17,17 @@ constexpr size_t kMaxHabits = 100;
 }  // namespace
 
 void Usage::add(const Inode& inode) {
-  if (seen_.size() == kMaxUses || !seen_.insert(inode.ino).second) return;
-  (inode.is_folder() ? habit_.folders : habit_.files).push_back(inode.ino);
+  if (is_new(inode.ino)) (inode.is_folder() ? habit_.folders : habit_.files).push_back(inode.ino);
 }
 
-void Usage::exclude(Ino ino) {
-  if (seen_.size() < kMaxUses) seen_.insert(ino);
+bool Usage::is_new(Ino ino) {
+  if (count_ == kMaxUses) return false;
+  const uint64_t number = static_cast<uint64_t>(ino), bit = uint64_t{1} << number % 64;
+  uint64_t& bits = seen_[number / 64];
+  if (bits & bit) return false;
+  bits |= bit;
+  count_++;
+  return true;
 }
 
 std::string Habits::path_of(const JobHello& job) const {

@@ -1,7 +1,7 @@
 // What earlier runs of a command used. They are kept beside the cache, which they outlast.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <string>
 #include <vector>
@@ -24,13 +24,17 @@ class Usage {
  public:
   void add(const Inode& inode);
   // What a run creates is not there for the next to fetch.
-  void exclude(Ino ino);
+  void exclude(Ino ino) { is_new(ino); }
 
   const Habit& habit() const { return habit_; }
 
  private:
+  bool is_new(Ino ino);
+
   Habit habit_;
-  absl::flat_hash_set<Ino> seen_;
+  // A bit for each. Numbers come in runs, so this stays in the processor's cache.
+  absl::flat_hash_map<uint64_t, uint64_t> seen_;
+  size_t count_ = 0;
 };
 
 class Habits {

@@ -22,6 +22,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Whenever a Go program wakes, its monitor thread naps for 20 us at a time, which was two fifths of
+// all etcd's wake-ups. Nothing that a commit waits for is timed.
+constexpr unsigned long kTimerSlackNanoseconds = 1'000'000;
+
 Result<std::string> find_program(const std::string& name) {
   const char* path = name.find('/') == name.npos ? ::getenv("PATH") : nullptr;
   for (const auto folder : std::views::split(std::string_view(path ?: ""), ':')) {
@@ -102,6 +106,7 @@ Result<std::unique_ptr<Process>> Process::start(const Options& options) {
   if (pid < 0) return system_error("starting etcd");
   if (pid == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    ::prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
     ::sigprocmask(SIG_SETMASK, &none, nullptr);
     ::close_range(3, ~0u, 0);
     if (::getppid() == parent) ::execve(program->c_str(), argv.data(), envp.data());
