@@ -8,6 +8,9 @@
 namespace ahead {
 
 inline constexpr uint64_t kKiB = 1024, kMiB = 1024 * kKiB, kGiB = 1024 * kMiB;
+inline constexpr uint64_t kPage = 4 * kKiB, kHugePage = 2 * kMiB;
+// In nanoseconds.
+inline constexpr int64_t kMicrosecond = 1000, kMillisecond = 1'000'000, kSecond = 1'000'000'000;
 
 // Files.
 inline constexpr size_t kMaxName = 255;
@@ -49,8 +52,9 @@ inline constexpr size_t kBatchTargetBytes = 1 * kMiB;  // a batch is closed once
 inline constexpr size_t kMaxMessageBytes = 32 * kMiB;
 inline constexpr size_t kReplyTargetBytes = 256 * kKiB;
 inline constexpr uint64_t kLeaseInos = uint64_t{1} << 24;
-inline constexpr uint64_t kSmallContentBytes = 64 * kKiB;     // sent unasked with a changed inode
-inline constexpr int64_t kAssuranceNanoseconds = 10'000'000;  // the longest that a writer waits
+inline constexpr uint64_t kSmallContentBytes = 64 * kKiB;  // sent unasked with a changed inode
+inline constexpr int64_t kAssuranceNanoseconds =
+    10 * kMillisecond;  // the longest that a writer waits
 
 // Servers.
 inline constexpr uint32_t kMaxBatchSteps = 1 << 19;
@@ -65,7 +69,7 @@ inline constexpr size_t kMaxAssuredInodesInAll = 4'000'000;
 inline constexpr size_t kMaxLocksPerFile = 10'000;
 inline constexpr uint64_t kDiskReserveBytes = 1 * kGiB;  // with less free, writes get ENOSPC
 inline constexpr size_t kMaxStreamsPerSession = 100'000;
-inline constexpr int64_t kStreamLifetimeNanoseconds = 30 * 86'400 * 1'000'000'000L;  // if silent
+inline constexpr int64_t kStreamLifetimeNanoseconds = kSecond * 30 * 86'400;  // if silent
 inline constexpr size_t kOrphansPerTick = 2'000;
 inline constexpr size_t kMaxUnansweredBytes = 8 * kMiB;  // of one client, which then has to wait
 inline constexpr size_t kMaxUnansweredBytesInAll = 256 * kMiB;
@@ -93,6 +97,7 @@ inline constexpr uint64_t kMaxUncutGuessBytes = 128 * kKiB;
 inline constexpr uint64_t kMaxUncutRewrittenBytes = kMaxMessageBytes * 3 / 4;
 inline constexpr uint64_t kMaxRecordData = 64 * kKiB;
 inline constexpr uint64_t kProcessCost = 64 * kKiB;  // what the kernel spends on a small process
+inline constexpr uint64_t kAtomicWrite = 4 * kKiB;   // PIPE_BUF
 inline constexpr uint64_t kPipeBytes = 64 * kKiB;
 inline constexpr uint64_t kStretchedPipeBytes = 512 * kKiB;
 inline constexpr uint64_t kSocketPairBytes =

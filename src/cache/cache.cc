@@ -85,8 +85,8 @@ void Cache::verify_chunks() {
   std::string bytes;
   for (const auto& [hash, place] : chunks) {
     // The zeros after a chunk that can be mapped are served too.
-    const bool paged = place.offset % kPageBytes == 0;
-    bytes.resize(place.length + (paged ? -uint64_t{place.length} % kPageBytes : 0));
+    const bool paged = place.offset % kPage == 0;
+    bytes.resize(place.length + (paged ? -uint64_t{place.length} % kPage : 0));
     if (!segments_.read(place, 0, bytes) || hash_chunk(bytes) != hash) index_->forget_chunk(hash);
   }
 }

@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kPagedFromBytes = 16 * kKiB;  // padding a smaller chunk would waste too much
 constexpr uint64_t kWriteBytes = 1 * kMiB;
 
-uint64_t to_page_end(uint64_t offset) { return -offset % kPageBytes; }
+uint64_t to_page_end(uint64_t offset) { return -offset % kPage; }
 
 }  // namespace
 
@@ -100,7 +100,7 @@ Status Segments::append(std::span<const ChunkBytes>& chunks) {
       continue;
     }
     const bool paged = chunk.bytes.size() >= kPagedFromBytes;
-    buffer_.append(paged ? to_page_end(end()) : end() % kPageBytes == 0, '\0');
+    buffer_.append(paged ? to_page_end(end()) : end() % kPage == 0, '\0');
     placed.push_back({chunk.hash, {head_, static_cast<uint32_t>(chunk.bytes.size()), end()}});
     buffer_.append(chunk.bytes);
     if (paged) buffer_.append(to_page_end(end()), '\0');

@@ -12,8 +12,6 @@
 
 namespace ahead {
 
-inline constexpr uint64_t kPageBytes = 4 * kKiB;
-
 struct SegmentSize {
   uint32_t number = 0;
   uint64_t size = 0;

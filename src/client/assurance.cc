@@ -5,14 +5,13 @@
 namespace ahead {
 namespace {
 
-constexpr Time kOneSecond = 1'000'000'000;
 // With slack for a clock that runs slower than the server's.
 constexpr Time kTrustedFor = kAssuranceNanoseconds * 9 / 10;
 constexpr Time kAskEvery = kAssuranceNanoseconds / 4;
 constexpr uint32_t kBusyCallsPerSecond = 100;
-constexpr Time kIdleAfter = kOneSecond / 10;
+constexpr Time kIdleAfter = kSecond / 10;
 // What has just changed is likely to change again, and its writer should not wait each time.
-constexpr Time kSettledAfter = kOneSecond;
+constexpr Time kSettledAfter = kSecond;
 constexpr size_t kMaxNeighbours = 1000, kMaxPerQuestion = 4000;
 constexpr uint64_t kMaxListedNames = 10'000;
 
@@ -20,7 +19,7 @@ constexpr uint64_t kMaxListedNames = 10'000;
 Time time_since_boot() {
   timespec now;
   clock_gettime(CLOCK_BOOTTIME, &now);
-  return now.tv_sec * kOneSecond + now.tv_nsec;
+  return now.tv_sec * kSecond + now.tv_nsec;
 }
 
 }  // namespace
@@ -57,7 +56,7 @@ bool Assurance::covers(const Guess& guess) const {
 
 bool Assurance::is_worth_asking(Time now) {
   last_call_ = now;
-  if (now - counted_since_ > kOneSecond) counted_since_ = now, calls_ = 0;
+  if (now - counted_since_ > kSecond) counted_since_ = now, calls_ = 0;
   return ++calls_ > kBusyCallsPerSecond || asking_;
 }
 

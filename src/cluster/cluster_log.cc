@@ -229,16 +229,21 @@ Status ClusterLog::lead(const Control& control, std::stop_token stop) {
 
   log_info("leading, in epoch ", static_cast<uint64_t>(control.epoch));
   const std::stop_callback on_stop(stop, [&] { term.end({ECANCELED, "the server is stopping"}); });
-  (std::lock_guard(mutex_), term_ = &term);
+  set_term(&term);
   guidance_.reset();
   listener_->lead(control.epoch, applied_);
   auto entries = term.next_committed();
   for (; entries; entries = term.next_committed()) deliver(std::move(*entries));
-  (std::lock_guard(mutex_), term_ = nullptr);
+  set_term(nullptr);
 
   log_warning("no longer leading: ", entries.error().message);
   guide();
   return entries.error().code == ECANCELED ? Status{} : entries.error();
+}
+
+void ClusterLog::set_term(Term* term) {
+  const std::lock_guard lock(mutex_);
+  term_ = term;
 }
 
 void ClusterLog::guide() {

@@ -42,6 +42,8 @@ class ClusterLog final : public Log {
   std::optional<Control> try_claim();
   bool should_claim(const PeerView& view);
   Status lead(const Control& control, std::stop_token stop);
+  void set_term(Term* term);
+  // Tells the listener where to send clients, or why there is nowhere.
   void guide();
 
   const Context context_;

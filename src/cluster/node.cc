@@ -71,7 +71,10 @@ struct Node::Parts {
   ClusterLog* log = nullptr;
   std::vector<std::jthread> threads;
 
-  void set_log(ClusterLog* open) { (std::lock_guard(log_mutex), log = open); }
+  void set_log(ClusterLog* open) {
+    const std::lock_guard lock(log_mutex);
+    log = open;
+  }
 
   Result<std::string> serve(const AskReport&) { return encode(peers.view().self); }
   Result<std::string> serve(const AskHead&) {

@@ -8,7 +8,6 @@ namespace ahead {
 namespace {
 
 timespec to_timespec(Time time) {
-  constexpr Time kSecond = 1'000'000'000;
   const Time fraction = (time % kSecond + kSecond) % kSecond;
   return {.tv_sec = time / kSecond - (time % kSecond < 0), .tv_nsec = fraction};
 }

@@ -6,7 +6,6 @@ namespace ahead {
 namespace {
 
 constexpr uint32_t kFewPatches = 32;
-constexpr uint64_t kPage = PageIndex::kPage;
 constexpr uint64_t kMostIndexedPerPatch = 128 * kPage;
 
 void for_each_page(uint64_t start, uint64_t end, auto visit) {

@@ -8,7 +8,7 @@
 namespace ahead {
 namespace {
 
-constexpr size_t kSmallest = 64, kPage = 4096, kSlab = 64 * kKiB;
+constexpr size_t kSmallest = 64, kSlab = 64 * kKiB;
 // Its beginning shares a page table with the rest.
 constexpr size_t kBulkStart = kGiB - 128 * kMiB;
 

@@ -8,7 +8,6 @@ namespace ahead {
 namespace {
 
 std::span<Patch*> under(const Patch& patch, std::span<Patch*> pages) {
-  constexpr uint64_t kPage = PageIndex::kPage;
   const uint64_t end = std::min(patch.end(), pages.size() * kPage);
   if (patch.offset >= end) return {};
   return pages.first((end + kPage - 1) / kPage).subspan(patch.offset / kPage);

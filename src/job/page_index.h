@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "base/limits.h"
+
 namespace ahead {
 
 struct Patch;
@@ -9,8 +11,6 @@ struct Patch;
 // For each page of a file, from the first on, the newest patch that touches it. In the job's heap.
 class PageIndex {
  public:
-  static constexpr uint64_t kPage = 4096;
-
   // How many bytes of the file it spans.
   uint64_t reach() const { return pages_ * kPage; }
   Patch* at(uint64_t offset) const { return newest_[offset / kPage]; }

@@ -121,7 +121,6 @@ void Pipe::drain(std::span<char> bytes) {
 }
 
 void Pipe::read(Process& actor, std::span<char> bytes) {
-  constexpr uint64_t kAtomicWrite = 4096;
   const bool was_full = room() < kAtomicWrite;
   PipeRead& record = job().journal.append<PipeRead>(&actor);
   record.pipe = this;

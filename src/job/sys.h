@@ -7,6 +7,7 @@
 #include <ctime>
 #include <type_traits>
 
+#include "base/limits.h"
 #include "files/inode.h"
 
 namespace ahead {
@@ -38,8 +39,6 @@ long as_word(T value) {
 }
 
 long sys(long number, auto... arguments) { return raw_syscall(number, as_word(arguments)...); }
-
-inline constexpr Time kMillisecond = 1'000'000, kSecond = 1000 * kMillisecond;
 
 constexpr Time to_time(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
 constexpr timespec to_span(Time time) { return {time / kSecond, time % kSecond}; }

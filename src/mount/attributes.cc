@@ -8,7 +8,7 @@ namespace ahead::mount {
 namespace {
 
 Time to_time(const timespec& time) {
-  constexpr Time kSecond = 1'000'000'000, kLastSecond = INT64_MAX / kSecond - 1;
+  constexpr Time kLastSecond = INT64_MAX / kSecond - 1;
   return std::clamp<Time>(time.tv_sec, -kLastSecond, kLastSecond) * kSecond + time.tv_nsec;
 }
 

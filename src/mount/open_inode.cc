@@ -7,7 +7,6 @@
 namespace ahead::mount {
 namespace {
 
-constexpr uint64_t kPageBytes = 4096;
 constexpr std::chrono::milliseconds kPatienceForTheRest(200);
 
 uint64_t end_of(const Write& write) { return write.offset + write.data.size(); }
@@ -154,7 +153,7 @@ Status OpenInode::write(Write write, const Guards& guards) {
 
   // An append must stay in one piece.
   writes_++;
-  unfinished_ = write.append && write.paged && end_of(write) % kPageBytes == 0;
+  unfinished_ = write.append && write.paged && end_of(write) % kPage == 0;
   if (unfinished_) await_the_rest();
   write.time = share_.client().now();
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();

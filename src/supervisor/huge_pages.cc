@@ -8,7 +8,7 @@ namespace ahead {
 namespace {
 
 constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1
-constexpr uint64_t kHugePage = 2 * kMiB, kMostCollapsed = 128 * kMiB;
+constexpr uint64_t kMostCollapsed = 128 * kMiB;
 constexpr uint64_t kProcessesBetweenLooks = 24;
 
 // False if it is worth another try: it fails while a process is faulting on the page.

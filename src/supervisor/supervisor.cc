@@ -15,51 +15,9 @@ namespace {
 
 using Urgency = Journal::Urgency;
 
-constexpr Time kMicrosecond = 1000;
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
 constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
 constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
-
-int signal_group(const Note& note) {
-  const JobLock lock;
-  await_wakeups();
-  return ::kill(-note.group, note.signal) < 0 ? errno : 0;
-}
-
-AskLock to_ask_lock(const Note& note) {
-  const LockRange& lock = note.lock;
-  return {note.question,
-          {lock.ino,
-           {.owner = lock.owner,
-            .exclusive = lock.type == F_WRLCK,
-            .offset = lock.offset,
-            .length = lock.length}}};
-}
-
-LockRange to_range(const std::optional<Lock>& lock) {
-  if (!lock) return {.type = F_UNLCK};
-  return {.type = static_cast<uint32_t>(lock->exclusive ? F_WRLCK : F_RDLCK),
-          .offset = lock->offset,
-          .length = lock->length};
-}
-
-Want to_want(const Note& note) {
-  const Miss& miss = note.miss;
-  const std::string_view path(miss.path, miss.path_length);
-  const size_t slash = std::min(path.find('/'), path.size());
-  static_assert(static_cast<int>(Miss::Kind::content) == static_cast<int>(Want::Kind::content));
-  return {note.question,
-          static_cast<Want::Kind>(miss.kind),
-          miss.fresh,
-          miss.ino,
-          std::string(path.substr(0, slash)),
-          miss.version,
-          miss.root,
-          miss.size,
-          miss.offset,
-          miss.length,
-          std::string(path.substr(std::min(slash + 1, path.size())))};
-}
 
 }  // namespace
 
@@ -67,7 +25,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
                        Time start)
     : options_(options),
       client_(std::move(client)),
-      notes_(std::move(launched.notes)),
+      questions_(std::move(launched.notes), [this](ToDaemon message) { send(std::move(message)); }),
       outlets_(std::move(launched.outlets)),
       front_(std::move(front)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
@@ -89,11 +47,11 @@ void Supervisor::run() {
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
                         {front_.get(), POLLIN},
                         {wake_.get(), POLLIN},
-                        {notes_.get(), POLLIN}};
+                        {questions_.fd(), POLLIN}};
     ::ppoll(sources, std::size(sources), &timeout, nullptr);
     if (sources[0].revents) hear_daemon();
     if (sources[1].revents) hear_front();
-    if (sources[3].revents) hear_notes();
+    if (sources[3].revents) questions_.hear();
     eventfd_t count;
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
     const Time now = read_clock();
@@ -184,7 +142,7 @@ void Supervisor::keep_house(Time now) {
   next_housekeeping_ = now + kHousekeeping;
   pipeline_.cool(now);
   if (trouble_since_ && now - trouble_since_ > kTroubleWorthTelling &&
-      pipeline_.open_guesses() + askers_.size() > 0) {
+      pipeline_.open_guesses() + questions_.open() > 0) {
     tell_user("waiting: " + trouble_);
     trouble_since_ = 0;
   }
@@ -227,11 +185,9 @@ void Supervisor::hear_daemon() {
   if (const auto* verdict = std::get_if<Verdict>(&*message)) {
     pipeline_.judge(*verdict, round_trip_);
   } else if (const auto* supplied = std::get_if<Supplied>(&*message)) {
-    if (const auto asker = askers_.extract(supplied->id))
-      answer(asker.mapped(), supplied->id, supplied->error);
+    questions_.pass_back(*supplied);
   } else if (const auto* report = std::get_if<LockReport>(&*message)) {
-    if (const auto asker = askers_.extract(report->id))
-      answer(asker.mapped(), report->id, report->error, to_range(report->conflict));
+    questions_.pass_back(*report);
   } else if (const auto* share = std::get_if<UndoShare>(&*message)) {
     const JobLock lock;
     job().settings.max_undo = std::clamp(share->bytes, kLeastMaxUndo, options_.max_undo);
@@ -246,22 +202,6 @@ void Supervisor::hear_daemon() {
     if (link->trouble != trouble_) trouble_since_ = link->trouble.empty() ? 0 : read_clock();
     trouble_ = link->trouble;
     if (asked_for_totals_ && front_) finish_command(*link);
-  }
-}
-
-void Supervisor::hear_notes() {
-  for (Note note; ::recv(notes_.get(), &note, sizeof note, MSG_DONTWAIT) == sizeof note;) {
-    if (note.kind == Note::Kind::miss) {
-      askers_[note.question] = note.asker;
-      send(to_want(note));
-    } else if (note.kind == Note::Kind::test_lock) {
-      askers_[note.question] = note.asker;
-      send(to_ask_lock(note));
-    } else if (note.kind == Note::Kind::signal_group) {
-      answer(note.asker, note.question, signal_group(note));
-    } else if (note.kind == Note::Kind::set_group) {
-      answer(note.asker, note.question, set_group(note));
-    }
   }
 }
 
@@ -282,32 +222,6 @@ void Supervisor::receive_outlets() {
     std::memcpy(&outlet->fd, CMSG_DATA(rights), sizeof outlet->fd);
     job().outlets.arrivals.ring();
   }
-}
-
-int Supervisor::set_group(const Note& note) {
-  const JobLock lock;
-  Process* child = job().processes.find(note.child);
-  if (!child || !child->parent || child->parent->pid != note.asker) return ESRCH;
-  if (!child->real_pid) return 0;
-  // We cannot reach into a session that the job has made. Shells have the child move itself too.
-  if (::getsid(child->real_pid) != ::getsid(0)) return 0;
-  if (::setpgid(child->real_pid, note.group) < 0) return errno;
-  for (Checkpoint* kept = child->checkpoint; kept; kept = kept->earlier) {
-    if (kept->pid > 0) ::setpgid(kept->pid, note.group ?: child->real_pid);
-  }
-  job().processes.note_group(*child);
-  return 0;
-}
-
-void Supervisor::answer(pid_t asker, uint64_t question, int error, const LockRange& conflict) {
-  const JobLock lock;
-  Process* process = job().processes.find(asker);
-  // A process that has been rolled back may have asked something newer.
-  if (!process || process->answer.question > question) return;
-  process->answer.question = question;
-  process->answer.error = error;
-  process->answer.conflict = conflict;
-  process->answer.bell.ring();
 }
 
 void Supervisor::hear_front() {

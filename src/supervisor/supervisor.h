@@ -4,10 +4,10 @@
 
 #include <poll.h>
 
-#include "job/notes.h"
 #include "supervisor/huge_pages.h"
 #include "supervisor/launch.h"
 #include "supervisor/pipeline.h"
+#include "supervisor/questions.h"
 
 namespace ahead {
 
@@ -26,11 +26,8 @@ class Supervisor {
   void keep_house(Time now);
 
   void hear_daemon();
-  void hear_notes();
   void hear_front();
   void receive_outlets();
-  void answer(pid_t asker, uint64_t question, int error, const LockRange& conflict = {});
-  int set_group(const Note& note);
   void send(ToDaemon message);
 
   JobReport report() const;
@@ -38,7 +35,7 @@ class Supervisor {
 
   const JobOptions options_;
   JobClient client_;
-  Fd notes_;
+  Questions questions_;
   Fd outlets_;
   Fd front_;
   Fd wake_;  // an eventfd for the releaser's news
@@ -50,7 +47,6 @@ class Supervisor {
   Releaser releaser_;
   Pipeline pipeline_;
 
-  std::unordered_map<uint64_t, pid_t> askers_;  // by question
   Time round_trip_;
   Time last_cut_ = 0;
   Time stride_since_ = 0;  // the last lull in spawning, rollback or want of room

@@ -16,8 +16,6 @@
 namespace ahead {
 namespace {
 
-constexpr Time kSecond = 1'000'000'000;
-
 Time to_time(const timespec& time) {
   return std::clamp<Time>(time.tv_sec, INT64_MIN / kSecond + 1, INT64_MAX / kSecond - 1) * kSecond +
          time.tv_nsec;

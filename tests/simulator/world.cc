@@ -14,7 +14,7 @@ struct World {
   bool tracing = false;
   std::mt19937_64 random;
   uint64_t fingerprint = 0;
-  Time now = kWholeSecond;
+  Time now = kSecond;
   std::multimap<Time, Event> events;  // those of one moment stay in order
 } world;
 
@@ -64,7 +64,7 @@ void Channel::send(Time delay, Event event) {
 bool tracing() { return world.tracing; }
 
 void write_trace(const std::string& line) {
-  std::printf("%12.6f  %s\n", static_cast<double>(now()) / kWholeSecond, line.c_str());
+  std::printf("%12.6f  %s\n", static_cast<double>(now()) / kSecond, line.c_str());
   std::fflush(stdout);
 }
 

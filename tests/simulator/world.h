@@ -13,8 +13,6 @@
 
 namespace ahead::sim {
 
-inline constexpr Time kMicro = 1000, kMilli = 1000 * kMicro, kWholeSecond = 1000 * kMilli;
-
 // Defined by each simulator: sets the stage, runs the events and checks the outcome.
 void simulate();
 

@@ -3,13 +3,13 @@
 #include <linux/fs.h>
 
 #include "runtime/calls/epoll.h"
+#include "runtime/calls/groups.h"
 #include "runtime/calls/io.h"
 #include "runtime/calls/locks.h"
 #include "runtime/calls/offsets.h"
 #include "runtime/calls/open.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
-#include "runtime/calls/processes.h"
 #include "runtime/calls/status.h"
 #include "runtime/core/pointers.h"
 #include "runtime/files/held.h"

@@ -18,8 +18,6 @@ namespace {
 
 using Kind = Descriptor::Kind;
 
-constexpr size_t kPage = 4096;
-
 long map_shared(const Words& call, bool of_file) {
   const long address = pass(call, of_file ? "----f" : "", "shared memory");
   AHEAD_PASS(address);

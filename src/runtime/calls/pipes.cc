@@ -18,7 +18,6 @@
 namespace ahead {
 namespace {
 
-constexpr size_t kAtomicWrite = 4096;
 constexpr int kReadable = POLLIN | POLLRDNORM, kWritable = POLLOUT | POLLWRNORM;
 constexpr long kTurningReal = -1010, kWriterIsBusy = -1011;
 

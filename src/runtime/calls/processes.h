@@ -11,9 +11,7 @@ long sys_exit(int status);
 long sys_exit_group(int status);
 long sys_set_tid_address(int* address);
 long sys_getppid();
-long sys_setpgid(pid_t pid, pid_t group);
-long sys_getpgid(pid_t pid);
-long sys_setsid();
+
 long sys_setresuid(uid_t real, uid_t effective, uid_t saved);
 long sys_prctl(const Words& call);
 long sys_arch_prctl(const Words& call);
@@ -22,10 +20,6 @@ long sys_ptrace();
 long sys_set_own(const Words& call);
 
 long sys_setpriority(const Words& call);
-
-// See GroupNames.
-pid_t real_group(pid_t group);
-pid_t known_group(pid_t real);
 
 long sys_wait4(pid_t pid, int* status, int options, rusage* usage);
 long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage);

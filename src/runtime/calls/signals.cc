@@ -2,9 +2,9 @@
 
 #include <sys/signalfd.h>
 #include <sys/wait.h>
+#include "runtime/calls/groups.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/poll.h"
-#include "runtime/calls/processes.h"
 #include "runtime/core/arrivals.h"
 #include "runtime/core/pointers.h"
 

@@ -13,8 +13,6 @@ extern const char try_touch_failed[];
 
 namespace {
 
-constexpr uintptr_t kPage = 4096;
-
 uintptr_t page_after(uintptr_t address) { return (address | (kPage - 1)) + 1; }
 
 bool is_our_own(uintptr_t address) {

@@ -18,7 +18,7 @@ void Lineage::start_afresh() {
 void Lineage::note_oddity() { oddity = ++job().oddities; }
 
 void map_job_memory() {
-  constexpr size_t kHugePage = 2 * kMiB, kMostMapped = 16 * kMiB;
+  constexpr size_t kMostMapped = 16 * kMiB;
   const size_t end = std::min({job().heap.end(), job().huge_bytes.load(), kMostMapped});
   for (size_t at = 0; at < end; at += kHugePage) touch(reinterpret_cast<char*>(&job()) + at);
 }

@@ -27,7 +27,6 @@ void ThreadSettings::restore() const {
   sys(SYS_sched_setscheduler, 0, policy_, &priority_);
   sys(SYS_setpriority, PRIO_PROCESS, 0, nice_);
   sys(SYS_prctl, PR_SET_TIMERSLACK, timer_slack_);
-  sys(SYS_personality, personality_);
   sys(SYS_sched_setaffinity, 0, sizeof processors_, &processors_);
 }
 

@@ -5,8 +5,6 @@
 namespace ahead {
 namespace {
 
-constexpr Time kMicrosecond = 1000;
-
 void add(timeval& sum, const timeval& more) {
   const long micros = sum.tv_usec + more.tv_usec;
   sum = {sum.tv_sec + more.tv_sec + micros / 1'000'000, micros % 1'000'000};

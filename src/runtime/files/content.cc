@@ -8,8 +8,6 @@
 namespace ahead {
 namespace {
 
-constexpr uint64_t kPage = 4096;
-
 // Saved content.
 struct Tree {
   Ino ino;

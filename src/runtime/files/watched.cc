@@ -9,7 +9,6 @@
 namespace ahead {
 namespace {
 
-constexpr size_t kPage = 4096;
 // Between the runtime and the lowest program.
 constexpr uintptr_t kFirstPlace = 0x5508'0000'0000, kPlaceBytes = 256 * kGiB;
 

@@ -11,7 +11,7 @@
 namespace ahead {
 namespace {
 
-constexpr uint64_t kPage = 4096, kAddressLimit = uint64_t{1} << 47;
+constexpr uint64_t kAddressLimit = uint64_t{1} << 47;
 
 template <class T>
 T read_at(std::string_view bytes, size_t offset) {

@@ -17,7 +17,6 @@ extern "C" [[noreturn]] void enter_program(uint64_t entry, long* stack, const ui
 
 namespace {
 
-constexpr uint64_t kPage = 4096;
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) {
   return (value + unit - 1) / unit * unit;
 }

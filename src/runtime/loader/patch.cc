@@ -8,7 +8,7 @@ namespace ahead {
 namespace {
 
 // System calls are made by libc and the dynamic linker. Larger code is not worth the scan.
-constexpr size_t kLargestPatched = 2 * kMiB, kPage = 4096;
+constexpr size_t kLargestPatched = 2 * kMiB;
 
 long map_from(int fd, uint64_t offset, char* address, size_t length) {
   return sys(SYS_mmap, address, length, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_FIXED, fd, offset);

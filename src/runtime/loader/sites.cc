@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/limits.h"
 #include "runtime/core/thread_layout.h"
 
 namespace ahead {
@@ -10,7 +11,7 @@ namespace {
 
 // syscall; cmp $-4096,%rax: how most of libc's wrappers end.
 constexpr uint8_t kChecked[] = {0x0f, 0x05, 0x48, 0x3d, 0x00, 0xf0, 0xff, 0xff};
-constexpr size_t kJumpBytes = 5, kMostStubBytes = 32, kPage = 4096;
+constexpr size_t kJumpBytes = 5, kMostStubBytes = 32;
 
 template <class T>
 T load(const uint8_t* at) {

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "runtime/calls/epoll.h"
+#include "runtime/calls/groups.h"
 #include "runtime/calls/io.h"
 #include "runtime/calls/locks.h"
 #include "runtime/calls/memory.h"

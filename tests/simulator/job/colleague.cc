@@ -15,7 +15,7 @@ Colleague::Colleague(Share& share, Daemon& daemon) : share_(share), daemon_(daem
   if (percent(80)) {
     for (const char* name : {"a", "b", "c", "s", "t", "x", "y", kLockName}) daemon_.hint(name);
   }
-  keep_doing(one_of({4 * kMilli, 20 * kMilli}) + daemon.round_trip(), [this] {
+  keep_doing(one_of({4 * kMillisecond, 20 * kMillisecond}) + daemon.round_trip(), [this] {
     if (acts_left_ > 0) acts_left_--, act();
   });
 }

@@ -10,7 +10,7 @@ using Outcome = Verdict::Outcome;
 Daemon::Daemon(Share& share) : share_(share) {
   instance_ = this;
   if (percent(40))
-    keep_doing(one_of({5 * kMilli, 50 * kMilli}) + 4 * latency_, [this] { evict(); });
+    keep_doing(one_of({5 * kMillisecond, 50 * kMillisecond}) + 4 * latency_, [this] { evict(); });
 }
 
 void Daemon::evict() {
@@ -123,7 +123,7 @@ void Daemon::answer(Facts facts, Event done) {
     for (const auto& [name, ino] : facts.names) names[name] = ino;
     if (!facts.listing.empty()) listing = facts.listing;
     chunks.insert(facts.chunks.begin(), facts.chunks.end());
-    to_job_.send(delay_of(200 * kMicro), done);
+    to_job_.send(delay_of(200 * kMicrosecond), done);
   });
 }
 

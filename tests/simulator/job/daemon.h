@@ -51,7 +51,7 @@ class Daemon {
 
   static inline Daemon* instance_;
   Share& share_;
-  const Time latency_ = one_of({200 * kMicro, 3 * kMilli, 30 * kMilli});
+  const Time latency_ = one_of({200 * kMicrosecond, 3 * kMillisecond, 30 * kMillisecond});
   Channel up_, down_, to_job_;
   uint64_t last_passed_ = 0;
   std::multiset<std::string> saved_writes_;

@@ -58,7 +58,7 @@ void Kernel::sleep(Time time) {
 
 void Kernel::maybe_preempt() {
   const bool may = running_ && job().lock.holder() == 0 && job().waking == 0;
-  if (may && percent(preemption_percent_)) sleep(delay_of(500 * kMicro));
+  if (may && percent(preemption_percent_)) sleep(delay_of(500 * kMicrosecond));
 }
 
 long Kernel::clone(pid_t* parent_tid) {
@@ -70,8 +70,8 @@ long Kernel::clone(pid_t* parent_tid) {
     copy.poked = false;
     copy.result = 0;
     original.result = last_pid_;
-    wake(last_pid_, delay_of(200 * kMicro));
-    wake(parent, delay_of(200 * kMicro));
+    wake(last_pid_, delay_of(200 * kMicrosecond));
+    wake(parent, delay_of(200 * kMicrosecond));
   });
   return current().result;
 }
@@ -84,7 +84,7 @@ long Kernel::send_signal(pid_t pid, int signal) {
     tasks_.erase(found);
   } else if (signal == kPokeSignal) {
     found->second.poked = true;
-    if (std::exchange(found->second.parked, false)) wake(pid, delay_of(200 * kMicro));
+    if (std::exchange(found->second.parked, false)) wake(pid, delay_of(200 * kMicrosecond));
   }
   return 0;
 }
@@ -97,7 +97,7 @@ long Kernel::futex(const uint32_t* word, int operation, uint32_t value) {
     return leave(), 0;
   }
   for (auto& [pid, task] : tasks_) {
-    if (task.futex == word) task.futex = nullptr, wake(pid, delay_of(100 * kMicro));
+    if (task.futex == word) task.futex = nullptr, wake(pid, delay_of(100 * kMicrosecond));
   }
   return 0;
 }

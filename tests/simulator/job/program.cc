@@ -75,7 +75,7 @@ class Script {
   }
 
   void act() {
-    if (percent(30)) Kernel::instance().sleep(delay_of(2 * kMilli));
+    if (percent(30)) Kernel::instance().sleep(delay_of(2 * kMillisecond));
     while (has_busy_log() && !bystander_ && percent(50)) visit_an_appended_file(kAppendedNames[0]);
     const uint64_t choice = below(100);
     if (choice < 12) return open(own_name());
@@ -149,7 +149,7 @@ class Script {
   void read_whole(int fd) {
     if (percent(50)) size(fd);
     const Time start = start_;
-    if (percent(50)) Kernel::instance().sleep(delay_of(2 * kMilli));
+    if (percent(50)) Kernel::instance().sleep(delay_of(2 * kMillisecond));
     read(fd, 4096);
     witness().calls.back().start = start;
   }

@@ -63,7 +63,7 @@ Worker::Worker() = default;
 
 void Worker::post(std::function<void()> task) {
   static sim::Channel thread;
-  thread.send(sim::delay_of(sim::kMilli), std::move(task));
+  thread.send(sim::delay_of(kMillisecond), std::move(task));
 }
 
 Status carry_out(std::span<Output* const> outputs) {

@@ -37,7 +37,7 @@ class Supervisor final : private Outside {
     Process& first = *(job().first_process = &job().processes.bear_first());
     first.real_pid = kernel_.start(run_first_program);
     job().processes.name(first);
-    keep_doing(one_of({20 * kMilli, 500 * kMilli}), [this] {
+    keep_doing(one_of({20 * kMillisecond, 500 * kMillisecond}), [this] {
       pipeline_.cool(now());
       JobLock(), checkpoints_.collect(now());
       finish_round();
@@ -77,7 +77,7 @@ class Supervisor final : private Outside {
     }
     pipeline_.confirm_passed();
     for (const pid_t pid : checkpoints_.take_dismissed()) {
-      after(delay_of(kMilli), [pid] { sys(SYS_kill, pid, SIGKILL); });
+      after(delay_of(kMillisecond), [pid] { sys(SYS_kill, pid, SIGKILL); });
     }
   }
 
@@ -91,7 +91,7 @@ class Supervisor final : private Outside {
 
   void plan_cut() {
     const bool urgent = job().journal.urgency() == Journal::Urgency::urgent;
-    after(delay_of(urgent ? 300 * kMicro : lazy_gap_), [this] {
+    after(delay_of(urgent ? 300 * kMicrosecond : lazy_gap_), [this] {
       if (job().journal.urgency() != Journal::Urgency::idle) pipeline_.admit(cut());
       finish_round();
     });
@@ -142,7 +142,7 @@ class Supervisor final : private Outside {
   Daemon daemon_{share_};
   Colleague colleague_{share_, daemon_};
   Kernel kernel_{*this};
-  const Time lazy_gap_ = one_of({kMilli, 5 * kMilli, 20 * kMilli});
+  const Time lazy_gap_ = one_of({kMillisecond, 5 * kMillisecond, 20 * kMillisecond});
   std::vector<Outlet*> outlets_;
   bool ended_ = false;
 

@@ -6,7 +6,7 @@ namespace ahead::sim {
 namespace {
 
 constexpr std::string_view kNames[] = {"a", "b", "c", "d", "e", "f"};
-constexpr Time kPatience = 400 * kMilli;
+constexpr Time kPatience = 400 * kMillisecond;
 
 }  // namespace
 
@@ -20,8 +20,8 @@ Client::Client(SessionId id, std::deque<Server>& servers, History& history)
             wires_.back().up.send(std::move(message), lane);
           },
           [](const Hash&) { return percent(70); }) {
-  keep_doing(150 * kMilli, [this] { keep_alive(); });
-  keep_doing(one_of({20 * kMilli, 80 * kMilli}), [this] { work(); });
+  keep_doing(150 * kMillisecond, [this] { keep_alive(); });
+  keep_doing(one_of({20 * kMillisecond, 80 * kMillisecond}), [this] { work(); });
 }
 
 void Client::connect() {
@@ -81,7 +81,7 @@ void Client::suffer() {
     case 1:
       return wire.down.cut();
     case 2:
-      wire.up.stall(up_to(2 * kWholeSecond));
+      wire.up.stall(up_to(2 * kSecond));
       return after(up_to(kPatience), [this] { hang_up(); });
     case 3:
       away_until_ = now() + up_to(3 * kLockLease);

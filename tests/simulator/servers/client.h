@@ -42,7 +42,7 @@ class Client {
   const SessionId id_;
   std::deque<Server>& servers_;
   History& history_;
-  const Time latency_ = one_of({kMilli / 4, 5 * kMilli, 30 * kMilli});
+  const Time latency_ = one_of({kMillisecond / 4, 5 * kMillisecond, 30 * kMillisecond});
   Session session_;
 
   std::deque<Wire> wires_;  // the last is the current one

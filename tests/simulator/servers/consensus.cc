@@ -6,7 +6,7 @@ void Consensus::elect() {
   Member& chosen = one_of(members_);
   if (!chosen.running()) return;
   if (leader_) {
-    const Time ignorance = leader_ != &chosen && percent(50) ? up_to(2 * kWholeSecond) : 0;
+    const Time ignorance = leader_ != &chosen && percent(50) ? up_to(2 * kSecond) : 0;
     leader_->tell(ignorance, [](LogListener& listener) { listener.follow({}); });
   }
   leader_ = &chosen;

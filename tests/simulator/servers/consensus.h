@@ -44,7 +44,7 @@ class Consensus {
   };
 
   History& history_;
-  const Time latency_ = one_of({kMilli / 2, 4 * kMilli, 20 * kMilli});
+  const Time latency_ = one_of({kMillisecond / 2, 4 * kMillisecond, 20 * kMillisecond});
   std::deque<Member> members_;
   std::vector<std::string> entries_;
   Epoch epoch_{};

@@ -66,7 +66,7 @@ void History::replay(StreamId id, const std::optional<StreamRow>& row) {
   if (row->fenced && !std::exchange(stream.fenced, true)) {
     const Silence& silence = silence_of(row->session);
     // The sequencer counts in ticks of a tenth of a second.
-    expect(std::max(silence.longest, now() - silence.since) >= kLockLease - 100 * kMilli,
+    expect(std::max(silence.longest, now() - silence.since) >= kLockLease - 100 * kMillisecond,
            "a session lost its locks within its lease");
     count("streams fenced");
     return state.unlock_all(id);

@@ -10,7 +10,7 @@
 
 namespace ahead::sim {
 
-inline constexpr Time kLockLease = 700 * kMilli, kOrphanGrace = 500 * kMilli;
+inline constexpr Time kLockLease = 700 * kMillisecond, kOrphanGrace = 500 * kMillisecond;
 
 class History {
  public:

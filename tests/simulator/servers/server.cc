@@ -6,7 +6,7 @@
 namespace ahead::sim {
 namespace {
 
-constexpr Time kTick = 100 * kMilli;
+constexpr Time kTick = 100 * kMillisecond;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ void Server::crash() {
   for (Guest& guest : guests_) guest.closed = true;
   follow({});
   store_ = flushed_;
-  after(up_to(kWholeSecond), [this] {
+  after(up_to(kSecond), [this] {
     running_ = true;
     log_.start(store_.applied(), *this);
   });
@@ -107,14 +107,14 @@ void Server::reply(Guest& guest, const ToClient& message) {
   if (!std::holds_alternative<Refusal>(message)) return;
   if (!leads()) return void(guest.closed = true);
   // The connection's thread may be slow to act on it, and meanwhile passes on what arrives.
-  after(up_to(2 * kWholeSecond), [this, &guest] {
+  after(up_to(2 * kSecond), [this, &guest] {
     if (!std::exchange(guest.closed, true)) pass_on(guest, std::nullopt);
   });
 }
 
 void Server::wake() {
   if (!leads() || std::exchange(waking_, true)) return;
-  after(std::max(paused_until_ - now(), delay_of(kMilli)), [this] {
+  after(std::max(paused_until_ - now(), delay_of(kMillisecond)), [this] {
     waking_ = false;
     if (leads()) work();
   });

@@ -13,7 +13,7 @@ void simulate() {
   for (uint64_t id = 2 + below(3); id > 0; id--)
     clients.emplace_back(SessionId{id}, servers, history);
 
-  const Time calm = now() + 4 * kWholeSecond;
+  const Time calm = now() + 4 * kSecond;
   // Each seed has its own mixture, so that no kind of fault always hides another.
   const auto add_fault = [&](Time gap, Event fault) {
     if (percent(25)) return;
@@ -21,17 +21,17 @@ void simulate() {
       if (now() < calm) fault();
     });
   };
-  add_fault(150 * kMilli, [&] { one_of(clients).suffer(); });
-  add_fault(800 * kMilli, [&] { consensus.elect(); });
-  add_fault(800 * kMilli, [&] { one_of(servers).crash(); });
-  add_fault(kWholeSecond, [&] { one_of(servers).pause(up_to(kWholeSecond)), count("pauses"); });
-  keep_doing(100 * kMilli, [&] {
+  add_fault(150 * kMillisecond, [&] { one_of(clients).suffer(); });
+  add_fault(800 * kMillisecond, [&] { consensus.elect(); });
+  add_fault(800 * kMillisecond, [&] { one_of(servers).crash(); });
+  add_fault(kSecond, [&] { one_of(servers).pause(up_to(kSecond)), count("pauses"); });
+  keep_doing(100 * kMillisecond, [&] {
     if (!consensus.has_leader()) consensus.elect();
   });
   run_until(calm, [] { return false; });
 
   for (Client& client : clients) client.wind_down();
-  const Time deadline = calm + 120 * kWholeSecond;
+  const Time deadline = calm + 120 * kSecond;
   expect(run_until(deadline, [&] { return std::ranges::all_of(clients, &Client::finished); }),
          "a client never finished");
   const auto agrees = [&](const Server& server) { return server.store() == history.store(); };

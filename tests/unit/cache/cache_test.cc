@@ -110,10 +110,10 @@ TEST_F(CacheTest, OnlyPaddedChunksStartOnAPage) {
   const ChunkPlace small = *cache->view().find_chunk(store("small"));
   const ChunkPlace first = *cache->view().find_chunk(store(noise(64 * kKiB)));
   const ChunkPlace second = *cache->view().find_chunk(store(noise(20'000)));
-  EXPECT_NE(small.offset % kPageBytes, 0u);
-  EXPECT_EQ(first.offset % kPageBytes, 0u);
+  EXPECT_NE(small.offset % kPage, 0u);
+  EXPECT_EQ(first.offset % kPage, 0u);
   EXPECT_EQ(second.offset, first.offset + 64 * kKiB);
-  EXPECT_EQ(fs::file_size(folder / "1") % kPageBytes, 0u);
+  EXPECT_EQ(fs::file_size(folder / "1") % kPage, 0u);
 }
 
 TEST_F(CacheTest, ReadsAcrossBlocksAndHoles) {

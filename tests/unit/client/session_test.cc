@@ -136,7 +136,6 @@ TEST_F(SessionTest, AStreamThatWasGivenUpStaysBroken) {
 }
 
 TEST(Timing, CorrectsOnlyACertainSkew) {
-  constexpr Time kSecond = 1'000'000'000;
   Timing timing;
   timing.add_sample(8 * kSecond, 100 * kSecond, 93 * kSecond);
   EXPECT_EQ(timing.clock_offset(), 0);

@@ -13,7 +13,6 @@
 
 namespace ahead {
 
-inline constexpr Time kSecond = 1'000'000'000;
 using Outcome = Verdict::Outcome;
 
 struct ManualLog final : Log {

@@ -9,8 +9,6 @@
 namespace ahead {
 namespace {
 
-constexpr size_t kPage = 4 * kKiB;
-
 struct ScatteredWrites : Rig {
   ScatteredWrites() {
     run(ann, {create(Ino::root, "db", file)});
