@@ -36,7 +36,8 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                  .on_trouble = std::move(on_trouble),
                  .discover_servers = config.discover_servers,
                  .server_has =
-                     [&cache](const Hash& hash) { return bool(cache.view().find_chunk(hash)); }}),
+                     [&cache](const Hash& hash) { return bool(cache.view().find_chunk(hash)); },
+                 .packer = &packer_}),
       office_(io, config.office_cache),
       route_(link_, office_, cache),
       intake_(cache),
@@ -91,15 +92,16 @@ void Engine::tell_of_names(const Facts& facts) const {
 }
 
 void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done) {
-  note_uses(batch, usage);
-  link_.submit(std::move(batch), [=, this](const Batch& batch, Result<Judgement> judgement) {
+  const auto hashes = std::make_shared<BlockHashes>();
+  auto judged = [=, this, done = std::move(done)](const Batch& batch, Result<Judgement> judgement) {
     if (!judgement) return done(judgement.error());
-    intake_.take(batch, *judgement);
+    intake_.take(batch, *hashes, *judgement);
     if (usage) tell_of_names(judgement->facts);
     if (!judgement->facts.inodes.empty()) save_later();
     note_wrong(batch, judgement->verdict);
     done(std::move(judgement->verdict));
-  });
+  };
+  note_uses(*link_.submit(std::move(batch), std::move(judged), hashes), usage);
 }
 
 // Processes read the cache without a word to the daemon, but their guesses tell what they used.

@@ -64,6 +64,7 @@ class Engine {
   Cache& cache_;
   Identity user_;
   std::string owner_;  // of the cache; empty until the first Welcome
+  Packer packer_;
   Link link_;
   office::OfficeLink office_;
   OfficeRoute route_;

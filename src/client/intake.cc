@@ -98,10 +98,10 @@ void Intake::catch_up(Names& listing) const {
   for (const auto& [text, name] : changed) listing.names.push_back(*name);
 }
 
-void Intake::take(const Batch& batch, Judgement& judgement) {
+void Intake::take(const Batch& batch, BlockHashes& hashes, Judgement& judgement) {
   const Verdict& verdict = judgement.verdict;
   for_each_wrong_guess(batch, verdict, [this](const Guess& wrong) { forget(wrong); });
-  if (!verdict.inodes.empty()) keep_written(batch);
+  if (!verdict.inodes.empty()) keep_written(batch, hashes);
   judgement.facts.inodes.insert(judgement.facts.inodes.end(), verdict.inodes.begin(),
                                 verdict.inodes.end());
   std::ignore = take(judgement.facts);  // whoever wants what had no room will hear of it
@@ -109,7 +109,7 @@ void Intake::take(const Batch& batch, Judgement& judgement) {
 
 // Works out the chunks that the server did, so that they need never be downloaded. Starting from
 // the wrong version of a file is harmless: a chunk is found only by its hash.
-void Intake::keep_written(const Batch& batch) {
+void Intake::keep_written(const Batch& batch, BlockHashes& hashes) {
   std::map<Ino, Draft> drafts;
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
@@ -129,7 +129,8 @@ void Intake::keep_written(const Batch& batch) {
         draft.finish([&](const Hash& hash) { return cache_.read_chunk(hash); },
                      [&](const Hash& hash, Chunk chunk, const Hash&) {
                        chunks.push_back({hash, bytes.emplace_back(std::move(chunk.bytes))});
-                     });
+                     },
+                     &hashes);
   }
   std::ignore = cache_.segments().store(chunks);
 }

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "cache/cache.h"
+#include "content/block_hashes.h"
 #include "files/guess.h"
 #include "protocol/messages.h"
 
@@ -26,7 +27,7 @@ class Intake {
   Status take(Facts& facts);
 
   // Leaves the cache as a job may expect it on hearing the verdict.
-  void take(const Batch& batch, Judgement& judgement);
+  void take(const Batch& batch, BlockHashes& hashes, Judgement& judgement);
 
   // How much content has come, and how much of it was cached already.
   uint64_t content_bytes() const { return content_bytes_; }
@@ -37,7 +38,7 @@ class Intake {
   Status take_names(Names& names, Pages& pages);
   void take_changes(const Names& changes);
   void catch_up(Names& listing) const;
-  void keep_written(const Batch& batch);
+  void keep_written(const Batch& batch, BlockHashes& hashes);
   void forget(const Guess& wrong);
 
   Cache& cache_;

@@ -24,7 +24,7 @@ Link::Link(asio::io_context& io, Options options)
       options_(std::move(options)),
       session_([this](std::string message,
                       Lane lane) { current_->connection->send(std::move(message), lane); },
-               options_.server_has),
+               options_.server_has, std::bind_front(&Link::send_bulk, this)),
       timer_(io),
       replica_(
           io, {options_.tls, options_.servers, timing_, std::bind_front(&Link::ask_sequencer, this),
@@ -36,9 +36,15 @@ Link::Link(asio::io_context& io, Options options)
   tick_in(0s);
 }
 
-void Link::submit(Batch batch, Session::OnJudgement done) {
+std::shared_ptr<const Batch> Link::submit(Batch batch, Session::OnJudgement done,
+                                          std::shared_ptr<BlockHashes> hashes) {
   expect_answer();
-  session_.submit(std::move(batch), std::move(done));
+  return session_.submit(std::move(batch), std::move(done), std::move(hashes));
+}
+
+void Link::send_bulk(std::function<std::string()> make) {
+  if (options_.packer) return options_.packer->send(current_->connection, std::move(make));
+  current_->connection->send(make(), Lane::bulk);
 }
 
 void Link::ask(Request::Question question, Lane lane, Session::OnReply on_reply) {

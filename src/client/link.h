@@ -10,6 +10,7 @@
 #include <list>
 
 #include "base/clock.h"
+#include "client/packer.h"
 #include "client/replica.h"
 #include "client/session.h"
 #include "client/timing.h"
@@ -30,12 +31,14 @@ class Link {
     std::function<void()> on_trouble;  // trouble() has changed
     bool discover_servers = true;      // go to a sequencer that is not among `servers`
     Session::ServerHas server_has;
-    bool spreads = true;  // leave a crowded sequencer's fetches and changes to another server
+    Packer* packer = nullptr;  // without one, the link's thread makes large messages too
+    bool spreads = true;       // leave a crowded sequencer's fetches and changes to another server
   };
 
   Link(asio::io_context& io, Options options);
 
-  void submit(Batch batch, Session::OnJudgement done);
+  std::shared_ptr<const Batch> submit(Batch batch, Session::OnJudgement done,
+                                      std::shared_ptr<BlockHashes> hashes = {});
   void end_stream(StreamId stream) { session_.end_stream(stream); }
   void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
   // Sends a message that has no answer, if there is a sequencer.
@@ -71,6 +74,7 @@ class Link {
     bool open = false, said_hello = false, closed = false;
   };
 
+  void send_bulk(std::function<std::string()> make);
   void ask_sequencer(Request::Question question, Lane lane, Session::OnReply on_reply);
   void dial_server(Server& server);
   void ping(Line& line);

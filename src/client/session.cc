@@ -23,11 +23,28 @@ std::string to_server(const T& message) {
 
 }  // namespace
 
-void Session::submit(Batch batch, OnJudgement done) {
+std::string Session::Content::message(uint64_t after, const ServerHas& server_has) {
+  BlockHashes own;
+  if (auto shorter =
+          server_has ? abridge(batch, hashes ? *hashes : own, server_has) : std::nullopt) {
+    abridged = true;
+    shorter->batch.after = after;
+    return to_server(*shorter);
+  }
+  if (after == batch.after) return to_server(batch);
+  Batch changed = batch;
+  changed.after = after;
+  return to_server(changed);
+}
+
+std::shared_ptr<const Batch> Session::submit(Batch batch, OnJudgement done,
+                                             std::shared_ptr<BlockHashes> hashes) {
   const StreamId id = batch.stream;
-  streams_[id].open.push_back({std::move(batch), std::move(done)});
+  const auto content = std::make_shared<Content>(std::move(batch), std::move(hashes));
+  streams_[id].open.push_back({content, content->batch.id, content->batch.after, std::move(done)});
   open_batches_++;
   advance(id);
+  return {content, &content->batch};
 }
 
 void Session::end_stream(StreamId id) {
@@ -42,7 +59,7 @@ void Session::finish_first(Stream& stream, Result<Judgement> outcome) {
   stream.open.pop_front();
   stream.sent -= stream.sent > 0;
   open_batches_--;
-  first.done(first.batch, std::move(outcome));
+  first.done(first.content->batch, std::move(outcome));
 }
 
 void Session::advance(StreamId id) {
@@ -54,7 +71,7 @@ void Session::advance(StreamId id) {
       streams_.erase(found);
       return send_ending(endings_.emplace_back(Ending{id}));
     }
-    Batch& first = stream.open.front().batch;
+    OpenBatch& first = stream.open.front();
     if (first.after == stream.last_passed) first.after = 0;
     if (stream.broken) {
       finish_first(stream, *stream.broken);
@@ -64,8 +81,8 @@ void Session::advance(StreamId id) {
       // One that does not follow from the one before waits until it is the first.
       for (; connected_ && stream.sent < std::min(stream.open.size(), stream.window);
            stream.sent++) {
-        const Batch& next = stream.open[stream.sent].batch;
-        if (stream.sent > 0 && next.after != stream.open[stream.sent - 1].batch.id) break;
+        const OpenBatch& next = stream.open[stream.sent];
+        if (stream.sent > 0 && next.after != stream.open[stream.sent - 1].id) break;
         send_batch(stream, stream.open[stream.sent]);
       }
       return;
@@ -74,17 +91,19 @@ void Session::advance(StreamId id) {
 }
 
 void Session::send_batch(Stream& stream, OpenBatch& open) {
-  const Batch& batch = open.batch;
-  const bool first_time = !std::exchange(open.was_sent, true);
-  const auto abridged =
-      first_time && stream.abridges && server_has_ ? abridge(batch, server_has_) : std::nullopt;
-  open.abridged = abridged.has_value();
+  const Batch& batch = open.content->batch;
+  const bool abridges = open.sendings++ == 0 && stream.abridges;
   const bool bulk = batch.steps.size() > kUrgentBatchBytes || stream.last_bulk != 0;
   if (bulk) stream.last_bulk = batch.id;
   for (auto it = endings_.rbegin(); it != endings_.rend() && !it->witness; ++it) {
     it->witness = {batch.stream, batch.id};
   }
-  send_(abridged ? to_server(*abridged) : to_server(batch), bulk ? Lane::bulk : Lane::urgent);
+  auto make = [content = open.content, after = open.after,
+               server_has = abridges ? server_has_ : ServerHas()] {
+    return content->message(after, server_has);
+  };
+  if (bulk && send_bulk_) return send_bulk_(std::move(make));
+  send_(make(), bulk ? Lane::bulk : Lane::urgent);
 }
 
 void Session::send_ending(Ending& ending) {
@@ -106,13 +125,13 @@ void Session::receive(Judgement judgement) {
   }
   if (stream.last_bulk == batch) stream.last_bulk = 0;
   // Those behind a failed one have been answered already.
-  if (stream.sent == 0 || stream.open.front().batch.id != batch) return;
+  if (stream.sent == 0 || stream.open.front().id != batch) return;
   if (!judgement.busy) stream.window = SIZE_MAX;
   if (judgement.busy && !judgement.verdict.objections.empty()) stream.window = kBusyWindow;
   if (judgement.fenced) {
     stream.broken = Error{ENOLCK, "its locks were lost while the servers could not be reached"};
   } else if (judgement.verdict.outcome == Verdict::Outcome::skipped &&
-             stream.open.front().abridged) {
+             stream.open.front().sendings == 1 && stream.open.front().content->abridged) {
     stream.obsolete = std::exchange(stream.sent, 0) - 1;
     stream.abridges = false;
   } else {

@@ -3,11 +3,13 @@
 // in order. No sockets, clocks or cache: a simulator or a load generator can hold thousands.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
 
 #include "base/result.h"
+#include "content/block_hashes.h"
 #include "net/message.h"
 #include "protocol/messages.h"
 
@@ -18,17 +20,23 @@ class Session {
  public:
   // Takes an encoded ToServer. Called only between connected() and disconnected().
   using Send = std::function<void(std::string message, Lane lane)>;
+  // For the bulk lane: `make` gives the message, and may run on another thread. Keeps their order.
+  using SendBulk = std::function<void(std::function<std::string()> make)>;
   using OnJudgement = std::function<void(const Batch&, Result<Judgement>)>;
   // Called until a Reply has no `more`. After a reconnect a long answer starts again.
   using OnReply = std::function<void(Reply)>;
 
-  // Whether a chunk is likely to be on the server, and so need not be sent.
+  // Whether a chunk is likely to be on the server, and so need not be sent. Called by `make` too.
   using ServerHas = std::function<bool(const Hash&)>;
 
-  explicit Session(Send send, ServerHas server_has = {})
-      : send_(std::move(send)), server_has_(std::move(server_has)) {}
+  explicit Session(Send send, ServerHas server_has = {}, SendBulk send_bulk = {})
+      : send_(std::move(send)),
+        send_bulk_(std::move(send_bulk)),
+        server_has_(std::move(server_has)) {}
 
-  void submit(Batch batch, OnJudgement done);
+  // `hashes` keeps those that are worked out for it, and may be used until `done` returns.
+  std::shared_ptr<const Batch> submit(Batch batch, OnJudgement done,
+                                      std::shared_ptr<BlockHashes> hashes = {});
   // Takes effect once the stream's batches have been judged.
   void end_stream(StreamId id);
   void ask(Request::Question question, Lane lane, OnReply on_reply);
@@ -47,11 +55,22 @@ class Session {
   bool waiting() const { return open_batches_ > 0 || !requests_.empty(); }
 
  private:
+  // What another thread may be making a message of.
+  struct Content {
+    // `after` replaces the batch's own.
+    std::string message(uint64_t after, const ServerHas& server_has);
+
+    const Batch batch;
+    const std::shared_ptr<BlockHashes> hashes;
+    std::atomic<bool> abridged = false;  // when it was first sent
+  };
+
   struct OpenBatch {
-    Batch batch;
+    std::shared_ptr<Content> content;
+    uint64_t id = 0;
+    uint64_t after = 0;
     OnJudgement done;
-    bool was_sent = false;
-    bool abridged = false;  // when it was last sent
+    int sendings = 0;
   };
 
   struct Stream {
@@ -84,6 +103,7 @@ class Session {
   void send_ending(Ending& ending);
 
   Send send_;
+  SendBulk send_bulk_;
   ServerHas server_has_;
   bool connected_ = false;
   std::map<StreamId, Stream> streams_;

@@ -16,7 +16,7 @@ Hash proof_of(std::string_view chunk) {
 
 }  // namespace
 
-std::optional<AbridgedBatch> abridge(const Batch& batch,
+std::optional<AbridgedBatch> abridge(const Batch& batch, BlockHashes& hashes,
                                      const std::function<bool(const Hash&)>& server_has) {
   if (batch.steps.size() < kLeastOmitted) return std::nullopt;
   AbridgedBatch abridged{{batch.stream, batch.id, batch.after, {}, batch.guards}};
@@ -28,7 +28,7 @@ std::optional<AbridgedBatch> abridge(const Batch& batch,
     for (uint64_t at = -write->offset % kBlockBytes; at < write->data.size(); at += kBlockBytes) {
       const std::string_view chunk = without_trailing_zeros(write->data.substr(at, kBlockBytes));
       if (chunk.size() < kLeastOmitted) continue;
-      const Hash hash = hash_chunk(chunk);
+      const Hash hash = hashes.of(chunk);
       if (!server_has(hash)) continue;
       abridged.batch.steps.append(kept_from, chunk.data());
       abridged.omissions.push_back({abridged.batch.steps.size(), hash, proof_of(chunk)});

@@ -2,13 +2,13 @@
 // anybody a chunk, so each omission proves that the client holds the bytes themselves.
 #pragma once
 
-#include "content/chunk.h"
+#include "content/block_hashes.h"
 #include "protocol/messages.h"
 
 namespace ahead {
 
 // Empty if nothing can be left out.
-std::optional<AbridgedBatch> abridge(const Batch& batch,
+std::optional<AbridgedBatch> abridge(const Batch& batch, BlockHashes& hashes,
                                      const std::function<bool(const Hash&)>& server_has);
 
 // If a chunk is missing or a proof is wrong, the result is a batch that will be skipped.

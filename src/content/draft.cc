@@ -14,8 +14,8 @@ class Draft::Builder {
     int height = 0;
   };
 
-  Builder(const Draft& draft, const ChunkSource& source, const ChunkSink& sink)
-      : draft_(draft), source_(source), sink_(sink) {}
+  Builder(const Draft& draft, const ChunkSource& source, const ChunkSink& sink, BlockHashes* known)
+      : draft_(draft), source_(source), sink_(sink), known_(known) {}
 
   Result<Hash> build(int height, uint64_t start, Old old) {
     const Survey found = survey(start, start + span_at(height));
@@ -72,18 +72,33 @@ class Draft::Builder {
     return hash;
   }
 
+  // Null unless one write covers the range.
+  const char* written_at_once(uint64_t start, uint64_t end) const {
+    const char* bytes = nullptr;
+    each_extent(start, end, [&](uint64_t from, Extent extent) {
+      if (from == start && extent.end == end) bytes = extent.bytes;
+    });
+    return bytes;
+  }
+
   Result<Hash> build_leaf(uint64_t start, const Hash& old) {
+    const uint64_t end = std::min(start + kBlockBytes, draft_.size_);
+    const ChunkKind kind = draft_.size_ > kBlockBytes ? ChunkKind::leaf : ChunkKind::whole;
+    if (const char* const written = written_at_once(start, end)) {
+      const std::string_view bytes = without_trailing_zeros({written, end - start});
+      const Hash hash = known_ ? known_->of(bytes) : hash_chunk(bytes);
+      if (!hash.empty()) sink_(hash, {kind, std::string(bytes)}, {});
+      return hash;
+    }
     auto block = load(old);
     AHEAD_TRY(block);
-    const uint64_t end = std::min(start + kBlockBytes, draft_.size_);
     block->resize(end - start);
     each_extent(start, end, [&](uint64_t from, Extent extent) {
       char* const target = block->data() + (from - start);
       extent.bytes ? std::memcpy(target, extent.bytes, extent.end - from)
                    : std::memset(target, 0, extent.end - from);
     });
-    return emit(draft_.size_ > kBlockBytes ? ChunkKind::leaf : ChunkKind::whole, std::move(*block),
-                old);
+    return emit(kind, std::move(*block), old);
   }
 
   Result<Hash> build_index(int height, uint64_t start, const Old& old) {
@@ -104,6 +119,7 @@ class Draft::Builder {
   const Draft& draft_;
   const ChunkSource& source_;
   const ChunkSink& sink_;
+  BlockHashes* const known_;
 };
 
 void Draft::apply(const Mutation& mutation) {
@@ -145,8 +161,9 @@ void Draft::cover(uint64_t start, Extent extent) {
   extents_.emplace_hint(next, start, extent);
 }
 
-Result<Hash> Draft::finish(const ChunkSource& source, const ChunkSink& sink) const {
-  return Builder(*this, source, sink)
+Result<Hash> Draft::finish(const ChunkSource& source, const ChunkSink& sink,
+                           BlockHashes* known) const {
+  return Builder(*this, source, sink, known)
       .build(height_for(size_), 0, {old_root_, height_for(old_size_)});
 }
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <string_view>
 
-#include "content/chunk.h"
+#include "content/block_hashes.h"
 #include "files/mutation.h"
 
 namespace ahead {
@@ -24,7 +24,8 @@ class Draft {
   uint64_t size() const { return size_; }
 
   // The new root. Reads only the old chunks that are partly kept, and fails only if `source` does.
-  Result<Hash> finish(const ChunkSource& source, const ChunkSink& sink) const;
+  Result<Hash> finish(const ChunkSource& source, const ChunkSink& sink,
+                      BlockHashes* known = nullptr) const;
 
  private:
   class Builder;

@@ -4,3 +4,7 @@ target_compile_definitions(ahead_mount PUBLIC FUSE_USE_VERSION=312)
 
 add_executable(ahead-client main.cc)
 target_link_libraries(ahead-client ahead_mount)
+# The C library gives a large batch's memory back at once, and then takes a fault for each page.
+if(NOT CMAKE_CXX_FLAGS MATCHES "sanitize")
+  target_link_libraries(ahead-client jemalloc)
+endif()

@@ -15,7 +15,8 @@ class AbridgeTest : public testing::Test {
     StepWriter steps;
     steps.add(Mutation{.verb = Verb::write, .offset = kBlockBytes - 4, .data = data});
     batch.steps = std::move(steps).finish();
-    abridged = *abridge(batch, [&](const Hash& hash) { return hash == hash_chunk(known); });
+    BlockHashes hashes;
+    abridged = *abridge(batch, hashes, [&](const Hash& hash) { return hash == hash_chunk(known); });
   }
 
   const std::string known = std::string(kBlockBytes - 9, 'k') + std::string(9, '\0');
