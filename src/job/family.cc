@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <utility>
 
 #include "job/handoff.h"
 #include "job/job.h"
@@ -131,10 +132,16 @@ void Processes::set_real_pid(Process& process, pid_t real_pid) {
   if (real_pid) by_real_pid_.add(real_pid, process);
 }
 
+void Processes::let_cuts_go(Process& child) {
+  if (!std::exchange(child.holds_up_cuts, false)) return;
+  if (--holding_up_cuts == 0 && cut_waits) job().wakeups.supervisor = true;
+}
+
 void Processes::wean(Process& child) {
   if (!child.spawning) return;
   child.spawning = false;
-  if (--spawning == 0 && cut_waits) job().wakeups.supervisor = true;
+  spawning--;
+  let_cuts_go(child);
   Process& parent = *child.parent;
   parent.seal(child, job().journal.tail());
   child.horizon = std::max(child.horizon, parent.horizon);
@@ -230,6 +237,7 @@ bool Processes::try_to_forget(Process& process) {
 
 void Processes::undo_birth(Process& child) {
   spawning -= child.spawning;
+  let_cuts_go(child);
   child.spawning = child.being_born = false;
   child.rest_bell.ring();
   set_real_pid(child, 0);

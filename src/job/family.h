@@ -46,6 +46,8 @@ class Processes {
   void set_real_pid(Process& process, pid_t real_pid);
   // A vfork child stops borrowing its parent's memory and place in the journal.
   void wean(Process& child);
+  // It will guess no more before that.
+  void let_cuts_go(Process& child);
 
   // After it has changed its real group.
   void note_group(Process& process);
@@ -68,10 +70,11 @@ class Processes {
 
   GroupNames groups;
   Process* guessing;  // those with buffered guesses
+  uint32_t spawning;
   // A vfork child cannot take a checkpoint, and would have to wait for the server if a cut ended
   // the service of its parent's. So a cut lets those that are under way finish, and new ones wait
   // for it.
-  uint32_t spawning;
+  uint32_t holding_up_cuts;
   bool cut_waits;
   Bell cut_done;
 

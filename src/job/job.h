@@ -108,6 +108,7 @@ struct PatchedCode {
 
 struct Job {
   uint64_t undo_bytes() const { return journal.bytes() + checkpoint_bytes; }
+  // Before it falls.
   void note_undo_peak() {
     statistics.peak_undo_bytes = std::max(statistics.peak_undo_bytes, undo_bytes());
   }

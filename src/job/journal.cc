@@ -56,7 +56,6 @@ bool Journal::batch_is_full() const {
 void Journal::charge(Record& record, uint32_t bytes) {
   record.cost += bytes;
   bytes_ += bytes;
-  job().note_undo_peak();
 }
 
 Record& Journal::cut() {
@@ -77,6 +76,7 @@ Record& Journal::cut() {
 }
 
 void Journal::release_through(Record& cut) {
+  job().note_undo_peak();
   for (; oldest_ != &cut; oldest_ = oldest_->next) bytes_ -= oldest_->cost;
   while (!first_segment_->holds(&cut)) {
     Segment& spent = *first_segment_;

@@ -44,11 +44,13 @@ void send_poke(Wakeups::Thread to) { sys(SYS_tgkill, to.process, to.thread, kPok
 }  // namespace
 
 bool Mutex::spin_to_acquire(pid_t me) {
-  // The lock is held for a microsecond or two, and sleeping costs several.
-  constexpr int kSpins = 400;
-  for (int spin = 0; spin < kSpins; spin++) {
-    if (word_.load(std::memory_order_relaxed) == 0 && try_acquire(me)) return true;
+  // Most hold it for a microsecond, but some for dozens; and a sleeper is slow to wake.
+  constexpr uint64_t kMostCycles = 200'000;
+  if (try_acquire(me)) return true;
+  for (const uint64_t start = __builtin_ia32_rdtsc();
+       __builtin_ia32_rdtsc() - start < kMostCycles;) {
     __builtin_ia32_pause();
+    if (word_.load(std::memory_order_relaxed) == 0 && try_acquire(me)) return true;
   }
   return false;
 }

@@ -18,6 +18,7 @@ void Checkpoint::leave_cradle() {
 }
 
 void Checkpoint::set_cost(uint64_t bytes) {
+  if (bytes < cost) job().note_undo_peak();
   const uint64_t change = bytes - std::exchange(cost, bytes);
   job().checkpoint_bytes += change;
   if (at > job().journal.last_cut()) job().uncut_checkpoint_bytes += change;
@@ -156,7 +157,6 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
   checkpoints_taken++;
   job().checkpoints.push(added);
   added.set_cost(cost);
-  job().note_undo_peak();
   // None can go before its batch has passed, so a batch must not take much of the cap. But a cut on
   // account of a few large ones would only make their processes take more.
   const uint64_t uncut = job().uncut_checkpoint_bytes;

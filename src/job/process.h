@@ -131,8 +131,9 @@ struct Process {
   List<Hold> holds;
   bool has_real_pipes = false;  // which its runtime may not have noticed yet
   Handoff* handoff = nullptr;
-  bool being_born = false;  // its parent has yet to return from clone
-  bool spawning = false;    // a vfork child that still borrows its parent's memory
+  bool being_born = false;     // its parent has yet to return from clone
+  bool spawning = false;       // a vfork child that still borrows its parent's memory
+  bool holds_up_cuts = false;  // see Processes::holding_up_cuts
 
   // Its place in the journal.
   Position horizon = 0;        // it may affect the world once this is released

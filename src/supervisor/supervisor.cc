@@ -110,7 +110,7 @@ void Supervisor::cut_if_due(Time now) {
     const JobLock lock;
     if (put_off_since_ == 0) put_off_since_ = now;
     job().processes.cut_waits =
-        job().processes.spawning > 0 && now < put_off_since_ + kLongestPutOff;
+        job().processes.holding_up_cuts > 0 && now < put_off_since_ + kLongestPutOff;
     if (job().processes.cut_waits) return;
     cut = job().journal.cut().at;
     dearest_checkpoint_ =

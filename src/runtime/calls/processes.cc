@@ -59,8 +59,9 @@ long bear_child(bool borrows_memory, Process*& child) {
       share_description(program().descriptors[fd]);
     child = &job().processes.bear(process(), actor());
     child->being_born = true;
-    child->spawning = borrows_memory;
-    job().processes.spawning += borrows_memory;
+    child->spawning = child->holds_up_cuts = borrows_memory;
+    processes.spawning += borrows_memory;
+    processes.holding_up_cuts += borrows_memory;
     if (!borrows_memory) actor().seal(*child, job().journal.tail());
     program().forked_lately = !borrows_memory;
     program().spawns += borrows_memory;
@@ -102,12 +103,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
 // A vfork child shares our memory but not our descriptors, so it gets a runtime of its own.
 Thread* lend_thread() {
   Thread*& spawn = thread().spawn;
-  if (!spawn) {
-    const long memory = sys(SYS_mmap, 0, sizeof(Program), PROT_READ | PROT_WRITE,
-                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (memory < 0 || !(spawn = make_thread())) return nullptr;
-    spawn->program = reinterpret_cast<Program*>(memory);
-  }
+  if (!spawn && !(spawn = make_thread_with_program())) return nullptr;
   const Program& mine = program();
   Program& copy = *spawn->program;
   const auto listing = copy.listing;

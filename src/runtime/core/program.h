@@ -149,10 +149,10 @@ struct Program : Lineage {
   SignalAction actions[65];
   Path cwd_path;         // in the share; a hint until it is checked
   Path executable_path;  // on local disk
-  Descriptor descriptors[kMaxDescriptors];
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
   WatchedMapping watched[kMaxWatchedMappings];
+  Descriptor descriptors[kMaxDescriptors];
 };
 
 inline Program& program() { return *thread().program; }

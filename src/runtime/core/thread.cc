@@ -14,24 +14,49 @@
 
 namespace ahead {
 
+namespace {
+
+// What a process uses most lies together, since every page table costs each fork and execve.
+// A Thread shares a page with the top of its stack. Zeros are a valid Program.
+struct Memory {
+  alignas(64) char stack[STACK_BYTES];
+  alignas(64) char thread[sizeof(Thread)];
+  alignas(64) char scratch[Thread::kScratchBytes];
+};
+struct MemoryWithProgram {
+  alignas(64) char stack[STACK_BYTES];
+  alignas(64) char thread[sizeof(Thread)];
+  alignas(64) char program[sizeof(Program)];
+  alignas(64) char scratch[Thread::kScratchBytes];
+};
+
+}  // namespace
+
 extern "C" {
-// The first Thread shares a page with the top of its stack.
-[[gnu::used]] alignas(64) char first_stack[STACK_BYTES + sizeof(Thread)];
+[[gnu::used]] alignas(4096) char first_memory[sizeof(MemoryWithProgram)];
 void fast_entry();
 long clone_thread(long flags, void* stack, void* parent_tid, void* child_tid, long tls, Thread*);
 }
 
 namespace {
 
-alignas(64) char first_scratch[Thread::kScratchBytes];
+template <class Layout>
+Thread& lay_out(Layout& memory) {
+  auto& made = *reinterpret_cast<Thread*>(memory.thread);
+  made.self = &made;
+  made.stack_top = std::end(memory.stack);
+  made.scratch = memory.scratch;
+  made.fast_entry = fast_entry;
+  if constexpr (requires { memory.program; })
+    made.program = reinterpret_cast<Program*>(memory.program);
+  return made;
+}
 
-Thread& lay_out(char* stack, char* scratch) {
-  auto* made = reinterpret_cast<Thread*>(stack + STACK_BYTES);
-  made->self = made;
-  made->stack_top = stack + STACK_BYTES;
-  made->scratch = scratch;
-  made->fast_entry = fast_entry;
-  return *made;
+template <class Layout>
+Thread* map_thread() {
+  const long memory = sys(SYS_mmap, 0, sizeof(Layout), PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  return memory < 0 ? nullptr : &lay_out(*reinterpret_cast<Layout*>(memory));
 }
 
 // The kernel wakes whoever joins a thread only at the very end of it.
@@ -90,11 +115,10 @@ extern "C" [[gnu::used, noreturn]] void begin_thread(Thread* me) {
   return_through(me->frozen.frame);
 }
 
-void begin_first_thread(Program& program) {
-  Thread& me = lay_out(first_stack, first_scratch);
+void begin_first_thread() {
+  Thread& me = lay_out(*reinterpret_cast<MemoryWithProgram*>(first_memory));
   me.inside = me.masked = true;
-  me.program = &program;
-  program.threads.push(me);
+  me.program->threads.push(me);
   sys(SYS_arch_prctl, ARCH_SET_GS, &me);
 }
 
@@ -105,16 +129,12 @@ Thread* make_thread() {
     mine.ended_threads.remove(ended);
     return &ended;
   }
-  constexpr size_t kScratchAt = STACK_BYTES + 4096;
-  static_assert(sizeof(Thread) <= 4096);
-  const long memory = sys(SYS_mmap, 0, kScratchAt + Thread::kScratchBytes, PROT_READ | PROT_WRITE,
-                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  auto* bytes = reinterpret_cast<char*>(memory);
-  if (memory < 0) return nullptr;
-  Thread& made = lay_out(bytes, bytes + kScratchAt);
-  made.number = ++mine.threads_made;
-  return &made;
+  Thread* made = map_thread<Memory>();
+  if (made) made->number = ++mine.threads_made;
+  return made;
 }
+
+Thread* make_thread_with_program() { return map_thread<MemoryWithProgram>(); }
 
 Frame& copy_frame(const Frame& frame, char* below) {
   constexpr size_t kExtendedSizeAt = 468;  // in the kernel's note within the xsave area

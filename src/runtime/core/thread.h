@@ -147,9 +147,10 @@ std::span<T> scratch(size_t count) {
           count <= Thread::kScratchBytes / sizeof(T) ? count : 0};
 }
 
-void begin_first_thread(Program& program);
+void begin_first_thread();
 // A thread that is not running yet, with its own stack. Null if there is no memory.
 Thread* make_thread();
+Thread* make_thread_with_program();
 // Copies a frame to the top of a thread's stack, below `used` bytes.
 Frame& copy_frame(const Frame& frame, char* below);
 

@@ -12,12 +12,6 @@
 namespace ahead {
 namespace {
 
-Program& first_program() {
-  // Zeros are a valid Program, and untouched ones cost nothing.
-  alignas(Program) static char memory[sizeof(Program)];
-  return *reinterpret_cast<Program*>(memory);
-}
-
 bool attach_to_job(Program& mine) {
   const long shared = sys(SYS_mmap, kJobAddress, kJobBytes, PROT_READ | PROT_WRITE,
                           MAP_SHARED | MAP_FIXED_NOREPLACE, kJobFd, 0);
@@ -47,9 +41,9 @@ bool attach_to_job(Program& mine) {
 
 extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
   const InitialStack stack(top);
-  Program& mine = first_program();
+  begin_first_thread();
+  Program& mine = program();
   if (!attach_to_job(mine)) run_alone(stack);
-  begin_first_thread(mine);
   mine.real_pid = thread().real_tid = static_cast<pid_t>(sys(SYS_getpid));
   Launch launch;
   const bool continues = receive_handoff(launch);
