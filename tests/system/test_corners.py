@@ -10,7 +10,8 @@ CORNERS = f"{PYTHON} -u {PROGRAMS}/corners.py"
 
 @pytest.mark.parametrize("case", [
     "long_read", "long_vectors", "locks_outlast_other_calls", "direct_write", "allocating_beside_a_writer",
-    "reading_without_a_free_descriptor", "names_of_descriptors", "size_limit", "memory_limits"])
+    "reading_without_a_free_descriptor", "names_of_descriptors", "size_limit", "memory_limits",
+    "copying_within_a_file", "reopening_a_pipe"])
 def test_a_job_does_as_the_kernel_does(lab, case):
     client = lab.client("client", "20ms")
     for folder in "expected", "job":
@@ -42,6 +43,7 @@ print(os.access("new", os.F_OK, dir_fd=3), os.listdir(3))"""
     "printf 0123456789 >file; { RUN printf ab; printf cd; } 1<>file; cat file",
     "echo first >file; RUN sh -c 'printf F >&3; echo last >&4' 3<>file 4>>file; cat file",
     "RUN sh -c 'echo text >file; [ -e /dev/fd/2 ] || exit 3' <&- >&- 2>&- || echo $?; cat file",
+    "seq 3 >file; RUN sh -c 'read line; cat /dev/stdin; cat' <file",
     "ulimit -Sf 1000; RUN sh -c 'ulimit -f'"])
 def test_a_job_takes_up_and_hands_back_what_it_inherits(lab, script):
     expected = local(script.replace("RUN", ""), lab.scratch).output

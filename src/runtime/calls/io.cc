@@ -264,7 +264,13 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
   if (flags != 0) return -EINVAL;
   // As between two file systems: the caller falls back to read and write.
   if (!is_file(from) || !is_file(to)) return -EXDEV;
-  if (descriptor(to).flags() & O_APPEND) return -EBADF;
+  const Descriptor &source = descriptor(from), &target = descriptor(to);
+  if (source.is_folder || target.is_folder) return -EISDIR;
+  if (target.flags() & O_APPEND) return -EBADF;
+  // The kernel knows whether the ranges overlap.
+  if (source.ino == target.ino && source.id == target.id)
+    return pass(words(SYS_copy_file_range, from, from_offset, to, to_offset, count, 0), "f-f",
+                "a copy within one file");
   return copy(from, from_offset, to, to_offset, count);
 }
 

@@ -90,19 +90,20 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   return install_shared(placeholder, {inode.ino, target.folder}, false, flags);
 }
 
-// /dev/stdout and its like, for what cannot be opened a second time without the world's knowing.
-long reopen(int fd, int flags) {
-  return sys_fcntl(fd, flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
+// Whether a duplicate will do for /dev/stdout or its like, which could not be opened a second time
+// without the world's knowing.
+bool is_as_good_as_new(const Target& target, int flags) {
+  const Descriptor& open = descriptor(target.fd);
+  if (open.kind != Kind::pipe && open.kind != Kind::inherited) return false;
+  if ((flags ^ open.flags()) & O_NONBLOCK) return false;
+  if (writes(flags)) return open.may_write();
+  return open.may_read() && !S_ISREG(target.status.st_mode);  // a file is read from its start
 }
 
 long open_on_disk(Target& target, int flags, mode_t mode) {
   if (!target.present) return create_local_file(target, flags, mode);
-  if (target.fd >= 0) {
-    const Descriptor& same = descriptor(target.fd);
-    const bool fits = writes(flags) ? same.may_write() : same.may_read();
-    if ((same.kind == Kind::pipe || same.kind == Kind::inherited) && fits)
-      return reopen(target.fd, flags);
-  }
+  if (target.fd >= 0 && is_as_good_as_new(target, flags))
+    return sys_fcntl(target.fd, flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
   if (is_unnamed(flags)) return create_unnamed_local_file(target, flags, mode);
   if (flags & (O_CREAT | O_TRUNC) && target.is_folder()) return -EISDIR;
   const Kind kind =

@@ -22,6 +22,14 @@ def save():
     LIBC.syncfs(os.memfd_create("nothing"))
 
 
+def attempt(call, *arguments):
+    guess()
+    try:
+        print(call(*arguments))
+    except OSError as error:
+        print(error.strerror)
+
+
 def in_child(work):
     if not (child := os.fork()):
         try:
@@ -101,13 +109,6 @@ def names_of_descriptors():
 
 
 def size_limit():
-    def attempt(call, *arguments):
-        guess()
-        try:
-            print(call(*arguments))
-        except OSError as error:
-            print(error.strerror)
-
     signal.signal(signal.SIGXFSZ, lambda *_: print("signal"))
     file, appender = os.open(PATH, os.O_RDWR | os.O_CREAT), os.open(PATH, os.O_WRONLY | os.O_APPEND)
     os.write(file, b"x" * 9000)
@@ -124,6 +125,21 @@ def memory_limits():
     for limit in resource.RLIMIT_AS, resource.RLIMIT_DATA:
         resource.setrlimit(limit, (300 * MIB, resource.RLIM_INFINITY))
         print(resource.getrlimit(limit), os.system("ulimit -d 9000; /bin/true"), LIBC.mmap(None, 500 * MIB, 3, 0x22, -1, 0) + 1 == 1 << 64)
+
+
+def copying_within_a_file():
+    guess()
+    file = os.open(PATH, os.O_RDWR | os.O_CREAT)
+    os.write(file, b"0123456789")
+    attempt(os.copy_file_range, file, file, 5, 0, 2)
+    attempt(os.copy_file_range, file, file, 5, 0, 8)
+    print(os.pread(file, 99, 0))
+
+
+def reopening_a_pipe():
+    source, _ = os.pipe()
+    attempt(os.read, os.open(f"/dev/fd/{source}", os.O_RDONLY | os.O_NONBLOCK), 1)
+    print(os.get_blocking(source))
 
 
 globals()[sys.argv[1]]()
