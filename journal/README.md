@@ -21,6 +21,7 @@ below are the place to start.
 |---|---|
 | [guesses-and-batches](guesses-and-batches.md) | What does a guess say, and why does a batch pass whole or not at all? |
 | [interception](interception.md) | How do we get between an unmodified program and the kernel? |
+| [undo](undo.md) | How are dependents found, processes brought back, and local files held? |
 | [checkpoints](checkpoints.md) | When must a process be cloned, and when can an old clone serve? |
 | [cheaper-checkpoints](cheaper-checkpoints.md) | Which forks can be spared without rolling back a bystander? |
 | [offsets](offsets.md) | How can an append guess nothing, and still know where it ended? |
@@ -67,4 +68,5 @@ below are the place to start.
 | [differential-testing](differential-testing.md) | What did random calls find, when compared with a local disk? |
 | [simulator](simulator.md) | How does the real code run under a seed, and can that fail? |
 | [audit](audit.md) | Does all that racing clients saw fit one run in which each call waited? |
+| [read-through](read-through.md) | What was still wrong after all those tests, and which questions found it? |
 | [deployment](deployment.md) | What went wrong when we installed it from the guide? |

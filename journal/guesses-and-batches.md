@@ -1,7 +1,6 @@
 # What a guess is, and how a batch passes
 
-These choices were made on paper, before any code, and only the chosen side of each was built. Where the design
-document says otherwise, this says why.
+These choices were made on paper, before any code, and only the chosen side of each was built. Where the design says otherwise, this says why.
 
 ## A guess is a value
 

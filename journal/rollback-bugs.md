@@ -1,6 +1,6 @@
 # What real programs found in rollback
 
-The first `ahead run` built the workspace correctly and passed the outside checks. This is what was wrong with
+The first `ahead run` built the workspace correctly and passed the acceptance checks. This is what was wrong with
 it all the same, and how each fault was found. Three things did the finding: reading the code with the question
 "what does a clone not inherit, and what does a rollback not restore?"; the scripts in `tests/system/workloads`,
 compared with local disk under `--chaos`; and `tools/harness/stale.py`, which cuts a client's link, changes a
@@ -24,7 +24,8 @@ certain, and needs no timing.
 
 Our first guess at the starvation was that each new header is a new inode, whose own facts never get hot. We fixed
 that (a file behind a hot name is not guessed either) and the test still failed. Printing whether the failed fact
-was hot at the time showed the real cause in one run. 
+was hot at the time showed the real cause in one run.
+
 Later we tried a dozen other ways for a colleague to keep changing things, and three more starved or crawled. A link that keeps
 moving to a new folder (30 s for five reads) has new facts each time, so now a process that has gone back three times asks
 for its next facts, whatever they are (5 s). Truncating a file whose mode keeps changing never got through, and now

@@ -60,7 +60,7 @@ fails keeps three in flight. Offered 600,000 a second, on the same three machine
 
 | | Confirmed |
 |---|---|
-| Before this round, with no fetches; which machine led is not known | 456,000 |
+| An earlier version, with no fetches; which machine led is not known | 456,000 |
 | With fetches on followers, before the narrow window | 342,000 |
 | After it, with the same sequencer; other changes came with it. Three times one machine of clients | 572,000 |
 | The same, but with 8 million files written and the host busier | 394,000 |
