@@ -1,6 +1,8 @@
 """Each fault is a generator: it does the harm, yields how long that lasts, and mends it."""
+import os
 import shutil
 import time
+from pathlib import Path
 
 LOCK_LEASE = 4  # seconds: short, so that holders get fenced
 
@@ -84,6 +86,22 @@ class ClientFaults(Faults):
         self.site.office.kill(wipe=self.random.random() < 0.5)
         yield _lasting(self.random)
         self.site.office.start()
+
+    def age_and_spoil_office_cache(self):
+        """It is stopped in order, so that it trusts what it then finds."""
+        office, copy = self.site.office, self.site.scratch / "old-office"
+        office.stop()
+        _copy(office.folder, copy)
+        office.start()
+        yield 2
+        office.stop()
+        _replace(office.folder, copy)
+        for path in filter(Path.is_file, office.folder.rglob("*")):
+            if path.name != "index" and path.stat().st_size:
+                with open(path, "r+b") as file:
+                    for _ in range(20):
+                        os.pwrite(file.fileno(), b"spoilt", self.random.randrange(path.stat().st_size))
+        office.start()
 
     def pause_office_cache(self):
         self.site.office.pause(True)

@@ -26,7 +26,7 @@ class OfficeCache:
     def __init__(self, scratch):
         with socket.create_server(("127.0.0.1", 0)) as free:
             self.setting = f'office_cache = "127.0.0.1:{free.getsockname()[1]}"'
-        self.scratch = scratch
+        self.scratch, self.folder = scratch, scratch / "office"
         (scratch / "office.toml").write_text(f'{self.setting.replace("office_cache", "listen")}\nfolder = "office"\n')
         self.start()
 
@@ -36,11 +36,16 @@ class OfficeCache:
     def pause(self, paused):
         self.job.process.send_signal(signal.SIGSTOP if paused else signal.SIGCONT)
 
+    def stop(self):
+        self.job.process.terminate()
+        self.job.finish(None)
+        self.folder.mkdir(exist_ok=True)
+
     def kill(self, wipe=False):
         self.job.kill()
         self.job.finish(None)
         if wipe:
-            shutil.rmtree(self.scratch / "office", ignore_errors=True)
+            shutil.rmtree(self.folder, ignore_errors=True)
 
 
 class Site:

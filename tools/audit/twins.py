@@ -14,9 +14,10 @@ from concurrent.futures import ThreadPoolExecutor
 from math import inf
 from random import Random
 
-from harness import Lab, local
+from harness import BIN, Lab, local
 
 from .faults import ClientFaults, LinkFaults, ServerFaults
+from .programs.identities import identities
 from .record import tokens_in, tokens_on_disk
 from .sites import DEFECT
 from .witness import HANG_SECONDS, PROGRAMS, PYTHON
@@ -56,7 +57,8 @@ class Outsider(socketserver.StreamRequestHandler):
         folder = self.rfile.readline().decode().strip()
         on_share = re.sub(r"/lab/office\d+/", "/lab/centre/", folder)
         found = comparable(on_share, *["board", ".db"] * ("/share" in folder or on_share != folder))
-        self.wfile.write(repr(sorted((name[-9:], mode, zlib.crc32(content.encode())) for name, (mode, content) in found.items())).encode())
+        files = sorted((name[-9:], mode, zlib.crc32(content.encode())) for name, (mode, content) in found.items())
+        self.wfile.write(f"{files}\n{identities(on_share)}".encode())
 
 
 def script(random, errands, turns, base, share):
@@ -103,7 +105,8 @@ class Twins:
     def work(self, deadline):
         findings, counts = [], Counter()
         while time.monotonic() < deadline and (number := next(self._numbers, None)) is not None:
-            findings += [(kind, f"twins {number}: {text}") for kind, text in self._compare(number, counts)]
+            findings += (found := [(kind, f"twins {number}: {text}") for kind, text in self._compare(number, counts)])
+            self.record.add("findings", *found)
         return findings, counts
 
     def _compare(self, number, counts):
@@ -113,7 +116,7 @@ class Twins:
             folder.mkdir(parents=True)
         job = office.start(script(Random(plan), self.errands, self.turns, ahead, office.mount / str(number)), *flags, stdin=standard_input(),
                            env={"HEADERS": str(office.mount / "headers"), "TMPDIR": str(ahead / "tmp")})
-        glimpsed, output = self._watch(job, ahead / "local")
+        glimpsed, output = self._watch(job, ahead / "local", office)
         (replay := self.record.folder / f"{number}.ahead").write_text(f"# {flags} {job.script}\n{output}")
         seeds = [line.split()[2] for line in output.splitlines() if " throws " in line]
         self.kept |= (kept := {f"tok-{seed}-0-000-000-{seed}." for seed in seeds})
@@ -140,7 +143,7 @@ class Twins:
         shutil.rmtree(ahead), shutil.rmtree(waiting)
 
     @staticmethod
-    def _watch(job, folder):
+    def _watch(job, folder, office):
         """Returns the tokens that showed there while the job ran, and its output. One that falls silent has no status."""
         glimpsed, lines = set(), [(time.monotonic(), "")]
         with ThreadPoolExecutor(1) as pool:
@@ -149,6 +152,9 @@ class Twins:
                 glimpsed |= tokens_in(" ".join(f"{name} {content[:9000]} {content[-9000:]}" for name, (_, content) in tree(folder).items()))
                 time.sleep(0.01)
             job.status = job.process.poll()
+            if job.status is None:
+                lines.append((0, local(f"{BIN}/ahead status {office.mount}; ps -Ls {job.process.pid} -o pid,tid,stat,time,wchan:20,args",
+                                       status=None).output))
             job.kill()
         return glimpsed, "".join(line for _, line in lines)
 

@@ -5,6 +5,7 @@ import os
 import zlib
 
 from file_errands import ROOTS, errand, opened
+from identities import identities
 
 PAGE = mmap.PAGESIZE
 BOARDS = []  # (shared mapping, its file or None), for the life of a program and its forks
@@ -85,10 +86,11 @@ def in_pool(dice, token, name, glance):
 @errand
 def outsider(dice, _):
     """Whatever was done before a question must be there for whoever hears it."""
-    line = _socket.socket(_socket.AF_UNIX)
+    before, line = identities(root := dice.choice(ROOTS)), _socket.socket(_socket.AF_UNIX)
     try:
         line.connect(os.environ["OUTSIDER"])
-        line.sendall(f"{dice.choice(ROOTS)}\n".encode())
-        return b"".join(iter(lambda: line.recv(99_999), b""))
+        line.sendall(f"{root}\n".encode())
+        files, after = b"".join(iter(lambda: line.recv(99_999), b"")).decode().split("\n")
+        return sorted(set(before.split()) ^ set(after.split())), files
     finally:
         line.close()
