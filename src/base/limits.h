@@ -106,6 +106,7 @@ inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;  // a larger one is page
 inline constexpr size_t kMaxWatchedMappings = 1024;      // of one process; further ones wait
 inline constexpr uint64_t kMaxPatchedBytes = 64 * kMiB;
 inline constexpr uint32_t kSetbacksUntilWary = 3, kWaryFacts = 12;
+inline constexpr uint8_t kGiftsInARow = 4;
 inline constexpr uint32_t kMostSetbacks = 8;  // by then a checkpoint serves only until the next cut
 inline constexpr size_t kMaxArrivals = 8;  // signals from outside that a rollback can deliver again
 inline constexpr size_t kMaxPendingSignals = 65536;  // blocked ones that it keeps

@@ -127,6 +127,7 @@ struct Job {
   uintptr_t signal_entry;  // where a thread of the runtime is as it gets a signal
   List<Checkpoint> checkpoints;
   bool has_idle_cradles;
+  std::atomic<bool> has_spare_cores;  // so a checkpoint that is taken early holds nobody up
   uint64_t checkpoint_bytes;
   uint64_t uncut_checkpoint_bytes;
   uint64_t dearest_checkpoint;  // of those that the last cut has made necessary

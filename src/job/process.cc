@@ -31,11 +31,13 @@ bool Process::effect_was_cut() const {
 }
 
 bool Process::may_guess() const {
-  return checkpoint && std::max(seer_saw, others_saw) < checkpoint->at && !effect_was_cut();
+  return checkpoint && !checkpoint->awaits_fork() &&
+         std::max(seer_saw, others_saw) < checkpoint->at && !effect_was_cut();
 }
 
 const Process* Process::may_hear_from() const {
-  if (!checkpoint || checkpoint->kind != Checkpoint::Kind::clone) return nullptr;
+  if (!checkpoint || checkpoint->kind != Checkpoint::Kind::clone || checkpoint->awaits_fork())
+    return nullptr;
   // A child that is born again forgets why it went back, and could do the same for ever.
   if (setbacks > 0) return nullptr;
   const bool uncut = first_effect > job().journal.last_cut();
@@ -70,6 +72,7 @@ void Process::seal(const Process& by, Position effect) {
 void Process::depend_through(Position position) {
   horizon = std::max(horizon, position);
   has_own_dependencies = true;
+  if (is_copy_of_parent && parent) parent->gifts_due = kGiftsInARow;
   checkpoint->last_dependency = std::max(checkpoint->last_dependency, position);
 }
 

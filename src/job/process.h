@@ -23,6 +23,7 @@ struct Checkpoint {
   static constexpr pid_t kDied = -1;
 
   bool is_being_made() const;
+  bool awaits_fork() const { return kind == Kind::clone && !cradle && pid == 0; }
   void leave_cradle();
   void set_cost(uint64_t bytes);
 
@@ -42,6 +43,7 @@ struct Checkpoint {
   uint64_t faults = 0;           // that its process had taken
   uint64_t signals_due = 0;      // from outside: they ended the process, or came after it had ended
   bool follows_guesses = false;  // its process was speculative when it was taken
+  bool is_gift = false;          // its process's parent makes it
   bool of_threads = false;       // each page that is copied for it then interrupts them all
   bool holds_outside = false;    // others can tell when its descriptors close
 };
@@ -131,9 +133,11 @@ struct Process {
   List<Hold> holds;
   bool has_real_pipes = false;  // which its runtime may not have noticed yet
   Handoff* handoff = nullptr;
-  bool being_born = false;     // its parent has yet to return from clone
-  bool spawning = false;       // a vfork child that still borrows its parent's memory
-  bool holds_up_cuts = false;  // see Processes::holding_up_cuts
+  bool is_copy_of_parent = false;  // it was forked, and has not called execve
+  uint8_t gifts_due = 0;           // see runtime/core/gift.h
+  bool being_born = false;         // its parent has yet to return from clone
+  bool spawning = false;           // a vfork child that still borrows its parent's memory
+  bool holds_up_cuts = false;      // see Processes::holding_up_cuts
 
   // Its place in the journal.
   Position horizon = 0;        // it may affect the world once this is released

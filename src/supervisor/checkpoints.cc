@@ -20,7 +20,8 @@ void Checkpoints::collect(Time now) {
   const uint64_t bytes_before = job().checkpoint_bytes;
   for (Checkpoint& checkpoint : job().checkpoints) {
     Process& process = *checkpoint.process;
-    if (checkpoint.is_being_made() && process.real_pid) continue;
+    const Process* maker = checkpoint.is_gift ? process.parent : &process;
+    if (checkpoint.is_being_made() && maker && maker->real_pid) continue;
     if (checkpoint.noticed == 0) checkpoint.noticed = now;
     if (&checkpoint == process.checkpoint) {
       if (process.guessing) continue;

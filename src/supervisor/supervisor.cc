@@ -19,6 +19,15 @@ constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kS
 constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
 constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
 
+// Of the whole machine, whatever else runs there.
+bool has_spare_cores() {
+  static const unsigned cores = std::thread::hardware_concurrency();
+  const auto load = read_file("/proc/loadavg");
+  unsigned running;
+  return load && std::sscanf(load->c_str(), "%*f %*f %*f %u", &running) == 1 &&
+         running <= cores / 2 + 1;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front,
@@ -128,6 +137,7 @@ void Supervisor::cut_if_due(Time now) {
   }
   const uint64_t born_before = account_.processes;
   pipeline_.admit(cut);
+  job().has_spare_cores = options_.chaos > 0 ? cut % 2 : has_spare_cores();
   const bool spawns_fast =
       account_.processes - born_before >= static_cast<uint64_t>(now - last_cut_) / kSpawnGap;
   if (!spawns_fast || job().journal.last_rollback != last_rollback_ || short_of_room)

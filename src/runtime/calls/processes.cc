@@ -10,6 +10,7 @@
 #include "runtime/core/arrivals.h"
 #include "runtime/core/checkpoint.h"
 
+#include "runtime/core/gift.h"
 #include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
 #include "runtime/core/usage.h"
@@ -41,7 +42,7 @@ long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* c
   return tid;
 }
 
-long bear_child(bool borrows_memory, Process*& child) {
+long bear_child(bool borrows_memory, Process*& child, auto then) {
   int tries = 0;
   bool wants_checkpoint = false;
   return patiently([&]() -> long {
@@ -63,8 +64,9 @@ long bear_child(bool borrows_memory, Process*& child) {
     processes.spawning += borrows_memory;
     processes.holding_up_cuts += borrows_memory;
     if (!borrows_memory) actor().seal(*child, job().journal.tail());
-    program().forked_lately = !borrows_memory;
+    program().forked_lately = !borrows_memory || job().has_spare_cores;
     program().spawns += borrows_memory;
+    then();
     return 0;
   });
 }
@@ -82,10 +84,13 @@ long finish_birth(Process& child, long real_pid) {
 
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child;
-  AHEAD_PASS(bear_child(false, child));
+  Checkpoint* gift;
+  const uint64_t bytes = process().gifts_due ? footprint().bytes : 0;
+  AHEAD_PASS(bear_child(false, child, [&] { gift = promise_gift(*child, bytes); }));
   const long pid =
       sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
-  if (pid != 0) return finish_birth(*child, pid);
+  const bool starts_again = pid > 0 && gift && make_gift(*gift);
+  if (pid != 0 && !starts_again) return finish_birth(*child, pid);
   Program& mine = program();
   mine.process = mine.actor = child;
   mine.start_afresh();
@@ -95,6 +100,11 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   thread().used_before = 0;
   begin_child();
   thread().clear_tid = flags & CLONE_CHILD_CLEARTID ? child_tid : nullptr;
+  if (starts_again) {
+    sys(SYS_set_tid_address, thread().clear_tid);
+    recall_arrivals();
+    deliver_arrivals();
+  }
   if (flags & CLONE_CHILD_SETTID) give(child_tid, child->pid);
   if (stack) (*thread().frame)[REG_RSP] = as_word(stack);
   return 0;
@@ -128,7 +138,7 @@ long spawn_child(void* stack) {
   Process* child;
   if (!lend_thread()) return -ENOMEM;
   stop_glances();
-  AHEAD_PASS(bear_child(true, child));
+  AHEAD_PASS(bear_child(true, child, [] {}));
   Thread& borrower = *lend_thread();
   borrower.program->process = child;
   // The child will overwrite our frame, which is below the program's stack pointer.

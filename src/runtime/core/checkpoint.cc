@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include "runtime/core/arrivals.h"
+#include "runtime/core/gift.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
 #include "runtime/core/timers.h"
@@ -73,7 +74,7 @@ bool clone_into(Checkpoint& checkpoint) {
 // A clone shares with the next one every page that was neither written nor freed in between.
 Checkpoint* reserve_clone(const Footprint& memory) {
   const uint64_t cost = memory.bytes + kProcessCost;
-  Checkpoint* added = reserve_checkpoint(cost);
+  Checkpoint* added = reserve_checkpoint(actor(), cost);
   if (!added) return nullptr;
   added->faults = memory.faults;
   if (Checkpoint* last = added->earlier; last && last->faults) {
@@ -93,9 +94,9 @@ bool complete(Checkpoint& checkpoint) {
 
 }  // namespace
 
-Checkpoint* reserve_checkpoint(uint64_t cost) {
+Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost) {
   if (job().undo_bytes() + cost > job().settings.max_undo) return nullptr;
-  Checkpoint& checkpoint = actor().add_checkpoint(Checkpoint::Kind::clone, cost);
+  Checkpoint& checkpoint = owner.add_checkpoint(Checkpoint::Kind::clone, cost);
   checkpoint.holds_outside = touches_outside();
   checkpoint.of_threads = program().is_threaded();
   if (checkpoint.of_threads)
@@ -119,6 +120,7 @@ void park() {
 
 long take_checkpoint() {
   AHEAD_PASS(await_verdict());
+  if (await_gift()) return 0;
   stop_glances();
   if (can_be_cloned()) {
     const Footprint memory = footprint();
@@ -143,10 +145,10 @@ long take_checkpoint() {
 void checkpoint_while_idle() {
   program().forked_lately = false;
   if (!actor().speculative() || program().is_threaded() || thread().waits_at_end) return;
-  // One that keeps spawning needs a checkpoint for its next child, even if it can hear from this.
-  const bool spawns_on = program().spawns > 2;
+  // It can hear from an only child as it is, but most go on to guess or spawn again.
+  const bool prepares = job().has_spare_cores || program().spawns > 2;
   if (const Turn turn;
-      actor().may_guess() || process().children.empty() || (actor().may_hear_from() && !spawns_on))
+      actor().may_guess() || process().children.empty() || (actor().may_hear_from() && !prepares))
     return;
   checkpoint_in_advance(false);
 }

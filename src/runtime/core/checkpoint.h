@@ -17,7 +17,8 @@ void checkpoint_while_idle();
 
 // The steps of taking one. Reserving needs the job's lock, and gives null if the cap leaves no
 // room.
-Checkpoint* reserve_checkpoint(uint64_t cost);
+Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost);
+
 // As fork, but the clone is the supervisor's child and the kernel writes its `pid`.
 long clone_for(pid_t& pid);
 // Returns only if the supervisor makes this clone the process.

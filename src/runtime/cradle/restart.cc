@@ -53,7 +53,7 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
   job().bulk.touch_next(sizeof(Handoff) + strings.size() + kKiB);
   {
     const Turn turn;
-    checkpoint = reserve_checkpoint(strings.size() + 4 * kKiB);
+    checkpoint = reserve_checkpoint(actor(), strings.size() + 4 * kKiB);
     if (!checkpoint) return;
     found = find_cradle(*state);
     use_cradle(*checkpoint, found ? *found : add_cradle(*state, 2 * kProcessCost),

@@ -197,6 +197,7 @@ bool receive_handoff(Launch& launch) {
     const Turn turn;
     discard(me.handoff);
     job().processes.wean(me);
+    me.is_copy_of_parent = false;
     release_mappings();
   }
   for (int fd = 0; fd < mine.descriptor_end; fd++) {

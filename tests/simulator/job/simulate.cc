@@ -20,6 +20,7 @@ Record& open_journal() {
   Settings& settings = job().settings;
   settings.supervisor = 2;
   settings.user = kUser;
+  job().has_spare_cores = percent(50);
   settings.max_undo = one_of({kDefaultMaxUndo, kDefaultMaxUndo, 2 * kMiB});
   settings.mount.assign("/share");
   settings.temp_folder.assign("/none/");
