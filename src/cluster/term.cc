@@ -3,6 +3,7 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "cluster/roll_call.h"
+#include "log/stages.h"
 
 namespace ahead::cluster {
 namespace {
@@ -36,6 +37,7 @@ Term::Term(const Context& context, Epoch epoch, Head head)
 void Term::append(std::string entry) {
   AHEAD_CHECK(entry.size() <= kMaxEntryBytes);
   std::lock_guard lock(shared_->mutex);
+  if (queue_.empty()) queued_ = Clock::now();
   queue_.push_back(std::move(entry));
   shared_->to_commit.notify_one();
 }
@@ -89,7 +91,10 @@ void Term::commit_loop() {
     const auto commit = [&](auto timeout) {
       return context_.ledger.append(epoch_, head_, pieces, timeout);
     };
+    const Clock::time_point began = Clock::now();
+    note_stage(Stage::ship, groups.front().packed, began);
     if (!persist(commit)) return;
+    note_stage(Stage::order, began);
     head_ = pieces.back().end;
 
     lock.lock();
@@ -103,6 +108,7 @@ void Term::commit_loop() {
 }
 
 Term::Entries Term::take_entries() {
+  note_stage(Stage::pack, queued_);
   Entries entries;
   uint64_t bytes = 0;
   while (!queue_.empty() && entries.size() < kMaxPieceEntries && bytes < kGroupTargetBytes) {

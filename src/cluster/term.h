@@ -7,6 +7,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/clock.h"
 #include "cluster/context.h"
 
 namespace ahead::cluster {
@@ -30,6 +31,7 @@ class Term {
   struct Group {
     Entries entries;
     Piece piece;
+    Clock::time_point packed = Clock::now();
     std::vector<std::shared_ptr<Shipment>> shipments;
   };
   // Shipments may outlive the term.
@@ -56,6 +58,7 @@ class Term {
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::condition_variable to_confirm_, to_deliver_;
   std::deque<std::string> queue_;
+  Clock::time_point queued_;  // its first
   std::vector<std::function<void()>> unconfirmed_;
   Entries committed_;
   std::optional<std::chrono::milliseconds> undelivered_for_;

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "content/abridge.h"
+#include "log/stages.h"
 #include "server/truth.h"
 
 namespace ahead {
@@ -135,14 +136,18 @@ void Attendant::pong(const Ping& ping) {
 
 void Attendant::to_sequencer(ToServer message, Ticket ticket) {
   if (std::holds_alternative<Hello>(message)) ticket.reset();  // its Respond is kept for good
-  Respond respond = [self = weak_from_this(), ticket](ToClient answer) {
-    later(self, [answer = std::move(answer), ticket](Attendant& attendant) mutable {
+  const Clock::time_point arrived = Clock::now();
+  Respond respond = [self = weak_from_this(), ticket, arrived](ToClient answer) {
+    later(self, [answer = std::move(answer), ticket, arrived, given = Clock::now()](Attendant& attendant) mutable {
+      note_stage(Stage::answer, given);
+      note_stage(Stage::whole, arrived);
       attendant.deliver(std::move(answer));
     });
   };
   services_.log.confirm(term_->epoch(),
                         [term = term_, caller = caller_, message = std::move(message),
-                         respond = std::move(respond)]() mutable {
+                         respond = std::move(respond), arrived]() mutable {
+note_stage(Stage::confirm, arrived);
                           term->submit(std::move(caller), std::move(message), std::move(respond));
                         });
 }

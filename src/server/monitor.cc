@@ -5,6 +5,7 @@
 #include <asio/write.hpp>
 
 #include "base/log.h"
+#include "log/stages.h"
 #include "net/acceptor.h"
 
 namespace ahead {
@@ -108,7 +109,7 @@ std::string Monitor::metrics() const {
   add("chunk_bytes", store.chunk_bytes(), "Content on disk, garbage included.");
   add("disk_free_bytes", space.free_bytes, "Room on the store's disk.");
   add("inodes", space.inodes, "An estimate of the number of files and folders.");
-  return text;
+  return text + describe_stages();
 }
 
 }  // namespace ahead

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "log/stages.h"
 #include "server/attendant.h"
 #include "server/monitor.h"
 #include "server/upkeep.h"
@@ -166,6 +167,7 @@ class RunningServer final : public Server, private LogListener {
     if (!applied) return step_down({.trouble = "its store is damaged"});
     if (const auto term = standing().term) term->committed(store_.applied());
     changes_.publish(std::move(changes));
+    note_stage(Stage::apply, start);
     counters_.apply_nanoseconds += (Clock::now() - start).count();
   }
 

@@ -1,5 +1,7 @@
 #include "server/term.h"
 
+#include "log/stages.h"
+
 namespace ahead {
 namespace {
 
@@ -162,11 +164,13 @@ void Term::handle_first(Sequencer& sequencer) {
   sequencer.set_busy(turns_.size() > kGroupTurns || groups_.front().work.size() >= kGroupTurns);
   Group& group = groups_.front();
   size_t warmed = 0;
+  const auto now = Clock::now();
   for (size_t reached = 0; Work & work : group.work) {
     // Only a few turns ahead, or the rows would be out of the processor's cache again.
     for (reached++; warmed < std::min(reached + 2, group.work.size()); warmed++) {
       sequencer.warm(group.needs, warmed, group.work.size());
     }
+    note_stage(Stage::queue, work.submitted, now);
     if (!work.message) {
       sequencer.disconnect(*work.caller);
       continue;

@@ -35,6 +35,7 @@ class Term {
     std::shared_ptr<Caller> caller;
     std::optional<ToServer> message;
     Respond respond;
+    Clock::time_point submitted = Clock::now();
   };
 
   // Turns that are handled together, once the rows that they need have been read.
