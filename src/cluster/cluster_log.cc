@@ -215,7 +215,7 @@ std::optional<Control> ClusterLog::try_claim() {
 
 Status ClusterLog::lead(const Control& control, std::stop_token stop) {
   vacant_since_.reset();
-  Term term(context_, control.epoch, control.head);
+  Term term(context_, control.epoch, control.head, [this](Position end) { listener_->saved(end); });
   const auto level = apply_up_to(control.head.position, stop);
   AHEAD_TRY(level);
   if (!*level) return {};

@@ -27,9 +27,10 @@ bool looks_secure(const PeerView& view, Epoch epoch) {
 
 }  // namespace
 
-Term::Term(const Context& context, Epoch epoch, Head head)
+Term::Term(const Context& context, Epoch epoch, Head head, std::function<void(Position)> on_saved)
     : context_(context),
       epoch_(epoch),
+      on_saved_(std::move(on_saved)),
       head_(head),
       committer_([this] { commit_loop(); }),
       confirmer_([this] { confirm_loop(); }) {}
@@ -96,14 +97,14 @@ void Term::commit_loop() {
     if (!persist(commit)) return;
     note_stage(Stage::order, began);
     head_ = pieces.back().end;
+    context_.peers.learn_head(head_.position);  // first, so that any read will wait for them
+    on_saved_(head_.position);
 
     lock.lock();
     for (size_t i = 0; i < *ready; i++, groups.pop_front()) {
       std::ranges::move(groups.front().entries, std::back_inserter(committed_));
     }
     to_deliver_.notify_one();
-    lock.unlock();
-    context_.peers.learn_head(head_.position);
   }
 }
 
@@ -122,7 +123,7 @@ Term::Group Term::pack(Entries entries, Head after) {
   std::string body = encode(entries);
   const Head end{after.position + entries.size(), after.offset + body.size() + kPieceOverheadBytes};
   Group group{.entries = std::move(entries), .piece = {.first = after.position + 1, .end = end}};
-  if (body.size() <= kInlinePieceBytes) {
+  if (body.size() <= knob("INLINE", kInlinePieceBytes)) {
     group.piece.body = std::move(body);
     return group;
   }

@@ -14,7 +14,8 @@ namespace ahead::cluster {
 
 class Term {
  public:
-  Term(const Context& context, Epoch epoch, Head head);
+  // `on_saved` hears where the log ends as soon as that has committed.
+  Term(const Context& context, Epoch epoch, Head head, std::function<void(Position)> on_saved);
   ~Term() { end({ECANCELED, "the server is stopping"}); }
 
   Epoch epoch() const { return epoch_; }
@@ -52,6 +53,7 @@ class Term {
 
   const Context context_;
   const Epoch epoch_;
+  const std::function<void(Position)> on_saved_;
   Head head_;                              // the committing thread's
   std::chrono::milliseconds alone_for_{};  // the confirming thread's
 

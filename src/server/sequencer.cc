@@ -234,6 +234,7 @@ Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) 
   if (!caller.is_server) return {.id = id, .error = EACCES};
   ledger_.change(revoked_key(order.serial)) = RevokedRow{};
   ledger_.keep();
+  last_revocation_ = ledger_.open_position();
   return {.id = id};
 }
 
@@ -244,13 +245,20 @@ void Sequencer::answer(Caller& caller, Respond respond, ToClient message) {
   Position& waits_for =
       judgement ? caller.streams[judgement->verdict.stream].waits_for : caller.waits_for;
   waits_for = std::max({waits_for, caller.waits_for, ledger_.take_seen()});
-  if (waits_for <= ledger_.last_committed()) return respond(std::move(message));
+  if (waits_for <= saved_) return respond(std::move(message));
   held_[waits_for].push_back({std::move(respond), std::move(message)});
 }
 
 void Sequencer::committed(Position position) {
   ledger_.committed(position);
-  for (auto at = held_.begin(); at != held_.end() && at->first <= position; at = held_.erase(at)) {
+  saved(position);
+}
+
+void Sequencer::saved(Position position) {
+  // A revocation takes effect when it is applied.
+  const Position applied = ledger_.last_committed();
+  saved_ = std::max(saved_, last_revocation_ > applied ? applied : position);
+  for (auto at = held_.begin(); at != held_.end() && at->first <= saved_; at = held_.erase(at)) {
     for (Answer& answer : at->second) answer.respond(std::move(answer.message));
   }
 }

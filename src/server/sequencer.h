@@ -58,6 +58,8 @@ class Sequencer {
   void seal() { ledger_.seal(); }
   // The log is behind: handle nothing more for now.
   bool congested() const { return ledger_.uncommitted_bytes() >= kMaxUncommittedBytes; }
+  // Optional: the log has the entries up to `position` for good, so answers need not wait for the store.
+  void saved(Position position);
   // The store has the entries up to `position`.
   void committed(Position position);
   // `elapsed` should leave out any time for which the server itself was paused.
@@ -91,6 +93,8 @@ class Sequencer {
   Time now_ = 0;  // since this term began
   bool disk_full_ = false;
   bool busy_ = false;
+  Position saved_ = options_.last;  // no answer waits for these entries any more
+  Position last_revocation_ = 0;
   std::map<Position, std::vector<Answer>> held_;
 };
 

@@ -171,6 +171,10 @@ class RunningServer final : public Server, private LogListener {
     counters_.apply_nanoseconds += (Clock::now() - start).count();
   }
 
+  void saved(Position position) override {
+    if (const auto term = standing().term) term->saved(position);
+  }
+
   void lead(Epoch epoch, Position last) override {
     step_down({});
     if (!store_.latest().sound()) return;

@@ -48,6 +48,11 @@ void Term::submit(std::shared_ptr<Caller> caller, std::optional<ToServer> messag
   changed_.notify_one();
 }
 
+void Term::saved(Position position) {
+  (std::lock_guard(mutex_), saved_ = position);
+  changed_.notify_one();
+}
+
 void Term::committed(Position position) {
   {
     std::lock_guard lock(mutex_);
@@ -80,21 +85,23 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     return !groups_.empty() && !groups_.front().load && !sequencer.congested();
   };
   std::list<Work> arrived;
-  for (Position committed = 0;;) {
+  for (Position saved = 0, committed = 0;;) {
     {
       std::unique_lock lock(mutex_);
       changed_.wait_until(lock, std::min(next_tick, sequencer.next_due()), [&] {
-        return stopping_ || !inbox_.empty() || committed_ != committed || loaded_ || can_take() ||
+        return stopping_ || !inbox_.empty() || saved_ != saved || committed_ != committed || loaded_ || can_take() ||
                can_handle();
       });
       if (stopping_) return;
       arrived.swap(inbox_);
+      saved = saved_;
       committed = committed_;
       loaded_ = false;
     }
     const Clock::time_point start = Clock::now();
     sequencer.set_clock(start);
     sequencer.committed(committed);
+    sequencer.saved(saved);
     courier_->dispatch();
     while (!arrived.empty()) {
       const auto [queue, added] = queues_.try_emplace(arrived.front().caller.get());

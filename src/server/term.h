@@ -24,6 +24,7 @@ class Term {
   Epoch epoch() const { return epoch_; }
   // As Sequencer::handle(). An empty `message` disconnects the caller.
   void submit(std::shared_ptr<Caller> caller, std::optional<ToServer> message, Respond respond);
+  void saved(Position position);
   void committed(Position position);
   // Drops whatever is unanswered, and whatever comes later.
   void stop();
@@ -57,7 +58,7 @@ class Term {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::list<Work> inbox_;
-  Position committed_;
+  Position saved_ = 0, committed_;
   bool loaded_ = false;
   bool stopping_ = false;
 
