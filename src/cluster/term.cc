@@ -123,7 +123,7 @@ Term::Group Term::pack(Entries entries, Head after) {
   std::string body = encode(entries);
   const Head end{after.position + entries.size(), after.offset + body.size() + kPieceOverheadBytes};
   Group group{.entries = std::move(entries), .piece = {.first = after.position + 1, .end = end}};
-  if (body.size() <= knob("INLINE", kInlinePieceBytes)) {
+  if (body.size() <= kInlinePieceBytes) {
     group.piece.body = std::move(body);
     return group;
   }

@@ -80,7 +80,7 @@ std::vector<std::string> arguments_for(const Process::Options& o) {
 // Ours is not passed on, since etcd takes settings and proxies from it. With one transaction in
 // flight it has little use for more processors, and Go wakes all that it has.
 std::vector<std::string> environment() {
-  std::vector<std::string> settings{concat("GOMAXPROCS=", getenv("GOP") ?: "2")};
+  std::vector<std::string> settings{"GOMAXPROCS=2"};
   if (const char* libraries = ::getenv("LD_LIBRARY_PATH")) {
     settings.push_back(concat("LD_LIBRARY_PATH=", libraries));
   }

@@ -98,7 +98,6 @@ void Attendant::dispatch(ToServer message, Ticket ticket) {
       if (auto chunk = services_.store.latest().read(chunk_key(hash))) return std::move(*chunk);
       return Error{ENOENT};
     });
-    ticket = issue_ticket(whole.steps.size());
     return to_sequencer(std::move(whole), std::move(ticket));
   } else if (auto* request = std::get_if<Request>(&message);
              request && !Sequencer::answers(*request)) {
@@ -109,7 +108,7 @@ void Attendant::dispatch(ToServer message, Ticket ticket) {
   // The sequencer sees none of those, but must know that the session lives.
   if (const auto now = connection_->last_heard(); welcomed_ && now > vouched_ + 250ms) {
     vouched_ = now;
-    term_->submit(caller_, Ping{}, {});
+    term_->submit({caller_, Ping{}});
   }
 }
 
@@ -137,19 +136,22 @@ void Attendant::pong(const Ping& ping) {
 void Attendant::to_sequencer(ToServer message, Ticket ticket) {
   if (std::holds_alternative<Hello>(message)) ticket.reset();  // its Respond is kept for good
   const Clock::time_point arrived = Clock::now();
-  Respond respond = [self = weak_from_this(), ticket, arrived](ToClient answer) {
+  Work work{caller_, std::move(message)};
+  if (work.batch()) {
+    work.wants = Wants::of(*work.batch());
+    ticket = issue_ticket(work.batch()->steps.size() + work.wants.bytes());
+  }
+  work.respond = [self = weak_from_this(), ticket, arrived](ToClient answer) {
     later(self, [answer = std::move(answer), ticket, arrived, given = Clock::now()](Attendant& attendant) mutable {
       note_stage(Stage::answer, given);
       note_stage(Stage::whole, arrived);
       attendant.deliver(std::move(answer));
     });
   };
-  services_.log.confirm(term_->epoch(),
-                        [term = term_, caller = caller_, message = std::move(message),
-                         respond = std::move(respond), arrived]() mutable {
-note_stage(Stage::confirm, arrived);
-                          term->submit(std::move(caller), std::move(message), std::move(respond));
-                        });
+  services_.log.confirm(term_->epoch(), [term = term_, work = std::move(work), arrived]() mutable {
+    note_stage(Stage::confirm, arrived);
+    term->submit(std::move(work));
+  });
 }
 
 void Attendant::deliver(ToClient message) {
@@ -189,7 +191,7 @@ void Attendant::closed() {
   if (!term_) return;
   // This goes the way of its messages, so as to come after them.
   services_.log.confirm(term_->epoch(),
-                        [term = term_, caller = caller_] { term->submit(caller, {}, {}); });
+                        [term = term_, caller = caller_] { term->submit({caller}); });
 }
 
 Attendant::Ticket Attendant::issue_ticket(size_t bytes) {

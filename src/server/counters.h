@@ -11,10 +11,15 @@ struct Counters {
 
   Count batches_passed{}, batches_failed{}, batches_skipped{}, batches_repeated{};
   Count guesses_confirmed{}, mutations_confirmed{}, objections{};
-  Count requests{}, reply_bytes{};
+  alignas(64) Count requests{}, reply_bytes{};
   Count changes_sent{}, changes_dropped{};
   Count sequencer_busy_nanoseconds{}, apply_nanoseconds{};
   Count connections{}, unanswered_bytes{};  // these two fall as well
 };
+
+// For a count that only one thread changes: a locked addition would wait for all earlier writes.
+inline void add_alone(Counters::Count& count, uint64_t more) {
+  count.store(count.load(std::memory_order_relaxed) + more, std::memory_order_relaxed);
+}
 
 }  // namespace ahead

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <condition_variable>
+#include <list>
 #include <thread>
 
-#include "server/sessions.h"
+#include "server/sequencer.h"
+#include "server/work.h"
 
 namespace ahead {
 
@@ -12,8 +14,8 @@ namespace ahead {
 class Courier {
  public:
   struct Parcel {
-    std::vector<std::pair<Respond, ToClient>> answers;
-    std::vector<ToServer> spent;
+    std::deque<Sequencer::Answer> answers;
+    std::list<Work> spent;
   };
 
   Courier() : thread_([this](std::stop_token stop) { run(stop); }) {}

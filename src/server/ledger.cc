@@ -4,9 +4,14 @@ namespace ahead {
 namespace {
 
 // About what an inode and a name take in memory together.
-constexpr size_t kBytesPerFile = 480;
 // A smaller chunk is not worth the reads that it takes to keep it as a patch.
 constexpr size_t kLeastPatchedBytes = 4 * kKiB;
+constexpr size_t kBytesPerFile = 448;
+
+std::optional<Key<InodeRow>> key_above(const RowCache<InodeRow>::Slot* slot) {
+  if (!slot || !slot->row || slot->row->homes.empty()) return std::nullopt;
+  return inode_key(slot->row->homes.front().folder);
+}
 
 }  // namespace
 
@@ -23,29 +28,46 @@ Result<std::string> Ledger::chunk(const Hash& hash) const {
   return pending == pending_chunks_.end() ? store_.chunk(hash) : pending->second.bytes;
 }
 
-void Ledger::take_expected(Needs& needs) {
-  cache<InodeRow>().take_expected(needs.missing, needs.inodes);
-  cache<NameRow>().take_expected(needs.missing, needs.names);
-  cache<LeaseRow>().take_expected(needs.missing, needs.leases);
-  cache<StreamRow>().take_expected(needs.missing, needs.streams);
+void Ledger::with_cache(Table table, const auto& visit) {
+  if (table == Table::inodes) return visit(cache<InodeRow>());
+  if (table == Table::names) return visit(cache<NameRow>());
+  table == Table::leases ? visit(cache<LeaseRow>()) : visit(cache<StreamRow>());
 }
 
-void Ledger::warm(const Needs& needs, size_t part, size_t parts) {
-  cache<InodeRow>().warm(needs.inodes, part, parts);
-  cache<NameRow>().warm(needs.names, part, parts);
-  cache<LeaseRow>().warm(needs.leases, part, parts);
-  cache<StreamRow>().warm(needs.streams, part, parts);
+void Ledger::expect(const Wants& wants, std::vector<std::string>& missing) {
+  for (const Wants::Row& row : wants.rows) {
+    with_cache(row.table, [&](auto& cache) {
+      if (!cache.expect(row.hash, wants.key_of(row))) missing.emplace_back(wants.key_of(row));
+    });
+  }
 }
 
-void Ledger::land(std::string_view key, const std::optional<std::string>& value) {
-  const Table table = table_of(key);
-  if (table == Table::names) cache<NameRow>().land(key, value, store_);
-  if (table == Table::leases) cache<LeaseRow>().land(key, value, store_);
-  if (table == Table::streams) cache<StreamRow>().land(key, value, store_);
-  if (table != Table::inodes) return;
+void Ledger::land(std::string_view key, const std::optional<std::string>& value,
+                  std::vector<std::string>& missing) {
+  if (table_of(key) != Table::inodes) {
+    return with_cache(table_of(key), [&](auto& cache) { cache.land(key, value, store_); });
+  }
   // The folders above an inode are needed too, to see who can reach it.
-  const auto& row = cache<InodeRow>().land(key, value, store_).row;
-  if (row && !row->homes.empty()) expect(inode_key(row->homes.front().folder));
+  const auto above = key_above(&cache<InodeRow>().land(key, value, store_));
+  if (above && !cache<InodeRow>().expect(hash_key(*above), *above)) missing.emplace_back(*above);
+}
+
+void Ledger::warm(const Wants& wants, size_t step) {
+  if (step == 0) {
+    prefetch(wants.rows.data(), wants.rows.size() * sizeof(Wants::Row));
+    return;
+  }
+  RowCache<InodeRow>& inodes = cache<InodeRow>();
+  for (const Wants::Row& row : wants.rows) {
+    if (step <= 2) {
+      with_cache(row.table, [&](auto& cache) {
+        step == 1 ? cache.warm_index(row.hash) : cache.warm(row.hash);
+      });
+    } else if (row.table == Table::inodes) {
+      const auto above = key_above(inodes.likely_slot(row.hash));
+      if (above) step == 3 ? inodes.warm_index(hash_key(*above)) : inodes.warm(hash_key(*above));
+    }
+  }
 }
 
 void Ledger::add_chunk(const Hash& hash, std::string bytes, const Hash& origin) {
@@ -56,13 +78,16 @@ void Ledger::add_chunk(const Hash& hash, std::string bytes, const Hash& origin) 
 }
 
 bool Ledger::keep() {
-  EntryWriter rows;
+  EntryWriter& rows = rows_;
+  rows.clear();
   each_cache([&](auto& cache) { cache.write_changes(rows); });
   if (rows.size() > kMaxEntryBytes || tentative_bytes_ > kMaxBatchChunkBytes) {
     undo();
     return false;
   }
   for (auto& [hash, bytes, origin] : tentative_chunks_) {
+  open_.reserve(std::min(tentative_bytes_ + tentative_bytes_ / 64 + rows.size(), kSplitEntryBytes));
+  for (auto& [hash, bytes] : tentative_chunks_) {
     make_room(bytes.size());
     PendingChunk& pending = pending_chunks_[hash];
     if (pending.written == open_position()) continue;
@@ -126,7 +151,8 @@ void Ledger::committed(Position position) {
   for (; !pending_order_.empty() && pending_order_.front().first <= position;
        pending_order_.pop_front()) {
     const auto [written, hash] = pending_order_.front();
-    if (pending_chunks_.at(hash).written == written) pending_chunks_.erase(hash);
+    const auto pending = pending_chunks_.find(hash);
+    if (pending->second.written == written) pending_chunks_.erase(pending);
   }
 }
 

@@ -1,19 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <tuple>
-#include <unordered_map>
 
 #include "base/clock.h"
 #include "server/row_cache.h"
 
 namespace ahead {
-
-// The rows that some batches will want.
-struct Needs {
-  std::vector<std::string> missing;                    // the keys of those that only the store has
-  std::vector<size_t> inodes, names, leases, streams;  // the hashes of all
-};
 
 // The state as the sequencer sees it: the store, then the entries that have yet to commit, then
 // changes that are still tentative. Pointers to rows hold until seal().
@@ -30,15 +25,14 @@ class Ledger {
   const InodeRow* find(Ino ino) { return find(inode_key(ino)); }
   Result<std::string> chunk(const Hash& hash) const;
 
-  // Only for speed: inodes, names, leases and streams that are about to be used are read together,
-  // and elsewhere. Each key that is then missing must be landed, once.
-  template <class Row>
-  void expect(const Key<Row>& key) {
-    cache<Row>().expect(key);
-  }
-  void take_expected(Needs& needs);
-  void land(std::string_view key, const std::optional<std::string>& value);
-  void warm(const Needs& needs, size_t part, size_t parts);
+  // Only for speed: rows that are about to be used are read together, and elsewhere. Each key that
+  // these add to `missing` must be landed, once.
+  void expect(const Wants& wants, std::vector<std::string>& missing);
+  void land(std::string_view key, const std::optional<std::string>& value,
+            std::vector<std::string>& missing);
+  // Brings them into the processor's cache: a step at a time, from 0, with other work in between.
+  static constexpr size_t kWarmingSteps = 5;
+  void warm(const Wants& wants, size_t step);
 
   // Tentative changes.
   template <class Row>
@@ -93,6 +87,7 @@ class Ledger {
   void each_cache(const auto& visit) {
     std::apply([&](auto&... cache) { (visit(cache), ...); }, caches_);
   }
+  void with_cache(Table table, const auto& visit);
   void make_room(size_t bytes);
   void append(bool continued);
 
@@ -103,7 +98,7 @@ class Ledger {
   Position sealed_;
   Position committed_;
   Position seen_ = 0;
-  EntryWriter open_;
+  EntryWriter open_, rows_;
   Clock::time_point now_, hold_until_;
   std::deque<std::pair<Clock::time_point, std::string>> held_;
   std::deque<size_t> uncommitted_;  // the size of each entry after `committed_`
@@ -115,7 +110,7 @@ class Ledger {
       caches_;
   std::vector<TentativeChunk> tentative_chunks_;
   size_t tentative_bytes_ = 0;
-  std::unordered_map<Hash, PendingChunk> pending_chunks_;
+  absl::flat_hash_map<Hash, PendingChunk, std::hash<Hash>> pending_chunks_;
   std::deque<std::pair<Position, Hash>> pending_order_;
 };
 

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
 
+#include "server/slot_index.h"
+#include "server/wants.h"
 #include "store/entry.h"
 #include "store/state.h"
 
@@ -15,10 +16,11 @@ namespace ahead {
 template <class Value>
 class RowCache {
  public:
-  struct Slot {
+  struct alignas(64) Slot {
     std::string_view key() const { return {key_bytes.data(), key_bytes.size()}; }
 
-    absl::InlinedVector<char, 40> key_bytes;
+    absl::InlinedVector<char, 40> key_bytes;  // empty while the slot is free
+    uint64_t hash = 0;
     Position written = 0;  // the entry that made it so, if this sequencer wrote it
     bool used = false;
     bool tentative = false;
@@ -35,52 +37,33 @@ class RowCache {
     return slot;
   }
 
-  // Waiting for memory, or for the disk, is most of what finding a row costs. Rows that are
-  // expected share one wait for the table, one for their slots, and one for the store.
-  void expect(const Key<Value>& key) {
-    const std::string_view bytes = key;
-    const Probe probe{hash_of(bytes)};
-    shard_of(probe.hash).prefetch(probe);
-    expected_.push_back({probe.hash, expected_keys_.size(), bytes.size()});
-    expected_keys_ += bytes;
-  }
-
-  // Adds those that are not here to `missing`. Each must be given to land(), with whatever the
-  // store holds for it at any time from now on. `hashes` are for warm().
-  void take_expected(std::vector<std::string>& missing, std::vector<size_t>& hashes) {
-    for (const auto& [hash, start, size] : expected_) {
-      hashes.push_back(hash);
-      if (shard_of(hash).contains(Probe{hash})) continue;
-      add(hash, missing.emplace_back(expected_keys_, start, size)).awaited = true;
-    }
-    expected_.clear();
-    expected_keys_.clear();
-  }
-
-  // Brings one of `parts` of these rows into the processor's cache. It looks a few further ahead in
-  // the table, so that the waits overlap.
-  void warm(std::span<const size_t> hashes, size_t part, size_t parts) {
-    constexpr size_t kAhead = 16;
-    for (size_t i = hashes.size() * part / parts; i < hashes.size() * (part + 1) / parts; i++) {
-      if (i + kAhead < hashes.size())
-        shard_of(hashes[i + kAhead]).prefetch(Probe{hashes[i + kAhead]});
-      Shard& shard = shard_of(hashes[i]);
-      const auto found = shard.find(Probe{hashes[i]});
-      if (found == shard.end()) continue;
-      const char* const slot = reinterpret_cast<const char*>(found->slot.get());
-      for (size_t line = 0; line < sizeof(Slot); line += 64) __builtin_prefetch(slot + line);
-    }
+  // False if the row is not here. It must then be given to land(), with whatever the store holds
+  // for it at any time from now on. The key is not looked at otherwise.
+  bool expect(uint64_t hash, std::string_view key) {
+    if (likely_slot(hash)) return true;
+    add(hash, key).awaited = true;
+    return false;
   }
 
   // A slot that is still blank has not been changed since it was missed, so the value is right.
   const Slot& land(std::string_view key, const std::optional<std::string>& value,
                    const State& store) {
-    const Probe probe{hash_of(key), key};
-    Slot& slot = *shard_of(probe.hash).find(probe)->slot;
+    Slot& slot = *slot_of(hash_key(key), key);
     if (std::exchange(slot.blank, false) && value) slot.row = store.parse<Value>(*value);
     slot.awaited = false;
     slot.used = true;
     return slot;
+  }
+
+  // Waiting for memory is most of what finding a row costs, and ten waits that overlap take no
+  // longer than one. So these start to fetch a row's place in the index, and later the row.
+  void warm_index(uint64_t hash) const { index_.prefetch(hash); }
+  void warm(uint64_t hash) {
+    if (const Slot* slot = likely_slot(hash)) prefetch(slot, sizeof *slot);
+  }
+  // It goes by the hash alone, so it touches no slot, and once in a long while is wrong.
+  const Slot* likely_slot(uint64_t hash) {
+    return at(index_.find(hash, [](uint32_t) { return true; }));
   }
 
   void write_changes(EntryWriter& entry) {
@@ -111,81 +94,73 @@ class RowCache {
     undo_.clear();
   }
 
-  // Goes round the shards like a clock's hand, a little at a time.
+  // Goes round the slots like a clock's hand. The further over it is, the harder it tries.
   void trim(size_t most, Position committed) {
-    for (size_t looked_at = 0, turns = 0; size_ > most && turns < kShards / 16; turns++) {
-      // The further over it is, the harder it tries.
-      if (looked_at > size_ - most) return;
-      Shard& shard = shards_[hand_++ % kShards];
-      looked_at += shard.size();
-      size_ -= absl::erase_if(shard, [&](const Item& item) {
-        Slot& slot = *item.slot;
-        return !std::exchange(slot.used, false) && slot.written <= committed && !slot.awaited;
-      });
+    constexpr size_t kMostLooks = 16 * 1024;
+    if (size() <= most) return;
+    for (size_t looks = std::min(4 * (size() - most), kMostLooks); looks > 0; looks--) {
+      hand_ = (hand_ + 1) % slots_;
+      Slot& slot = *at(hand_);
+      if (slot.key().empty() || std::exchange(slot.used, false)) continue;
+      if (slot.written > committed || slot.awaited) continue;
+      index_.prefetch(slot.hash);
+      free_.push_back(hand_);
+      leaving_.emplace_back(slot.hash, hand_);
+      std::destroy_at(&slot);
+      std::construct_at(&slot);
+      if (size() == most) break;
     }
+    for (const auto& [hash, number] : leaving_) index_.erase(hash, number);
+    leaving_.clear();
   }
 
  private:
-  // Growing or trimming one of many small tables causes no pause that matters.
-  static constexpr size_t kShards = 512;
-
-  struct Item {
-    size_t hash = 0;
-    std::unique_ptr<Slot> slot;
-  };
-  // Without a key, it matches on the hash alone, and touches no slot.
-  struct Probe {
-    size_t hash = 0;
-    std::string_view key;
-  };
-  struct Rules {
-    using is_transparent = void;
-    size_t operator()(const auto& item) const { return item.hash; }
-    bool operator()(const Item& a, const Item& b) const { return a.slot == b.slot; }
-    bool operator()(const Item& item, const Probe& probe) const {
-      return item.hash == probe.hash && (probe.key.empty() || item.slot->key() == probe.key);
-    }
-  };
-  using Shard = absl::flat_hash_set<Item, Rules, Rules>;
+  static constexpr uint32_t kBlockSlots = 256;
 
   struct Undo {
     Slot* slot = nullptr;
     std::optional<Value> row;
   };
-  struct Expected {
-    size_t hash = 0, start = 0, size = 0;
-  };
 
-  // The key has just been written, and is read in the same pieces, or the processor would stall.
-  static size_t hash_of(std::string_view key) {
-    const size_t hash = absl::Hash<uint64_t>{}(number_of(key));
-    return rest_of(key).empty() ? hash : hash ^ absl::Hash<std::string_view>{}(rest_of(key));
+  size_t size() const { return slots_ - free_.size(); }
+  Slot* at(uint32_t number) {
+    if (number == SlotIndex::kNone) return nullptr;
+    return &blocks_[number / kBlockSlots][number % kBlockSlots];
   }
-  Shard& shard_of(size_t hash) { return shards_[(hash >> 40) % kShards]; }
+  Slot* slot_of(uint64_t hash, std::string_view key) {
+    return at(index_.find(hash, [&](uint32_t number) { return at(number)->key() == key; }));
+  }
 
-  Slot& add(size_t hash, std::string_view key) {
-    size_++;
-    Item item{hash, std::make_unique<Slot>()};
-    item.slot->key_bytes.assign(key.begin(), key.end());
-    return *shard_of(hash).insert(std::move(item)).first->slot;
+  Slot& add(uint64_t hash, std::string_view key) {
+    if (free_.empty()) {
+      if (slots_ % kBlockSlots == 0) blocks_.push_back(std::make_unique<Slot[]>(kBlockSlots));
+      free_.push_back(slots_++);
+    }
+    Slot& slot = *at(free_.back());
+    index_.insert(hash, free_.back());
+    free_.pop_back();
+    slot.key_bytes.assign(key.begin(), key.end());
+    slot.hash = hash;
+    return slot;
   }
 
   Slot& load(const Key<Value>& key, const State& store) {
-    const Probe probe{hash_of(key), key};
-    Shard& shard = shard_of(probe.hash);
-    const auto found = shard.find(probe);
-    Slot& slot = found != shard.end() ? *found->slot : add(probe.hash, key);
-    if (std::exchange(slot.blank, false)) slot.row = store.get(key);
+    const uint64_t hash = hash_key(key);
+    Slot* const found = slot_of(hash, key);
+    Slot& slot = found ? *found : add(hash, key);
+    if (slot.blank) slot.row = store.get(key);
+    slot.blank = false;
     slot.used = true;
     return slot;
   }
 
-  std::vector<Shard> shards_{kShards};
-  size_t size_ = 0;
-  size_t hand_ = 0;
+  SlotIndex index_;
+  std::vector<std::unique_ptr<Slot[]>> blocks_;
+  uint32_t slots_ = 0;  // that have ever been used
+  uint32_t hand_ = 0;
+  std::vector<uint32_t> free_;
+  std::vector<std::pair<uint64_t, uint32_t>> leaving_;
   std::vector<Undo> undo_;
-  std::vector<Expected> expected_;
-  std::string expected_keys_;
   std::string encoded_;
 };
 

@@ -1,6 +1,5 @@
 #include "server/sequencer.h"
 
-#include "protocol/steps.h"
 #include "server/locks.h"
 #include "server/trial.h"
 #include "server/truth.h"
@@ -42,45 +41,28 @@ bool Sequencer::is_doomed(const Caller& caller, const Batch& batch) {
          batch.after == found->second.refused && batch.after != found->second.passed;
 }
 
-Needs Sequencer::prepare(std::span<const Batch* const> batches) {
-  Ino last_folder{};
-  const auto expect = [&](Ino ino, std::string_view name = {}) {
-    if (ino == Ino::none) return;
-    if (name.empty() || std::exchange(last_folder, ino) != ino) ledger_.expect(inode_key(ino));
-    if (!name.empty() && name.size() <= kMaxName) ledger_.expect(name_key(ino, name));
-  };
-  for (const Batch* batch : batches) {
-    ledger_.expect(lease_key(static_cast<uint64_t>(batch->stream)));
-    ledger_.expect(stream_key(batch->stream));
-    StepReader reader(batch->steps);
-    for (uint32_t left = kMaxBatchSteps; const auto step = reader.next();) {
-      if (left-- == 0) break;
-      if (const auto* guess = std::get_if<Guess>(&*step)) {
-        expect(guess->ino, guess->name);
-      } else {
-        const Mutation& mutation = std::get<Mutation>(*step);
-        expect(mutation.ino);
-        expect(mutation.folder, mutation.name);
-        expect(mutation.to_folder, mutation.to_name);
-      }
-    }
+std::vector<std::string> Sequencer::prepare(std::span<const Wants* const> batches) {
+  std::vector<std::string> missing;
+  for (size_t i = 0; i < batches.size() + 2; i++) {
+    if (i < batches.size()) ledger_.warm(*batches[i], 0);
+    if (i - 1 < batches.size()) ledger_.warm(*batches[i - 1], 1);
+    if (i >= 2) ledger_.expect(*batches[i - 2], missing);
   }
-  Needs needs;
-  ledger_.take_expected(needs);
-  return needs;
+  return missing;
 }
 
-void Sequencer::land(std::span<const std::string> keys,
-                     std::span<const std::optional<std::string>> values, Needs& needs) {
-  for (size_t i = 0; i < keys.size(); i++) ledger_.land(keys[i], values[i]);
-  ledger_.take_expected(needs);
+std::vector<std::string> Sequencer::land(std::span<const std::string> keys,
+                                         std::span<const std::optional<std::string>> values) {
+  std::vector<std::string> missing;
+  for (size_t i = 0; i < keys.size(); i++) ledger_.land(keys[i], values[i], missing);
+  return missing;
 }
 
 void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
                        Respond respond) {
   ledger_.take_seen();
   if (const auto* hello = std::get_if<Hello>(&message)) {
-    caller->dismiss = respond;
+    caller->dismiss = [this, respond](ToClient why) { options_.post({respond, std::move(why)}); };
     return answer(*caller, std::move(respond), greet(caller, *hello));
   }
   if (!caller->current) return;
@@ -92,7 +74,7 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
     if (!assure) return answer(*caller, std::move(respond), reply_to(*caller, *request));
     // It tells of nothing that is yet to commit, so it waits for nothing.
     Reply reply{.id = request->id, .assured = assurances_.renew(*caller, *assure, clock_)};
-    if (ledger_.store().sound()) respond(std::move(reply));
+    if (ledger_.store().sound()) options_.post({std::move(respond), std::move(reply)});
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
     caller->streams.erase(end->stream);
     sessions_.end_stream(*caller, end->stream);
@@ -137,14 +119,14 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
   Judgement judgement{.verdict = {batch.stream, batch.id, Outcome::passed}, .busy = busy_};
   if (batch.id <= applied) {
     explain_repeat(ledger_, caller.user, batch, judgement);
-    counters_.batches_repeated++;
+    add_alone(counters_.batches_repeated, 1);
   } else if ((stream && stream->fenced) || lost_a_guard(caller, batch)) {
     judgement.fenced = true;
     judgement.verdict.outcome = Outcome::failed;
     judgement.verdict.objections = {{0, ENOLCK}};
   } else if (batch.after != 0 && batch.after != std::max(applied, latest.passed)) {
     judgement.verdict.outcome = Outcome::skipped;
-    counters_.batches_skipped++;
+    add_alone(counters_.batches_skipped, 1);
   } else if (const Status tried = try_batch(caller, batch, judgement); !tried) {
     return refuse(tried.error().message);
   }
@@ -181,16 +163,16 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     }
   }
   if (objections.empty()) {
-    counters_.batches_passed++;
-    counters_.guesses_confirmed += trial.guesses();
-    counters_.mutations_confirmed += trial.mutations();
+    add_alone(counters_.batches_passed, 1);
+    add_alone(counters_.guesses_confirmed, trial.guesses());
+    add_alone(counters_.mutations_confirmed, trial.mutations());
     return {};
   }
   ledger_.undo();
   judgement.verdict.outcome = Outcome::failed;
   explain_objections(ledger_, caller.user, batch, judgement);
-  counters_.batches_failed++;
-  counters_.objections += objections.size();
+  add_alone(counters_.batches_failed, 1);
+  add_alone(counters_.objections, objections.size());
   return {};
 }
 
@@ -238,14 +220,14 @@ Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) 
   return {.id = id};
 }
 
-void Sequencer::answer(Caller& caller, Respond respond, ToClient message) {
+void Sequencer::answer(Caller& caller, Respond respond, ToClient&& message) {
   if (!ledger_.store().sound()) return;
   // Only a stream's own verdicts keep their order, so a look-up need not wait for another's upload.
   const auto* judgement = std::get_if<Judgement>(&message);
   Position& waits_for =
       judgement ? caller.streams[judgement->verdict.stream].waits_for : caller.waits_for;
   waits_for = std::max({waits_for, caller.waits_for, ledger_.take_seen()});
-  if (waits_for <= saved_) return respond(std::move(message));
+  if (waits_for <= saved_) return options_.post({std::move(respond), std::move(message)});
   held_[waits_for].push_back({std::move(respond), std::move(message)});
 }
 
@@ -259,7 +241,7 @@ void Sequencer::saved(Position position) {
   const Position applied = ledger_.last_committed();
   saved_ = std::max(saved_, last_revocation_ > applied ? applied : position);
   for (auto at = held_.begin(); at != held_.end() && at->first <= saved_; at = held_.erase(at)) {
-    for (Answer& answer : at->second) answer.respond(std::move(answer.message));
+    for (Answer& answer : at->second) options_.post(std::move(answer));
   }
 }
 

@@ -15,6 +15,11 @@ namespace ahead {
 // and before handle(); no answer then leaves until the entries that it depends on have committed.
 class Sequencer {
  public:
+  struct Answer {
+    Respond respond;
+    ToClient message;
+  };
+
   struct Options {
     Epoch epoch{};
     Position last = 0;  // the store has every entry up to here
@@ -24,6 +29,8 @@ class Sequencer {
     // For a share that is new.
     ClusterId cluster{};
     Inode root;
+    // Every answer goes through this, in order.
+    std::function<void(Answer&&)> post = [](Answer&& answer) { answer.respond(std::move(answer.message)); };
   };
 
   Sequencer(const Options& options, const State& store, Log& log, Counters& counters);
@@ -32,14 +39,14 @@ class Sequencer {
   // life. `respond` is called at most once, except that a Hello's may be given a Refusal later.
   // A Welcome's `now` is left to it.
   void handle(const std::shared_ptr<Caller>& caller, const ToServer& message, Respond respond);
-  // Optional, and needs no confirmation: makes it quicker to handle these later. The driver takes
-  // the missing keys, reads them from the store at any time and on any thread, and gives them to
-  // land(), which may find more missing. Meanwhile it may handle anything, these batches too.
-  Needs prepare(std::span<const Batch* const> batches);
-  void land(std::span<const std::string> keys, std::span<const std::optional<std::string>> values,
-            Needs& needs);
-  // Shortly before it handles that part of them.
-  void warm(const Needs& needs, size_t part, size_t parts) { ledger_.warm(needs, part, parts); }
+  // Optional, and needs no confirmation: makes it quicker to handle these batches later. It returns
+  // the keys of missing rows. The driver reads them from the store, at any time and on any thread,
+  // and gives them to land(), which may return more. Meanwhile it may handle anything.
+  std::vector<std::string> prepare(std::span<const Wants* const> batches);
+  std::vector<std::string> land(std::span<const std::string> keys,
+                                std::span<const std::optional<std::string>> values);
+  // Shortly before it handles the batch.
+  void warm(const Wants& wants, size_t step) { ledger_.warm(wants, step); }
   // Whether the batch follows one that did not pass, so that handling it costs next to nothing.
   static bool is_doomed(const Caller& caller, const Batch& batch);
   static bool answers(const Request& request);
@@ -66,11 +73,6 @@ class Sequencer {
   void tick(Time elapsed, bool disk_full);
 
  private:
-  struct Answer {
-    Respond respond;
-    ToClient message;
-  };
-
   void found_share();
   ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
   ToClient judge(Caller& caller, const Batch& batch);
@@ -81,7 +83,7 @@ class Sequencer {
   Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
   Reply lease(const Caller& caller, uint64_t id);
   Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
-  void answer(Caller& caller, Respond respond, ToClient message);
+  void answer(Caller& caller, Respond respond, ToClient&& message);
 
   const Options options_;
   Counters& counters_;
@@ -95,7 +97,7 @@ class Sequencer {
   bool busy_ = false;
   Position saved_ = options_.last;  // no answer waits for these entries any more
   Position last_revocation_ = 0;
-  std::map<Position, std::vector<Answer>> held_;
+  std::map<Position, std::deque<Answer>> held_;
 };
 
 }  // namespace ahead

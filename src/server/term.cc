@@ -12,6 +12,17 @@ constexpr std::chrono::nanoseconds kTick = 100ms;
 constexpr size_t kGroupTurns = 128, kGroupBytes = 256 * kKiB;
 constexpr size_t kGroupsAtOnce = 6;  // all but the first wait for the store meanwhile
 
+// The first steps wait for memory while the turns before this one are handled.
+void warm(Sequencer& sequencer, const Work& work, size_t step) {
+  constexpr size_t kMostRows = 256, kMostBytes = 4 * kKiB;  // more would not stay in the cache
+  const Batch* const batch = work.batch();
+  if (!batch) return;
+  if (step == 0) prefetch(work.caller.get(), sizeof(Caller));
+  if (step == 1) work.caller->streams.prefetch(batch->stream);
+  if (step == 3) prefetch(batch->steps.data(), std::min(batch->steps.size(), kMostBytes));
+  if (work.wants.rows.size() <= kMostRows) sequencer.warm(work.wants, step);
+}
+
 bool follows(const Batch& next, const Batch* batch) {
   return batch && next.stream == batch->stream && next.after == batch->id;
 }
@@ -20,9 +31,10 @@ bool follows(const Batch& next, const Batch* batch) {
 
 Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counters)
     : epoch_(options.epoch), committed_(options.last) {
-  thread_ = std::thread([=, this, &store, &log, &counters] {
+  thread_ = std::thread([=, this, &store, &log, &counters]() mutable {
     pthread_setname_np(pthread_self(), "sequencer");
     courier_.emplace();
+    options.post = [this](Sequencer::Answer&& answer) { courier_->parcel().answers.push_back(std::move(answer)); };
     loader_.emplace(store.latest(), [this] { note_loaded(); });
     Sequencer sequencer(options, store.latest(), log, counters);
     run(sequencer, log, counters);
@@ -33,17 +45,14 @@ Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counter
   });
 }
 
-void Term::submit(std::shared_ptr<Caller> caller, std::optional<ToServer> message,
-                  Respond respond) {
-  std::list<Work> work;
-  work.push_back({std::move(caller), std::move(message),
-                  [this, respond = std::move(respond)](ToClient answer) mutable {
-                    courier_->parcel().answers.emplace_back(std::move(respond), std::move(answer));
-                  }});
+void Term::submit(Work work) {
+  work.submitted = Clock::now();
+  std::list<Work> node;
+  node.push_back(std::move(work));
   {
     std::lock_guard lock(mutex_);
     if (stopping_) return;
-    inbox_.splice(inbox_.end(), work);
+    inbox_.splice(inbox_.end(), node);
   }
   changed_.notify_one();
 }
@@ -104,6 +113,8 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     sequencer.saved(saved);
     courier_->dispatch();
     while (!arrived.empty()) {
+      prefetch(&arrived.front(), sizeof(Work));
+      prefetch(arrived.front().caller.get(), sizeof(Caller));
       const auto [queue, added] = queues_.try_emplace(arrived.front().caller.get());
       if (added) turns_.push_back(queue->first);
       queue->second.splice(queue->second.end(), arrived, arrived.begin());
@@ -124,7 +135,7 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
 
 void Term::take_turns(Sequencer& sequencer) {
   Group& group = groups_.emplace_back();
-  std::vector<const Batch*> batches;
+  std::vector<const Wants*> batches;
   for (size_t turns = 0, bytes = 0; !turns_.empty() && turns < kGroupTurns && bytes < kGroupBytes;
        turns++) {
     const auto queue = queues_.find(turns_.front());
@@ -141,19 +152,17 @@ void Term::take_turns(Sequencer& sequencer) {
         doomed = batch;
         continue;
       }
-      batches.push_back(batch);
+      batches.push_back(&work.wants);
       bytes += batch->steps.size();
       break;
     }
     group.work.splice(group.work.end(), waiting, waiting.begin(), end);
     waiting.empty() ? queues_.erase(queue) : turns_.push_back(queue->first);
   }
-  group.needs = sequencer.prepare(batches);
-  load_missing(group);
+  load(group, sequencer.prepare(batches));
 }
 
-void Term::load_missing(Group& group) {
-  std::vector<std::string> keys = std::exchange(group.needs.missing, {});
+void Term::load(Group& group, std::vector<std::string> keys) {
   const bool idle = groups_.size() == 1 && turns_.empty();
   group.load = keys.empty() ? nullptr : loader_->start(std::move(keys), idle);
 }
@@ -161,30 +170,28 @@ void Term::load_missing(Group& group) {
 void Term::land_loaded(Sequencer& sequencer) {
   for (Group& group : groups_) {
     while (group.load && group.load->done()) {
-      sequencer.land(group.load->keys, group.load->values, group.needs);
-      load_missing(group);
+      load(group, sequencer.land(group.load->keys, group.load->values));
     }
   }
 }
 
 void Term::handle_first(Sequencer& sequencer) {
   sequencer.set_busy(turns_.size() > kGroupTurns || groups_.front().work.size() >= kGroupTurns);
-  Group& group = groups_.front();
-  size_t warmed = 0;
-  const auto now = Clock::now();
-  for (size_t reached = 0; Work & work : group.work) {
-    // Only a few turns ahead, or the rows would be out of the processor's cache again.
-    for (reached++; warmed < std::min(reached + 2, group.work.size()); warmed++) {
-      sequencer.warm(group.needs, warmed, group.work.size());
+  std::list<Work>& group = groups_.front().work;
+  note_stage(Stage::queue, group.front().submitted);
+  std::vector<Work*> line;
+  for (Work& work : group) line.push_back(&work);
+  for (size_t head = 0; head < line.size() + Ledger::kWarmingSteps; head++) {
+    for (size_t step = 0; step < Ledger::kWarmingSteps; step++) {
+      if (head - step < line.size()) warm(sequencer, *line[head - step], step);
     }
-    note_stage(Stage::queue, work.submitted, now);
-    if (!work.message) {
-      sequencer.disconnect(*work.caller);
-      continue;
-    }
-    sequencer.handle(work.caller, *work.message, std::move(work.respond));
-    courier_->parcel().spent.push_back(std::move(*work.message));
+    if (head < Ledger::kWarmingSteps) continue;
+    Work& work = *line[head - Ledger::kWarmingSteps];
+    work.message ? sequencer.handle(work.caller, *work.message, std::move(work.respond))
+                 : sequencer.disconnect(*work.caller);
   }
+  std::list<Work>& spent = courier_->parcel().spent;
+  spent.splice(spent.end(), group);
   groups_.pop_front();
 }
 

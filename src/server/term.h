@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "server/courier.h"
 #include "server/sequencer.h"
+#include "server/work.h"
 #include "store/loader.h"
 #include "store/store.h"
 
@@ -22,34 +23,23 @@ class Term {
   ~Term() { stop(); }
 
   Epoch epoch() const { return epoch_; }
-  // As Sequencer::handle(). An empty `message` disconnects the caller.
-  void submit(std::shared_ptr<Caller> caller, std::optional<ToServer> message, Respond respond);
+  void submit(Work work);
   void saved(Position position);
   void committed(Position position);
   // Drops whatever is unanswered, and whatever comes later.
   void stop();
 
  private:
-  struct Work {
-    const Batch* batch() const { return message ? std::get_if<Batch>(&*message) : nullptr; }
-
-    std::shared_ptr<Caller> caller;
-    std::optional<ToServer> message;
-    Respond respond;
-    Clock::time_point submitted = Clock::now();
-  };
-
   // Turns that are handled together, once the rows that they need have been read.
   struct Group {
     std::list<Work> work;
-    Needs needs;
     std::shared_ptr<const Loader::Load> load;  // null once there is nothing left to read
   };
 
   void run(Sequencer& sequencer, Log& log, Counters& counters);
   void note_loaded();
   void take_turns(Sequencer& sequencer);
-  void load_missing(Group& group);
+  void load(Group& group, std::vector<std::string> keys);
   void land_loaded(Sequencer& sequencer);
   void handle_first(Sequencer& sequencer);
 

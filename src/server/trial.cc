@@ -157,7 +157,7 @@ void Trial::add_home(Ino ino, Ino folder) {
 void Trial::set_name(Ino folder, std::string_view name, Ino ino) {
   auto& row = ledger_.change(name_key(folder, name));
   if (row) {
-    std::vector<Home>& homes = ledger_.change(inode_key(row->ino))->homes;
+    Homes& homes = ledger_.change(inode_key(row->ino))->homes;
     const auto home = std::ranges::find(homes, folder, &Home::folder);
     if (--home->names == 0 && homes.size() > 1) homes.erase(home);
   }
@@ -181,6 +181,8 @@ Status Trial::finish() {
 
 Change Trial::describe(Verdict& verdict) {
   Change change;
+  verdict.inodes.reserve(touched_.size());
+  change.inodes.reserve(touched_.size());
   verdict.append_ends = std::move(append_ends_);
   for (const auto& [ino, touched] : touched_) {
     const InodeRow& row = *ledger_.find(ino);

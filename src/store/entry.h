@@ -36,12 +36,17 @@ class EntryWriter {
 
   bool empty() const { return bytes_.size() == kHeadBytes; }
   size_t size() const { return bytes_.size(); }
+  void clear() { bytes_.resize(kHeadBytes); }
+  // Makes room for this much more, and for a usual entry, so that it is seldom copied as it grows.
+  void reserve(size_t more) { bytes_.reserve(std::max(size() + more, kUsualBytes)); }
   // Leaves the writer empty.
   std::string finish(bool continued = false);
 
   static constexpr size_t kHeadBytes = 2;  // the format, and `continued`
 
  private:
+  static constexpr size_t kUsualBytes = 64 * kKiB;
+
   std::string bytes_ = std::string(kHeadBytes, '\0');
 };
 

@@ -1,6 +1,8 @@
 // The rows that make up a server's state. See docs/server.md.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <string_view>
 #include <vector>
@@ -46,12 +48,25 @@ struct Home {
   AHEAD_FIELDS(folder, names)
 };
 
+// Nearly always just one, which is then not another wait for memory.
+using Homes = absl::InlinedVector<Home, 1>;
+
+inline void fields_of(const Homes& homes, Encoder& encode) {
+  encode(homes.size());
+  for (const Home& home : homes) encode(home);
+}
+inline void fields_of(Homes& homes, Decoder& decode) {
+  uint32_t left = 0;
+  decode(left);
+  for (homes.clear(); left > 0 && decode.ok(); left--) decode(homes.emplace_back());
+}
+
 struct InodeRow {
   bool lives_in(Ino folder) const { return std::ranges::count(homes, folder, &Home::folder) > 0; }
 
   Inode inode;
   uint32_t changed_by = 0;
-  std::vector<Home> homes;  // once removed, its last, with no names
+  Homes homes;  // once removed, its last, with no names
   Position kept_since = 0;  // once removed, when its grace period began
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)

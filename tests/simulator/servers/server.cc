@@ -120,9 +120,8 @@ void Server::wake() {
   });
 }
 
-void Server::load(const Needs& needs) {
-  sequencer_->warm(needs, 0, 1);
-  if (!needs.missing.empty()) loads_.push_back({needs.missing, store_.read_many(needs.missing)});
+void Server::load(const std::vector<std::string>& keys) {
+  if (!keys.empty()) loads_.push_back({keys, store_.read_many(keys)});
 }
 
 // Some land at once, and others long after their rows have changed.
@@ -132,9 +131,7 @@ void Server::land_some() {
       loads_.push_back(done);
       continue;
     }
-    Needs more;
-    sequencer_->land(done.keys, done.values, more);
-    load(more);
+    load(sequencer_->land(done.keys, done.values));
   }
 }
 
@@ -143,15 +140,19 @@ void Server::work() {
   if (std::exchange(tick_due_, false)) sequencer_->tick(kTick, false);
 
   const size_t size = std::min(inbox_.size(), 1 + below(16));
-  std::vector<const Batch*> batches;
+  std::deque<Wants> wants;
+  std::vector<const Wants*> batches;
   for (size_t i = 0; i < size; i++) {
     const auto& message = inbox_[i].message;
     if (const Batch* batch = message ? std::get_if<Batch>(&*message) : nullptr) {
-      batches.push_back(batch);
+      batches.push_back(&wants.emplace_back(Wants::of(*batch)));
     }
   }
   if (percent(70)) load(sequencer_->prepare(batches));
   land_some();
+  for (const Wants& batch : wants) {
+    for (size_t step = 0; step < Ledger::kWarmingSteps; step++) sequencer_->warm(batch, step);
+  }
   sequencer_->set_busy(percent(busy_percent_));
   for (size_t i = 0; i < size; i++, inbox_.pop_front()) {
     const auto& [guest, message] = inbox_.front();

@@ -48,7 +48,7 @@ class Server final : private LogListener {
   void pass_on(Guest& guest, std::optional<ToServer> message);
   void reply(Guest& guest, const ToClient& message);
   void wake();
-  void load(const Needs& needs);
+  void load(const std::vector<std::string>& keys);
   void land_some();
   void work();
   void keep_ticking();
