@@ -68,6 +68,7 @@ void Term::end(Error why) {
 }
 
 void Term::commit_loop() {
+  pthread_setname_np(pthread_self(), "committer");
   std::deque<Group> groups;
   for (bool idle = true;;) {
     std::unique_lock lock(shared_->mutex);
@@ -159,6 +160,7 @@ Result<size_t> Term::count_ready(const std::deque<Group>& groups) {
 }
 
 void Term::confirm_loop() {
+  pthread_setname_np(pthread_self(), "confirmer");
   const auto interval = context_.config.failure_timeout / 2;
   const auto check = [this](auto timeout) -> Result<bool> {
     const auto current = context_.ledger.control(timeout);

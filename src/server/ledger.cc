@@ -85,9 +85,8 @@ bool Ledger::keep() {
     undo();
     return false;
   }
-  for (auto& [hash, bytes, origin] : tentative_chunks_) {
   open_.reserve(std::min(tentative_bytes_ + tentative_bytes_ / 64 + rows.size(), kSplitEntryBytes));
-  for (auto& [hash, bytes] : tentative_chunks_) {
+  for (auto& [hash, bytes, origin] : tentative_chunks_) {
     make_room(bytes.size());
     PendingChunk& pending = pending_chunks_[hash];
     if (pending.written == open_position()) continue;

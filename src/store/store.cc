@@ -60,6 +60,7 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   for (const std::string& entry : entries) bytes += entry.size();
 
   rocksdb::WriteBatch batch(bytes + bytes / 8 + kKiB);
+  std::vector<Row> rows;
   ProgressRow progress{.applied = applied_ + entries.size(), .continued = continued_};
   for (const std::string& encoded : entries) {
     const auto entry = Entry::parse(encoded);
@@ -68,14 +69,22 @@ Status Store::apply(Position first, std::span<const std::string> entries,
     if (preview) preview(*entry);
     progress.continued = entry->continued;
     for (const Row& row : entry->rows) {
-      auto* const family = database_->family_of(row.key);
       if (const auto patch = patch_for(row, *entry)) {
-        batch.Put(family, patch_key(hash_of(row.key)), *patch);
+        batch.Put(database_->chunks(), patch_key(hash_of(row.key)), *patch);
       } else {
-        row.value ? batch.Put(family, row.key, *row.value) : batch.Delete(family, row.key);
+        rows.push_back(row);
       }
       if (spared_ && table_of(row.key) == Table::chunks) spared_->insert(hash_of(row.key));
     }
+  }
+  // In order, each row's place is found near the last one's; and only a row's last value counts.
+  // So the further the store is behind, the less a row costs.
+  static const bool sort = !getenv("NOSORT"); // KNOB
+  if (sort) std::ranges::stable_sort(rows, {}, &Row::key);
+  for (auto row = rows.begin(); row != rows.end(); ++row) {
+    if (row + 1 != rows.end() && row[1].key == row->key) continue;
+    auto* const family = database_->family_of(row->key);
+    row->value ? batch.Put(family, row->key, *row->value) : batch.Delete(family, row->key);
   }
   batch.Put(database_->rows(), std::string_view(progress_key()), encode(progress));
   AHEAD_TRY(database_->write(batch));
