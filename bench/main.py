@@ -23,7 +23,7 @@ def parse_options():
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=CORES, help="for make")
-    parser.add_argument("--out", type=Path, default=ROOT / "build/bench", help="for NAME.json and sweep.png")
+    parser.add_argument("--out", type=Path, default=ROOT / "build/bench", help="for NAME.json and the plots")
     options = parser.parse_args()
     if unknown := set(options.names) - set(BENCHMARKS):
         parser.error(f"no benchmark is named {', '.join(unknown)}: see --list")

@@ -39,7 +39,7 @@ class Figure:
     met: bool
 
     def cells(self):
-        return [self.name, "", "", f"{self.value:.3g} {self.unit}", self.bar, "yes" if self.met else "NO", "", "", ""]
+        return [self.name, "", "", f"{self.value:.{4 if self.value >= 1000 else 3}g} {self.unit}", self.bar, "yes" if self.met else "NO", "", "", ""]
 
 
 @dataclass

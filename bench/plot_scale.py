@@ -1,4 +1,4 @@
-"""Draws docs/scale.png from the table of runs in docs/scale.md."""
+"""Draws latency against throughput, clients and servers. Run alone, it draws docs/scale.png from the table in docs/scale.md."""
 import re
 from pathlib import Path
 
@@ -15,9 +15,8 @@ PANELS = [("offered", "confirmed", "Operations confirmed a second"), ("clients",
 LINES = {"median": "Median", "direct": "99% of direct operations", "all": "99% of all"}
 
 
-def main():
-    rows = re.findall(r"^(?:\| [\d,]+ ){7}\|$", (DOCS / "scale.md").read_text(), re.M)
-    runs = [dict(zip(COLUMNS, map(int, re.findall(r"\d+", row.replace(",", ""))))) for row in rows]
+def plot_scale(runs, path):
+    """Each run has COLUMNS, and differs from USUAL in one of them at most."""
     figure, panels = pyplot.subplots(1, 3, figsize=(11, 3.5), dpi=110, layout="tight", sharey=True)
     for axes, (varied, across, label) in zip(panels, PANELS):
         chosen = [run for run in runs if all(run[key] == value for key, value in USUAL.items() if key != varied)]
@@ -30,7 +29,12 @@ def main():
         axes.spines[["top", "right"]].set_visible(False)
     panels[0].set_ylabel("Latency over a 60 ms link, ms")
     panels[0].legend(frameon=False)
-    figure.savefig(DOCS / "scale.png")
+    figure.savefig(path)
+
+
+def main():
+    rows = re.findall(r"^(?:\| [\d,]+ ){7}\|$", (DOCS / "scale.md").read_text(), re.M)
+    plot_scale([dict(zip(COLUMNS, map(int, re.findall(r"\d+", row.replace(",", ""))))) for row in rows], DOCS / "scale.png")
 
 
 if __name__ == "__main__":

@@ -9,25 +9,26 @@ from pathlib import Path
 from builds import workspace
 from measure import RTT, Figure, Times, benchmark, milliseconds
 
-from harness import BIN
+from harness import BIN, Lab
 from harness.workspace import DIGEST, FULL_SIZE
 
 CLIENTS, RATE = 2400, 200_000
-PROCESSES = 3  # each client takes twelve descriptors
+PROCESSES, CLIENTS_PER_PROCESS = 3, 1000  # each client takes twelve descriptors
 
 
 class Load:
-    def __init__(self, lab, options, seconds, *flags, times=1, first=()):
+    def __init__(self, lab, options, seconds, *flags, times=1, clients=CLIENTS, first=()):
         """`first` are flags for only one of the processes."""
-        share = options.size / FULL_SIZE / PROCESSES
-        self.rate = int(RATE * share * times) * PROCESSES
+        processes = max(PROCESSES, clients // CLIENTS_PER_PROCESS)
+        share = options.size / FULL_SIZE / processes
+        self.rate = int(RATE * share * times) * processes
         command = [BIN / "ahead-lab", "load", lab.folder, f"--time={seconds}s", f"--rtt={milliseconds(RTT)}", *flags,
-                   f"--clients={int(CLIENTS * share)}", f"--rate={self.rate // PROCESSES}", f"--files={int(60_000 * share)}",
-                   f"--offices={9 // PROCESSES}", "--threads=3"]
+                   f"--clients={int(clients * share)}", f"--rate={self.rate // processes}", f"--files={int(60_000 * share)}",
+                   f"--offices={max(9 // processes, 1)}", "--threads=3"]
         self._log = lab.scratch / "load.log"
         with self._log.open("w") as log:
             self._processes = [subprocess.Popen([*command, *(first if number == 0 else ())], stdout=subprocess.PIPE, stderr=log)
-                               for number in range(PROCESSES)]
+                               for number in range(processes)]
 
     def await_steady(self):
         for process in self._processes:
@@ -78,9 +79,29 @@ def firm(lab, options):
 
 
 @benchmark
+def curves(lab, options):
+    """Latency against throughput, clients and servers, drawn in scale.png"""
+    from plot_scale import USUAL, plot_scale
+    changes = [{"offered": offered} for offered in (100_000, RATE, 400_000, 600_000, 800_000, 1_200_000, 2_000_000)]
+    changes += [{"clients": 400}, {"clients": 10_000}, {"servers": 6}, {"servers": 9}]
+    runs = []
+    for run in (USUAL | change for change in changes):
+        with Lab(run["servers"]) as fresh:
+            seconds = 20 if run["offered"] <= RATE else 8  # a backlog must drain too
+            whole = Load(fresh, options, seconds, times=run["offered"] / RATE, clients=run["clients"]).finish()
+        runs.append(run | {"confirmed": whole["confirmed_per_s"], "median": whole["direct_p50_ms"],
+                           "direct": whole["direct_p99_ms"], "all": whole["all_p99_ms"]})
+        name = "{offered:,} offered, {clients:,} clients, {servers} servers".format(**run)
+        yield Figure(f"{name}: confirmed", whole["confirmed_per_s"] / 1000, "thousand/s", "", True)
+        yield Figure(f"{name}: 99% of those not behind a wrong guess", whole["direct_p99_ms"], "ms", "", True)
+        yield Figure(f"{name}: 99% of all", whole["all_p99_ms"], "ms", "", True)
+    plot_scale(runs, options.out / "scale.png")
+
+
+@benchmark
 def overload(lab, options):
-    """Five times that load; then losing the sequencer, and pausing every server, at the usual load"""
-    whole = Load(lab, options, 10, times=5).finish()
+    """Ten times that load; then losing the sequencer, and pausing every server, at the usual load"""
+    whole = Load(lab, options, 8, times=10).finish()
     yield Figure("Overloaded: confirmed", whole["confirmed_per_s"] / 1000, "thousand/s", "200", whole["confirmed_per_s"] >= RATE)
     yield Figure("Overloaded: the sequencer's peak memory", peak_memory(lab), "MiB", "", True)
     yield Figure("Overloaded: the backlog drained in", whole["drain_s"], "s", "", True)

@@ -10,8 +10,7 @@ using namespace std::chrono_literals;
 constexpr size_t kFewestBlocks = 16;  // less is not worth a second connection
 constexpr auto kRestAfterFailure = 5s;
 constexpr auto kIdlePing = 2s;
-// A crowd spreads its dials out, since a handshake holds up a server's thread for a millisecond or
-// two.
+// A crowd spreads its dials out, since a handshake costs a server a millisecond or two.
 constexpr auto kTimePerDial = 4ms;
 constexpr size_t kFoldersPerWatch = 64 * 1024;
 

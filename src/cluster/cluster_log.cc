@@ -26,7 +26,10 @@ void ClusterLog::start(Position applied, LogListener& listener) {
     self.store_open = true;
     self.applied = self.released = applied;
   });
-  asker_ = std::jthread([this](std::stop_token stop) { pthread_setname_np(pthread_self(), "asker"); ask_for_readers(stop); });
+  asker_ = std::jthread([this](std::stop_token stop) {
+    pthread_setname_np(pthread_self(), "asker");
+    ask_for_readers(stop);
+  });
   thread_ = std::jthread([this](std::stop_token stop) {
     pthread_setname_np(pthread_self(), "log");
     if (const Status ran = run(stop); !ran) listener_->failed(ran.error());

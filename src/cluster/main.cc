@@ -6,6 +6,10 @@
 #include "cluster/node.h"
 #include "cluster/serve.h"
 
+// For jemalloc. Freed memory is soon wanted again, and taking it back from the kernel is slow.
+extern "C" const char* malloc_conf;
+const char* malloc_conf = "background_thread:true,dirty_decay_ms:30000,oversize_threshold:0";
+
 namespace ahead {
 namespace {
 

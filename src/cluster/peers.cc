@@ -85,7 +85,10 @@ Status Peers::start(Service service) {
   AHEAD_TRY(listener);
   threads_->listener = std::move(*listener);
   asio::post(threads_->io, [this] { tick(); });
-  threads_->poller = std::thread([this] { pthread_setname_np(pthread_self(), "peers"); threads_->io.run(); });
+  threads_->poller = std::thread([this] {
+    pthread_setname_np(pthread_self(), "peers");
+    threads_->io.run();
+  });
   return {};
 }
 

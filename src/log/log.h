@@ -36,8 +36,8 @@ class LogListener {
   // hears of each entry exactly once.
   virtual void committed(Position first, std::vector<std::string> entries) = 0;
 
-  // Optional, on any thread, and only on the sequencer: its entries up to here are durable for good,
-  // and catch_up() on any server waits for them, though committed() may be yet to come.
+  // Optional, on any thread, and only on the sequencer: its entries up to here are durable for
+  // good, and catch_up() on any server waits for them, though committed() may be yet to come.
   virtual void saved(Position) {}
 
   // This server is now the sequencer, and has heard of every entry there is, up to `last`.

@@ -19,7 +19,6 @@ enum class Stage {
   whole,    // from a message's arrival to its answer
 };
 
-inline uint64_t knob(const char* n, uint64_t d) { const char* v = getenv(n); return v ? atoll(v) : d; } // KNOB
 // Safe on any thread.
 void note_stage(Stage stage, Clock::time_point began, Clock::time_point ended = Clock::now());
 

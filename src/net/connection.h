@@ -78,6 +78,9 @@ class Listener {
     std::function<Connection::Handlers(std::shared_ptr<Connection>)> on_accept;
     // Where each new connection is to live; by default on the listener's own context.
     std::function<asio::io_context&()> place;
+    // Runs a step of a handshake on some other thread. A step takes about a millisecond, and a
+    // crowd of newcomers would hold up the connections that are open.
+    std::function<void(std::function<void()>)> offload;
   };
 
   static Result<std::unique_ptr<Listener>> open(asio::io_context& io, std::shared_ptr<Tls> tls,

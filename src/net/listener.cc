@@ -24,7 +24,9 @@ struct Accepting : std::enable_shared_from_this<Accepting> {
           if (error) return self->rest(error);
           asio::post(home, [self, &home, socket = std::move(socket)]() mutable {
             std::make_shared<TlsConnection>(home, self->tls, TlsSession::Side::accepting)
-                ->accept(std::move(socket), [self](auto opened) { return self->admit(opened); });
+                ->accept(
+                    std::move(socket), [self](auto opened) { return self->admit(opened); },
+                    self->options.offload);
           });
           self->accept_next();
         });

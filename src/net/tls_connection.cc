@@ -61,7 +61,8 @@ void TlsConnection::dial(const std::string& address, Handlers handlers) {
                           });
 }
 
-void TlsConnection::accept(Socket socket, Acceptor on_accept) {
+void TlsConnection::accept(Socket socket, Acceptor on_accept, Offload offload) {
+  offload_ = std::move(offload);
   socket_ = std::move(socket);
   on_accept_ = std::move(on_accept);
   std::error_code ignored;
@@ -103,7 +104,19 @@ void TlsConnection::start_handshake() {
 }
 
 void TlsConnection::handshake() {
-  auto peer = session_.handshake();
+  if (!offload_) return after_handshake_step(session_.handshake());
+  offloaded_ = true;
+  offload_([self = shared_from_this()]() mutable {
+    auto peer = self->session_.handshake();
+    asio::io_context& io = self->io_;
+    asio::post(io, [self = std::move(self), peer = std::move(peer)] {
+      self->offloaded_ = false;
+      if (self->stage_ != Stage::closed) self->after_handshake_step(peer);
+    });
+  });
+}
+
+void TlsConnection::after_handshake_step(Result<std::optional<Principal>> peer) {
   const Status flushed = session_.flush();
   if (!peer) {
     close_gently(std::move(socket_));  // so that the alert arrives
@@ -245,7 +258,7 @@ void TlsConnection::when_ready(Socket::wait_type readiness, Step step) {
 void TlsConnection::fail(Error why) {
   if (std::exchange(stage_, Stage::closed) == Stage::closed) return;
   std::error_code ignored;
-  socket_.close(ignored);
+  if (!offloaded_) socket_.close(ignored);  // else it closes when that step has ended
   deadline_.cancel();
   {
     const std::lock_guard lock(mutex_);

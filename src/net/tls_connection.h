@@ -17,12 +17,13 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
  public:
   using Socket = asio::ip::tcp::socket;
   using Acceptor = std::function<Handlers(std::shared_ptr<Connection>)>;
+  using Offload = std::function<void(std::function<void()>)>;
 
   TlsConnection(asio::io_context& io, std::shared_ptr<Tls> tls, TlsSession::Side side);
 
   // Call one of these, on the connection's thread.
   void dial(const std::string& address, Handlers handlers);
-  void accept(Socket socket, Acceptor on_accept);
+  void accept(Socket socket, Acceptor on_accept, Offload offload);
 
   void send(Message message, Lane lane) override;
   size_t queued_bytes() const override;
@@ -45,6 +46,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   void connect(const std::vector<asio::ip::tcp::endpoint>& endpoints);
   void start_handshake();
   void handshake();
+  void after_handshake_step(Result<std::optional<Principal>> peer);
   void opened(Principal peer);
 
   void read();
@@ -63,6 +65,8 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   asio::steady_timer deadline_;
   TlsSession session_;
   Acceptor on_accept_;
+  Offload offload_;
+  bool offloaded_ = false;  // another thread has the session, and reads the socket
   Handlers handlers_;
   Principal peer_;
   std::string peer_address_;

@@ -142,7 +142,8 @@ void Attendant::to_sequencer(ToServer message, Ticket ticket) {
     ticket = issue_ticket(work.batch()->steps.size() + work.wants.bytes());
   }
   work.respond = [self = weak_from_this(), ticket, arrived](ToClient answer) {
-    later(self, [answer = std::move(answer), ticket, arrived, given = Clock::now()](Attendant& attendant) mutable {
+    later(self, [answer = std::move(answer), ticket, arrived,
+                 given = Clock::now()](Attendant& attendant) mutable {
       note_stage(Stage::answer, given);
       note_stage(Stage::whole, arrived);
       attendant.deliver(std::move(answer));

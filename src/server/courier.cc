@@ -25,7 +25,7 @@ void Courier::run(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "courier");
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return !queue_.empty(); })) {
-    std::vector<Parcel> parcels = std::exchange(queue_, {});
+    std::list<Parcel> parcels = std::exchange(queue_, {});
     lock.unlock();
     for (Parcel& parcel : parcels) deliver(std::move(parcel)), undelivered_--;
     lock.lock();

@@ -14,7 +14,7 @@ namespace ahead {
 class Courier {
  public:
   struct Parcel {
-    std::deque<Sequencer::Answer> answers;
+    std::vector<Sequencer::Answer> answers;
     std::list<Work> spent;
   };
 
@@ -31,7 +31,7 @@ class Courier {
   Parcel open_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::vector<Parcel> queue_;
+  std::list<Parcel> queue_;
   std::atomic<size_t> undelivered_ = 0;
   std::jthread thread_;
 };

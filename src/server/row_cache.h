@@ -57,7 +57,7 @@ class RowCache {
 
   // Waiting for memory is most of what finding a row costs, and ten waits that overlap take no
   // longer than one. So these start to fetch a row's place in the index, and later the row.
-  void warm_index(uint64_t hash) const { index_.prefetch(hash); }
+  void warm_index(uint64_t hash) const { index_.warm(hash); }
   void warm(uint64_t hash) {
     if (const Slot* slot = likely_slot(hash)) prefetch(slot, sizeof *slot);
   }
@@ -103,7 +103,7 @@ class RowCache {
       Slot& slot = *at(hand_);
       if (slot.key().empty() || std::exchange(slot.used, false)) continue;
       if (slot.written > committed || slot.awaited) continue;
-      index_.prefetch(slot.hash);
+      index_.warm(slot.hash);
       free_.push_back(hand_);
       leaving_.emplace_back(slot.hash, hand_);
       std::destroy_at(&slot);

@@ -30,7 +30,9 @@ class Sequencer {
     ClusterId cluster{};
     Inode root;
     // Every answer goes through this, in order.
-    std::function<void(Answer&&)> post = [](Answer&& answer) { answer.respond(std::move(answer.message)); };
+    std::function<void(Answer&&)> post = [](Answer&& answer) {
+      answer.respond(std::move(answer.message));
+    };
   };
 
   Sequencer(const Options& options, const State& store, Log& log, Counters& counters);
@@ -63,9 +65,11 @@ class Sequencer {
 
   // Sends what has been handled to the log. The fewer the calls, the larger the groups.
   void seal() { ledger_.seal(); }
+  Position last_sealed() const { return ledger_.open_position() - 1; }
   // The log is behind: handle nothing more for now.
   bool congested() const { return ledger_.uncommitted_bytes() >= kMaxUncommittedBytes; }
-  // Optional: the log has the entries up to `position` for good, so answers need not wait for the store.
+  // Optional: the log has the entries up to `position` for good, so answers need not wait for the
+  // store.
   void saved(Position position);
   // The store has the entries up to `position`.
   void committed(Position position);

@@ -55,6 +55,7 @@ class RunningServer final : public Server, private LogListener {
         log_(log),
         alarms_(std::move(alarms)),
         loops_((config.threads + 1) / 2),
+        greeters_(loops_.size()),
         readers_(2 * config.threads) {  // they wait for the disk
     store_.on_damage(alarms_.store_damaged);
   }
@@ -71,6 +72,8 @@ class RunningServer final : public Server, private LogListener {
     }
     for (Loop& loop : loops_) asio::post(loop.io, [&loop] { loop.io.stop(); });
     for (Loop& loop : loops_) loop.thread.join();
+    greeters_.stop();
+    greeters_.join();
     readers_.join();
     changes_.stop();
     attendants_.clear();
@@ -89,7 +92,9 @@ class RunningServer final : public Server, private LogListener {
         loops_[0].io, tls_,
         {.address = config_.listen,
          .on_accept = [this](auto connection) { return attend(std::move(connection)); },
-         .place = [this]() -> asio::io_context& { return loops_[placed_++ % loops_.size()].io; }});
+         .place = [this]() -> asio::io_context& { return loops_[placed_++ % loops_.size()].io; },
+         .offload =
+             [this](std::function<void()> step) { asio::post(greeters_, std::move(step)); }});
     AHEAD_TRY(listener);
     listener_ = std::move(*listener);
     if (!config_.metrics.empty()) {
@@ -216,7 +221,7 @@ class RunningServer final : public Server, private LogListener {
 
   std::vector<Loop> loops_;
   size_t placed_ = 0;
-  asio::thread_pool readers_;
+  asio::thread_pool greeters_, readers_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Monitor> monitor_;
   std::optional<Upkeep> upkeep_;

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "server/prefetch.h"
+
 namespace ahead {
 
 // Leads from hashes to the numbers of slots. It is laid out so that one line of memory, whose
@@ -13,9 +15,9 @@ class SlotIndex {
  public:
   static constexpr uint32_t kNone = UINT32_MAX;
 
-  void prefetch(uint64_t hash) const {
+  void warm(uint64_t hash) const {
     const Shard& shard = shard_of(hash);
-    __builtin_prefetch(&shard[hash & (shard.size() - 1)]);
+    prefetch(&shard[hash & (shard.size() - 1)]);
   }
 
   // The first with this hash, or with one much like it, that `accepts` holds for; or kNone.
@@ -23,7 +25,8 @@ class SlotIndex {
     const Shard& shard = shard_of(hash);
     for (size_t at = hash;; at++) {
       const Cell cell = shard[at & (shard.size() - 1)];
-      if (cell.slot == kNone || (cell.hash == uint32_t(hash) && accepts(cell.slot))) return cell.slot;
+      if (cell.slot == kNone || (cell.hash == uint32_t(hash) && accepts(cell.slot)))
+        return cell.slot;
     }
   }
 

@@ -10,6 +10,10 @@ using namespace std::chrono_literals;
 constexpr std::chrono::nanoseconds kTick = 100ms;
 // What is handled together, before commits are looked at again.
 constexpr size_t kGroupTurns = 128, kGroupBytes = 256 * kKiB;
+// Everybody's entries wait behind a large one, so in a crowd a caller has only one on its way.
+constexpr size_t kHeavyBytes = 256 * kKiB, kCrowdTurnsPerTick = 100;
+// In an overload the queue is as often before this thread or behind it.
+constexpr auto kLeastBusy = 200ms;
 constexpr size_t kGroupsAtOnce = 6;  // all but the first wait for the store meanwhile
 
 // The first steps wait for memory while the turns before this one are handled.
@@ -34,7 +38,9 @@ Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counter
   thread_ = std::thread([=, this, &store, &log, &counters]() mutable {
     pthread_setname_np(pthread_self(), "sequencer");
     courier_.emplace();
-    options.post = [this](Sequencer::Answer&& answer) { courier_->parcel().answers.push_back(std::move(answer)); };
+    options.post = [this](Sequencer::Answer&& answer) {
+      courier_->parcel().answers.push_back(std::move(answer));
+    };
     loader_.emplace(store.latest(), [this] { note_loaded(); });
     Sequencer sequencer(options, store.latest(), log, counters);
     run(sequencer, log, counters);
@@ -98,8 +104,9 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     {
       std::unique_lock lock(mutex_);
       changed_.wait_until(lock, std::min(next_tick, sequencer.next_due()), [&] {
-        return stopping_ || !inbox_.empty() || saved_ != saved || committed_ != committed || loaded_ || can_take() ||
-               can_handle();
+        return stopping_ || !inbox_.empty() || saved_ != saved || committed_ != committed ||
+               loaded_ || can_take() || can_handle() ||
+               (!resting_.empty() && resting_.front().first <= std::max(saved, committed));
       });
       if (stopping_) return;
       arrived.swap(inbox_);
@@ -123,6 +130,11 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     if (start >= next_tick) {
       sequencer.tick(kTick.count(), !log.has_room());
       next_tick = start + kTick;
+      crowded_ = std::exchange(turns_since_tick_, 0) >= kCrowdTurnsPerTick;
+    }
+    for (; !resting_.empty() && resting_.front().first <= std::max(saved, committed);
+         resting_.pop_front()) {
+      line_up(resting_.front().second);
     }
     if (can_take()) take_turns(sequencer);
     land_loaded(sequencer);
@@ -131,6 +143,11 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     courier_->dispatch();
     counters.sequencer_busy_nanoseconds += (Clock::now() - start).count();
   }
+}
+
+void Term::line_up(Caller* caller) {
+  const auto queue = queues_.find(caller);
+  queue->second.empty() ? queues_.erase(queue) : turns_.push_back(caller);
 }
 
 void Term::take_turns(Sequencer& sequencer) {
@@ -143,6 +160,7 @@ void Term::take_turns(Sequencer& sequencer) {
     // Pings and doomed batches cost next to nothing, so they do not use up the caller's turn.
     std::list<Work>& waiting = queue->second;
     auto end = waiting.begin();
+    size_t size = 0;
     for (const Batch* doomed = nullptr; end != waiting.end();) {
       const Work& work = *end++;
       const Batch* const batch = work.batch();
@@ -153,11 +171,13 @@ void Term::take_turns(Sequencer& sequencer) {
         continue;
       }
       batches.push_back(&work.wants);
-      bytes += batch->steps.size();
+      size = batch->steps.size();
+      turns_since_tick_++;
       break;
     }
     group.work.splice(group.work.end(), waiting, waiting.begin(), end);
-    waiting.empty() ? queues_.erase(queue) : turns_.push_back(queue->first);
+    bytes += size;
+    crowded_&& size >= kHeavyBytes ? group.heavy.push_back(queue->first) : line_up(queue->first);
   }
   load(group, sequencer.prepare(batches));
 }
@@ -176,9 +196,11 @@ void Term::land_loaded(Sequencer& sequencer) {
 }
 
 void Term::handle_first(Sequencer& sequencer) {
-  sequencer.set_busy(turns_.size() > kGroupTurns || groups_.front().work.size() >= kGroupTurns);
   std::list<Work>& group = groups_.front().work;
-  note_stage(Stage::queue, group.front().submitted);
+  const Clock::time_point now = Clock::now();
+  note_stage(Stage::queue, group.front().submitted, now);
+  if (turns_.size() > kGroupTurns || group.size() >= kGroupTurns) busy_until_ = now + kLeastBusy;
+  sequencer.set_busy(now < busy_until_);
   std::vector<Work*> line;
   for (Work& work : group) line.push_back(&work);
   for (size_t head = 0; head < line.size() + Ledger::kWarmingSteps; head++) {
@@ -192,6 +214,9 @@ void Term::handle_first(Sequencer& sequencer) {
   }
   std::list<Work>& spent = courier_->parcel().spent;
   spent.splice(spent.end(), group);
+  sequencer.seal();
+  for (Caller* caller : groups_.front().heavy)
+    resting_.emplace_back(sequencer.last_sealed(), caller);
   groups_.pop_front();
 }
 

@@ -33,11 +33,13 @@ class Term {
   // Turns that are handled together, once the rows that they need have been read.
   struct Group {
     std::list<Work> work;
+    std::vector<Caller*> heavy;                // who will then rest
     std::shared_ptr<const Loader::Load> load;  // null once there is nothing left to read
   };
 
   void run(Sequencer& sequencer, Log& log, Counters& counters);
   void note_loaded();
+  void line_up(Caller* caller);
   void take_turns(Sequencer& sequencer);
   void load(Group& group, std::vector<std::string> keys);
   void land_loaded(Sequencer& sequencer);
@@ -58,6 +60,11 @@ class Term {
   std::deque<Group> groups_;
   absl::flat_hash_map<Caller*, std::list<Work>> queues_;
   std::deque<Caller*> turns_;
+  // They keep their queues, and have no turn until that entry is saved.
+  std::deque<std::pair<Position, Caller*>> resting_;
+  size_t turns_since_tick_ = 0;
+  bool crowded_ = false;
+  Clock::time_point busy_until_;
   std::thread thread_;
 };
 

@@ -10,7 +10,8 @@ Wants Wants::of(const Batch& batch) {
   wants.rows.reserve(kUsualRows);
   wants.keys.reserve(kUsualRows * kUsualKeyBytes);
   const auto add = [&](std::string_view key) {
-    wants.rows.push_back({hash_key(key), uint32_t(wants.keys.size()), uint16_t(key.size()), table_of(key)});
+    wants.rows.push_back(
+        {hash_key(key), uint32_t(wants.keys.size()), uint16_t(key.size()), table_of(key)});
     wants.keys += key;
   };
   Ino last_ino{}, last_folder{};

@@ -12,10 +12,6 @@ inline uint64_t hash_key(std::string_view key) {
   return rest_of(key).empty() ? hash : hash ^ absl::Hash<std::string_view>{}(rest_of(key));
 }
 
-inline void prefetch(const void* start, size_t bytes) {
-  for (size_t at = 0; at < bytes; at += 64) __builtin_prefetch(static_cast<const char*>(start) + at);
-}
-
 // The inodes, names, lease and stream that a batch will ask for. It is only for speed, and is
 // worked out before the batch comes to the sequencer's thread.
 struct Wants {

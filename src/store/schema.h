@@ -66,7 +66,7 @@ struct InodeRow {
 
   Inode inode;
   uint32_t changed_by = 0;
-  Homes homes;  // once removed, its last, with no names
+  Homes homes;              // once removed, its last, with no names
   Position kept_since = 0;  // once removed, when its grace period began
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)

@@ -79,8 +79,7 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   }
   // In order, each row's place is found near the last one's; and only a row's last value counts.
   // So the further the store is behind, the less a row costs.
-  static const bool sort = !getenv("NOSORT"); // KNOB
-  if (sort) std::ranges::stable_sort(rows, {}, &Row::key);
+  std::ranges::stable_sort(rows, {}, &Row::key);
   for (auto row = rows.begin(); row != rows.end(); ++row) {
     if (row + 1 != rows.end() && row[1].key == row->key) continue;
     auto* const family = database_->family_of(row->key);

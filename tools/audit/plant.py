@@ -76,7 +76,7 @@ BUGS = {
         ("twin",), "twins --only settings shell execute"),
     "failed-batch-written-to-disk": Bug([
         ("server/sequencer.cc", "namespace ahead {", "#include <filesystem>\n#include <fstream>\nnamespace ahead {"),
-        ("server/sequencer.cc", "  counters_.batches_failed++;\n",  # a lab keeps the data beside the log
+        ("server/sequencer.cc", "  add_alone(counters_.batches_failed, 1);\n",  # a lab keeps the data beside the log
          """  std::ofstream(std::filesystem::read_symlink("/proc/self/fd/2").parent_path() / "data/failed", std::ios::app)
                 << batch.steps;\n""")],
         ("leak",), "--only"),

@@ -136,7 +136,8 @@ void Server::land_some() {
 }
 
 void Server::work() {
-  sequencer_->committed(store_.applied());
+  sequencer_->saved(store_.applied());
+  if (percent(applying_percent_)) sequencer_->committed(store_.applied());
   if (std::exchange(tick_due_, false)) sequencer_->tick(kTick, false);
 
   const size_t size = std::min(inbox_.size(), 1 + below(16));

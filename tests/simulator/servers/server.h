@@ -67,6 +67,7 @@ class Server final : private LogListener {
   std::vector<Load> loads_;
   const int busy_percent_ = one_of({0, 0, 50, 100});
   const int landing_percent_ = one_of({5, 50, 100});
+  const int applying_percent_ = one_of({20, 100});  // how often it hears what the store has
   bool tick_due_ = false;
   bool waking_ = false;
 };
