@@ -86,6 +86,8 @@ inline constexpr uint64_t kFlushAfterBytes = 64 * kMiB;  // bounds the log that 
 inline constexpr size_t kSendBacklogBytes = 4 * kMiB;  // senders of much data wait above this
 inline constexpr int kUnsentSocketBytes = 64 * kKiB;   // what an urgent message cannot overtake
 inline constexpr int kHandshakeSeconds = 60;           // three round trips of 10 s, with slack
+inline constexpr size_t kMaxPeerConnections = 1024;
+inline constexpr size_t kReservedDescriptors = 6144;  // of a server: its store's, and its peers'
 
 // Jobs.
 inline constexpr uint64_t kLeastMaxUndo = 1 * kMiB;

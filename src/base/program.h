@@ -14,6 +14,10 @@ std::vector<char*> pointers_to(std::vector<std::string>& words);
 
 // Lets this process open as many descriptors as its hard limit does.
 void allow_many_descriptors();
+size_t most_descriptors();
+
+// Names this thread, and keeps it from taking the processor from the thread that wakes it.
+void run_in_background(const char* name);
 
 // Lets `systemctl start` return, if this process is a service. See sd_notify(3).
 void announce_ready();

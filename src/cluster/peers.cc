@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/program.h"
 
 namespace ahead::cluster {
 namespace {
@@ -81,7 +82,11 @@ Status Peers::start(Service service) {
         .on_close = [](Error) {}};
   };
   const std::string address = listening(config_.local(*Address::parse(config_.address()))).text();
-  auto listener = Listener::open(threads_->io, tls_, {.address = address, .on_accept = on_accept});
+  auto listener =
+      Listener::open(threads_->io, tls_,
+                     {.address = address,
+                      .on_accept = on_accept,
+                      .most_connections = std::min(kMaxPeerConnections, most_descriptors() / 8)});
   AHEAD_TRY(listener);
   threads_->listener = std::move(*listener);
   asio::post(threads_->io, [this] { tick(); });

@@ -81,6 +81,8 @@ class Listener {
     // Runs a step of a handshake on some other thread. A step takes about a millisecond, and a
     // crowd of newcomers would hold up the connections that are open.
     std::function<void(std::function<void()>)> offload;
+    // Further ones wait in the kernel, so that a crowd cannot take all the process's descriptors.
+    size_t most_connections = SIZE_MAX;
   };
 
   static Result<std::unique_ptr<Listener>> open(asio::io_context& io, std::shared_ptr<Tls> tls,

@@ -8,6 +8,9 @@ namespace ahead {
 namespace {
 
 using asio::ip::tcp;
+using namespace std::chrono_literals;
+
+constexpr size_t kMostStepsWaiting = 64;
 
 // Outlives the Listener for as long as a wait is pending.
 struct Accepting : std::enable_shared_from_this<Accepting> {
@@ -17,19 +20,43 @@ struct Accepting : std::enable_shared_from_this<Accepting> {
 
   void accept_next() {
     if (stopped) return;
+    if (*open >= options.most_connections)
+      return rest(concat("there are ", options.most_connections, " already"));
+    // Handshakes that have begun come first, or in a crowd all would end late.
+    if (steps_waiting > kMostStepsWaiting) return pause_for(2ms);
     asio::io_context& home = options.place ? options.place() : io;
     acceptor.async_accept(
         home, [self = shared_from_this(), &home](std::error_code error, tcp::socket socket) {
           if (self->stopped) return;
-          if (error) return self->rest(error);
-          asio::post(home, [self, &home, socket = std::move(socket)]() mutable {
-            std::make_shared<TlsConnection>(home, self->tls, TlsSession::Side::accepting)
-                ->accept(
-                    std::move(socket), [self](auto opened) { return self->admit(opened); },
-                    self->options.offload);
+          if (error) return self->rest(error.message());
+          asio::post(home, [self, connection = self->make_connection(home),
+                            socket = std::move(socket)]() mutable {
+            connection->accept(
+                std::move(socket), [self](auto opened) { return self->admit(opened); },
+                self->offload());
           });
           self->accept_next();
         });
+  }
+
+  std::shared_ptr<TlsConnection> make_connection(asio::io_context& home) {
+    ++*open;
+    return {new TlsConnection(home, tls, TlsSession::Side::accepting),
+            [open = open](TlsConnection* connection) {
+              delete connection;
+              --*open;
+            }};
+  }
+
+  TlsConnection::Offload offload() {
+    if (!options.offload) return {};
+    return [self = shared_from_this()](std::function<void()> step) {
+      self->steps_waiting++;
+      self->options.offload([self, step = std::move(step)] {
+        self->steps_waiting--;
+        step();
+      });
+    };
   }
 
   Connection::Handlers admit(const std::shared_ptr<Connection>& connection) const {
@@ -39,9 +66,13 @@ struct Accepting : std::enable_shared_from_this<Accepting> {
   }
 
   // Out of descriptors, most likely. Trying again at once would spin.
-  void rest(const std::error_code& error) {
-    log_warning("cannot accept a connection: ", error.message());
-    pause.expires_after(std::chrono::milliseconds(200));
+  void rest(const std::string& why) {
+    log_warning("cannot accept a connection: ", why);
+    pause_for(200ms);
+  }
+
+  void pause_for(Clock::duration time) {
+    pause.expires_after(time);
     pause.async_wait([self = shared_from_this()](std::error_code) { self->accept_next(); });
   }
 
@@ -52,6 +83,8 @@ struct Accepting : std::enable_shared_from_this<Accepting> {
   asio::steady_timer pause{io};
   const uint16_t port = acceptor.local_endpoint().port();
   std::atomic<bool> stopped = false;
+  std::atomic<size_t> steps_waiting = 0;
+  const std::shared_ptr<std::atomic<size_t>> open = std::make_shared<std::atomic<size_t>>();
 };
 
 class TlsListener final : public Listener {

@@ -130,6 +130,7 @@ void TlsConnection::after_handshake_step(Result<std::optional<Principal>> peer) 
 
 void TlsConnection::opened(Principal peer) {
   peer_ = std::move(peer);
+  offload_ = {};
   stage_ = Stage::open;
   last_heard_ = Clock::now();
   close_at(Clock::time_point::max());

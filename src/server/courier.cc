@@ -1,5 +1,7 @@
 #include "server/courier.h"
 
+#include "base/program.h"
+
 namespace ahead {
 
 void Courier::dispatch() {
@@ -22,7 +24,7 @@ void Courier::deliver(Parcel parcel) {
 }
 
 void Courier::run(std::stop_token stop) {
-  pthread_setname_np(pthread_self(), "courier");
+  run_in_background("courier");
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return !queue_.empty(); })) {
     std::list<Parcel> parcels = std::exchange(queue_, {});

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "base/program.h"
 #include "log/stages.h"
 #include "server/attendant.h"
 #include "server/monitor.h"
@@ -93,8 +94,9 @@ class RunningServer final : public Server, private LogListener {
         {.address = config_.listen,
          .on_accept = [this](auto connection) { return attend(std::move(connection)); },
          .place = [this]() -> asio::io_context& { return loops_[placed_++ % loops_.size()].io; },
-         .offload =
-             [this](std::function<void()> step) { asio::post(greeters_, std::move(step)); }});
+         .offload = [this](std::function<void()> step) { asio::post(greeters_, std::move(step)); },
+         .most_connections =
+             most_descriptors() - std::min(most_descriptors() / 2, kReservedDescriptors)});
     AHEAD_TRY(listener);
     listener_ = std::move(*listener);
     if (!config_.metrics.empty()) {

@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 
 #include "base/clock.h"
+#include "base/program.h"
 
 namespace ahead {
 
@@ -22,14 +23,21 @@ std::shared_ptr<const Loader::Load> Loader::start(std::vector<std::string> keys,
     return load;
   }
   load->parts_left = parts;
-  for (size_t part = 0; part < parts; part++) {
-    asio::post(threads_, [=, this] {
-      thread_local const int named [[maybe_unused]] = pthread_setname_np(pthread_self(), "loader");
-      read(*load, count * part / parts, count * (part + 1) / parts);
-      if (--load->parts_left == 0) on_done_();
-    });
-  }
+  hand_on(load, 0, parts);
   return load;
+}
+
+// Each thread wakes the next ones, so that the owner wakes only the first.
+void Loader::hand_on(const std::shared_ptr<Load>& load, size_t part, size_t parts) {
+  if (part >= parts) return;
+  asio::post(threads_, [=, this] {
+    thread_local const bool set_up [[maybe_unused]] = (run_in_background("loader"), true);
+    hand_on(load, 2 * part + 1, parts);
+    hand_on(load, 2 * part + 2, parts);
+    const size_t count = load->keys.size();
+    read(*load, count * part / parts, count * (part + 1) / parts);
+    if (--load->parts_left == 0) on_done_();
+  });
 }
 
 void Loader::read(Load& load, size_t start, size_t end) {

@@ -30,6 +30,7 @@ class Loader {
  private:
   static constexpr size_t kThreads = 32;
 
+  void hand_on(const std::shared_ptr<Load>& load, size_t part, size_t parts);
   void read(Load& load, size_t start, size_t end);
 
   const State& state_;

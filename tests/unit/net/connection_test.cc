@@ -4,6 +4,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
+#include <asio/post.hpp>
 #include <asio/write.hpp>
 #include <random>
 
@@ -79,6 +80,25 @@ TEST_F(ConnectionTest, EachEndLearnsWhoTheOtherIs) {
   EXPECT_TRUE(user.user.in_group(9));
   EXPECT_EQ(user.serial, alice.holder()->serial);
   EXPECT_TRUE(client.connection->peer().is_server());
+}
+
+TEST_F(ConnectionTest, ConnectionsBeyondTheLimitWaitForOneToEnd) {
+  std::vector<std::weak_ptr<Connection>> accepted;
+  listener = std::move(*Listener::open(
+      io, server_tls,
+      {.address = "127.0.0.1:0",
+       .on_accept =
+           [&](auto connection) { return accepted.push_back(connection), server.handlers(); },
+       .offload = [this](std::function<void()> step) { asio::post(io, std::move(step)); },
+       .most_connections = 1}));
+  End second;
+  connect(client, alice);
+  run_until([&] { return accepted.size() == 1; });
+  connect(second, alice);
+  io.run_for(std::chrono::milliseconds(300));
+  EXPECT_EQ(accepted.size(), 1);
+  client.connection->close();
+  run_until([&] { return accepted.size() == 2; });
 }
 
 TEST_F(ConnectionTest, MessagesOfEverySizeArriveInOrder) {
