@@ -48,7 +48,10 @@ inline constexpr size_t kTransferWindowBytes = 32 * kMiB;  // on their way at on
 inline constexpr size_t kTransferFoldersAtOnce = 512;
 
 // Protocol.
-inline constexpr size_t kBatchTargetBytes = 1 * kMiB;  // a batch is closed once it is this large
+inline constexpr size_t kBatchTargetBytes = 1 * kMiB;    // a batch is closed once it is this large
+inline constexpr size_t kUrgentBatchBytes = 128 * kKiB;  // other streams overtake a larger one
+// Of larger ones, unanswered. A server takes in this much, so that nothing else waits behind them.
+inline constexpr size_t kBulkWindowBytes = 32 * kMiB;
 inline constexpr size_t kMaxMessageBytes = 32 * kMiB;
 inline constexpr size_t kReplyTargetBytes = 256 * kKiB;
 inline constexpr uint64_t kLeaseInos = uint64_t{1} << 24;

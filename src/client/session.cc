@@ -7,9 +7,6 @@
 namespace ahead {
 namespace {
 
-// A larger batch lets other streams' validation overtake it.
-constexpr size_t kUrgentBatchBytes = 128 * kKiB;
-
 // All that was sent behind a batch that fails is sent again, which a busy server cannot afford.
 constexpr size_t kBusyWindow = 3;
 
@@ -83,6 +80,10 @@ void Session::advance(StreamId id) {
            stream.sent++) {
         const OpenBatch& next = stream.open[stream.sent];
         if (stream.sent > 0 && next.after != stream.open[stream.sent - 1].id) break;
+        if (next.is_large() && bulk_bytes() >= kBulkWindowBytes) {
+          if (std::ranges::count(held_back_, id) == 0) held_back_.push_back(id);
+          break;
+        }
         send_batch(stream, stream.open[stream.sent]);
       }
       return;
@@ -90,10 +91,20 @@ void Session::advance(StreamId id) {
   }
 }
 
+size_t Session::bulk_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [id, stream] : streams_) {
+    for (size_t i = 0; stream.last_bulk != 0 && i < stream.sent; i++) {
+      if (stream.open[i].is_large()) bytes += stream.open[i].content->batch.steps.size();
+    }
+  }
+  return bytes;
+}
+
 void Session::send_batch(Stream& stream, OpenBatch& open) {
   const Batch& batch = open.content->batch;
   const bool abridges = open.sendings++ == 0 && stream.abridges;
-  const bool bulk = batch.steps.size() > kUrgentBatchBytes || stream.last_bulk != 0;
+  const bool bulk = open.is_large() || stream.last_bulk != 0;
   if (bulk) stream.last_bulk = batch.id;
   for (auto it = endings_.rbegin(); it != endings_.rend() && !it->witness; ++it) {
     it->witness = {batch.stream, batch.id};
@@ -138,7 +149,12 @@ void Session::receive(Judgement judgement) {
     if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;
     finish_first(stream, std::move(judgement));
   }
+  // Streams take turns at the room that this has made.
+  std::erase(held_back_, id);
+  for (const StreamId other : std::exchange(held_back_, {})) advance(other);
   advance(id);
+  // Its later batches may have been skipped, and made more.
+  for (const StreamId other : std::exchange(held_back_, {})) advance(other);
 }
 
 void Session::ask(Request::Question question, Lane lane, OnReply on_reply) {

@@ -66,6 +66,8 @@ class Session {
   };
 
   struct OpenBatch {
+    bool is_large() const { return content->batch.steps.size() > kUrgentBatchBytes; }
+
     std::shared_ptr<Content> content;
     uint64_t id = 0;
     uint64_t after = 0;
@@ -98,6 +100,7 @@ class Session {
 
   std::vector<StreamId> stream_ids() const;
   void advance(StreamId id);
+  size_t bulk_bytes() const;  // of the large batches that are on their way
   void send_batch(Stream& stream, OpenBatch& open);
   void finish_first(Stream& stream, Result<Judgement> outcome);
   void send_ending(Ending& ending);
@@ -107,6 +110,7 @@ class Session {
   ServerHas server_has_;
   bool connected_ = false;
   std::map<StreamId, Stream> streams_;
+  std::vector<StreamId> held_back_;  // by kBulkWindowBytes
   size_t open_batches_ = 0;
   std::vector<Ending> endings_;
   std::map<uint64_t, OpenRequest> requests_;

@@ -98,7 +98,9 @@ void Attendant::dispatch(ToServer message, Ticket ticket) {
       if (auto chunk = services_.store.latest().read(chunk_key(hash))) return std::move(*chunk);
       return Error{ENOENT};
     });
-    return to_sequencer(std::move(whole), std::move(ticket));
+    return pass_on(std::move(whole), std::move(ticket));
+  } else if (auto* batch = std::get_if<Batch>(&message)) {
+    return pass_on(std::move(*batch), std::move(ticket));
   } else if (auto* request = std::get_if<Request>(&message);
              request && !Sequencer::answers(*request)) {
     queue_fetch(std::move(*request), std::move(ticket));
@@ -133,6 +135,16 @@ void Attendant::pong(const Ping& ping) {
   connection_->send(encode(ToClient{pong}));
 }
 
+void Attendant::pass_on(Batch batch, Ticket ticket) {
+  if (turnstile_.lets_by(batch)) return to_sequencer(std::move(batch), std::move(ticket));
+  const StreamId stream = batch.stream;
+  const size_t id = batch.id, bytes = batch.steps.size();
+  const auto waiting = std::make_shared<Batch>(std::move(batch));
+  ticket = issue_ticket(bytes);  // it may have been abridged
+  turnstile_.enter(stream, id, bytes,
+                   [this, waiting, ticket] { to_sequencer(std::move(*waiting), ticket); });
+}
+
 void Attendant::to_sequencer(ToServer message, Ticket ticket) {
   if (std::holds_alternative<Hello>(message)) ticket.reset();  // its Respond is kept for good
   const Clock::time_point arrived = Clock::now();
@@ -165,6 +177,7 @@ void Attendant::deliver(ToClient message) {
     begin_stream(session_);
   }
   if (auto* judgement = std::get_if<Judgement>(&message)) {
+    turnstile_.leave(judgement->verdict.stream, judgement->verdict.id);
     add_small_contents(services_.store.latest(), judgement->facts);
     if (subscribed_) watch(folders_told(*judgement));
   }
@@ -188,6 +201,7 @@ void Attendant::end_term(const Term* term) {
 
 void Attendant::closed() {
   closed_ = true;
+  turnstile_ = {};
   end_stream();
   if (!term_) return;
   // This goes the way of its messages, so as to come after them.
@@ -213,7 +227,9 @@ void Attendant::regulate() {
   // When the server as a whole is full, each client may still have one message in hand.
   const auto must_wait = [this] {
     const bool crowded = services_.counters.unanswered_bytes > kMaxUnansweredBytesInAll;
-    return unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes) ||
+    const bool roomy = services_.counters.unanswered_bytes < kMaxUnansweredBytesInAll / 2;
+    const size_t extra = roomy ? std::min(turnstile_.bytes(), kBulkWindowBytes) : 0;
+    return unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes + extra) ||
            connection_->queued_bytes() > kNotReadingBytes;
   };
   if (!paused_ && !must_wait()) return;

@@ -6,6 +6,7 @@
 #include "protocol/watching.h"
 #include "server/answer.h"
 #include "server/services.h"
+#include "server/turnstile.h"
 
 namespace ahead {
 
@@ -43,6 +44,7 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   void dispatch(ToServer message, Ticket ticket);
   void greet(const Hello& hello, Ticket ticket);
   void pong(const Ping& ping);
+  void pass_on(Batch batch, Ticket ticket);
   void to_sequencer(ToServer message, Ticket ticket);
   void deliver(ToClient message);
   void refuse(const std::string& reason, bool final = false);
@@ -71,6 +73,8 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   bool welcomed_ = false;
   bool closed_ = false;
   Clock::time_point vouched_;  // when the sequencer last heard from it
+
+  Turnstile turnstile_;
 
   Jobs jobs_[2];  // by whether they are bulk
   bool subscribed_ = false;

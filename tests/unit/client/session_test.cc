@@ -83,6 +83,18 @@ TEST_F(SessionTest, SendsLittleAheadAfterFailingOnABusyServer) {
   EXPECT_THAT(take_sent(), ElementsAre("6 after 5", "7 after 6"));
 }
 
+TEST_F(SessionTest, StreamsTakeTurnsAtTheWindowForLargeBatches) {
+  constexpr StreamId kOther{6}, kSmall{7};
+  constexpr size_t kHalf = kBulkWindowBytes / 2;
+  submit(1, 0, kHalf), submit(2, 1, kHalf), submit(3, 2, kHalf), submit(4, 3, kHalf);
+  submit(10, 0, kHalf, kOther), submit(20, 0, 10, kSmall);
+  EXPECT_THAT(take_sent(), ElementsAre("1 after 0 bulk", "2 after 1 bulk", "20 after 0"));
+  judge(1, passed);
+  EXPECT_THAT(take_sent(), ElementsAre("10 after 0 bulk"));
+  judge(10, passed, kOther);
+  EXPECT_THAT(take_sent(), ElementsAre("3 after 2 bulk"));
+}
+
 TEST_F(SessionTest, HoldsAnUnchainedBatchUntilItIsFirst) {
   submit(1, 0), submit(2, 0);
   EXPECT_THAT(take_sent(), ElementsAre("1 after 0"));
