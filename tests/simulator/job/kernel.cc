@@ -151,7 +151,7 @@ long Kernel::call(long number, std::span<const long, 6> arguments) {
     case SYS_futex:
       return futex(pointer<uint32_t>(a), static_cast<int>(b), static_cast<uint32_t>(c));
     case SYS_sched_yield:
-      return sleep(50 * kMicro), 0;
+      return sleep(50 * kMicrosecond), 0;
     case SYS_nanosleep:
       return sleep(to_time(*pointer<timespec>(a))), 0;
     case SYS_clock_gettime:
