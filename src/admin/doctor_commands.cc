@@ -181,7 +181,10 @@ void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
                          : trouble.empty() ? "it is a follower"
                                            : trouble));
   }
-  if (sequencer) return check_window(findings, *sequencer), check_clock(findings, *sequencer);
+  if (sequencer) {
+    check_window(findings, *sequencer);
+    return check_clock(findings, *sequencer);
+  }
   findings.fault("cluster", "none of the servers that you can use is the sequencer",
                  "Most servers must be up. An administrator can run `ahead cluster status`.");
 }

@@ -69,7 +69,7 @@ std::string format_size(uint64_t bytes) {
 }
 
 std::string format_date(int64_t nanoseconds_since_1970) {
-  const time_t seconds = nanoseconds_since_1970 / 1'000'000'000;
+  const time_t seconds = nanoseconds_since_1970 / kSecond;
   tm calendar{};
   char text[32];
   return {text, std::strftime(text, sizeof text, "%F", ::gmtime_r(&seconds, &calendar))};

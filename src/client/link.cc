@@ -139,7 +139,11 @@ void Link::receive(Line& line, const std::string& bytes) {
     session_.receive(std::move(answer));
   };
   auto* const reply = std::get_if<Reply>(&*message);
-  reply ? take(*reply) : take(std::get<Judgement>(*message));
+  if (reply) {
+    take(*reply);
+  } else {
+    take(std::get<Judgement>(*message));
+  }
 }
 
 void Link::on_pong(Line& line, const Pong& pong) {

@@ -53,7 +53,11 @@ void OfficeRoute::ask(Fetcher::Order order, Session::OnReply on_reply) {
     return link_.ask(std::move(order.question), order.lane, std::move(on_reply));
   }
   const auto errand = std::make_shared<Errand>(std::move(order), std::move(on_reply));
-  tree ? ask_tree(errand) : get_content(errand);
+  if (tree) {
+    ask_tree(errand);
+  } else {
+    get_content(errand);
+  }
 }
 
 void OfficeRoute::ask_tree(const ErrandPtr& errand) {
@@ -82,7 +86,11 @@ void OfficeRoute::get_bundles(const ErrandPtr& errand, std::vector<Digest> diges
     for (const auto& [index, blob] : answers) {
       const Digest& digest = (*all)[index];
       auto bundle = blob && hash_chunk(*blob) == digest.hash ? decode<Facts>(*blob) : std::nullopt;
-      bundle ? errand->pass_on(std::move(*bundle)) : fetch_bundle(errand, digest);
+      if (bundle) {
+        errand->pass_on(std::move(*bundle));
+      } else {
+        fetch_bundle(errand, digest);
+      }
     }
     errand->close(answers.size());
   });

@@ -105,7 +105,8 @@ void Prefetcher::missed(const Want& want, size_t waiting) {
     count_name(want.rest.empty() ? want.name : path.substr(path.rfind('/') + 1), folder->ino);
   }
   const Miss miss = count_miss(folder->ino, waiting);
-  if (!coming) listed ? missed_content(want.ino, folder->ino, miss) : missed_names(*folder, miss);
+  if (!coming && listed) missed_content(want.ino, folder->ino, miss);
+  if (!coming && !listed) missed_names(*folder, miss);
   episode_.latest = miss.scope;
   pump();
 }

@@ -180,7 +180,13 @@ void Replica::check_in(Clock::duration delay) {
 void Replica::check() {
   const Clock::time_point now = Clock::now();
   if (!connection_) {
-    if (stream_) now >= next_dial_ ? dial_one() : check_in(next_dial_ - now);
+    if (stream_) {
+      if (now >= next_dial_) {
+        dial_one();
+      } else {
+        check_in(next_dial_ - now);
+      }
+    }
     return;
   }
   if (!open_) return;

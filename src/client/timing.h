@@ -29,8 +29,8 @@ class Timing {
  private:
   // Programs compare files' times with this machine's clock, and make complains of one in the
   // future. So a small or doubtful skew is better left alone.
-  static constexpr Time kIgnoredSkew = 250'000'000;
-  static constexpr Time kJitter = 10'000'000;
+  static constexpr Time kIgnoredSkew = 250 * kMillisecond;
+  static constexpr Time kJitter = 10 * kMillisecond;
 
   std::atomic<Time> round_trip_ = 0;
   std::atomic<Time> clock_offset_ = 0;

@@ -107,7 +107,13 @@ void ClusterLog::ask_for_readers(std::stop_token stop) {
     const ServerId sequencer = context_.peers.view().self.sequencer;
     const auto head = context_.peers.ask(sequencer, AskHead{}, context_.config.failure_timeout);
     if (head) context_.peers.learn_head(*head);
-    for (const auto& done : readers) head ? readers_.await(*head, done) : done(false);
+    for (const auto& done : readers) {
+      if (head) {
+        readers_.await(*head, done);
+      } else {
+        done(false);
+      }
+    }
     std::this_thread::sleep_until(began + kLeastRound);
   }
 }

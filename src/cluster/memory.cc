@@ -34,7 +34,7 @@ Result<Birth> birth_of(const std::string& path) {
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0) {
     return system_error(path);
   }
-  const Time time = facts.stx_btime.tv_sec * 1'000'000'000 + facts.stx_btime.tv_nsec;
+  const Time time = facts.stx_btime.tv_sec * kSecond + facts.stx_btime.tv_nsec;
   return Birth{.inode = facts.stx_ino, .time = facts.stx_mask & STATX_BTIME ? time : 0};
 }
 

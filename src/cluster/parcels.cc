@@ -95,7 +95,10 @@ void Parcels::ship(const std::shared_ptr<Shipment>& shipment, const PeerView& vi
   if (std::erase(targets, view.self.id)) {
     asio::post(workers_, [this, shipment, self = view.self.id] {
       const Status written = put(shipment->name_, shipment->bytes_);
-      (std::lock_guard(shipment->mutex_), shipment->written_ = written);
+      {
+        std::lock_guard lock(shipment->mutex_);
+        shipment->written_ = written;
+      }
       shipment->settle(self, bool(written));
     });
   }

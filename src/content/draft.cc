@@ -95,8 +95,11 @@ class Draft::Builder {
     block->resize(end - start);
     each_extent(start, end, [&](uint64_t from, Extent extent) {
       char* const target = block->data() + (from - start);
-      extent.bytes ? std::memcpy(target, extent.bytes, extent.end - from)
-                   : std::memset(target, 0, extent.end - from);
+      if (extent.bytes) {
+        std::memcpy(target, extent.bytes, extent.end - from);
+      } else {
+        std::memset(target, 0, extent.end - from);
+      }
     });
     return emit(kind, std::move(*block), old);
   }

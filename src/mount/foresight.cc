@@ -123,8 +123,13 @@ std::vector<size_t> heights_of(std::string_view path, std::span<const CallPath> 
       if (name == ".") continue;
       // Any name may be a symlink, which may lead nowhere deeper.
       if (name != ".." || !symlinks.empty()) heights.push_back(height);
-      if (name != "..") depth += symlinks.empty();
-      if (name == "..") depth > 0 ? depth-- : height++;
+      if (name != "..") {
+        depth += symlinks.empty();
+      } else if (depth > 0) {
+        depth--;
+      } else {
+        height++;
+      }
     }
   };
   follow(path);

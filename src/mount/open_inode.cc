@@ -49,7 +49,11 @@ OpenInode::~OpenInode() {
   budget_.refund(unsent_.bytes);
   if (!lock_owners_.empty()) share_.client().held_locks().remove(ino_);
   if (!stream_) return;
-  lock_owners_.empty() ? share_.give_back(*stream_) : share_.client().close_stream(stream_->id);
+  if (lock_owners_.empty()) {
+    share_.give_back(*stream_);
+  } else {
+    share_.client().close_stream(stream_->id);
+  }
 }
 
 void OpenInode::for_each_unsaved(const std::function<void(const Write&)>& visit) const {

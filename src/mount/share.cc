@@ -52,7 +52,11 @@ std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards) {
   }
   Batch batch = stream->next(std::move(steps), std::move(guards));
   client_.submit(std::move(batch), [this, promise, stream = *stream](Result<Verdict> verdict) {
-    verdict ? give_back(stream) : client_.close_stream(stream.id);
+    if (verdict) {
+      give_back(stream);
+    } else {
+      client_.close_stream(stream.id);
+    }
     promise->set_value(std::move(verdict));
   });
   return future;

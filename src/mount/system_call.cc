@@ -133,7 +133,11 @@ std::string Caller::read_registers() {
     const ssize_t length = pread(registers_.get(), line, sizeof line, 0);
     if (length > 0 && line[0] != 'r') return {line, static_cast<size_t>(length)};
     if (length > 0) {
-      attempt < kYields ? sched_yield() : usleep(50);
+      if (attempt < kYields) {
+        sched_yield();
+      } else {
+        usleep(50);
+      }
     } else if (!std::exchange(reopened, true)) {  // not open yet, or the thread's id was reused
       const std::string path = "/proc/" + std::to_string(thread_) + "/syscall";
       registers_ = Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));

@@ -21,8 +21,11 @@ Result<Xattrs> fetch_all(Share& share, const Result<Inode>& inode) {
 
 Status reply_value(Request& request, std::string_view value, size_t room) {
   if (room != 0 && room < value.size()) return Error{ERANGE};
-  room == 0 ? request.reply(fuse_reply_xattr, value.size())
-            : request.reply(fuse_reply_buf, value.data(), value.size());
+  if (room == 0) {
+    request.reply(fuse_reply_xattr, value.size());
+  } else {
+    request.reply(fuse_reply_buf, value.data(), value.size());
+  }
   return {};
 }
 

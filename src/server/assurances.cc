@@ -45,7 +45,9 @@ void Assurances::changed(Ino ino) {
 
 void Assurances::expire(Clock::time_point now) {
   absl::erase_if(holders_, [&](auto& item) {
-    return item.second.until + kForgetAfter < now && (release(item.second), true);
+    const bool silent = item.second.until + kForgetAfter < now;
+    if (silent) release(item.second);
+    return silent;
   });
 }
 

@@ -125,7 +125,7 @@ void Attendant::greet(const Hello& hello, Ticket ticket) {
 
 void Attendant::pong(const Ping& ping) {
   const Standing standing = services_.standing();
-  Pong pong{.sent = ping.sent, .now = wall_clock()};
+  Pong pong{.sent = ping.sent, .now = wall_time().count()};
   if (standing.term) {
     pong.epoch = static_cast<uint64_t>(standing.term->epoch());
   } else {
@@ -170,7 +170,7 @@ void Attendant::to_sequencer(ToServer message, Ticket ticket) {
 void Attendant::deliver(ToClient message) {
   if (const auto* refusal = std::get_if<Refusal>(&message)) return refuse(refusal->reason);
   if (auto* welcome = std::get_if<Welcome>(&message)) {
-    welcome->now = wall_clock();
+    welcome->now = wall_time().count();
     const uint32_t crowd = services_.counters.connections;
     if (crowd > services_.config.spread_above) welcome->crowd = crowd;
     welcomed_ = true;

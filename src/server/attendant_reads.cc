@@ -51,7 +51,11 @@ void Attendant::read_reply(JobRef job) {
   later(weak_from_this(), [=, folders = std::move(folders)](Attendant& self) {
     self.watch(folders);
     self.jobs_[bulk].running--;
-    more ? void(job->ready = true) : void(self.jobs_[bulk].all.erase(job));
+    if (more) {
+      job->ready = true;
+    } else {
+      self.jobs_[bulk].all.erase(job);
+    }
     self.run_fetches();
   });
 }

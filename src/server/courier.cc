@@ -29,7 +29,10 @@ void Courier::run(std::stop_token stop) {
   while (changed_.wait(lock, stop, [this] { return !queue_.empty(); })) {
     std::list<Parcel> parcels = std::exchange(queue_, {});
     lock.unlock();
-    for (Parcel& parcel : parcels) deliver(std::move(parcel)), undelivered_--;
+    for (Parcel& parcel : parcels) {
+      deliver(std::move(parcel));
+      undelivered_--;
+    }
     lock.lock();
   }
 }

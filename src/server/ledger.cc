@@ -31,7 +31,8 @@ Result<std::string> Ledger::chunk(const Hash& hash) const {
 void Ledger::with_cache(Table table, const auto& visit) {
   if (table == Table::inodes) return visit(cache<InodeRow>());
   if (table == Table::names) return visit(cache<NameRow>());
-  table == Table::leases ? visit(cache<LeaseRow>()) : visit(cache<StreamRow>());
+  if (table == Table::leases) return visit(cache<LeaseRow>());
+  visit(cache<StreamRow>());
 }
 
 void Ledger::expect(const Wants& wants, std::vector<std::string>& missing) {
@@ -52,21 +53,18 @@ void Ledger::land(std::string_view key, const std::optional<std::string>& value,
   if (above && !cache<InodeRow>().expect(hash_key(*above), *above)) missing.emplace_back(*above);
 }
 
+// Each step uses what the one before has fetched: the list, then each row's place in the index,
+// then the row, and then the same two for the folder above each inode.
 void Ledger::warm(const Wants& wants, size_t step) {
-  if (step == 0) {
-    prefetch(wants.rows.data(), wants.rows.size() * sizeof(Wants::Row));
-    return;
-  }
+  if (step == 0) return prefetch(wants.rows.data(), wants.rows.size() * sizeof(Wants::Row));
   RowCache<InodeRow>& inodes = cache<InodeRow>();
   for (const Wants::Row& row : wants.rows) {
-    if (step <= 2) {
-      with_cache(row.table, [&](auto& cache) {
-        step == 1 ? cache.warm_index(row.hash) : cache.warm(row.hash);
-      });
-    } else if (row.table == Table::inodes) {
-      const auto above = key_above(inodes.likely_slot(row.hash));
-      if (above) step == 3 ? inodes.warm_index(hash_key(*above)) : inodes.warm(hash_key(*above));
-    }
+    if (step == 1) with_cache(row.table, [&](auto& cache) { cache.warm_index(row.hash); });
+    if (step == 2) with_cache(row.table, [&](auto& cache) { cache.warm(row.hash); });
+    if (step < 3 || row.table != Table::inodes) continue;
+    const auto above = key_above(inodes.likely_slot(row.hash));
+    if (above && step == 3) inodes.warm_index(hash_key(*above));
+    if (above && step == 4) inodes.warm(hash_key(*above));
   }
 }
 

@@ -52,7 +52,10 @@ class Sequencer {
   // Whether the batch follows one that did not pass, so that handling it costs next to nothing.
   static bool is_doomed(const Caller& caller, const Batch& batch);
   static bool answers(const Request& request);
-  void disconnect(Caller& caller) { sessions_.disconnect(caller), assurances_.disconnect(caller); }
+  void disconnect(Caller& caller) {
+    sessions_.disconnect(caller);
+    assurances_.disconnect(caller);
+  }
 
   // Only a driver that passes on Assure needs these. It gives the time after each arrival and
   // before handle(), and again by next_due().

@@ -36,7 +36,7 @@ ClusterId random_cluster_id() {
 }
 
 Inode new_root(const ServerConfig& config) {
-  const Time now = wall_clock();
+  const Time now = wall_time().count();
   return {.ino = Ino::root,
           .parent = Ino::root,
           .mode = S_IFDIR | 0755,

@@ -26,6 +26,4 @@ struct Services {
   std::function<Standing()> standing;
 };
 
-inline Time wall_clock() { return wall_time().count(); }
-
 }  // namespace ahead

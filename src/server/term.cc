@@ -64,7 +64,10 @@ void Term::submit(Work work) {
 }
 
 void Term::saved(Position position) {
-  (std::lock_guard(mutex_), saved_ = position);
+  {
+    std::lock_guard lock(mutex_);
+    saved_ = position;
+  }
   changed_.notify_one();
 }
 
@@ -77,7 +80,10 @@ void Term::committed(Position position) {
 }
 
 void Term::note_loaded() {
-  (std::lock_guard(mutex_), loaded_ = true);
+  {
+    std::lock_guard lock(mutex_);
+    loaded_ = true;
+  }
   changed_.notify_one();
 }
 
@@ -147,7 +153,11 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
 
 void Term::line_up(Caller* caller) {
   const auto queue = queues_.find(caller);
-  queue->second.empty() ? queues_.erase(queue) : turns_.push_back(caller);
+  if (queue->second.empty()) {
+    queues_.erase(queue);
+  } else {
+    turns_.push_back(caller);
+  }
 }
 
 void Term::take_turns(Sequencer& sequencer) {
@@ -177,7 +187,11 @@ void Term::take_turns(Sequencer& sequencer) {
     }
     group.work.splice(group.work.end(), waiting, waiting.begin(), end);
     bytes += size;
-    crowded_&& size >= kHeavyBytes ? group.heavy.push_back(queue->first) : line_up(queue->first);
+    if (crowded_ && size >= kHeavyBytes) {
+      group.heavy.push_back(queue->first);
+    } else {
+      line_up(queue->first);
+    }
   }
   load(group, sequencer.prepare(batches));
 }
@@ -209,8 +223,11 @@ void Term::handle_first(Sequencer& sequencer) {
     }
     if (head < Ledger::kWarmingSteps) continue;
     Work& work = *line[head - Ledger::kWarmingSteps];
-    work.message ? sequencer.handle(work.caller, *work.message, std::move(work.respond))
-                 : sequencer.disconnect(*work.caller);
+    if (work.message) {
+      sequencer.handle(work.caller, *work.message, std::move(work.respond));
+    } else {
+      sequencer.disconnect(*work.caller);
+    }
   }
   std::list<Work>& spent = courier_->parcel().spent;
   spent.splice(spent.end(), group);

@@ -29,7 +29,11 @@ Wants Wants::of(const Batch& batch) {
   for (uint32_t left = kMaxBatchSteps; const auto step = reader.next();) {
     if (left-- == 0) break;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
-      guess->name.empty() ? add_inode(guess->ino, last_ino) : add_name(guess->ino, guess->name);
+      if (guess->name.empty()) {
+        add_inode(guess->ino, last_ino);
+      } else {
+        add_name(guess->ino, guess->name);
+      }
     } else {
       const Mutation& mutation = std::get<Mutation>(*step);
       add_inode(mutation.ino, last_ino);

@@ -83,7 +83,11 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   for (auto row = rows.begin(); row != rows.end(); ++row) {
     if (row + 1 != rows.end() && row[1].key == row->key) continue;
     auto* const family = database_->family_of(row->key);
-    row->value ? batch.Put(family, row->key, *row->value) : batch.Delete(family, row->key);
+    if (row->value) {
+      batch.Put(family, row->key, *row->value);
+    } else {
+      batch.Delete(family, row->key);
+    }
   }
   batch.Put(database_->rows(), std::string_view(progress_key()), encode(progress));
   AHEAD_TRY(database_->write(batch));

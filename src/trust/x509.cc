@@ -81,7 +81,7 @@ Result<Principal> principal_of(const X509* certificate) {
   ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expires);
   Principal principal{.name = field(subject, NID_commonName),
                       .serial = Serial{serial},
-                      .expires = ::timegm(&expires) * 1'000'000'000};
+                      .expires = ::timegm(&expires) * kSecond};
 
   if (issuer == kServersAuthorityName) {
     principal.role = Principal::Role::server;

@@ -42,7 +42,11 @@ struct Share final : State, Log {
   bool has_room() const override { return true; }
   void append(Epoch, std::string bytes) override {
     for (const auto entry = Entry::parse(bytes); const auto& [key, value] : entry->rows) {
-      value ? void(rows[std::string(key)] = *value) : void(rows.erase(std::string(key)));
+      if (value) {
+        rows[std::string(key)] = *value;
+      } else {
+        rows.erase(std::string(key));
+      }
     }
     last++;
   }

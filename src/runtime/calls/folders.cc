@@ -29,7 +29,7 @@ long read_shared_folder(Ino folder, std::span<char> buffer, uint64_t& offset) {
     const size_t size = (kNameAt + name.size() + 8) & ~size_t{7};
     if (used + size > buffer.size()) return used > 0 ? static_cast<long>(used) : -EINVAL;
     // A page at a time.
-    if (used + size > good) good = std::max(room.fit(used + 4096), 0L);
+    if (used + size > good) good = std::max(room.fit(used + kPage), 0L);
     if (used + size > good) return used > 0 ? static_cast<long>(used) : -EFAULT;
     auto* entry = reinterpret_cast<dirent64*>(buffer.data() + used);
     entry->d_ino = static_cast<uint64_t>(next->listed->ino);

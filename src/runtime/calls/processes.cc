@@ -85,7 +85,7 @@ long finish_birth(Process& child, long real_pid) {
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child;
   Checkpoint* gift;
-  const uint64_t bytes = process().gifts_due ? footprint().bytes : 0;
+  const uint64_t bytes = process().gifts_due ? footprint().bytes : kUnmeasured;
   AHEAD_PASS(bear_child(false, child, [&] { gift = promise_gift(*child, bytes); }));
   const long pid =
       sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
@@ -188,7 +188,11 @@ long sys_exit_group(int status) {
     const rusage usage = own_usage();
     const Turn turn;
     process().usage = usage;
-    program().is_threaded() ? process().drop_pollers() : process().give_up_buffer();
+    if (program().is_threaded()) {
+      process().drop_pollers();
+    } else {
+      process().give_up_buffer();
+    }
     job().processes.exit(process(), (status & 0xff) << 8);
   }
   return sys(SYS_exit_group, status);

@@ -78,7 +78,7 @@ Checkpoint* reserve_clone(const Footprint& memory) {
   if (!added) return nullptr;
   added->faults = memory.faults;
   if (Checkpoint* last = added->earlier; last && last->faults) {
-    const uint64_t copied = (memory.faults - last->faults) * 4096;
+    const uint64_t copied = (memory.faults - last->faults) * kPage;
     const uint64_t freed = last->cost - std::min(last->cost, cost), page_tables = last->cost / 256;
     last->set_cost(std::min(last->cost, copied + freed + page_tables + 2 * kProcessCost));
   }

@@ -7,6 +7,9 @@
 
 namespace ahead {
 
+// A child may ask for gifts just after its parent has decided not to measure its memory.
+inline constexpr uint64_t kUnmeasured = UINT64_MAX;
+
 // Needs the job's lock. Null if the child is to get none.
 Checkpoint* promise_gift(Process& child, uint64_t bytes);
 // By the parent, straight after the fork. True in the clone, if a rollback makes it the child.

@@ -38,7 +38,11 @@ void SavedTimers::restore() {
   for (int id; const Timer& timer : std::span(program().timers, program().timer_count)) {
     if (create(timer, id) < 0 || &timer != &program().timers[id])
       die("cannot set a timer again after a rollback");
-    timer.deleted ? sys(SYS_timer_delete, id) : sys(SYS_timer_settime, id, 0, &created_[id], 0);
+    if (timer.deleted) {
+      sys(SYS_timer_delete, id);
+    } else {
+      sys(SYS_timer_settime, id, 0, &created_[id], 0);
+    }
   }
 }
 

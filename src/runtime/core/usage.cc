@@ -53,7 +53,7 @@ Footprint footprint() {
   auto& counted = program().pages_counted;
   if (faults - counted.faults > kFewFaults || usage.ru_maxrss * kKiB > kSmall)
     counted = {count_private_pages(), faults};
-  return {(counted.pages + faults - counted.faults) * 4096, faults};
+  return {(counted.pages + faults - counted.faults) * kPage, faults};
 }
 
 void add_usage(rusage& sum, const rusage& more) {

@@ -69,7 +69,11 @@ std::string_view last_name_of(std::string_view path) { return path.substr(path.r
     if (!link.append(path)) break;
     spare.assign(link.text());
     path = spare.text();
-    path.starts_with('/') ? at.cut_to(0) : drop_last_name(at);
+    if (path.starts_with('/')) {
+      at.cut_to(0);
+    } else {
+      drop_last_name(at);
+    }
   }
   return 0;
 }

@@ -43,8 +43,13 @@ Verdict Daemon::judge(const Batch& batch, Facts& facts) {
   for (uint32_t index = 0; const auto step = reader.next(); index++) {
     const bool objected = std::ranges::count(verdict.objections, index, &Objection::step) > 0;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
-      if (objected)
-        guess->aspect == Aspect::name ? add(guess->name, facts) : add(guess->ino, facts);
+      if (objected) {
+        if (guess->aspect == Aspect::name) {
+          add(guess->name, facts);
+        } else {
+          add(guess->ino, facts);
+        }
+      }
       trace("    ", objected ? "WRONG" : "right", " guess: aspect ", int(guess->aspect), " of ",
             uint64_t(guess->ino), " ", guess->name, " is ", guess->value);
       continue;

@@ -141,7 +141,11 @@ class Script {
     const int flags = appends ? O_WRONLY | O_CREAT | O_APPEND : O_RDONLY;
     const int fd = open(name, flags, Use::append);
     if (fd < 0) return;
-    appends ? write(fd) : read_whole(fd);
+    if (appends) {
+      write(fd);
+    } else {
+      read_whole(fd);
+    }
     if (!appends || has_busy_log() || percent(70)) close(fd);
   }
 

@@ -15,7 +15,11 @@ class MemoryStore final : public State {
     const auto entry = Entry::parse(encoded);
     expect(bool(entry), "an entry is malformed");
     for (const auto& [key, value] : entry->rows) {
-      value ? void(rows_[std::string(key)] = *value) : void(rows_.erase(std::string(key)));
+      if (value) {
+        rows_[std::string(key)] = *value;
+      } else {
+        rows_.erase(std::string(key));
+      }
     }
     applied_++;
   }

@@ -52,7 +52,11 @@ int Model::make(StreamId stream, const Mutation& mutation) {
   if (mutation.verb == Verb::lock) {
     const bool taken = locks.contains(mutation.ino) && locks.at(mutation.ino) != stream;
     if (taken) return mutation.mode == F_UNLCK ? 0 : EAGAIN;
-    mutation.mode == F_UNLCK ? void(locks.erase(mutation.ino)) : void(locks[mutation.ino] = stream);
+    if (mutation.mode == F_UNLCK) {
+      locks.erase(mutation.ino);
+    } else {
+      locks[mutation.ino] = stream;
+    }
     return 0;
   }
   auto& [bytes, version] = files.at(mutation.ino);

@@ -20,7 +20,11 @@ class Wire {
       (lane == Lane::bulk ? bulk_ : urgent_)
           .send(delay_of(lane == Lane::bulk ? 8 * latency_ : latency_),
                 [this, message = std::move(message)] {
-                  cut_ ? count("messages lost") : on_message(message);
+                  if (cut_) {
+                    count("messages lost");
+                  } else {
+                    on_message(message);
+                  }
                 });
     }
     void close() {

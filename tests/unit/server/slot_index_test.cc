@@ -16,8 +16,11 @@ TEST(SlotIndex, FindsExactlyWhatIsThereThoughHashesCollide) {
   std::vector<bool> present(hashes.size());
   for (int turn = 0; turn < 3000; turn++) {
     const uint32_t changed = random() % hashes.size();
-    present[changed] ? index.erase(hashes[changed], changed)
-                     : index.insert(hashes[changed], changed);
+    if (present[changed]) {
+      index.erase(hashes[changed], changed);
+    } else {
+      index.insert(hashes[changed], changed);
+    }
     present[changed].flip();
     for (uint32_t slot = turn % 10; slot < hashes.size(); slot += 10) {
       ASSERT_EQ(index.find(hashes[slot], [&](uint32_t found) { return found == slot; }),
