@@ -27,6 +27,7 @@ below are the place to start.
 | [offsets](offsets.md) | How can an append guess nothing, and still know where it ended? |
 | [rollback-bugs](rollback-bugs.md) | What did real programs find wrong with rollback? |
 | [exactness](exactness.md) | What could still leak or be silently wrong, and which waits can go without risking that? |
+| [borrowed-mappings](borrowed-mappings.md) | How can a process with a writable shared mapping run ahead? |
 | [build-speed](build-speed.md) | Where does the main job's time go, and what won some of it back? |
 | [everyday-speed](everyday-speed.md) | Where does the time go in git, the kernel's build, grep, tar and SQLite? |
 

@@ -107,8 +107,10 @@ inline constexpr uint64_t kPipeBytes = 64 * kKiB;
 inline constexpr uint64_t kStretchedPipeBytes = 512 * kKiB;
 inline constexpr uint64_t kSocketPairBytes =
     256 * kKiB;  // each way; more than the kernel would take
-inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;  // a larger one is paged in by the mount
-inline constexpr size_t kMaxWatchedMappings = 1024;      // of one process; further ones wait
+inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;    // a larger one is paged in by the mount
+inline constexpr size_t kMaxWatchedMappings = 1024;        // of one process; further ones wait
+inline constexpr size_t kMaxBorrowedMappings = 64;         // of one process; further ones wait
+inline constexpr uint64_t kMaxBorrowedBytes = 128 * kMiB;  // by each of them
 inline constexpr uint64_t kMaxPatchedBytes = 64 * kMiB;
 inline constexpr uint32_t kSetbacksUntilWary = 3, kWaryFacts = 12;
 inline constexpr uint8_t kGiftsInARow = 4;

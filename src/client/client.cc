@@ -64,6 +64,7 @@ class Daemon final : public Client {
   Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
   CacheView cache() const override { return cache_->view(); }
+  std::string index_path() const override { return cache_->index().path(); }
 
   bool is_assured(std::span<const Guess> guesses) override {
     return engine_.assurance().covers(guesses);

@@ -39,6 +39,7 @@ class Client {
   virtual Time round_trip() const = 0;
   // Committed state, perhaps stale. Any thread may read it, for as long as the client lives.
   virtual CacheView cache() const = 0;
+  virtual std::string index_path() const = 0;
 
   // Whether the server is sure to confirm these guesses, so that it need not be asked.
   virtual bool is_assured(std::span<const Guess> guesses) = 0;

@@ -35,6 +35,7 @@ struct Mutation {
     kTimesAreNow = 1 << 9,  // a touch, which needs only the right to write
     kFlock = 1 << 10,       // flock locks and fcntl locks do not conflict with each other
     kMapped = 1 << 11,      // a lock on part of a file that its owner has mapped for writing
+    kOnlyTests = 1 << 12,   // a lock that is refused as any other, but not taken
   };
 
   Verb verb{};

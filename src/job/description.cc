@@ -84,6 +84,7 @@ void sweep_descriptions() {
       description.pipe->partner->forget(description);
     if (description.pipe) description.pipe->forget(description);
     if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
+    if (description.loan) job().loans.end(*description.loan);
     job().heap.destroy(description);
   }
 }

@@ -5,6 +5,7 @@
 namespace ahead {
 
 struct Change;
+struct Loan;
 class Pipe;
 
 // An open file description that several descriptors share. The kernel's own would be shared with
@@ -52,13 +53,15 @@ struct Description {
   Mark written;  // writers do not learn the offset, so they do not depend on each other
   Mark released;
 
-  // Two things that are not descriptors end as they do, and are kept the same way.
-  enum class Role : uint8_t { descriptor, shared_mapping, process_locks } role{};
+  // Some things that are not descriptors end as they do, and are kept the same way.
+  enum class Role : uint8_t { descriptor, shared_mapping, process_locks, loan } role{};
+  Loan* loan = nullptr;
   Pipe* pipe = nullptr;
   Ino mapped{};
   Ino locked{};  // its locks on this file end with its last holder
   bool flocked = false;
-  bool handed_over = false;  // an epoll set or the end of a pipe, which the kernel has whole
+  bool may_be_mapped = false;  // of a local file: by another process, unknown to a lease
+  bool handed_over = false;    // an epoll set or the end of a pipe, which the kernel has whole
   Change* unlock = nullptr;
 };
 

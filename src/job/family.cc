@@ -93,7 +93,7 @@ Process& Processes::bear(Process& parent, Process& actor) {
   for (const Hold& hold : parent.holds) {
     const Pipe* pipe = hold.description->pipe;
     child.has_real_pipes |= pipe && pipe->nature != Pipe::Nature::ours;
-    if (hold.description->role != Description::Role::process_locks)
+    if (hold.description->role != Description::Role::process_locks && !hold.description->loan)
       hold.description->add_holder(child);
   }
   return child;

@@ -9,6 +9,7 @@
 
 #include "job/family.h"
 #include "job/heap.h"
+#include "job/loans.h"
 #include "job/overlay.h"
 #include "job/records.h"
 #include "job/statistics.h"
@@ -30,7 +31,7 @@ inline constexpr int kFirstSegmentFd = 1020, kHiddenFdEnd = 1024;
 
 // Signals that the program cannot have.
 inline constexpr int kPokeSignal = 63;    // ends a poll, or resumes a checkpoint
-inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint
+inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint, or recalls a loan
 inline constexpr uint64_t kReservedSignals =
     bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
 
@@ -164,6 +165,7 @@ struct Job {
   HotFacts hot;
   Processes processes;
   Table<Cradle> cradles;
+  Loans loans;
   Overlay overlay;
   Outlets outlets;
 };

@@ -9,6 +9,7 @@
 
 namespace ahead {
 
+struct Loan;
 struct Output;
 
 struct FileId {
@@ -51,6 +52,7 @@ struct Outlet {
   int fd = -1;  // the supervisor's, once it has arrived
   // An outsider made a file of the same name first. Its descriptor gets every write as well.
   int diverted_to = -1;
+  Loan* loan = nullptr;
   Position last_use = 0;
   Position created_at = 0;
   uint64_t held_bytes = 0;
@@ -122,7 +124,8 @@ class Outlets {
     }
     for (Outlet& outlet : all_) {
       outlet.outdated &= outlet.diverted_to < 0;  // such a one stays for good
-      if (outlet.last_use > released || outlet.fd < 0 || outlet.diverted_to >= 0) continue;
+      if (outlet.last_use > released || outlet.fd < 0 || outlet.diverted_to >= 0 || outlet.loan)
+        continue;
       close(outlet);
       drop(outlet);
     }

@@ -159,7 +159,8 @@ struct Process {
   uint32_t wary_for = 0;
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
-  Bell rest_bell;  // rings when it falls asleep or ends
+  std::atomic<bool> reminded = false;  // of its loans, by a signal that it has yet to take
+  Bell rest_bell;                      // rings when it falls asleep or ends
   std::atomic<const Waits::Reason*> waiting_for = nullptr;
 
   std::atomic<bool> guessing = false;  // one of its buffers is open

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include <thread>
 #include "content/walk.h"
 #include "files/blocks.h"
 #include "mount/operations.h"
@@ -23,9 +24,28 @@ Result<Inode> admit(Request& request, Ino ino, int flags) {
   return request.mount.share.inode(ino);
 }
 
-HandleId open_handle(Request& request, const Inode& inode, fuse_file_info& file) {
+// Waits for a job on this machine that has the file on loan, and then brings `inode` up to date.
+Result<std::unique_ptr<Claims::Claim>> claim(Request& request, Inode& inode) {
+  Claims& claims = request.mount.claims;
+  auto made = claims.add(inode.ino);
+  if (made && claims.is_borrowed(inode.ino)) {
+    for (; claims.is_borrowed(inode.ino);
+         std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
+      if (request.interrupted()) return Error{EINTR};
+    }
+    tell_size(request.mount, inode.ino);
+  }
+  if (const Result<Inode> latest = request.mount.share.inode(inode.ino)) inode = *latest;
+  return made;
+}
+
+Result<HandleId> open_handle(Request& request, Inode inode, fuse_file_info& file) {
+  auto claimed =
+      (file.flags & O_ACCMODE) == O_RDWR ? claim(request, inode) : std::unique_ptr<Claims::Claim>();
+  AHEAD_TRY(claimed);
   Handles& handles = request.mount.handles;
   const auto handle = handles.open(inode.ino, (file.flags & O_ACCMODE) != O_RDONLY);
+  handle->claim = std::move(*claimed);
   handle->writer = request.thread;
   file.fh = static_cast<uint64_t>(handle->id);
   // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.
@@ -45,8 +65,9 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
                                                  : admit(request, ino_of(node), file->flags);
   AHEAD_TRY(inode);
   if ((file->flags & O_APPEND) && !(file->flags & O_TRUNC)) tell_size(request.mount, inode->ino);
-  const HandleId id = open_handle(request, *inode, *file);
-  if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, id, inode->ino);
+  const Result<HandleId> id = open_handle(request, *inode, *file);
+  AHEAD_TRY(id);
+  if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, *id, inode->ino);
   return {};
 }
 
@@ -70,9 +91,10 @@ Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t
   AHEAD_TRY(inode);
   const auto entry = entry_of(request, folder, name, *inode);
   AHEAD_TRY(entry);
-  const HandleId id = open_handle(request, *inode, *file);
+  const Result<HandleId> id = open_handle(request, *inode, *file);
+  AHEAD_TRY(id);
   if (!request.reply(fuse_reply_create, &*entry, file))
-    undo_open(request.mount.handles, id, inode->ino);
+    undo_open(request.mount.handles, *id, inode->ino);
   return {};
 }
 

@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "mount/claims.h"
 #include "mount/open_inode.h"
 
 namespace ahead::mount {
@@ -16,6 +17,7 @@ struct Snapshot {
 struct Handle {
   HandleId id{};
   std::shared_ptr<OpenInode> inode;
+  std::unique_ptr<Claims::Claim> claim;  // if it could be mapped for writing
   bool writes = false;
   bool direct = false;  // its writes pass by the page cache
   // Any later loss fails it for good: were it reported once, a child's close could swallow it.

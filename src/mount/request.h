@@ -39,12 +39,14 @@ class Interrupts {
 
 // What all requests share.
 struct MountState {
-  explicit MountState(Client& client) : share(client), interrupts(client) {}
+  explicit MountState(Client& client)
+      : share(client), claims(client.index_path()), interrupts(client) {}
 
   Share share;
   Visitor visitor;
   Places places{share, visitor};
   Walks walks{share, places, visitor};
+  Claims claims;
   Handles handles{share};
   Interrupts interrupts;
   fuse_session* session = nullptr;

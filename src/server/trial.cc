@@ -119,7 +119,7 @@ int Trial::lock(const Mutation& mutation) {
     unlock(locks, wanted);
   } else if (find_conflict(locks, wanted)) {
     return EAGAIN;
-  } else {
+  } else if (!mutation.has(Mutation::kOnlyTests)) {
     add_lock(locks, wanted);
   }
   if (locks.size() > kMaxLocksPerFile) return ENOLCK;

@@ -113,7 +113,7 @@ class Rollback {
       if (rewind.kills()) {
         discard(process->handoff);
 
-        process->asleep = process->call_failed = false;
+        process->asleep = process->reminded = process->call_failed = false;
         process->waiting_for = nullptr;
         checkpoints_.resume(*rewind.checkpoint,
                             rewind.signals | std::exchange(rewind.checkpoint->signals_due, 0));

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include "supervisor/ending.h"
+#include "supervisor/loans.h"
 #include "supervisor/reaper.h"
 #include "supervisor/region.h"
 #include "supervisor/rescue.h"
@@ -52,7 +53,9 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
 
 void Supervisor::run() {
   for (;;) {
-    const timespec timeout = to_span(std::max<Time>(next_deadline() - read_clock(), 0));
+    const Time deadline =
+        job().loans.any() ? std::min(next_deadline(), next_reminder_) : next_deadline();
+    const timespec timeout = to_span(std::max<Time>(deadline - read_clock(), 0));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
                         {front_.get(), POLLIN},
                         {wake_.get(), POLLIN},
@@ -68,6 +71,10 @@ void Supervisor::run() {
     // After the cut, so that every descriptor that its output needs has arrived.
     receive_outlets();
     pipeline_.confirm_passed();
+    if (job().loans.any() && now >= std::min(next_reminder_, next_housekeeping_)) {
+      remind_holders(now >= next_housekeeping_);
+      next_reminder_ = now + kLoanWatch;
+    }
     if (now >= next_housekeeping_) keep_house(now);
     if (auto spent = checkpoints_.take_dismissed(); !spent.empty()) {
       killer_.post([spent = std::move(spent)] {

@@ -55,6 +55,7 @@ class Supervisor {
   Time due_since_ = 0;      // 0 if nothing awaits a cut
   Time put_off_since_ = 0;  // for the sake of vfork children
   Time next_housekeeping_;
+  Time next_reminder_ = 0;
   bool asked_for_inos_ = true;
   std::string trouble_;
   Time trouble_since_ = 0;  // 0 once the user has been told

@@ -12,6 +12,7 @@
 #include "runtime/calls/pipes.h"
 #include "runtime/calls/status.h"
 #include "runtime/core/pointers.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/held.h"
 
 namespace ahead {
@@ -95,6 +96,7 @@ bool only_asks(unsigned request) {
 long sys_close(int fd) {
   if (is_hidden(fd)) return -EBADF;
   AHEAD_PASS(keep_in_epoll(fd));
+  if (program().borrowed_count > 0) keep_mapped_file(fd);
   const long result = sys(SYS_close, fd);
   if (result != -EBADF) forget(fd);
   return result;

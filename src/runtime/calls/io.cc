@@ -10,6 +10,7 @@
 #include "runtime/calls/signals.h"
 #include "runtime/calls/status.h"
 #include "runtime/core/pointers.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/content.h"
 #include "runtime/files/held.h"
 #include "runtime/files/local.h"
@@ -99,6 +100,7 @@ long write_part(int fd, std::span<const char> bytes, Offset offset) {
   if (program().size_limit) AHEAD_PASS(keep_to_size_limit(fd, bytes, offset));
   if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));
   if (file.kind == Kind::local) return write_local(fd, file, bytes, offset);
+  note_own_write(file.ino);
   if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
   const long number = offset ? SYS_pwrite64 : SYS_write;
   return pass(words(number, fd, bytes.data(), bytes.size(), offset.value_or(0)), "f",

@@ -8,6 +8,7 @@
 #include "runtime/calls/status.h"
 #include "runtime/core/pointers.h"
 #include "runtime/core/shared_memory.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/mutate.h"
 #include "runtime/files/path.h"
 #include "runtime/files/watched.h"
@@ -60,7 +61,8 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
     if (thread().cautious) AHEAD_PASS(settle("a lock that is taken"));
     const long result = completely([&] { return mutate(lock, true); });
     if (result == 0 && lock.mode != F_UNLCK)
-      return completely([&] { return refresh_watched(lock.ino) ?: refresh_mappings(); });
+      return completely(
+          [&] { return follow_loans(true) ?: refresh_watched(lock.ino) ?: refresh_mappings(); });
     if (result != -EAGAIN || !waits) return result;
     timespec left = to_span(pause);
     const long slept = sleep_in(words(SYS_nanosleep, &left, &left));
@@ -68,9 +70,17 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   }
 }
 
-long test(const Descriptor& file, const Mutation& lock, bool by_process, struct flock& range) {
-  AHEAD_PASS(settle_files("testing a lock"));
+long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& range) {
   const Description* owner = by_process ? find_process_locks(file.ino) : file.shared;
+  if (!job().hot.has(key_of_locks(file.ino))) {
+    lock.flags = Mutation::kOnlyTests;
+    lock.ino = file.ino;
+    lock.owner = owner ? owner->opened_at : 0;
+    const long guessed = mutate(lock, true);
+    if (guessed == 0) return await_verdict() ?: (range.l_type = F_UNLCK, 0);
+    if (guessed == kRestart) return guessed;
+  }
+  AHEAD_PASS(settle_files("testing a lock"));
   const LockRange wanted{file.ino, owner ? owner->opened_at : 0, lock.mode, lock.offset,
                          lock.length};
   AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
@@ -137,8 +147,8 @@ long lock_range(int fd, int command, struct flock* range) {
       static_cast<int64_t>(from) + range->l_start + std::min(range->l_len, off_t{0});
   if (start < 0 || range->l_whence < SEEK_SET || range->l_whence > SEEK_END) return -EINVAL;
   const Description* mapping = find_mapping(file.ino);
-  const bool mapped =
-      mapping && mapping->state.flags == O_RDWR && (start != 0 || range->l_len != 0);
+  const bool mapped = ((mapping && mapping->state.flags == O_RDWR) || has_borrowed(file.ino)) &&
+                      (start != 0 || range->l_len != 0);
   const Mutation lock{
       .verb = Verb::lock,
       .flags = mapped ? Mutation::kMapped : 0u,

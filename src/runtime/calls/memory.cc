@@ -4,10 +4,12 @@
 
 #include <bit>
 
+#include <algorithm>
 #include "runtime/calls/io.h"
 #include "runtime/calls/pass.h"
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/shared_memory.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/content.h"
 #include "runtime/files/path.h"
 #include "runtime/files/watched.h"
@@ -28,6 +30,16 @@ long map_shared(const Words& call, bool of_file) {
 long map_through_mount(const Words& call, Ino ino) {
   AHEAD_PASS(hold_mapping(ino, call.arguments[2] & PROT_WRITE));
   return map_shared(call, true);
+}
+
+bool is_borrowable(const Words& call) {
+  constexpr long kHints = MAP_NORESERVE | MAP_POPULATE;
+  return call.arguments[2] == (PROT_READ | PROT_WRITE) &&
+         (call.arguments[3] & ~kHints) == MAP_SHARED;
+}
+
+bool is_in_borrowed_place(const void* address) {
+  return as_word(address) - kBorrowedPlace < kBorrowedPlaceBytes;
 }
 
 long read_all(int fd, std::span<char> memory, uint64_t offset) {
@@ -80,7 +92,10 @@ long map_watched_copy(const Words& call, size_t length, int protection, int fd, 
 
 long map_watched_local(const Words& call, size_t length, const Descriptor& file) {
   const FileId id = file.id;
-  const long address = file.may_write() ? map_shared(call, true) : call_now(call);
+  if (file.shared) file.shared->may_be_mapped = true;
+  AHEAD_PASS(recall_loans(file));
+  long address = is_borrowable(call) ? map_to_borrow_later(call, file) : kUseMount;
+  if (address == kUseMount) address = file.may_write() ? map_shared(call, true) : call_now(call);
   AHEAD_PASS(address);
   watch({.address = reinterpret_cast<char*>(address), .length = length, .id = id});
   return address;
@@ -105,6 +120,7 @@ bool is_copy(const char* address, size_t length) {
 long sys_mmap(void* address, size_t length, int protection, int flags, int fd, int64_t offset) {
   const Words call = words(SYS_mmap, address, length, protection, flags, fd, offset);
   const bool shared = flags & MAP_SHARED;
+  if (flags & MAP_FIXED && is_in_borrowed_place(address)) AHEAD_PASS(stop_borrowing());
   if (flags & MAP_ANONYMOUS) return shared ? map_shared(call, false) : call_now(call);
   if (is_hidden(fd)) return -EBADF;
   const Descriptor& file = descriptor(fd);
@@ -115,6 +131,9 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
     return -EACCES;
   if (file.kind == Kind::share) {
     if (shared && file.is_folder) return -ENODEV;
+    const long borrowed =
+        is_borrowable(call) ? borrow_from_share(file.ino, length, offset) : kUseMount;
+    if (borrowed != kUseMount) return borrowed;
     if (shared) return map_watched_copy(call, length, protection, fd, offset);
     checkpoint_before_growing(length);
     if (length > kMaxCopiedMapping) return pass(call, "----f", "a very large mapping");
@@ -134,12 +153,32 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
 long sys_mremap(const Words& call) {
   const auto* address = reinterpret_cast<const char*>(call.arguments[0]);
   const size_t length = call.arguments[1], wanted = call.arguments[2];
+  const auto* target =
+      reinterpret_cast<const char*>(call.arguments[3] & MREMAP_FIXED ? call.arguments[4] : 0);
+  if (is_in_borrowed_place(address) || is_in_borrowed_place(target)) AHEAD_PASS(stop_borrowing());
   AHEAD_PASS(stop_watching(address));
   if (wanted <= length || !program().maps_copies || !is_copy(address, length))
     return call_now(call);
   complain(
       "a private mapping of a file cannot grow in a job that runs ahead; use `ahead run --wait`");
   return -ENOMEM;
+}
+
+long sys_mprotect(const Words& call) { return stop_borrowing() ?: call_now(call); }
+
+// The stores have just been written. On the share that is all, as with fsync.
+long sys_msync(const Words& call) {
+  const std::span all(program().borrowed, program().borrowed_count);
+  const auto is_local = [](const Borrowed& mapping) { return mapping.ino == Ino::none; };
+  if (call.arguments[2] & MS_SYNC && std::ranges::any_of(all, is_local))
+    AHEAD_PASS(stop_borrowing());
+  return call_now(call);
+}
+
+long sys_madvise(const Words& call) {
+  const int advice = static_cast<int>(call.arguments[2]);
+  if (advice == MADV_DONTFORK) return 0;
+  return (advice > MADV_WILLNEED ? stop_borrowing() : 0) ?: call_now(call);
 }
 
 long give_up_cloning(const Words& call) {

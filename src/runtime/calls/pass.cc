@@ -12,6 +12,7 @@
 #include "runtime/calls/poll.h"
 #include "runtime/calls/signals.h"
 #include "runtime/core/arrivals.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/held.h"
 #include "runtime/files/path.h"
 
@@ -34,6 +35,7 @@ class StandIn {
     if (is_hidden(fd)) return -EBADF;
     if (descriptor(fd).kind == Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
     if (!descriptor(fd).is_ours()) return 0;
+    AHEAD_PASS(recall_loans(descriptor(fd)));
     real_ = ours_ = fd;
     return descriptor(fd).flags() & O_PATH ? 0 : current_offset(fd, offset_);
   }

@@ -14,6 +14,7 @@
 #include "runtime/core/pointers.h"
 #include "runtime/core/signals.h"
 #include "runtime/core/usage.h"
+#include "runtime/files/borrowed.h"
 
 namespace ahead {
 namespace {
@@ -84,6 +85,7 @@ long finish_birth(Process& child, long real_pid) {
 
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child;
+  AHEAD_PASS(stop_borrowing());
   Checkpoint* gift;
   const uint64_t bytes = process().gifts_due ? footprint().bytes : kUnmeasured;
   AHEAD_PASS(bear_child(false, child, [&] { gift = promise_gift(*child, bytes); }));
@@ -94,7 +96,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Program& mine = program();
   mine.process = mine.actor = child;
   mine.start_afresh();
-  mine.timer_count = 0;
+  mine.timer_count = mine.borrowed_count = 0;
   mine.borrows_memory = mine.forked_lately = false;
   forget_other_threads();
   thread().used_before = 0;

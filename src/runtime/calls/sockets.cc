@@ -10,6 +10,7 @@
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
 #include "runtime/core/pointers.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/cwd.h"
 #include "runtime/files/held.h"
 
@@ -40,6 +41,12 @@ long make_passable(int& fd, std::span<int> to_close, size_t& closing) {
   if (descriptor(fd).kind == Descriptor::Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
   const Descriptor& file = descriptor(fd);
   if (!file.is_ours()) return 0;
+  AHEAD_PASS(await_verdict());
+  if (const Turn turn; file.kind == Descriptor::Kind::local) {
+    share_description(descriptor(fd));
+    file.shared->may_be_mapped = true;
+  }
+  AHEAD_PASS(recall_loans(file));
   uint64_t offset;
   AHEAD_PASS(current_offset(fd, offset));
   AHEAD_PASS(settle_files("passing a descriptor"));

@@ -10,6 +10,7 @@
 #include "runtime/core/timers.h"
 #include "runtime/core/turn.h"
 #include "runtime/core/usage.h"
+#include "runtime/files/borrowed.h"
 
 namespace ahead {
 namespace {
@@ -31,12 +32,13 @@ bool controls_a_terminal() {
          OwnedFd(sys(SYS_open, "/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)).get() >= 0;
 }
 
-bool can_be_cloned() {
+bool could_be_cloned() {
   const Program& mine = program();
   return !mine.unclonable && !holds_local_locks() && !mine.borrows_memory &&
-         mine.calls_outside == 0 && !thread().cautious && !controls_a_terminal() &&
-         !shares_memory();
+         mine.calls_outside == 0 && !thread().cautious && !controls_a_terminal();
 }
+
+bool can_be_cloned() { return could_be_cloned() && !shares_memory(); }
 
 // What a clone does not inherit: timers, processor time, and what is kept in the job's memory.
 class Uninherited {
@@ -122,6 +124,7 @@ long take_checkpoint() {
   AHEAD_PASS(await_verdict());
   if (await_gift()) return 0;
   stop_glances();
+  if (program().borrowed_count > 0 && could_be_cloned()) borrow_local_files();
   if (can_be_cloned()) {
     const Footprint memory = footprint();
     Checkpoint* checkpoint = nullptr;

@@ -72,6 +72,19 @@ FUNCTION(signal_entry):
   xor %eax, %eax
   jmp *%r15
 
+// The runtime's own signal: from another thread, to freeze, or else a reminder of loans.
+FUNCTION(freeze_entry):
+  cmpl $FROM_THREAD, SIGNAL_CODE(%rsi)
+  je on_freeze
+  mov %rdx, %rdi
+  cmpl $0, %gs:THREAD_INSIDE
+  jne end_sleep
+  mov %rdx, %rbx
+  mov %gs:THREAD_STACK, %rsp
+  call handle_reminder
+  mov %rbx, %rdi
+  jmp return_through
+
 // From a patched call site (loader/sites.h), with signals as the program has them. Like the
 // instruction, it changes only %rax, %rcx and %r11.
 FUNCTION(fast_entry):

@@ -32,6 +32,22 @@ struct WatchedMapping {
   Version version;  // of the copy
 };
 
+// See files/borrowed.h.
+struct Borrowed {
+  char* address;
+  size_t length;  // in whole pages
+  uint64_t offset;
+  Ino ino;
+  FileId id;   // instead, on local disk
+  Loan* loan;  // null while a local one is real
+  char* twin;
+  char* real;  // where a local one's real mapping is kept meanwhile
+  Vouched vouched;
+  bool was_read;
+  Time rests_until;
+  Time first_compared, time_comparing;
+};
+
 // From timer_create.
 struct Timer {
   clockid_t clock;
@@ -62,10 +78,12 @@ struct Lineage {
   bool took_local_locks = false;
   bool has_interval_timers = false;
   bool leads_session = false;
+  bool has_borrowed = false;     // so a reminder of its loans may come, even after execve
   bool touches_outside = false;  // outsiders can tell when its descriptors close
   uint64_t ignored = 0;          // signals
   uint64_t oddity = 0;
   uint64_t last_twins = 0;  // see Descriptor
+  FileId kept_file;         // see files/borrowed.h
   SharedFile executable;
   rlimit core_limit{};  // see core/core_limit.h
 
@@ -112,6 +130,8 @@ struct Program : Lineage {
   uint32_t epoll_sets;
   size_t watched_count;
   uint64_t watched_bytes;
+  size_t borrowed_count;
+  uint64_t borrowed_bytes;
   uint64_t writes_followed;
   Position temp_horizon;  // its last held write in the job's temporary folder
   uint64_t caught;        // signals that have a handler
@@ -151,6 +171,7 @@ struct Program : Lineage {
   Path executable_path;  // on local disk
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
+  Borrowed borrowed[kMaxBorrowedMappings];
   WatchedMapping watched[kMaxWatchedMappings];
   Descriptor descriptors[kMaxDescriptors];
 };

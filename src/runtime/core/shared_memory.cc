@@ -3,14 +3,15 @@
 #include <fcntl.h>
 
 #include "runtime/core/turn.h"
+#include "runtime/files/borrowed.h"
 
 namespace ahead {
-namespace {
 
 // Each line starts "from-to rwxs". The job's own memory is one such.
-bool has_writable_shared_mapping() {
+size_t count_writable_shared_mappings() {
   const OwnedFd maps(sys(SYS_open, "/proc/thread-self/maps", O_RDONLY | O_CLOEXEC));
-  int found = 0, column = -1;
+  size_t found = 0;
+  int column = -1;
   bool writable = false;
   char text[4096];
   long got;
@@ -18,18 +19,16 @@ bool has_writable_shared_mapping() {
     for (const char letter : std::span(text, got)) {
       if (column >= 0 || letter == ' ') column++;
       if (column == 2) writable = letter == 'w';
-      if (column == 4 && writable && letter == 's' && ++found > 1) return true;
+      found += column == 4 && writable && letter == 's';
       if (letter == '\n') column = -1;
     }
   }
-  return got < 0;
+  return got < 0 ? SIZE_MAX : found - 1;
 }
-
-}  // namespace
 
 bool shares_memory() {
   Program& mine = program();
-  if (!mine.had_shared_memory || mine.unclonable || has_writable_shared_mapping())
+  if (!mine.had_shared_memory || mine.unclonable || count_writable_shared_mappings() > 0)
     return mine.had_shared_memory;
   mine.had_shared_memory = false;
   const Turn turn;
@@ -46,20 +45,24 @@ Description* find_mapping(Ino ino) {
   return nullptr;
 }
 
+long add_mapping(Ino ino, bool writable) {
+  Description* mapping = find_mapping(ino);
+  if (!mapping) {
+    if (!job().overlay.map(ino)) return -ENFILE;
+    mapping = &Description::open(actor(), process(), {});
+    mapping->role = Description::Role::shared_mapping;
+    mapping->mapped = ino;
+    program().had_shared_memory = true;
+  }
+  if (writable) mapping->state.flags = O_RDWR;
+  return 0;
+}
+
 long hold_mapping(Ino ino, bool writable) {
+  // It will wait at every call from now on, so its loans are of no more use.
+  AHEAD_PASS(stop_borrowing());
   shares_memory();  // now, rather than when it would release this one too
-  return step([&]() -> long {
-    Description* mapping = find_mapping(ino);
-    if (!mapping) {
-      if (!job().overlay.map(ino)) return -ENFILE;
-      mapping = &Description::open(actor(), process(), {});
-      mapping->role = Description::Role::shared_mapping;
-      mapping->mapped = ino;
-      program().had_shared_memory = true;
-    }
-    if (writable) mapping->state.flags = O_RDWR;
-    return 0;
-  });
+  return step([&] { return recall_loans(ino, false) ?: add_mapping(ino, writable); });
 }
 
 void note_shared_memory(bool writable) {

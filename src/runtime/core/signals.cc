@@ -6,6 +6,7 @@
 #include "runtime/core/core_limit.h"
 #include "runtime/core/pointers.h"
 #include "runtime/core/turn.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/cwd.h"
 #include "runtime/files/watched.h"
 
@@ -27,7 +28,7 @@ constexpr unsigned long kHasRestorer = 0x04000000;
 constexpr uint64_t kDumpCore =
     kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
 
-// One thread must not end the process while another has the job's lock.
+// One thread must not end the process while another has the job's lock, nor with stores unwritten.
 constexpr uint64_t kEndings = bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGTERM);
 
 uint64_t caught_by_default() { return kDumpCore | (program().catches_endings ? kEndings : 0); }
@@ -60,6 +61,7 @@ SignalAction wrapped(int signal, const SignalAction& action) {
 // The signal comes again as we leave. The Program's lock is kept, so no other thread is inside
 // then.
 void die_of(int signal) {
+  write_stores();
   if (bit_of(signal) & kDumpCore) {
     completely([] { return settle("a crash"); });
     completely([] { return enter_real_cwd(); });
@@ -88,6 +90,14 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
   if (at >= guarded_syscall_start && at <= guarded_syscall_instruction) {
     (*frame)[REG_RIP] = reinterpret_cast<greg_t>(guarded_syscall_cancel);
   }
+}
+
+// A reminder of loans that comes inside the runtime. The kernel is about to resume a sleep.
+extern "C" [[gnu::used]] void end_sleep(Frame* frame) {
+  process().reminded = false;
+  if ((*frame)[REG_RIP] != as_word(guarded_syscall_instruction)) return;
+  (*frame)[REG_RAX] = -EINTR;
+  (*frame)[REG_RIP] += 2;
 }
 
 // Returns the program's handler, or null if there is none to run.
@@ -187,6 +197,7 @@ void take_over_signals() {
   Program& mine = program();
   catch_reserved(SIGSYS, reinterpret_cast<void*>(trap_entry));
   catch_reserved(kPokeSignal, reinterpret_cast<void*>(ignore_signal));
+  if (mine.has_borrowed) catch_freezes();
   const SignalAction catcher = wrapped(SIGABRT, {});
   mine.caught = kDumpCore & ~mine.ignored;
   for (uint64_t left = mine.caught | mine.ignored; left; left &= left - 1) {

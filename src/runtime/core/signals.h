@@ -23,7 +23,7 @@ void take_over_signals();
 void catch_reserved(int signal, void* handler);
 long set_action(int signal, const SignalAction* action, SignalAction* old);
 
-// Before the second thread starts.
+// Before the second thread starts, and before a file is borrowed.
 void catch_endings();
 
 // Before any signal is unblocked inside the runtime.

@@ -11,6 +11,7 @@
 #include "runtime/core/pointers.h"
 #include "runtime/core/program.h"
 #include "runtime/core/signals.h"
+#include "runtime/files/borrowed.h"
 
 namespace ahead {
 
@@ -35,6 +36,7 @@ struct MemoryWithProgram {
 extern "C" {
 [[gnu::used]] alignas(4096) char first_memory[sizeof(MemoryWithProgram)];
 void fast_entry();
+void freeze_entry();
 long clone_thread(long flags, void* stack, void* parent_tid, void* child_tid, long tls, Thread*);
 }
 
@@ -81,13 +83,25 @@ void restore_kernel_state(Thread& me) {
   me.frozen.signals.restore();
 }
 
-void on_freeze(int, siginfo_t*, Frame* frame) {
+// The only call that sleeps untrapped is futex, which may wake early but must not fail.
+void hide_interruption(Frame& frame) {
+  const auto* resume = reinterpret_cast<const uint8_t*>(frame[REG_RIP]);
+  const bool failed = frame[REG_RAX] == -EINTR && frame[REG_RCX] == frame[REG_RIP];
+  if (failed && resume[-2] == 0x0f && resume[-1] == 0x05) frame[REG_RAX] = 0;
+}
+
+extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
+  hide_interruption(*frame);
+  enter_runtime(*frame);
+  process().reminded = false;
+  if (!heed_recalls()) write_stores();
+  leave_runtime();
+}
+
+extern "C" [[gnu::used]] void on_freeze(int, siginfo_t*, Frame* frame) {
   Thread& me = thread();
   auto& freezing = me.program->freezing;
-  // The only call that sleeps untrapped is futex, which may wake early but must not fail.
-  const auto* resume = reinterpret_cast<const uint8_t*>((*frame)[REG_RIP]);
-  const bool failed = (*frame)[REG_RAX] == -EINTR && (*frame)[REG_RCX] == (*frame)[REG_RIP];
-  if (failed && !me.inside && resume[-2] == 0x0f && resume[-1] == 0x05) (*frame)[REG_RAX] = 0;
+  if (!me.inside) hide_interruption(*frame);
 
   // Or the clone would log it a second time.
   if (me.awaited && me.awaited->si_signo) log_arrival(*me.awaited, Arrival::Met::by_waiting);
@@ -152,7 +166,7 @@ Frame& copy_frame(const Frame& frame, char* below) {
 long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid,
                   long tls) {
   if (flags & CLONE_THREAD && !program().is_threaded()) {
-    catch_reserved(kFreezeSignal, reinterpret_cast<void*>(on_freeze));
+    catch_freezes();
     catch_endings();
   }
   child.inside = child.interrupted = child.masked = child.glancing = false;
@@ -205,6 +219,8 @@ void stop_glances() {
     while (other.glancing) sys(SYS_sched_yield);
   }
 }
+
+void catch_freezes() { catch_reserved(kFreezeSignal, reinterpret_cast<void*>(freeze_entry)); }
 
 void freeze_other_threads() {
   Program& mine = program();

@@ -46,7 +46,7 @@ struct Frame {
 
 // Why a step could not go on.
 struct Need {
-  enum class Kind : uint8_t { nothing, checkpoint, cache, bell, progress };
+  enum class Kind : uint8_t { nothing, checkpoint, cache, bell, loan, progress };
 
   Kind kind{};
   const char* reason = nullptr;
@@ -121,6 +121,7 @@ static_assert(offsetof(Thread, masked) == THREAD_MASKED && offsetof(Thread, fram
 static_assert(offsetof(Thread, fast_frame.machine.gregs[REG_RSP]) == THREAD_FAST_STACK_POINTER);
 static_assert(offsetof(Thread, in_hand) == THREAD_IN_HAND);
 static_assert(offsetof(Thread, awaited) == THREAD_AWAITED);
+static_assert(offsetof(siginfo_t, si_code) == SIGNAL_CODE && SI_TKILL == FROM_THREAD);
 static_assert(offsetof(Frame, mask) == FRAME_MASK);
 
 inline Thread& thread() {
@@ -165,6 +166,7 @@ void forget_other_threads();
 // Until the Program's lock is released, no other thread guesses; see files/glance.h.
 void stop_glances();
 
+void catch_freezes();
 // A checkpoint stops the other threads in a signal handler, so that their registers are in the
 // memory that is cloned. The clone, if it is resumed, makes them anew.
 void freeze_other_threads();

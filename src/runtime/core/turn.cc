@@ -6,6 +6,7 @@
 #include "runtime/core/arrivals.h"
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/signals.h"
+#include "runtime/files/borrowed.h"
 
 namespace ahead {
 
@@ -77,6 +78,12 @@ long need_checkpoint() { return need(Need::Kind::checkpoint); }
 
 long need_bell(Bell& bell) { return need(Need::Kind::bell, nullptr, bell.listen()); }
 
+long need_loan_back() {
+  job().journal.ask_for_cut(Journal::Urgency::urgent);
+  return need(Need::Kind::loan, "a file that another process has mapped",
+              job().journal.progress.listen());
+}
+
 long need_progress(const char* reason) {
   job().journal.ask_for_cut(Journal::Urgency::urgent);
   return need_progress(reason, job().journal.progress);
@@ -102,6 +109,11 @@ long satisfy_need() {
           sleep_in(words(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
       if (result != -EINTR && result != kRestart) return 0;
       return thread().restarts ? kRestart : -EINTR;
+    }
+    case Need::Kind::loan: {
+      const char* reason = needed.reason;
+      if (await_verdict() == 0 && !heed_recalls()) stall(ticket, reason);
+      return kRestart;
     }
     case Need::Kind::progress:
       stall(ticket, needed.reason);
@@ -176,22 +188,23 @@ long ask_supervisor(Note note, const char* reason) {
 
 long sleep_in(const Words& call, siginfo_t* taken) {
   AHEAD_PASS(await_verdict());
-  const Asleep asleep;
-  if (taken) taken->si_signo = 0;
-  thread().awaited = taken;
-  long result;
-  do {
+  for (;;) {
+    heed_recalls();
+    const Asleep asleep;
+    if (taken) taken->si_signo = 0;
+    thread().awaited = taken;
     set_signal_mask(program_mask());
-    result = guarded_syscall(&call);
+    const long result = guarded_syscall(&call);
     set_signal_mask(kAllSignals);
     if (taken && result > 0) log_arrival(*taken, Arrival::Met::by_waiting);
-  } while (result == -EINTR && !thread().interrupted);
-  thread().awaited = nullptr;
-  return result;
+    thread().awaited = nullptr;
+    if (result != -EINTR || thread().interrupted) return result;
+  }
 }
 
 long sleep_with_mask(const Words& call, uint64_t& mask_slot, const uint64_t* wanted) {
   AHEAD_PASS(await_verdict());
+  heed_recalls();
   const uint64_t mask = wanted ? real_mask(*wanted) : program_mask();
   mask_slot = mask & ~bit_of(kPokeSignal);
   const Asleep asleep;

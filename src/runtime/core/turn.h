@@ -32,6 +32,8 @@ long need_cached(const Miss& miss, std::string_view path = {});
 long need_checkpoint();
 // Until the bell rings or a signal comes: the program itself would block here.
 long need_bell(Bell& bell);
+// Until a loan that has been recalled may have ended. Then the call starts over.
+long need_loan_back();
 // Until the server confirms something, or held output leaves.
 long need_progress(const char* reason);
 long need_progress(const char* reason, Bell& bell);

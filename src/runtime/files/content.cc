@@ -32,7 +32,7 @@ long with_descriptor(auto make, auto use) {
 
 // Calls `use` with a descriptor for the segment. The last few stay open.
 long with_segment(uint32_t segment, auto use) {
-  const int slot = segment % Program::kSegmentFds;
+  const int slot = segment % (Program::kSegmentFds - (program().kept_file != FileId{}));
   std::optional<uint32_t>& kept = program().segments[slot];
   if (kept == segment) return use(kFirstSegmentFd + slot);
   Path path;

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "runtime/core/pointers.h"
+#include "runtime/files/borrowed.h"
 
 namespace ahead {
 namespace {
@@ -31,6 +32,7 @@ uint64_t room_in(int fd, const struct stat& status) {
 
 long find_outlet(int fd, FileId id, Outlet::Kind kind, Outlet*& outlet) {
   outlet = job().outlets.find(id);
+  if (outlet) AHEAD_PASS(recall_loan(*outlet));
   if (outlet)
     return outlet->kind == kind && !outlet->outdated
                ? 0

@@ -1,6 +1,7 @@
 #include "runtime/files/mutate.h"
 
 #include "job/merge.h"
+#include "runtime/files/borrowed.h"
 
 namespace ahead {
 namespace {
@@ -80,6 +81,8 @@ long mutate(Mutation& mutation, bool insist) {
   mutation.time = share_time();
   return step([&]() -> long {
     AHEAD_PASS(take_refusal(mutation));
+    if (mutation.changes_bytes()) AHEAD_PASS(recall_loans(mutation.ino, true));
+    if (mutation.changes_bytes()) note_own_write(mutation.ino);
     if (mutation.verb == Verb::create) {
       mutation.ino = job().inos.peek();
       if (mutation.ino == Ino::none) return need_progress("inode numbers");
@@ -116,6 +119,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   AHEAD_PASS(await_verdict());
   AHEAD_PASS(step([&]() -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
+    AHEAD_PASS(recall_loans(file.ino, true));
     TrustingView view;
     Plan planned;
     write.offset = through && !appends ? through->state.offset : start;

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "runtime/core/shared_memory.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/facts.h"
 #include "runtime/files/path.h"
 
@@ -45,7 +46,7 @@ long replace_copy(const WatchedMapping& copy) {
 
 long catch_up(const WatchedMapping& mapping) {
   if (mapping.ino == Ino::none) {
-    if (!job().outlets.might_have(mapping.id)) return 0;
+    if (!job().outlets.might_have(mapping.id) || is_on_loan(mapping.address)) return 0;
     if (const Turn turn; !job().outlets.find(mapping.id)) return 0;
     return is_unmapped(mapping) ? 1 : settle_files("a mapped file");
   }
@@ -85,7 +86,7 @@ void check_watched() {
   program().writes_followed = count_of_writes();
   if (program().watches_all_local && job().journal.last_local > job().journal.released)
     completely([] { return settle_files("a mapped file"); });
-  if (completely([] { return sift(catch_up); }) < 0)
+  if (completely([] { return follow_loans(false) ?: sift(catch_up); }) < 0)
     die("cannot bring a shared mapping up to date");
 }
 

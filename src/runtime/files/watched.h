@@ -18,7 +18,8 @@ inline uint64_t count_of_writes() {
   return job().journal.last_change + job().journal.last_local + job().calls_on_mount;
 }
 inline bool has_writes_to_follow() {
-  return program().watched_count > 0 && program().writes_followed != count_of_writes();
+  return program().watched_count + program().borrowed_count > 0 &&
+         program().writes_followed != count_of_writes();
 }
 void check_watched();
 inline void follow_writes() {

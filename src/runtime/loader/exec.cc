@@ -8,6 +8,7 @@
 #include "runtime/core/pointers.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/local.h"
 #include "runtime/loader/elf.h"
 
@@ -199,7 +200,9 @@ bool receive_handoff(Launch& launch) {
     job().processes.wean(me);
     me.is_copy_of_parent = false;
     release_mappings();
+    release_loans();
   }
+  close_kept_file();
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     if (mine.descriptors[fd].cloexec) forget(fd);
   }

@@ -13,6 +13,7 @@
 #include "runtime/table/table.h"
 
 extern "C" const char __executable_start[];
+#include "runtime/files/borrowed.h"
 
 namespace ahead {
 namespace {
@@ -76,6 +77,7 @@ class Filter {
 long dispatch(const Words& call) {
   notice_real_pipes();
   if (!only_copies_still(call)) program().still.ino = Ino::none;
+  if (program().borrowed_count > 0) tend_loans(call);
   const long result = follow_rule(call);
   if (await_verdict() < 0 || result == kRestart) return kRestart;
   if (actor().refusal.is_fresh) actor().refusal = {};
@@ -131,6 +133,15 @@ long install_filter() {
   for (const Rule& rule : all_rules()) {
     if (rule.treatment != untrapped) continue;
     filter.when(rule.number, 1);
+    filter.give(SECCOMP_RET_ALLOW);
+  }
+  constexpr uint32_t kOnMemory[] = {SYS_munmap, SYS_mprotect, SYS_msync};
+  filter.load(offsetof(seccomp_data, args[0]) + 4);
+  filter.keep_bits(~uint32_t{(kBorrowedPlaceBytes >> 32) - 1});
+  filter.unless(kBorrowedPlace >> 32, 1 + 2 * std::size(kOnMemory) + 6 + 5);
+  filter.load(offsetof(seccomp_data, nr));
+  for (const uint32_t number : kOnMemory) {
+    filter.when(number, 1);
     filter.give(SECCOMP_RET_ALLOW);
   }
   filter.when(SYS_madvise, 5);

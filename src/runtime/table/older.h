@@ -70,7 +70,7 @@ inline long take_advice(int fd) {
 }
 
 // A checkpoint needs every page, so MADV_DONTFORK is taken for a hint.
-inline long ignore_advice() { return 0; }
+
 inline long sys_fchmodat(int base, const char* path, mode_t mode) {
   return sys_fchmodat2(base, path, mode, 0);
 }

@@ -31,6 +31,7 @@
 #define SYS_removexattrat 466
 #define SYS_file_getattr 468
 #define SYS_file_setattr 469
+#include "runtime/files/borrowed.h"
 
 namespace ahead {
 namespace {
@@ -75,12 +76,12 @@ using enum Rule::Treatment;
 
 // clang-format off
 constexpr Rule kRules[] = {
-    // Memory. The filter lets private anonymous mmap through, and madvise unless it is about fork.
-    UNTRAPPED(brk), UNTRAPPED(munmap), UNTRAPPED(mprotect), OWN(harmless, mremap), UNTRAPPED(mincore),
-    UNTRAPPED(msync), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
+    // Memory. The filter lets private anonymous mmap through, and munmap, mprotect, msync and madvise nearly always.
+    UNTRAPPED(brk), OWN(undoable, munmap), OWN(harmless, mprotect), OWN(harmless, mremap), UNTRAPPED(mincore),
+    OWN(undoable, msync), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), UNTRAPPED(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), UNTRAPPED(pkey_mprotect),
-    OWN(undoable, mmap), BY(harmless, madvise, ignore_advice), BY(waits, shmat, give_up_cloning),
+    OWN(undoable, mmap), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning),
     OWN(undoable, memfd_create), REFUSED(userfaultfd),
 
     // Reading and writing.

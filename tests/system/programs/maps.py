@@ -1,0 +1,130 @@
+"""maps.py WHAT PATH [HOW]: uses a writable shared mapping of a new file."""
+import ctypes
+import mmap
+import os
+import signal
+import subprocess
+import sys
+import threading
+
+PATH, SIZE = sys.argv[2], 3 * 4096
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+
+
+def guess():
+    os.path.exists("absent")
+
+
+def create():
+    file = os.open(PATH, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o644)
+    os.ftruncate(file, SIZE)
+    return file
+
+
+def mapped():
+    """With no descriptor left, as Java has it."""
+    file = create()
+    address = libc.mmap(None, SIZE, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, 0)
+    os.close(file)
+    pages = (ctypes.c_char * SIZE).from_address(address)
+    pages[:5] = b"first"
+    return pages
+
+
+def stores_a_guess(ending):
+    pages = mapped()
+    print("ready"), os.read(0, 1)
+    value = os.read(os.open("header", os.O_RDONLY), 99).strip()
+    if value.startswith(b"stale"):
+        pages[8000:8001 + len(value)] = value + b"!"
+        libc.prctl(15, b"stored"), os.read(0, 1)
+    pages[4090:4090 + len(value)] = value
+    print(value.decode())
+    pages[SIZE - 4:] = b"last"
+    if ending == "unmap":
+        libc.munmap(pages, SIZE)
+    if ending == "exec":
+        os.execv("/bin/true", ["true"])
+    if ending == "terminate":
+        os.kill(os.getpid(), signal.SIGTERM)
+
+
+def answers(meanwhile):
+    def answer():
+        while pages[100] != b"\1":
+            pass
+        pages[101] = b"\2"
+    pages = mapped()
+    guess(), print("ready")
+    if meanwhile == "reads":
+        os.read(0, 1)
+    if meanwhile == "waits_in_a_thread":
+        return threading.Thread(target=answer).start()
+    answer()
+
+
+def counts():
+    """Each thread counts in the mapping and in a variable."""
+    def count(at):
+        cell = ctypes.c_long.from_buffer(pages, at)
+        while not done.is_set():
+            cell.value += 1
+            totals[at] += 1
+    pages, done, totals = mapped(), threading.Event(), {8: 0, 5000: 0}
+    threads = [threading.Thread(target=count, args=[at]) for at in totals]
+    for thread in threads:
+        thread.start()
+    guess(), print("ready"), os.read(0, 1), guess(), done.set()
+    for thread in threads:
+        thread.join()
+    text = open(PATH, "rb").read()
+    print(all(int.from_bytes(text[at:at + 8], "little") == total for at, total in totals.items()))
+
+
+def stores_and_spins():
+    pages = mapped()
+    os.write(1, b"%d\n" % int(os.readlink("/proc/self")))
+    pages[9:13] = b"late"
+    while True:
+        pass
+
+
+def agrees():
+    def child(text):
+        subprocess.run([sys.executable, "-IS", "-c", f"import mmap, os; file = os.open({PATH!r}, os.O_RDWR); {text}"], check=True)
+
+    def forked():
+        if os.fork() == 0:
+            pages[7] = 70
+            os._exit(0)
+        os.wait()
+
+    def between_stores():
+        pages[1] = 1
+        child("os.pwrite(file, b'middle', 9)")
+        pages[30] = 2
+
+    def twice():
+        with mmap.mmap(file, 0) as again:
+            again[3] = 33
+            print(pages[3])
+
+    def shrunk():
+        os.ftruncate(file, SIZE - 9), os.ftruncate(file, SIZE)
+
+    for use in (lambda: os.pwrite(file, b"written", 2), lambda: child("print(os.pread(file, 40, 0))"), between_stores, forked, twice,
+                lambda: child("mmap.mmap(file, 0)[8] = 80"), lambda: pages.resize(2 * SIZE), lambda: pages.flush(), shrunk,
+                lambda: pages.madvise(mmap.MADV_DONTNEED), lambda: os.posix_fallocate(file, 0, 4 * SIZE)):
+        file = create()
+        with mmap.mmap(file, 0) as pages:
+            guess()
+            pages[:6], pages[SIZE - 3:] = b"stored", b"end"
+            use(), guess()
+            pages[35] = 35
+            print(pages[:40], pages[SIZE - 3:SIZE], os.pread(file, 40, 0))
+        os.close(file)
+        print(open(PATH, "rb").read().replace(b"\0", b""))
+
+
+globals()[sys.argv[1]](*sys.argv[3:])

@@ -1,0 +1,85 @@
+"""Writable shared mappings, which run ahead while their files are on loan."""
+import mmap
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import PYTHON, eventually, local
+from harness.stale import NEW, OLD, Stale, proc_file, processes
+
+MAPS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/maps.py"
+PLACES = pytest.mark.parametrize("place", ["share", "local disk"])
+WAITED = "a process that cannot be checkpointed"
+
+
+def path_in(place, lab):
+    return "mapped" if place == "share" else f"{lab.scratch}/mapped"
+
+
+@PLACES
+@pytest.mark.parametrize("ending", ["exit", "unmap", "exec", "terminate"])
+def test_stores_under_a_wrong_guess_are_undone(lab, place, ending):
+    path = path_in(place, lab)
+    stale = Stale(lab, f"{MAPS} stores_a_guess {path} {ending} || [ $? = 143 ]")
+    assert any("stored" in proc_file(pid, "comm") for pid in processes(stale.job)), "it did not run ahead"
+    assert stale.heal().output == f"{NEW}\n"
+    assert stale.centre.plain(f"tr -d '\\0' <{path}").output == f"first{NEW}last" and not lab.on_server_disk(f"{OLD}!")
+
+
+def test_a_job_that_is_killed_leaves_no_guess_in_a_local_file(lab):
+    stale = Stale(lab, f"{MAPS} stores_a_guess {lab.scratch}/mapped exit")
+    stale.job.kill()
+    assert (lab.scratch / "mapped").read_bytes().strip(b"\0") == b"first"
+
+
+@PLACES
+@pytest.mark.parametrize("meanwhile", ["reads", "spins", "waits_in_a_thread"])
+def test_an_outsider_on_the_same_machine_gets_to_share_the_pages(lab, place, meanwhile):
+    client, path = lab.client("client", "4ms"), path_in(place, lab)
+    job = client.start(f"{MAPS} answers {path} {meanwhile}", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    with open(client.mount / path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+        assert pages[:5] == b"first"
+        pages[100] = 1
+        job.tell()
+        eventually(lambda: pages[101] == 2)
+    assert "giving back a mapped file" in job.finish().stats["waits"]
+
+
+@PLACES
+@pytest.mark.parametrize("chaos", ["0", "30"])
+def test_a_mapping_agrees_with_calls_and_with_other_processes(lab, place, chaos):
+    expected = local(f"{MAPS} agrees {lab.scratch}/plain", lab.scratch).output
+    assert lab.client("client", "4ms").run(f"{MAPS} agrees {path_in(place, lab)}", "--chaos", chaos).output == expected
+
+
+@PLACES
+def test_threads_lose_no_store_when_the_file_is_given_back(lab, place):
+    client, path = lab.client("client", "4ms"), path_in(place, lab)
+    job = client.start(f"{MAPS} counts {path}", "--chaos", "10", stdin=subprocess.PIPE)
+    job.read_line()
+    os.close(os.open(client.mount / path, os.O_RDWR))
+    job.tell()
+    assert job.finish().output == "True\n"
+
+
+@PLACES
+def test_stores_reach_the_file_without_a_call(lab, place):
+    client, path = lab.client("client", "4ms"), path_in(place, lab)
+    job = client.start(f"exec {MAPS} stores_and_spins {path}")
+    pid, other = int(job.read_line()), lab.client("other")
+    eventually(lambda: "late" in other.plain(f"cat {path}").output)
+    os.kill(pid, signal.SIGKILL)
+    job.finish(None)
+
+
+def test_a_database_with_a_shared_index_runs_ahead(lab):
+    client = lab.client("client", "20ms")
+    script = """rm -f db*; sqlite3 db 'pragma journal_mode = wal; create table t(n)'
+        for n in 1 2 3; do seq -f 'insert into t values (%g);' 500 | sqlite3 db; done; sqlite3 db 'select sum(n) from t'"""
+    job = client.run(script)
+    assert job.output == "wal\n375750\n" and not {WAITED, "a mapped file", "testing a lock"} & set(job.stats["waits"])
+    assert client.run(script, "--chaos", "20").output == job.output
+    assert lab.client("other").plain("sqlite3 db 'pragma integrity_check; select count(*) from t'").output == "ok\n1500\n"
