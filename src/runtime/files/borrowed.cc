@@ -14,7 +14,6 @@
 namespace ahead {
 namespace {
 
-
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 constexpr int kKeptFd = kHiddenFdEnd - 1;
 constexpr Time kRestAfterRecall = 100 * kMillisecond;
