@@ -82,7 +82,7 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
 
 Status check_access(Request& request, fuse_ino_t node, int wanted) {
   if (node == kByInodeNode) return Error{EACCES};
-  const Result<Inode> inode = request.walk().confirmed(ino_of(node));
+  const Result<Inode> inode = request.walk().confirmed(ino_of(node), Aspect::access);
   AHEAD_TRY(inode);
   if (!request.mount.share.user().may(wanted, *inode)) return Error{EACCES};
   return {};

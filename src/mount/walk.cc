@@ -135,13 +135,13 @@ void Walk::follow(std::string target) {
   if (std::ranges::count(paths_, path) == 0) paths_.push_back(std::move(path));
 }
 
-Result<Inode> Walk::confirmed(Ino ino) {
+Result<Inode> Walk::confirmed(Ino ino, Aspect aspect) {
   if (answer_ == Answer::confirmed && found_.ino == ino) return found_;
   guess_climbs();
   if (is_astray(ino)) return start_again();
   Inode inode;
   const bool cached = share_.cache().find_inode(ino, inode);
-  const Guess guess = guess_about(inode, Aspect::attributes);
+  const Guess guess = guess_about(inode, aspect);
   const Result<bool> held = settle_with({&guess, cached});
   AHEAD_TRY(held);
   if (cached && *held) return inode;

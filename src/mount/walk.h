@@ -34,8 +34,8 @@ class Walk {
   // The kernel is about to walk the target of the symlink that was looked up last.
   void follow(std::string target);
 
-  // As the server had it at some moment of this call.
-  Result<Inode> confirmed(Ino ino);
+  // With that aspect as the server had it at some moment of this call.
+  Result<Inode> confirmed(Ino ino, Aspect aspect = Aspect::attributes);
   // As confirmed(), or else its mode and owner are among the open guesses.
   Result<Inode> presumed(Ino ino);
   // Confirms the open guesses.
