@@ -14,8 +14,10 @@ constexpr auto kEpisodeEndsAfter = std::chrono::seconds(20);
 constexpr uint64_t kGrantStep = 256 * kKiB;  // the nth miss earns n of these
 constexpr uint64_t kMaxGrant = 4 * kMiB;
 constexpr uint64_t kSurveyBytes = 1 * kMiB;  // about 10,000 names
-constexpr uint64_t kGrantPerUse = 8;         // times what was used
-constexpr size_t kSeveral = 3;               // misses that make a pattern
+constexpr uint64_t kHurriedBytes = 128 * kKiB;
+constexpr uint32_t kHurriedSubfolders = 16;
+constexpr uint64_t kGrantPerUse = 8;      // times what was used
+constexpr size_t kSeveral = 3;            // misses that make a pattern
 constexpr uint32_t kFewSubfolders = 4;    // among so few, one miss is evidence enough for the rest
 constexpr uint64_t kNamesPerMiss = 3000;  // a larger folder is listed only after several misses
 constexpr size_t kMaxCommonNames = 16;
@@ -98,6 +100,7 @@ void Prefetcher::missed(const Want& want, size_t waiting) {
   if (listed && !content) return;
 
   keep_episode();
+  if (!content && waiting >= kSeveral) hurry_names(*folder);
   const bool coming = fetcher_.is_coming(folder->ino);
   if (coming && episode_.trails[folder->ino].misses > 0) return;
   if (want.kind == Want::Kind::name) {
@@ -141,19 +144,37 @@ void Prefetcher::count_name(std::string_view name, Ino folder) {
   for (auto& [top, scope] : episode_.scopes) scope.sweep->add_namesakes(std::string(name));
 }
 
+// None if there are more than `most` folders in all.
+std::vector<Ino> Prefetcher::unlisted_siblings(const Inode& folder, uint32_t most) const {
+  std::vector<Ino> siblings;
+  const auto parent = index_.last_known(folder.parent);
+  if (!parent || parent->links > 2 + most || parent->ino == Ino::root) return siblings;
+  index_.for_each_name(parent->ino, [&](const NameFact& name) {
+    if (name.type == DT_DIR && name.ino != folder.ino && !index_.was_listed(name.ino))
+      siblings.push_back(name.ino);
+  });
+  return siblings;
+}
+
+// When many wait, the link is full of content, and the names that each wants next would be far back
+// in the queue. So those are asked for again, by themselves.
+void Prefetcher::hurry_names(const Inode& folder) {
+  if (fetcher_.is_shared() || folder.size * kBytesPerInode > kHurriedBytes) return;
+  std::vector<Ino> folders = unlisted_siblings(folder, kHurriedSubfolders);
+  folders.insert(folders.begin(), folder.ino);
+  std::erase_if(folders, [&](Ino ino) { return !episode_.surveyed.insert(ino).second; });
+  if (folders.empty()) return;
+  fetcher_.fetch({.question = FetchTree{std::move(folders), 0, kHurriedBytes}, .is_survey = true});
+}
+
 void Prefetcher::missed_names(const Inode& folder, const Miss& miss) {
   Sweep& sweep = *miss.scope->sweep;
   if (!sweep.may_list(folder) || folder.size > kNamesPerMiss * episode_.trails[folder.ino].misses) {
     return;
   }
-  std::vector<Ino> folders{folder.ino};
-  const auto parent = index_.last_known(folder.parent);
-  if (parent && parent->links <= 2 + kFewSubfolders && parent->ino != Ino::root) {
-    index_.for_each_name(parent->ino, [&](const NameFact& name) {
-      if (name.type != DT_DIR || name.ino == folder.ino || index_.was_listed(name.ino)) return;
-      if (!fetcher_.is_coming(name.ino)) folders.push_back(name.ino);
-    });
-  }
+  std::vector<Ino> folders = unlisted_siblings(folder, kFewSubfolders);
+  std::erase_if(folders, [&](Ino sibling) { return fetcher_.is_coming(sibling); });
+  folders.insert(folders.begin(), folder.ino);
   sweep.fetch_now(std::move(folders), std::clamp(2 * miss.grant, 512 * kKiB, 2 * kMiB));
 }
 

@@ -74,6 +74,8 @@ class Prefetcher {
   Scope& open_scope(Ino folder);
   Miss count_miss(Ino folder, size_t waiting);
   void count_name(std::string_view name, Ino folder);
+  std::vector<Ino> unlisted_siblings(const Inode& folder, uint32_t most) const;
+  void hurry_names(const Inode& folder);
   void missed_names(const Inode& folder, const Miss& miss);
   void missed_content(Ino file, Ino folder, const Miss& miss);
   void pump();
