@@ -72,6 +72,8 @@ void Overlay::apply(Change& change) {
     }
     if (node->now.is_folder() && (touch.role == Touch::Role::named || touch.changes_access))
       folders_changed_++;
+    if (node->now.is_folder() && mutation.verb == Verb::set_attributes && touch.changes_access)
+      last_change_of_rights_ = change.at;
     edit(node->now, touch, mutation);
     stamp(node->mark, change);
     node->version_seen = false;

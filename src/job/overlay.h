@@ -41,6 +41,8 @@ class Overlay {
   bool might_have_name(Key key) const { return names_.might_have(key); }
   // Counts the changes that could lead a path to another folder, or bar the way. Needs no lock.
   uint64_t folders_changed() const { return folders_changed_; }
+  // The last to set a folder's mode or owner. Needs no lock.
+  Position last_change_of_rights() const { return last_change_of_rights_; }
   Node* find(Ino ino) const { return nodes_.find(key_of(ino, Aspect::attributes)); }
   Name* find(Ino folder, std::string_view name) const;
 
@@ -81,6 +83,7 @@ class Overlay {
   Table<Node> nodes_;
   Table<Name> names_;
   alignas(64) std::atomic<uint64_t> folders_changed_;
+  std::atomic<Position> last_change_of_rights_;
   std::atomic<int> mapped_end_;
   std::atomic<Ino> mapped_[kMaxMapped];
 };

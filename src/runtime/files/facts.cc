@@ -115,6 +115,12 @@ long peek(Ino ino, Inode& inode) {
   return step([&] { return peek_in_turn(ino, inode); });
 }
 
+bool peek_at_folder(Ino ino, Inode& inode) {
+  const bool keeps_rights = job().overlay.last_change_of_rights() <= job().journal.confirmed ||
+                            !job().overlay.might_have(ino);
+  return keeps_rights && program().cache.find_inode(ino, inode) && inode.is_folder();
+}
+
 long know(Ino ino, Aspect aspect, Inode& inode) {
   const Key key = key_of(ino, aspect);
   const bool hot = must_ask(key) || is_behind_hot_name(ino);

@@ -8,6 +8,8 @@ namespace ahead {
 
 // For walking a path, where the guess about the next name covers the right to search.
 long peek(Ino ino, Inode& inode);
+// Without the job's lock, for a folder on the way: only its mode and owner are as the job has them.
+bool peek_at_folder(Ino ino, Inode& inode);
 long know(Ino ino, Aspect aspect, Inode& inode);
 // `path` starts with the name; the rest tells the daemon what else to fetch. The name may be "..".
 long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found);

@@ -1,5 +1,7 @@
 #include "runtime/files/glance.h"
 
+#include <unistd.h>
+
 #include "runtime/core/pointers.h"
 #include "runtime/files/memo.h"
 #include "runtime/files/path.h"
@@ -21,6 +23,34 @@ Ino start_of(int base, std::string_view& path) {
   return base >= 0 && base < program().descriptor_end ? program().descriptors[base].ino : Ino::none;
 }
 
+// Where the name leads, if that could be guessed.
+std::optional<Ino> guess_name(Ino folder, std::string_view name, Position after) {
+  const Key key = key_of(folder, name);
+  if (job().hot.has(key) || job().overlay.might_have_name(key)) return std::nullopt;
+  const std::optional<Ino> found = program().cache.find_name(folder, name);
+  if (!found) return std::nullopt;
+  const Guess guess{Aspect::name, folder, name, static_cast<uint64_t>(*found)};
+  return guess_quickly(guess, key, after) ? found : std::nullopt;
+}
+
+bool may_search(Ino ino) {
+  Inode inode;
+  return peek_at_folder(ino, inode) && job().settings.user.may(X_OK, inode);
+}
+
+// Ino::none unless the path is of plain folders only.
+Ino walk_folders(Ino folder, std::string_view path, Position after) {
+  FolderMemo memo(folder, path);
+  if (const Ino recalled = memo.recall(); recalled != Ino::none) return recalled;
+  while (folder != Ino::none && may_search(folder)) {
+    const std::string_view name = next_name(path);
+    if (name.empty()) return memo.note(folder), folder;
+    if (plain_last_name(name).empty()) break;
+    folder = guess_name(folder, name, after).value_or(Ino::none);
+  }
+  return Ino::none;
+}
+
 // Leaves `inode` as it is if the name is absent.
 bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   const Glancing glancing;
@@ -31,15 +61,10 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   const Ino start = start_of(base, path);
   const std::string_view name = plain_last_name(path);
   if (start == Ino::none || name.empty()) return false;
-  const Ino folder = FolderMemo(start, path.substr(0, path.size() - name.size())).recall();
-  if (folder == Ino::none) return false;
-
-  const Key key = key_of(folder, name);
-  if (job().hot.has(key) || job().overlay.might_have_name(key)) return false;
-  const std::optional<Ino> found = mine.cache.find_name(folder, name);
-  if (!found ||
-      !guess_quickly({Aspect::name, folder, name, static_cast<uint64_t>(*found)}, key, after))
-    return false;
+  const Ino folder = walk_folders(start, path.substr(0, path.size() - name.size()), after);
+  const std::optional<Ino> found =
+      folder == Ino::none ? std::nullopt : guess_name(folder, name, after);
+  if (!found) return false;
   if (*found == Ino::none) return true;
 
   const Key attributes = key_of(*found, Aspect::attributes);

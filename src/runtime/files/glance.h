@@ -1,5 +1,5 @@
-// The commonest look-up, which the threads of a process make side by side: a plain name in a folder
-// that the thread has just walked to, of which the job has changed nothing.
+// The commonest look-up, which the threads of a process make side by side: a path of plain names,
+// of which the job has changed nothing.
 #pragma once
 
 #include "runtime/core/turn.h"

@@ -76,7 +76,12 @@ long Walk::look_up(Ino folder, std::string_view name) {
   target_.folder = folder;
   target_.name = name;
   target_.present = found != Ino::none;
-  return target_.present ? peek(found, target_.inode) : 0;
+  return target_.present ? arrive_at(found) : 0;
+}
+
+long Walk::arrive_at(Ino ino) {
+  const bool goes_on = rest_.find_first_not_of('/') != std::string_view::npos;
+  return goes_on && peek_at_folder(ino, target_.inode) ? 0 : peek(ino, target_.inode);
 }
 
 long Walk::in_share() {
@@ -87,7 +92,7 @@ long Walk::in_share() {
   const bool guesses_all = job().hot.empty() && actor().wary_for == 0;
   const Ino recalled = last.empty() ? Ino::none : memo.recall();
   if (recalled == Ino::none) {
-    AHEAD_PASS(peek(folder_, target_.inode));
+    AHEAD_PASS(arrive_at(folder_));
   } else {
     target_.inode.ino = recalled;
     rest_ = last;

@@ -20,6 +20,7 @@ class Walk {
   long in_share();
   long require_search(Inode& folder);
   long look_up(Ino folder, std::string_view name);
+  long arrive_at(Ino ino);
   long follow_link(const Inode& link);
   // Goes on with these parts joined, which may lie in the current path.
   long go_on(std::initializer_list<std::string_view> parts);
