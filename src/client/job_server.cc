@@ -116,9 +116,11 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
 
 void JobServer::refresh_space() {
   if (Clock::now() < next_space_) return;
-  next_space_ = Clock::now() + std::chrono::seconds(5);
-  engine_.fetcher().fetch({FetchSpace{}},
-                          [this](Fetcher::Outcome& outcome) { space_ = outcome.last.space; });
+  next_space_ = Clock::now() + std::chrono::seconds(3);
+  engine_.fetcher().fetch({FetchSpace{}}, [this](Fetcher::Outcome& outcome) {
+    space_ = outcome.last.space;
+    for (const JobPtr& job : jobs_) job->space = space_;
+  });
 }
 
 void JobServer::handle(const JobPtr& job, Batch batch) {
@@ -130,6 +132,7 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
     if (!verdict) return job->send(JobRefused{verdict.error().message});
     job->send(std::move(*verdict));
   });
+  refresh_space();
 }
 
 void JobServer::handle(const JobPtr& job, Want want) {
@@ -163,7 +166,8 @@ void JobServer::handle(const JobPtr& job, AskLink) {
   job->send(LinkReport{.round_trip = link.timing().round_trip(),
                        .bytes_sent = link.bytes_sent() - job->sent_before,
                        .bytes_received = link.bytes_received() - job->received_before,
-                       .trouble = link.trouble()});
+                       .trouble = link.trouble(),
+                       .space = std::exchange(job->space, {})});
 }
 
 void JobServer::handle(const JobPtr& tool, AskStatus) {

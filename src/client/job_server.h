@@ -27,6 +27,7 @@ class JobServer {
   struct Job {
     std::shared_ptr<PlainSocket> socket;
     JobHello hello;
+    std::optional<Space> space;  // that it has yet to hear of
     JobStatus status;
     Clock::time_point started = Clock::now();
     Usage usage;

@@ -141,7 +141,7 @@ struct Job {
   Statistics statistics;
   struct {
     Time asked;
-    bool is_from_earlier_job;
+    bool is_from_daemon;
     struct statfs answer;
   } space;  // of the share
   // A local folder that a process is waiting to rename or remove, below which no name may be held.

@@ -47,10 +47,13 @@ bool Journal::extend(Record& record, const char* end, size_t bytes) {
 }
 
 // A batch of nothing but guesses is closed sooner. That costs no checkpoints, and lets the server
-// check one part while the next is made. One that is being rewritten stays open to take in more.
+// check one part while the next is made. So is one of plain writes, unless they queue anyway. One
+// that is being rewritten stays open to take in more.
 bool Journal::batch_is_full() const {
   if (!has_more_than_guesses_) return uncut_bytes_ >= kMaxUncutGuessBytes;
-  return uncut_bytes_ >= (batch_is_being_rewritten() ? kMaxUncutRewrittenBytes : kMaxUncutBytes);
+  if (batch_is_being_rewritten()) return uncut_bytes_ >= kMaxUncutRewrittenBytes;
+  const bool streams = job().uncut_checkpoint_bytes == 0 && bytes_ < kMaxJournalBytes / 4;
+  return uncut_bytes_ >= (streams ? kBatchTargetBytes : kMaxUncutBytes);
 }
 
 void Journal::charge(Record& record, uint32_t bytes) {

@@ -19,7 +19,7 @@ namespace ahead {
 inline constexpr char kMountType[] = "fuse.aheadfs";
 inline constexpr char kSocketName[] = "socket";
 // These messages carry the servers' batches and verdicts, so their version is part of this one.
-inline constexpr uint32_t kLocalProtocolVersion = 101 * kProtocolVersion + 1;
+inline constexpr uint32_t kLocalProtocolVersion = 101 * kProtocolVersion + 2;
 
 // The first message. Answered at once, from what the daemon knows.
 struct JobHello {
@@ -118,9 +118,10 @@ struct LinkReport {
   Time round_trip = 0;
   uint64_t bytes_sent = 0;  // on the wire, by the whole client, since the job's hello
   uint64_t bytes_received = 0;
-  std::string trouble;  // why the servers do not answer; empty while they do
+  std::string trouble;         // why the servers do not answer; empty while they do
+  std::optional<Space> space;  // if the servers have told of it since the last report
 
-  AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble)
+  AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble, space)
 };
 
 // The job cannot go on, as when no server has answered for too long.

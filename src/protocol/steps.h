@@ -22,6 +22,7 @@ struct StepContext {
 
 class StepWriter {
  public:
+  void reserve(size_t bytes) { bytes_.reserve(bytes); }
   void add(const Guess& guess);
   void add(const Mutation& mutation);
 

@@ -72,7 +72,12 @@ std::vector<Claim> steps_of(std::vector<Claim> claims, const BufferedGuess* spoi
 
 std::string encode_steps(const std::vector<Claim>& steps, const BufferedGuess* spoiled,
                          const std::unordered_set<Ino>& dead) {
+  constexpr size_t kUsualStepBytes = 32;
+  size_t bytes = 0;
+  for (const Claim& step : steps)
+    bytes += kUsualStepBytes + (step.change ? step.change->mutation.data.size() : 0);
   StepWriter writer;
+  writer.reserve(bytes);
   for (const Claim& step : steps) {
     if (step.change) {
       const Mutation& mutation = step.change->mutation;

@@ -1,6 +1,7 @@
 #include "supervisor/front.h"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -131,6 +132,10 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   sigfillset(&all);
   ::sigprocmask(SIG_BLOCK, &all, nullptr);
   ::prctl(PR_SET_NAME, "ahead-job");
+  // Or each batch would be put together in fresh pages.
+  const int spare = static_cast<int>(std::min(8 * kMaxUncutBytes, options.max_undo / 16));
+  ::mallopt(M_MMAP_THRESHOLD, spare / 4);
+  ::mallopt(M_TRIM_THRESHOLD, spare);
   auto launched = launch(options, client, temp.path(), mask, {client.socket.fd(), front.get()});
   if (!launched) abandon_job(launched.error().message);
   Supervisor(options, std::move(client), std::move(*launched), std::move(front), start).run();

@@ -46,17 +46,6 @@ Result<Fd> open_socket(int theirs) {
   return ours;
 }
 
-// As the kernel would give it for the mount.
-void note_space(const Space& space) {
-  constexpr int kFlagsAreValid = 0x20;
-  job().space = {.asked = read_clock(),
-                 .is_from_earlier_job = true,
-                 .answer = {.f_type = FUSE_SUPER_MAGIC,
-                            .f_namelen = kMaxName,
-                            .f_flags = kFlagsAreValid | ST_NOSUID | ST_NODEV | ST_NOATIME}};
-  describe_space(space, job().space.answer);
-}
-
 void fill_settings(const JobOptions& options, const JobClient& client,
                    const std::string& temp_folder, const sigset_t& mask) {
   Settings& settings = job().settings;
@@ -118,6 +107,16 @@ class RaisedLimit {
 }
 
 }  // namespace
+
+void note_space(const Space& space) {
+  constexpr int kFlagsAreValid = 0x20;
+  job().space = {.asked = read_clock(),
+                 .is_from_daemon = true,
+                 .answer = {.f_type = FUSE_SUPER_MAGIC,
+                            .f_namelen = kMaxName,
+                            .f_flags = kFlagsAreValid | ST_NOSUID | ST_NODEV | ST_NOATIME}};
+  describe_space(space, job().space.answer);
+}
 
 Result<Launched> launch(const JobOptions& options, const JobClient& client,
                         const std::string& temp_folder, const sigset_t& mask,

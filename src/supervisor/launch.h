@@ -25,4 +25,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
 // Replaces this process with the command, or ends it as a shell would.
 [[noreturn]] void execute(std::vector<std::string> command);
 
+// Gives the job the share's free space, as the kernel would for the mount. Needs the job's lock.
+void note_space(const Space& space);
+
 }  // namespace ahead

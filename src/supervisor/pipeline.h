@@ -36,6 +36,7 @@ class Pipeline {
   void confirm_passed();
   void cool(Time now) { heat_.cool(now); }
 
+  Position last_cut() const { return last_cut_->at; }
   uint64_t open_guesses() const;
 
  private:

@@ -68,6 +68,7 @@ void Supervisor::run() {
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
     const Time now = read_clock();
     cut_if_due(now);
+    send_full_batches();
     // After the cut, so that every descriptor that its output needs has arrived.
     receive_outlets();
     pipeline_.confirm_passed();
@@ -155,6 +156,16 @@ void Supervisor::cut_if_due(Time now) {
   huge_pages_.keep_up(account_.processes);
 }
 
+// A process that fills a batch closes it itself.
+void Supervisor::send_full_batches() {
+  if (job().journal.last_cut() == pipeline_.last_cut()) return;
+  pipeline_.admit([] {
+    const JobLock lock;
+    return job().journal.last_cut();
+  }());
+  huge_pages_.keep_up(account_.processes);
+}
+
 void Supervisor::keep_house(Time now) {
   next_housekeeping_ = now + kHousekeeping;
   pipeline_.cool(now);
@@ -218,6 +229,10 @@ void Supervisor::hear_daemon() {
     round_trip_ = link->round_trip;
     if (link->trouble != trouble_) trouble_since_ = link->trouble.empty() ? 0 : read_clock();
     trouble_ = link->trouble;
+    if (link->space) {
+      const JobLock lock;
+      note_space(*link->space);
+    }
     if (asked_for_totals_ && front_) finish_command(*link);
   }
 }

@@ -23,6 +23,7 @@ class Supervisor {
   Time lazy_gap() const;
   Time next_deadline() const;
   void cut_if_due(Time now);
+  void send_full_batches();
   void keep_house(Time now);
 
   void hear_daemon();

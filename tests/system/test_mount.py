@@ -43,6 +43,16 @@ def test_a_call_asks_the_server_once_however_deep_its_path(lab):
         assert questions(lab) - before == 1, f"call {number}"
 
 
+def test_entering_a_folder_asks_once_though_a_colleague_has_just_written_in_it(lab):
+    client, colleague = lab.client("client", rtt="300ms"), lab.client("colleague")
+    colleague.plain("mkdir d")
+    os.listdir(client.mount / "d")
+    (colleague.mount / "d/new").touch()
+    before = questions(lab)
+    subprocess.run(["/bin/true"], cwd=client.mount / "d", check=True)
+    assert questions(lab) - before == 1
+
+
 def test_programs_build_and_run_from_the_share(lab):
     client = lab.client("client")
     assert client.plain("""

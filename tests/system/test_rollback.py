@@ -34,6 +34,15 @@ thread = threading.Thread(target=look); thread.start(); thread.join()'""", chang
     assert job.output == f"{size}\n"
 
 
+def test_a_thread_that_walks_to_a_folder_by_itself_is_checked(lab):
+    lab.client("maker").plain("mkdir -p a/b/c other/c; echo one >a/b/c/f; echo longer >other/c/f")
+    job = Stale(lab, f"""exec {PYTHON} -c 'import os, threading
+def look(): os.stat("calm"), print(os.stat("a/b/c/f").st_size)
+os.stat("a/b/c/f"); print("ready", flush=True); input()
+thread = threading.Thread(target=look); thread.start(); thread.join()'""", change="mv a/b a/old; mv other a/b").heal()
+    assert job.output == "7\n"
+
+
 @pytest.mark.parametrize("mishap", ["kill -SEGV $BASHPID", "kill -KILL $BASHPID", "exit 3", "while :; do :; done",
                                     f"exec {PYTHON} -c 'import ctypes; ctypes.string_at(0)'"],
                          ids=["raises", "kills itself", "exits", "spins", "crashes"])

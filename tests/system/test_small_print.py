@@ -47,6 +47,19 @@ def test_a_chmod_fails_the_guesses_that_relied_on_the_old_mode(lab):
     assert job.stats["wrong_guesses"] > 0
 
 
+def test_a_folder_that_the_job_has_just_closed_bars_the_way(lab):
+    lab.client("owner").plain("chmod 777 .")
+    user = lab.client("user", "100ms", user="1005:1005")
+    user.run("mkdir -p a/b; touch a/b/f")
+    job = user.run(f"""{PYTHON} -c 'import os, threading
+def look(): print(os.path.exists("a"), os.path.exists("a/b/f"))
+for mode in 0o700, 0o600, 0o700:
+    os.chmod("a", mode), look()
+    thread = threading.Thread(target=look); thread.start(); thread.join()'""")
+    assert job.output.split()[1::2] == ["True"] * 2 + ["False"] * 2 + ["True"] * 2
+    assert job.stats["wrong_guesses"] == 0
+
+
 def test_a_32_bit_program_is_refused_with_advice(lab):
     client, program = lab.client("client"), lab.scratch / "old"
     header = struct.pack("<4s3B9x2H5I6H", b"\x7fELF", 1, 1, 1, 2, 3, 1, 0x8048054, 52, 0, 0, 52, 32, 1, 0, 0, 0)

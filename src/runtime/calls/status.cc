@@ -217,13 +217,13 @@ long sys_statfs(const Words& call) {
   if (target.held) return pass(call, "p", "statfs");
   if (!target.in_share) return sys(SYS_statfs, target.path, call.arguments[1]);
   // find and its like ask only for the type, but of every folder, by its descriptor. So the figures
-  // may be this old, and at first they get those of an earlier job.
+  // may be this old, and they get those that the daemon has at hand.
   constexpr Time kFreshFor = 5 * kSecond;
   auto& space = job().space;
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!writable(answer)) return -EFAULT;
   if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor &&
-                       (call.number == SYS_fstatfs || !space.is_from_earlier_job)) {
+                       (call.number == SYS_fstatfs || !space.is_from_daemon)) {
     *answer = space.answer;
     return 0;
   }

@@ -126,7 +126,7 @@ long admit_step() {
   Journal& journal = job().journal;
   if (journal.batch_is_full()) {
     journal.cut();
-    journal.ask_for_cut(Journal::Urgency::urgent);
+    journal.ask_for_cut(Journal::Urgency::due);  // which wakes the supervisor to send it
   }
   const bool full =
       job().undo_bytes() > job().settings.max_undo || journal.bytes() > kMaxJournalBytes;
