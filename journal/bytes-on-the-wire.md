@@ -27,7 +27,7 @@ its uploads under it instead; that is not built.
 Promise 1 lets a write vanish if nobody can ever read it. Removal is not enough, since the file may still be open, and closing is not either: a
 private descriptor's close leaves no record, and a process that goes back to a checkpoint has it open again. Nor may the removal be in a later batch, which could
 fail after this one has passed. So the rule is that one batch makes the file, removes its last name, and sees the exit of every process that named it and of their
-children (`supervisor/temporaries.cc`). That costs the runtime nothing. Each write goes as one zero byte at its end, so sizes, versions and the numbers of
+children (`supervisor/batches/temporaries.cc`). That costs the runtime nothing. Each write goes as one zero byte at its end, so sizes, versions and the numbers of
 steps stay as they were.
 
 The job's simulator failed 35 of 3,000 seeds at first, as it knew a write to be saved by its bytes. It now follows these writes too. With the check on exits

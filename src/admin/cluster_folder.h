@@ -1,7 +1,7 @@
 // For commands whose DIR is the folder that `ahead cluster init` made.
 #pragma once
 
-#include "client/direct_link.h"
+#include "client/link/direct_link.h"
 #include "config/command_line.h"
 
 namespace ahead {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "admin/backup_file.h"
-#include "client/direct_link.h"
+#include "client/link/direct_link.h"
 
 namespace ahead {
 

@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "base/units.h"
-#include "supervisor/front.h"
+#include "supervisor/start/front.h"
 
 namespace ahead {
 namespace {

@@ -10,8 +10,8 @@
 #include <mutex>
 #include <span>
 
-#include "client/fetcher.h"
-#include "client/link.h"
+#include "client/fetching/fetcher.h"
+#include "client/link/link.h"
 
 namespace ahead {
 

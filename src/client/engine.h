@@ -5,9 +5,9 @@
 #include "base/clock.h"
 #include "client/assurance.h"
 #include "client/config.h"
+#include "client/fetching/office_route.h"
+#include "client/fetching/supplier.h"
 #include "client/held_locks.h"
-#include "client/office_route.h"
-#include "client/supplier.h"
 
 namespace ahead {
 

@@ -5,7 +5,7 @@
 
 #include "base/clock.h"
 #include "client/engine.h"
-#include "client/warmer.h"
+#include "client/fetching/warmer.h"
 #include "net/plain_socket.h"
 
 namespace ahead {

@@ -6,7 +6,7 @@
 #include "base/log.h"
 #include "content/abridge.h"
 #include "log/stages.h"
-#include "server/truth.h"
+#include "server/judging/truth.h"
 
 namespace ahead {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "base/clock.h"
 #include "protocol/watching.h"
-#include "server/answer.h"
+#include "server/reading/answer.h"
 #include "server/services.h"
-#include "server/turnstile.h"
+#include "server/term/turnstile.h"
 
 namespace ahead {
 

@@ -3,9 +3,9 @@
 #include <asio/thread_pool.hpp>
 
 #include "base/clock.h"
-#include "server/change_stream.h"
 #include "server/config.h"
-#include "server/term.h"
+#include "server/reading/change_stream.h"
+#include "server/term/term.h"
 
 namespace ahead {
 

@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 #include "files/inode.h"
-#include "supervisor/options.h"
+#include "supervisor/start/options.h"
 
 namespace ahead {
 

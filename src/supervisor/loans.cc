@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "job/job.h"
-#include "supervisor/region.h"
+#include "supervisor/start/region.h"
 
 namespace ahead {
 

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
-#include "supervisor/region.h"
+#include "supervisor/start/region.h"
 
 namespace ahead {
 namespace {

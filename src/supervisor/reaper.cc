@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "supervisor/region.h"
+#include "supervisor/start/region.h"
 
 namespace ahead {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "supervisor/checkpoints.h"
+#include "supervisor/undo/checkpoints.h"
 
 namespace ahead {
 

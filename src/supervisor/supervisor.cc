@@ -8,8 +8,8 @@
 #include "supervisor/ending.h"
 #include "supervisor/loans.h"
 #include "supervisor/reaper.h"
-#include "supervisor/region.h"
-#include "supervisor/rescue.h"
+#include "supervisor/start/region.h"
+#include "supervisor/undo/rescue.h"
 
 namespace ahead {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <poll.h>
 
-#include "supervisor/huge_pages.h"
-#include "supervisor/launch.h"
-#include "supervisor/pipeline.h"
+#include "supervisor/batches/pipeline.h"
 #include "supervisor/questions.h"
+#include "supervisor/start/huge_pages.h"
+#include "supervisor/start/launch.h"
 
 namespace ahead {
 

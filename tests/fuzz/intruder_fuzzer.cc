@@ -5,9 +5,9 @@
 
 #include "files/blocks.h"
 #include "inventor.h"
-#include "server/fetch.h"
-#include "server/sequencer.h"
-#include "server/truth.h"
+#include "server/judging/sequencer.h"
+#include "server/judging/truth.h"
+#include "server/reading/fetch.h"
 #include "store/entry.h"
 #include "store/fsck.h"
 

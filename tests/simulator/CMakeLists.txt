@@ -21,9 +21,9 @@ target_link_options(simulate-servers PRIVATE LINKER:--as-needed)
 set(src ${CMAKE_SOURCE_DIR}/src)
 file(GLOB real CONFIGURE_DEPENDS
      ${src}/job/*.cc ${src}/runtime/calls/*.cc ${src}/runtime/core/*.cc ${src}/runtime/files/*.cc
-     ${src}/runtime/table/*.cc)
+     ${src}/runtime/table/*.cc ${src}/supervisor/batches/*.cc)
 list(FILTER real EXCLUDE REGEX "/libc\\.cc$")
-foreach(part account blame checkpoints cradles draft heat pipeline releaser rollback temporaries)
+foreach(part account output/releaser undo/checkpoints undo/cradles undo/rollback)
   list(APPEND real ${src}/supervisor/${part}.cc)
 endforeach()
 ahead_simulator(job ${real})

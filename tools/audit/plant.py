@@ -23,11 +23,11 @@ class Bug:
 
 BUGS = {
     "output-released-early": Bug([
-        ("supervisor/releaser.h", " private:", " public:\n  static inline thread_local bool early = false;"),
-        ("supervisor/releaser.cc", "record.as<Output>()) outputs.push_back(output);",
+        ("supervisor/output/releaser.h", " private:", " public:\n  static inline thread_local bool early = false;"),
+        ("supervisor/output/releaser.cc", "record.as<Output>()) outputs.push_back(output);",
          "record.as<Output>(); output && early == (output->outlet && output->outlet->kind == Outlet::Kind::stream))"
          "  outputs.push_back(output);"),
-        ("supervisor/pipeline.cc", "  batch.guesses = claims.size();\n",
+        ("supervisor/batches/pipeline.cc", "  batch.guesses = claims.size();\n",
          """  batch.guesses = claims.size();
             if (first_time) parts_.releaser.worker_.post([&releaser = parts_.releaser, stretch = batch.stretch] {
               Releaser::early = true, releaser.let_out(stretch), Releaser::early = false;
@@ -52,14 +52,14 @@ BUGS = {
                 if (later > at) wrong.push_back({other, later});\n""")],
         ("bystander",)),
     "failed-look-up-not-validated": Bug([
-        ("server/trial.cc", "return found == Ino{guess.value};", "return guess.value == 0 || found == Ino{guess.value};")],
+        ("server/judging/trial.cc", "return found == Ino{guess.value};", "return guess.value == 0 || found == Ino{guess.value};")],
         ("order",)),
     "acknowledged-before-fsync": Bug([
         ("log/local_log.cc", "  if (::fdatasync(tail_.get()) != 0)",  # its mark too, or the server notices by itself
          "  if (last_ % 64 != 0) return {};\n  if (::fdatasync(tail_.get()) != 0)")],
         ("lost", "order"), "--servers 1 --only lose_power"),
     "retry-applied-twice": Bug([
-        ("server/sequencer.cc", "if (batch.id <= applied)", "if (batch.id < applied)")],
+        ("server/judging/sequencer.cc", "if (batch.id <= applied)", "if (batch.id < applied)")],
         ("twice", "order", "leak"), "--only kill_server kill_all_servers"),
     "deposed-sequencer-answers": Bug([
         ("cluster/term.cc", "void Term::confirm(std::function<void()> done) {\n",
@@ -69,14 +69,14 @@ BUGS = {
         ("cluster/cluster_log.cc", "readers_.enlist(std::move(done));", "done(true);")],
         ("order",), "--crowded --only partition_deaf"),
     "assurance-not-kept": Bug([
-        ("server/assurances.cc", "    ledger_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
+        ("server/judging/assurances.cc", "    ledger_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
         ("stale",), "--servers 1 --rooms 0 --only"),
     "restart-takes-other-limits": Bug([
         ("runtime/cradle/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],
         ("twin",), "twins --only settings shell execute"),
     "failed-batch-written-to-disk": Bug([
-        ("server/sequencer.cc", "namespace ahead {", "#include <filesystem>\n#include <fstream>\nnamespace ahead {"),
-        ("server/sequencer.cc", "  add_alone(counters_.batches_failed, 1);\n",  # a lab keeps the data beside the log
+        ("server/judging/sequencer.cc", "namespace ahead {", "#include <filesystem>\n#include <fstream>\nnamespace ahead {"),
+        ("server/judging/sequencer.cc", "  add_alone(counters_.batches_failed, 1);\n",  # a lab keeps the data beside the log
          """  std::ofstream(std::filesystem::read_symlink("/proc/self/fd/2").parent_path() / "data/failed", std::ios::app)
                 << batch.steps;\n""")],
         ("leak",), "--only"),

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/link.h"
+#include "client/link/link.h"
 #include "lab/load/sources.h"
 #include "lab/load/tally.h"
 

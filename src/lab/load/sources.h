@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "client/direct_link.h"
+#include "client/link/direct_link.h"
 #include "lab/load/plan.h"
 
 namespace ahead::lab {

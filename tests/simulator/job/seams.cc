@@ -8,11 +8,11 @@
 #include "simulator/job/daemon.h"
 #include "simulator/job/kernel.h"
 #include "simulator/job/witness.h"
-#include "supervisor/outputs.h"
-#include "supervisor/region.h"
-#include "supervisor/rescue.h"
-#include "supervisor/temporaries.h"
-#include "supervisor/worker.h"
+#include "supervisor/batches/temporaries.h"
+#include "supervisor/output/outputs.h"
+#include "supervisor/output/worker.h"
+#include "supervisor/start/region.h"
+#include "supervisor/undo/rescue.h"
 
 namespace ahead {
 

@@ -7,8 +7,8 @@
 #include "simulator/job/program.h"
 #include "simulator/job/seams.h"
 #include "simulator/job/witness.h"
-#include "supervisor/pipeline.h"
-#include "supervisor/region.h"
+#include "supervisor/batches/pipeline.h"
+#include "supervisor/start/region.h"
 
 namespace ahead::sim {
 namespace {

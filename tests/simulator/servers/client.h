@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "client/session.h"
+#include "client/link/session.h"
 #include "simulator/servers/server.h"
 
 namespace ahead::sim {

@@ -1,7 +1,7 @@
 #include "simulator/servers/server.h"
 
 #include "content/abridge.h"
-#include "server/truth.h"
+#include "server/judging/truth.h"
 
 namespace ahead::sim {
 namespace {

@@ -2,13 +2,13 @@
 
 #include <deque>
 
-#include "server/sequencer.h"
+#include "server/judging/sequencer.h"
 #include "simulator/servers/history.h"
 #include "simulator/servers/wire.h"
 
 namespace ahead::sim {
 
-// Drives a real Sequencer as server/attendant.cc and server/term.cc do, but without threads.
+// Drives a real Sequencer as server/attendant.cc and server/term/term.cc do, but without threads.
 class Server final : private LogListener {
  public:
   Server(Log& log, History& history);

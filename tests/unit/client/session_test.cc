@@ -1,8 +1,8 @@
-#include "client/session.h"
+#include "client/link/session.h"
 
 #include <gmock/gmock.h>
 
-#include "client/timing.h"
+#include "client/link/timing.h"
 #include "protocol/steps.h"
 
 namespace ahead {

@@ -1,7 +1,7 @@
 #include <unistd.h>
 
 #include "files/blocks.h"
-#include "server/bulletin.h"
+#include "server/reading/bulletin.h"
 #include "server/rig.h"
 
 namespace ahead {

@@ -6,9 +6,9 @@
 #include "base/durable.h"
 #include "content/read_range.h"
 #include "protocol/steps.h"
-#include "server/fetch.h"
-#include "server/sequencer.h"
-#include "server/truth.h"
+#include "server/judging/sequencer.h"
+#include "server/judging/truth.h"
+#include "server/reading/fetch.h"
 #include "store/store.h"
 
 namespace ahead {

@@ -1,4 +1,4 @@
-#include "server/slot_index.h"
+#include "server/ledger/slot_index.h"
 
 #include <gtest/gtest.h>
 

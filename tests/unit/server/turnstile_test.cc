@@ -1,4 +1,4 @@
-#include "server/turnstile.h"
+#include "server/term/turnstile.h"
 
 #include <gmock/gmock.h>
 

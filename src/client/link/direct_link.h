@@ -1,0 +1,47 @@
+#pragma once
+
+#include "base/clock.h"
+#include "client/link/link.h"
+#include "protocol/steps.h"
+
+namespace ahead {
+
+// For tools that speak to the servers without a cache or a mount. Its calls block, on one thread.
+class DirectLink {
+ public:
+  // Gives up after `patience` without an answer, now or later.
+  static Result<std::unique_ptr<DirectLink>> connect(std::shared_ptr<Tls> tls,
+                                                     std::vector<std::string> servers,
+                                                     Clock::duration patience);
+  ~DirectLink();
+
+  const Welcome& welcome() const { return welcome_; }
+
+  // `take` gets each Reply. If the connection is lost, the answer starts again: `restart` says so.
+  Status ask(Request::Question question, const std::function<Status(Reply, bool restart)>& take);
+  // For a question with a short answer.
+  Result<Reply> ask(Request::Question question);
+  // The first of kLeaseInos numbers.
+  Result<Ino> lease();
+
+  // Mutations are sent in order without waiting. Once one is refused, every call fails.
+  Status make(const Mutation& mutation);
+  // Waits until they are all saved.
+  Status save();
+
+ private:
+  DirectLink() = default;
+
+  Status send_batch();
+
+  asio::io_context io_{1};
+  std::optional<Link> link_;
+  Welcome welcome_;
+  uint64_t welcomes_ = 0;
+  std::optional<StreamId> stream_;
+  uint64_t batches_ = 0;
+  StepWriter steps_;
+  Status refused_;
+};
+
+}  // namespace ahead

@@ -1,0 +1,221 @@
+// The link's connections and messages. link_watch.cc has what it does as time passes.
+#include "client/link/link.h"
+
+#include <algorithm>
+#include <random>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "protocol/watching.h"
+
+namespace ahead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kAfterRefusal = 10s;  // each attempt is a line in the server's log
+
+Time nanoseconds(auto moment) { return moment.time_since_epoch() / 1ns; }
+
+}  // namespace
+
+Link::Link(asio::io_context& io, Options options)
+    : io_(io),
+      options_(std::move(options)),
+      session_([this](std::string message,
+                      Lane lane) { current_->connection->send(std::move(message), lane); },
+               options_.server_has, std::bind_front(&Link::send_bulk, this)),
+      timer_(io),
+      replica_(
+          io, {options_.tls, options_.servers, timing_, std::bind_front(&Link::ask_sequencer, this),
+               std::bind_front(&Link::tell, this), options_.on_changes}),
+      last_contact_(Clock::now()) {
+  std::random_device random;
+  session_id_ = SessionId{uint64_t{random()} << 32 | random()};
+  for (const std::string& address : options_.servers) servers_.push_back({address});
+  tick_in(0s);
+}
+
+std::shared_ptr<const Batch> Link::submit(Batch batch, Session::OnJudgement done,
+                                          std::shared_ptr<BlockHashes> hashes) {
+  expect_answer();
+  return session_.submit(std::move(batch), std::move(done), std::move(hashes));
+}
+
+void Link::send_bulk(std::function<std::string()> make) {
+  if (options_.packer) return options_.packer->send(current_->connection, std::move(make));
+  current_->connection->send(make(), Lane::bulk);
+}
+
+void Link::ask(Request::Question question, Lane lane, Session::OnReply on_reply) {
+  if (replica_.takes(question)) return replica_.ask(std::move(question), lane, std::move(on_reply));
+  ask_sequencer(std::move(question), lane, std::move(on_reply));
+}
+
+void Link::ask_sequencer(Request::Question question, Lane lane, Session::OnReply on_reply) {
+  expect_answer();
+  session_.ask(std::move(question), lane, std::move(on_reply));
+}
+
+void Link::tell(const ToServer& message) {
+  if (current_) current_->connection->send(encode(message));
+}
+
+void Link::watch(std::vector<Ino> folders) {
+  if (!replica_.watch(folders)) tell(Watch{std::move(folders)});
+}
+
+void Link::measure_round_trip() {
+  if (current_) ping(*current_);
+}
+
+void Link::stop(Error why) {
+  if (std::exchange(stopped_, true)) return;
+  for (Line& line : lines_) close(line);
+  give_up(std::move(why));
+  set_trouble(failure_.message);
+}
+
+std::string Link::sequencer() const { return current_ ? current_->server->address : ""; }
+
+uint64_t Link::bytes_sent() const {
+  uint64_t bytes = closed_sent_ + replica_.bytes_sent();
+  for (const Line& line : lines_) bytes += line.connection->bytes_sent();
+  return bytes;
+}
+
+uint64_t Link::bytes_received() const {
+  uint64_t bytes = closed_received_ + replica_.bytes_received();
+  for (const Line& line : lines_) bytes += line.connection->bytes_received();
+  return bytes;
+}
+
+void Link::dial_server(Server& server) {
+  Line& line = lines_.emplace_back(Line{.server = &server, .dialled = Clock::now()});
+  line.silent_since = line.dialled;
+  line.connection = dial(io_, options_.tls, server.address,
+                         {.on_open =
+                              [this, &line] {
+                                line.open = true;
+                                ping(line);
+                              },
+                          .on_message = [this, &line](std::string bytes) { receive(line, bytes); },
+                          .on_drained = [] {},
+                          .on_close = [this, &line](Error why) { on_close(line, why); }});
+}
+
+void Link::ping(Line& line) {
+  line.last_ping = Clock::now();
+  if (!line.silent_since) line.silent_since = line.last_ping;
+  line.connection->send(encode(ToServer(Ping{nanoseconds(line.last_ping)})));
+}
+
+void Link::close(Line& line) {
+  line.closed = true;
+  line.connection->close();
+  if (current_ != &line) return;
+  current_ = nullptr;
+  replica_.end();
+  session_.disconnected();
+  tick_in(0s);
+}
+
+void Link::receive(Line& line, const std::string& bytes) {
+  if (line.closed) return;
+  auto message = decode<ToClient>(bytes);
+  if (!message) return on_refusal(line, {.reason = "it sent a malformed message"});
+  line.silent_since.reset();
+  if (const auto* pong = std::get_if<Pong>(&*message)) return on_pong(line, *pong);
+  if (const auto* welcome = std::get_if<Welcome>(&*message)) return on_welcome(line, *welcome);
+  if (const auto* refusal = std::get_if<Refusal>(&*message)) return on_refusal(line, *refusal);
+  if (&line != current_) return;
+  if (auto* changes = std::get_if<Changes>(&*message)) {
+    return options_.on_changes(std::move(*changes));
+  }
+  last_contact_ = awaited_since_ = Clock::now();
+  set_trouble("");
+  const auto take = [this](auto& answer) {
+    replica_.watch(folders_told(answer));
+    session_.receive(std::move(answer));
+  };
+  auto* const reply = std::get_if<Reply>(&*message);
+  if (reply) {
+    take(*reply);
+  } else {
+    take(std::get<Judgement>(*message));
+  }
+}
+
+void Link::on_pong(Line& line, const Pong& pong) {
+  Server& server = *line.server;
+  server = {.address = server.address, .reason = pong.reason};
+  for (Line& other : lines_) {
+    if (other.server == &server && &other != &line && &other != current_ && !other.said_hello) {
+      close(other);
+    }
+  }
+  if (pong.epoch == 0) return note_hint(pong.sequencer);
+
+  // The same sequencer on a newer connection: the older one has lost its way, as through a NAT.
+  const bool outran = current_ && current_ != &line && pong.epoch == epoch_ &&
+                      current_->connection->last_heard() < line.dialled;
+  if (!line.said_hello && (!current_ || pong.epoch > epoch_ || outran)) {
+    line.said_hello = true;
+    line.connection->send(encode(ToServer(Hello{.session = session_id_, .connection = ++hellos_})));
+  }
+  if (!line.said_hello) return;
+  hint_.clear();
+  timing_.add_sample(nanoseconds(Clock::now()) - pong.sent, wall_time().count(), pong.now);
+  if (&line == current_ && !session_.waiting()) last_contact_ = Clock::now();
+}
+
+void Link::on_welcome(Line& line, const Welcome& welcome) {
+  if (!line.said_hello || &line == current_ || (current_ && welcome.epoch < epoch_)) {
+    return close(line);
+  }
+  if (current_) close(*current_);
+  current_ = &line;
+  epoch_ = welcome.epoch;
+  const bool spreads = options_.spreads && options_.servers.size() > 1;
+  replica_.begin(line.server->address, {welcome.cluster, session_id_}, spreads ? welcome.crowd : 0);
+  if (const Status accepted = options_.on_welcome(welcome); !accepted) {
+    return stop(accepted.error());
+  }
+  last_contact_ = Clock::now();
+  session_.connected();
+}
+
+void Link::on_refusal(Line& line, const Refusal& refusal) {
+  line.server->reason = refusal.reason;
+  if (refusal.final) return stop({EIO, line.server->address + ": " + refusal.reason});
+  note_hint(refusal.sequencer);
+  close(line);
+}
+
+void Link::on_close(Line& line, const Error& why) {
+  Server& server = *line.server;
+  if (!line.closed) {
+    if (&line == current_) log_warning("lost ", why.message);
+    server.problem = why.message.substr(server.address.size() + std::strlen(": "));
+    server.refuses_us = why.code == EACCES;
+    close(line);
+  }
+  // Spread out, so that a firm's clients do not all come back in the same instant.
+  const auto pause =
+      server.refuses_us ? kAfterRefusal : 20ms * (1 << std::min(server.failures++, 4));
+  server.next_dial = Clock::now() + pause + pause * (static_cast<uint64_t>(session_id_) % 64) / 64;
+  closed_sent_ += line.connection->bytes_sent();
+  closed_received_ += line.connection->bytes_received();
+  lines_.remove_if([&](const Line& other) { return &other == &line; });
+  if (std::ranges::all_of(servers_, &Server::refuses_us) && epoch_ == 0) {
+    stop({EACCES, server.address + ": " + server.problem});
+  }
+}
+
+void Link::note_hint(const std::string& address) {
+  if (!options_.discover_servers || address.empty() || address == hint_) return;
+  hint_ = address;
+  hinted_since_ = Clock::now();
+}
+
+}  // namespace ahead

@@ -1,0 +1,123 @@
+// Keeps a Session connected to the sequencer.
+//
+// A quiet connection may be a dead server, or a round trip that has just grown to ten seconds, so
+// silence alone never ends one. The link keeps a connection to every server, pings them all while
+// answers are late, and moves to whichever says that it is a later sequencer.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <list>
+
+#include "base/clock.h"
+#include "client/link/packer.h"
+#include "client/link/replica.h"
+#include "client/link/session.h"
+#include "client/link/timing.h"
+#include "net/connection.h"
+
+namespace ahead {
+
+// Lives on one io_context's thread, and is destroyed only once that has stopped.
+class Link {
+ public:
+  struct Options {
+    std::shared_ptr<Tls> tls;
+    std::vector<std::string> servers;
+    Clock::duration patience = std::chrono::minutes(5);
+    // Before the session sends anything on the new connection. An error stops the link.
+    std::function<Status(const Welcome&)> on_welcome;
+    std::function<void(Changes)> on_changes;
+    std::function<void()> on_trouble;  // trouble() has changed
+    bool discover_servers = true;      // go to a sequencer that is not among `servers`
+    Session::ServerHas server_has;
+    Packer* packer = nullptr;  // without one, the link's thread makes large messages too
+    bool spreads = true;       // leave a crowded sequencer's fetches and changes to another server
+  };
+
+  Link(asio::io_context& io, Options options);
+
+  std::shared_ptr<const Batch> submit(Batch batch, Session::OnJudgement done,
+                                      std::shared_ptr<BlockHashes> hashes = {});
+  void end_stream(StreamId stream) { session_.end_stream(stream); }
+  void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
+  // Sends a message that has no answer, if there is a sequencer.
+  void tell(const ToServer& message);
+  void watch(std::vector<Ino> folders);
+  void measure_round_trip();
+  // Fails all work, now and from now on.
+  void stop(Error why);
+
+  const Session& session() const { return session_; }
+  const Timing& timing() const { return timing_; }
+  const std::string& trouble() const { return trouble_; }  // empty while the servers answer
+  const Error& failure() const { return failure_; }        // why work last failed
+  std::string sequencer() const;
+  uint64_t bytes_sent() const;
+  uint64_t bytes_received() const;
+
+ private:
+  struct Server {
+    std::string address;
+    Clock::time_point next_dial;
+    int failures = 0;
+    bool refuses_us = false;
+    std::string problem;  // with the last connection to it
+    std::string reason;   // the last that it gave for not serving, which outlives the connection
+  };
+
+  struct Line {
+    Server* server = nullptr;
+    std::shared_ptr<Connection> connection;
+    Clock::time_point dialled, last_ping;
+    std::optional<Clock::time_point> silent_since;  // a ping, until something arrives
+    bool open = false, said_hello = false, closed = false;
+  };
+
+  void send_bulk(std::function<std::string()> make);
+  void ask_sequencer(Request::Question question, Lane lane, Session::OnReply on_reply);
+  void dial_server(Server& server);
+  void ping(Line& line);
+  void close(Line& line);
+  void receive(Line& line, const std::string& bytes);
+  void on_pong(Line& line, const Pong& pong);
+  void on_welcome(Line& line, const Welcome& welcome);
+  void on_refusal(Line& line, const Refusal& refusal);
+  void on_close(Line& line, const Error& why);
+  void note_hint(const std::string& address);
+
+  void expect_answer();
+  void tick_in(Clock::duration delay);
+  void tick();
+  void search(Clock::time_point now, Clock::duration lost_for);
+  void report(Clock::time_point now);
+  void set_trouble(std::string trouble);
+  void give_up(Error why);
+  Clock::duration round_trip() const { return std::chrono::nanoseconds(timing_.round_trip()); }
+
+  asio::io_context& io_;
+  Options options_;
+  Session session_;
+  Timing timing_;
+  asio::steady_timer timer_;
+  bool ticking_ = false;
+
+  Replica replica_;
+  std::list<Server> servers_;
+  std::list<Line> lines_;
+  Line* current_ = nullptr;  // the sequencer's
+  uint64_t epoch_ = 0;
+  SessionId session_id_{};
+  uint64_t hellos_ = 0;
+
+  Clock::time_point awaited_since_;  // the last answer, or when the session began to wait
+  Clock::time_point last_contact_;   // with a sequencer
+  std::string hint_;                 // where others say that the sequencer is
+  Clock::time_point hinted_since_;
+  std::string trouble_;
+  Error failure_;
+  bool stopped_ = false;
+  uint64_t closed_sent_ = 0, closed_received_ = 0;
+};
+
+}  // namespace ahead

@@ -1,0 +1,138 @@
+// What the link does as time passes: searching for the sequencer, saying why, and giving up.
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/units.h"
+#include "client/link/link.h"
+
+namespace ahead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kBusyTick = 25ms;
+constexpr auto kIdlePing = 2s;
+constexpr auto kLateAfter = 100ms;     // beyond a round trip
+constexpr auto kTroubleAfter = 2s;     // beyond two
+constexpr auto kRedialAfter = 3s;      // of silence: TCP's own retries back off for much longer
+constexpr auto kAbandonAfter = 45s;    // of silence: opening a connection takes three round trips
+constexpr auto kFollowHintAfter = 3s;  // a configured address of that server would answer sooner
+constexpr auto kShortPatience = 5s;    // once an outage has outlasted the full one
+constexpr size_t kMaxServers = 32;
+
+}  // namespace
+
+void Link::expect_answer() {
+  if (session_.waiting()) return;
+  awaited_since_ = Clock::now();
+  tick_in(stopped_ ? 0ms : kBusyTick);
+}
+
+void Link::tick_in(Clock::duration delay) {
+  const Clock::time_point due = Clock::now() + delay;
+  if (ticking_ && timer_.expiry() <= due) return;
+  ticking_ = true;
+  timer_.expires_at(due);
+  timer_.async_wait([this](std::error_code cancelled) {
+    if (cancelled) return;
+    ticking_ = false;
+    tick();
+  });
+}
+
+void Link::tick() {
+  if (stopped_) {
+    session_.give_up(failure_);
+    if (session_.waiting()) tick_in(0s);
+    return;
+  }
+  const Clock::time_point now = Clock::now();
+  const Clock::duration waited = session_.waiting() ? now - awaited_since_ : 0s;
+  const Clock::duration silent =
+      !current_ ? now - last_contact_ : now - current_->silent_since.value_or(now);
+  const Clock::duration lost_for = std::max(waited, silent);
+  if (!current_ || lost_for > round_trip() + kLateAfter) search(now, lost_for);
+  if (current_ && now - current_->last_ping >= kIdlePing - kBusyTick) ping(*current_);
+
+  if (lost_for < kTroubleAfter + 2 * round_trip()) {
+    if (current_) set_trouble("");
+  } else {
+    report(now);
+  }
+  const bool outlasted = now - last_contact_ > options_.patience + kShortPatience;
+  const bool shut_out = !current_ && std::ranges::all_of(servers_, &Server::refuses_us);
+  if (waited > options_.patience || ((outlasted || shut_out) && waited > kShortPatience)) {
+    report(now);                     // even if patience is shorter than the wait for a report
+    if (current_) close(*current_);  // the next Hello then keeps its late batches from applying
+    give_up({EIO, "gave up after " + format_duration(now - last_contact_) + ": " + trouble_});
+  }
+  if (session_.waiting() || (!current_ && lost_for < 10s)) return tick_in(kBusyTick);
+  tick_in(current_ ? kIdlePing : 1s);
+}
+
+void Link::search(Clock::time_point now, Clock::duration lost_for) {
+  const auto is_hinted = [&](const Server& server) { return server.address == hint_; };
+  if (!hint_.empty() && now - hinted_since_ > kFollowHintAfter + 3 * round_trip() &&
+      servers_.size() < kMaxServers && std::ranges::none_of(servers_, is_hinted)) {
+    servers_.push_back({hint_});
+  }
+  // Only the others can tell of a new sequencer. But one that still answers pings is merely busy,
+  // and a firm's clients who all searched would keep every server busy for good.
+  const bool busy =
+      current_ && now - current_->silent_since.value_or(now) < round_trip() + kLateAfter;
+  const auto quickest = kBusyTick * std::max<int>(servers_.size() / 2, 1);
+  const auto interval =
+      busy ? 1s
+           : std::max<Clock::duration>(std::min<Clock::duration>(lost_for / 20, 500ms), quickest);
+  for (Line& line : lines_) {
+    if (line.closed) continue;
+    if (now - line.silent_since.value_or(now) > kAbandonAfter && &line != current_) close(line);
+    if (line.open && now - line.last_ping >= (&line == current_ ? 250ms : interval)) ping(line);
+  }
+  for (Server& server : servers_) {
+    const bool has_hope = std::ranges::any_of(lines_, [&](const Line& line) {
+      return line.server == &server &&
+             now - line.silent_since.value_or(now) < kRedialAfter + 3 * round_trip();
+    });
+    if (!has_hope && now >= server.next_dial) dial_server(server);
+  }
+}
+
+void Link::report(Clock::time_point now) {
+  std::string trouble = "no answer from the servers";
+  const char* separator = " (";
+  for (const Server& server : servers_) {
+    const bool answers = std::ranges::any_of(lines_, [&](const Line& line) {
+      return line.server == &server && line.open &&
+             now - line.connection->last_heard() < kTroubleAfter;
+    });
+    const bool leads = current_ && current_->server == &server;
+    const std::string state = !answers ? (server.problem.empty() ? "no answer" : server.problem)
+                              : leads  ? "busy"
+                                       : "not the sequencer";
+    trouble += separator + server.address + ": ";
+    trouble += server.reason.empty() ? state
+               : answers             ? server.reason
+                                     : state + ", after it said: " + server.reason;
+    separator = "; ";
+  }
+  set_trouble(trouble + ")");
+}
+
+void Link::set_trouble(std::string trouble) {
+  if (trouble == trouble_) return;
+  if (trouble_.empty() && !stopped_) log_warning(trouble);
+  if (trouble.empty()) log_info("the servers answer again");
+  trouble_ = std::move(trouble);
+  if (options_.on_trouble) options_.on_trouble();
+}
+
+void Link::give_up(Error why) {
+  if (session_.waiting()) log_error(why.message);
+  failure_ = std::move(why);
+  session_.give_up(failure_);
+  awaited_since_ = Clock::now();
+  if (session_.waiting()) tick_in(0s);
+}
+
+}  // namespace ahead

@@ -1,0 +1,202 @@
+#include "client/link/replica.h"
+
+#include "protocol/watching.h"
+
+namespace ahead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kFewestBlocks = 16;  // less is not worth a second connection
+constexpr auto kRestAfterFailure = 5s;
+constexpr auto kIdlePing = 2s;
+// A crowd spreads its dials out, since a handshake costs a server a millisecond or two.
+constexpr auto kTimePerDial = 4ms;
+constexpr size_t kFoldersPerWatch = 64 * 1024;
+
+bool is_large(const Request::Question& question) {
+  const auto* content = std::get_if<FetchContent>(&question);
+  return content && content->parts == FetchContent::Parts::leaves &&
+         content->ranges.size() >= kFewestBlocks;
+}
+
+}  // namespace
+
+void Replica::begin(const std::string& sequencer, Subscribe stream, uint32_t crowd) {
+  sequencer_ = sequencer;
+  crowd_ = crowd;
+  if (crowd > 0) stream_ = stream;
+  chosen_ = options_.servers[random_() % options_.servers.size()];
+  next_dial_ = Clock::now() + jitter();
+  check_in(0s);
+}
+
+void Replica::end() {
+  sequencer_.clear();
+  stream_.reset();
+  watched_ = {};
+  streaming_ = false;
+  timer_.cancel();
+  hang_up();
+}
+
+bool Replica::takes(const Request::Question& question) {
+  if (sequencer_.empty() || !any_server_answers(question)) return false;
+  if (stream_) return streaming_;
+  if (!is_large(question) || chosen_ == sequencer_) return false;
+  if (!connection_ && Clock::now() >= next_dial_) dial_one();
+  return open_;
+}
+
+void Replica::ask(Request::Question question, Lane lane, Session::OnReply on_reply) {
+  const uint64_t id = ++last_request_;
+  requests_[id] = {{id, std::move(question), lane == Lane::bulk}, std::move(on_reply)};
+  send(requests_[id].request);
+  expect_answer();
+}
+
+bool Replica::watch(const std::vector<Ino>& folders) {
+  if (auto added = note_watched(folders); open_ && !added.empty()) send(Watch{std::move(added)});
+  return streaming_;
+}
+
+std::vector<Ino> Replica::note_watched(const std::vector<Ino>& folders) {
+  std::vector<Ino> added;
+  for (const Ino folder : folders) {
+    if (!stream_ || watched_.contains(folder)) continue;
+    if (watched_.size() == kMaxWatches) watched_.clear();  // as the server does
+    watched_.insert(folder);
+    added.push_back(folder);
+  }
+  return added;
+}
+
+void Replica::subscribe(const std::function<void(const ToServer&)>& tell) const {
+  tell(*stream_);
+  Watch watch;
+  for (const Ino folder : watched_) {
+    watch.folders.push_back(folder);
+    if (watch.folders.size() == kFoldersPerWatch) tell(std::exchange(watch, {}));
+  }
+  tell(watch);
+}
+
+uint64_t Replica::bytes_sent() const {
+  return closed_sent_ + (connection_ ? connection_->bytes_sent() : 0);
+}
+
+uint64_t Replica::bytes_received() const {
+  return closed_received_ + (connection_ ? connection_->bytes_received() : 0);
+}
+
+void Replica::dial_one() {
+  std::vector<std::string> others = options_.servers;
+  std::erase(others, sequencer_);
+  if (others.empty()) return;
+  if (stream_) chosen_ = others[random_() % others.size()];
+  connection_ = dial(io_, options_.tls, chosen_,
+                     {.on_open = [this] { opened(); },
+                      .on_message = [this](std::string bytes) { receive(bytes); },
+                      .on_drained = [] {},
+                      .on_close = [this](Error) { closed(); }});
+}
+
+void Replica::opened() {
+  if (hung_up_) return;
+  open_ = true;
+  if (!stream_) return;
+  subscribe([this](const ToServer& message) { send(message); });
+  expect_answer();
+}
+
+void Replica::receive(const std::string& bytes) {
+  if (!open_) return;
+  auto message = decode<ToClient>(bytes);
+  if (!message) return hang_up();
+  if (requests_.empty()) awaited_since_.reset();
+  if (auto* reply = std::get_if<Reply>(&*message)) return on_reply(std::move(*reply));
+  if (auto* changes = std::get_if<Changes>(&*message); changes && stream_) {
+    if (!std::exchange(streaming_, true)) options_.tell_sequencer(Unsubscribe{});
+    return options_.on_changes(std::move(*changes));
+  }
+  // A server that hears no sequencer has no changes to tell.
+  const auto* pong = std::get_if<Pong>(&*message);
+  if (!pong || pong->sequencer.empty()) hang_up();
+}
+
+void Replica::on_reply(Reply reply) {
+  const auto found = requests_.find(reply.id);
+  if (found == requests_.end()) return;
+  note_watched(folders_told(reply));
+  if (reply.more) return found->second.on_reply(std::move(reply));
+  const Open open = std::move(requests_.extract(found).mapped());
+  if (requests_.empty()) awaited_since_.reset();
+  open.on_reply(std::move(reply));
+}
+
+void Replica::hang_up() {
+  open_ = false;
+  hung_up_ = bool(connection_);
+  if (connection_) connection_->close();
+}
+
+void Replica::closed() {
+  closed_sent_ = bytes_sent();
+  closed_received_ = bytes_received();
+  connection_.reset();
+  open_ = hung_up_ = false;
+  awaited_since_.reset();
+  next_dial_ = Clock::now() + kRestAfterFailure + jitter();
+  if (std::exchange(streaming_, false)) {
+    subscribe(options_.tell_sequencer);
+    options_.on_changes({.missed = true});
+  }
+  for (auto& [id, open] : std::exchange(requests_, {})) {
+    options_.ask_sequencer(std::move(open.request.question),
+                           open.request.bulk ? Lane::bulk : Lane::urgent, std::move(open.on_reply));
+  }
+  if (stream_) check_in(0s);
+}
+
+Clock::duration Replica::patience() const {
+  return std::chrono::nanoseconds(options_.timing.round_trip()) + 400ms;
+}
+
+Clock::duration Replica::jitter() { return kTimePerDial * int(random_() % (crowd_ + 1)); }
+
+void Replica::expect_answer() {
+  if (awaited_since_) return;
+  awaited_since_ = Clock::now();
+  check_in(patience());
+}
+
+void Replica::check_in(Clock::duration delay) {
+  timer_.expires_after(delay);
+  timer_.async_wait([this](std::error_code cancelled) {
+    if (!cancelled) check();
+  });
+}
+
+void Replica::check() {
+  const Clock::time_point now = Clock::now();
+  if (!connection_) {
+    if (stream_) {
+      if (now >= next_dial_) {
+        dial_one();
+      } else {
+        check_in(next_dial_ - now);
+      }
+    }
+    return;
+  }
+  if (!open_) return;
+  const Clock::duration silence =
+      now - std::max(connection_->last_heard(), awaited_since_.value_or(Clock::time_point()));
+  if (awaited_since_) return silence >= patience() ? hang_up() : check_in(patience() - silence);
+  if (!stream_) return;
+  if (silence < kIdlePing) return check_in(kIdlePing - silence);
+  send(Ping{});
+  expect_answer();
+}
+
+}  // namespace ahead

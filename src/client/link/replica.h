@@ -1,0 +1,90 @@
+// Reads from a server that is not the sequencer, so that reading spreads over all of them. It takes
+// the blocks of large files; and if the sequencer is crowded, every fetch and the change stream.
+// Whatever that server refuses, or is slow with, goes back to the sequencer.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <random>
+
+#include "base/clock.h"
+#include "client/link/session.h"
+#include "client/link/timing.h"
+#include "net/connection.h"
+
+namespace ahead {
+
+// Lives on its link's thread.
+class Replica {
+ public:
+  struct Options {
+    std::shared_ptr<Tls> tls;
+    std::vector<std::string> servers;
+    const Timing& timing;
+    std::function<void(Request::Question, Lane, Session::OnReply)> ask_sequencer;
+    std::function<void(const ToServer&)> tell_sequencer;
+    std::function<void(Changes)> on_changes;
+  };
+
+  Replica(asio::io_context& io, Options options)
+      : options_(std::move(options)), io_(io), timer_(io) {}
+
+  // A sequencer has welcomed the session; `crowd` is as in its Welcome.
+  void begin(const std::string& sequencer, Subscribe stream, uint32_t crowd);
+  // That sequencer is lost.
+  void end();
+
+  // Whether to ask() this now. If only a connection is lacking, one is begun for next time.
+  bool takes(const Request::Question& question);
+  void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
+  // The session now watches these. Returns whether the sequencer need not be told.
+  bool watch(const std::vector<Ino>& folders);
+
+  uint64_t bytes_sent() const;
+  uint64_t bytes_received() const;
+
+ private:
+  struct Open {
+    Request request;
+    Session::OnReply on_reply;
+  };
+
+  void dial_one();
+  void opened();
+  void receive(const std::string& bytes);
+  void on_reply(Reply reply);
+  void hang_up();
+  void closed();
+  std::vector<Ino> note_watched(const std::vector<Ino>& folders);
+  void subscribe(const std::function<void(const ToServer&)>& tell) const;
+  void send(const ToServer& message) { connection_->send(encode(message)); }
+  void expect_answer();
+  void check_in(Clock::duration delay);
+  void check();
+  Clock::duration patience() const;
+  Clock::duration jitter();
+
+  const Options options_;
+  asio::io_context& io_;
+  asio::steady_timer timer_;
+  std::minstd_rand random_{std::random_device{}()};
+
+  std::string sequencer_;  // empty while there is none
+  std::string chosen_;     // may be the sequencer, which then keeps its share
+  uint32_t crowd_ = 0;
+  std::optional<Subscribe> stream_;  // if there is a crowd
+  absl::flat_hash_set<Ino> watched_;
+
+  std::shared_ptr<Connection> connection_;
+  bool open_ = false, hung_up_ = false;
+  bool streaming_ = false;  // the changes come from here, and not from the sequencer
+  Clock::time_point next_dial_;
+  std::optional<Clock::time_point> awaited_since_;
+  std::map<uint64_t, Open> requests_;
+  uint64_t last_request_ = 0;
+  uint64_t closed_sent_ = 0, closed_received_ = 0;
+};
+
+}  // namespace ahead

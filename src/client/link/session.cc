@@ -1,0 +1,201 @@
+#include "client/link/session.h"
+
+#include <algorithm>
+
+#include "content/abridge.h"
+
+namespace ahead {
+namespace {
+
+// All that was sent behind a batch that fails is sent again, which a busy server cannot afford.
+constexpr size_t kBusyWindow = 3;
+
+// Encodes `message` as a ToServer without copying it into one.
+template <class T>
+std::string to_server(const T& message) {
+  std::string bytes;
+  Encoder{bytes}(ToServer(std::in_place_type<T>).index(), message);
+  return bytes;
+}
+
+}  // namespace
+
+std::string Session::Content::message(uint64_t after, const ServerHas& server_has) {
+  BlockHashes own;
+  if (auto shorter =
+          server_has ? abridge(batch, hashes ? *hashes : own, server_has) : std::nullopt) {
+    abridged = true;
+    shorter->batch.after = after;
+    return to_server(*shorter);
+  }
+  if (after == batch.after) return to_server(batch);
+  Batch changed = batch;
+  changed.after = after;
+  return to_server(changed);
+}
+
+std::shared_ptr<const Batch> Session::submit(Batch batch, OnJudgement done,
+                                             std::shared_ptr<BlockHashes> hashes) {
+  const StreamId id = batch.stream;
+  const auto content = std::make_shared<Content>(std::move(batch), std::move(hashes));
+  streams_[id].open.push_back({content, content->batch.id, content->batch.after, std::move(done)});
+  open_batches_++;
+  advance(id);
+  return {content, &content->batch};
+}
+
+void Session::end_stream(StreamId id) {
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return;  // the server never heard of it
+  found->second.ended = true;
+  advance(id);
+}
+
+void Session::finish_first(Stream& stream, Result<Judgement> outcome) {
+  const OpenBatch first = std::move(stream.open.front());
+  stream.open.pop_front();
+  stream.sent -= stream.sent > 0;
+  open_batches_--;
+  first.done(first.content->batch, std::move(outcome));
+}
+
+void Session::advance(StreamId id) {
+  // Found again each time, since a handler may have ended it.
+  for (auto found = streams_.find(id); found != streams_.end(); found = streams_.find(id)) {
+    Stream& stream = found->second;
+    if (stream.open.empty()) {
+      if (!stream.ended) return;
+      streams_.erase(found);
+      return send_ending(endings_.emplace_back(Ending{id}));
+    }
+    OpenBatch& first = stream.open.front();
+    if (first.after == stream.last_passed) first.after = 0;
+    if (stream.broken) {
+      finish_first(stream, *stream.broken);
+    } else if (first.after != 0) {
+      finish_first(stream, Judgement{{id, first.id, Verdict::Outcome::skipped}});
+    } else {
+      // One that does not follow from the one before waits until it is the first.
+      for (; connected_ && stream.sent < std::min(stream.open.size(), stream.window);
+           stream.sent++) {
+        const OpenBatch& next = stream.open[stream.sent];
+        if (stream.sent > 0 && next.after != stream.open[stream.sent - 1].id) break;
+        if (next.is_large() && bulk_bytes() >= kBulkWindowBytes) {
+          if (std::ranges::count(held_back_, id) == 0) held_back_.push_back(id);
+          break;
+        }
+        send_batch(stream, stream.open[stream.sent]);
+      }
+      return;
+    }
+  }
+}
+
+size_t Session::bulk_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [id, stream] : streams_) {
+    for (size_t i = 0; stream.last_bulk != 0 && i < stream.sent; i++) {
+      if (stream.open[i].is_large()) bytes += stream.open[i].content->batch.steps.size();
+    }
+  }
+  return bytes;
+}
+
+void Session::send_batch(Stream& stream, OpenBatch& open) {
+  const Batch& batch = open.content->batch;
+  const bool abridges = open.sendings++ == 0 && stream.abridges;
+  const bool bulk = open.is_large() || stream.last_bulk != 0;
+  if (bulk) stream.last_bulk = batch.id;
+  for (auto it = endings_.rbegin(); it != endings_.rend() && !it->witness; ++it) {
+    it->witness = {batch.stream, batch.id};
+  }
+  auto make = [content = open.content, after = open.after,
+               server_has = abridges ? server_has_ : ServerHas()] {
+    return content->message(after, server_has);
+  };
+  if (bulk && send_bulk_) return send_bulk_(std::move(make));
+  send_(make(), bulk ? Lane::bulk : Lane::urgent);
+}
+
+void Session::send_ending(Ending& ending) {
+  ending.witness.reset();
+  if (connected_) send_(to_server(EndStream{ending.stream}), Lane::urgent);
+}
+
+void Session::receive(Judgement judgement) {
+  const StreamId id = judgement.verdict.stream;
+  const uint64_t batch = judgement.verdict.id;
+  std::erase_if(endings_,
+                [&](const Ending& ending) { return ending.witness == std::pair(id, batch); });
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return;
+  Stream& stream = found->second;
+  if (stream.obsolete > 0) {
+    stream.obsolete--;
+    return;
+  }
+  if (stream.last_bulk == batch) stream.last_bulk = 0;
+  // Those behind a failed one have been answered already.
+  if (stream.sent == 0 || stream.open.front().id != batch) return;
+  if (!judgement.busy) stream.window = SIZE_MAX;
+  if (judgement.busy && !judgement.verdict.objections.empty()) stream.window = kBusyWindow;
+  if (judgement.fenced) {
+    stream.broken = Error{ENOLCK, "its locks were lost while the servers could not be reached"};
+  } else if (judgement.verdict.outcome == Verdict::Outcome::skipped &&
+             stream.open.front().sendings == 1 && stream.open.front().content->abridged) {
+    stream.obsolete = std::exchange(stream.sent, 0) - 1;
+    stream.abridges = false;
+  } else {
+    if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;
+    finish_first(stream, std::move(judgement));
+  }
+  // Streams take turns at the room that this has made.
+  std::erase(held_back_, id);
+  for (const StreamId other : std::exchange(held_back_, {})) advance(other);
+  advance(id);
+  // Its later batches may have been skipped, and made more.
+  for (const StreamId other : std::exchange(held_back_, {})) advance(other);
+}
+
+void Session::ask(Request::Question question, Lane lane, OnReply on_reply) {
+  const uint64_t id = ++last_request_;
+  OpenRequest& open = requests_[id];
+  open = {{id, std::move(question), lane == Lane::bulk}, std::move(on_reply)};
+  if (connected_) send_(to_server(open.request), Lane::urgent);
+}
+
+void Session::receive(Reply reply) {
+  const auto found = requests_.find(reply.id);
+  if (found == requests_.end()) return;
+  if (reply.more) return found->second.on_reply(std::move(reply));
+  requests_.extract(found).mapped().on_reply(std::move(reply));
+}
+
+void Session::connected() {
+  disconnected();
+  connected_ = true;
+  for (Ending& ending : endings_) send_ending(ending);
+  for (const auto& [id, open] : requests_) send_(to_server(open.request), Lane::urgent);
+  for (const StreamId id : stream_ids()) advance(id);
+}
+
+void Session::disconnected() {
+  connected_ = false;
+  for (auto& [id, stream] : streams_) stream.sent = stream.obsolete = stream.last_bulk = 0;
+}
+
+void Session::give_up(const Error& why) {
+  for (auto& [id, stream] : streams_) {
+    if (!stream.open.empty()) stream.broken = why;
+  }
+  for (const StreamId id : stream_ids()) advance(id);
+  for (auto& [id, open] : std::exchange(requests_, {})) open.on_reply({.id = id, .error = EIO});
+}
+
+std::vector<StreamId> Session::stream_ids() const {
+  std::vector<StreamId> ids;
+  for (const auto& [id, stream] : streams_) ids.push_back(id);
+  return ids;
+}
+
+}  // namespace ahead

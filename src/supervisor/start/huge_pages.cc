@@ -1,0 +1,55 @@
+#include "supervisor/start/huge_pages.h"
+
+#include <sys/mman.h>
+
+#include "job/job.h"
+
+namespace ahead {
+namespace {
+
+constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1
+constexpr uint64_t kMostCollapsed = 128 * kMiB;
+constexpr uint64_t kProcessesBetweenLooks = 24;
+
+// False if it is worth another try: it fails while a process is faulting on the page.
+bool collapse(uintptr_t address) {
+  auto* page = reinterpret_cast<char*>(address);
+  touch(page);
+  return ::madvise(page, kHugePage, kCollapse) == 0 || errno != EAGAIN;
+}
+
+}  // namespace
+
+void HugePages::keep_up(uint64_t processes_started) {
+  const size_t bulk = job().bulk.end() - job().bulk.start();
+  // Under a small cap, the pages made ahead would be too large a part of it.
+  const bool has_grown =
+      bulk >= bulk_seen_ + kHugePage / 2 && job().settings.max_undo > kMostCollapsed;
+  const bool has_spawned = processes_started >= processes_seen_ + kProcessesBetweenLooks;
+  if (!(has_grown || has_spawned) || busy_.exchange(true)) return;
+  processes_seen_ = processes_started;
+  bulk_seen_ = bulk;
+  worker_.post([this] {
+    // Ahead of the heap, while nobody uses the pages.
+    for (const Heap* heap : {&job().heap, &job().bulk}) {
+      const size_t used = heap->end() - heap->start();
+      const size_t ahead = heap == &job().bulk ? std::max(used, 4 * kHugePage) : kHugePage;
+      const size_t end = std::min(heap->end() + ahead, heap->start() + kMostCollapsed);
+      cover(kJobAddress + heap->start(), kJobAddress + end);
+    }
+    while (done_.contains(kJobAddress + job().huge_bytes)) job().huge_bytes += kHugePage;
+    for (off_t start, end = 0; (start = ::lseek(index_.get(), end, SEEK_DATA)) >= 0;) {
+      end = ::lseek(index_.get(), start, SEEK_HOLE);
+      if (end - start >= off_t{kHugePage}) cover(kIndexAddress + start, kIndexAddress + end);
+    }
+    busy_ = false;
+  });
+}
+
+void HugePages::cover(uintptr_t start, uintptr_t end) {
+  for (uintptr_t page = start / kHugePage * kHugePage; page < end; page += kHugePage) {
+    if (!done_.contains(page) && collapse(page)) done_.insert(page);
+  }
+}
+
+}  // namespace ahead

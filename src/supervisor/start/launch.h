@@ -1,0 +1,31 @@
+#pragma once
+
+#include <csignal>
+
+#include "cache/view.h"
+#include "job/job.h"
+#include "supervisor/start/client.h"
+
+namespace ahead {
+
+struct Launched {
+  Record* first_cut;
+  CacheView cache;
+  Fd notes;
+  Fd outlets;
+};
+
+// Sets up the job's memory, and starts its first process with the caller's descriptors and this
+// signal mask. The supervisor must have no other thread yet. Afterwards it has none of those
+// descriptors but standard error and `keep`, and its own process group.
+Result<Launched> launch(const JobOptions& options, const JobClient& client,
+                        const std::string& temp_folder, const sigset_t& mask,
+                        std::initializer_list<int> keep);
+
+// Replaces this process with the command, or ends it as a shell would.
+[[noreturn]] void execute(std::vector<std::string> command);
+
+// Gives the job the share's free space, as the kernel would for the mount. Needs the job's lock.
+void note_space(const Space& space);
+
+}  // namespace ahead
