@@ -6,7 +6,7 @@ share that was mapped went through the mount, with an `open` and an `fsync` at e
 | Option | Outcome |
 |---|---|
 | Keep the real mapping, and save its bytes with each checkpoint | Not built: a job that is killed leaves guesses in the file |
-| Write-protect it while a guess is open, and wait at the first store | Not built: exact, but a database stores in every transaction, and Java at every class that it loads |
+| Write-protect it while a guess is open, and wait at the first store | Not enough: a database stores in every transaction, and Java at every class that it loads. It serves memory that really is shared: see below |
 | A private copy that is merged at locks, with no loan | Not built. It would serve SQLite, even on two machines, but LMDB keeps a mutex in its mapping: two jobs on one machine would corrupt it |
 | A private copy while nobody else on the machine has the file | Chosen |
 
@@ -18,7 +18,7 @@ Seconds at 60 ms, one run each on a busy machine, whose disk makes local `fsync`
 | The same, 5,000 inserts | 11.3 | not run | 0.70 |
 | Ten processes, one insert each | 0.08 to 0.35 | 56.8 | 0.23 |
 | gdbm, 2,000 keys | 0.03 | 7.4 | 0.22 |
-| javac, 40 classes | 0.5 to 1.4 | 42.5 | 1.9 |
+| javac, 40 classes | 0.5 to 1.4 | 42.5 | 1.2 to 1.9 |
 
 **When stores are written.** Before every call but a few that only look. Then nobody can have learned anything later than the stores that were
 written, and a process that is killed has only stopped a little earlier. We compare with a twin: 32 KiB take about a microsecond, no store faults, and
@@ -31,3 +31,16 @@ makes a new file at every start. So job and mount each put a read lock on a byte
 Every Java also opens the files of all others as it starts, so a local file is borrowed whenever a checkpoint is wanted, and not only once.
 
 `F_GETLK`, which SQLite asks at every start, is now a lock that the server refuses as any other, but does not take.
+
+## Memory that really is shared
+
+A pool of Python workers shares a few semaphores, and touches them between tasks. Rolling back all who share a page together would need one checkpoint
+for the group. Instead such memory is write-protected for a checkpoint, and the first store waits: a round trip for each task, rather than for each
+file. Four workers reading 60 files went from 3.2 s to 0.7 (0.07 on local disk). The danger is a store that cannot fault: by the kernel or the runtime, or
+with `SIGSEGV` blocked. Each of those waits and lifts the protection first.
+
+## Locks between a job's own processes
+
+The server used to decide those too, so every conflict was a refusal and a rollback, and the lock then stayed hot. Three loops of `sqlite3` inserting
+15 rows took 19.7 s, against 0.07 on local disk. The job now remembers its own locks, and one that meets another depends on it and gets `EAGAIN`, or
+sleeps: 0.21 s. The table needs no undo. Since the server checks every lock that is taken, a rollback simply forgets the owners that it touches.

@@ -11,6 +11,7 @@
 #include "job/heap.h"
 #include "job/loans.h"
 #include "job/overlay.h"
+#include "job/own_locks.h"
 #include "job/records.h"
 #include "job/statistics.h"
 
@@ -166,6 +167,7 @@ struct Job {
   Processes processes;
   Table<Cradle> cradles;
   Loans loans;
+  OwnLocks locks;
   Overlay overlay;
   Outlets outlets;
 };

@@ -47,6 +47,7 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   actor.note_effect(change);
   actor.horizon = journal.last_change = change.at;
   job().overlay.apply(change);
+  if (mutation.verb == Verb::lock) job().locks.apply(change);
   return change;
 }
 

@@ -83,3 +83,18 @@ def test_a_database_with_a_shared_index_runs_ahead(lab):
     assert job.output == "wal\n375750\n" and not {WAITED, "a mapped file", "testing a lock"} & set(job.stats["waits"])
     assert client.run(script, "--chaos", "20").output == job.output
     assert lab.client("other").plain("sqlite3 db 'pragma integrity_check; select count(*) from t'").output == "ok\n1500\n"
+
+
+@pytest.mark.parametrize("place, how", [("anonymous", "store"), ("file", "store"), *[("anonymous", how) for how in ("read", "child", "thread", "blocked")]])
+def test_a_guess_is_not_stored_in_memory_that_is_really_shared(lab, place, how):
+    stale = Stale(lab, f"{MAPS} shares_a_guess {place if place == 'anonymous' else lab.scratch / place} {how}")
+    eventually(lambda: any("guessed" in proc_file(pid, "comm") for pid in processes(stale.job)))
+    assert stale.heal().output == f"{NEW}\n"
+
+
+@pytest.mark.parametrize("chaos", ["0", "20"])
+def test_a_pool_of_workers_waits_for_each_task_and_not_for_each_file(lab, chaos):
+    job = lab.client("client", "4ms").run(f"""for n in $(seq 200); do echo $n >$n; done; {PYTHON} -c 'import multiprocessing
+def read(n): return int(open(str(n)).read())
+print(sum(multiprocessing.Pool(2).map(read, range(1, 201))))'""", "--chaos", chaos)
+    assert job.output == "20100\n" and (chaos != "0" or job.stats["checkpoints"] > 4 and "storing in shared memory" in job.stats["waits"])

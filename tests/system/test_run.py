@@ -62,6 +62,17 @@ def test_a_lock_has_one_holder_across_clients(lab, lock):
     assert sorted(int(n) for job in jobs for n in job.finish(timeout=60).output.split()) == list(range(1, 25))
 
 
+@pytest.mark.parametrize("lock", COUNTERS)
+def test_a_jobs_processes_take_turns_at_a_lock_without_the_server(lab, lock):
+    client = lab.client("client", rtt="6ms")
+    script = f"""echo 0 >count; rm -f db; sqlite3 db 'create table t(n); insert into t values(0)'
+        for _ in 1 2 3; do ({COUNTERS[lock]}) & done | cat"""
+    for chaos in "0", "20":
+        job = client.run(script, "--chaos", chaos)
+        assert sorted(map(int, job.output.split())) == list(range(1, 25))
+        assert chaos != "0" or "a lock that is taken" not in job.stats["waits"]
+
+
 def test_a_lock_test_sees_the_locks_of_others_only(lab):
     script = f"""{PYTHON} -c 'import fcntl, os, struct
 file = open("file", "w")

@@ -56,6 +56,9 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
     other.vouched = {};
   if (lock.mode != F_WRLCK) AHEAD_PASS(refresh_mappings());
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
+    if (waits)
+      AHEAD_PASS(
+          step([&] { return job().locks.in_way_of(lock) ? need_bell(job().locks.freed) : 0; }));
     // A lock that is often taken is not worth running ahead of.
     thread().cautious = lock.mode != F_UNLCK && job().hot.has(key_of_locks(lock.ino));
     if (thread().cautious) AHEAD_PASS(settle("a lock that is taken"));
@@ -70,21 +73,7 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   }
 }
 
-long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& range) {
-  const Description* owner = by_process ? find_process_locks(file.ino) : file.shared;
-  if (!job().hot.has(key_of_locks(file.ino))) {
-    lock.flags = Mutation::kOnlyTests;
-    lock.ino = file.ino;
-    lock.owner = owner ? owner->opened_at : 0;
-    const long guessed = mutate(lock, true);
-    if (guessed == 0) return await_verdict() ?: (range.l_type = F_UNLCK, 0);
-    if (guessed == kRestart) return guessed;
-  }
-  AHEAD_PASS(settle_files("testing a lock"));
-  const LockRange wanted{file.ino, owner ? owner->opened_at : 0, lock.mode, lock.offset,
-                         lock.length};
-  AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
-  const LockRange& conflict = process().answer.conflict;
+long describe(const LockRange& conflict, struct flock& range) {
   if (conflict.type == F_UNLCK) {
     range.l_type = F_UNLCK;
     return 0;
@@ -93,6 +82,36 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
            .l_start = static_cast<off_t>(conflict.offset),
            .l_len = static_cast<off_t>(conflict.length)};
   return 0;
+}
+
+// Part of a step. Only a whole lock will do: the server joins those that touch.
+long find_own_conflict(const Mutation& lock, LockRange& conflict) {
+  OwnLocks::Held* held = job().locks.in_way_of(lock);
+  if (!held || !job().locks.is_whole(*held)) return 0;
+  conflict = {.type = static_cast<uint32_t>(held->exclusive ? F_WRLCK : F_RDLCK),
+              .offset = held->start,
+              .length = held->end == OwnLocks::kEndless ? 0 : held->end - held->start};
+  return held->mark.observe(actor()) ? 0 : need_checkpoint();
+}
+
+long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& range) {
+  const Description* owner = by_process ? find_process_locks(file.ino) : file.shared;
+  lock.flags = Mutation::kOnlyTests;
+  lock.ino = file.ino;
+  lock.owner = owner ? owner->opened_at : 0;
+  LockRange own{.type = F_UNLCK};
+  AHEAD_PASS(step([&] { return find_own_conflict(lock, own); }));
+  if (own.type != F_UNLCK) return await_verdict() ?: describe(own, range);
+  if (!job().hot.has(key_of_locks(file.ino))) {
+    const long guessed = mutate(lock, true);
+    if (guessed == 0) return await_verdict() ?: (range.l_type = F_UNLCK, 0);
+    if (guessed == kRestart) return guessed;
+  }
+  AHEAD_PASS(settle_files("testing a lock"));
+  const LockRange wanted{file.ino, owner ? owner->opened_at : 0, lock.mode, lock.offset,
+                         lock.length};
+  AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
+  return describe(process().answer.conflict, range);
 }
 
 long lock_on_disk(const Words& call) {

@@ -1,5 +1,5 @@
-// Locks on the share are mutations: the job guesses that they are free, and the server decides,
-// between the job's own processes too. Nothing can confirm a lock on local disk, so that waits.
+// Locks on the share are mutations: the job guesses that they are free, and the server decides.
+// It knows those of its own processes. Nothing can confirm a lock on local disk, so that waits.
 #pragma once
 
 #include "runtime/core/turn.h"

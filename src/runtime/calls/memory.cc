@@ -33,13 +33,14 @@ long map_through_mount(const Words& call, Ino ino) {
 }
 
 bool is_borrowable(const Words& call) {
-  constexpr long kHints = MAP_NORESERVE | MAP_POPULATE;
+  constexpr long kHints = MAP_NORESERVE | MAP_POPULATE | MAP_ANONYMOUS;
   return call.arguments[2] == (PROT_READ | PROT_WRITE) &&
          (call.arguments[3] & ~kHints) == MAP_SHARED;
 }
 
-bool is_in_borrowed_place(const void* address) {
-  return as_word(address) - kBorrowedPlace < kBorrowedPlaceBytes;
+long map_anonymous(const Words& call) {
+  const long address = is_borrowable(call) ? map_to_borrow_later(call, {}) : kUseMount;
+  return address == kUseMount ? map_shared(call, false) : address;
 }
 
 long read_all(int fd, std::span<char> memory, uint64_t offset) {
@@ -120,8 +121,8 @@ bool is_copy(const char* address, size_t length) {
 long sys_mmap(void* address, size_t length, int protection, int flags, int fd, int64_t offset) {
   const Words call = words(SYS_mmap, address, length, protection, flags, fd, offset);
   const bool shared = flags & MAP_SHARED;
-  if (flags & MAP_FIXED && is_in_borrowed_place(address)) AHEAD_PASS(stop_borrowing());
-  if (flags & MAP_ANONYMOUS) return shared ? map_shared(call, false) : call_now(call);
+  if (flags & MAP_FIXED && is_in_borrowed_place(as_word(address))) AHEAD_PASS(stop_borrowing());
+  if (flags & MAP_ANONYMOUS) return shared ? map_anonymous(call) : call_now(call);
   if (is_hidden(fd)) return -EBADF;
   const Descriptor& file = descriptor(fd);
   // The real descriptor may allow more than the program asked for.
@@ -155,7 +156,8 @@ long sys_mremap(const Words& call) {
   const size_t length = call.arguments[1], wanted = call.arguments[2];
   const auto* target =
       reinterpret_cast<const char*>(call.arguments[3] & MREMAP_FIXED ? call.arguments[4] : 0);
-  if (is_in_borrowed_place(address) || is_in_borrowed_place(target)) AHEAD_PASS(stop_borrowing());
+  if (is_in_borrowed_place(as_word(address)) || is_in_borrowed_place(as_word(target)))
+    AHEAD_PASS(stop_borrowing());
   AHEAD_PASS(stop_watching(address));
   if (wanted <= length || !program().maps_copies || !is_copy(address, length))
     return call_now(call);

@@ -15,6 +15,7 @@
 #include "runtime/core/signals.h"
 #include "runtime/core/usage.h"
 #include "runtime/files/borrowed.h"
+#include "runtime/files/guarded.h"
 
 namespace ahead {
 namespace {
@@ -85,7 +86,7 @@ long finish_birth(Process& child, long real_pid) {
 
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child;
-  AHEAD_PASS(stop_borrowing());
+  AHEAD_PASS(share_mappings());
   Checkpoint* gift;
   const uint64_t bytes = process().gifts_due ? footprint().bytes : kUnmeasured;
   AHEAD_PASS(bear_child(false, child, [&] { gift = promise_gift(*child, bytes); }));
@@ -96,7 +97,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Program& mine = program();
   mine.process = mine.actor = child;
   mine.start_afresh();
-  mine.timer_count = mine.borrowed_count = 0;
+  mine.timer_count = 0;
   mine.borrows_memory = mine.forked_lately = false;
   forget_other_threads();
   thread().used_before = 0;
@@ -138,6 +139,7 @@ Thread* lend_thread() {
 
 long spawn_child(void* stack) {
   Process* child;
+  AHEAD_PASS(unguard());
   if (!lend_thread()) return -ENOMEM;
   stop_glances();
   AHEAD_PASS(bear_child(true, child, [] {}));

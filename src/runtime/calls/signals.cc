@@ -7,6 +7,7 @@
 #include "runtime/calls/poll.h"
 #include "runtime/core/arrivals.h"
 #include "runtime/core/pointers.h"
+#include "runtime/files/guarded.h"
 
 namespace ahead {
 namespace {
@@ -96,6 +97,7 @@ long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size
   if (set)
     mask = real_mask(how == SIG_BLOCK ? mask | *set : how == SIG_UNBLOCK ? mask & ~*set : *set);
   note_signal_mask(thread(), mask);
+  if (thread().blocks_faults) unguard_anyhow();
   if (old) *old = before & ~kReservedSignals;
   return 0;
 }

@@ -11,6 +11,7 @@
 #include "runtime/core/turn.h"
 #include "runtime/core/usage.h"
 #include "runtime/files/borrowed.h"
+#include "runtime/files/guarded.h"
 
 namespace ahead {
 namespace {
@@ -124,7 +125,10 @@ long take_checkpoint() {
   AHEAD_PASS(await_verdict());
   if (await_gift()) return 0;
   stop_glances();
-  if (program().borrowed_count > 0 && could_be_cloned()) borrow_local_files();
+  if (program().borrowed_count > 0 && could_be_cloned()) {
+    borrow_local_files();
+    guard_shared_memory();
+  }
   if (can_be_cloned()) {
     const Footprint memory = footprint();
     Checkpoint* checkpoint = nullptr;

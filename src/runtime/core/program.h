@@ -39,11 +39,12 @@ struct Borrowed {
   uint64_t offset;
   Ino ino;
   FileId id;   // instead, on local disk
-  Loan* loan;  // null while a local one is real
+  Loan* loan;  // null while a local or anonymous one is real
   char* twin;
   char* real;  // where a local one's real mapping is kept meanwhile
   Vouched vouched;
   bool was_read;
+  bool is_shared;  // with another process, for good
   Time rests_until;
   Time first_compared, time_comparing;
 };
@@ -122,6 +123,8 @@ struct Program : Lineage {
   bool borrows_memory;  // a vfork child
   bool unclonable;      // it has something that a clone would not get right
   bool had_shared_memory;
+  bool is_guarded;  // see files/guarded.h
+  int storing_calls;
   bool has_held_output;  // to a stream that the job inherited
   bool maps_copies;
   bool watches_all_local;  // it has more such mappings than `watched` holds

@@ -8,6 +8,7 @@
 #include "runtime/core/turn.h"
 #include "runtime/files/borrowed.h"
 #include "runtime/files/cwd.h"
+#include "runtime/files/guarded.h"
 #include "runtime/files/watched.h"
 
 namespace ahead {
@@ -105,6 +106,10 @@ extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame*
   Thread& me = thread();
   log_arrival(*info, how_met(signal));
   enter_runtime(*frame);
+  if (permit_store(signal, *info)) {
+    leave_runtime();
+    return nullptr;
+  }
   const SignalAction action = program().actions[signal];
   if (is_default(action) && bit_of(signal) & caught_by_default()) {
     die_of(signal);
@@ -130,6 +135,7 @@ extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame*
   me.mask_after_handler.reset();
   me.may_block_faults_unseen |= (frame->mask & kMemoryFaults) != 0;
   note_signal_mask(me, me.handler_mask);
+  if (me.blocks_faults) unguard_anyhow();
   if (me.alternate_stack_off) {
     const stack_t on{.ss_sp = frame->alternate_stack.ss_sp,
                      .ss_size = frame->alternate_stack.ss_size};
@@ -217,6 +223,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   const uint64_t bit = bit_of(signal);
   const SignalAction before = mine.actions[signal];
   if (action) {
+    if (bit & kMemoryFaults && is_ignored(*action)) unguard_anyhow();
     // posix_spawn sets every signal to its default, which most have.
     if (!(bit & kReservedSignals) && !(is_default(before) && is_default(*action))) {
       const SignalAction real = wrapped(signal, *action);

@@ -99,6 +99,7 @@ struct Thread {
     PendingSignals signals;
     ThreadSettings settings;
   } frozen;
+  void* refused_store;  // see permit_store()
   Need need;
 
   uint32_t number;  // picks its GuessBuffer

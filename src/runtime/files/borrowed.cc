@@ -8,6 +8,7 @@
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
 #include "runtime/files/facts.h"
+#include "runtime/files/guarded.h"
 #include "runtime/files/path.h"
 #include "runtime/files/stores.h"
 
@@ -40,9 +41,9 @@ char* map_private(char* place, size_t length, int flags = 0) {
 char* next_place(const Borrowed& wanted) {
   Program& mine = program();
   const auto overlaps = [&](const Borrowed& other) {
-    return other.ino == wanted.ino && other.id == wanted.id &&
-           (wanted.ino == Ino::none || (other.offset < wanted.offset + wanted.length &&
-                                        wanted.offset < other.offset + other.length));
+    return wanted.ino != Ino::none && other.ino == wanted.ino &&
+           other.offset < wanted.offset + wanted.length &&
+           wanted.offset < other.offset + other.length;
   };
   if (mine.borrows_memory || mine.borrowed_count == kMaxBorrowedMappings || wanted.length == 0 ||
       wanted.length > std::min(kMaxBorrowedBytes, job().settings.max_undo / 8) ||
@@ -87,6 +88,7 @@ long map_for_real(const Borrowed& mapping) {
 // No thread may store between the last comparison and the exchange.
 void give_back() {
   if (std::ranges::none_of(mappings(), &Borrowed::loan)) return;
+  unguard_anyhow();
   block_signals();
   freeze_other_threads();
   write_stores();
@@ -205,12 +207,17 @@ long borrow_from_share(Ino ino, size_t length, uint64_t offset) {
   return verdict ?: result < 0 ? result : kUseMount;
 }
 
-long map_to_borrow_later(Words call, const Descriptor& file) {
+long map_to_borrow_later(const Words& call, const Descriptor& file) {
   Borrowed mapping{.length = whole_pages(call.arguments[1]),
                    .offset = static_cast<uint64_t>(call.arguments[5]),
-                   .id = file.id};
-  if (file.shared || !(mapping.address = next_place(mapping))) return kUseMount;
-  AHEAD_PASS(settle_files("shared memory"));
+                   .id = file.id,
+                   .is_shared = file.shared || !file.is_ours()};
+  for (Borrowed& other : mappings()) {
+    if (other.ino == Ino::none && other.id == file.id) other.is_shared = mapping.is_shared = true;
+  }
+  if (!(mapping.address = next_place(mapping))) return kUseMount;
+  AHEAD_PASS(file.is_ours() ? settle_files("shared memory") : settle("shared memory"));
+  AHEAD_PASS(unguard());
   const long* a = call.arguments;
   if (sys(SYS_mmap, mapping.address, a[1], a[2], a[3] | MAP_FIXED_NOREPLACE, a[4], a[5]) < 0)
     return kUseMount;
@@ -239,7 +246,8 @@ void close_kept_file() {
 void borrow_local_files() {
   const auto is_real = [](const Borrowed& mapping) { return !mapping.loan; };
   const auto real = static_cast<size_t>(std::ranges::count_if(mappings(), is_real));
-  if (real == 0) return;
+  if (real == 0 || program().is_guarded || std::ranges::any_of(mappings(), &Borrowed::is_shared))
+    return;
   const Time now = read_clock();
   if (std::ranges::any_of(mappings(), [&](const Borrowed& one) { return one.rests_until > now; }))
     return;
@@ -282,10 +290,18 @@ bool heed_recalls() {
   return std::ranges::any_of(mappings(), is_recalled) && (give_back(), true);
 }
 
-long stop_borrowing() {
+long share_mappings() {
   if (mappings().empty()) return 0;
   AHEAD_PASS(await_verdict());
   give_back();
+  for (Borrowed& mapping : mappings()) mapping.is_shared = true;
+  close_kept_file();
+  return 0;
+}
+
+long stop_borrowing() {
+  AHEAD_PASS(share_mappings());
+  AHEAD_PASS(unguard());
   while (!mappings().empty()) drop(mappings().back());
   return 0;
 }

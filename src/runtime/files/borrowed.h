@@ -15,9 +15,14 @@ namespace ahead {
 // These mappings lie here, so that the filter can trap munmap and its like for them alone.
 inline constexpr uintptr_t kBorrowedPlace = 0x5548'0000'0000, kBorrowedPlaceBytes = 32 * kGiB;
 
+inline bool is_in_borrowed_place(uintptr_t address) {
+  return address - kBorrowedPlace < kBorrowedPlaceBytes;
+}
+
 // For mmap. Each gives kUseMount if the mapping must be an ordinary one.
 long borrow_from_share(Ino ino, size_t length, uint64_t offset);
-long map_to_borrow_later(Words call, const Descriptor& file);
+// Of a local file, or else anonymous: see also files/guarded.h.
+long map_to_borrow_later(const Words& call, const Descriptor& file);
 void borrow_local_files();
 // A lease takes a descriptor, so when the program closes its own, one takes the last segment's
 // place.
@@ -32,7 +37,9 @@ long recall_loan(Outlet& file);
 long recall_loans(const Descriptor& file);
 // Gives back all of them if one has been recalled. False if none has.
 bool heed_recalls();
-// Before fork, and before a call that changes memory here. They are real from then on.
+// Before fork. They are real from then on.
+long share_mappings();
+// The same before a call that changes memory here, and they are forgotten.
 long stop_borrowing();
 
 bool has_borrowed(Ino ino);

@@ -80,6 +80,9 @@ Time share_time() { return read_clock(CLOCK_REALTIME) + job().settings.clock_off
 long mutate(Mutation& mutation, bool insist) {
   mutation.time = share_time();
   return step([&]() -> long {
+    if (OwnLocks::Held* held =
+            mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
+      return held->mark.observe(actor()) ? -EAGAIN : need_checkpoint();
     AHEAD_PASS(take_refusal(mutation));
     if (mutation.changes_bytes()) AHEAD_PASS(recall_loans(mutation.ino, true));
     if (mutation.changes_bytes()) note_own_write(mutation.ino);

@@ -14,6 +14,7 @@
 
 extern "C" const char __executable_start[];
 #include "runtime/files/borrowed.h"
+#include "runtime/files/guarded.h"
 
 namespace ahead {
 namespace {
@@ -77,6 +78,7 @@ class Filter {
 long dispatch(const Words& call) {
   notice_real_pipes();
   if (!only_copies_still(call)) program().still.ino = Ino::none;
+  const StoringCall storing(call);
   if (program().borrowed_count > 0) tend_loans(call);
   const long result = follow_rule(call);
   if (await_verdict() < 0 || result == kRestart) return kRestart;

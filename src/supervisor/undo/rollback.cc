@@ -180,6 +180,8 @@ class Rollback {
   }
 
   static void cancel(Record& record) {
+    if (auto* change = record.as<Change>(); change && change->mutation.verb == Verb::lock)
+      job().locks.forget_owner(change->mutation.owner);
     if (auto* output = record.as<Output>()) job().outlets.undo_naming(*output);
     if (auto* hold = record.as<Holding>()) hold->description->remove_holder(*hold->holder);
     if (auto* release = record.as<Release>()) release->description->add_holder(*release->holder);

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 
 PATH, SIZE = sys.argv[2], 3 * 4096
 libc = ctypes.CDLL(None)
@@ -88,6 +89,32 @@ def stores_and_spins():
     pages[9:13] = b"late"
     while True:
         pass
+
+
+def shares_a_guess(how):
+    """A child watches memory that its parent stores a guess in, in one way or another."""
+    pages = mmap.mmap(-1, SIZE) if PATH == "anonymous" else mmap.mmap(create(), 0)
+    if os.fork() == 0:
+        while not pages[10]:
+            time.sleep(0.02)
+        os._exit(print(pages[:11].decode()) or 0)
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    print("ready"), os.read(0, 1)
+    header = os.open("header", os.O_RDONLY)
+    value = os.pread(header, 11, 0)
+    libc.prctl(15, b"guessed")
+    if how == "blocked":
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGSEGV])
+    if how == "read":
+        with open(header, "rb", 0) as file:
+            file.readinto(memoryview(pages)[:11])
+    elif how == "child":
+        os.fork() or os._exit(pages.write(value) * 0)
+    elif how == "thread":
+        threading.Thread(target=pages.write, args=[value]).start()
+    else:
+        pages.write(value)
+    os.wait()
 
 
 def agrees():

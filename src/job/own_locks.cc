@@ -1,0 +1,80 @@
+#include "job/own_locks.h"
+
+#include <fcntl.h>
+
+#include "job/job.h"
+
+namespace ahead {
+namespace {
+
+uint64_t end_of(const Mutation& lock) {
+  const bool endless = lock.length == 0 || lock.length > OwnLocks::kEndless - lock.offset;
+  return endless ? OwnLocks::kEndless : lock.offset + lock.length;
+}
+
+bool overlaps(const OwnLocks::Held& held, const Mutation& lock) {
+  return held.ino == lock.ino && held.is_flock == lock.has(Mutation::kFlock) &&
+         held.start < end_of(lock) && lock.offset < held.end;
+}
+
+}  // namespace
+
+OwnLocks::Held* OwnLocks::in_way_of(const Mutation& lock) const {
+  if (lock.mode == F_UNLCK) return nullptr;
+  for (Held& held : all_) {
+    if (held.owner != lock.owner && overlaps(held, lock) &&
+        (held.exclusive || lock.mode == F_WRLCK))
+      return &held;
+  }
+  return nullptr;
+}
+
+bool OwnLocks::is_whole(const Held& held) const {
+  for (const Held& other : all_) {
+    if (other.owner == held.owner && other.exclusive == held.exclusive &&
+        (other.end == held.start || other.start == held.end))
+      return false;
+  }
+  return true;
+}
+
+void OwnLocks::apply(Change& change) {
+  const Mutation& lock = change.mutation;
+  if (lock.has(Mutation::kOnlyTests)) return;
+  for (Held& held : all_) {
+    if (held.owner != lock.owner || !overlaps(held, lock)) continue;
+    if (held.start < lock.offset) {
+      held.end = lock.offset;
+    } else if (end_of(lock) < held.end) {
+      held.start = end_of(lock);
+    } else {
+      drop(held);
+    }
+  }
+  freed.ring();
+  if (lock.mode == F_UNLCK || count_ == kMaxOwnLocks) return;
+  Held& held = job().heap.make<Held>() = {.ino = lock.ino,
+                                          .owner = lock.owner,
+                                          .start = lock.offset,
+                                          .end = end_of(lock),
+                                          .is_flock = lock.has(Mutation::kFlock),
+                                          .exclusive = lock.mode == F_WRLCK};
+  held.mark.affect(change);
+  all_.push(held);
+  count_++;
+}
+
+void OwnLocks::forget_owner(uint64_t owner) {
+  for (Held& held : all_) {
+    if (held.owner == owner) drop(held);
+  }
+  freed.ring();
+}
+
+void OwnLocks::drop(Held& held) {
+  all_.remove(held);
+  count_--;
+  job().heap.destroy(held);
+}
+
+}  // namespace ahead

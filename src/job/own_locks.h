@@ -1,0 +1,44 @@
+// The locks that the job's processes hold on the share, so that one that meets another's need not
+// be refused by the server and rolled back. The server still decides every lock that is not in the
+// way of one of these, so it is always safe to forget some. Needs the job's lock.
+#pragma once
+
+#include "files/mutation.h"
+#include "job/containers.h"
+#include "job/lock.h"
+#include "job/mark.h"
+
+namespace ahead {
+
+struct Change;
+
+class OwnLocks {
+ public:
+  struct Held {
+    Link<Held> link;
+    Ino ino{};
+    uint64_t owner = 0;
+    uint64_t start = 0, end = 0;
+    bool is_flock = false;
+    bool exclusive = false;
+    Mark mark;
+  };
+  static constexpr uint64_t kEndless = UINT64_MAX;
+
+  Held* in_way_of(const Mutation& lock) const;
+  // False if its owner has another like it that it touches.
+  bool is_whole(const Held& held) const;
+  void apply(Change& lock);
+  // One of its locks or unlocks has been undone.
+  void forget_owner(uint64_t owner);
+
+  Bell freed;
+
+ private:
+  void drop(Held& held);
+
+  List<Held> all_;
+  uint32_t count_;
+};
+
+}  // namespace ahead

@@ -1,0 +1,80 @@
+#include "runtime/files/guarded.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "runtime/core/shared_memory.h"
+#include "runtime/files/borrowed.h"
+
+namespace ahead {
+namespace {
+
+void protect(int protection) {
+  for (const Borrowed& mapping : std::span(program().borrowed, program().borrowed_count)) {
+    if (!mapping.loan) sys(SYS_mprotect, mapping.address, mapping.length, protection);
+  }
+}
+
+// Some calls find their buffers through other memory.
+bool may_store(const Words& call) {
+  constexpr long kIndirect[] = {SYS_readv,   SYS_preadv,   SYS_preadv2,
+                                SYS_recvmsg, SYS_recvmmsg, SYS_process_vm_readv};
+
+  const bool only_reads = call.number == SYS_write || call.number == SYS_pwrite64;
+  return !only_reads && (std::ranges::count(kIndirect, call.number) > 0 ||
+                         std::ranges::any_of(call.arguments, is_in_borrowed_place));
+}
+
+}  // namespace
+
+void guard_shared_memory() {
+  Program& mine = program();
+  if (mine.is_guarded || mine.storing_calls > 0 || mine.ignored & kMemoryFaults) return;
+  // The kernel could not put a signal on such a stack.
+  mine.unclonable |= is_in_borrowed_place((*thread().frame)[REG_RSP]);
+  if (mine.unclonable) return;
+  for (const Thread& one : mine.threads) {
+    if (one.blocks_faults || is_in_borrowed_place(as_word(one.alternate_stack))) return;
+  }
+  const auto real = static_cast<size_t>(
+      std::ranges::count(std::span(mine.borrowed, mine.borrowed_count), nullptr, &Borrowed::loan));
+  if (real == 0 || count_writable_shared_mappings() != real) return;
+  protect(PROT_READ);
+  mine.is_guarded = true;
+}
+
+long unguard() {
+  if (!program().is_guarded) return 0;
+  stop_glances();
+  AHEAD_PASS(settle("storing in shared memory"));
+  protect(PROT_READ | PROT_WRITE);
+  program().is_guarded = false;
+  note_shared_memory(true);
+  return 0;
+}
+
+// Another thread may have made it writable since the fault.
+bool permit_store(int signal, const siginfo_t& info) {
+  constexpr greg_t kWasWrite = 2;
+  const auto holds_it = [&](const Borrowed& mapping) {
+    return static_cast<size_t>(static_cast<char*>(info.si_addr) - mapping.address) < mapping.length;
+  };
+  if (signal != SIGSEGV || info.si_code != SEGV_ACCERR ||
+      !((*thread().frame)[REG_ERR] & kWasWrite) || !is_in_borrowed_place(as_word(info.si_addr)))
+    return false;
+  // If the mapping has just been dropped, only a second try can tell.
+  if (std::ranges::none_of(std::span(program().borrowed, program().borrowed_count), holds_it))
+    return std::exchange(thread().refused_store, info.si_addr) != info.si_addr;
+  return unguard_anyhow(), true;
+}
+
+void StoringCall::begin(const Words& call) {
+  // The kernel marks the mutexes that a thread holds as it ends.
+  if (call.number == SYS_exit || call.number == SYS_exit_group) return unguard_anyhow();
+  stores_ = may_store(call);
+  program().storing_calls += stores_;
+  if (stores_) unguard_anyhow();
+}
+
+}  // namespace ahead
