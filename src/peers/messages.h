@@ -9,7 +9,7 @@
 
 namespace ahead::cluster {
 
-inline constexpr uint32_t kPeerProtocolVersion = 2;
+inline constexpr uint32_t kPeerProtocolVersion = 3;
 
 // A server's disk carries a mark that only ever rises. Its peers remember the highest they saw.
 struct Sighting {

@@ -12,7 +12,7 @@
 
 namespace ahead {
 
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 
 // Random, and new for each cluster, a restored one too. Drop a cache that came from another.
 enum class ClusterId : uint64_t {};

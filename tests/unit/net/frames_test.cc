@@ -31,6 +31,19 @@ TEST(Frames, SurviveArrivingAByteAtATime) {
   EXPECT_EQ(messages, (std::vector<std::string>{"urgent", std::string(1000, 'b')}));
 }
 
+TEST(Frames, ALargeMessageIsCompressedInPieces) {
+  std::string text;
+  while (text.size() < 3 * kMiB) text += std::to_string(text.size());
+  const Message message(text);
+  ASSERT_TRUE(message.compressed());
+  const std::string& payload = message.payload();
+  EXPECT_TRUE(*decompress_payload(payload) == text);
+  EXPECT_FALSE(decompress_payload(payload.substr(0, payload.size() - 1)));
+  EXPECT_FALSE(decompress_payload(payload + "x"));
+  const std::string half = Message(std::string(kMaxMessageBytes / 2 + 1, 'x')).payload();
+  EXPECT_FALSE(decompress_payload(half + half));
+}
+
 TEST(Frames, UnknownFlagsAreRefused) { EXPECT_TRUE(refused(frame(0x82, "x"))); }
 
 TEST(Frames, AnEndlessMessageIsRefused) {
