@@ -66,7 +66,7 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   answer_ = Answer::confirmed;
   Inode folder;
   if (!share_.cache().find_inode(ino, folder)) return fetch(ino, name);
-  const std::optional<Inode> found = cached_name(folder, name);
+  std::optional<Inode> found = cached_name(folder, name);
   if (!found) return fetch(ino, name);
 
   const bool defers =
@@ -81,9 +81,12 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
     answer_ = Answer::guessed;
     return *found;
   }
-  const Result<bool> held = settle_with(guesses);
+  const Result<size_t> held = settle_with(guesses);
   AHEAD_TRY(held);
-  if (!*held) return fetch(ino, name);
+  // If only its attributes were wrong, the verdict has brought them.
+  if (*held < guesses.size() && (*held < 2 || !share_.cache().find_inode(found->ino, *found))) {
+    return fetch(ino, name);
+  }
   const bool only_looks = paths_.size() == 1 && paths_[0].goal == Goal::none;
   may_have_ended_ = only_looks && !found->is_folder() && !found->is_symlink();
   return *found;
@@ -142,9 +145,9 @@ Result<Inode> Walk::confirmed(Ino ino, Aspect aspect) {
   Inode inode;
   const bool cached = share_.cache().find_inode(ino, inode);
   const Guess guess = guess_about(inode, aspect);
-  const Result<bool> held = settle_with({&guess, cached});
+  const Result<size_t> held = settle_with({&guess, cached});
   AHEAD_TRY(held);
-  if (cached && *held) return inode;
+  if (*held == 1) return inode;
   return share_.inode(ino, true);
 }
 
@@ -158,14 +161,16 @@ Status Walk::settle() {
   return {};
 }
 
-Result<bool> Walk::settle_with(std::span<const Guess> more) {
+Result<size_t> Walk::settle_with(std::span<const Guess> more) {
   std::vector<Guess> guesses = trail_.take();
   guesses.insert(guesses.end(), more.begin(), more.end());
-  if (guesses.empty() || share_.client().is_assured(guesses)) return true;
+  if (guesses.empty() || share_.client().is_assured(guesses)) return more.size();
   const Result<Verdict> verdict = share_.submit(steps_of(guesses)).get();
   AHEAD_TRY(verdict);
   if (!trail_.judge(*verdict)) return start_again();
-  return passed(*verdict);
+  if (passed(*verdict)) return more.size();
+  if (verdict->objections.empty()) return size_t{0};
+  return verdict->objections.front().step - (guesses.size() - more.size());
 }
 
 Status Walk::change(std::vector<Mutation> mutations) {

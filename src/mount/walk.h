@@ -48,8 +48,8 @@ class Walk {
   bool goes_on(Ino folder, std::string_view name, const Inode& found) const;
   Result<Inode> answer(Ino folder, std::string_view name);
   Result<Inode> fetch(Ino folder, std::string_view name);
-  // Whether `more` held too.
-  Result<bool> settle_with(std::span<const Guess> more);
+  // How many of `more` held too, from the first on.
+  Result<size_t> settle_with(std::span<const Guess> more);
   void guess_climbs();
   bool is_astray(Ino ino) const;
   Error start_again();
