@@ -30,6 +30,10 @@ makes a new file at every start. So job and mount each put a read lock on a byte
 **What we got wrong.** Java closes its file as soon as it has mapped it, and a lease takes a descriptor: the first try changed nothing for javac.
 Every Java also opens the files of all others as it starts, so a local file is borrowed whenever a checkpoint is wanted, and not only once.
 
+Two independent reviews found more within ten minutes. A process that also had real shared memory could tell of its stores without a call. A `vfork` child
+waited for a file that its sleeping parent had. Death by `SIGALRM` lost stores. A second, read-only mapping did not show them. And a mapping that
+had been made unwritable let a checkpoint through.
+
 `F_GETLK`, which SQLite asks at every start, is now a lock that the server refuses as any other, but does not take.
 
 ## Memory that really is shared

@@ -98,3 +98,10 @@ def test_a_pool_of_workers_waits_for_each_task_and_not_for_each_file(lab, chaos)
 def read(n): return int(open(str(n)).read())
 print(sum(multiprocessing.Pool(2).map(read, range(1, 201))))'""", "--chaos", chaos)
     assert job.output == "20100\n" and (chaos != "0" or job.stats["checkpoints"] > 4 and "storing in shared memory" in job.stats["waits"])
+
+
+def test_a_process_that_cannot_be_checkpointed_gets_through_a_long_chain_of_links(lab):
+    job = lab.client("client").run(f"""ln -s loop loop; {PYTHON} -c 'import mmap, os
+unclonable = mmap.mmap(-1, 1, prot=mmap.PROT_READ)
+print(os.path.exists("loop"))'""", "--chaos", "50", timeout=60)
+    assert job.output == "False\n"

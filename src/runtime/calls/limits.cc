@@ -4,6 +4,7 @@
 #include "runtime/calls/signals.h"
 #include "runtime/core/core_limit.h"
 #include "runtime/core/pointers.h"
+#include "runtime/files/borrowed.h"
 
 namespace ahead {
 namespace {
@@ -38,6 +39,8 @@ long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before
     // Only that process knows its limit.
     if (const Turn turn; job().processes.find(pid)) return -EPERM;
   }
+  if (resource == RLIMIT_NOFILE && wanted && readable(wanted) && wanted->rlim_cur < kHiddenFdEnd)
+    AHEAD_PASS(share_mappings());
   const long result = sys_set_own(words(SYS_prlimit64, pid, resource, wanted, before));
   if (resource == RLIMIT_FSIZE) learn_size_limit();
   return result;

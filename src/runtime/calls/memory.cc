@@ -21,9 +21,14 @@ namespace {
 using Kind = Descriptor::Kind;
 
 long map_shared(const Words& call, bool of_file) {
+  AHEAD_PASS(share_mappings());
   const long address = pass(call, of_file ? "----f" : "", "shared memory");
   AHEAD_PASS(address);
   note_shared_memory(call.arguments[2] & PROT_WRITE);
+  Program::Span& all = program().shared_span;
+  const auto start = static_cast<uintptr_t>(address);
+  all = {all.end ? std::min(all.start, start) : start,
+         std::max(all.end, start + call.arguments[1])};
   return address;
 }
 
@@ -79,8 +84,9 @@ long map_copy(void* address, size_t length, int protection, int flags, int fd, u
 long map_watched_copy(const Words& call, size_t length, int protection, int fd, uint64_t offset) {
   const Descriptor& file = descriptor(fd);
   // One that shares memory through the share may hear of a write without making a call.
-  const bool copies = !file.may_write() && !job().overlay.is_mapped(file.ino) &&
-                      !find_mapping(Ino::none) && length <= kMaxCopiedMapping &&
+  const bool copies = !file.may_write() && !has_borrowed(file.ino) &&
+                      !job().overlay.is_mapped(file.ino) && !find_mapping(Ino::none) &&
+                      length <= kMaxCopiedMapping &&
                       !(call.arguments[3] & (MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT));
   char* place = copies ? place_to_watch(length) : nullptr;
   const long address =
@@ -166,7 +172,12 @@ long sys_mremap(const Words& call) {
   return -ENOMEM;
 }
 
-long sys_mprotect(const Words& call) { return stop_borrowing() ?: call_now(call); }
+long sys_mprotect(const Words& call) {
+  AHEAD_PASS(stop_borrowing());
+  AHEAD_PASS(settle("shared memory"));
+  note_shared_memory(false);
+  return call_now(call);
+}
 
 // The stores have just been written. On the share that is all, as with fsync.
 long sys_msync(const Words& call) {
@@ -184,6 +195,7 @@ long sys_madvise(const Words& call) {
 }
 
 long give_up_cloning(const Words& call) {
+  AHEAD_PASS(share_mappings());
   const long result = pass(call, "", "giving up checkpoints");
   if (result >= 0) program().unclonable = program().touches_outside = true;
   return result;

@@ -15,7 +15,6 @@
 #include "runtime/core/signals.h"
 #include "runtime/core/usage.h"
 #include "runtime/files/borrowed.h"
-#include "runtime/files/guarded.h"
 
 namespace ahead {
 namespace {
@@ -139,7 +138,7 @@ Thread* lend_thread() {
 
 long spawn_child(void* stack) {
   Process* child;
-  AHEAD_PASS(unguard());
+  AHEAD_PASS(prepare_to_spawn());
   if (!lend_thread()) return -ENOMEM;
   stop_glances();
   AHEAD_PASS(bear_child(true, child, [] {}));

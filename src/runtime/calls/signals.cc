@@ -7,6 +7,7 @@
 #include "runtime/calls/poll.h"
 #include "runtime/core/arrivals.h"
 #include "runtime/core/pointers.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/guarded.h"
 
 namespace ahead {
@@ -170,6 +171,7 @@ long sys_sigaltstack(const stack_t* stack, stack_t* old) {
 long sys_kill(pid_t pid, int signal) {
   if (signal < 0 || signal > 64) return -EINVAL;
   if (pid == process().pid) return signal_self(0, signal);
+  if (signal == SIGKILL) await_stores();
   return pid > 0 ? signal_other(pid, signal) : signal_group(-pid, signal);
 }
 

@@ -123,6 +123,10 @@ struct Program : Lineage {
   bool borrows_memory;  // a vfork child
   bool unclonable;      // it has something that a clone would not get right
   bool had_shared_memory;
+  // Around its shared mappings for which mprotect is not trapped.
+  struct Span {
+    uintptr_t start, end;
+  } shared_span;
   bool is_guarded;  // see files/guarded.h
   int storing_calls;
   bool has_held_output;  // to a stream that the job inherited
@@ -138,7 +142,7 @@ struct Program : Lineage {
   uint64_t writes_followed;
   Position temp_horizon;  // its last held write in the job's temporary folder
   uint64_t caught;        // signals that have a handler
-  bool catches_endings;
+  uint64_t endings_caught;
   struct {
     Key name;
     Ino file;

@@ -7,20 +7,25 @@
 
 namespace ahead {
 
-// Each line starts "from-to rwxs". The job's own memory is one such.
+// Each line starts "from-to rwxs". The job's own memory is one such. One that has been made
+// read-only may be made writable again unseen.
 size_t count_writable_shared_mappings() {
   const OwnedFd maps(sys(SYS_open, "/proc/thread-self/maps", O_RDONLY | O_CLOEXEC));
   size_t found = 0;
   int column = -1;
-  bool writable = false;
+  bool writable = false, in_start = true;
+  uintptr_t start = 0;
+  const Program::Span& span = program().shared_span;
   char text[4096];
   long got;
   while ((got = sys(SYS_read, maps.get(), text, sizeof text)) > 0) {
     for (const char letter : std::span(text, got)) {
+      in_start &= letter != '-';
+      if (in_start) start = start << 4 | (letter <= '9' ? letter - '0' : letter - 'a' + 10);
       if (column >= 0 || letter == ' ') column++;
-      if (column == 2) writable = letter == 'w';
+      if (column == 2) writable = letter == 'w' || (start >= span.start && start < span.end);
       found += column == 4 && writable && letter == 's';
-      if (letter == '\n') column = -1;
+      if (letter == '\n') column = -1, start = 0, in_start = true;
     }
   }
   return got < 0 ? SIZE_MAX : found - 1;
@@ -31,6 +36,7 @@ bool shares_memory() {
   if (!mine.had_shared_memory || mine.unclonable || count_writable_shared_mappings() > 0)
     return mine.had_shared_memory;
   mine.had_shared_memory = false;
+  mine.shared_span = {};
   const Turn turn;
   release_mappings();
   return false;

@@ -29,10 +29,7 @@ constexpr unsigned long kHasRestorer = 0x04000000;
 constexpr uint64_t kDumpCore =
     kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
 
-// One thread must not end the process while another has the job's lock, nor with stores unwritten.
-constexpr uint64_t kEndings = bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGTERM);
-
-uint64_t caught_by_default() { return kDumpCore | (program().catches_endings ? kEndings : 0); }
+uint64_t caught_by_default() { return kDumpCore | program().endings_caught; }
 
 bool is_default(const SignalAction& action) { return action.handler == nullptr; }
 bool is_ignored(const SignalAction& action) { return action.handler == reinterpret_cast<void*>(1); }
@@ -241,10 +238,11 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   return 0;
 }
 
-void catch_endings() {
+void catch_endings(uint64_t endings) {
   Program& mine = program();
-  mine.catches_endings = true;
-  for (uint64_t left = kEndings & ~mine.ignored; left; left &= left - 1) {
+  endings &= ~mine.endings_caught;
+  mine.endings_caught |= endings;
+  for (uint64_t left = endings & ~mine.ignored; left; left &= left - 1) {
     const int signal = __builtin_ctzl(left) + 1;
     const SignalAction real = wrapped(signal, mine.actions[signal]);
     install_action(signal, &real);

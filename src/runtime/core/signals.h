@@ -23,8 +23,13 @@ void take_over_signals();
 void catch_reserved(int signal, void* handler);
 long set_action(int signal, const SignalAction* action, SignalAction* old);
 
-// Before the second thread starts, and before a file is borrowed.
-void catch_endings();
+// One thread must not end the process while another has the job's lock, and none may with stores
+// unwritten. So these are caught from the second thread on, and all from the first loan on.
+inline constexpr uint64_t kCommonEndings = bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGTERM);
+inline constexpr uint64_t kAllEndings =
+    ~(kReservedSignals | bit_of(SIGKILL) | bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) |
+      bit_of(SIGTTOU) | bit_of(SIGCONT) | bit_of(SIGCHLD) | bit_of(SIGURG) | bit_of(SIGWINCH));
+void catch_endings(uint64_t endings);
 
 // Before any signal is unblocked inside the runtime.
 void prepare_for_nested_signals();

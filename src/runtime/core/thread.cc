@@ -167,7 +167,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
                   long tls) {
   if (flags & CLONE_THREAD && !program().is_threaded()) {
     catch_freezes();
-    catch_endings();
+    catch_endings(kCommonEndings);
   }
   child.inside = child.interrupted = child.masked = child.glancing = false;
   child.alternate_stack = frame.alternate_stack.ss_sp;

@@ -7,6 +7,7 @@
 
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
+#include "runtime/files/content.h"
 #include "runtime/files/facts.h"
 #include "runtime/files/guarded.h"
 #include "runtime/files/path.h"
@@ -61,7 +62,7 @@ bool fits_in(const Borrowed& mapping, uint64_t size) {
 
 void prepare_for_recalls() {
   if (!std::exchange(program().has_borrowed, true)) catch_freezes();
-  if (!program().catches_endings) catch_endings();
+  catch_endings(kAllEndings);
 }
 
 void end_loan(Borrowed& mapping) {
@@ -79,10 +80,11 @@ long map_for_real(const Borrowed& mapping) {
   }
   Path path;
   set_path_by_inode(path, mapping.ino);
-  const OwnedFd file(sys(SYS_open, path.c_str(), O_RDWR | O_CLOEXEC));
-  AHEAD_PASS(file.get());
-  return sys(SYS_mmap, mapping.address, mapping.length, kReadWrite, MAP_SHARED | MAP_FIXED,
-             file.get(), mapping.offset);
+  const auto open = [&] { return sys(SYS_open, path.c_str(), O_RDWR | O_CLOEXEC); };
+  return with_descriptor(open, [&](long file) {
+    return sys(SYS_mmap, mapping.address, mapping.length, kReadWrite, MAP_SHARED | MAP_FIXED, file,
+               mapping.offset);
+  });
 }
 
 // No thread may store between the last comparison and the exchange.
@@ -174,8 +176,8 @@ long follow_loan(Borrowed& mapping, bool under_lock) {
 
 // Whether the call tells nobody anything, and does not read a borrowed file.
 bool only_looks(const Words& call) {
-  constexpr long kLooks[] = {SYS_newfstatat, SYS_fstat,  SYS_statx,          SYS_access,
-                             SYS_lseek,      SYS_getpid, SYS_rt_sigprocmask, SYS_clock_gettime};
+  constexpr long kLooks[] = {SYS_access, SYS_lseek, SYS_getpid, SYS_rt_sigprocmask,
+                             SYS_clock_gettime};
   if (call.number != SYS_read && call.number != SYS_pread64)
     return std::ranges::count(kLooks, call.number) > 0;
   const int fd = static_cast<int>(call.arguments[0]);
@@ -191,7 +193,15 @@ long borrow_from_share(Ino ino, size_t length, uint64_t offset) {
   Inode inode;
   AHEAD_PASS(know(ino, Aspect::access, inode));
   char* const place = next_place(mapping);
-  if (!place || !job().settings.user.may(R_OK | W_OK, inode) || find_mapping(Ino::none))
+  // Giving it back takes a descriptor.
+  rlimit files;
+  if (sys(SYS_getrlimit, RLIMIT_NOFILE, &files) < 0 || files.rlim_cur < kHiddenFdEnd)
+    return kUseMount;
+  // Through another mapping it could see its stores, or tell of them, without a call.
+  const std::span watched(program().watched, program().watched_count);
+  if (std::ranges::count(watched, ino, &WatchedMapping::ino) > 0) return kUseMount;
+  if (!place || !job().settings.user.may(R_OK | W_OK, inode) || program().is_guarded ||
+      shares_memory())
     return kUseMount;
   prepare_for_recalls();
   AHEAD_PASS(step([&] { return take_loan(mapping); }));
@@ -216,6 +226,8 @@ long map_to_borrow_later(const Words& call, const Descriptor& file) {
     if (other.ino == Ino::none && other.id == file.id) other.is_shared = mapping.is_shared = true;
   }
   if (!(mapping.address = next_place(mapping))) return kUseMount;
+  AHEAD_PASS(await_verdict());
+  give_back();
   AHEAD_PASS(file.is_ours() ? settle_files("shared memory") : settle("shared memory"));
   AHEAD_PASS(unguard());
   const long* a = call.arguments;
@@ -259,6 +271,7 @@ void borrow_local_files() {
     if (!mapping.loan) mapping.rests_until = now + kRestAfterRecall;
   }
   thaw_other_threads();
+  if (std::ranges::any_of(mappings(), is_real)) give_back();
 }
 
 long recall_loans(Ino ino, bool unless_own) {
@@ -266,6 +279,9 @@ long recall_loans(Ino ino, bool unless_own) {
   bool recalled = false;
   for (Loan& loan : job().loans.all()) {
     if (loan.ino != ino || (loan.holder == &process() && !loan.is_held())) continue;
+    // A vfork child's parent sleeps, and looks for its writes afterwards.
+    if (loan.is_held() && loan.holder == &actor() && program().borrows_memory)
+      return unless_own ? 0 : -EBUSY;
     if (loan.is_held()) recalled = loan.recalled = true;
     if (!loan.is_held() && !loan.description->released.observe(actor())) return need_checkpoint();
   }
@@ -299,6 +315,17 @@ long share_mappings() {
   return 0;
 }
 
+long prepare_to_spawn() {
+  if (mappings().empty()) return 0;
+  AHEAD_PASS(await_verdict());
+  // The child could not even open a local file.
+  if (std::ranges::any_of(mappings(),
+                          [](const Borrowed& one) { return one.loan && one.loan->outlet; }))
+    give_back();
+  for (const Borrowed& mapping : mappings()) note_own_write(mapping.ino);
+  return unguard();
+}
+
 long stop_borrowing() {
   AHEAD_PASS(share_mappings());
   AHEAD_PASS(unguard());
@@ -316,6 +343,26 @@ bool is_on_loan(const void* address) {
 void write_stores() {
   for (Borrowed& mapping : mappings()) {
     if (mapping.loan) write_changes(mapping);
+  }
+}
+
+void await_stores() {
+  constexpr timespec kMoment = to_span(kMillisecond);
+  for (int tries = 0; tries < 200 && job().loans.any(); tries++) {
+    bool all_written = true;
+    {
+      const Turn turn;
+      for (Loan& loan : job().loans.all()) {
+        Process& holder = *loan.holder;
+        if (!loan.is_held() || &holder == &actor() || !holder.real_pid) continue;
+        if (tries == 0) loan.tended = false;
+        if (loan.tended || holder.asleep) continue;
+        all_written = false;
+        if (!holder.reminded.exchange(true)) sys(SYS_kill, holder.real_pid, kFreezeSignal);
+      }
+    }
+    if (all_written) return;
+    sys(SYS_nanosleep, &kMoment, 0);
   }
 }
 

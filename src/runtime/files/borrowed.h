@@ -37,7 +37,9 @@ long recall_loan(Outlet& file);
 long recall_loans(const Descriptor& file);
 // Gives back all of them if one has been recalled. False if none has.
 bool heed_recalls();
-// Before fork. They are real from then on.
+// Before vfork.
+long prepare_to_spawn();
+// Before fork, and before any other memory is shared. They are real from then on.
 long share_mappings();
 // The same before a call that changes memory here, and they are forgotten.
 long stop_borrowing();
@@ -45,6 +47,8 @@ long stop_borrowing();
 bool has_borrowed(Ino ino);
 bool is_on_loan(const void* address);
 void write_stores();
+// Before SIGKILL is sent: gives the job's other holders a moment to write theirs.
+void await_stores();
 // Before every call.
 void tend_loans(const Words& call);
 // After the process itself has written the file by a call.

@@ -15,21 +15,6 @@ struct Tree {
   uint64_t size;
 };
 
-// Calls `use` with the descriptor that `make` opens. If the program has taken every number, that of
-// a segment is borrowed.
-long with_descriptor(auto make, auto use) {
-  if (const OwnedFd made(make()); made.get() != -EMFILE)
-    return made.get() < 0 ? made.get() : use(made.get());
-  const auto fill_place = [] { return sys(SYS_dup3, kPlaceholderFd, kFirstSegmentFd, 0); };
-  if (fill_place() < 0) return -EMFILE;  // it is above the limit
-  program().segments[0].reset();
-  sys(SYS_close, kFirstSegmentFd);
-  const long made = make();
-  const long result = made < 0 ? made : use(made);
-  fill_place();
-  return result;
-}
-
 // Calls `use` with a descriptor for the segment. The last few stay open.
 long with_segment(uint32_t segment, auto use) {
   const int slot = segment % (Program::kSegmentFds - (program().kept_file != FileId{}));
@@ -230,7 +215,8 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
     return use_saved(Tree{ino, inode.content, inode.size});
   });
   AHEAD_PASS(result);
-  AHEAD_PASS(await_verdict());
+  // A path of forty links must not take forty verdicts, of which any could start it over.
+  if (vouched != Vouched{version, in_overlay}) AHEAD_PASS(await_verdict());
   vouched = {version, in_overlay};
   return result;
 }

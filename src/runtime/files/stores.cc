@@ -87,6 +87,7 @@ long read_changes(Borrowed& mapping) {
     const std::span<char> part = scratch<char>(std::min(mapping.length - done, 256 * kKiB));
     const long got = read_share(mapping.ino, vouched, part, mapping.offset + done);
     AHEAD_PASS(got);
+    AHEAD_PASS(await_verdict());
     memset(part.data() + got, 0, part.size() - got);
     if (done == 0) first_version = vouched.version;
     char *const twin = mapping.twin + done, *const memory = mapping.address + done;

@@ -1,7 +1,9 @@
 """maps.py WHAT PATH [HOW]: uses a writable shared mapping of a new file."""
+import contextlib
 import ctypes
 import mmap
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -17,15 +19,15 @@ def guess():
     os.path.exists("absent")
 
 
-def create():
-    file = os.open(PATH, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o644)
+def create(path=PATH):
+    file = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o644)
     os.ftruncate(file, SIZE)
     return file
 
 
-def mapped():
+def mapped(path=PATH):
     """With no descriptor left, as Java has it."""
-    file = create()
+    file = create(path)
     address = libc.mmap(None, SIZE, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, 0)
     os.close(file)
     pages = (ctypes.c_char * SIZE).from_address(address)
@@ -137,11 +139,62 @@ def agrees():
             again[3] = 33
             print(pages[3])
 
+    def spawned():
+        os.waitpid(os.posix_spawn("/bin/echo", ["echo", "hi"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 1, PATH, os.O_WRONLY, 0)]), 0)
+
+    def alarmed():
+        if os.fork() == 0:
+            own = mapped(PATH + "2")
+            guess(), signal.setitimer(signal.ITIMER_VIRTUAL, 0.05)
+            own[9] = b"!"
+            while True:
+                pass
+        os.wait(), print(open(PATH + "2", "rb").read(10))
+
+    def flagged():
+        """The child hears of a store through other memory."""
+        flag, other = mmap.mmap(-1, 1), create(PATH + "2")
+        if os.fork() == 0:
+            while flag[0] == 0:
+                pass
+            print(os.pread(other, 1, 0))
+            os._exit(flag.write_byte(2) or 0)
+        with mmap.mmap(other, 0) as own:
+            own[0], flag[0] = 65, 1
+            while flag[0] == 1:
+                pass
+        os.wait(), os.close(other)
+
+    def protected():
+        address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(pages)))
+        for _ in range(10):
+            libc.mprotect(address, SIZE, 0), guess(), libc.mprotect(address, SIZE, mmap.PROT_READ | mmap.PROT_WRITE)
+            pages[20] += 1
+
+    def viewed():
+        with open(PATH) as again, mmap.mmap(again.fileno(), 0, prot=mmap.PROT_READ) as view:
+            pages[21] = 21
+            print(view[21])
+
+    def timed():
+        os.utime(file, (5, 5))
+        pages[5000] = 1
+        print(os.fstat(file).st_mtime > 5)
+
+    def crowded():
+        limits, taken = resource.getrlimit(resource.RLIMIT_NOFILE), []
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, limits[1]))
+        with contextlib.suppress(OSError):
+            while True:
+                taken.append(os.dup(0))
+        forked(), list(map(os.close, taken))
+
     def shrunk():
         os.ftruncate(file, SIZE - 9), os.ftruncate(file, SIZE)
 
     for use in (lambda: os.pwrite(file, b"written", 2), lambda: child("print(os.pread(file, 40, 0))"), between_stores, forked, twice,
                 lambda: child("mmap.mmap(file, 0)[8] = 80"), lambda: pages.resize(2 * SIZE), lambda: pages.flush(), shrunk,
+                spawned, alarmed, timed, crowded, flagged, viewed, protected,
                 lambda: pages.madvise(mmap.MADV_DONTNEED), lambda: os.posix_fallocate(file, 0, 4 * SIZE)):
         file = create()
         with mmap.mmap(file, 0) as pages:
