@@ -17,9 +17,9 @@ struct Cradle {
   uint64_t cost = 0;
   // What was sent to its group is meant for its users so far, so it then takes no new ones.
   std::atomic<bool> retired = false;
-  std::atomic<uint64_t> signals = 0;
+
   // A futex. The supervisor sets it, and keeps the job's lock until the cradle has made a clone for
-  // each checkpoint that is `wanted`.
+  // each checkpoint that is `wanted`, and each of those is ready.
   std::atomic<uint32_t> asked = 0;
 };
 

@@ -116,6 +116,7 @@ struct Job {
   }
 
   Settings settings;
+  std::atomic<uint64_t> real_pipes;  // how many have turned real
   alignas(64) Mutex lock;
   alignas(64) std::atomic<int> waking;  // how many have left the lock with wake-ups to send
   Wakeups wakeups;
@@ -150,9 +151,8 @@ struct Job {
     pid_t real_pid;
     FileId id;
   } moving_folder;
-  alignas(64) std::atomic<uint64_t> real_pipes;  // how many have turned real
   // Hashes of local folder paths that lead through no link into the share or /proc.
-  std::atomic<uint64_t> plain_folders_generation;
+  alignas(64) std::atomic<uint64_t> plain_folders_generation;
   std::atomic<uint64_t> plain_folders[1024];
   PatchedCode patched_code[256];
   uint64_t patched_bytes;

@@ -50,3 +50,20 @@ print([child.wait() for child in [subprocess.Popen(["grep", "-q", "stale", "head
                 os.kill(pid, signal.SIGUSR1)
     await_rest(stale.job)
     assert stale.heal().output == f"[{-signal.SIGUSR1}, {-signal.SIGUSR1}]\n"
+
+
+def test_signals_that_reach_a_cradle_too_come_once_each(lab):
+    queued = signal.SIGRTMIN + 2
+    child = f"""import signal; value = open("header").read().strip()
+taken = [signal.sigwaitinfo([{queued}]) for _ in "ab"]
+print(value, *(info.si_pid for info in taken), *signal.sigpending())"""
+    (lab.scratch / "child.py").write_text(child)
+    stale = Stale(lab, f"""set -m; ({PYTHON} -uc 'import signal, subprocess, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [{queued}])
+print("ready"); input()
+subprocess.run([sys.executable, "{lab.scratch}/child.py"])'); exit""")
+    group = next(os.getpgid(pid) for pid in processes(stale.job) if proc_file(pid, "cmdline").endswith("child.py\0"))
+    for _ in "ab":
+        os.killpg(group, queued)
+    await_rest(stale.job)
+    assert stale.heal().output == f"{NEW} {os.getpid()} {os.getpid()}\n"

@@ -33,7 +33,8 @@ void HugePages::keep_up(uint64_t processes_started) {
     // Ahead of the heap, while nobody uses the pages.
     for (const Heap* heap : {&job().heap, &job().bulk}) {
       const size_t used = heap->end() - heap->start();
-      const size_t ahead = heap == &job().bulk ? std::max(used, 4 * kHugePage) : kHugePage;
+      const size_t ahead =
+          heap == &job().bulk ? std::clamp(used, 4 * kHugePage, 8 * kHugePage) : kHugePage;
       const size_t end = std::min(heap->end() + ahead, heap->start() + kMostCollapsed);
       cover(kJobAddress + heap->start(), kJobAddress + end);
     }

@@ -12,9 +12,9 @@ namespace {
 
 void await_clones(Cradle& cradle) {
   constexpr timespec kLookAgain = to_span(10 * kMillisecond);
-  while (cradle.asked && !is_dead(cradle.pid)) {
+  for (uint32_t left; (left = cradle.asked) && !is_dead(cradle.pid);) {
     // SIGSTOP may have reached its group.
-    if (sys(SYS_futex, &cradle.asked, FUTEX_WAIT, 1, &kLookAgain) == -ETIMEDOUT)
+    if (sys(SYS_futex, &cradle.asked, FUTEX_WAIT, left, &kLookAgain) == -ETIMEDOUT)
       ::kill(cradle.pid, SIGCONT);
   }
 }
@@ -34,7 +34,7 @@ void clone_from_cradles(std::span<Checkpoint* const> checkpoints) {
   for (Cradle* cradle : cradles) await_clones(*cradle);
   for (Checkpoint* checkpoint : checkpoints) {
     if (!std::exchange(checkpoint->wanted, false)) continue;
-    checkpoint->signals_due |= checkpoint->cradle->signals;
+
     if (checkpoint->pid != 0) continue;
     if (!checkpoint->cradle->asked) abandon_job("cannot fork to bring a process back");
     checkpoint->pid = Checkpoint::kDied;
