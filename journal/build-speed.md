@@ -75,12 +75,33 @@ The acceptance check, four alternating runs. The host took processor time from u
 
 With its two round trips allowed, the warm build missed its bar in all four, by 0.02 s in the quiet one. The incremental build met its bar in two.
 
+## The lock, a third time
+
+At 1.22 we had the benchmark print where the machine's time went. Beside 17 s more on the processors, the cores were *idle* for 11 s more than in the local build,
+and the job had slept 8.5 s on its lock, which it held for half a second in all. So we charged each sleep to the place where the holder was:
+
+- **Holds of 10 to 40 µs,** such as sending a descriptor to the supervisor, outlasted the spin. Each sent several processes to sleep, and on a full machine a sleeper
+  took a millisecond to run again. The spin is now 200,000 cycles. We had tried that before and seen nothing, because we judged it by the build's time on a noisy host.
+- **The supervisor** kept the lock for 0.6 ms at each verdict, mostly to free one piece of a pipe for each of `cat`'s 52,000 writes. Writes in a row now share a piece.
+- **Huge pages came too late** at the start of a build, so processes faulted with the lock in hand. They are now made further ahead.
+
+Also, a cut waited for each `vfork` child until its `execve` was through, though the child can guess nothing once it has made the call. And `ld`'s reads of its own output
+now follow a chain of patches for each page, which replaced the runs.
+
+| Warm full build, 32 cores | Builds | Times local | Slept on the lock, s |
+|---|---|---|---|
+| Before (e149a60) | 18 | 1.23 (1.13 to 1.28) | 6.0 to 10.8 |
+| After (a902e87) | 15 | 1.17 (1.13 to 1.23) | 0.7 to 5.2 |
+
+On a host that took a tenth of our processor time, twelve builds between the two gave 0.86 to 1.46, which says nothing.
+
 ## What is left
 
-In tenths of a percent of the local build's processor time, on 12 cores: forks of `make` and `gcc` 50, the runtime's own code 24 and its page
-faults 17, the three servers, the daemon and the supervisor 34, looking at local paths 6. Opening files costs 12 less than on ext4. No one thing is large.
+Of the 0.6 s by which a warm build is slower, 0.15 s is the two round trips and the last batch, and 0.05 s is `ld`. The rest is 12% more processor time. More than half of that is
+checkpoints, one for each run of `gcc` and one or two for each child of `make`. The runtime's own code and page faults are most of the remainder, less what ext4 would have cost.
 
-A serial script is bound by its shell's checkpoints: more than one for each command, since `bash` looks at its working folder between
-`fork` and `execve`. Git and Linux are in [everyday-speed](everyday-speed.md).
+We could have bought some of it back by giving programs huge pages for their heaps, which the test machine does not do by default. That has nothing to do with files, and
+would gain nothing on a machine that does, so we did not.
 
-Not tried: one clone that serves both a parent and the child that it has just forked; temporary files in memory; a lock for each pipe.
+A serial script pays about 200 µs at each `execve` for starting the runtime, in some fifty page faults and a hundred calls, and one fork for each command.
+Git and Linux are in [everyday-speed](everyday-speed.md).

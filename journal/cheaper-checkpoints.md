@@ -42,6 +42,22 @@ The test for this found an older bug: a file in `/proc` that was opened through 
 **A duplicate of a private descriptor stays private.** `ld` duplicates each archive 20 times. That made its 70,000 seeks and reads
 take the job's lock, and was an effect that cost it a 100 MB checkpoint.
 
+**A clone is charged for what it does not share.** On 32 cores the build took 7,800 forks rather than 5,800, and its peak was 1.3 GB of a 2 GB cap.
+Each of `make`'s clones was charged its whole 4 MB, though only 23 pages change from one to the next. So the job believed itself short of room, cut
+early and retired checkpoints early. An older clone is now charged for the faults that came before the next: 6,100 to 6,300 forks.
+
+**Gifts.** A shell's child looks at its folder before `execve`, so it forked a checkpoint on the critical path while its parent had nothing to do.
+When the machine has cores to spare, the parent now forks that clone, and takes its own next checkpoint while it sleeps. It makes more forks (4,700
+against 3,500 in the serial script) and is faster. Nine alternating runs on 32 cores, as medians of three:
+
+| A serial script, s | | | |
+|---|---|---|---|
+| With | 5.33 | 5.45 | 5.15 |
+| Without | 5.82 | 6.01 | 5.70 |
+| Local disk | 3.92 | 3.92 | 3.91 |
+
+One clone for parent and child alike would spare a fork, but none on the critical path, so we did not build it.
+
 ## What lost
 
 **Images** (built in 2a09dd0, removed in 4df7d35). `make` has 4 MB, and changes 60 pages between two checkpoints. So its first
@@ -58,9 +74,27 @@ tests in chaos mode, and spared 1,900 forks. A spike had promised 290 µs agains
 That is a tie, for 400 lines that had to be right about the zero page, `mremap`, page merging and vector registers. They also did
 nothing for a process that has a new pipe open at each checkpoint, which is the usual way to run a command.
 
+We suspected that the noise and the job's lock had hidden a gain, so once the lock was mended we brought them back and tried again, with 21 alternating
+builds of each kind. These are medians of seven:
+
+| | Time, s | Processor, s |
+|---|---|---|
+| With images | 4.27, 4.57, 4.24 | 105.2, 113.1, 104.0 |
+| Without | 4.28, 4.59, 4.35 | 106.4, 113.9, 105.7 |
+| Local disk | 3.70, 4.02, 3.68 | 94.5, 100.1, 92.4 |
+
+They save 1% of the processor's time, and less of the clock's than one run differs from the next. We left them out again. The attempt did find a bug:
+a real-time signal to the process group came twice to a program that went back through a cradle.
+
 **Huge pages for a heap that is forked often.** With 100 pages dirtied after each fork: 810 to 1,210 µs, against 890 to 1,000 without.
 
 ## Not built
 
 **One checkpoint across several children in a row** would remove nearly all that is left, in serial scripts most of all. But a wrong
 guess in the third child would run the first two again, and promise 4 says that nothing else goes back.
+
+**Going back to an old checkpoint and replaying the calls since** would keep that promise. But a program that reads the clock or the processor's random numbers
+would replay differently, and there would be nowhere left to go back to.
+
+**Cradles that differ only in their pipes.** `ninja` gives each command a pipe of its own, so no two share a cradle. A rollback would have to find or remake each real pipe.
+That would spare one fork for each command, under 2% of a compile.
