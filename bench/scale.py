@@ -7,9 +7,10 @@ import time
 from pathlib import Path
 
 from builds import workspace
-from measure import RTT, Figure, Times, benchmark, milliseconds
+from measure import PATIENCE, RTT, Figure, Times, benchmark, milliseconds
 
 from harness import BIN, Lab
+from harness.office import OfficeCache
 from harness.workspace import DIGEST, FULL_SIZE
 
 CLIENTS, RATE = 2400, 200_000
@@ -142,3 +143,21 @@ def build_in_load(lab, options):
     twin.time(row, office, options.make, check=DIGEST)
     load.finish()
     yield row
+
+
+@benchmark
+def office_cache(lab, options):
+    """Fifty cold clients pull the workspace across their office's link, and one then builds it"""
+    twin, cache = workspace(lab, options.size), OfficeCache(lab)
+    warm = f"{BIN}/ahead warm {twin.name}"
+    alone = lab.client("alone", milliseconds(RTT))
+    alone.plain(warm)
+    desks = [cache.client(f"desk{number}", milliseconds(RTT), office="branch") for number in range(50)]
+    began = time.monotonic()
+    for job in [desk.start_plain(warm) for desk in desks]:
+        job.finish(timeout=PATIENCE)
+    yield Figure("Fifty cold clients: all had the workspace in", time.monotonic() - began, "s", "", True)
+    once, together = alone.wire_bytes()[1], sum(desk.wire_bytes()[1] for desk in desks)
+    yield Figure("One cold client pulled", once / 1e6, "MB", "", True)
+    yield Figure("Fifty cold clients pulled", together / once, "times that", "about 1", together < 2 * once)
+    twin.time(Times("A check of what they were given"), desks[-1], options.make, check=DIGEST)

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr size_t kGroupsInFlight = 6;
 constexpr uint64_t kPieceOverheadBytes = 1 * kKiB;  // about what a key costs etcd
 constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
+// This much travels as a parcel while a transaction is in flight. Transactions then stay small.
+constexpr size_t kEarlyParcelBytes = 32 * kKiB;
 constexpr size_t kCrowd = 6;
 constexpr auto kLeastCrowdedRound = 2ms;
 // A store that takes no entries for this long has hung, and another server had better lead.
@@ -32,15 +34,20 @@ Term::Term(const Context& context, Epoch epoch, Head head, std::function<void(Po
       epoch_(epoch),
       on_saved_(std::move(on_saved)),
       head_(head),
+      packed_(head),
       committer_([this] { commit_loop(); }),
+      packer_([this] { pack_loop(); }),
       confirmer_([this] { confirm_loop(); }) {}
 
 void Term::append(std::string entry) {
   AHEAD_CHECK(entry.size() <= kMaxEntryBytes);
   std::lock_guard lock(shared_->mutex);
   if (queue_.empty()) queued_ = Clock::now();
+  queued_bytes_ += entry.size();
   queue_.push_back(std::move(entry));
-  shared_->to_commit.notify_one();
+  if (!committing_) return shared_->to_commit.notify_one();
+  parcel_due_ = queued_bytes_ > kEarlyParcelBytes;
+  if (parcel_due_) to_pack_.notify_one();
 }
 
 void Term::confirm(std::function<void()> done) {
@@ -63,68 +70,95 @@ void Term::end(Error why) {
   std::lock_guard lock(shared_->mutex);
   if (!over_) over_ = std::move(why);
   shared_->to_commit.notify_one();
+  to_pack_.notify_one();
   to_confirm_.notify_one();
   to_deliver_.notify_one();
 }
 
 void Term::commit_loop() {
   pthread_setname_np(pthread_self(), "committer");
-  std::deque<Group> groups;
-  for (bool idle = true;;) {
+  for (;;) {
+    auto ready = take_ready();
+    if (!ready) return end(ready.error());
+    const bool committed = ready->empty() || commit(std::move(*ready));
+
     std::unique_lock lock(shared_->mutex);
-    const auto can_pack = [&] { return !queue_.empty() && groups.size() < kGroupsInFlight; };
-    if (idle) {
-      shared_->to_commit.wait_for(lock, groups.empty() ? 1h : 50ms,
+    if (!std::exchange(committing_, false)) {
+      shared_->to_commit.wait_for(lock, groups_in_flight_ == 0 ? 1h : 50ms,
                                   [&] { return over_ || shared_->stirred || can_pack(); });
     }
-    if (over_) return;
+    if (over_ || !committed) return;
     shared_->stirred = false;
-    Entries entries = can_pack() ? take_entries() : Entries{};
-    lock.unlock();
-    if (!entries.empty()) {
-      groups.push_back(pack(std::move(entries), groups.empty() ? head_ : groups.back().piece.end));
-    }
-
-    const auto ready = count_ready(groups);
-    if (!ready) return end(ready.error());
-    if ((idle = *ready == 0)) continue;
-    std::vector<Piece> pieces;
-    for (size_t i = 0; i < *ready; i++) pieces.push_back(std::move(groups[i].piece));
-    const auto commit = [&](auto timeout) {
-      return context_.ledger.append(epoch_, head_, pieces, timeout);
-    };
-    const Clock::time_point began = Clock::now();
-    note_stage(Stage::ship, groups.front().packed, began);
-    if (!persist(commit)) return;
-    note_stage(Stage::order, began);
-    head_ = pieces.back().end;
-    context_.peers.learn_head(head_.position);  // first, so that any read will wait for them
-    on_saved_(head_.position);
-
-    lock.lock();
-    for (size_t i = 0; i < *ready; i++, groups.pop_front()) {
-      std::ranges::move(groups.front().entries, std::back_inserter(committed_));
-    }
-    to_deliver_.notify_one();
   }
 }
 
+bool Term::commit(std::vector<Group> groups) {
+  std::vector<Piece> pieces;
+  for (Group& group : groups) pieces.push_back(std::move(group.piece));
+  const Clock::time_point began = Clock::now();
+  note_stage(Stage::ship, groups.front().packed, began);
+  if (!persist(
+          [&](auto timeout) { return context_.ledger.append(epoch_, head_, pieces, timeout); }))
+    return false;
+  note_stage(Stage::order, began);
+  head_ = pieces.back().end;
+  context_.peers.learn_head(head_.position);  // first, so that any read will wait for them
+  on_saved_(head_.position);
+
+  std::lock_guard lock(shared_->mutex);
+  for (Group& group : groups) std::ranges::move(group.entries, std::back_inserter(committed_));
+  to_deliver_.notify_one();
+  return true;
+}
+
+void Term::pack_loop() {
+  pthread_setname_np(pthread_self(), "packer");
+  for (;;) {
+    {
+      std::unique_lock lock(shared_->mutex);
+      to_pack_.wait(lock, [&] { return over_ || std::exchange(parcel_due_, false); });
+      if (over_) return;
+    }
+    std::lock_guard lock(packing_);
+    if (const auto ready = pack_and_ship(kEarlyParcelBytes); !ready) return end(ready.error());
+  }
+}
+
+Result<std::vector<Term::Group>> Term::take_ready() {
+  std::lock_guard packing(packing_);
+  const auto count = pack_and_ship(kInlinePieceBytes);
+  AHEAD_TRY(count);
+  std::vector<Group> ready;
+  for (; ready.size() < *count; groups_.pop_front()) ready.push_back(std::move(groups_.front()));
+  std::lock_guard lock(shared_->mutex);
+  groups_in_flight_ = groups_.size();
+  committing_ = !ready.empty();
+  return ready;
+}
+
+bool Term::can_pack() const { return !queue_.empty() && groups_in_flight_ < kGroupsInFlight; }
+
 Term::Entries Term::take_entries() {
+  std::lock_guard lock(shared_->mutex);
+  if (!can_pack()) return {};
   note_stage(Stage::pack, queued_);
+  groups_in_flight_++;
+  parcel_due_ = false;
   Entries entries;
   uint64_t bytes = 0;
   while (!queue_.empty() && entries.size() < kMaxPieceEntries && bytes < kGroupTargetBytes) {
     bytes += entries.emplace_back(std::move(queue_.front())).size();
     queue_.pop_front();
   }
+  queued_bytes_ -= bytes;
   return entries;
 }
 
-Term::Group Term::pack(Entries entries, Head after) {
+Term::Group Term::pack(Entries entries, Head after, size_t most_inline) {
   std::string body = encode(entries);
   const Head end{after.position + entries.size(), after.offset + body.size() + kPieceOverheadBytes};
   Group group{.entries = std::move(entries), .piece = {.first = after.position + 1, .end = end}};
-  if (body.size() <= kInlinePieceBytes) {
+  if (body.size() <= most_inline) {
     group.piece.body = std::move(body);
     return group;
   }
@@ -142,12 +176,14 @@ Term::Group Term::pack(Entries entries, Head after) {
   return group;
 }
 
-// Also keeps the parcels moving.
-Result<size_t> Term::count_ready(const std::deque<Group>& groups) {
+Result<size_t> Term::pack_and_ship(size_t most_inline) {
+  if (Entries entries = take_entries(); !entries.empty()) {
+    packed_ = groups_.emplace_back(pack(std::move(entries), packed_, most_inline)).piece.end;
+  }
   std::optional<PeerView> view;
-  size_t ready = groups.size();
-  for (size_t i = 0; i < groups.size(); i++) {
-    for (const auto& shipment : groups[i].shipments) {
+  size_t ready = groups_.size();
+  for (size_t i = 0; i < groups_.size(); i++) {
+    for (const auto& shipment : groups_[i].shipments) {
       if (!view) view = context_.peers.view();
       const auto arrived = shipment->arrived(*view);
       AHEAD_TRY(arrived);

@@ -1,6 +1,6 @@
 // One epoch as sequencer. One thread packs entries into pieces and commits them, with a single
-// transaction in flight, while later pieces' parcels are already on their way. Another confirms
-// the epoch, on request and when idle.
+// transaction in flight. While it waits for etcd, a second sends off whatever has grown to a
+// parcel. A third confirms the epoch, on request and when idle.
 #pragma once
 
 #include <condition_variable>
@@ -43,9 +43,14 @@ class Term {
   };
 
   void commit_loop();
+  bool commit(std::vector<Group> groups);
+  void pack_loop();
+  Result<std::vector<Group>> take_ready();
+  // Under `packing_`. Returns how many of the first groups are ready to commit.
+  Result<size_t> pack_and_ship(size_t most_inline);
+  bool can_pack() const;
   Entries take_entries();
-  Group pack(Entries entries, Head after);
-  Result<size_t> count_ready(const std::deque<Group>& groups);
+  Group pack(Entries entries, Head after, size_t most_inline);
   void confirm_loop();
   const char* reason_to_resign(std::chrono::milliseconds elapsed);
   // Tries until etcd says whether the epoch is current, or for too long. False ends the term.
@@ -57,16 +62,23 @@ class Term {
   Head head_;                              // the committing thread's
   std::chrono::milliseconds alone_for_{};  // the confirming thread's
 
+  std::mutex packing_;  // taken before the shared one
+  std::deque<Group> groups_;
+  Head packed_;
+
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
-  std::condition_variable to_confirm_, to_deliver_;
+  std::condition_variable to_pack_, to_confirm_, to_deliver_;
   std::deque<std::string> queue_;
   Clock::time_point queued_;  // its first
+  size_t queued_bytes_ = 0;
+  size_t groups_in_flight_ = 0;
+  bool committing_ = false, parcel_due_ = false;
   std::vector<std::function<void()>> unconfirmed_;
   Entries committed_;
   std::optional<std::chrono::milliseconds> undelivered_for_;
   std::optional<Error> over_;
 
-  std::jthread committer_, confirmer_;
+  std::jthread committer_, packer_, confirmer_;
 };
 
 }  // namespace ahead::cluster

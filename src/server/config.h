@@ -32,7 +32,8 @@ struct ServerConfig {
   void read(ConfigFile& file);
 
   // The cache is shared equally by the store's blocks and the sequencer's rows.
-  uint64_t store_cache_bytes() const { return cache_size / 2; }
+  uint64_t store_cache_bytes() const { return cache_size / 4; }
+  uint64_t row_cache_bytes() const { return cache_size - store_cache_bytes(); }
 };
 
 }  // namespace ahead

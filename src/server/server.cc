@@ -187,7 +187,7 @@ class RunningServer final : public Server, private LogListener {
     if (!store_.latest().sound()) return;
     const Sequencer::Options options{.epoch = epoch,
                                      .last = last,
-                                     .cache_bytes = config_.cache_size / 2,
+                                     .cache_bytes = config_.row_cache_bytes(),
                                      .lock_lease = config_.lock_lease.count(),
                                      .orphan_grace = config_.orphan_grace.count(),
                                      .cluster = random_cluster_id(),

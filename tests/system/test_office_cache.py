@@ -4,23 +4,11 @@ import signal
 import time
 
 import pytest
-from harness import BIN, Job, eventually
+from harness import BIN, eventually
+from harness.office import OfficeCache
 from test_client import DIGEST, share_tree
 
 TREE_BYTES = 8 * 25 * 20_000
-
-
-class OfficeCache:
-    def __init__(self, lab):
-        self.lab, self.folder = lab, lab.scratch / "office"
-        (lab.scratch / "office.toml").write_text('listen = "127.0.0.1:0"\nfolder = "office"\n')
-        self.job = lab.adopt(Job(f"exec {BIN}/ahead office-cache --config office.toml", lab.scratch))
-        self.port = eventually(lambda: self.job.errors.partition("listening on port ")[2].strip())
-
-    def client(self, name, rtt="0ms", **options):
-        client = self.lab.client(name, rtt, settings=[f'office_cache = "127.0.0.1:{self.port}"'], **options)
-        eventually(lambda: "using the office cache" in self.lab.logs()[name])
-        return client
 
 
 def test_cold_clients_pull_a_tree_about_once(lab):

@@ -22,7 +22,7 @@ class RowCache {
     absl::InlinedVector<char, 40> key_bytes;  // empty while the slot is free
     uint64_t hash = 0;
     Position written = 0;  // the entry that made it so, if this sequencer wrote it
-    bool used = false;
+    uint8_t heat = 0;      // rises with each use, and falls each time that trim() passes
     bool tentative = false;
     bool blank = true;     // the store has not been asked, or has yet to answer
     bool awaited = false;  // land() is to come
@@ -51,7 +51,6 @@ class RowCache {
     Slot& slot = *slot_of(hash_key(key), key);
     if (std::exchange(slot.blank, false) && value) slot.row = store.parse<Value>(*value);
     slot.awaited = false;
-    slot.used = true;
     return slot;
   }
 
@@ -81,6 +80,7 @@ class RowCache {
   void keep(Position position) {
     for (const Undo& undo : undo_) {
       undo.slot->written = position;
+      undo.slot->heat = 0;  // writing takes many uses, and most new rows are not read again
       undo.slot->tentative = false;
     }
     undo_.clear();
@@ -101,7 +101,11 @@ class RowCache {
     for (size_t looks = std::min(4 * (size() - most), kMostLooks); looks > 0; looks--) {
       hand_ = (hand_ + 1) % slots_;
       Slot& slot = *at(hand_);
-      if (slot.key().empty() || std::exchange(slot.used, false)) continue;
+      if (slot.key().empty()) continue;
+      if (slot.heat > kUsedOnce) {
+        slot.heat--;
+        continue;
+      }
       if (slot.written > committed || slot.awaited) continue;
       index_.warm(slot.hash);
       free_.push_back(hand_);
@@ -116,6 +120,8 @@ class RowCache {
 
  private:
   static constexpr uint32_t kBlockSlots = 256;
+  // Most rows are used once. They go first, so that those that come back now and then can stay.
+  static constexpr uint8_t kUsedOnce = 1, kMostHeat = 8;
 
   struct Undo {
     Slot* slot = nullptr;
@@ -150,7 +156,7 @@ class RowCache {
     Slot& slot = found ? *found : add(hash, key);
     if (slot.blank) slot.row = store.get(key);
     slot.blank = false;
-    slot.used = true;
+    slot.heat += slot.heat < kMostHeat;
     return slot;
   }
 

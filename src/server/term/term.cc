@@ -18,7 +18,7 @@ constexpr size_t kGroupsAtOnce = 6;  // all but the first wait for the store mea
 
 // The first steps wait for memory while the turns before this one are handled.
 void warm(Sequencer& sequencer, const Work& work, size_t step) {
-  constexpr size_t kMostRows = 256, kMostBytes = 4 * kKiB;  // more would not stay in the cache
+  constexpr size_t kMostRows = 2048, kMostBytes = 4 * kKiB;  // more would not stay in the cache
   const Batch* const batch = work.batch();
   if (!batch) return;
   if (step == 0) prefetch(work.caller.get(), sizeof(Caller));
