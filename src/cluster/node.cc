@@ -83,7 +83,7 @@ struct Node::Parts {
     return encoded(log->confirmed_head());
   }
   Result<std::string> serve(const PutParcel& put) {
-    AHEAD_TRY(parcels.put(put.name, put.bytes));
+    AHEAD_TRY(parcels.receive(put.name, put.bytes));
     return encode(Nothing{});
   }
   Result<std::string> serve(const GetParcel& get) { return encoded(parcels.get(get.name)); }

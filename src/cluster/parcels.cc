@@ -16,6 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kResendAfter = 50ms;
+constexpr auto kAwaitNext = 250ms;  // after one parcel has arrived
 
 ParcelName name_for(Position last, std::string_view bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
@@ -69,6 +70,31 @@ Status Parcels::put(const ParcelName& name, std::string_view bytes) {
   return sync_path(folder_);
 }
 
+Status Parcels::receive(const ParcelName& name, std::string_view bytes) {
+  AHEAD_TRY(put(name, bytes));
+  std::lock_guard lock(mutex_);
+  newest_ = std::max(newest_, name.last);
+  received_at_ = Clock::now();
+  received_.notify_all();
+  return {};
+}
+
+// A server that the majority has left a little behind must not ask for a second copy of each
+// parcel, which would leave it further behind.
+Result<std::string> Parcels::get_or_await(const ParcelName& name) {
+  for (const Clock::time_point end = Clock::now() + kAwaitNext;;) {
+    std::unique_lock lock(mutex_);
+    const Clock::time_point latest = received_at_;
+    const bool overtaken = newest_ > name.last;
+    lock.unlock();
+    auto bytes = get(name);
+    if (bytes || overtaken || Clock::now() >= end) return bytes;
+    lock.lock();
+    if (!received_.wait_until(lock, latest + kAwaitNext, [&] { return received_at_ != latest; }))
+      return bytes;
+  }
+}
+
 Result<std::string> Parcels::get(const ParcelName& name) const {
   const auto file = open_file(path_of(name), O_RDONLY);
   AHEAD_TRY(file);
@@ -118,7 +144,7 @@ void Parcels::ship(const std::shared_ptr<Shipment>& shipment, const PeerView& vi
 }
 
 Result<std::string> Parcels::obtain(const ParcelName& name) {
-  if (auto bytes = get(name)) return bytes;
+  if (auto bytes = get_or_await(name)) return bytes;
   Error why{ENOENT, concat("no server that is up holds entry ", name.last)};
   for (const Report& peer : peers_.view().heard) {
     auto bytes = peers_.ask(peer.id, GetParcel{name}, 10s);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <asio/thread_pool.hpp>
+#include <condition_variable>
 #include <set>
 
 #include "base/clock.h"
@@ -45,6 +46,8 @@ class Parcels {
   // On this server's disk. get() never returns damaged bytes.
   Status put(const ParcelName& name, std::string_view bytes);
   Result<std::string> get(const ParcelName& name) const;
+  // As put(), for one that the sequencer has sent.
+  Status receive(const ParcelName& name, std::string_view bytes);
   void sweep(Position trimmed);
 
   // Sends it to every server that is heard and lacks it. Call again until it has arrived.
@@ -55,10 +58,15 @@ class Parcels {
   Result<std::string> obtain(const ParcelName& name);
 
  private:
+  Result<std::string> get_or_await(const ParcelName& name);
   std::string path_of(const ParcelName& name) const;
 
   const std::string folder_;
   Peers& peers_;
+  std::mutex mutex_;
+  std::condition_variable received_;
+  Position newest_ = 0;  // of those received
+  Clock::time_point received_at_;
   asio::thread_pool workers_{8};
 };
 

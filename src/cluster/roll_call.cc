@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // One slow server must not slow every request, so after it etcd is asked for a while.
-constexpr auto kPatience = 20ms;
+constexpr auto kPatience = 20ms, kSlowOnAverage = 6ms;
 constexpr auto kRestAfterFailure = 250ms;
 
 }  // namespace
@@ -19,7 +19,8 @@ bool denies_succession(const Report& peer, Epoch epoch, const Roster& roster) {
 
 bool RollCall::finds_no_successor(Epoch epoch) {
   if (Clock::now() < not_before_) return false;
-  not_before_ = Clock::now() + kRestAfterFailure;
+  const Clock::time_point began = Clock::now();
+  not_before_ = began + kRestAfterFailure;
   const PeerView view = peers_.view();
   if (view.self.epoch != epoch) return false;
   std::vector<std::pair<ServerId, Pending<AskReport>>> asked;
@@ -34,7 +35,8 @@ bool RollCall::finds_no_successor(Epoch epoch) {
     if (!peer || peer->id != id || !denies_succession(*peer, epoch, view.roster())) return false;
     peers_.learn_head(std::max(peer->head, peer->applied));
   }
-  not_before_ = {};
+  average_ += (Clock::now() - began - average_) / 8;
+  if (average_ < kSlowOnAverage) not_before_ = {};
   return true;
 }
 

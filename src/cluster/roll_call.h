@@ -27,6 +27,7 @@ class RollCall {
  private:
   Peers& peers_;
   Clock::time_point not_before_;
+  Clock::duration average_{};  // of the latest calls
 };
 
 }  // namespace ahead::cluster
