@@ -29,6 +29,12 @@ bool looks_secure(const PeerView& view, Epoch epoch) {
 
 }  // namespace
 
+void Term::Shared::stir() {
+  std::lock_guard lock(mutex);
+  stirred = true;
+  to_commit.notify_one();
+}
+
 Term::Term(const Context& context, Epoch epoch, Head head, std::function<void(Position)> on_saved)
     : context_(context),
       epoch_(epoch),
@@ -121,6 +127,7 @@ void Term::pack_loop() {
     }
     std::lock_guard lock(packing_);
     if (const auto ready = pack_and_ship(kEarlyParcelBytes); !ready) return end(ready.error());
+    shared_->stir();  // the transaction may have ended long since
   }
 }
 
@@ -162,11 +169,7 @@ Term::Group Term::pack(Entries entries, Head after, size_t most_inline) {
     group.piece.body = std::move(body);
     return group;
   }
-  const auto stir = [shared = shared_] {
-    std::lock_guard lock(shared->mutex);
-    shared->stirred = true;
-    shared->to_commit.notify_one();
-  };
+  const auto stir = [shared = shared_] { shared->stir(); };
   for (size_t at = 0; at < body.size(); at += kParcelBytes) {
     const auto shipment =
         std::make_shared<Shipment>(end.position, body.substr(at, kParcelBytes), stir);

@@ -37,6 +37,8 @@ class Term {
   };
   // Shipments may outlive the term.
   struct Shared {
+    void stir();  // has the committing thread look at the groups again
+
     std::mutex mutex;
     std::condition_variable to_commit;
     bool stirred = false;
