@@ -31,7 +31,7 @@ struct ServerConfig {
   // Leaves finish() to the caller, who may read more.
   void read(ConfigFile& file);
 
-  // The cache is shared equally by the store's blocks and the sequencer's rows.
+  // The cache is shared by the store's blocks and the sequencer's rows.
   uint64_t store_cache_bytes() const { return cache_size / 4; }
   uint64_t row_cache_bytes() const { return cache_size - store_cache_bytes(); }
 };
