@@ -146,6 +146,15 @@ struct Job {
     bool is_from_daemon;
     struct statfs answer;
   } space;  // of the share
+  // Local names that the kernel is changing for a process, by its real pid. They may not be held.
+  struct {
+    std::atomic<pid_t>& changer_of(std::string_view name) {
+      return changers[hash_text(name) % std::size(changers)];
+    }
+
+    alignas(64) std::atomic<uint64_t> changes;
+    std::atomic<pid_t> changers[256];
+  } local_names;
   // A local folder that a process is waiting to rename or remove, below which no name may be held.
   struct {
     pid_t real_pid;

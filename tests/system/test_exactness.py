@@ -243,3 +243,8 @@ def test_a_local_folder_may_go_while_a_sibling_makes_files_in_it(lab, undo):
 def test_a_pipe_may_turn_real_while_another_process_uses_it(lab):
     program = Path(__file__).with_name("programs") / "pipes_turning_real.py"
     assert lab.client("client").run(f"{PYTHON} {program}").output == "done\n"
+
+
+def test_two_processes_that_create_one_local_name_get_one_file(lab):
+    program = Path(__file__).with_name("programs") / "racing_creators.py"
+    assert lab.client("client").run(f"{PYTHON} {program} {lab.scratch}").output == "3000 alike\n"

@@ -68,10 +68,42 @@ long open_held(const Target& target, int flags) {
   return job().outlets.find(id) ? opened.get() : kRestart;
 }
 
+// Needs the job's lock. Whoever claimed it may have been killed.
+bool is_being_changed(std::string_view name) {
+  const pid_t changer = job().local_names.changer_of(name);
+  return changer && job().processes.find_real(changer);
+}
+
+// Has the kernel change these names, unless another process has had one held since we looked. None
+// can be held meanwhile. Our other threads stay out too, since one that waited for us would keep us
+// from coming back in.
+long change_now(std::span<Target* const> targets, const Words& call) {
+  auto& names = job().local_names;
+  {
+    const Turn turn;
+    for (const Target* target : targets) {
+      if (is_being_changed(target->name)) return kRestart;
+      if (!target->has_plain_name() || !job().outlets.might_have_name(target->name)) continue;
+      const Folder folder(*target);
+      if (!folder.error && job().outlets.find(folder.id(), target->name)) return kRestart;
+    }
+    for (const Target* target : targets) names.changer_of(target->name) = program().real_pid;
+  }
+  const long* a = call.arguments;
+  const long result = sys(call.number, a[0], a[1], a[2], a[3], a[4]);
+  names.changes++;
+  for (const Target* target : targets) {
+    pid_t me = program().real_pid;
+    names.changer_of(target->name).compare_exchange_strong(me, 0);
+  }
+  return result;
+}
+
 long create_now(Target& target, int flags, mode_t mode, bool temporary) {
   AHEAD_PASS(
       settle_files(flags & O_EXCL ? "an exclusive create on local disk" : "creating a local file"));
-  OwnedFd opened(sys(SYS_openat, target.base, target.path, flags & ~kOurFlags, mode));
+  OwnedFd opened(change_now(std::array{&target},
+                            words(SYS_openat, target.base, target.path, flags & ~kOurFlags, mode)));
   AHEAD_PASS(opened.get());
   AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
   return install_file(opened, target.status, flags, temporary);
@@ -95,7 +127,8 @@ bool a_folder_is_moving() {
 
 // Part of a step: kRestart unless the name is still present, or still absent.
 long confirm_name(const Target& target, const Folder& folder) {
-  if (target.folders_generation != job().plain_folders_generation) return kRestart;
+  if (target.folders_generation != job().plain_folders_generation || is_being_changed(target.name))
+    return kRestart;
   if (a_folder_is_moving() && is_within_local(target, job().moving_folder.id))
     return need_progress("a local folder that is moving");
   if (LocalName* name = job().outlets.find(folder.id(), target.name)) {
@@ -103,10 +136,13 @@ long confirm_name(const Target& target, const Folder& folder) {
     if (name->file && name->file->id != FileId::of(target.status)) return kRestart;
     return name->mark.observe(actor()) ? 0 : need_checkpoint();
   }
-  if (job().journal.released == target.released && !target.held) return 0;
+  const bool unchanged =
+      job().journal.released == target.released && job().local_names.changes == target.name_changes;
+  if (unchanged && !target.held) return 0;
   struct stat status;
   const long found = sys(SYS_newfstatat, target.base, target.path, &status, AT_SYMLINK_NOFOLLOW);
-  return (found == 0) == target.present ? 0 : kRestart;
+  if (!target.present) return found == 0 ? kRestart : 0;
+  return found == 0 && FileId::of(status) == FileId::of(target.status) ? 0 : kRestart;
 }
 
 }  // namespace
@@ -249,18 +285,7 @@ long change_local(std::span<Target* const> targets, const Words& call, const cha
       return job().moving_folder = {program().real_pid, FileId::of(first.status)}, 0;
     }));
   long result = settle_files(reason);
-  // Another process may have had a name held meanwhile.
-  for (const Target* target : targets) {
-    if (result < 0 || !target->has_plain_name() || !job().outlets.might_have_name(target->name))
-      continue;
-    const Folder folder(*target);
-    if (const Turn turn; !folder.error && job().outlets.find(folder.id(), target->name))
-      result = kRestart;
-  }
-  // Other threads stay out meanwhile, since one that waited for us would keep us from coming back
-  // in.
-  const long* a = call.arguments;
-  if (result == 0) result = sys(call.number, a[0], a[1], a[2], a[3], a[4]);
+  if (result == 0) result = change_now(targets, call);
   job().plain_folders_generation++;
   if (!moves_folder) return result;
   const Turn turn;
@@ -314,7 +339,7 @@ long remove_local_file(Target& target) {
   if (!sure_to_succeed || (is_settled() && !target.held)) {
     AHEAD_PASS(sure_to_succeed ? settle("unlink") : settle_files("unlink"));
     job().plain_folders_generation += S_ISLNK(target.status.st_mode);
-    return sys(SYS_unlinkat, target.base, target.path, 0);
+    return change_now(std::array{&target}, words(SYS_unlinkat, target.base, target.path, 0));
   }
   return step([&]() -> long {
     AHEAD_PASS(confirm_name(target, folder));
