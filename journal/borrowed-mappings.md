@@ -41,7 +41,11 @@ had been made unwritable let a checkpoint through.
 A pool of Python workers shares a few semaphores, and touches them between tasks. Rolling back all who share a page together would need one checkpoint
 for the group. Instead such memory is write-protected for a checkpoint, and the first store waits: a round trip for each task, rather than for each
 file. Four workers reading 60 files went from 3.2 s to 0.7 (0.07 on local disk). The danger is a store that cannot fault: by the kernel or the runtime, or
-with `SIGSEGV` blocked. Each of those waits and lifts the protection first.
+with `SIGSEGV` blocked. Those that we can see wait, and lift the protection first.
+
+We first guarded all shared memory, and two reviews showed that the class has no end: the kernel stores into robust and priority-inheriting mutexes,
+in `FUTEX_WAKE_OP`, and in a dozen calls that are not trapped, and a signal cannot be put on a guarded stack. So only mappings of exactly a
+semaphore's size are guarded, which are too small for a mutex. All else waits, as before.
 
 ## Locks between a job's own processes
 

@@ -85,9 +85,15 @@ def test_a_database_with_a_shared_index_runs_ahead(lab):
     assert lab.client("other").plain("sqlite3 db 'pragma integrity_check; select count(*) from t'").output == "ok\n1500\n"
 
 
-@pytest.mark.parametrize("place, how", [("anonymous", "store"), ("file", "store"), *[("anonymous", how) for how in ("read", "child", "thread", "blocked")]])
-def test_a_guess_is_not_stored_in_memory_that_is_really_shared(lab, place, how):
-    stale = Stale(lab, f"{MAPS} shares_a_guess {place if place == 'anonymous' else lab.scratch / place} {how}")
+@PLACES
+def test_a_robust_mutex_tells_of_its_holders_death(lab, place):
+    client, path, owner_died = lab.client("client", "4ms"), path_in(place, lab), "40000000"
+    assert client.run(f"{MAPS} dies_with_a_mutex {path}; od -An -tx4 -N4 {path}").output.split() == [owner_died]
+
+
+@pytest.mark.parametrize("how", ["store", "read", "child", "thread", "blocked"])
+def test_a_guess_is_not_stored_in_memory_that_is_really_shared(lab, how):
+    stale = Stale(lab, f"{MAPS} shares_a_guess {lab.scratch}/mapped {how}")
     eventually(lambda: any("guessed" in proc_file(pid, "comm") for pid in processes(stale.job)))
     assert stale.heal().output == f"{NEW}\n"
 

@@ -236,7 +236,7 @@ def test_a_process_killed_while_it_waits_for_a_wrong_guess_stays_dead(lab):
     office.plain("echo old > header")
     job = office.start("""exec /usr/bin/python3 -Iuc "
 import mmap, os
-shared = mmap.mmap(-1, 1, prot=mmap.PROT_READ)
+shared = mmap.mmap(-1, 1)
 print()
 input()
 os.stat('header')" """, stdin=subprocess.PIPE)

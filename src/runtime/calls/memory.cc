@@ -38,14 +38,9 @@ long map_through_mount(const Words& call, Ino ino) {
 }
 
 bool is_borrowable(const Words& call) {
-  constexpr long kHints = MAP_NORESERVE | MAP_POPULATE | MAP_ANONYMOUS;
+  constexpr long kHints = MAP_NORESERVE | MAP_POPULATE;
   return call.arguments[2] == (PROT_READ | PROT_WRITE) &&
          (call.arguments[3] & ~kHints) == MAP_SHARED;
-}
-
-long map_anonymous(const Words& call) {
-  const long address = is_borrowable(call) ? map_to_borrow_later(call, {}) : kUseMount;
-  return address == kUseMount ? map_shared(call, false) : address;
 }
 
 long read_all(int fd, std::span<char> memory, uint64_t offset) {
@@ -128,7 +123,7 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   const Words call = words(SYS_mmap, address, length, protection, flags, fd, offset);
   const bool shared = flags & MAP_SHARED;
   if (flags & MAP_FIXED && is_in_borrowed_place(as_word(address))) AHEAD_PASS(stop_borrowing());
-  if (flags & MAP_ANONYMOUS) return shared ? map_anonymous(call) : call_now(call);
+  if (flags & MAP_ANONYMOUS) return shared ? map_shared(call, false) : call_now(call);
   if (is_hidden(fd)) return -EBADF;
   const Descriptor& file = descriptor(fd);
   // The real descriptor may allow more than the program asked for.

@@ -39,12 +39,13 @@ struct Borrowed {
   uint64_t offset;
   Ino ino;
   FileId id;   // instead, on local disk
-  Loan* loan;  // null while a local or anonymous one is real
+  Loan* loan;  // null while a local one is real
   char* twin;
   char* real;  // where a local one's real mapping is kept meanwhile
   Vouched vouched;
   bool was_read;
-  bool is_shared;  // with another process, for good
+  bool is_semaphore;  // see files/guarded.h
+  bool is_shared;     // with another process, for good
   Time rests_until;
   Time first_compared, time_comparing;
 };

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include <semaphore.h>
+#include "runtime/core/pointers.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
 #include "runtime/files/content.h"
@@ -87,13 +89,30 @@ long map_for_real(const Borrowed& mapping) {
   });
 }
 
+// The kernel marks such a mutex when its holder dies, which must reach the file.
+bool holds_robust_mutex() {
+  for (Thread& one : program().threads) {
+    void*& list = one.frozen.robust_list;
+    if (!list) sys(SYS_get_robust_list, one.real_tid, &list, &one.frozen.robust_list_bytes);
+    const auto* first = static_cast<void* const*>(list);
+    if (first && readable(first) && *first != list) return true;
+  }
+  return false;
+}
+
+void write_all_changes() {
+  for (Borrowed& mapping : mappings()) {
+    if (mapping.loan) write_changes(mapping);
+  }
+}
+
 // No thread may store between the last comparison and the exchange.
 void give_back() {
   if (std::ranges::none_of(mappings(), &Borrowed::loan)) return;
   unguard_anyhow();
   block_signals();
   freeze_other_threads();
-  write_stores();
+  write_all_changes();
   uint64_t lent = 0;
   bool all_known = true;
   for (size_t i = 0; i < mappings().size(); i++) {
@@ -221,14 +240,15 @@ long map_to_borrow_later(const Words& call, const Descriptor& file) {
   Borrowed mapping{.length = whole_pages(call.arguments[1]),
                    .offset = static_cast<uint64_t>(call.arguments[5]),
                    .id = file.id,
-                   .is_shared = file.shared || !file.is_ours()};
+                   .is_semaphore = call.arguments[1] == sizeof(sem_t) && call.arguments[5] == 0,
+                   .is_shared = file.shared != nullptr};
   for (Borrowed& other : mappings()) {
     if (other.ino == Ino::none && other.id == file.id) other.is_shared = mapping.is_shared = true;
   }
   if (!(mapping.address = next_place(mapping))) return kUseMount;
   AHEAD_PASS(await_verdict());
   give_back();
-  AHEAD_PASS(file.is_ours() ? settle_files("shared memory") : settle("shared memory"));
+  AHEAD_PASS(settle_files("shared memory"));
   AHEAD_PASS(unguard());
   const long* a = call.arguments;
   if (sys(SYS_mmap, mapping.address, a[1], a[2], a[3] | MAP_FIXED_NOREPLACE, a[4], a[5]) < 0)
@@ -267,7 +287,7 @@ void borrow_local_files() {
   prepare_for_recalls();
   freeze_other_threads();
   for (Borrowed& mapping : mappings()) {
-    if (is_enough && !mapping.loan) borrow_local_file(mapping);
+    if (is_enough && !mapping.loan && !holds_robust_mutex()) borrow_local_file(mapping);
     if (!mapping.loan) mapping.rests_until = now + kRestAfterRecall;
   }
   thaw_other_threads();
@@ -341,9 +361,8 @@ bool is_on_loan(const void* address) {
 }
 
 void write_stores() {
-  for (Borrowed& mapping : mappings()) {
-    if (mapping.loan) write_changes(mapping);
-  }
+  write_all_changes();
+  if (!mappings().empty() && holds_robust_mutex()) give_back();
 }
 
 void await_stores() {

@@ -21,7 +21,7 @@ inline bool is_in_borrowed_place(uintptr_t address) {
 
 // For mmap. Each gives kUseMount if the mapping must be an ordinary one.
 long borrow_from_share(Ino ino, size_t length, uint64_t offset);
-// Of a local file, or else anonymous: see also files/guarded.h.
+
 long map_to_borrow_later(const Words& call, const Descriptor& file);
 void borrow_local_files();
 // A lease takes a descriptor, so when the program closes its own, one takes the last segment's

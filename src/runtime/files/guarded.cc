@@ -12,7 +12,7 @@ namespace {
 
 void protect(int protection) {
   for (const Borrowed& mapping : std::span(program().borrowed, program().borrowed_count)) {
-    if (!mapping.loan) sys(SYS_mprotect, mapping.address, mapping.length, protection);
+    sys(SYS_mprotect, mapping.address, mapping.length, protection);
   }
 }
 
@@ -31,15 +31,14 @@ bool may_store(const Words& call) {
 void guard_shared_memory() {
   Program& mine = program();
   if (mine.is_guarded || mine.storing_calls > 0 || mine.ignored & kMemoryFaults) return;
-  // The kernel could not put a signal on such a stack.
-  mine.unclonable |= is_in_borrowed_place((*thread().frame)[REG_RSP]);
-  if (mine.unclonable) return;
+
   for (const Thread& one : mine.threads) {
-    if (one.blocks_faults || is_in_borrowed_place(as_word(one.alternate_stack))) return;
+    if (one.blocks_faults) return;
   }
-  const auto real = static_cast<size_t>(
-      std::ranges::count(std::span(mine.borrowed, mine.borrowed_count), nullptr, &Borrowed::loan));
-  if (real == 0 || count_writable_shared_mappings() != real) return;
+  const std::span all(mine.borrowed, mine.borrowed_count);
+  const auto is_guardable = [](const Borrowed& one) { return one.is_semaphore && !one.loan; };
+  if (!std::ranges::all_of(all, is_guardable) || count_writable_shared_mappings() != all.size())
+    return;
   protect(PROT_READ);
   mine.is_guarded = true;
 }
@@ -70,8 +69,6 @@ bool permit_store(int signal, const siginfo_t& info) {
 }
 
 void StoringCall::begin(const Words& call) {
-  // The kernel marks the mutexes that a thread holds as it ends.
-  if (call.number == SYS_exit || call.number == SYS_exit_group) return unguard_anyhow();
   stores_ = may_store(call);
   program().storing_calls += stores_;
   if (stores_) unguard_anyhow();

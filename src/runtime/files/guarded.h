@@ -1,7 +1,10 @@
-// Memory that really is shared, such as the semaphores of a pool of workers, is mostly stored to
-// between spells of work on files. So it is made read-only for a checkpoint, and the first store
-// waits until the process has no open guess. Reading it is harmless: after a rollback the process
-// has merely been slow. This is for the mappings of files/borrowed.h that are not on loan.
+// The semaphores of a pool of workers really are shared, but are stored to only between spells of
+// work on files. So they are made read-only for a checkpoint, and the first store waits until the
+// process has no open guess. Reading is harmless: after a rollback the process has merely been
+// slow.
+//
+// This is only for mappings of a file that are just the size of a semaphore. A larger one may hold
+// a stack, or a mutex that the kernel stores to, and neither can wait at a fault.
 #pragma once
 
 #include "runtime/core/turn.h"

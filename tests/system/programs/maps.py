@@ -95,7 +95,7 @@ def stores_and_spins():
 
 def shares_a_guess(how):
     """A child watches memory that its parent stores a guess in, in one way or another."""
-    pages = mmap.mmap(-1, SIZE) if PATH == "anonymous" else mmap.mmap(create(), 0)
+    pages = mmap.mmap(create(), 32)  # as a semaphore is
     if os.fork() == 0:
         while not pages[10]:
             time.sleep(0.02)
@@ -117,6 +117,13 @@ def shares_a_guess(how):
     else:
         pages.write(value)
     os.wait()
+
+
+def dies_with_a_mutex():
+    pages, kind = mapped(), ctypes.byref(ctypes.c_long())
+    libc.pthread_mutexattr_init(kind), libc.pthread_mutexattr_setpshared(kind, 1), libc.pthread_mutexattr_setrobust(kind, 1)
+    guess(), libc.pthread_mutex_init(pages, kind), libc.pthread_mutex_lock(pages), guess()
+    os._exit(0)
 
 
 def agrees():
