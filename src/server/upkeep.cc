@@ -1,6 +1,7 @@
 #include "server/upkeep.h"
 
 #include "base/log.h"
+#include "base/program.h"
 #include "base/units.h"
 #include "store/sweep.h"
 
@@ -49,6 +50,7 @@ bool SweepSigns::call_for_a_sweep() const {
 }
 
 void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
+  run_in_background("sweeper");
   uint64_t swept_bytes = 0;
   for (Clock::time_point last = Clock::now(); rest(std::min<Clock::duration>(every, 1s));) {
     const SweepSigns signs{.periods = (Clock::now() - last) / std::max(every, 1ns),

@@ -12,8 +12,8 @@ constexpr std::chrono::nanoseconds kTick = 100ms;
 constexpr size_t kGroupTurns = 128, kGroupBytes = 256 * kKiB;
 // Everybody's entries wait behind a large one, so in a crowd a caller has only one on its way.
 constexpr size_t kHeavyBytes = 256 * kKiB, kCrowdTurnsPerTick = 100;
-// In an overload the queue is as often before this thread or behind it.
-constexpr auto kLeastBusy = 200ms;
+// In an overload the queue is as often before this thread or behind it, so its work counts too.
+constexpr auto kHardWorkPerTick = kTick * 85 / 100;
 constexpr size_t kGroupsAtOnce = 6;  // all but the first wait for the store meanwhile
 
 // The first steps wait for memory while the turns before this one are handled.
@@ -137,6 +137,7 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
       sequencer.tick(kTick.count(), !log.has_room());
       next_tick = start + kTick;
       crowded_ = std::exchange(turns_since_tick_, 0) >= kCrowdTurnsPerTick;
+      hard_at_work_ = std::exchange(worked_since_tick_, {}) > kHardWorkPerTick;
     }
     for (; !resting_.empty() && resting_.front().first <= std::max(saved, committed);
          resting_.pop_front()) {
@@ -147,7 +148,9 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     if (can_handle()) handle_first(sequencer);
     sequencer.seal();
     courier_->dispatch();
-    counters.sequencer_busy_nanoseconds += (Clock::now() - start).count();
+    const Clock::duration worked = Clock::now() - start;
+    worked_since_tick_ += worked;
+    counters.sequencer_busy_nanoseconds += worked.count();
   }
 }
 
@@ -211,10 +214,8 @@ void Term::land_loaded(Sequencer& sequencer) {
 
 void Term::handle_first(Sequencer& sequencer) {
   std::list<Work>& group = groups_.front().work;
-  const Clock::time_point now = Clock::now();
-  note_stage(Stage::queue, group.front().submitted, now);
-  if (turns_.size() > kGroupTurns || group.size() >= kGroupTurns) busy_until_ = now + kLeastBusy;
-  sequencer.set_busy(now < busy_until_);
+  note_stage(Stage::queue, group.front().submitted);
+  sequencer.set_busy(turns_.size() > kGroupTurns || (crowded_ && hard_at_work_));
   std::vector<Work*> line;
   for (Work& work : group) line.push_back(&work);
   for (size_t head = 0; head < line.size() + Ledger::kWarmingSteps; head++) {

@@ -63,8 +63,8 @@ class Term {
   // They keep their queues, and have no turn until that entry is saved.
   std::deque<std::pair<Position, Caller*>> resting_;
   size_t turns_since_tick_ = 0;
-  bool crowded_ = false;
-  Clock::time_point busy_until_;
+  Clock::duration worked_since_tick_{};
+  bool crowded_ = false, hard_at_work_ = false;  // in the last tick
   std::thread thread_;
 };
 
