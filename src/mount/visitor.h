@@ -7,6 +7,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <atomic>
 
 #include <functional>
 #include <mutex>
@@ -42,7 +43,7 @@ class Visitor {
   Status visit(const std::function<bool()>& call);
 
   std::string mount_path_;
-  dev_t device_ = 0;
+  std::atomic<dev_t> device_ = 0;
   std::shared_mutex visiting_;
   bool ended_ = false;
   mutable std::mutex mutex_;
