@@ -100,6 +100,7 @@ inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the res
 inline constexpr uint64_t kMaxUncutBytes = 4 * kBatchTargetBytes;
 inline constexpr uint64_t kMaxUncutGuessBytes = 128 * kKiB;
 inline constexpr uint64_t kMaxUncutRewrittenBytes = kMaxMessageBytes * 3 / 4;
+inline constexpr uint64_t kLargeOutputBytes = 512 * kKiB;  // its writer's exit closes the batch
 inline constexpr uint64_t kMaxRecordData = 64 * kKiB;
 inline constexpr uint64_t kProcessCost = 64 * kKiB;  // what the kernel spends on a small process
 inline constexpr uint64_t kAtomicWrite = 4 * kKiB;   // PIPE_BUF

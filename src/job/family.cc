@@ -170,7 +170,9 @@ void Processes::exit(Process& process, int status) {
   enter_state(process, parent && parent->reaps_automatically ? State::reaped : State::exited);
   if (parent) parent->child_exits.affect(record);
   tell_parent(process, status);
-  if (&process == job().first_process) job().journal.ask_for_cut(Journal::Urgency::urgent);
+  // A large output, such as a linker's, takes a while to save, and the job's end may be near.
+  if (&process == job().first_process || process.bytes_written >= kLargeOutputBytes)
+    job().journal.ask_for_cut(Journal::Urgency::urgent);
 }
 
 void Processes::stop_or_continue(Process& process, int status) {

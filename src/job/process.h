@@ -149,6 +149,7 @@ struct Process {
   Position seer_saw = 0;
   Position others_saw = 0;
   Position born_at = 0;
+  uint64_t bytes_written = 0;   // to the share
   bool start_was_seen = false;  // what came before its checkpoint, by any but its parent
   bool has_own_dependencies = false;
   Checkpoint* checkpoint = nullptr;  // the newest

@@ -128,6 +128,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     write.offset = through && !appends ? through->state.offset : start;
     write.data = {bytes.data(), bytes.size()};
     AHEAD_PASS(-plan(view, job().settings.user, write, planned));
+    actor().bytes_written += bytes.size();
     if (merge_write(actor(), write, through)) return 0;
     const bool comparable = file.vouched.in_overlay || !job().overlay.find(file.ino);
     AHEAD_PASS(adopt_inodes(planned));
