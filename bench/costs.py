@@ -74,7 +74,7 @@ def fixed_costs(lab, options):
 
     everything = "find . -type f | LC_ALL=C sort | xargs cat | cksum"
     assert office.run(everything, cwd=twin.name, timeout=PATIENCE).output == local(everything, twin.folder).output
-    time.sleep(5)
+    time.sleep(12)  # it saves its index once, ten seconds after the last change
     memory = int(re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{office.pid}/status").read_text())[1]) * 1024 / 1e6
     yield Figure("Resident memory of a client that holds the workspace", memory, "MB", "200", memory < 200)
     before = processor_seconds(office.pid)
