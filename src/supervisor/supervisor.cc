@@ -163,7 +163,6 @@ void Supervisor::send_full_batches() {
     const JobLock lock;
     return job().journal.last_cut();
   }());
-  huge_pages_.keep_up(account_.processes);
 }
 
 void Supervisor::keep_house(Time now) {

@@ -21,14 +21,8 @@ bool collapse(uintptr_t address) {
 }  // namespace
 
 void HugePages::keep_up(uint64_t processes_started) {
-  const size_t bulk = job().bulk.end() - job().bulk.start();
-  // Under a small cap, the pages made ahead would be too large a part of it.
-  const bool has_grown =
-      bulk >= bulk_seen_ + kHugePage / 2 && job().settings.max_undo > kMostCollapsed;
-  const bool has_spawned = processes_started >= processes_seen_ + kProcessesBetweenLooks;
-  if (!(has_grown || has_spawned) || busy_.exchange(true)) return;
+  if (processes_started < processes_seen_ + kProcessesBetweenLooks || busy_.exchange(true)) return;
   processes_seen_ = processes_started;
-  bulk_seen_ = bulk;
   worker_.post([this] {
     // Ahead of the heap, while nobody uses the pages.
     for (const Heap* heap : {&job().heap, &job().bulk}) {

@@ -11,7 +11,7 @@ namespace ahead {
 // Every new process faults in the parts of the job's memory and of the cache's index that it uses,
 // many while it holds the job's lock. In huge pages that is a few faults rather than dozens. Making
 // them takes milliseconds, so it is done beside the job, and only for one that starts many
-// processes or fills its journal. Where the kernel has none to give, nothing changes.
+// processes. Where the kernel has none to give, nothing changes.
 class HugePages {
  public:
   explicit HugePages(Fd index) : index_(std::move(index)) {}
@@ -24,7 +24,6 @@ class HugePages {
   Fd index_;
   std::atomic<bool> busy_ = false;
   uint64_t processes_seen_ = 0;
-  size_t bulk_seen_ = 0;
   std::set<uintptr_t> done_;
   Worker worker_;
 };
