@@ -62,6 +62,19 @@ miss now also asks for those below its working folder. Seconds of fetching, summ
 We had guessed that more credit would help; it bought little but bytes. The names help small jobs and git, and do nothing for a job that reads everything. The full
 build's 7.6 s of waiting for names is 0.24 s for each of 32 jobs, about the time that the workspace takes to cross the link; it cost 0.4 s of 5.1.
 
+## Names first, when many wait
+
+We had put the full build's wait down to the link, and were wrong. A log of misses showed each of 32 `make`s listing its ten folders of RTL, and missing four or five of them in turn. Their names were
+on the way, but in bulk, behind content that nobody wanted yet. When three or more processes wait, a miss now also asks for the names alone, of that folder and of up to 16 beside it, on the urgent lane.
+
+| Three runs each, on a busy machine | Waited for names, s | MB down in the first second |
+|---|---|---|
+| Before | 6.5, 7.6, 7.1 | 20.1 |
+| That folder's names, unless they were coming anyway | 7.0, 7.7, 8.9 | 20.4 |
+| **Even if they are coming, and with the neighbours'** | 3.7, 4.8, 3.3 | 20.9 |
+
+What remains is two round trips for each job.
+
 ## A cache of half the workspace
 
 At full size on a quiet machine, a full build took 1.37 times local, against 1.24 with room for everything. It fetched 29 MB again each time, and
@@ -73,3 +86,6 @@ The daemon's one thread takes in about 250 MB/s, and so is the limit here, not t
 with TLS, and for the kernel. Moving the first two to other threads would save a 32-core build perhaps 60 ms, and add a
 hop to every call on the mount. It was not built. The rest of the cold cost is the chain of misses before there is any
 evidence; an empty cache now fetches the top of the share when it mounts, which is not in the figures above.
+
+Files over 256 KiB are not prefetched. A first `git status` that read all of Linux, one file after another, waited 28 s for 560 MB that the link carries in 5; we expect those files to be why.
+Sweeping them too needs the sweep to know which blocks are on their way, or a reader that catches up would fetch them twice. It was not built.

@@ -1,12 +1,12 @@
 # Git, Linux and everyday commands
 
-Four rows of [docs/speed.md](../docs/speed.md) were missed and had never been profiled. **All four are still missed.** The larger
-gains were in commands that had never been timed at all, two of which took over seventy times as long as on local disk.
+Four rows of [docs/speed.md](../docs/speed.md) were missed and had never been profiled. A first pass left all four missed; [a second](#a-second-pass) is at the end. The larger
+gains of the first were in commands that had never been timed at all, two of which took over seventy times as long as on local disk.
 
 Unless it says otherwise, a figure is from six cores of a busy machine, shared with three servers, over 60 ms; two to five
 runs; and includes two round trips. Profiles are of the whole of those cores (`perf record -a -C`).
 
-## The result, on a quiet 32-core machine
+## The first result, on a quiet 32-core machine
 
 Three alternating runs of each commit, in seconds. Each is the median of three, but for the header. The tree is a git
 repository and a built kernel at once, so these differ a little from `./dev bench git linux`.
@@ -85,3 +85,59 @@ commands over 300 ms and counting round trips found no other unnamed one.
 A wild pointer used to kill the process. Asking the kernel about each would cost more than a look-up, and a fault cannot be caught while
 `SIGSEGV` is blocked, as it is in a trap. So `core/pointers.h` touches the memory where a fault can be caught, and otherwise asks with
 `MADV_POPULATE_READ` or `WRITE`. Asking was 0.5% of the main build, so the first thread's stack is now taken on trust.
+
+## A second pass
+
+This time the 32-core machine was asked first, with a trace of each batch, and `--stats` learned to tell how long the final save took. It
+showed that we had been working on the wrong part. On six cores `git status` already used less processor time than on ext4.
+
+| On 32 cores, ms (c5c687c) | Local | Entering the folder | The command | Saving | In all |
+|---|---|---|---|---|---|
+| `git status` | 260 | 130 | 290 to 390 | 140 | 620 |
+| `git checkout` | 270 | 70 | 340 to 480 | 180 | 650 |
+
+**A round trip that was nobody's.** `chdir` on the mount guessed all of the folder's attributes, to learn only whether the user may enter. A colleague had
+made a file there a moment before, so the guess failed. It now guesses the rights alone.
+
+**The save was a queue.** Git ends by writing an index of 8 MB, and a checkout 17 MB before that. Each 4 MiB batch was copied, hashed three times and compressed by the daemon's one
+thread, and then went through the servers' stages whole. The daemon now packs on other threads, and the supervisor no longer builds each batch in fresh pages. A batch in which
+nobody took a checkpoint is closed at 1 MiB, since that cut is free. And each full batch had been followed by a second, nearly empty cut.
+
+| Six alternating runs, medians, ms | `git status` | saving | `git checkout` | saving |
+|---|---|---|---|---|
+| With 4 MiB batches | 531 | 125 | 522 | 167 |
+| With 1 MiB batches | 520 | 90 | 484 | 129 |
+| **The same, without huge pages for the journal** | 467 | 87 | 488 | 107 |
+
+Local disk took 264 to 310. Huge pages for a job with one process (06bbd90, removed in 6b14159) came too late to spare a fault, and cost the supervisor 30 ms or more.
+They and the supervisor's spare memory also broke the bound on a job with a small cap, which a test caught. The spare memory now goes by the cap.
+
+The servers have most of a checkout's blocks already, and log them again all the same. Leaving them out would halve the queue, but the [sweep](server-storage.md) is safe only because
+an entry carries every chunk that it newly refers to. We left that alone.
+
+**Threads** now walk a whole path without the process's lock. Git's 90,000 `lstat`s still take 24 to 46 ms against 10 to 20: full guess buffers are copied into fresh pages under
+the lock, about 6 ms in all, and each cut sends every thread to it. Its one large checkpoint costs 12 ms of copied pages, and mapping the pack 3.
+
+**One guess for a whole folder** was again not built. The sequencer checks git's guesses while git lists folders, so they are not on the critical path. In the 60,000-file no-op build
+the runtime is 1% of `make`'s processor time, half of what ext4 takes, and a look-up cannot get usefully cheaper.
+
+**Linux, one header changed,** went from 1.33 to 1.14. Stamping each line of `make`'s output showed 0.47 s in the last step, of which `waits` named 0.14: `sorttable` maps the kernel
+for writing, and paid for that through the mount. Such mappings are now [borrowed](borrowed-mappings.md). The job slept 2.3 s on its [lock](build-speed.md), which it held for 0.08.
+A third of its 113,000 turns were walks through a folder that the job had changed, which now need none unless it has changed a folder's rights. And `fstatfs` waited a round trip every 5 s;
+the daemon now keeps that answer fresh while a job works.
+
+**Linux, no-op, is still missed.** It has no wait worth naming. Of its extra 380 ms before the save, 210 are in the serial chain in which `make` asks the compiler about 49 options, and 170 in 338 further
+runs of `make`. On six cores it uses 4.5 s of processor time against 3.0:
+
+| Checkpoints: cloning, dying, pages copied | The runtime's own code | The supervisor | Starting the runtime, and the rest |
+|---|---|---|---|
+| 53% | 13% | 8% | 26% |
+
+Each `$(shell)` lets a child see `make`'s effects, so `make` needs a new clone of its 5 to 10 MB, 1,900 forks in all. ninja is the same, with three forks for each command. [cheaper-checkpoints](cheaper-checkpoints.md)
+has what was tried against that, and what promise 4 forbids.
+
+**A linker's output** could wait 150 ms for its cut, and then be the last batch, which took 100 ms instead of 68. The exit of a process that wrote 512 KiB now closes the batch. In four builds of each
+kind on a noisy host the save took 66 ms with that and 69 without, which proves little.
+
+**While colleagues edit,** four builds in five have a rollback, of 1 to 12 processes: some `make` has always just looked at the header. The slowest builds are those that then compile most. Cutting as soon as the change
+stream brings news might save 50 ms; it was not built, since in a busy office news never stops.
