@@ -63,8 +63,9 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
 }
 
 // Nor does it know TMPFILE, which looks just like a CREATE of the name "/".
-ssize_t read_request(int device, void* buffer, size_t size, void*) {
-  const ssize_t length = read(device, buffer, size);
+ssize_t read_request(int device, void* buffer, size_t size, void* state) {
+  const ssize_t length =
+      static_cast<MountState*>(state)->reception.read_request(device, buffer, size);
   auto* header = static_cast<fuse_in_header*>(buffer);
   if (length > 0 && header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;
   return length;

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "mount/handles.h"
+#include "mount/reception.h"
 #include "mount/walk.h"
 
 namespace ahead::mount {
@@ -49,6 +50,7 @@ struct MountState {
   Claims claims;
   Handles handles{share};
   Interrupts interrupts;
+  Reception reception;
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
 };
