@@ -12,6 +12,8 @@ constexpr uint32_t kBusyCallsPerSecond = 100;
 constexpr Time kIdleAfter = kSecond / 10;
 // What has just changed is likely to change again, and its writer should not wait each time.
 constexpr Time kSettledAfter = kSecond;
+// But one change to what had been still, as to a tree's top folder, must not slow every path.
+constexpr Time kSettledAgainAfter = 30 * kMillisecond;
 constexpr size_t kMaxNeighbours = 1000, kMaxPerQuestion = 4000;
 constexpr uint64_t kMaxListedNames = 10'000;
 
@@ -103,7 +105,11 @@ void Assurance::add_with_neighbours(Ino ino, Assure& question) {
 void Assurance::add(const Inode& inode, Assure& question) {
   const Time age = wall_time().count() + link_.timing().clock_offset() - inode.ctime;
   const auto assured = assured_.find(inode.ino);
-  if (std::abs(age) < kSettledAfter || question.inodes.size() == kMaxPerQuestion) return;
+  const auto breach = breaches_.find(inode.ino);
+  const bool was_still = breach != breaches_.end() && breach->second.is_isolated;
+  if (std::abs(age) < (was_still ? kSettledAgainAfter : kSettledAfter) ||
+      question.inodes.size() == kMaxPerQuestion)
+    return;
   if (assured != assured_.end() && assured->second == inode.version) return;
   question.inodes.push_back({inode.ino, inode.version});
 }
@@ -111,6 +117,13 @@ void Assurance::add(const Inode& inode, Assure& question) {
 void Assurance::hear(const Assure& question, const Assured& answer, Time asked_at) {
   const std::lock_guard lock(mutex_);
   if (answer.afresh) assured_.clear();
+  if (breaches_.size() > kMaxAssuredInodes) breaches_.clear();
+  for (const Ino ino : answer.broken) {
+    if (!assured_.contains(ino)) continue;
+    Breach& breach = breaches_[ino];
+    breach.is_isolated = asked_at - breach.held_writer_at > 2 * kSettledAfter;
+    if (asked_at < until_) breach.held_writer_at = asked_at;
+  }
   for (const auto& [ino, version] : question.inodes) assured_[ino] = version;
   for (const Ino ino : answer.broken) assured_.erase(ino);
   until_ = asked_at + kTrustedFor;

@@ -25,6 +25,12 @@ class Assurance {
   bool covers(std::span<const Guess> guesses);
 
  private:
+  // Of an inode that has changed since it was assured.
+  struct Breach {
+    Time held_writer_at = 0;
+    bool is_isolated = false;
+  };
+
   bool covers(const Guess& guess) const;
   bool is_worth_asking(Time now);
   void ask();
@@ -40,6 +46,7 @@ class Assurance {
 
   std::mutex mutex_;  // for the rest
   absl::flat_hash_map<Ino, Version> assured_;
+  absl::flat_hash_map<Ino, Breach> breaches_;
   Time until_ = 0;
   absl::flat_hash_set<Ino> wanted_;
   bool asking_ = false;
