@@ -49,7 +49,7 @@ The machine was busier for the first figures (local disk took about twice as lon
 
 - **Writable shared memory**: javac 33 s against 1.7 on local disk, 20 inserts in WAL mode 27 s, a `multiprocessing` pool 5.3 s. For
   a file that one process maps, a kernel lease would keep outsiders away while a checkpoint kept a copy. But if the job is
-  abandoned, stores made under a wrong guess stay in the file, which breaks promise 3. We did not build it.
+  abandoned, stores made under a wrong guess stay in the file, which breaks promise 3. We did not build it. [Borrowing the file](borrowed-mappings.md) came later.
 - **`mkdir` in `$TMPDIR`**. Holding `chmod` and `rename` did nothing for a script that makes a folder, fills it and removes it: the
   listing waits instead (0.62 s for 0.69). One wait covers all that follows it, so only holding folders whole would help.
   That needs a real folder under another name, which outsiders could see.
@@ -80,3 +80,23 @@ A signal whose handler had been set after the checkpoint waited for that handler
 run, but would kill a `dd` that got `SIGUSR1` a second after it started. So it still waits, but not past input, exit, or 5 s.
 
 We had left a local folder's time behind its held names, as harmless. Python lists a folder of modules again only when that time changes.
+
+## A second look at the waits
+
+We ran 30 small flows at 60 ms with `--explain`. Shared mappings and locks between a job's own processes cost 50 to 1,400 times local disk's time, and
+[were dealt with](borrowed-mappings.md). tar, iverilog, Tcl, git, Mercurial, ccache, CMake and SQLite with its default journal waited for nothing worth naming.
+These are left (seconds, one run each, busy machine):
+
+| Flow | Local disk | Ahead | Largest wait |
+|---|---|---|---|
+| pytest, 20 tests with `tmp_path` | 0.46 | 2.2 | `mkdir`, 1.2 |
+| Python, 20 temporary folders | 0.10 | 1.7 | listing one with held names, 1.4 |
+| A shell that kills 20 children | 0.07 | 1.4 | a signal, 1.2 |
+| node, 20 `execSync` | 0.27 | 2.5 | a socket pair that turns real, 2.0 |
+| cargo, one file | 0.31 | 1.0 | locks on local disk, 0.3 |
+
+We designed held folders in `$TMPDIR`, as empty stand-ins that are renamed into place, and did not build them. The rename changes a folder's change time
+while `tar` may be reading it, the parent's link count would be wrong for `File::Find`, and `..` and `getcwd` would each need translating.
+
+One call could need a verdict for each symbolic link in its path, if its process could not be checkpointed. With a loop of links and 30% of batches
+failed on purpose it never ended; an independent audit found that. A read now waits for a verdict only if it has something to remember.

@@ -84,7 +84,7 @@ long finish_birth(Process& child, long real_pid) {
 }
 
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
-  Process* child;
+  Process* child = nullptr;
   AHEAD_PASS(share_mappings());
   Checkpoint* gift;
   const uint64_t bytes = process().gifts_due ? footprint().bytes : kUnmeasured;
@@ -137,7 +137,7 @@ Thread* lend_thread() {
 }
 
 long spawn_child(void* stack) {
-  Process* child;
+  Process* child = nullptr;
   AHEAD_PASS(prepare_to_spawn());
   if (!lend_thread()) return -ENOMEM;
   stop_glances();
