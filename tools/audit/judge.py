@@ -41,7 +41,7 @@ class Room:
         for name, job, lane in self.lanes:
             indexes = [report[0] for report in lane["reports"]]
             self.counts.update(f"increments, {operation[0]}" for operation, report in zip(lane["operations"], lane["reports"])
-                               if operation[0] in plan.COUNTERS and report[3] != "no")
+                               if operation[0] in (*plan.COUNTERS, plan.SLATE) and report[3] != "no")
             self.counts.update({"operations": len(indexes), f"operations, {job['mode']}": len(indexes)})
             if indexes != list(range(len(lane["operations"]) if job["status"] == 0 else len(indexes))):
                 yield "output", f"lane {name} reported {indexes}, and its job exited with {job['status']}"

@@ -5,7 +5,7 @@ from math import inf
 from . import plan
 
 START = {**dict.fromkeys([*plan.REGISTERS, plan.HEAVY], plan.FIRST_VALUE),
-         "log": (), "names": frozenset(), **dict.fromkeys(plan.COUNTERS, (0, None))}  # a number, and its holder
+         "log": (), "names": frozenset(), **dict.fromkeys([*plan.COUNTERS, plan.SLATE], (0, None))}  # a number, and its holder
 
 
 @dataclass(frozen=True)
@@ -95,7 +95,7 @@ def _calls(operation, result, derived):
         case "count":
             return [("count", "lock", number, result and "yes"), ("count", "increment", number, result),
                     ("count", "unlock", number, None)]
-        case _ if kind in plan.COUNTERS:  # a dead holder's lock lingers, so "no" says nothing
+        case _ if kind in (*plan.COUNTERS, plan.SLATE):  # a dead holder's lock lingers, so "no" says nothing
             return [] if result == "no" else [(kind, "increment", None, result)]
         case "derive":
             value = result.split()[0] if result else derived.get(number, "?")

@@ -15,8 +15,9 @@ HEAVY = "heavy"  # ten blocks that do not compress, and are patched here and the
 OTHERS = ["stamp", "length", "mode", "pointer", "alias"]
 REGISTERS = OVERWRITTEN + RENAMED + OTHERS
 DATABASES = ["book", "wal"]  # SQLite's, with a rollback journal and with a shared index
-LOCKED = ["tally", "ward", "stock", *DATABASES]  # behind flock, flock on another file, and fcntl locks
+LOCKED = ["tally", "ward", "stock", "chalk", *DATABASES]  # behind flock, flock on another file, or fcntl locks; one is mapped
 COUNTERS = ["count", "gate", *LOCKED]  # the first two behind a mkdir lock, on the share and on local disk
+SLATE = "slate"  # a counter on local disk, mapped and behind flock
 NAMES = [["file0", "file1"], ["folder0", "folder1"]]
 FOLDERS = ["names", "made", "notes", "work"]
 LARGE, LARGE_LINES = "swap1", 20_000  # more than one block
@@ -36,8 +37,9 @@ PROFILES = {
                    count=1, tally=1, ward=1, stock=1),
     "locker": dict(count=1, tally=1, ward=2, stock=1, gate=1),
 }
+# A room may have so many more operations of a kind, for every 20.
 GATE = dict(gate=5)
-SPECIALITIES = [None] * 10 + [dict(heave=2, weigh=3), dict(book=3), dict(wal=1), GATE]  # of a room: so many more operations in 20
+SPECIALITIES = [None] * 12 + [dict(heave=2, weigh=3), dict(book=3), dict(wal=1), dict(chalk=4), dict(slate=6), GATE]
 MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB"], "wait": ["--wait"], "plain": None}
 
 

@@ -75,6 +75,7 @@ class Witness:
         random, clients = Random(f"{self.seed} {number}"), list(self.site.clients)
         outside, seen = self.site.scratch / f"outside{number}", set()
         outside.mkdir()
+        (outside / plan.SLATE).write_text(plan.FIRST_VALUE)
         local(f"cp -dr --preserve=timestamps,mode,links {self._template} {self.site.steady_mount / self.site.wing}/{number}",
               timeout=HANG_SECONDS)
         jobs = plan.plan_room(random, clients)

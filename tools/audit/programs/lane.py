@@ -10,6 +10,7 @@ import sys
 import time
 
 ROOM, OUTSIDE, PORT = map(os.environ.get, ("ROOM", "OUTSIDE", "PORT"))
+MAPPED = {}
 
 
 def read(path):
@@ -183,6 +184,21 @@ def stock(_):
         return value
 
 
+def in_mapping(number, path):
+    """The mapping may be older than the lock, and is sometimes kept for next time."""
+    if path not in MAPPED:
+        MAPPED[path] = (file := open(path, "r+b")), mmap.mmap(file.fileno(), 3)
+    file, page = MAPPED[path] if int(number) % 3 else MAPPED.pop(path)
+    page[0]
+    if attempt(BlockingIOError, fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB) == "no":
+        return "no"
+    value_of("over0")
+    page[:] = (value := f"{int(page[:]) + 1:03}").encode()
+    page.flush()
+    fcntl.flock(file, fcntl.LOCK_UN)
+    return value
+
+
 def mint(number, value):
     nonce = time.time_ns() // 1000
     token = f"tok-{nonce}-{ROOM}-{number}-{value}-{nonce}."
@@ -292,6 +308,7 @@ KINDS = {
     "place": place, "swap": swap, "set": set_value, "create": create, "remove": remove,
     "tally": lambda number: under_flock(number, "tally", "tally"), "ward": lambda number: under_flock(number, "work/guard", "ward"),
     "count": lambda _: under_mkdir("work/lock", "count"), "gate": lambda _: under_mkdir(f"{OUTSIDE}/lock", "gate"),
+    "chalk": lambda number: in_mapping(number, "chalk"), "slate": lambda number: in_mapping(number, f"{OUTSIDE}/slate"),
     "book": enter("book"), "wal": enter("wal"), "heave": heave, "weigh": weigh, "stock": stock, "derive": derive, "haul": haul}
 
 if __name__ == "__main__":

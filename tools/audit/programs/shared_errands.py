@@ -9,6 +9,7 @@ from identities import identities
 
 PAGE = mmap.PAGESIZE
 BOARDS = []  # (shared mapping, its file or None), for the life of a program and its forks
+UNCLONABLE = []  # memory that keeps a process from being checkpointed
 WINDOWS = []  # the names of files that are mapped just now
 
 
@@ -22,6 +23,8 @@ def put_up_boards(choice):
         if file:
             os.ftruncate(file, 2 * PAGE)
         BOARDS.append((mmap.mmap(file or -1, 2 * PAGE), file))
+    if choice % 3 == 0:
+        UNCLONABLE.append(mmap.mmap(-1, PAGE, prot=mmap.PROT_READ))
 
 
 def _scribble(dice, token, pages, file):
