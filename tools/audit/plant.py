@@ -68,12 +68,21 @@ BUGS = {
     "follower-answers-while-behind": Bug([
         ("cluster/cluster_log.cc", "readers_.enlist(std::move(done));", "done(true);")],
         ("order",), "--crowded --only partition_deaf"),
+    "sequencer-reads-before-it-has-applied": Bug([
+        ("cluster/cluster_log.cc", "readers_.await(context_.peers.head(), std::move(done));", "done(true);")],
+        ("order", "stale"), "--only"),
+    "shared-memory-not-guarded": Bug([
+        ("runtime/files/guarded.cc", "  protect(PROT_READ);\n", "")],
+        ("twin",), "twins --gap 99 --only board pool fork"),
+    "stores-to-a-mapping-kept-back": Bug([
+        ("runtime/files/borrowed.cc", "if (!heed_recalls() && !only_looks(call)) write_stores();", "heed_recalls();")],
+        ("twin",), "twins --gap 99 --only window"),
     "assurance-not-kept": Bug([
         ("server/judging/assurances.cc", "    ledger_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
         ("stale",), "--servers 1 --rooms 0 --only"),
     "restart-takes-other-limits": Bug([
         ("runtime/cradle/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],
-        ("twin",), "twins --only settings shell execute"),
+        ("twin",), "twins --gap 99 --only settings shell execute"),
     "failed-batch-written-to-disk": Bug([
         ("server/judging/sequencer.cc", "namespace ahead {", "#include <filesystem>\n#include <fstream>\nnamespace ahead {"),
         ("server/judging/sequencer.cc", "  add_alone(counters_.batches_failed, 1);\n",  # a lab keeps the data beside the log

@@ -173,7 +173,7 @@ class Wanderer:
         with open(source, "rb") as pipe, open(f"{root}/{token}log", "a+") as log:
             os.unlink(log.name)
             log.seek(0)
-            return statuses, sorted(results.items()), sorted(pipe.read()), sorted(log.read().split())
+            return "".join(sorted(log.read().split())), statuses, sorted(results.items()), sorted(pipe.read())
 
     def window(self, dice, token):
         """Maps a file shared, and takes a turn meanwhile."""
