@@ -69,11 +69,13 @@ BUGS = {
         ("cluster/cluster_log.cc", "readers_.enlist(std::move(done));", "done(true);")],
         ("order",), "--crowded --only partition_deaf"),
     "sequencer-reads-before-it-has-applied": Bug([
-        ("cluster/cluster_log.cc", "readers_.await(context_.peers.head(), std::move(done));", "done(true);")],
+        ("cluster/cluster_log.cc", "readers_.await(context_.peers.head(), std::move(done));", "done(true);"),
+        ("server/server.cc", "    std::vector<std::string> changes;\n",  # on a slow disk
+         "    std::vector<std::string> changes;\n    std::this_thread::sleep_for(std::chrono::milliseconds(50));\n")],
         ("order", "stale"), "--only"),
     "shared-memory-not-guarded": Bug([
         ("runtime/files/guarded.cc", "  protect(PROT_READ);\n", "")],
-        ("twin",), "twins --gap 99 --only board pool fork"),
+        ("twin",), "twins --gap 99 --only board pool nap"),
     "stores-to-a-mapping-kept-back": Bug([
         ("runtime/files/borrowed.cc", "if (!heed_recalls() && !only_looks(call)) write_stores();", "heed_recalls();")],
         ("twin",), "twins --gap 99 --only window"),

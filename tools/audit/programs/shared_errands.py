@@ -13,17 +13,17 @@ UNCLONABLE = []  # memory that keeps a process from being checkpointed
 WINDOWS = []  # the names of files that are mapped just now
 
 
-def put_up_boards(choice):
+def put_up_boards(dice):
     """Anonymous memory, a memfd, a file that has been removed, or one that later programs map too."""
-    for kind in {choice % 4, choice // 4 % 4}:
+    for kind in set(dice.choices([0, 0, 1, 2, 3], k=dice.choice([1, 1, 2]))):
         file = None if kind == 0 else os.memfd_create("board") if kind == 1 else os.open(
-            name := f"{ROOTS[choice % len(ROOTS)]}/{kind}board", os.O_RDWR | os.O_CREAT, 0o644)
+            name := f"{dice.choice(ROOTS)}/{kind}board", os.O_RDWR | os.O_CREAT, 0o644)
         if kind == 2:
             os.unlink(name)
         if file:
             os.ftruncate(file, 2 * PAGE)
         BOARDS.append((mmap.mmap(file or -1, 2 * PAGE), file))
-    if choice % 3 == 0:
+    if dice.random() < 0.2:
         UNCLONABLE.append(mmap.mmap(-1, PAGE, prot=mmap.PROT_READ))
 
 

@@ -241,5 +241,5 @@ if __name__ == "__main__":
     if "FIRST" not in os.environ:
         found_the_family()
     if "board" in CHOSEN:
-        shared_errands.put_up_boards(zlib.crc32(os.environ["CHOSEN"].encode()))
+        shared_errands.put_up_boards(Random(os.environ["CHOSEN"] + os.environ["BELLS"]))
     sys.exit(Wanderer(sys.argv[1]).wander(int(sys.argv[2])))
