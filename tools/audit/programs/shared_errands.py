@@ -9,12 +9,16 @@ from identities import identities
 
 PAGE = mmap.PAGESIZE
 BOARDS = []  # (shared mapping, its file or None), for the life of a program and its forks
+SEMAPHORES = []
 UNCLONABLE = []  # memory that keeps a process from being checkpointed
 WINDOWS = []  # the names of files that are mapped just now
 
 
 def put_up_boards(dice):
-    """Anonymous memory, a memfd, a file that has been removed, or one that later programs map too."""
+    """Anonymous memory, a memfd, a file that has been removed, or one that later programs map too; or only a semaphore."""
+    if dice.random() < 0.3:
+        import _multiprocessing
+        return SEMAPHORES.append(_multiprocessing.SemLock(1, 9, 999, f"/{os.urandom(9).hex()}", True))
     for kind in set(dice.choices([0, 0, 1, 2, 3], k=dice.choice([1, 1, 2]))):
         file = None if kind == 0 else os.memfd_create("board") if kind == 1 else os.open(
             name := f"{dice.choice(ROOTS)}/{kind}board", os.O_RDWR | os.O_CREAT, 0o644)
@@ -37,6 +41,8 @@ def _scribble(dice, token, pages, file):
 
 @errand
 def board(dice, token):
+    for semaphore in SEMAPHORES:
+        return dice.choice([semaphore.release, lambda: semaphore.acquire(False)])(), semaphore._get_value()
     return _scribble(dice, token, *dice.choice(BOARDS))
 
 
