@@ -70,3 +70,13 @@ times on local disk was considered and left: `cp` and `tar` create with `O_EXCL`
 
 45 builds of a 6-core workspace with `make -j6` at `--chaos 20` went through 4,675 rollbacks of 8,693 processes, and
 every output was identical to local disk's. The tests of this part also pass as a user other than root.
+
+## Two races between processes of one job
+
+**A pipe that turned real in the middle of a call** crashed its reader, because looking a descriptor up also noticed that change, and some calls looked twice. We first gave
+those calls a second way to look, one by one, which left every other call to chance. Now a look-up changes nothing, and a process notices real pipes only between calls.
+That also showed that the second process to notice reset the flags that the first had set since.
+
+**Two processes that created one local name at once could get two files.** One had no open guess and so asked the kernel, while the other's creation was held. The audit saw it once
+in 200 twins, as an append that was missing. A test that aims both at the same microsecond saw it about once in 3,000 tries. Making the kernel's change under the job's lock would
+have let an `rm -r` in `/tmp` starve a build beside it, so the name is claimed under the lock and changed outside it.
