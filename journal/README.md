@@ -53,6 +53,7 @@ below are the place to start.
 | [server-validation](server-validation.md) | How are guesses checked, on more data than fits in memory? |
 | [server-storage](server-storage.md) | Where does content live, and how is it collected and backed up? |
 | [server-scale](server-scale.md) | What was the bottleneck under 2,400 clients, from each fix to the next? |
+| [server-latency](server-latency.md) | Where did a server's milliseconds go, and what caused its stalls? |
 | [server-last-write](server-last-write.md) | How does a single server tell a damaged last write from a torn one? |
 | [server-followers](server-followers.md) | How do followers serve fetches and changes without ever being stale? |
 | [cluster-log](cluster-log.md) | What goes through etcd, and what goes beside it? |

@@ -93,3 +93,5 @@ by no more than the runs did.
 
 **Not tried.** Several sequencers: one has three times the target on a quiet machine and about twice on a busy one, which is then itself 70% busy, so a
 quicker thread would gain little on 8 cores. Remembering across batches which folders a user may search would take away half of the look-ups.
+
+The story goes on in [server-latency](server-latency.md).
