@@ -24,8 +24,6 @@ rocksdb::ColumnFamilyOptions row_options(std::shared_ptr<rocksdb::Cache> cache) 
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.compression = rocksdb::kNoCompression;  // an audit can then search the disk for a name
   options.level_compaction_dynamic_level_bytes = true;
-  // Every few flushes rewrite the first level whole, and a flush of bulk content has few rows.
-  options.max_bytes_for_level_base = 32 * kMiB;
   options.max_write_buffer_number = 4;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.memtable_whole_key_filtering = true;
