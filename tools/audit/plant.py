@@ -73,9 +73,9 @@ BUGS = {
         ("server/server.cc", "    std::vector<std::string> changes;\n",  # on a slow disk
          "    std::vector<std::string> changes;\n    std::this_thread::sleep_for(std::chrono::milliseconds(50));\n")],
         ("order", "stale"), "--only"),
-    "semaphore-not-guarded": Bug([
-        ("runtime/files/guarded.cc", "  protect(PROT_READ);\n", "")],
-        ("twin",), "twins --gap 99 --only board nap"),
+    "semaphore-posted-under-a-guess": Bug([
+        ("runtime/files/guarded.cc", '  AHEAD_PASS(settle("storing in shared memory"));\n', "")],
+        ("twin",), "twins --gap 99 --only board pool nap"),
     "stores-to-a-mapping-kept-back": Bug([
         ("runtime/files/borrowed.cc", "if (!heed_recalls() && !only_looks(call)) write_stores();", "heed_recalls();")],
         ("twin",), "twins --gap 99 --only window"),
