@@ -28,7 +28,7 @@ The mount and the cluster gave one small finding between them, an append that wa
 The server, the client, the network and the administrator's commands were read next, and gave none.
 
 **New code.** [Borrowed mappings](borrowed-mappings.md) were read within minutes of their landing, with one question: who can learn of a store, or make one, without
-a call by its process? Of 17 scripts written from that reading, five differed from local disk in ways that no document allowed. A flag in other shared memory told of a store that was still private; a `vfork` child
+a call by its process? Of 17 scripts written from that reading, six differed from local disk in ways that no document allowed, for five reasons. A flag in other shared memory told of a store that was still private; a `vfork` child
 waited for ever for a file that its sleeping parent held; `SIGALRM` lost stores; `fstat` missed them; and giving the file back needed a free descriptor. All five are fixed. Two more were stores by the kernel into
 guarded memory: it could not mark a dead holder's robust mutex, and `getrandom` failed. Since then only semaphores are guarded.
 
