@@ -169,7 +169,9 @@ void Trial::set_name(Ino folder, std::string_view name, Ino ino) {
 Status Trial::finish() {
   const ChunkSource source = [this](const Hash& hash) { return ledger_.chunk(hash); };
   const ChunkSink sink = [this](const Hash& hash, Chunk chunk, const Hash& origin) {
-    ledger_.add_chunk(hash, std::move(chunk.bytes), origin);
+    // Small files are most of what is read, so each stays one read.
+    ledger_.add_chunk(hash, std::move(chunk.bytes),
+                      chunk.kind == ChunkKind::whole ? Hash{} : origin);
   };
   for (const auto& [ino, draft] : drafts_) {
     const auto root = draft.finish(source, sink);

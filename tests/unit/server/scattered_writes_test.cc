@@ -66,6 +66,13 @@ TEST_F(ScatteredWrites, ADamagedBaseIsMendedWithTheChunkThatNeedsIt) {
   EXPECT_TRUE(content(file) == model);
 }
 
+TEST_F(ScatteredWrites, AFileOfOneBlockIsKeptWhole) {
+  const Ino small = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "small", small), append(small, noise(10 * kPage))}));
+  ASSERT_TRUE(passes(ann, {append(small, noise(kPage))}));
+  EXPECT_TRUE(store->sound_chunk(row(small)->inode.content)->bases.empty());
+}
+
 TEST(SweepSigns, ASweepBeginsLongBeforeGarbageCouldFillTheDisk) {
   const auto due = [](uint64_t written, uint64_t free, int64_t periods = 0) {
     return SweepSigns{periods, written, 100 * kGiB, free}.call_for_a_sweep();
