@@ -13,7 +13,7 @@ constexpr size_t kGroupTurns = 128, kGroupBytes = 256 * kKiB;
 // Everybody's entries wait behind a large one, so in a crowd a caller has only one on its way.
 constexpr size_t kHeavyBytes = 256 * kKiB, kCrowdTurnsPerTick = 100;
 // In an overload the queue is as often before this thread or behind it, so its work counts too.
-constexpr auto kHardWorkPerTick = kTick * 85 / 100;
+constexpr auto kHardWorkPerTick = kTick * 3 / 4;
 constexpr size_t kGroupsAtOnce = 6;  // all but the first wait for the store meanwhile
 
 // The first steps wait for memory while the turns before this one are handled.
@@ -137,7 +137,8 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
       sequencer.tick(kTick.count(), !log.has_room());
       next_tick = start + kTick;
       crowded_ = std::exchange(turns_since_tick_, 0) >= kCrowdTurnsPerTick;
-      hard_at_work_ = std::exchange(worked_since_tick_, {}) > kHardWorkPerTick;
+      work_per_tick_ +=
+          (std::min(std::exchange(worked_since_tick_, {}), kTick) - work_per_tick_) / 8;
     }
     for (; !resting_.empty() && resting_.front().first <= std::max(saved, committed);
          resting_.pop_front()) {
@@ -215,7 +216,8 @@ void Term::land_loaded(Sequencer& sequencer) {
 void Term::handle_first(Sequencer& sequencer) {
   std::list<Work>& group = groups_.front().work;
   note_stage(Stage::queue, group.front().submitted);
-  sequencer.set_busy(turns_.size() > kGroupTurns || (crowded_ && hard_at_work_));
+  sequencer.set_busy(turns_.size() > kGroupTurns ||
+                     (crowded_ && work_per_tick_ > kHardWorkPerTick));
   std::vector<Work*> line;
   for (Work& work : group) line.push_back(&work);
   for (size_t head = 0; head < line.size() + Ledger::kWarmingSteps; head++) {

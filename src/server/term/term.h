@@ -64,7 +64,8 @@ class Term {
   std::deque<std::pair<Position, Caller*>> resting_;
   size_t turns_since_tick_ = 0;
   Clock::duration worked_since_tick_{};
-  bool crowded_ = false, hard_at_work_ = false;  // in the last tick
+  Clock::duration work_per_tick_{};  // over about a second
+  bool crowded_ = false;
   std::thread thread_;
 };
 
