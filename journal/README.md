@@ -39,6 +39,7 @@ below are the place to start.
 | [client-prefetch](client-prefetch.md) | How is a cold cache filled without downloading the whole share? |
 | [client-link](client-link.md) | How does a client tell a dead sequencer from a slow link? |
 | [office-cache](office-cache.md) | How can an office share downloads through a machine that nobody trusts? |
+| [around-the-build](around-the-build.md) | What do the daemon and the servers spend on one build, and on its last write? |
 | [bytes-on-the-wire](bytes-on-the-wire.md) | Does a large file fill a real link, and which temporary files need not cross it? |
 | [mount-one-round-trip](mount-one-round-trip.md) | How can a call through FUSE cost one round trip and never be stale? |
 | [mount-writes](mount-writes.md) | Who buffers writes on the mount, and how did some get lost? |

@@ -17,10 +17,18 @@ higher limits. The package now sets the limits, and `ahead doctor` checks them. 
 
 The 70% that we first measured in the lab came of a busy machine: the same path gave 87 and 91% on a quiet one.
 
-**Two misses remain.** In the lab, with three servers on one disk, the mount writes at 77 and 78%, though it reached 91% to one separate server. We first blamed the
-file that the run before had left; a lab of its own gave the same. We have no profile of it. And a look-up during an upload takes 72 ms, but 150 at worst (122 and 277 on a busy machine): a server
-stops reading a connection that has 8 MiB unanswered, and then the urgent lane waits too. Raising that would let one client hold up the others' commits. The client could keep
-its uploads under it instead; that is not built.
+## Uploads in the lab
+
+With three servers on one disk, the mount wrote at 77 and 78%, and a look-up meanwhile took 150 ms at worst. We had blamed the disk, and the server's
+limit of 8 MiB unanswered. A profile showed the daemon's one thread busy for 4.7 ms in each MB: it hashed every block twice, once to abridge it and once to cache it,
+compressed it, and took page faults for each fresh buffer. That same thread feeds the socket, which holds under 10 ms of data.
+
+- Three other threads now abridge and compress large batches, and send them in order (`Packer`). The cache reuses their hashes. With jemalloc as well, the thread's time halved.
+- A server stopped reading at 8 MiB, and the urgent lane with it. The client cannot stay under that, since the link itself holds 7.5 MB. Raising it would put everybody's commits
+  behind one upload. So the client keeps to 32 MiB, and the server lets the excess wait aside (`Turnstile`) while it has room.
+
+Both together: 93 and 96% on the mount, 98% under `ahead run`, and 77 to 85 ms for the slowest 1% of look-ups. We did not measure them apart on a quiet machine. On an overloaded one, whose
+disk others were using, single runs gave 75% before and 52% after, and could tell us nothing.
 
 ## Temporary files
 
@@ -35,3 +43,6 @@ taken out, it fails 7 of 3,000.
 
 **Not built:** holding back a batch with much young content. A long build's cuts are already up to 150 ms apart, compilers keep their
 temporaries in the job's local folder, and a held batch would delay every large copy. So a file that lives across a cut is sent, as is one that a lasting process has used.
+
+We looked again at a process that lives on. If it has no descriptor or mapping of the file when it removes it, no checkpoint that it can still go back to has one either, so
+the runtime could say so in the record. That is not built: a mistake there turns a readable file into zeros, and it would still not help a file that lives across a cut. **The issue's row stays missed.**

@@ -61,3 +61,22 @@ any write that another process on that client had sent before it. They now keep 
 That is 5.6 times local at `-j8`, and **8.7 at `-j32`, which misses the bar**. The build now sends 7,000 batches, but still makes 240,000 FUSE
 requests: 150,000 look-ups, since the kernel asks for each name of each path, 40,000 GETATTRs, and 10,000 each of opens, flushes and releases.
 The daemon's time goes on sleeping and waking for them (40%) and on looking at its callers in `/proc` (16%).
+
+## Thirty-two cores
+
+On 14 cores the daemon took 4 to 7 s of processor time for those requests. On 32 it took 36, nine tenths of it in the kernel. As we read it, the kernel wakes a waiting thread for each request
+while it holds the mount's one lock, and waking an idle core of a virtual machine takes some 20 us: 240,000 times that is the whole build. With 64 idle threads there was always one to wake. So now only a few wait in the kernel, and the
+rest on a semaphore (`mount/reception.h`). Nothing spins.
+
+| Threads that may wait in the kernel; three runs each, local disk 0.53 s | `-j32`, s | The daemon's processor time, s |
+|---|---|---|
+| All, as before | 4.60, 4.60, 4.61 | 36 |
+| 4 | 3.52, 3.66, 3.62 | 13 |
+| **2** | 3.39, 3.54, 3.65 | 12 |
+| 1 | 3.80, 3.76, 3.77 | 12 |
+
+That left 7,300 calls that no assurance covered, at 2.5 ms each. The build makes `out` in the top folder, through which every header's path goes, so that folder was not asked for in the first second.
+Asking for everything sooner would hold up more writers, and the whole log with them. Sparing a client its own assurances would need it to void them before each change, for inodes that it cannot all name.
+So a folder or file that had been assured, and has changed once, is asked for again after 30 ms; if that holds up a second writer, it waits its second.
+
+`./dev bench plain-mount`, three times three runs, alternating: 8.10, 8.20 and 8.33 times local before, and **5.38, 5.40 and 5.36** after.
