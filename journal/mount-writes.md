@@ -21,3 +21,6 @@ parallel build against one server gave object files with pieces missing, in five
 Both are fixed, and a test of small writes racing their verdicts fails 3 times of 3 on the old code.
 Neither tester could have found it: they do one thing at a time, and seldom have a verdict arrive
 between a write and a close. The lesson: an error's default must be an error.
+
+**A refused write stayed visible**, as an independent audit found. An open kept the kernel's pages if the file's version had not changed, and a refusal leaves it unchanged.
+Pages now count as a version's only if nothing has been written since, and nothing was unsaved when they were read.

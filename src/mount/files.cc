@@ -131,12 +131,17 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   const auto found = request.mount.handles.find(file->fh);
   AHEAD_TRY(found);
   Handle& handle = **found;
-  AHEAD_TRY(handle.inode->report_loss_since(handle.earlier_losses));
-  AHEAD_TRY(handle.inode->write({.offset = static_cast<uint64_t>(offset),
+  Status taken = handle.inode->report_loss_since(handle.earlier_losses);
+  if (taken) {
+    taken = handle.inode->write({.offset = static_cast<uint64_t>(offset),
                                  .append = (file->flags & O_APPEND) && !file->writepage,
                                  .paged = !handle.direct,
                                  .data = {bytes, size}},
-                                guards_of_write(request, handle, file->writepage)));
+                                guards_of_write(request, handle, file->writepage));
+  }
+  // The kernel's pages hold these bytes already, and a refusal leaves the version as it is.
+  request.mount.handles.forget_pages(handle.inode->ino());
+  AHEAD_TRY(taken);
   // A mapping can outlast its descriptor, so no close need follow the writing of its pages.
   if (file->writepage) AHEAD_TRY(save(handle));
   request.reply(fuse_reply_write, size);

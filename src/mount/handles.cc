@@ -69,9 +69,14 @@ void Handles::drain_all(std::chrono::seconds at_most) {
 }
 
 bool Handles::pages_are_current(const Inode& file) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const auto [known, added] = page_versions_.try_emplace(file.ino);
-  return std::exchange(known->second, file.content_version) == file.content_version && !added;
+  const bool current =
+      std::exchange(known->second, file.content_version) == file.content_version && !added;
+  lock.unlock();
+  // Pages that are read now would hold writes that may yet be refused.
+  if (const auto open = open_inode(file.ino); open && open->has_unsaved()) forget_pages(file.ino);
+  return current;
 }
 
 void Handles::forget_pages(Ino ino) {

@@ -186,6 +186,11 @@ void OpenInode::await_the_rest() {
   });
 }
 
+bool OpenInode::has_unsaved() {
+  const Lock lock(mutex_);
+  return !sent_.empty() || !unsent_.writes.empty();
+}
+
 void OpenInode::send_now() {
   const Lock lock(mutex_);
   send_unsent();

@@ -65,6 +65,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Status write(Write write, const Guards& guards);
   // Saves them in this stream, and gives them their time.
   Status change(std::vector<Mutation> mutations, Guards guards);
+  bool has_unsaved();
   void send_now();
   // Waits until every earlier write has been saved or has failed.
   void drain();

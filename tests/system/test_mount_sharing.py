@@ -379,3 +379,18 @@ def test_an_outage_can_be_interrupted_or_sat_out(clients):
     assert "KeyboardInterrupt" in polite.finish(None).errors
     far.link("--heal")
     assert patient.finish().output == "safe\n\n"
+
+
+@pytest.mark.lab(settings=['lock_lease = "2s"'])
+def test_a_write_that_was_refused_is_not_shown_afterwards(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("echo old >f")
+    holder = office.start_plain("exec 3<f; flock 3; cat f; exec 4<>f; echo ready; read; echo new >&4; read", stdin=subprocess.PIPE)
+    assert (holder.read_line(), holder.read_line()) == ("old\n", "ready\n")
+    office.link("--cut")
+    centre.plain("flock f true")
+    holder.tell()
+    office.link("--heal")
+    holder.tell()
+    holder.finish(None)
+    assert eventually(lambda: office.plain("cat f", status=None).output) == "old\n"
