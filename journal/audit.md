@@ -13,7 +13,7 @@ longer means that all are. Two clients that each write one file and look at the 
 A graph of dependencies, as in Elle, was considered and not built: overwrites and failed look-ups do not reveal the order of
 versions, so it would miss some histories. Instead a search (Wing and Gong's) runs over a whole room. It stays small because a room
 has at most 250 operations, a look that fits is taken at once, a value that somebody has yet to read is not overwritten, and the
-final log prunes appends. It has not yet given up on a room.
+final log prunes appends. It did give up on a few: see below.
 
 Two checks needed a trick:
 
@@ -72,6 +72,41 @@ The servers' simulator had been corrected not to count a ping to a deposed seque
 needed, since the successor cannot know of such a ping. Leases cut to three quarters fail 188 seeds of 400, and ignoring pings 257. But the judge
 let a silence run on across an election, where the documents promise a fresh lease. A sequencer that inherits half a lease's silence failed 100 seeds;
 now that the judge starts afresh too, 208.
+
+## A search that does not give up
+
+The search gave up on about one room in a thousand, always one in which a job had died: any first part of each of its programs' work may have happened, at any
+time. That could fail CI. Allowing more states had already been tried. To measure, we took 4,692 recorded rooms, and made harder ones of them by striking out
+one job's reports, or two jobs' and stretching the others' as in an outage. The share of rooms that needed over 30,000 states:
+
+| Search | As recorded | One job dead | Two, and an outage |
+|---|--:|--:|--:|
+| As it was | 0.3% | 9% | 18% |
+| Asking each file's own search which steps may come next, and trying only one order of steps that commute | 0 | 1.7% | 4% |
+| ... and narrowing each step's time by those that must precede and follow it | 0 | 0 | 1% |
+
+With a million states it orders all 4,692 with one job dead, and all but 3 of 1,173 of the last kind. It is allowed four million.
+
+We thought that such savings could only raise false alarms. A test against trying every order showed otherwise at once: a step whose time had been narrowed
+to nothing was never due, and "nothing is due" counted as finished. Since that was mended the two have agreed on 100,000 small histories.
+
+## A second reading
+
+Somebody who had written neither the system nor the audit then read the audit, and listed the promises afresh.
+
+- The planted acknowledgement before fsync is fair: skipping the mark too is what such a bug would do. But it is in the lone server's log, and nothing had shown that a
+  *cluster's* missing fsync would be seen. So parcels were left unsynced, on separate machines. After a power cut they were all zeros, no sequencer came, and jobs hung.
+- A lost offset was excused by any fault at all, even another client's. Now only the job's own client's and the servers' count.
+- Four promises had no check that ran by itself: that inode numbers and times stay true, the 30 s outage, the 10 s round trip, and saving at SIGTERM. The first failed at once, on local disk.
+- The vigil did not run on separate machines, twins had no faults, and no load had a database, a mapped file or a file of many blocks. Three of that day's bugs came of adding them, or of running longer.
+- Moving a lab server's clock with the clients' shim was tried and dropped: the server never rejoined, probably since the kernel's clock, on which gRPC's waits end, had not moved. On separate machines the real clock jumps.
+
+Two more planted bugs were missed at first. A sequencer that answers a fetch before its store has the entry is stale for less than the verdict's journey, so the
+plant also slows the store by 50 ms; with the slow store alone, nothing is found. And leaving a guarded semaphore writable was harmless, since the runtime then saw
+shared memory and waited. It took three tries to notice that the fault was in the plant.
+
+Shared mappings were best attacked by hand: 62 short programs, each one way to reach a page behind the runtime's back, run on local disk and in a job. Ten differed, on code that twins and
+twelve real programs had just passed. Guarding anonymous memory was withdrawn, partly for that.
 
 ## False alarms
 
