@@ -63,3 +63,10 @@ The new holder's lock was granted as one that it had already, and the old holder
 
 getcwd is the same case as an open file: `chdir` confirms the path, and later moves arrive as news. Only a lease, for which a mover would wait, could do better.
 But news that was lost left it stale for good. After a gap in the stream the daemon now confirms the places of all working folders, in one batch.
+
+## Two winners of one rename
+
+An hour of the audit found one room in 5,073 where two clients renamed `a` to `b` and both succeeded. The kernel looks up the source and then the target, and if they are
+one inode it returns at once without asking. They were, because the other client had moved the file in between. Saying that the target is absent would have been wrong
+whenever we mistook a source for a target, which FUSE does not tell apart. So the second look-up gets a stand-in for the file, as a folder that has moved does. That is right
+in either role, and the server decides. A test that aims at the gap had two winners in 39 races of 60, and now has none.

@@ -12,13 +12,16 @@ Result<fuse_ino_t> node_of(Request& request, fuse_ino_t folder, const char* name
   const auto node = static_cast<fuse_ino_t>(inode.ino);
   const bool moved = folder != kByInodeNode && !request.is_visit() &&
                      request.mount.places.saw({ino_of(folder), name}, inode.ino);
-  if (!inode.is_folder()) return node;
+  const auto stand_in = [&] {
+    return node + (1 + stand_ins++ % (kByInodeNode / kFirstStandIn - 1)) * kFirstStandIn;
+  };
+  if (!inode.is_folder())
+    return !request.is_visit() && request.walk().met_source_again() ? stand_in() : node;
   if (high_bits_of(folder)) return node | high_bits_of(folder);
   if (!moved) return node;
   const Result<bool> may_move = request.walk().may_move_folder();
   AHEAD_TRY(may_move);
-  if (*may_move) return node;
-  return node + (1 + stand_ins++ % (kByInodeNode / kFirstStandIn - 1)) * kFirstStandIn;
+  return *may_move ? node : stand_in();
 }
 
 Status reply_entry(Request& request, fuse_ino_t folder, const char* name,

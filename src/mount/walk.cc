@@ -29,6 +29,7 @@ void Walk::resume() {
   call_ = std::move(call);
   paths_ = call_ ? call_->paths : std::vector<CallPath>{};
   found_ = {};
+  found_before_ = {};
   answer_ = Answer::none;
 }
 
@@ -38,6 +39,7 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   // If the thread makes the same call again, that is a new walk.
   if (std::exchange(may_have_ended_, false) && !again) careful_ = false;
   if (doomed_ && again) return Inode{};
+  if (!again) found_before_ = found_.ino;
   folder_ = folder;
   name_ = name;
   guess_climbs();
@@ -129,6 +131,10 @@ Result<bool> Walk::may_move_folder() {
   // The next walk is the last, so no guess may be left that could fail it.
   AHEAD_TRY(settle());
   return careful_ = true;
+}
+
+bool Walk::met_source_again() const {
+  return !paths_.empty() && paths_[0].goal == Goal::rename_source && found_.ino == found_before_;
 }
 
 void Walk::follow(std::string target) {

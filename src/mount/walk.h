@@ -31,6 +31,10 @@ class Walk {
   // The kernel fails a look-up with ESTALE if it cannot at once move the folder that it is told of.
   // Whether to risk that, as it will walk again. A working folder is always worth the risk.
   Result<bool> may_move_folder();
+  // Whether the latest look-up may be that of a rename's target, and found its source's file. The
+  // kernel would say that there is nothing to do, though somebody else may have just moved it
+  // there.
+  bool met_source_again() const;
   // The kernel is about to walk the target of the symlink that was looked up last.
   void follow(std::string target);
 
@@ -69,6 +73,7 @@ class Walk {
   Ino folder_{};
   std::string name_;
   Inode found_;
+  Ino found_before_{};  // under another name
   enum class Answer : uint8_t { none, guessed, confirmed } answer_{};
   // A guess was wrong, and the name was said to be absent so that change() could give the ESTALE.
   bool doomed_ = false;

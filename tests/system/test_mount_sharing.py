@@ -1,5 +1,6 @@
 """What one client has closed, another sees at once. The reader's link is slow, so that its cache
 is still stale when it looks."""
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -7,11 +8,12 @@ import os
 import signal
 import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BIN, eventually
+from harness import BIN, PYTHON, eventually
 
 SLOW = "200ms"
 
@@ -394,3 +396,30 @@ def test_a_write_that_was_refused_is_not_shown_afterwards(lab):
     holder.tell()
     holder.finish(None)
     assert eventually(lambda: office.plain("cat f", status=None).output) == "old\n"
+
+
+def test_of_two_clients_that_race_to_rename_a_file_one_wins(lab):
+    far, near = lab.client("far", rtt="40ms"), lab.client("near")
+
+    def move(client, turn):
+        with contextlib.suppress(FileNotFoundError):
+            os.rename(client.mount / f"a{turn}", client.mount / f"b{turn}")
+            return True
+        return False
+
+    os.listdir(far.mount)
+    with ThreadPoolExecutor() as pool:
+        for turn in range(20):
+            for name in "ab":
+                (near.mount / f"{name}{turn}").touch()
+            time.sleep(0.06)
+            os.unlink(near.mount / f"b{turn}")  # so that the far one's first try is stale
+            theirs = pool.submit(move, far, turn)
+            time.sleep(0.02 + turn * 0.006)
+            assert move(near, turn) + theirs.result() == 1
+
+
+def test_renaming_one_link_onto_another_changes_nothing(lab):
+    script = f"""echo 1 >a; ln a b; {PYTHON} -c 'import os; os.rename("a", "b"); os.rename("a", "a")'
+        echo 2 >>b; cat a; stat -c %h a b"""
+    assert lab.client("client").plain(script).output.split() == ["1", "2", "2", "2"]
