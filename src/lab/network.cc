@@ -1,10 +1,14 @@
 #include "lab/network.h"
 
+#include <poll.h>
+
 #include <algorithm>
+#include <array>
 #include <asio/post.hpp>
 #include <filesystem>
 #include <fstream>
 
+#include "base/clock.h"
 #include "base/log.h"
 
 namespace ahead::lab {
@@ -31,39 +35,59 @@ std::string end_of(const Fd& socket, auto call) {
   return text;
 }
 
-// As /proc/PID/fd shows the other end of a loopback connection.
-std::string name_of_other_end(const Fd& socket) {
-  const std::string ends = end_of(socket, ::getpeername) + " " + end_of(socket, ::getsockname);
-  std::ifstream table("/proc/net/tcp");
-  for (std::string row; std::getline(table, row);) {
-    if (row.find(ends) == std::string::npos) continue;
-    std::istringstream columns(row);
-    std::string inode;
-    for (int column = 0; column < 10; column++) columns >> inode;
-    return "socket:[" + inode + "]";
-  }
-  return "";
-}
-
-bool holds(pid_t pid, const std::string& socket_name) {
+// The sockets that the servers hold, as /proc/PID/fd shows them.
+std::map<std::string, int> sockets_of_servers(const Lab& lab) {
   namespace fs = std::filesystem;
-  std::error_code gone, closed;
-  for (fs::directory_iterator fd(concat("/proc/", pid, "/fd"), gone); fd != end(fd);
-       fd.increment(gone)) {
-    if (fs::read_symlink(*fd, closed) == socket_name) return true;
-  }
-  return false;
-}
-
-// Every dialer has the address 127.0.0.1, so only its socket tells which server it is. 0: unknown.
-int dialer_of(const Lab& lab, const Fd& accepted) {
-  const std::string name = name_of_other_end(accepted);
-  for (int server = 1; server <= lab.servers && !name.empty(); server++) {
+  std::map<std::string, int> holders;
+  for (int server = 1; server <= lab.servers; server++) {
     for (const pid_t pid : lab.server(server).processes()) {
-      if (holds(pid, name)) return server;
+      std::error_code gone, closed;
+      for (fs::directory_iterator fd(concat("/proc/", pid, "/fd"), gone); fd != end(fd);
+           fd.increment(gone)) {
+        holders[fs::read_symlink(*fd, closed)] = server;
+      }
     }
   }
-  return 0;
+  return holders;
+}
+
+// Every dialer has the address 127.0.0.1, so only its socket tells which server it is. Asking the
+// kernel is slow on a busy machine, so one answer serves all the connections that have queued up.
+class Dialers {
+ public:
+  // 0: unknown.
+  int of(const Lab& lab, const Fd& accepted) {
+    const std::string ends =
+        end_of(accepted, ::getpeername) + " " + end_of(accepted, ::getsockname);
+    if (!by_ends_.contains(ends) || Clock::now() > asked_ + std::chrono::seconds(1)) ask(lab);
+    return by_ends_[ends];
+  }
+
+ private:
+  void ask(const Lab& lab) {
+    std::map<std::string, std::string> sockets;
+    std::ifstream table("/proc/net/tcp");
+    for (std::string row; std::getline(table, row);) {
+      std::istringstream text(row);
+      std::array<std::string, 10> columns;
+      for (std::string& column : columns) text >> column;
+      sockets[concat(columns[1], " ", columns[2])] = concat("socket:[", columns[9], "]");
+    }
+    const std::map<std::string, int> holders = sockets_of_servers(lab);
+    by_ends_.clear();
+    for (const auto& [ends, socket] : sockets) {
+      if (holders.contains(socket)) by_ends_[ends] = holders.at(socket);
+    }
+    asked_ = Clock::now();
+  }
+
+  std::map<std::string, int> by_ends_;
+  Clock::time_point asked_;
+};
+
+bool has_hung_up(const Fd& socket) {
+  pollfd wanted{.fd = socket.get(), .events = POLLRDHUP};
+  return ::poll(&wanted, 1, 0) > 0;
 }
 
 }  // namespace
@@ -111,14 +135,16 @@ Network::Entry& Network::add_link(const std::string& name, const std::string& of
 }
 
 void Network::relay_peers() {
+  const auto dialers = std::make_shared<Dialers>();
   for (int target = 1; target <= lab_.servers; target++) {
     std::vector<Link*> by_dialer;
     for (int dialer = 0; dialer <= lab_.servers; dialer++) {
       by_dialer.push_back(add_link(peer_link(dialer, target), "").link.get());
     }
     for (uint16_t port = kPeerPort; port < kPeerPort + kPeerPortCount; port++) {
-      listen({lab_.peer_host(target), port}, [this, by_dialer, target, port](Fd socket) {
-        Link& link = *by_dialer[dialer_of(lab_, socket)];
+      listen({lab_.peer_host(target), port}, [this, dialers, by_dialer, target, port](Fd socket) {
+        if (has_hung_up(socket)) return;  // it gave up while it was in the queue
+        Link& link = *by_dialer[dialers->of(lab_, socket)];
         link.relay(std::move(socket), {lab_.host(target), port});
       });
     }
