@@ -108,6 +108,20 @@ shared memory and waited. It took three tries to notice that the fault was in th
 Shared mappings were best attacked by hand: 62 short programs, each one way to reach a page behind the runtime's back, run on local disk and in a job. Ten differed, on code that twins and
 twelve real programs had just passed. Guarding anonymous memory was withdrawn, partly for that.
 
+## Two wrong answers on the plain mount
+
+Both were the kernel's own answers, and both needed a coincidence that only a long run brings.
+
+- A mount read 008 where the server had 007. A fenced holder's write had been refused, so the version had not changed, and the daemon told the kernel to keep its pages.
+- In the hour, two renames of one file both succeeded. Our first two attempts to repeat that, 1,580 plain races, found nothing: the call must first be stale, so that the daemon confirms
+  the source and then the target, a round trip apart. If both are then the same inode, the kernel says that there is nothing to do. Arranged so, it happened 39 times in 60.
+
+## A stall that was the lab's
+
+Run three at once on each pair of cores, CI's audit failed 9 times in 48: after a partition one etcd member never heard from the others again. A fresh machine passed 42 runs.
+With more sockets on it, the lab's relay had 4,097 connections waiting. It read all of `/proc/net/tcp` for each, to learn which server had dialled, and etcd gave up and dialled again faster
+than that. Now one reading serves the whole queue, and the first machine passed 52 runs. With 30,000 more sockets a single reading is too slow, and 11 of 12 still fail.
+
 ## False alarms
 
 - The first client with its clock ahead never connected. That was libfaketime, which also shifts timers on the monotonic clock. The lab
