@@ -14,13 +14,15 @@ from harness.office import OfficeCache
 from harness.workspace import DIGEST, FULL_SIZE
 
 CLIENTS, RATE = 2400, 200_000
-PROCESSES, CLIENTS_PER_PROCESS = 3, 1000  # each client takes twelve descriptors
+PROCESSES = 3
+LINKS_PER_PROCESS = 1500  # beyond the usual load: a client takes descriptors for each server
 
 
 class Load:
     def __init__(self, lab, options, seconds, *flags, times=1, clients=CLIENTS, first=()):
         """`first` are flags for only one of the processes."""
-        processes = max(PROCESSES, clients // CLIENTS_PER_PROCESS)
+        links = clients * lab.servers
+        processes = PROCESSES if links <= CLIENTS * 3 else links // LINKS_PER_PROCESS
         share = options.size / FULL_SIZE / processes
         self.rate = int(RATE * share * times) * processes
         command = [BIN / "ahead-lab", "load", lab.folder, f"--time={seconds}s", f"--rtt={milliseconds(RTT)}", *flags,
@@ -49,6 +51,12 @@ class Load:
         yield Figure(f"{name}: 99% of those not behind a wrong guess", direct, "ms", "110", direct <= 110)
         yield Figure(f"{name}: 99% of all", every, "ms", "180", every <= 180)
         yield Figure(f"{name}: 99% of fetches", whole["fetch_p99_ms"], "ms", "", True)
+
+
+def await_free_ports():
+    """A crowd's closed connections keep their ports for a minute, and the next crowd would find none."""
+    while int(Path("/proc/net/sockstat").read_text().split(" tw ")[1].split()[0]) > 60_000:
+        time.sleep(1)
 
 
 def peak_memory(lab):
@@ -84,9 +92,10 @@ def curves(lab, options):
     """Latency against throughput, clients and servers, drawn in scale.png"""
     from plot_scale import USUAL, plot_scale
     changes = [{"offered": offered} for offered in (100_000, RATE, 400_000, 600_000, 800_000, 1_200_000, 2_000_000)]
-    changes += [{"clients": 400}, {"clients": 10_000}, {"servers": 6}, {"servers": 9}]
+    changes += [{"clients": 400}, {"servers": 6}, {"servers": 9}, {"clients": 10_000}]
     runs = []
     for run in (USUAL | change for change in changes):
+        await_free_ports()
         with Lab(run["servers"]) as fresh:
             seconds = 20 if run["offered"] <= RATE else 8  # a backlog must drain too
             whole = Load(fresh, options, seconds, times=run["offered"] / RATE, clients=run["clients"]).finish()

@@ -95,6 +95,22 @@ now follow a chain of patches for each page, which replaced the runs.
 
 On a host that took a tenth of our processor time, twelve builds between the two gave 0.86 to 1.46, which says nothing.
 
+## The incremental build is now the one that misses
+
+Five runs of the acceptance check on the last commits, each on a host that took about 1% of our processor time:
+
+| | Cold | Warm | Incremental | No-op | Passed |
+|---|---|---|---|---|---|
+| 3952a48 | 1.22 | 1.15 | **1.24** | 1.25 | no |
+| | 1.18 | 1.15 | **1.20** | 1.18 | no |
+| | 1.18 | 1.18 | 1.20 | 1.26 | yes |
+| | 1.22 | 1.15 | 1.19 | 1.25 | yes |
+| 073247a | 1.15 | **1.20** | **1.24** | 1.30 | no |
+
+The incremental build takes 2.3 s on local disk and 0.5 s more here, where 0.46 s is allowed. The round trips take 0.14 s of that and the link step 0.05. One profile, on 18 cores of a busy
+machine, showed 10% more processor time: 7 in the job, over half of it forks, and the rest in the servers, compaction first. That explains two thirds of what remains. We have tried
+nothing that is aimed at this build alone. Its 100 blocks run in four rounds, of which the last leaves most cores idle, so the next thing to measure is one block's latency.
+
 ## What is left
 
 Of the 0.6 s by which a warm build is slower, 0.15 s is the two round trips and the last batch, and 0.05 s is `ld`. The rest is 12% more processor time. More than half of that is
