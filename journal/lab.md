@@ -43,3 +43,11 @@ slow and too odd to leave on in benchmarks, so it needs `--peer-rtt`.
 
 A test whose mount hangs is ended by a timer thread. The first hang lasted 300 s all the same: Python starts programs with `vfork` while
 holding its lock, and the child was waiting to enter the mount. The harness now forks.
+
+## A killed server that was never started again
+
+The test of load across a kill failed once in CI, and once in 530 repeats: the clients gave up after a minute. We first read the
+server's recovery for a wrong answer, but its log showed only one start. `kill` had returned when every thread in `/proc/PID/task` was
+a zombie, and `start` had then found one still alive, and done nothing. A listing of that folder stops short if the thread that it has
+reached exits. On a process of 60 threads that test said "ended" too early in 166 kills of 1,500. The lab now reads the kernel's count
+of threads, which was right in all 1,500. Every test that kills and restarts had the same small chance of failing.

@@ -24,6 +24,7 @@ constexpr auto kSignalPatience = 30s;
 
 struct ProcessStatus {
   char state = 'X';
+  size_t threads = 0;
   std::string started;  // tells it from a later process with the same number
 };
 
@@ -33,21 +34,32 @@ ProcessStatus status_of(const std::string& proc_folder) {
   if (!stat || stat->empty()) return status;
   std::istringstream fields(stat->substr(stat->rfind(')') + 1));
   fields >> status.state;
-  for (int field = 4; field <= 22; field++) fields >> status.started;
+  std::string skipped;
+  for (int field = 4; field < 20; field++) fields >> skipped;
+  fields >> status.threads >> skipped >> status.started;
   return status;
 }
 
-bool all_threads_in(pid_t pid, std::string_view states) {
-  const std::string tasks = concat("/proc/", pid, "/task/");
-  const auto threads = list_folder(tasks);
-  return !threads || std::ranges::all_of(*threads, [&](const std::string& thread) {
-    return states.find(status_of(tasks + thread).state) != std::string_view::npos;
-  });
+bool is_in(const ProcessStatus& status, std::string_view states) {
+  return states.find(status.state) != std::string_view::npos;
 }
 
-// A process's first thread may be a zombie while others still hold its ports and locks.
-bool has_ended(pid_t pid) { return all_threads_in(pid, "ZX"); }
-bool has_stopped(pid_t pid) { return all_threads_in(pid, "TtZX"); }
+// A process's first thread may be a zombie while others still hold its ports and locks. They are
+// counted, since a listing of threads stops short if the one that it has reached exits.
+bool has_ended(pid_t pid) {
+  const ProcessStatus status = status_of(concat("/proc/", pid));
+  return is_in(status, "ZX") && status.threads <= 1;
+}
+
+bool has_stopped(pid_t pid) {
+  const std::string folder = concat("/proc/", pid);
+  const auto threads = list_folder(folder + "/task");
+  const auto is_still = [&](const std::string& thread) {
+    return is_in(status_of(folder + "/task/" + thread), "TtZX");
+  };
+  return !threads ||
+         (std::ranges::all_of(*threads, is_still) && threads->size() >= status_of(folder).threads);
+}
 
 bool eventually(std::chrono::nanoseconds patience, const std::function<bool()>& done) {
   const auto deadline = Clock::now() + patience;
