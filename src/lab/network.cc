@@ -3,13 +3,9 @@
 #include <poll.h>
 
 #include <algorithm>
-#include <array>
 #include <asio/post.hpp>
-#include <filesystem>
-#include <fstream>
 
-#include "base/clock.h"
-#include "base/log.h"
+#include "lab/dialers.h"
 
 namespace ahead::lab {
 namespace {
@@ -24,66 +20,6 @@ void accept_for_ever(tcp::acceptor& acceptor, std::function<void(Fd)> accepted) 
     accept_for_ever(acceptor, accepted);
   });
 }
-
-// As /proc/net/tcp writes one end of `socket`; `call` is getsockname or getpeername.
-std::string end_of(const Fd& socket, auto call) {
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  call(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
-  char text[16];
-  std::snprintf(text, sizeof text, "%08X:%04X", address.sin_addr.s_addr, ntohs(address.sin_port));
-  return text;
-}
-
-// The sockets that the servers hold, as /proc/PID/fd shows them.
-std::map<std::string, int> sockets_of_servers(const Lab& lab) {
-  namespace fs = std::filesystem;
-  std::map<std::string, int> holders;
-  for (int server = 1; server <= lab.servers; server++) {
-    for (const pid_t pid : lab.server(server).processes()) {
-      std::error_code gone, closed;
-      for (fs::directory_iterator fd(concat("/proc/", pid, "/fd"), gone); fd != end(fd);
-           fd.increment(gone)) {
-        holders[fs::read_symlink(*fd, closed)] = server;
-      }
-    }
-  }
-  return holders;
-}
-
-// Every dialer has the address 127.0.0.1, so only its socket tells which server it is. Asking the
-// kernel is slow on a busy machine, so one answer serves all the connections that have queued up.
-class Dialers {
- public:
-  // 0: unknown.
-  int of(const Lab& lab, const Fd& accepted) {
-    const std::string ends =
-        end_of(accepted, ::getpeername) + " " + end_of(accepted, ::getsockname);
-    if (!by_ends_.contains(ends) || Clock::now() > asked_ + std::chrono::seconds(1)) ask(lab);
-    return by_ends_[ends];
-  }
-
- private:
-  void ask(const Lab& lab) {
-    std::map<std::string, std::string> sockets;
-    std::ifstream table("/proc/net/tcp");
-    for (std::string row; std::getline(table, row);) {
-      std::istringstream text(row);
-      std::array<std::string, 10> columns;
-      for (std::string& column : columns) text >> column;
-      sockets[concat(columns[1], " ", columns[2])] = concat("socket:[", columns[9], "]");
-    }
-    const std::map<std::string, int> holders = sockets_of_servers(lab);
-    by_ends_.clear();
-    for (const auto& [ends, socket] : sockets) {
-      if (holders.contains(socket)) by_ends_[ends] = holders.at(socket);
-    }
-    asked_ = Clock::now();
-  }
-
-  std::map<std::string, int> by_ends_;
-  Clock::time_point asked_;
-};
 
 bool has_hung_up(const Fd& socket) {
   pollfd wanted{.fd = socket.get(), .events = POLLRDHUP};
@@ -135,7 +71,7 @@ Network::Entry& Network::add_link(const std::string& name, const std::string& of
 }
 
 void Network::relay_peers() {
-  const auto dialers = std::make_shared<Dialers>();
+  const auto dialers = std::make_shared<Dialers>(lab_);
   for (int target = 1; target <= lab_.servers; target++) {
     std::vector<Link*> by_dialer;
     for (int dialer = 0; dialer <= lab_.servers; dialer++) {
@@ -144,7 +80,7 @@ void Network::relay_peers() {
     for (uint16_t port = kPeerPort; port < kPeerPort + kPeerPortCount; port++) {
       listen({lab_.peer_host(target), port}, [this, dialers, by_dialer, target, port](Fd socket) {
         if (has_hung_up(socket)) return;  // it gave up while it was in the queue
-        Link& link = *by_dialer[dialers->of(lab_, socket)];
+        Link& link = *by_dialer[dialers->of(socket)];
         link.relay(std::move(socket), {lab_.host(target), port});
       });
     }
