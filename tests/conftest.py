@@ -14,6 +14,12 @@ for number in signal.SIGINT, signal.SIGQUIT, signal.SIGHUP:
         signal.signal(number, lambda *_: None)
 
 
+def first_defect(logs):
+    for part, log in logs.items():
+        if found := DEFECT.search(log):
+            return f"a defect in {part}", log[log.rfind("\n", 0, found.start()) + 1:][:8000]
+
+
 @pytest.fixture
 def lab(request):
     """One server, unless the test is marked as in @pytest.mark.lab(servers=3)."""
@@ -29,16 +35,28 @@ def lab(request):
         watchdog.cancel()
         logs = started.logs()
     assert not hung, f"the lab was taken down after {seconds} s"
-    for part, log in logs.items():
-        defect = DEFECT.search(log)
-        assert not defect, f"{part}: {log[max(0, defect.start() - 200):][:8000]}"
+    if defect := first_defect(logs):
+        pytest.fail(": ".join(defect), pytrace=False)
+
+
+def gist(text, most=15):
+    """The last lines, where those that differ only in their numbers count as one."""
+    alike = {}
+    for line in text.splitlines():
+        shape = re.sub(r"\d+", "", line)
+        alike[shape] = (*alike.pop(shape, ()), line)
+    return "\n".join(lines[-1] + f"  [{len(lines)} such]" * (len(lines) > 1) for lines in list(alike.values())[-most:])
 
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
+    """A failure's cause comes first and briefly, since records of test runs get cut."""
     report = (yield).get_result()
-    if report.when == "call" and report.failed and "lab" in item.funcargs:
-        report.sections += [(f"log of {part}", log[-3000:]) for part, log in item.funcargs["lab"].logs().items()]
+    if report.when == "call" and report.failed:
+        logs = item.funcargs["lab"].logs() if "lab" in item.funcargs else {}
+        report.sections = [*filter(None, [first_defect(logs)]),
+                           *((title, gist(text, 30)) for title, text in report.sections),
+                           *((f"log of {part}", gist(log)) for part, log in logs.items())]
 
 
 def pytest_unconfigure(config):
