@@ -29,7 +29,9 @@ Result<Assembled> assemble(const Hash& hash, const RowSource& source) {
     Result<std::string> value = source(patch_key(at));
     AHEAD_TRY(value);
     const auto patch = decode<PatchRow>(*value);
-    if (!patch || patches.size() == kMostBases) return malformed;
+    if (!patch) return malformed;
+    // A dead patch can outlast its base in a sweep, and the base then come back on a longer chain.
+    if (patches.size() == kMostBases) return Error{ENOENT};
     at = chunk.bases.emplace_back(patch->base);
     chunk.patch_bytes += patches.emplace_back(std::move(*value)).size();
   }

@@ -31,7 +31,7 @@ struct Assembled {
 // Gives a row's value: ENOENT if it is absent.
 using RowSource = std::function<Result<std::string>(std::string_view key)>;
 
-// ENOENT if it or a base is absent. A chunk that is kept both ways is read whole.
+// ENOENT if it or a base is absent, or too far down. A chunk that is kept both ways is read whole.
 Result<Assembled> assemble(const Hash& hash, const RowSource& source);
 
 // An encoded PatchRow; nothing if `bytes` are better kept whole.

@@ -66,6 +66,32 @@ TEST_F(ScatteredWrites, ADamagedBaseIsMendedWithTheChunkThatNeedsIt) {
   EXPECT_TRUE(content(file) == model);
 }
 
+TEST_F(ScatteredWrites, APatchThatOutlivedItsBaseIsNotDamage) {
+  const auto first_block = [&] { return model.substr(0, kBlockBytes); };
+  const std::string original = first_block();
+  write(0, "base");
+  const Hash base = hash_chunk(first_block());
+  write(kPage, "leftover");
+  const Hash leftover = hash_chunk(first_block());
+  write(0, original);
+
+  // Both are dead, and a sweep stops between them.
+  ASSERT_TRUE(store->begin_sweep());
+  ASSERT_TRUE(store->erase_chunks(std::array{base}));
+  store->end_sweep();
+
+  // The base comes back on top of as many patches as it may have.
+  for (char other = 'A'; other < 'A' + 14; other++) write(0, std::string(4, other));
+  write(0, "base");
+  ASSERT_EQ(store->sound_chunk(base)->bases.size(), 15u);
+
+  // As for an abridged batch, which may name any chunk.
+  EXPECT_FALSE(store->latest().read(chunk_key(leftover)));
+  EXPECT_TRUE(store->latest().sound());
+  write(kPage, "leftover");
+  EXPECT_TRUE(content(file) == model);
+}
+
 TEST_F(ScatteredWrites, AFileOfOneBlockIsKeptWhole) {
   const Ino small = ann.new_ino();
   ASSERT_TRUE(passes(ann, {create(Ino::root, "small", small), append(small, noise(10 * kPage))}));
