@@ -62,7 +62,7 @@ inline constexpr int64_t kAssuranceNanoseconds =
 // Servers.
 inline constexpr uint32_t kMaxBatchSteps = 1 << 19;
 inline constexpr size_t kMaxBatchChunkBytes = 1 * kGiB;  // a write of one byte rewrites its block
-inline constexpr size_t kMaxRequestBytes = 2 * kMiB;     // any message but a batch
+inline constexpr size_t kMaxRequestBytes = 2 * kMiB;     // any message, less a batch's steps
 inline constexpr size_t kMaxFactsPerVerdict = 50'000;
 inline constexpr size_t kEntryTargetBytes = 256 * kKiB;  // an entry is closed once it is this large
 inline constexpr size_t kSplitEntryBytes = 16 * kMiB;    // one batch's chunks are split at this

@@ -21,6 +21,20 @@ std::string why_not(const Guidance& guidance) {
   return guidance.trouble.empty() ? "it is not the sequencer" : guidance.trouble;
 }
 
+bool is_a_batch(uint32_t kind) {
+  return kind == ToServer(Batch{}).index() || kind == ToServer(AbridgedBatch{}).index();
+}
+
+size_t bytes_beside_steps(std::string_view message) {
+  Decoder decode(message);
+  uint32_t kind = 0;
+  Batch head;
+  std::string_view steps;
+  decode(kind);
+  if (is_a_batch(kind)) decode(head.stream, head.id, head.after, steps);
+  return message.size() - steps.size();
+}
+
 }  // namespace
 
 Attendant::Attendant(Services& services, std::shared_ptr<Connection> connection)
@@ -68,8 +82,7 @@ void Attendant::receive(std::string bytes) {
         concat("the client speaks protocol ", version, " and the server ", kProtocolVersion), true);
   }
   // Decoded, a list of tiny items is many times larger.
-  if (kind != ToServer(Batch{}).index() && kind != ToServer(AbridgedBatch{}).index() &&
-      bytes.size() > kMaxRequestBytes) {
+  if (bytes.size() > kMaxRequestBytes && bytes_beside_steps(bytes) > kMaxRequestBytes) {
     return refuse("a message is too large");
   }
   auto message = decode<ToServer>(bytes);

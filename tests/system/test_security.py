@@ -190,6 +190,14 @@ def test_bad_input_closes_only_that_connection(lab, bad):
     assert client.plain("echo fine | tee file").output == "fine\n"
 
 
+@pytest.mark.parametrize("head", [b"\2\1\1\0\0", b"\7\1\1\0\0\0"], ids=["guards", "omissions"])
+def test_a_batch_with_millions_of_tiny_items_is_refused_before_it_is_decoded(lab, head):
+    three_million = b"\xc0\x8d\xb7\x01"
+    with connect(address_of(lab, 1), lab.client("client").folder / "credentials") as connection:
+        connection.sendall(frame(head + three_million, flags=0) + frame(bytes(60000), flags=0) * 150 + frame(b"\0"))
+        assert b"a message is too large" in connection.recv(1000)
+
+
 def test_another_protocol_version_is_refused_by_name(lab):
     hello_of_version_99 = frame(b"\0\x63 whatever that version sends")
     with connect(address_of(lab, 1), lab.client("client").folder / "credentials") as connection:
