@@ -90,7 +90,7 @@ Status await_ready(const Lab& lab, int server, Clock::time_point late) {
   const Part part = lab.server(server);
   if (lab.servers == 1) {
     return part.await("become ready", kStartPatience,
-                      [&] { return part.log_since_start().find("ready") != std::string::npos; });
+                      [&] { return part.log_since_start().find("ready: ") != std::string::npos; });
   }
   const auto tls = peer_tls(lab);
   AHEAD_TRY(tls);
