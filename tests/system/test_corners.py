@@ -1,8 +1,10 @@
 """Rare uses of common calls, which must come out as they do outside a job."""
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, PYTHON, local
+from harness import BIN, PYTHON, ROOT, Job, local
 
 PROGRAMS = Path(__file__).with_name("programs")
 CORNERS = f"{PYTHON} -u {PROGRAMS}/corners.py"
@@ -67,3 +69,32 @@ until grep -q stopped /proc/$parent/status; do sleep 0.05; done
 sleep 0.3; for _ in $(seq 20); do sleep 0.5 & done
 kill -CONT $parent; wait"""
     assert lab.client("client").run(script).output == "its pid\n"
+
+
+def test_threads_that_poll_as_their_process_ends_are_forgotten(lab):
+    program = lab.scratch / "pollers_at_exit"
+    local(f"g++ -std=c++20 -I{ROOT}/src {PROGRAMS}/pollers_at_exit.cc -o {program}")
+    assert lab.client("client").run(str(program)).output == "forgotten\n"
+
+
+def test_a_direct_write_that_ends_after_a_held_one_began_is_seen(lab):
+    """An outsider holds up the child's write: its own has the file locked, and waits for bytes from a paused mount.
+    The pauses only aim at that; any timing gives the same answer."""
+    client, source, file = lab.client("client"), lab.client("source"), lab.scratch / "file"
+    file.touch(), client.plain("echo >byte")
+    outsider = lab.adopt(Job(f"""{PYTHON} -uc 'import mmap, os
+distant = mmap.mmap(os.open("{source.mount}/byte", os.O_RDONLY), 0, mmap.MAP_PRIVATE)
+print(), input(), os.write(os.open("{file}", os.O_WRONLY), distant)'""", ".", stdin=subprocess.PIPE))
+    job = client.start(f"""{PYTHON} -uc 'import os, time
+file, (gate, opener) = os.open("{file}", os.O_RDWR), os.pipe()
+os.path.exists("absent")
+if not os.fork():
+    os.read(gate, 1), os.pwrite(file, bytes(4096), 0), os._exit(0)
+print(), input(), os.write(opener, b"x"), time.sleep(0.2)
+os.path.exists("absent"), os.pwrite(file, b"x", 0), os.wait()
+print(os.fstat(file).st_size)'""", stdin=subprocess.PIPE)
+    outsider.read_line(), job.read_line(), source.daemon("pause"), outsider.tell(), time.sleep(0.3)
+    client.link("--cut"), job.tell(), time.sleep(0.5)
+    source.daemon("resume"), outsider.finish(), time.sleep(0.3)
+    client.link("--heal")
+    assert job.finish().output == "4096\n"

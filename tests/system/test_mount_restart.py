@@ -65,6 +65,19 @@ else:
     assert locker.finish(None, timeout=60).status != 0
 
 
+@pytest.mark.unsanitized  # as above
+def test_a_daemon_that_is_stopped_first_sends_an_append_that_ends_with_a_page(lab):
+    client, witness = lab.client("client"), lab.client("witness")
+    log, daemon = os.open(client.mount / "log", os.O_RDWR | os.O_CREAT | os.O_APPEND), client.pid
+    try:
+        os.write(log, b"x" * 4096)
+        os.kill(daemon, signal.SIGTERM)
+        eventually(lambda: os.path.getsize(witness.mount / "log") == 4096)
+    finally:
+        with suppress(OSError):
+            os.close(log)
+
+
 def test_writes_outlast_a_killed_server_exactly_once(lab):
     client, stop = lab.client("client", rtt="20ms"), lab.scratch / "stop"
     job = client.start_plain(f"i=0; until [ -e {stop} ]; do echo $((++i)) >> log; echo $i; done")

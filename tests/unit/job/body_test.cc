@@ -1,12 +1,9 @@
 #include "job/body.h"
 
-#include <gtest/gtest.h>
-#include <sys/mman.h>
-
 #include <deque>
 #include <random>
 
-#include "job/job.h"
+#include "mapped_job.h"
 
 namespace ahead {
 namespace {
@@ -20,15 +17,8 @@ void carry_out(const Patch& patch, std::string& file) {
 }
 
 // Patches start and end at multiples of the parameter.
-class BodyTest : public testing::TestWithParam<size_t> {
+class BodyTest : public MappedJob, public testing::WithParamInterface<size_t> {
  protected:
-  void SetUp() override {
-    ASSERT_EQ(mmap(&job(), kJobBytes, PROT_READ | PROT_WRITE,
-                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0),
-              &job());
-  }
-  void TearDown() override { munmap(&job(), kJobBytes); }
-
   size_t rounded(size_t bytes) const { return bytes - bytes % GetParam(); }
 };
 
