@@ -1,19 +1,19 @@
 # The journal
 
-Each entry records one decision: the problem and how we knew of it, the options with their numbers, what failed, and our wrong
-guesses. An entry tells what was true when it was written. [docs/](../docs) tells what is true now.
+Each entry records one decision: the problem and how we knew of it, the options with their numbers, what failed, and our
+wrong guesses. An entry tells what was true when it was written. [docs/](../docs) tells what is true now.
 
 Some words recur:
 
-- **The design** is the plan with which the project began, together with the throw-away experiments (*spikes*) that priced
-  its options. It is not in this tree; the entries quote what they need of it.
+- **The design** is the plan with which the project began, together with the throw-away experiments (*spikes*) that
+  priced its options. It is not in this tree; the entries quote what they need of it.
 - **The main job** is `make` in a 60,000-file chip workspace, over a link of 60 ms and 1 Gbit/s, against three servers.
   **The acceptance check** is a test from outside the project that times it; `./dev bench builds` measures the same.
 - **A bar** is a target that the design set, such as 1.15 times local disk's time for a warm build.
 - **A busy machine** was shared with other heavy work, so its counts are firmer than its times.
 
-[docs/architecture.md](../docs/architecture.md) explains guesses, batches, checkpoints and the other terms. The first three entries
-below are the place to start.
+[docs/architecture.md](../docs/architecture.md) explains guesses, batches, checkpoints and the other terms. The first
+three entries below are the place to start.
 
 ## Running ahead
 

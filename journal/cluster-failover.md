@@ -1,31 +1,30 @@
 # Choosing a sequencer, and how long clients wait for one
 
-**The problem.** etcd agrees on the log, but something must pick the one server that checks guesses, notice
-within half a second that it has gone, and not be fooled by a machine that is merely busy.
+**The problem.** etcd agrees on the log, but something must pick the one server that checks guesses, notice within half
+a second that it has gone, and not be fooled by a machine that is merely busy.
 
 ## Options
 
 None of the rejected ones was built; they lost on paper.
 
 - **An etcd lease.** Its shortest life is about two seconds, which is the whole budget.
-- **The sequencer is whoever sits beside etcd's leader.** One failure detector, and the shortest path to a commit.
-  But a slow fsync makes etcd hold an election, which would then disconnect every client; and it says nothing
-  when the etcd is somebody else's.
-- **Chosen: servers poll each other, and claim the office by a compare-and-swap.** A claim needs a majority that
-  hear no sequencer, so one deaf server cannot depose a working one. The server beside etcd's leader may
-  claim at once and the others 0.9 s later, which keeps the second option's short path. If etcd elects a leader
-  elsewhere, etcd's leadership moves back and clients notice nothing. Silence is counted in the observer's own
-  ticks, so a server that was itself paused accuses nobody. None of this is needed for safety, which rests on the
-  epoch in each transaction.
+- **The sequencer is whoever sits beside etcd's leader.** One failure detector, and the shortest path to a commit. But a
+  slow fsync makes etcd hold an election, which would then disconnect every client; and it says nothing when the etcd is
+  somebody else's.
+- **Chosen: servers poll each other, and claim the office by a compare-and-swap.** A claim needs a majority that hear no
+  sequencer, so one deaf server cannot depose a working one. The server beside etcd's leader may claim at once and the
+  others 0.9 s later, which keeps the second option's short path. If etcd elects a leader elsewhere, etcd's leadership
+  moves back and clients notice nothing. Silence is counted in the observer's own ticks, so a server that was itself
+  paused accuses nobody. None of this is needed for safety, which rests on the epoch in each transaction.
 
 ## Stalls
 
-The longest gap between acknowledgements at a client 60 ms away, which includes its own round trips.
-Without a fault the gap is 0.07 s.
+The longest gap between acknowledgements at a client 60 ms away, which includes its own round trips. Without a fault the
+gap is 0.07 s.
 
-On four separate machines of 2 cores (tunnelled network, so slower than a real one), with 32 threads writing
-files of up to 300 KB through the mount. Every gap is listed. All 10,983 acknowledged writes were found
-afterwards, once each, and no call failed.
+On four separate machines of 2 cores (tunnelled network, so slower than a real one), with 32 threads writing files of up
+to 300 KB through the mount. Every gap is listed. All 10,983 acknowledged writes were found afterwards, once each, and
+no call failed.
 
 | The sequencer is | Seconds |
 |---|---|
@@ -43,13 +42,14 @@ On one machine of 32 cores at a load of about 50, under `ahead run` (`./dev benc
 | paused | 0.57 | 0.68 |
 | cut off | 0.57 | 0.86 |
 
-The bar of 2 s is met; the design figure of 0.5 s is just missed. On separate machines the servers took 0.30 to 0.53 s from
-a kill or pause to a new sequencer, nearly all of it etcd's election at a timeout of 300 ms; the rest is the client's two
-round trips to find it and resend. A shorter `failure_timeout` would close the gap at the cost of slack, and was not tried.
+The bar of 2 s is met; the design figure of 0.5 s is just missed. On separate machines the servers took 0.30 to 0.53 s
+from a kill or pause to a new sequencer, nearly all of it etcd's election at a timeout of 300 ms; the rest is the
+client's two round trips to find it and resend. A shorter `failure_timeout` would close the gap at the cost of slack,
+and was not tried.
 
 **False failovers:** none in 60 s with the three servers, the client and 32 processes that compress and write all
-confined to 2 cores (`./dev bench saturation`). On the separate machines a 2 GiB write made peers report each
-other silent a few times, and the sequencer stayed.
+confined to 2 cores (`./dev bench saturation`). On the separate machines a 2 GiB write made peers report each other
+silent a few times, and the sequencer stayed.
 
 ## Confirming the epoch
 
@@ -58,8 +58,8 @@ of etcd. On the plain mount beside the servers that was most of every call.
 
 A majority of peers could vouch instead, but then a new sequencer must first be acknowledged by a majority, the
 acknowledgements must survive restarts, and the majorities of two rosters must overlap: a second consensus protocol.
-Asking *all* the others needs none of that, since a successor is one of them and speaks for itself. If one is down or slow,
-the read of etcd is still there.
+Asking *all* the others needs none of that, since a successor is one of them and speaks for itself. If one is down or
+slow, the read of etcd is still there.
 
 | Median ms, 0 ms link, interleaved runs | `open` | `mkdir` | write 40 KB + `fsync` |
 |---|---|---|---|
@@ -73,10 +73,12 @@ altogether, `test_a_deposed_sequencer_confirms_nothing` reads a stale file and f
 
 ## Surprises
 
-- A test failed once in CI because a client gave up without the servers' advice. A sequencer left with one peer that answered its polls, but whose member
-  stayed out, kept office for 6 s, and nobody explains trouble while there is a sequencer. It now counts only peers that take part. With that mended the test
-  still failed 1 run in 48: a ping that a paused server answered late had stretched the client's round trip, and with it the wait before a report, past its patience.
+- A test failed once in CI because a client gave up without the servers' advice. A sequencer left with one peer that
+  answered its polls, but whose member stayed out, kept office for 6 s, and nobody explains trouble while there is a
+  sequencer. It now counts only peers that take part. With that mended the test still failed 1 run in 48: a ping that a
+  paused server answered late had stretched the client's round trip, and with it the wait before a report, past its
+  patience.
 - Founding took 2.5 s. Members that start together each wait a second for every other one. They now take turns: 0.4 s.
 - A sequencer whose own disk was full gave clients ENOSPC while two other disks were empty. It now resigns.
-- Debian's RocksDB keeps its assertions, and aborts on writing to its own log file after that has failed once, so a full disk
-  ended the server without a word. We first blamed closing the database. RocksDB now logs to standard error.
+- Debian's RocksDB keeps its assertions, and aborts on writing to its own log file after that has failed once, so a full
+  disk ended the server without a word. We first blamed closing the database. RocksDB now logs to standard error.

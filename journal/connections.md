@@ -1,7 +1,7 @@
 # Connections: TLS, lanes and compression
 
-A server holds 10,000 connections, a verdict must not wait behind a download, and at 600 builds each has 1.9 MB/s.
-All figures are from one 32-core machine that was busy with other work (load 24), one run each.
+A server holds 10,000 connections, a verdict must not wait behind a download, and at 600 builds each has 1.9 MB/s. All
+figures are from one 32-core machine that was busy with other work (load 24), one run each.
 
 ## Our own loop around OpenSSL, not Asio's ssl::stream
 
@@ -20,9 +20,9 @@ server seconds of processor time. Clients keep idle connections to the other ser
 
 ## Two lanes on one connection
 
-The choice was between that and two connections. One connection has one handshake, one congestion window and
-one way to fail, so we built only that. Cutting messages into 16 KiB frames is not enough, because the kernel's send buffer
-is a queue too. A ping's round trip at 60 ms, while a bulk sender fills the link:
+The choice was between that and two connections. One connection has one handshake, one congestion window and one way to
+fail, so we built only that. Cutting messages into 16 KiB frames is not enough, because the kernel's send buffer is a
+queue too. A ping's round trip at 60 ms, while a bulk sender fills the link:
 
 | | Median, ms | Slowest 1% |
 |---|---|---|
@@ -35,8 +35,8 @@ The price: on a real link, a lost packet of a download also delays verdicts. We 
 
 ## Each message is compressed alone
 
-A zstd stream for each connection would do better on small messages, but its window and tables take more than a
-megabyte for each connection, and a change that goes to 2,400 clients would be compressed 2,400 times. With a context for each
+A zstd stream for each connection would do better on small messages, but its window and tables take more than a megabyte
+for each connection, and a change that goes to 2,400 clients would be compressed 2,400 times. With a context for each
 thread, a `Message` is compressed once and shared. Levels, in blocks of 1 MiB:
 
 | Ratio, and MB/s | Level 1 | Level 3 |
@@ -52,7 +52,7 @@ random bytes, copy included, runs at 1.1 GB/s.
 
 ## What went wrong
 
-- **Asio 1.22 picks its allocator by the order of `#include`s.** One file took memory from `new` that another gave to `free`.
-  Every ordinary test passed; the first run under ASan failed 42. The build now fixes the choice.
+- **Asio 1.22 picks its allocator by the order of `#include`s.** One file took memory from `new` that another gave to
+  `free`. Every ordinary test passed; the first run under ASan failed 42. The build now fixes the choice.
 - **Handlers that hold their own connection leaked** when an `io_context` was destroyed with the connection still open.
   LeakSanitizer found it. The wait that keeps a connection alive now drops the handlers when it is itself dropped.

@@ -1,6 +1,7 @@
 # What a guess is, and how a batch passes
 
-These choices were made on paper, before any code, and only the chosen side of each was built. Where the design says otherwise, this says why.
+These choices were made on paper, before any code, and only the chosen side of each was built. Where the design says
+otherwise, this says why.
 
 ## A guess is a value
 
@@ -17,38 +18,38 @@ Walking through a folder guesses only the next name, so a colleague's new file d
 
 ## Versions are counters
 
-A job must predict the version that its own writes lead to. A hash chain of mutations would do, at eight
-incompressible bytes a guess. A count does too: anybody else's mutation makes the true count larger than the
-prediction, so the guess fails, and a count is usually one byte.
+A job must predict the version that its own writes lead to. A hash chain of mutations would do, at eight incompressible
+bytes a guess. A count does too: anybody else's mutation makes the true count larger than the prediction, so the guess
+fails, and a count is usually one byte.
 
-**What we missed:** that holds only between a prediction and the server. A predicted 7 and a cached 7 may be
-different contents. The runtime compared the two to skip a guess, and a reader was shown a log that never
-existed. The history checker found it; see [rollback-bugs.md](rollback-bugs.md) and the audit.
+**What we missed:** that holds only between a prediction and the server. A predicted 7 and a cached 7 may be different
+contents. The runtime compared the two to skip a guess, and a reader was shown a log that never existed. The history
+checker found it; see [rollback-bugs.md](rollback-bugs.md) and the audit.
 
 ## A batch passes whole or not at all
 
-The design has the server apply a batch up to its first wrong guess. Then any effect may commit while a later
-guess of the same process fails, so every guess after an effect needs a new checkpoint. `cp -r` of the workspace
-alternates the two 60,000 times, at 0.1 to 1 ms a fork.
+The design has the server apply a batch up to its first wrong guess. Then any effect may commit while a later guess of
+the same process fails, so every guess after an effect needs a new checkpoint. `cp -r` of the workspace alternates the
+two 60,000 times, at 0.1 to 1 ms a fork.
 
-If a batch is atomic, one checkpoint covers all that a process does between two cuts, and equal guesses in a
-batch merge even across mutations. That `cp -r` takes 3.3 s. Exactly-once needs one number for each stream.
-The price: what came before the wrong guess in its batch, at most 20 ms of work, is sent again and commits a
-round trip later. Nothing more is rolled back for it.
+If a batch is atomic, one checkpoint covers all that a process does between two cuts, and equal guesses in a batch merge
+even across mutations. That `cp -r` takes 3.3 s. Exactly-once needs one number for each stream. The price: what came
+before the wrong guess in its batch, at most 20 ms of work, is sent again and commits a round trip later. Nothing more
+is rolled back for it.
 
 ## Each job is its own client
 
-The design lets two jobs on one client inherit each other's dependencies. Giving each a private overlay and
-stream needs no code at all: the other job is a colleague, whose saved writes can fail a guess like anyone's.
+The design lets two jobs on one client inherit each other's dependencies. Giving each a private overlay and stream needs
+no code at all: the other job is a colleague, whose saved writes can fail a guess like anyone's.
 
 ## Writes are not guesses
 
 `open` guesses the right to write. If each `write` were a guess too, a simulator writing waveforms would fork at every
-cut. So a write needs no checkpoint, and one that the server refuses all the same (a full disk) ends the job with
-a message, before any later output is shown.
+cut. So a write needs no checkpoint, and one that the server refuses all the same (a full disk) ends the job with a
+message, before any later output is shown.
 
 ## Our own encoding
 
-Protobuf is already here for etcd. Steps are sent as differences from the step before and decoded without
-allocation, and the structs are shared with a runtime that has no libc; neither fits generated classes. The codec is
-under 200 lines, and is fuzzed.
+Protobuf is already here for etcd. Steps are sent as differences from the step before and decoded without allocation,
+and the structs are shared with a runtime that has no libc; neither fits generated classes. The codec is under 200
+lines, and is fuzzed.

@@ -1,8 +1,8 @@
 # Where an append ended
 
-**The problem.** An append guesses nothing, so that many can write one log without depending on each other. Its offset was
-therefore left open, and found when somebody asked: as the file's size *then*. A program that notes where each of its records is got
-the wrong place for 20 of 30, with three others appending.
+**The problem.** An append guesses nothing, so that many can write one log without depending on each other. Its offset
+was therefore left open, and found when somebody asked: as the file's size *then*. A program that notes where each of
+its records is got the wrong place for 20 of 30, with three others appending.
 
 | Option | Outcome |
 |---|---|
@@ -10,17 +10,18 @@ the wrong place for 20 of 30, with three others appending.
 | Wait for the server whenever the offset is asked for | Not built: `make` sets `O_APPEND` on its output, and most programs ask |
 | Guess that nobody has written since; otherwise wait, and have the verdict say where each append ended | Chosen |
 
-A predicted version is never above the true one. So if the version that the append should have given is still right, nobody has come
-between, and the size is the answer.
+A predicted version is never above the true one. So if the version that the append should have given is still right,
+nobody has come between, and the size is the answer.
 
-The ends are not in the log, so the verdict on a batch that was sent twice lacks them. If somebody else has also written, the call fails with
-`EIO`: promise 5 allows an error, and not a wrong answer.
+The ends are not in the log, so the verdict on a batch that was sent twice lacks them. If somebody else has also
+written, the call fails with `EIO`: promise 5 allows an error, and not a wrong answer.
 
-**What failed.** For a local file we first left the answer in the kernel's offset, to be read when asked for. An independent audit showed that a
-later held append moves that. It is now read at once.
+**What failed.** For a local file we first left the answer in the kernel's offset, to be read when asked for. An
+independent audit showed that a later held append moves that. It is now read at once.
 
 ## A read against a seeker
 
-A read through a shared description takes the bytes first and moves the offset after. If another process has seeked in between, it starts
-again. It used to stop checking after 100 tries, lest it starve, and could then give bytes that the seeker had since replaced. Now it never stops
-checking; instead the seeker sleeps 20 µs for each try that it has spoiled.
+A read through a shared description takes the bytes first and moves the offset after. If another process has seeked in
+between, it starts again. It used to stop checking after 100 tries, lest it starve, and could then give bytes that the
+seeker had since replaced. Now it never stops checking; instead the seeker sleeps 20 µs for each try that it has
+spoiled.

@@ -1,11 +1,10 @@
 # What real programs found in rollback
 
-The first `ahead run` built the workspace correctly and passed the acceptance checks. This is what was wrong with
-it all the same, and how each fault was found. Three things did the finding: reading the code with the question
-"what does a clone not inherit, and what does a rollback not restore?"; the scripts in `tests/system/workloads`,
-compared with local disk under `--chaos`; and `tools/harness/stale.py`, which cuts a client's link, changes a
-header behind its back, and waits until every process of the job is asleep. That last trick makes a wrong guess
-certain, and needs no timing.
+The first `ahead run` built the workspace correctly and passed the acceptance checks. This is what was wrong with it all
+the same, and how each fault was found. Three things did the finding: reading the code with the question "what does a
+clone not inherit, and what does a rollback not restore?"; the scripts in `tests/system/workloads`, compared with local
+disk under `--chaos`; and `tools/harness/stale.py`, which cuts a client's link, changes a header behind its back, and
+waits until every process of the job is asleep. That last trick makes a wrong guess certain, and needs no timing.
 
 ## Found by running
 
@@ -22,16 +21,17 @@ certain, and needs no timing.
 | Python made no progress at `--chaos 50` | A checkpoint serves for 2 s, and the process never survived that many batches | Each rollback cuts the service sixteenfold; each checkpoint passed restores it |
 | A program with a 2 ms timer died of SIGALRM, or never got another | Pending signals were carried back to before the handler. And a timer that has just rung reads as stopped | A process's own signals are saved with the checkpoint, and not carried back |
 
-Our first guess at the starvation was that each new header is a new inode, whose own facts never get hot. We fixed
-that (a file behind a hot name is not guessed either) and the test still failed. Printing whether the failed fact
-was hot at the time showed the real cause in one run.
+Our first guess at the starvation was that each new header is a new inode, whose own facts never get hot. We fixed that
+(a file behind a hot name is not guessed either) and the test still failed. Printing whether the failed fact was hot at
+the time showed the real cause in one run.
 
-Later we tried a dozen other ways for a colleague to keep changing things, and three more starved or crawled. A link that keeps
-moving to a new folder (30 s for five reads) has new facts each time, so now a process that has gone back three times asks
-for its next facts, whatever they are (5 s). Truncating a file whose mode keeps changing never got through, and now
-trusts the right that `open` has just confirmed. Reading a log that a sibling and a colleague both keep appending to starved, and
-reading it through the mount only made `cat` chase its end for ever; the reader now keeps the content that the server last gave it. With the general rule in place we took the
-first fix out again: 40 compilations against a replaced header went from 4.9 s and 9 rollbacks to 8.1 s and 58, so it is back.
+Later we tried a dozen other ways for a colleague to keep changing things, and three more starved or crawled. A link
+that keeps moving to a new folder (30 s for five reads) has new facts each time, so now a process that has gone back
+three times asks for its next facts, whatever they are (5 s). Truncating a file whose mode keeps changing never got
+through, and now trusts the right that `open` has just confirmed. Reading a log that a sibling and a colleague both keep
+appending to starved, and reading it through the mount only made `cat` chase its end for ever; the reader now keeps the
+content that the server last gave it. With the general rule in place we took the first fix out again: 40 compilations
+against a replaced header went from 4.9 s and 9 rollbacks to 8.1 s and 58, so it is back.
 
 ## Found by reading
 
@@ -39,7 +39,8 @@ We fixed these before seeing them fail, so their tests guard the fix but do not 
 
 - A refused lock was remembered by inode, so on the way back an earlier `open(O_TRUNC)` of that file got `EAGAIN`.
 - A checkpoint taken while a thread was ending lost the kernel's wake-up of whoever joined it.
-- A caught signal was delivered again at the checkpoint, where its handler might not exist yet. It is now owed until it does.
+- A caught signal was delivered again at the checkpoint, where its handler might not exist yet. It is now owed until it
+  does.
 - Ctrl-C, Ctrl-Z or `kill -9 0` could catch a thread holding the job's lock, and end or freeze the whole shell.
 - Rolling back the leader of a session would have hung up its terminal. It waits instead.
 - Small mapped files were anonymous copies, which `MADV_DONTNEED` turns to zeros.
@@ -56,9 +57,9 @@ We fixed these before seeing them fail, so their tests guard the fix but do not 
 | linkers | The same for one shared mapping | `/proc/self/maps` says whether it is still there | 0.2 s of waits, none |
 | `sed -i`, `cp -p` | An access list, which the share refuses | Refused at once | one round trip each, none |
 
-Still waiting, at 60 ms: SQLite in WAL mode and Java, whose shared mappings last, pay a round trip for each call on
-the share; node pays one for each asynchronous operation, which ends in a write to an eventfd. Holding `chmod` and
-times on local disk was considered and left: `cp` and `tar` create with `O_EXCL`, which waits anyway.
+Still waiting, at 60 ms: SQLite in WAL mode and Java, whose shared mappings last, pay a round trip for each call on the
+share; node pays one for each asynchronous operation, which ends in a write to an eventfd. Holding `chmod` and times on
+local disk was considered and left: `cp` and `tar` create with `O_EXCL`, which waits anyway.
 
 ## Not bugs
 
@@ -73,10 +74,13 @@ every output was identical to local disk's. The tests of this part also pass as 
 
 ## Two races between processes of one job
 
-**A pipe that turned real in the middle of a call** crashed its reader, because looking a descriptor up also noticed that change, and some calls looked twice. We first gave
-those calls a second way to look, one by one, which left every other call to chance. Now a look-up changes nothing, and a process notices real pipes only between calls.
-That also showed that the second process to notice reset the flags that the first had set since.
+**A pipe that turned real in the middle of a call** crashed its reader, because looking a descriptor up also noticed
+that change, and some calls looked twice. We first gave those calls a second way to look, one by one, which left every
+other call to chance. Now a look-up changes nothing, and a process notices real pipes only between calls. That also
+showed that the second process to notice reset the flags that the first had set since.
 
-**Two processes that created one local name at once could get two files.** One had no open guess and so asked the kernel, while the other's creation was held. The audit saw it once
-in 200 twins, as an append that was missing. A test that aims both at the same microsecond saw it about once in 3,000 tries. Making the kernel's change under the job's lock would
-have let an `rm -r` in `/tmp` starve a build beside it, so the name is claimed under the lock and changed outside it.
+**Two processes that created one local name at once could get two files.** One had no open guess and so asked the
+kernel, while the other's creation was held. The audit saw it once in 200 twins, as an append that was missing. A test
+that aims both at the same microsecond saw it about once in 3,000 tries. Making the kernel's change under the job's lock
+would have let an `rm -r` in `/tmp` starve a build beside it, so the name is claimed under the lock and changed outside
+it.

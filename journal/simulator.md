@@ -1,23 +1,23 @@
 # Simulating the servers and a job
 
-Fault tests on real processes try a few schedules a second, and cannot repeat one. `docs/simulator.md` says what we built
-instead. This is why, and how we know that it can fail.
+Fault tests on real processes try a few schedules a second, and cannot repeat one. `docs/simulator.md` says what we
+built instead. This is why, and how we know that it can fail.
 
 ## Where to cut a job
 
 The plan was to drive the journal, overlay and rollback from small state machines. But most of the reasoning about
 dependencies lies in the runtime's calls, and the machines would have been a second copy of it. So the cut is at the
-kernel: the runtime has no libc and makes every system call through one function. Processes are stacks that take turns at one
-address, and `clone` copies the stack and the runtime's private state. The shipped code needed one `#ifdef` and one class's
-methods moved out of a header. We did not build the other way.
+kernel: the runtime has no libc and makes every system call through one function. Processes are stacks that take turns
+at one address, and `clone` copies the stack and the runtime's private state. The shipped code needed one `#ifdef` and
+one class's methods moved out of a header. We did not build the other way.
 
 There are two programs because the server and the job each have a `Change`, a `Key` and a `Table` in one namespace. A
 run of both together would also be slower, and they meet only in batches and verdicts.
 
 ## Judging
 
-For the servers, the log already gives the order of all changes, so the judge need not search. A job's processes race, so
-there it must. The search's strength decided whether a failure meant anything:
+For the servers, the log already gives the order of all changes, so the judge need not search. A job's processes race,
+so there it must. The search's strength decided whether a failure meant anything:
 
 | The search | Seeds on which it gave up on the unchanged system |
 |---|---|
@@ -27,33 +27,34 @@ there it must. The search's strength decided whether a failure meant anything:
 | The hint taken when the call acts, not when it returns; a second order to try | 12 of 50,000 |
 | Each `open` names the inode that it got | 1 of 100,000 |
 
-The last did most, and made the check stricter too: before, a wrong guess by the search about which file was opened showed only
-hundreds of calls later. The remaining seed had a read through a shared description overlap a write and a seek, as the
-document describes. Reading again whenever the file has changed would cure that, but could starve a reader beside a busy
-writer, so we left it.
+The last did most, and made the check stricter too: before, a wrong guess by the search about which file was opened
+showed only hundreds of calls later. The remaining seed had a read through a shared description overlap a write and a
+seek, as the document describes. Reading again whenever the file has changed would cure that, but could starve a reader
+beside a busy writer, so we left it.
 
 ## What they found
 
-In the servers and the session, nothing. The first alarm was the judge's own: it counted pings to a deposed sequencer
-as signs of life. In a job, two ways for `flock` to report `EAGAIN` that no waiting run explains:
+In the servers and the session, nothing. The first alarm was the judge's own: it counted pings to a deposed sequencer as
+signs of life. In a job, two ways for `flock` to report `EAGAIN` that no waiting run explains:
 
-1. **A refusal was given to a later call** (about 1 seed in 80). The process went back to its checkpoint, and got the remembered
-   error at its next try, although by then it could have seen that the lock was free. It now asks again, and waits.
-2. **A refusal rested on a batch that had failed** (1 seed in 100,000, after that fix). The process appended to a file and was
-   refused the lock in one batch. The append was sent again, and landed after what the holder wrote once it had let go. A
-   refusal now stands only if the process had nothing unconfirmed. Thinking it over showed a third way, which no
-   seed had found: the lock in the way may be a sibling's in the same batch, and be undone. That is closed too.
+1. **A refusal was given to a later call** (about 1 seed in 80). The process went back to its checkpoint, and got the
+   remembered error at its next try, although by then it could have seen that the lock was free. It now asks again, and
+   waits.
+2. **A refusal rested on a batch that had failed** (1 seed in 100,000, after that fix). The process appended to a file
+   and was refused the lock in one batch. The append was sent again, and landed after what the holder wrote once it had
+   let go. A refusal now stands only if the process had nothing unconfirmed. Thinking it over showed a third way, which
+   no seed had found: the lock in the way may be a sibling's in the same batch, and be undone. That is closed too.
 
 A refused change so costs up to two more round trips, unless its lock is already hot.
 
 They missed one that an independent audit found on real programs: a version that the overlay predicted was taken for the
-server's. Our programs never read after `fstat`. With that added, the old code still passed 20,000 seeds; once a quarter of
-the seeds had everybody at one log, it failed 19 of 10,000.
+server's. Our programs never read after `fstat`. With that added, the old code still passed 20,000 seeds; once a quarter
+of the seeds had everybody at one log, it failed 19 of 10,000.
 
 ## Planted bugs
 
-Each was put in alone, run on the first 400 or 600 seeds, and taken out. A `+` means that the run was stopped after 12 s.
-The job's figures are from before its programs listed folders or shared a busy log.
+Each was put in alone, run on the first 400 or 600 seeds, and taken out. A `+` means that the run was stopped after
+12 s. The job's figures are from before its programs listed folders or shared a busy log.
 
 | In the servers or the session | Seeds that fail, of 400 |
 |---|---|
@@ -86,6 +87,6 @@ The job's figures are from before its programs listed folders or shared a busy l
 | No wake-up at a pipe's end | 66 |
 | An unlock not undone | 0; 13 of 6,000 |
 
-Two went unnoticed at first, and both showed a defect in the simulators. The simulated server closed a replaced connection
-at once, so hardly any late batch reached the sequencer. And the check on bystanders looked up the process that was being
-killed after the supervisor had forgotten it, so it could not fail at all.
+Two went unnoticed at first, and both showed a defect in the simulators. The simulated server closed a replaced
+connection at once, so hardly any late batch reached the sequencer. And the check on bystanders looked up the process
+that was being killed after the supervisor had forgotten it, so it could not fail at all.
