@@ -53,7 +53,7 @@ def run(name, options):
 def main():
     options = parse_options()
     if options.list:
-        return print("\n".join(f"{name:13}{function.__doc__}" for name, function in BENCHMARKS.items()))
+        return print("\n".join(f"{name:15}{function.__doc__}" for name, function in BENCHMARKS.items()))
     options.out.mkdir(parents=True, exist_ok=True)
     print_row(COLUMNS)
     print_row(["---"] * len(COLUMNS))

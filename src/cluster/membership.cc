@@ -39,8 +39,7 @@ Status Membership::run(std::stop_token stop) {
 }
 
 Status Membership::admit(std::stop_token stop) {
-  const std::string found = places_.data + "/" + kFoundFile,
-                    vouch = places_.data + "/" + kVouchFile;
+  const std::string found = in_data(kFoundFile), vouch = in_data(kVouchFile);
   set_founding(exists(found) && context_.peers.view().self.mark == 0);
   if (!founding_) {
     AHEAD_TRY(remove_tree(found));
@@ -57,16 +56,19 @@ Status Membership::admit(std::stop_token stop) {
     AHEAD_TRY(remove_tree(vouch));
     if (!doubt_.empty()) return memory_.distrust();
   }
+  return consult_peers(stop);
+}
 
+Status Membership::consult_peers(std::stop_token stop) {
   do {
     const PeerView view = context_.peers.view();
-    const bool wait_for_all = context_.config.wait_for_all && !exists(vouch);
+    const bool wait_for_all = context_.config.wait_for_all && !exists(in_data(kVouchFile));
     const Admission admission = founding_ ? judge_founding(view, context_.config.runs_member())
                                           : judge_return(view, wait_for_all);
     if (admission.verdict == Admission::Verdict::rejoin) {
       set_founding(false);
       doubt_ = admission.reason;
-      AHEAD_TRY(remove_tree(found));
+      AHEAD_TRY(remove_tree(in_data(kFoundFile)));
       return memory_.distrust();
     }
     if (admission.verdict == Admission::Verdict::wait) {
@@ -194,7 +196,7 @@ Status Membership::watch(etcd::Process& process, std::stop_token stop) {
       return {};
     }
     // The operator's word must not linger until some later start.
-    AHEAD_TRY(remove_tree(places_.data + "/" + kVouchFile));
+    AHEAD_TRY(remove_tree(in_data(kVouchFile)));
     if (founding_ && !etcd::Process::has_state(places_.member)) continue;
     context_.peers.publish([](Report& self) { self.member_made = true; });
     if (context_.ledger.take_home_damage() && others_work(context_.peers.view())) {
@@ -250,7 +252,7 @@ Status Membership::take_seat(uint64_t learner, bool etcd_works) {
     }
     AHEAD_TRY(memory_.trust());
     set_founding(false);
-    return remove_tree(places_.data + "/" + kFoundFile);
+    return remove_tree(in_data(kFoundFile));
   }
 
   const bool seated = !learner && view.roster().votes(view.self.id);

@@ -26,7 +26,9 @@ class Membership {
   Status run(std::stop_token stop);
 
  private:
+  // Decides whether this disk is to be trusted: by its own signs, or else by what the peers know.
   Status admit(std::stop_token stop);
+  Status consult_peers(std::stop_token stop);
   Status keep_member(std::stop_token stop);
   // Swaps this server's member for a learner. Returns etcd's members, as "name=url,...".
   Result<std::string> rejoin();
@@ -40,6 +42,7 @@ class Membership {
   Status take_seat(uint64_t learner, bool etcd_works);
   void set_founding(bool founding);
   void say(const std::string& trouble);
+  std::string in_data(const char* name) const { return places_.data + "/" + name; }
 
   const Context context_;
   Memory& memory_;

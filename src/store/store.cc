@@ -9,8 +9,26 @@
 #include "store/database.h"
 
 namespace ahead {
+namespace {
 
 using Property = rocksdb::DB::Properties;
+
+// In order, each row's place is found near the last one's; and only a row's last value counts.
+// So the further the store is behind, the less a row costs.
+void add_in_order(std::vector<Row>& rows, const Database& database, rocksdb::WriteBatch& batch) {
+  std::ranges::stable_sort(rows, {}, &Row::key);
+  for (auto row = rows.begin(); row != rows.end(); ++row) {
+    if (row + 1 != rows.end() && row[1].key == row->key) continue;
+    auto* const family = database.family_of(row->key);
+    if (row->value) {
+      batch.Put(family, row->key, *row->value);
+    } else {
+      batch.Delete(family, row->key);
+    }
+  }
+}
+
+}  // namespace
 
 Store::Store(std::unique_ptr<Database> database)
     : database_(std::move(database)), latest_(database_->state(false)) {}
@@ -77,18 +95,7 @@ Status Store::apply(Position first, std::span<const std::string> entries,
       if (spared_ && table_of(row.key) == Table::chunks) spared_->insert(hash_of(row.key));
     }
   }
-  // In order, each row's place is found near the last one's; and only a row's last value counts.
-  // So the further the store is behind, the less a row costs.
-  std::ranges::stable_sort(rows, {}, &Row::key);
-  for (auto row = rows.begin(); row != rows.end(); ++row) {
-    if (row + 1 != rows.end() && row[1].key == row->key) continue;
-    auto* const family = database_->family_of(row->key);
-    if (row->value) {
-      batch.Put(family, row->key, *row->value);
-    } else {
-      batch.Delete(family, row->key);
-    }
-  }
+  add_in_order(rows, *database_, batch);
   batch.Put(database_->rows(), std::string_view(progress_key()), encode(progress));
   AHEAD_TRY(database_->write(batch));
   drop_snapshot();

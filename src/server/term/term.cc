@@ -125,20 +125,12 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     sequencer.committed(committed);
     sequencer.saved(saved);
     courier_->dispatch();
-    while (!arrived.empty()) {
-      prefetch(&arrived.front(), sizeof(Work));
-      prefetch(arrived.front().caller.get(), sizeof(Caller));
-      const auto [queue, added] = queues_.try_emplace(arrived.front().caller.get());
-      if (added) turns_.push_back(queue->first);
-      queue->second.splice(queue->second.end(), arrived, arrived.begin());
-    }
+    enqueue(arrived);
     // Ticks that were missed are not made up: a server that was paused takes nobody's locks.
     if (start >= next_tick) {
       sequencer.tick(kTick.count(), !log.has_room());
       next_tick = start + kTick;
-      crowded_ = std::exchange(turns_since_tick_, 0) >= kCrowdTurnsPerTick;
-      work_per_tick_ +=
-          (std::min(std::exchange(worked_since_tick_, {}), kTick) - work_per_tick_) / 8;
+      gauge_load();
     }
     for (; !resting_.empty() && resting_.front().first <= std::max(saved, committed);
          resting_.pop_front()) {
@@ -153,6 +145,21 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     worked_since_tick_ += worked;
     counters.sequencer_busy_nanoseconds += worked.count();
   }
+}
+
+void Term::enqueue(std::list<Work>& arrived) {
+  while (!arrived.empty()) {
+    prefetch(&arrived.front(), sizeof(Work));
+    prefetch(arrived.front().caller.get(), sizeof(Caller));
+    const auto [queue, added] = queues_.try_emplace(arrived.front().caller.get());
+    if (added) turns_.push_back(queue->first);
+    queue->second.splice(queue->second.end(), arrived, arrived.begin());
+  }
+}
+
+void Term::gauge_load() {
+  crowded_ = std::exchange(turns_since_tick_, 0) >= kCrowdTurnsPerTick;
+  work_per_tick_ += (std::min(std::exchange(worked_since_tick_, {}), kTick) - work_per_tick_) / 8;
 }
 
 void Term::line_up(Caller* caller) {

@@ -39,6 +39,9 @@ class Term {
 
   void run(Sequencer& sequencer, Log& log, Counters& counters);
   void note_loaded();
+  // Moves each message to its caller's queue.
+  void enqueue(std::list<Work>& arrived);
+  void gauge_load();  // at each tick
   void line_up(Caller* caller);
   void take_turns(Sequencer& sequencer);
   void load(Group& group, std::vector<std::string> keys);
