@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one decision: the problem and how we knew of it, the options with their numbers, what failed, and our
-wrong guesses. An entry tells what was true when it was written. [docs/](../docs) tells what is true now.
+wrong guesses. An entry tells what was true when it was written. [docs/](../docs/README.md) tells what is true now.
 
 Some words recur:
 

@@ -58,8 +58,8 @@ tells how 15,700 forks became 5,800, and what lost. Profiling the job alone with
 several times dearer.
 
 On 32 cores that gained less than the profile of 12 had promised, and `--stats` said why: on a noisy host a build slept
-27 to 33 s on the job's lock. So I had been wrong that the lock no longer mattered. Whenever its holder is held up,
-everybody is. I timed every use of it:
+27 to 33 s on the job's lock. So we had been wrong that the lock no longer mattered. Whenever its holder is held up,
+everybody is. We timed every use of it:
 
 | On 12 cores, 370,000 times in a build | Held, s | Waited for, s |
 |---|---|---|

@@ -1,5 +1,7 @@
 # When to take a checkpoint
 
+[cheaper-checkpoints](cheaper-checkpoints.md) later corrected these costs, and cut the number of forks to a third.
+
 **The problem.** A fork costs 0.05 ms in the loader and 0.2 to 0.5 ms in `gcc` or `make`, and as much again in faults
 and teardown. Too few, and a rollback takes back what others have seen.
 

@@ -27,8 +27,8 @@ busy, so the faults are the firmer figure.
 | The same look-ups again, pages mapped | 0 | 9 µs |
 
 Huge pages might remove most of the rest, but `MADV_COLLAPSE` on the index gave `EINVAL` on a kernel with
-`shmem_enabled=never`, the default. At 1% of a compile it was left. The index for the workspace takes 17 MiB and the
-daemon 40 MB in all.
+`shmem_enabled=never`, the default. At 1% of a compile it was left, until [build-speed](build-speed.md) made it work.
+The index for the workspace takes 17 MiB and the daemon 40 MB in all.
 
 **Wrong guesses.**
 

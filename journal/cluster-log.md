@@ -65,8 +65,8 @@ Three members together, on a busy machine, two runs each. The job is 250 small a
 | **Database committed every 100 ms, etcd's default** | 0.10 to 0.11 | 1.6 to 1.7 | 35 |
 
 The guess was Go's collector; it is about a tenth. The largest part found was committing the database for nearly every
-append, which bought no latency (journal/cluster-failover.md) and no safety, since the write-ahead log is what is synced
-before an answer. Slower heartbeats would slow failover, so they stay.
+append, which bought no latency ([cluster-failover](cluster-failover.md)) and no safety, since the write-ahead log is
+what is synced before an answer. Slower heartbeats would slow failover, so they stay.
 
 Later the servers were 3.5% of the main build's CPU, so we measured again, all variants at once on 14 busy cores. The
 job makes 42 appends a second. Milliseconds of CPU a second for all three, two runs each:

@@ -171,6 +171,4 @@ might save 50 ms; it was not built, since in a busy office news never stops.
 
 **In the end** ([docs/speed.md](../docs/speed.md)), `git status` took 0.38 s and met its bar, and `git checkout` 0.48,
 which misses by 0.01. Its last 25 MB still take 30 ms beyond the round trip, and its seven to ten checkpoints about 25.
-The workspace's incremental build missed by 0.06 s. [build-speed](build-speed.md) has one profile of it. It is the no-op
-build, which costs only the two round trips, and then compiles and a link, whose costs are in
-[build-speed](build-speed.md).
+The workspace's incremental build missed by 0.06 s. [build-speed](build-speed.md) goes on with that one.

@@ -34,8 +34,8 @@ two 60,000 times, at 0.1 to 1 ms a fork.
 
 If a batch is atomic, one checkpoint covers all that a process does between two cuts, and equal guesses in a batch merge
 even across mutations. That `cp -r` takes 3.3 s. Exactly-once needs one number for each stream. The price: what came
-before the wrong guess in its batch, at most 20 ms of work, is sent again and commits a round trip later. Nothing more
-is rolled back for it.
+before the wrong guess in its batch, 20 ms of work, or up to 150 in a long build, is sent again and commits a round trip
+later. Nothing more is rolled back for it.
 
 ## Each job is its own client
 

@@ -1,10 +1,10 @@
 # The plain mount beside the servers
 
 **The target** is six times local disk at 0 ms, which CephFS reaches by lending clients the right to cache. At first we
-lent nothing, so that an absent client would stall no writer; every call with a path was a round trip. The last section
-says what changed that.
+lent nothing, so that an absent client would stall no writer; every call with a path was a round trip.
+[Assurances](#assurances) changed that.
 
-**The work.** A full build of a tenth of the chip workspace makes 49,000 of them, mostly failed look-ups along the
+**The work.** A full build of a tenth of the chip workspace makes 49,000 such calls, mostly failed look-ups along the
 header search path. The machine was shared and busy (load 7 to 90 on 32 cores), so each figure is rough, and each is one
 run unless it says otherwise.
 
@@ -18,8 +18,8 @@ run unless it says otherwise.
 | Second version, one server, load about 70 | 22.1 | 4.9 |
 
 Under the same load that is about 5 and 8 times local with three servers, and 3.4 with one. But load slows the local
-build too: against the quieter local figures it is 8.5 and 24, and 5.8 and 10. **We do not claim the target with three
-servers.** A farm's jobs should use `ahead run`.
+build too: against the quieter local figures it is 8.5 and 24, and 5.8 and 10. So with three servers the second version
+missed the target.
 
 **What helped.**
 

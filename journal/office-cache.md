@@ -21,7 +21,7 @@ with nothing. One client pulls the 60,000-file workspace in 23.2 MB, of which ab
 | 50 clients, `ahead warm` | 32.2 | 29 s; the cache used 15 s of CPU and 330 MB |
 
 **What failed.** With 50 clients everything was slow, claims ran out after 5 s, and a claim that ran out let all its
-waiters fetch: a herd just when things are slowest. It now passes to one. We blamed the slowness on the server, and was
+waiters fetch: a herd just when things are slowest. It now passes to one. We blamed the slowness on the server, and were
 wrong: `2s / 4` is zero seconds, so each client that awaited the office spun on its timer. Six clients on 32 cores had
 not shown it. The cache also grew to 2 GB, copying each blob to 49 waiters at once; it now reads a blob only when that
 socket has room. The model was not run again with 50 clients.

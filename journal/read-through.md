@@ -40,4 +40,16 @@ stores; `fstat` missed them; and giving the file back needed a free descriptor. 
 by the kernel into guarded memory: it could not mark a dead holder's robust mutex, and `getrandom` failed. Since then
 only semaphores are guarded.
 
+**The rest of the tree** was read last: the store, the protocol, the logs, the etcd client and the lab.
+
+| Question | What it found |
+|---|---|
+| What is left if this stops half way? | A sweep could leave a patch that was later taken for damage ([server-storage](server-storage.md)) |
+| How large is this message once it is decoded? | Requests were limited to 2 MiB for that reason, but a batch has lists too. 32 MiB of empty omissions, a few KB on the wire, would decode to 800 MB |
+| What else contains this word? | The lab took a lone server's "already in use" for "ready" |
+
+Running the documents' commands showed two untruths. The recipe for a cluster that has lost most of its disks failed if
+a server had ever been added or removed, and `ahead run` did not start in the 4 GiB of address space that it was said to
+need.
+
 The same reading gave the server, the client and the supervisor their subfolders, when each had passed 40 files.

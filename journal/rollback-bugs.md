@@ -11,7 +11,7 @@ waits until every process of the job is asleep. That last trick makes a wrong gu
 | Symptom | Cause | Fix |
 |---|---|---|
 | A header replaced every 50 ms starved four compilations: 100 s and not done | A process went back to a checkpoint taken *inside* a call, after the call had checked that the fact was not hot. It guessed again, for ever | A call starts over after a rollback. Now 4 s over 100 ms |
-| Two clients on one SQLite database in WAL mode kept 15 rows of 30 | The job's locks bypassed the mount, so nothing refreshed its shared mapping | Each lock does. That run keeps 30, but WAL across machines stays unsafe |
+| Two clients on one SQLite database in WAL mode kept 15 rows of 30 | The job's locks bypassed the mount, so nothing refreshed its shared mapping | Each lock does. That run keeps 30, but WAL across machines stayed unsafe until [exactness](exactness.md) |
 | After `fg`, a job was at once "Stopped" again, in 7 of 60 runs under chaos | A stopped process that was rolled back stopped a second time, and the shell heard of that after its SIGCONT | The rollback asks the kernel whether it is stopped, and SIGCONT withdraws unreported stops |
 | Ctrl-C was lost, in 3 of 300 runs | The signal had left the process's queue for one thread's when the rollback came | It is noted in the job's memory until it is taken |
 | Ctrl-Z was lost, in 1 of 600 | Probably a rollback when only some threads had stopped | Any stopped thread counts. Then none of 600 failed, too few to be sure |
@@ -57,9 +57,10 @@ We fixed these before seeing them fail, so their tests guard the fix but do not 
 | linkers | The same for one shared mapping | `/proc/self/maps` says whether it is still there | 0.2 s of waits, none |
 | `sed -i`, `cp -p` | An access list, which the share refuses | Refused at once | one round trip each, none |
 
-Still waiting, at 60 ms: SQLite in WAL mode and Java, whose shared mappings last, pay a round trip for each call on the
-share; node pays one for each asynchronous operation, which ends in a write to an eventfd. Holding `chmod` and times on
-local disk was considered and left: `cp` and `tar` create with `O_EXCL`, which waits anyway.
+Still waiting then, at 60 ms ([exactness](exactness.md) and [borrowed-mappings](borrowed-mappings.md) mended all three):
+SQLite in WAL mode and Java, whose shared mappings last, pay a round trip for each call on the share; node pays one for
+each asynchronous operation, which ends in a write to an eventfd. Holding `chmod` and times on local disk was considered
+and left: `cp` and `tar` create with `O_EXCL`, which waits anyway.
 
 ## Not bugs
 

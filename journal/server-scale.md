@@ -1,8 +1,8 @@
 # Following the bottleneck
 
-The load and the final figures are in docs/scale.md. One busy machine proved useless for comparing anything (four
-allocator settings gave 207,000 to 313,000 a second while its other load doubled), so figures are from separate machines
-unless it says otherwise. Each is one run.
+The load and the final figures are in [docs/scale.md](../docs/scale.md). One busy machine proved useless for comparing
+anything (four allocator settings gave 207,000 to 313,000 a second while its other load doubled), so figures are from
+separate machines unless it says otherwise. Each is one run.
 
 **1. The change stream starved itself.** The first run, on one machine, reached 200,000 a second, but only 9,600 of
 48,000 notices about the header arrived, and 33 million others were dropped. Each new file changed its folder's time,

@@ -34,5 +34,10 @@ disk over two thirds full can never hold.
 | Patches on a whole block only | One more read at most, but 21 KiB for a 4 KiB write |
 | **The log says what a chunk was made from, and each store makes its own patch, up to 15 deep** | About 8 KiB. The store checks the base under the lock that the sweep erases with, and never patches a chunk that it has |
 
+**A mistake.** We took a chain of more than 15 patches for damage, since none is ever made. But a sweep erases in the
+order of hashes, so a dead patch can outlast its base, and the base can come back on top of 15 others. An abridged batch
+may name any chunk, dead ones too, and naming that one stopped a lone server. Such a chain now counts as absent. Only a
+dead chunk can have one, since a live chunk's bases are never erased.
+
 The log and the network still carry the whole block. Sweeps now also go by the room that is left. Nothing slows a writer
 that outruns them: it gets `ENOSPC` until the sweep ends.

@@ -1,7 +1,7 @@
 # Simulating the servers and a job
 
-Fault tests on real processes try a few schedules a second, and cannot repeat one. `docs/simulator.md` says what we
-built instead. This is why, and how we know that it can fail.
+Fault tests on real processes try a few schedules a second, and cannot repeat one.
+[docs/simulator.md](../docs/simulator.md) says what we built instead. This is why, and how we know that it can fail.
 
 ## Where to cut a job
 
@@ -29,8 +29,8 @@ so there it must. The search's strength decided whether a failure meant anything
 
 The last did most, and made the check stricter too: before, a wrong guess by the search about which file was opened
 showed only hundreds of calls later. The remaining seed had a read through a shared description overlap a write and a
-seek, as the document describes. Reading again whenever the file has changed would cure that, but could starve a reader
-beside a busy writer, so we left it.
+seek. Reading again whenever the file has changed would cure that, but could starve a reader beside a busy writer, so we
+left it at first: [offsets](offsets.md) has the cure.
 
 ## What they found
 

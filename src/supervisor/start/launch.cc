@@ -30,7 +30,7 @@ Result<CacheView> map_cache() {
   job().settings.index_bytes = status.st_size;
   const void* index = ::mmap(reinterpret_cast<void*>(kIndexAddress), status.st_size, PROT_READ,
                              MAP_SHARED | MAP_FIXED_NOREPLACE, kIndexFd, 0);
-  if (index == MAP_FAILED) return system_error("cannot map the client's cache");
+  if (index == MAP_FAILED) return system_error("cannot map the client's cache (see `ulimit -v`)");
   return CacheView(index);
 }
 
