@@ -102,8 +102,11 @@ def test_a_file_that_keeps_changing_starves_nobody(clients):
     near.plain("echo 0 > hot")
     far.link("--rtt", SLOW)
     near.start_plain("for ((i = 1; i < 20000; i++)); do echo $i > new; mv new hot; sleep 0.005; done")
-    seen = [int(read(far.mount / "hot")) for _ in range(4)]
-    assert seen == sorted(set(seen))
+    seen = 0
+    for _ in range(4):
+        eventually(lambda: int(read(near.mount / "hot")) > seen)
+        saved, seen = (int(read(client.mount / "hot")) for client in clients)
+        assert seen >= saved
 
 
 def test_racing_clients_get_only_the_errors_of_a_local_disk(clients):
