@@ -88,7 +88,7 @@ Process& Processes::bear(Process& parent, Process& actor) {
   child.group = parent.group;
 
   child.horizon = actor.horizon;
-  child.local_horizon = actor.local_horizon;
+  child.copies = actor.copies;
   child.reaps_automatically = parent.reaps_automatically;
   for (const Hold& hold : parent.holds) {
     const Pipe* pipe = hold.description->pipe;
@@ -145,7 +145,7 @@ void Processes::wean(Process& child) {
   Process& parent = *child.parent;
   parent.seal(child, job().journal.tail());
   child.horizon = std::max(child.horizon, parent.horizon);
-  child.local_horizon = parent.local_horizon;
+  child.copies = parent.copies;
 }
 
 void Processes::enter_state(Process& process, State state) {

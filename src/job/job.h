@@ -179,6 +179,7 @@ struct Job {
   OwnLocks locks;
   Overlay overlay;
   Outlets outlets;
+  Readings readings;
 };
 
 inline Job& job() { return *reinterpret_cast<Job*>(kJobAddress); }

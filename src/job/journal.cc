@@ -1,5 +1,7 @@
 #include "job/journal.h"
 
+#include <utility>
+
 #include "job/job.h"
 
 namespace ahead {
@@ -68,6 +70,8 @@ Record& Journal::cut() {
   }
   Cut& record = append<Cut>(nullptr);
   record.mid_spawn = job().processes.spawning > 0;
+  record.gate = std::exchange(gate_, {});
+  if (record.gate.released) gates_[gate_count_++ % kMaxGates] = record.gate.released;
   last_cut_ = record.at;
   uncut_bytes_ = rewritten_bytes_ = 0;
   has_more_than_guesses_ = false;
@@ -86,8 +90,18 @@ void Journal::release_through(Record& cut) {
     first_segment_ = spent.next;
     job().bulk.destroy(spent);
   }
+  if (last_awaited_ > released) job().wakeups.supervisor = true;
   released = cut.at;
   progress.ring();
+}
+
+void Journal::raise_gate(Gate gate) {
+  gate_ = {std::max(gate_.released, gate.released), std::max(gate_.delivered, gate.delivered)};
+  last_awaited_ = std::max(last_awaited_, gate.released);
+}
+
+bool Journal::has_too_many_gates() const {
+  return gate_.released == 0 && gates_[gate_count_ % kMaxGates] > released;
 }
 
 void Journal::ask_for_cut(Urgency urgency) {

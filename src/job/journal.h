@@ -7,6 +7,7 @@
 #pragma once
 
 #include "job/containers.h"
+#include "job/copies.h"
 #include "job/lock.h"
 
 namespace ahead {
@@ -73,6 +74,13 @@ class Journal {
   // Frees what precedes this cut.
   void release_through(Record& cut);
 
+  // Of the open batch. It must not wait for anything of its own.
+  void raise_gate(Gate gate);
+  bool has_too_many_gates() const;
+  // Held output that came after this never reached an inherited stream's reader.
+  Position lost_after() const { return first_lost_ - 1; }
+  void note_lost(Position output) { first_lost_ = first_lost_ ? first_lost_.load() : output; }
+
   // Asks the supervisor for a cut: in its own time, or now because somebody waits.
   void ask_for_cut(Urgency urgency);
   Urgency urgency() const { return urgency_; }
@@ -95,6 +103,7 @@ class Journal {
   Position last_local = 0;   // of a local file
   Position last_sent = 0;    // of a stream that the job opened itself
   Position last_rollback = 0;
+  Copies last_copies;
   Bell progress;  // rings when either of the next two rises
   alignas(64) std::atomic<Position> confirmed;
   std::atomic<Position> released;
@@ -113,7 +122,12 @@ class Journal {
   uint64_t uncut_bytes_;
   uint64_t rewritten_bytes_;  // since the last cut, over bytes that were not saved yet
   bool has_more_than_guesses_;
-  Record* oldest_;  // the last cut to be released
+  Gate gate_;
+  Position last_awaited_;      // by any gate
+  Position gates_[kMaxGates];  // what the latest wait for
+  uint64_t gate_count_;
+  std::atomic<Position> first_lost_;  // 0 if none is
+  Record* oldest_;                    // the last cut to be released
   Record* newest_;
   Segment* first_segment_;
   Segment* last_segment_;

@@ -62,10 +62,15 @@ bool Mark::observe(Process& observer) {
     if (process) observer.horizon = std::max(observer.horizon, process->horizon);
     if (others) observer.horizon = std::max(observer.horizon, other_->horizon);
   }
-  if (at_ > journal.released) {
-    observer.local_horizon = std::max(observer.local_horizon, by_->local_horizon);
-  }
+  pass_on_copies(observer);
   return true;
+}
+
+void Mark::pass_on_copies(Process& observer) const {
+  const Journal& journal = job().journal;
+  if (const Process* process = maker()) observer.copies.learn(process->copies);
+  if (others_at_ > journal.confirmed)
+    observer.copies.learn(other_ ? other_->copies : journal.last_copies);
 }
 
 }  // namespace ahead

@@ -17,6 +17,8 @@ class Mark {
   [[nodiscard]] bool observe(Process& observer);
   // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
   void seal(const Process& observer) const;
+  // `observer` learns of the held output that the makers know of.
+  void pass_on_copies(Process& observer) const;
 
   Position at() const { return at_; }
   // Null once the effect is confirmed.

@@ -49,6 +49,7 @@ struct Outlet {
   // A process changed the file itself as another began to hold writes for it. Nobody uses what the
   // job knows of it any more.
   bool outdated = false;
+  bool is_inherited = false;
   int fd = -1;  // the supervisor's, once it has arrived
   // An outsider made a file of the same name first. Its descriptor gets every write as well.
   int diverted_to = -1;

@@ -140,8 +140,8 @@ struct Process {
   bool holds_up_cuts = false;      // see Processes::holding_up_cuts
 
   // Its place in the journal.
-  Position horizon = 0;        // it may affect the world once this is released
-  Position local_horizon = 0;  // the last held local write that it knows of
+  Position horizon = 0;  // it may affect the world once this is released
+  Copies copies;
   Position last_record = 0;
   Position first_effect = 0;  // since its checkpoint
   // The last process to see an effect of its, which effect, and the last that any other has seen.

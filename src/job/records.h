@@ -14,6 +14,7 @@ struct RecordOf : Record {
 
 struct Cut : RecordOf<Record::Kind::cut> {
   bool mid_spawn;  // some vfork child still borrows its parent's memory
+  Gate gate;
 };
 
 // BufferedGuesses follow it. They belong where they were made, which is earlier in the same batch.

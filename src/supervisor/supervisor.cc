@@ -71,7 +71,7 @@ void Supervisor::run() {
     send_full_batches();
     // After the cut, so that every descriptor that its output needs has arrived.
     receive_outlets();
-    pipeline_.confirm_passed();
+    pipeline_.advance();
     if (job().loans.any() && now >= std::min(next_reminder_, next_housekeeping_)) {
       remind_holders(now >= next_housekeeping_);
       next_reminder_ = now + kLoanWatch;

@@ -4,6 +4,7 @@
 
 #include "runtime/calls/pipes.h"
 #include "runtime/core/pointers.h"
+#include "runtime/files/copies.h"
 #include "runtime/files/local.h"
 #include "runtime/files/mutate.h"
 
@@ -25,6 +26,7 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
   constexpr int kOnlyForOpen =
       O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY | O_TMPFILE | O_NOFOLLOW | O_DIRECT;
   AHEAD_PASS(await_verdict());
+  if (!is_folder && !(flags & (O_PATH | O_WRONLY))) note_reading(file.ino);
   return install(placeholder, {.kind = Kind::share,
                                .cloexec = (flags & O_CLOEXEC) != 0,
                                .is_folder = is_folder,

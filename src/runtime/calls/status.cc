@@ -5,6 +5,7 @@
 #include "runtime/calls/pass.h"
 #include "runtime/core/pointers.h"
 #include "runtime/files/content.h"
+#include "runtime/files/copies.h"
 #include "runtime/files/cwd.h"
 #include "runtime/files/listing.h"
 #include "runtime/files/local.h"
@@ -157,6 +158,7 @@ long sys_readlinkat(int base, const char* path, char* buffer, int size) {
       find(base, path, AT_SYMLINK_NOFOLLOW | (base == AT_FDCWD ? 0 : AT_EMPTY_PATH), target));
   if (!S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode))
     return *path ? -EINVAL : -ENOENT;
+  if (target.in_share) note_reading(target.inode.ino);
   if (target.in_share || target.own_link != Target::OwnLink::none)
     return read_link(target, {buffer, static_cast<size_t>(size)});
   return *path ? sys(SYS_readlinkat, target.base, target.path, buffer, size)

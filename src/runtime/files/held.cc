@@ -131,7 +131,11 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
 
     program().has_held_output |= inherited;
     hold_write(*outlet, bytes, 0, false, nullptr);
+    outlet->is_inherited |= inherited;
     if (!inherited) job().journal.last_sent = job().journal.tail();
+    // A terminal keeps nothing.
+    if (!S_ISCHR(outlet->status.st_mode))
+      actor().copies.stream = job().journal.last_copies.stream = job().journal.tail();
     return bytes.size();
   });
 }

@@ -2,6 +2,7 @@
 #include <sys/uio.h>
 
 #include "runtime/core/pointers.h"
+#include "runtime/files/copies.h"
 #include "runtime/files/held.h"
 #include "runtime/files/local.h"
 
@@ -42,10 +43,6 @@ long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
 
 bool must_hold(const Descriptor& file) {
   return !is_settled() || job().outlets.might_have(file.id);
-}
-
-void note_local_copy(const Descriptor& file) {
-  (file.is_temporary ? program().temp_horizon : actor().local_horizon) = actor().horizon;
 }
 
 // A folder's times show the held names that the process may know of. Every compiler looks at the
@@ -225,7 +222,7 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
     hold_write(*outlet, bytes, start, appends, through);
-    note_local_copy(file);
+    note_local_copy(file.is_temporary);
     return 0;
   }));
   if (!offset && !through) set_own_offset(file, start + bytes.size());

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <cstdio>
 #include "runtime/files/borrowed.h"
+#include "runtime/files/copies.h"
 #include "runtime/files/held.h"
 #include "runtime/files/local.h"
 
@@ -326,7 +327,7 @@ long hold_rename(Target& from, Target& to, unsigned flags) {
     outlets.name(vacated, left.id(), from.name);
     if (to.present) outlets.note_removal(vacated, to.status);
     outlets.name(hold(Output::Action::rename, file, paths.text()), entered.id(), to.name);
-    (temporary ? program().temp_horizon : actor().local_horizon) = actor().horizon;
+    note_local_copy(temporary);
     return 0;
   });
 }

@@ -2,6 +2,7 @@
 
 #include "job/merge.h"
 #include "runtime/files/borrowed.h"
+#include "runtime/files/copies.h"
 
 namespace ahead {
 namespace {
@@ -48,17 +49,6 @@ long adopt_inodes(const Plan& plan) {
   return 0;
 }
 
-// `mv share/a /tmp/a` must never lose both copies, so the local one is written first.
-long await_local_copies(const Mutation& mutation, const Plan& plan) {
-  bool unlinks = false;
-  for (int i = 0; i < plan.touch_count; i++) {
-    unlinks |= plan.touches[i].role == Touch::Role::named && plan.touches[i].links == -1;
-  }
-  if (!unlinks && mutation.verb != Verb::resize && mutation.verb != Verb::zero) return 0;
-  const Position copies = std::max(actor().local_horizon, unlinks ? program().temp_horizon : 0);
-  return copies > job().journal.released ? need_progress("saving a local copy first") : 0;
-}
-
 // The server's reason for the rollback that brought us back here. By now this may be another call,
 // or what came before it may be saved only after the obstacle has gone; so it asks again, and
 // waits.
@@ -100,7 +90,7 @@ long mutate(Mutation& mutation, bool insist) {
     AHEAD_PASS(-plan(just_asked ? static_cast<View&>(trusting) : view, job().settings.user,
                      mutation, planned));
     if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;
-    AHEAD_PASS(await_local_copies(mutation, planned));
+    AHEAD_PASS(put_behind_copies(mutation, planned));
     if (!actor().may_guess()) return need_checkpoint();
     AHEAD_PASS(adopt_inodes(planned));
     if (mutation.verb == Verb::create) job().inos.current.next++;
@@ -128,6 +118,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     write.offset = through && !appends ? through->state.offset : start;
     write.data = {bytes.data(), bytes.size()};
     AHEAD_PASS(-plan(view, job().settings.user, write, planned));
+    AHEAD_PASS(put_behind_copies(write));
     actor().bytes_written += bytes.size();
     if (merge_write(actor(), write, through)) return 0;
     const bool comparable = file.vouched.in_overlay || !job().overlay.find(file.ino);

@@ -4,6 +4,7 @@
 
 #include "runtime/core/turn.h"
 #include "runtime/files/content.h"
+#include "runtime/files/copies.h"
 #include "runtime/files/facts.h"
 #include "runtime/files/held.h"
 #include "runtime/files/mutate.h"
@@ -29,7 +30,7 @@ long write_part(Borrowed& mapping, size_t start, size_t end) {
   if (Outlet* outlet = mapping.loan->outlet) {
     return step([&] {
       hold_write(*outlet, bytes_within(outlet->status.st_size), offset, false, nullptr);
-      return actor().local_horizon = actor().horizon, 0;
+      return note_local_copy(false), 0;
     });
   }
   Inode inode;

@@ -8,6 +8,7 @@
 #include "runtime/calls/open.h"
 #include "runtime/core/checkpoint.h"
 #include "runtime/core/core_limit.h"
+#include "runtime/files/copies.h"
 #include "runtime/files/cwd.h"
 #include "runtime/table/table.h"
 
@@ -61,7 +62,9 @@ void adopt(int fd) {
                      .id = {device(status.stx_dev_major, status.stx_dev_minor), status.stx_ino}};
   const bool is_output = S_ISREG(status.stx_mode) && adopted.may_write() &&
                          job().inherited_output_count < kMaxInheritedOutputs;
-  if (adopted.id.device == job().settings.device && (is_output || adopted.is_folder)) {
+  const bool in_share = adopted.id.device == job().settings.device;
+  if (in_share && adopted.may_read()) note_reading(Ino{adopted.id.inode});
+  if (in_share && (is_output || adopted.is_folder)) {
     adopt_from_share(fd, adopted);
   } else if (adopted.is_folder) {
     adopted.kind = Kind::local;

@@ -17,9 +17,23 @@ void Pipeline::collect(Position cut) {
 }
 
 void Pipeline::admit(Position cut) {
-  const size_t known = pending_.size();
   collect(cut);
-  for (size_t i = known; i < pending_.size(); i++) send(pending_[i], true);
+  send_ready();
+}
+
+void Pipeline::advance() {
+  send_ready();
+  confirm_passed();
+}
+
+void Pipeline::send_ready() {
+  for (; sent_ < pending_.size(); sent_++) {
+    const Gate& gate = pending_[sent_].stretch.cut->as<Cut>()->gate;
+    if (gate.released > job().journal.released) return;
+    if (gate.delivered > job().journal.lost_after())
+      abandon_job("the output's reader has gone, so files that it may have copied are being kept");
+    send(pending_[sent_]);
+  }
 }
 
 const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<Claim>& claims) {
@@ -37,11 +51,11 @@ const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<Claim>& claims)
                                                          : guesses[random_() % guesses.size()];
 }
 
-void Pipeline::send(Pending& batch, bool first_time) {
+void Pipeline::send(Pending& batch) {
   std::vector<Claim> claims = claims_in(batch.stretch);
   if (batch.guesses == 0) parts_.account.guesses += claims.size();
   batch.guesses = claims.size();
-  batch.spoiled = first_time ? choose_to_spoil(claims) : nullptr;
+  batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(claims) : nullptr;
   batch.passed = claims.empty();
   batch.id = batch.passed ? 0 : ++last_id_;
   if (batch.passed) return;
@@ -69,12 +83,14 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   }
   confirm_passed();
   fail(pending_.front(), verdict, round_trip);
-  unanswered_id_ = 0;
-  for (Pending& survivor : pending_) send(survivor, false);
+  unanswered_id_ = sent_ = 0;
+  for (Pending& survivor : pending_)
+    survivor = {.stretch = survivor.stretch, .may_be_spoiled = false, .guesses = survivor.guesses};
+  send_ready();
 }
 
 void Pipeline::confirm_passed() {
-  for (; !pending_.empty() && pending_.front().passed; pending_.pop_front())
+  for (; !pending_.empty() && pending_.front().passed; pending_.pop_front(), sent_--)
     confirm(pending_.front());
 }
 

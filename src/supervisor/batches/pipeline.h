@@ -32,8 +32,9 @@ class Pipeline {
   // Takes on the batches up to this cut, which is the newest.
   void admit(Position cut);
   void judge(const Verdict& verdict, Time round_trip);
-  // Passes the leading batches that need nothing more of the server.
-  void confirm_passed();
+  // Sends the batches whose gates have opened, and passes the leading ones that need nothing more
+  // of the server.
+  void advance();
   void cool(Time now) { heat_.cool(now); }
 
   Position last_cut() const { return last_cut_->at; }
@@ -42,7 +43,8 @@ class Pipeline {
  private:
   struct Pending {
     Stretch stretch;
-    uint64_t id = 0;  // 0 if it has no steps
+    uint64_t id = 0;  // 0 if it has no steps, or is not on its way
+    bool may_be_spoiled = true;
     bool passed = false;
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;
@@ -51,14 +53,17 @@ class Pipeline {
   };
 
   void collect(Position cut);
-  void send(Pending& batch, bool first_time);
+  void send_ready();
+  void send(Pending& batch);
   const BufferedGuess* choose_to_spoil(const std::vector<Claim>& claims);
+  void confirm_passed();
   void confirm(const Pending& batch);
   void fail(const Pending& batch, const Verdict& verdict, Time round_trip);
 
   Parts parts_;
   Record* last_cut_;
   std::deque<Pending> pending_;
+  size_t sent_ = 0;  // of those
   uint64_t last_id_ = 0;
   uint64_t unanswered_id_ = 0;  // the last one sent, until it is answered
   Heat heat_;

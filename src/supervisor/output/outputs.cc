@@ -88,7 +88,7 @@ class Carrier {
                  : system_error(std::string("cannot remove ") + output.data());
     }
     if (outlet->kind == Outlet::Kind::stream) {
-      stream_ = outlet;
+      if (!std::exchange(stream_, outlet)) text_at_ = output.at;
       text_.append(output.patch.data, output.patch.length);
       return {};
     }
@@ -120,11 +120,13 @@ class Carrier {
     if (S_ISREG(stream->status.st_mode)) return failure(*stream, written.error());
     const JobLock lock;
     job().outlets.set_broken(stream->id);
+    if (stream->is_inherited && !S_ISCHR(stream->status.st_mode)) job().journal.note_lost(text_at_);
     return {};
   }
 
   Outlet* stream_ = nullptr;
   std::string text_;
+  Position text_at_ = 0;
   std::map<int, Time> times_;
 };
 

@@ -76,7 +76,7 @@ class Supervisor final : private Outside {
       outlet->fd = INT_MAX;
       job().outlets.arrivals.ring();
     }
-    pipeline_.confirm_passed();
+    pipeline_.advance();
     for (const pid_t pid : checkpoints_.take_dismissed()) {
       after(delay_of(kMillisecond), [pid] { sys(SYS_kill, pid, SIGKILL); });
     }

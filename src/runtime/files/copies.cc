@@ -1,0 +1,59 @@
+#include "runtime/files/copies.h"
+
+#include "runtime/files/facts.h"
+
+namespace ahead {
+namespace {
+
+// Nothing shows who made what is confirmed, so anybody may know of the output that came before it.
+Copies known_copies() {
+  const Journal& journal = job().journal;
+  Copies known = actor().copies;
+  known.learn({std::min<Position>(journal.last_copies.local, journal.confirmed),
+               std::min<Position>(journal.last_copies.stream, journal.confirmed)});
+  return known;
+}
+
+Position if_read_before(Ino file, Position output) {
+  return job().readings.began_before(file, output) ? output : 0;
+}
+
+long put_behind(Position local, Ino file) {
+  Journal& journal = job().journal;
+  const Position streamed = known_copies().stream;
+  const bool may_be_lost = streamed > std::min<Position>(journal.released, journal.lost_after());
+  const Position stream = may_be_lost ? if_read_before(file, streamed) : 0;
+  const Position last = std::max(local, stream);
+  if (stream == 0 && last <= journal.released) return 0;
+  if (journal.has_too_many_gates()) return need_progress("saving a copy first");
+  if (last > journal.last_cut()) {
+    journal.cut();
+    journal.ask_for_cut(Journal::Urgency::due);  // which wakes the supervisor to send it
+    return need_nothing();
+  }
+  journal.raise_gate({last, stream});
+  return 0;
+}
+
+}  // namespace
+
+long put_behind_copies(const Mutation& mutation, const Plan& plan) {
+  if (mutation.verb == Verb::resize || mutation.verb == Verb::zero)
+    return put_behind(known_copies().local, mutation.ino);
+  for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
+    if (touch.role == Touch::Role::named && touch.links == -1)
+      AHEAD_PASS(put_behind(std::max(known_copies().local, program().temp_horizon), touch.ino));
+  }
+  return 0;
+}
+
+long put_behind_copies(const Mutation& write) {
+  const Copies& last = job().journal.last_copies;
+  if (write.is_append() || std::max(last.local, last.stream) == 0) return 0;
+  Inode inode;
+  AHEAD_PASS(peek_in_turn(write.ino, inode));
+  if (write.offset >= inode.size) return 0;
+  return put_behind(if_read_before(write.ino, known_copies().local), write.ino);
+}
+
+}  // namespace ahead

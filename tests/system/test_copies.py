@@ -1,0 +1,72 @@
+"""What a job has copied out of the share is not destroyed there until the copy has left."""
+import os
+import resource
+import subprocess
+
+import pytest
+from harness import BIN, Job, eventually
+from harness.stale import await_rest, proc_file, processes, supervisor_of
+
+MAKE = "mkdir dir; for n in 1 2 3; do head -c 300000 /dev/urandom >dir/$n; done"
+SUMS = "md5sum dir/*"
+DESTROYERS = {
+    "tar": "tar --remove-files -cf - dir",
+    "removal": "cat dir/* | cat; rm dir/1",
+    "truncation": "cat dir/*; : >dir/1",
+    "replacement": "cat dir/*; echo new >new; mv new dir/1",
+    "overwrite": "cat dir/*; echo new 1<>dir/1",
+    "told by a file": "(cat dir/*; : >done) & until [ -e done ]; do sleep 0.01; done; rm dir/1",
+}
+
+
+def start(lab, script, output):
+    """Everything is cached, and nothing can be confirmed before the job has gone as far as it can."""
+    office = lab.client("office")
+    sums = office.run(f"{MAKE}; ls -a . dir >/dev/null; {SUMS}").output
+    (lab.scratch / "script").write_text(f"echo ready >&3; read; {script}")
+    job = lab.adopt(Job(f"exec {BIN}/ahead run bash {lab.scratch}/script 3>&1 {output}",
+                        office.mount, stdin=subprocess.PIPE))
+    assert job.read_line() == "ready\n", job.errors
+    office.link("--cut"), job.tell(), await_rest(job)
+    return office, job, sums
+
+
+@pytest.mark.parametrize("how", DESTROYERS)
+def test_nothing_is_destroyed_if_the_inherited_file_refuses_the_copy(lab, how):
+    office, job, sums = start(lab, DESTROYERS[how], f">{lab.scratch}/backup")
+    resource.prlimit(supervisor_of(job), resource.RLIMIT_FSIZE, (1000, 1000))  # as a full disk would
+    office.link("--heal")
+    assert "File too large" in job.finish(status=125).errors
+    assert lab.client("centre").plain(SUMS).output == sums
+
+
+def test_nothing_is_destroyed_while_the_reader_has_not_taken_the_copy_or_once_it_has_gone(lab):
+    fifo = lab.scratch / "fifo"
+    os.mkfifo(fifo)
+    with open(os.open(fifo, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as reader:
+        office, job, sums = start(lab, "cat dir/* && rm dir/1", f">{fifo}")
+        office.link("--heal")
+        eventually(lambda: reader.read(1))
+        assert lab.client("centre").plain(SUMS).output == sums
+    assert "reader has gone" in job.finish(status=125).errors
+    assert office.plain(SUMS).output == sums
+
+
+@pytest.mark.parametrize("chaos", ["0", "30"])
+def test_an_archive_that_removes_its_files_is_whole(lab, chaos):
+    office = lab.client("office", "5ms")
+    sums = office.run(f"{MAKE}; for n in {{4..30}}; do seq ${{n}}000 >dir/$n; done; {SUMS}").output
+    assert office.plain(f"""{BIN}/ahead run --chaos {chaos} -- tar --remove-files -cf - dir >{lab.scratch}/backup
+        [ ! -e dir ]; cd {lab.scratch}; tar xf backup; {SUMS}""").output == sums
+
+
+@pytest.mark.parametrize("steps, step", [
+    (30, "echo $n; rm old$n"), (30, "echo $n; echo >new$n; read <new$n; rm new$n"), (4, "read <old$n; echo $n; rm old$n")],
+    ids=["unread", "read since", "a few that may have been copied"])
+def test_removals_after_output_do_not_hold_processes_up(lab, steps, step):
+    office = lab.client("office")
+    office.run("for n in {1..30}; do echo >old$n; done"), office.run("ls -l; cat old*")
+    job = office.start(f"""echo ready; read; for n in {{1..{steps}}}; do {step}; done
+        exec -a reached-the-end sleep 100""", stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), job.tell()
+    eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
