@@ -29,8 +29,7 @@ to succeed is held.
 - An exclusive create could lose to an outsider, so it waits. Compilers make their temporary files that way, which would
   cost a round trip for each. Hence the job's own `$TMPDIR`, in which nobody else makes names.
 - `mv share/a /tmp/a` would lose both copies if the removal committed and the client died before the copy was written.
-  So a removal or truncation on the share waits for the local writes that its process knows of. Output to an inherited
-  descriptor does not count: `make > log` would pay a round trip for each `rm` that follows a line of output.
+  So a removal on the share is not sent before the output that its process knows of: see [copies](copies.md).
 
 ## What a program has seen stays true
 

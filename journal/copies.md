@@ -1,0 +1,30 @@
+# Never losing both copies
+
+**The problem.** `ahead run tar --remove-files -cf - dir > backup` sent the removals with the batch whose verdict would
+let the archive out. If the disk was then full, or the pipe's reader had gone, both copies were lost. We had known, and
+left it, because every `rm` of a build follows a line of its log. Output waits for what came before it to be saved, so
+each pair of a line and a removal would be one round trip, in a chain.
+
+| Option | Outcome |
+|---|---|
+| Every removal waits for all output before it | Not built: the chain |
+| Keep a spool of held output, for the user to recover | Not built: it puts guesses on disk, and leaves the mending to the user |
+| Only if the job read the file before that output; the batch waits, not the process | Chosen |
+
+A build seldom reads what it removes, and where it does (a compiler's list of headers, which ninja reads and removes) it
+prints nothing in between. So a Bloom filter notes each file that is opened for reading, and a small table when that
+first happened. After eight waiting batches the processes wait too, or Ctrl-C would take a minute to be confirmed.
+
+**What it costs.** One case cannot be told from a copy: `make` reads `x.d`, prints a command, and the compiler truncates
+`x.d`. Seconds for 400 small compiles at 60 ms with `-j8 > log`, against local disk; medians of three on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| `make -s`, all again after a header changed | 2.26 / 2.03 | 2.22 / 1.85 |
+| `make`, from nothing | 2.48 / 2.05 | 2.57 / 2.28 |
+| `make`, all again after a header changed | 2.76 / 2.88 | 3.96 / 2.03 |
+
+Compiles that take longer than a round trip or two hide it.
+
+The seven tests that make the copy fail (`tests/system/test_copies.py`) all lost data before. Two of them we had not
+expected: overwriting in place, and a removal by a process that learned from a file on the share that the copy was made.
