@@ -25,3 +25,18 @@ A read through a shared description takes the bytes first and moves the offset a
 between, it starts again. It used to stop checking after 100 tries, lest it starve, and could then give bytes that the
 seeker had since replaced. Now it never stops checking; instead the seeker sleeps 20 µs for each try that it has
 spoiled.
+
+## A log that jobs share
+
+`(ahead run a & ahead run b; wait) > log`, with the log on the share, lost lines: each job took the offset at its start,
+and wrote from there.
+
+| Option | Outcome |
+|---|---|
+| Leave such a file to the mount, as held output | Not built: every exit closes it, and a close waits for the server |
+| Claim each range by moving the kernel's offset as its batch is sent | Not built: a batch that fails leaves a hole |
+| If the offset is at the end, append, and give the kernel's description `O_APPEND` so that the starter does too | Chosen |
+
+`make` does the last to its output for good. We take it back when the last job ends, since the starter may seek. The jobs
+count themselves in the one number that a description has to spare, its `F_SETSIG`. A job that seeks, resizes or writes
+elsewhere in the file stops appending, so a program that reserves room first still gets its bytes where it expects them.

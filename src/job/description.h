@@ -21,6 +21,7 @@ struct Description {
   struct State {
     uint64_t offset = 0;
     int flags = 0;
+    bool follows_end = false;  // its writes append: see supervisor/start/common_logs.h
 
     bool operator==(const State&) const = default;
   };
@@ -64,6 +65,10 @@ struct Description {
   bool handed_over = false;    // an epoll set or the end of a pipe, which the kernel has whole
   Change* unlock = nullptr;
 };
+
+// How many jobs have given the kernel's description O_APPEND. The count is kept as its signal, for
+// which a file of the share has no other use.
+int jobs_appending_to(int fd);
 
 // Frees the descriptions that nobody holds and no record names.
 void sweep_descriptions();

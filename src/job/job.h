@@ -169,7 +169,8 @@ struct Job {
   struct {
     int fd;
     uint64_t offset;
-    const Description* description;
+    Ino ino;
+    Description* description;
   } inherited_outputs[kMaxInheritedOutputs];
   size_t inherited_output_count;
   HotFacts hot;

@@ -10,11 +10,13 @@ namespace ahead {
 Ending Ending::of_job(int status) {
   Ending ending{.status = status};
   for (size_t i = 0; i < job().inherited_output_count; i++) {
-    const auto& [fd, at_start, description] = job().inherited_outputs[i];
+    const auto& [fd, at_start, ino, description] = job().inherited_outputs[i];
+    const Description::State& state = description->state;
     const bool known = description->last_use <= job().journal.released &&
-                       description->state.offset != Description::kAtEnd;
-    ending.offsets[i] = {fd, at_start,
-                         known ? std::optional(description->state.offset) : std::nullopt};
+                       state.offset != Description::kAtEnd &&
+                       (!state.follows_end || state.offset == at_start);
+    ending.goes_on_writing |= description->holders > 1;
+    ending.offsets[i] = {fd, at_start, known ? std::optional(state.offset) : std::nullopt};
   }
   return ending;
 }
@@ -25,7 +27,7 @@ void Ending::hand_back_offsets() const {
     const bool moved_by_others = static_cast<uint64_t>(::lseek(fd, 0, SEEK_CUR)) != at_start;
     if (at_end && !moved_by_others) {
       ::lseek(fd, static_cast<off_t>(*at_end), SEEK_SET);
-    } else if (!(::fcntl(fd, F_GETFL) & O_APPEND)) {
+    } else if (!(::fcntl(fd, F_GETFL) & O_APPEND) || jobs_appending_to(fd) > 0) {
       ::lseek(fd, 0, SEEK_END);
     }
   }

@@ -20,6 +20,7 @@ struct Ending {
   void hand_back_offsets() const;
 
   int status = 0;
+  bool goes_on_writing = false;  // a process in the background has such a file
   Offset offsets[kMaxInheritedOutputs];
 };
 

@@ -85,3 +85,35 @@ def test_duplicates_share_an_offset_through_fork_and_exec(lab):
     script = """printf '%s\\n' 1 2 3 4 5 6 7 >f; exec 3<f 4<&3 5<f 6<&5; read a <&3; read b <&4; read c <&6; exec 3<&-
 (read d <&4); read e <&4; echo $a $b $c $e; exec bash -c 'read a <&5; read b <&6; read c <&4; echo $a $b $c'"""
     assert lab.client("a").run(script).output == local(f"cd {lab.scratch}; {script}").output
+
+
+@pytest.mark.parametrize("chaos", ["0", "20"])
+def test_jobs_and_others_side_by_side_share_the_offset_of_an_inherited_log(lab, chaos):
+    (lab.scratch / "lines").write_text(f"""for n in {{1..20}}; do
+        [ -e guess$n ]; echo $1 $n; echo $1 $n again >&2; sleep 0.00$((n % 5))
+        [ $n != 9 ] || {PYTHON} -c 'import os; os.lseek(1, 0, os.SEEK_CUR), os.lseek(1, 0, os.SEEK_END)'
+    done""")
+    lines = f"bash {lab.scratch}/lines"
+    job = f"{BIN}/ahead run --chaos {chaos} {lines}"
+    log = lab.client("a", "4ms").plain(f"""(echo first; {job} a & {job} b & {lines} plain; {job} c; wait
+        echo last; {PYTHON} -c 'import fcntl, os; print(fcntl.fcntl(1, fcntl.F_GETFL) & os.O_APPEND)') >log 2>&1; cat log""").output.splitlines()
+    assert log[:1] + log[-2:] == ["first", "last", "0"]
+    for name in "a", "b", "c", "plain":
+        assert [line for line in log if line.startswith(f"{name} ")] == [f"{name} {n}{again}" for n in range(1, 21) for again in ("", " again")]
+
+
+@pytest.mark.parametrize("calls", [
+    "print(lseek(1, 0, SEEK_CUR), fcntl.fcntl(1, fcntl.F_GETFL) & O_APPEND, flush=True)", "lseek(1, 2, SEEK_SET)", "lseek(1, 9, SEEK_END)",
+    "ftruncate(1, 99)", "posix_fallocate(1, 0, 99)", "pwrite(1, b'far', 99)", "pwrite(1, b'near', 1)", "open('/dev/stdout', O_WRONLY | O_TRUNC)"])
+def test_a_job_that_does_more_than_write_an_inherited_file_finds_it_as_on_local_disk(lab, calls):
+    (lab.scratch / "calls.py").write_text(f"from os import *; import fcntl; write(1, b'one '); {calls}; write(1, b'two ')")
+    script = f"(printf 'start '; $run {PYTHON} {lab.scratch}/calls.py; printf end) >file; cat -v file"
+    assert lab.client("a", "4ms").plain(script, env={"run": f"{BIN}/ahead run"}).output == local(script, lab.scratch).output
+
+
+def test_a_process_left_in_the_background_goes_on_sharing_an_inherited_log(lab):
+    client = lab.client("a", "4ms")
+    client.plain(f"""cd {lab.scratch}; mkfifo go gone; cd - >/dev/null
+        ({BIN}/ahead run sh -c '(read x <{lab.scratch}/go; echo two; echo >{lab.scratch}/gone) &'
+        echo one >&1; /bin/true; echo >{lab.scratch}/go; read <{lab.scratch}/gone; echo three) >log""")
+    assert client.plain("cat log").output.split() == ["one", "two", "three"]

@@ -3,6 +3,7 @@
 
 #include "runtime/calls/change.h"
 #include "runtime/calls/names.h"
+#include "runtime/calls/offsets.h"
 #include "runtime/calls/open.h"
 #include "runtime/calls/pass.h"
 #include "runtime/core/pointers.h"
@@ -34,6 +35,7 @@ std::optional<Time> local_time(const timespec& time) {
 }
 
 long change_bytes(const Words& call, Mutation mutation) {
+  AHEAD_PASS(stop_following_end(mutation.ino));
   const long result = job().overlay.is_mapped(mutation.ino) ? kUseMount : mutate(mutation);
   return result == kUseMount ? pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file")
                              : result;

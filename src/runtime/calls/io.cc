@@ -100,6 +100,8 @@ long write_part(int fd, std::span<const char> bytes, Offset offset) {
   if (program().size_limit) AHEAD_PASS(keep_to_size_limit(fd, bytes, offset));
   if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));
   if (file.kind == Kind::local) return write_local(fd, file, bytes, offset);
+  if (!(file.flags() & O_APPEND) && (offset || !file.follows_end()))
+    AHEAD_PASS(stop_following_end(file.ino));
   note_own_write(file.ino);
   if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
   const long number = offset ? SYS_pwrite64 : SYS_write;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "runtime/calls/offsets.h"
 #include "runtime/calls/pipes.h"
 #include "runtime/core/pointers.h"
 #include "runtime/files/copies.h"
@@ -88,6 +89,7 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   OwnedFd placeholder(make_placeholder(flags));
   AHEAD_PASS(placeholder.get());
   Mutation truncate{.verb = Verb::resize, .ino = inode.ino};
+  AHEAD_PASS(stop_following_end(inode.ino));
   AHEAD_PASS(mutate(truncate, true));
   return install_shared(placeholder, {inode.ino, target.folder}, false, flags);
 }

@@ -145,7 +145,7 @@ long set_flags(Descriptor& what, int flags) {
   if (!what.shared) return 0;
   return step([&]() -> long {
     AHEAD_PASS(observe_state(*what.shared));
-    what.shared->move(actor(), {what.shared->state.offset, flags});
+    what.shared->move(actor(), {what.shared->state.offset, flags, what.shared->state.follows_end});
     return 0;
   });
 }

@@ -102,7 +102,7 @@ long mutate(Mutation& mutation, bool insist) {
 }
 
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
-  const bool appends = file.flags() & O_APPEND;
+  const bool appends = file.flags() & O_APPEND || (!offset && file.follows_end());
   Description* through = offset ? nullptr : file.shared;
   Mutation write{.verb = Verb::write,
                  .flags = appends ? Mutation::kAppend : 0u,
@@ -112,6 +112,10 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   AHEAD_PASS(await_verdict());
   AHEAD_PASS(step([&]() -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
+    // Another process has changed its description since the call began.
+    if (through && (appends ? !(file.flags() & O_APPEND) && !file.follows_end()
+                            : through->state.offset == Description::kAtEnd))
+      return kRestart;
     AHEAD_PASS(recall_loans(file.ino, true));
     TrustingView view;
     Plan planned;

@@ -32,16 +32,22 @@ void adopt_from_share(int fd, Descriptor& adopted) {
   adopted.kind = Kind::share;
   adopted.ino = Ino{adopted.id.inode};
   if (!adopted.is_folder) adopted.own.offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
+  adopted.own.follows_end = !adopted.is_folder && jobs_appending_to(fd) > 0;
+  if (adopted.own.follows_end) adopted.own.flags &= ~O_APPEND;
   sys(SYS_dup3, kPlaceholderFd, fd, 0);
   const Turn turn;
   for (int other = 0; other < fd && !adopted.shared && !adopted.is_folder; other++) {
     const Descriptor& earlier = descriptor(other);
-    if (earlier.ino == adopted.ino && earlier.own == adopted.own) adopted.shared = earlier.shared;
+    // Others may be moving a common log's offset.
+    const bool alike =
+        earlier.own == adopted.own || (earlier.own.follows_end && adopted.own.follows_end &&
+                                       earlier.own.flags == adopted.own.flags);
+    if (earlier.ino == adopted.ino && alike) adopted.shared = earlier.shared;
   }
   if (adopted.shared || adopted.is_folder) return;
   share_description(adopted);
   adopted.shared->holders++;  // for whoever started the job
-  job().inherited_outputs[job().inherited_output_count++] = {fd, adopted.own.offset,
+  job().inherited_outputs[job().inherited_output_count++] = {fd, adopted.own.offset, adopted.ino,
                                                              adopted.shared};
 }
 

@@ -9,6 +9,7 @@
 #include <sys/wait.h>
 
 #include "supervisor/ending.h"
+#include "supervisor/start/common_logs.h"
 #include "supervisor/start/region.h"
 #include "supervisor/supervisor.h"
 
@@ -142,7 +143,8 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
 }
 
 // Empty if the supervisor ended without a status.
-std::optional<int> await_status(const Fd& supervisor, const Signals& signals) {
+std::optional<int> await_status(const Fd& supervisor, const Signals& signals,
+                                const CommonLogs& logs) {
   // When no server answers, the command's end cannot be confirmed either.
   constexpr int kInterruptsToGiveUp = 3;
   Time last_interrupt = 0;
@@ -153,6 +155,7 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals) {
       Ending ending;
       if (::read(supervisor.get(), &ending, sizeof ending) != sizeof ending) return std::nullopt;
       ending.hand_back_offsets();
+      if (!ending.goes_on_writing) logs.leave();
       return ending.status;
     }
     if (!sources[1].revents) continue;
@@ -179,6 +182,7 @@ void fill_standard_descriptors() {
 Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals& signals,
                       Time start) {
   const TempFolder temp(client.mount);
+  const CommonLogs logs(client);
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
     return system_error("socketpair");
@@ -189,7 +193,7 @@ Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals
     supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), start);
   theirs = Fd();
 
-  if (const std::optional<int> status = await_status(ours, signals)) return *status;
+  if (const std::optional<int> status = await_status(ours, signals, logs)) return *status;
   temp.remove();
   int ending = 0;
   ::waitpid(supervisor, &ending, 0);
