@@ -48,8 +48,9 @@ only semaphores are guarded.
 | How large is this message once it is decoded? | Requests were limited to 2 MiB for that reason, but a batch has lists too. 32 MiB of empty omissions, a few KB on the wire, would decode to 800 MB |
 | What else contains this word? | The lab took a lone server's "already in use" for "ready" |
 
-Running the documents' commands showed two untruths. The recipe for a cluster that has lost most of its disks failed if
-a server had ever been added or removed, and `ahead run` did not start in the 4 GiB of address space that it was said to
-need.
+Giving every command odd arguments found that `ahead backup` put its file in place of a device that it was told to write
+to, and reported success. Running the documents' commands showed two untruths. The recipe for a cluster that has lost
+most of its disks failed if a server had ever been added or removed, and `ahead run` did not start in the 4 GiB of
+address space that it was said to need.
 
 The same reading gave the server, the client and the supervisor their subfolders, when each had passed 40 files.

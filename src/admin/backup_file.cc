@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "base/durable.h"
 #include "content/chunk.h"
@@ -21,6 +22,10 @@ struct Record {
 }  // namespace
 
 Result<BackupWriter> BackupWriter::create(const std::string& path) {
+  // The last step would replace a device or a link, and not write to it.
+  if (struct stat status; ::lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
+    return Error{EINVAL, path + " is not a regular file"};
+  }
   auto file = open_file(path + ".partial", O_WRONLY | O_CREAT | O_TRUNC);
   AHEAD_TRY(file);
   AHEAD_TRY(write_all(file->get(), kHeading));
@@ -40,18 +45,20 @@ Status BackupWriter::add(const BackupPiece& piece) {
 }
 
 Result<BackupReader> BackupReader::open(const std::string& path) {
-  const auto file = open_file(path, O_RDONLY);
+  const Error foreign{EINVAL, path + " is not a backup in a format that this program reads"};
+  const auto file = open_file(path, O_RDONLY | O_NONBLOCK);
   AHEAD_TRY(file);
-  const size_t size = ::lseek(file->get(), 0, SEEK_END);
+  struct stat status;
+  if (::fstat(file->get(), &status) != 0) return system_error(path);
+  if (!S_ISREG(status.st_mode) || status.st_size == 0) return foreign;
+  const size_t size = status.st_size;
   void* const start = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file->get(), 0);
   if (start == MAP_FAILED) return system_error("reading " + path);
   BackupReader reader;
   reader.path_ = path;
   reader.mapping_.reset(start, [size](void* mapped) { ::munmap(mapped, size); });
   reader.pieces_ = {static_cast<const char*>(start), size};
-  if (!reader.pieces_.starts_with(kHeading)) {
-    return Error{EINVAL, path + " is not a backup in a format that this program reads"};
-  }
+  if (!reader.pieces_.starts_with(kHeading)) return foreign;
   reader.pieces_.remove_prefix(kHeading.size());
   return reader;
 }

@@ -25,11 +25,10 @@ Status populate(const Lab& lab, const Arguments& arguments) {
   AHEAD_TRY(authority.save(lab.path("authority")));
   AHEAD_TRY(create_servers(lab, authority, arguments.list("--set")));
   if (lab.peers_relayed) {
-    const auto round_trip = arguments.duration("--peer-rtt");
-    AHEAD_TRY(round_trip);
+    const auto round_trip = *arguments.duration("--peer-rtt");
     for (int a = 1; a <= lab.servers; a++) {
       for (int b = 1; b <= lab.servers; b++) {
-        if (a != b) AHEAD_TRY(change_link(lab, {peer_link(a, b), "", round_trip->count()}));
+        if (a != b) AHEAD_TRY(change_link(lab, {peer_link(a, b), "", round_trip.count()}));
       }
     }
   }
@@ -42,6 +41,7 @@ Status up(const Arguments& arguments) {
   AHEAD_TRY(servers);
   const auto owner = arguments.number("--owner", 0, INT32_MAX);
   AHEAD_TRY(owner);
+  if (arguments.has("--peer-rtt")) AHEAD_TRY(arguments.duration("--peer-rtt"));
   const std::string folder = arguments.text("DIR");
   std::error_code error;
   fs::create_directories(folder, error);

@@ -105,6 +105,15 @@ def test_a_backup_is_of_one_moment_and_restores_into_a_new_cluster(lab):
         assert len(counted) >= 20 and counted == list(range(1, len(counted) + 1))
 
 
+def test_a_backup_never_replaces_what_is_not_a_file(lab):
+    local("mkfifo tape; ln -s tape link; touch empty", lab.scratch)
+    for name in "tape", "link", ".":
+        assert "not a regular file" in ahead(f"backup {lab.folder} {name}", lab.scratch, status=1).errors
+    assert (lab.scratch / "link").is_symlink() and (lab.scratch / "tape").is_fifo()
+    for name in "tape", "empty", ".":
+        assert "not a backup" in ahead(f"restore {lab.folder} {name}", lab.scratch, status=1).errors
+
+
 def test_a_client_that_stops_reading_is_sent_little_and_delays_nobody(lab):
     client, file = lab.client("client", mbit=0), lab.scratch / "backup"
     client.plain("head -c 64M /dev/urandom >big")
