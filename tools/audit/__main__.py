@@ -25,6 +25,7 @@ def parse():
     add("--crowded", action="store_true", help="as with many clients, followers answer the fetches")
     add("--clients", type=int, default=6)
     add("--rooms", type=int, default=3, help="how many groups of jobs race at once")
+    add("--estates", type=int, default=1, help="how many jobs work on large files, mappings and databases at once")
     add("--gap", type=float, default=2, help="seconds between faults, for each of clients, links and servers; "
                                                  "twins get a fifth as many")
     add("--only", nargs="*", metavar="FAULT", help="as named in tools/audit/faults.py; for twins, errands")
@@ -47,7 +48,7 @@ def main():
     if given.action == "twins":
         return report(*twins_in_lab(record, given.seed, given.rooms, given.only, given.seconds, gap=5 * given.gap))
     if given.action == "run":
-        options = {name: getattr(given, name) for name in ("rooms", "gap", "only", "seed")}
+        options = {name: getattr(given, name) for name in ("rooms", "estates", "gap", "only", "seed")}
         if given.cluster:
             with tempfile.TemporaryDirectory() as scratch:
                 site = RemoteSite(record, Path(scratch), given.cluster, given.user, given.clients, given.first_room)

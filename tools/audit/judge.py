@@ -20,6 +20,25 @@ def _operation_of(token):
     return token.split("-")[3]
 
 
+def _failure(job, name, locks, faults, counts):
+    """Only its daemon's death, or losing a lock while cut off, may fail a job."""
+    if job["hung"]:
+        yield "hang", f"{name} ({job['mode']}) never ended: {job['errors']}"
+    elif job["status"] == 0:
+        return
+    elif job["killed"] or any(fault["kind"].startswith("kill") and fault["target"] == job["client"] for fault in faults):
+        counts["jobs killed, or with their daemon"] += 1
+    elif locks and any(fault.get("silences") in (job["client"], "all") for fault in faults):
+        counts["jobs fenced"] += 1
+    else:
+        kind = "order" if "No such file" in job["errors"] else "error"  # that is an answer, and a wrong one
+        yield kind, f"{name} ({job['mode']}) exited with {job['status']}: {job['errors']}"
+
+
+def _work_of(job):
+    return {key: job["stats"].get(key, 0) for key in ("guesses", "wrong_guesses", "processes_rolled_back")}
+
+
 class Room:
     """Each check yields (kind of finding, text)."""
 
@@ -111,8 +130,7 @@ class Room:
 
     def _bystanders(self):
         for name, job in enumerate(self.jobs):
-            self.counts.update({key: job["stats"].get(key, 0)
-                                for key in ("guesses", "wrong_guesses", "processes_rolled_back")})
+            self.counts.update(_work_of(job))
             if not job["bystander"] or job["status"] != 0:
                 continue
             undone = "bystander undone" in job["other_lines"]
@@ -126,27 +144,15 @@ class Room:
                 self.counts["bystanders spared by a rollback"] += job["stats"].get("processes_rolled_back", 0) > 0
 
     def _errors(self):
-        """Only its daemon's death, or losing a lock while cut off, may fail a job."""
         for name, job in enumerate(self.jobs):
             faults = _overlapping(self.faults, job["started"], job["ended"])
             locks = any(operation[0] in plan.LOCKED for lane in job["lanes"] for operation in lane["operations"])
-            mine = [fault for fault in faults if fault["target"] == job["client"]]
             unplaced = [report for lane in job["lanes"] for operation, report in zip(lane["operations"], lane["reports"])
                         if operation[0] == "place" and report[3] == "yes"]
             self.counts["offsets lost with a connection"] += len(unplaced)
             if unplaced and not any(fault["target"] in (job["client"], "servers") for fault in faults):
                 yield "error", f"job {name} could not learn where an append ended"
-            if job["hung"]:
-                yield "hang", f"job {name} ({job['mode']}) never ended: {job['errors']}"
-            elif job["status"] == 0:
-                continue
-            elif job["killed"] or any(fault["kind"].startswith("kill") for fault in mine):
-                self.counts["jobs killed, or with their daemon"] += 1
-            elif locks and any(fault.get("silences") in (job["client"], "all") for fault in faults):
-                self.counts["jobs fenced"] += 1
-            else:
-                kind = "order" if "No such file" in job["errors"] else "error"  # that is an answer, and a wrong one
-                yield kind, f"job {name} ({job['mode']}) exited with {job['status']}: {job['errors']}"
+            yield from _failure(job, f"job {name}", locks, faults, self.counts)
 
 
 def _judge(room):
@@ -168,6 +174,10 @@ def judge(record, processes=4):
     findings = [("trouble", text) for text in record.all("troubles")] + [("stale", text) for text in record.all("stale")]
     counts = Counter(f"faults, {fault['kind']}" for fault in faults) + Counter(faults=len(faults))
     counts["looks just after a change"] += sum(record.all("looks"))
+    for job in record.all("estates"):
+        counts.update(_work_of(job), jobs=1, chores=job["chores"])
+        findings += map(tuple, job["findings"])
+        findings += _failure(job, job["estate"], True, _overlapping(faults, job["started"], job["ended"]), counts)
     with multiprocessing.get_context("spawn").Pool(processes) as pool:
         for found, counted in pool.imap(_judge, rooms, 4):
             findings += found

@@ -5,6 +5,7 @@ from random import Random
 
 from harness import Lab
 
+from .estates import Estates
 from .faults import LOCK_LEASE
 from .sites import LabSite
 from .witness import Witness
@@ -15,8 +16,8 @@ SHORT_LOG = 'cluster.retained_log = "1MiB"'
 CROWDED = "spread_above = 0"  # followers answer every fetch, and send the changes
 
 
-def audit(site, seconds, rooms=3, gap=2.0, only=None, seed=0):
-    """Works in that many rooms at once. Each kind of target gets `gap` seconds between its faults."""
+def audit(site, seconds, rooms=3, estates=0, gap=2.0, only=None, seed=0):
+    """Works in that many rooms and estates at once. Each kind of target gets `gap` seconds between its faults."""
     calm, over, quiet = (threading.Event() for _ in range(3))
 
     def begin(call, *arguments):
@@ -33,6 +34,9 @@ def audit(site, seconds, rooms=3, gap=2.0, only=None, seed=0):
     try:
         witness = Witness(site, site.record, seed)
         load = [begin(witness.work, over) for _ in range(rooms)] + [begin(task, over) for task in site.side_loads()]
+        if estates:
+            holder = Estates(site, witness)
+            load += [begin(holder.ring, over)] + [begin(holder.work, over) for _ in range(estates)]
         watch = [begin(site.watch_servers, quiet)]
         harm = [begin(kind(site, witness, Random(f"{seed} {kind.__name__}")).inflict, calm, gap, only)
                 for kind in site.faults]

@@ -3,6 +3,7 @@ import fcntl
 import mmap
 import os
 import stat
+import struct
 import time
 
 ROOTS = os.environ["ROOTS"].split(":")  # on the share, on local disk, or in the job's own temporary folder
@@ -159,6 +160,23 @@ def vectors(dice, token):
 @errand
 def locks(dice, _):
     return fcntl.flock(dice.choice(SLOTS), dice.choice([fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_UN]) | fcntl.LOCK_NB)
+
+
+@errand
+def ranges(dice, _):
+    """Takes or frees a lock of the process or of the description, or asks what is in the way of a byte."""
+    slot, (take, test) = dice.choice(SLOTS), dice.choice([(fcntl.F_SETLK, fcntl.F_GETLK), (fcntl.F_OFD_SETLK, fcntl.F_OFD_GETLK)])
+
+    def call(command, kind, start, length):
+        return struct.unpack("hhqqi", fcntl.fcntl(slot, command, struct.pack("hhqqi", kind, os.SEEK_SET, start, length, 0)))[:4]
+
+    match dice.randrange(9):
+        case 0:
+            return opened(dice, f"{ROOTS[slot % len(ROOTS)]}/slot{dice.choice(SLOTS[:2])}", os.O_RDWR, lambda file: os.dup2(file, slot))
+        case 1 | 2:  # which of several shared locks is named is not defined
+            at = dice.randrange(9)
+            return call(test, fcntl.F_RDLCK, at, 1), call(test, fcntl.F_WRLCK, at, 1)[0]
+    return call(take, dice.choice([fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_UNLCK]), dice.randrange(2, 8), dice.choice([1, 1, 2, 3, -2, 0]))
 
 
 @errand
