@@ -13,7 +13,7 @@ from harness import BIN, Job, local
 
 from .plan import MODES
 from .programs.steward import chore_of
-from .witness import HANG_SECONDS, PROGRAMS, PYTHON
+from .witness import HANG_SECONDS, PROGRAMS, PYTHON, plight_of
 
 JOBS = 8  # on one estate, unless one dies
 FILES = ["bulk", "spare", "board", "number"]
@@ -68,7 +68,7 @@ class Estate:
             self.site.record.add("estates", {**job, "estate": self.path, "chores": len(lines), "findings": findings})
             if findings or job["status"] != 0 or until.is_set():
                 break
-        if findings:
+        if findings or job["hung"]:
             shutil.move(self.scratch, self.site.record.folder)
         else:
             shutil.rmtree(self.scratch)
@@ -83,19 +83,20 @@ class Estate:
         launcher += [] if MODES[mode] is None else [BIN / "ahead", "run", "--stats", stats, *MODES[mode], "--"]
         process = Job(f"exec {PYTHON} {PROGRAMS}/steward.py {self.outside} ../bell" + " -" * (3 if mode in ("plain", "wait") else 12), "/", launcher)
         self.witness.running[process] = job
-        lines, glimpsed, pace = [(time.time(), "")], set(), self.random.choice([0.05, 1, 9])
+        lines, glimpsed, plight, pace = [(time.time(), "")], set(), "", self.random.choice([0.05, 1, 9])
         with ThreadPoolExecutor(1) as pool:
             reader = pool.submit(lambda: [lines.append((time.time(), line)) for line in process.process.stdout])
             while not reader.done():
                 with contextlib.suppress(TimeoutError):
                     reader.result(pace)
                 if time.time() > lines[-1][0] + HANG_SECONDS:
-                    job["hung"] = True
+                    job["hung"], plight = True, plight_of(process, self.site.clients[client])
                     process.kill()
                 glimpsed.update(re.findall(r"<(\d{16})>", (self.outside / "board").read_text()))
         process.finish(None)
         del self.witness.running[process]
-        job.update(ended=time.time(), status=process.status, errors=process.errors[-1500:], stats=json.loads(stats.read_text() or "{}"))
+        job.update(ended=time.time(), status=process.status, errors=process.errors[-1500:] + plight,
+                   stats=json.loads(stats.read_text() or "{}"))
         return job, [line for _, line in lines[1:]], glimpsed
 
     def _check(self, job, lines, glimpsed):

@@ -14,13 +14,13 @@ from concurrent.futures import ThreadPoolExecutor
 from math import inf
 from random import Random
 
-from harness import BIN, Lab, local
+from harness import Lab, local
 
 from .faults import ClientFaults, LinkFaults, ServerFaults
 from .programs.identities import identities
 from .record import tokens_in, tokens_on_disk
 from .sites import DEFECT
-from .witness import HANG_SECONDS, PROGRAMS, PYTHON
+from .witness import HANG_SECONDS, PROGRAMS, PYTHON, plight_of
 
 ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks burst bequest "
            "pipe stream datagrams eventfd fifo epoll ends conversation counter passing signals settings state standard_input "
@@ -153,8 +153,7 @@ class Twins:
                 time.sleep(0.01)
             job.status = job.process.poll()
             if job.status is None:
-                lines.append((0, local(f"{BIN}/ahead status {office.mount}; ps -Ls {job.process.pid} -o pid,tid,stat,time,wchan:20,args",
-                                       status=None).output))
+                lines.append((0, plight_of(job, office)))
             job.kill()
         return glimpsed, "".join(line for _, line in lines)
 

@@ -28,6 +28,11 @@ def contents(folder, pattern):
     return {path.name: path.read_text() for path in folder.glob(pattern)}
 
 
+def plight_of(job, client):
+    """What there is to know about a job that hangs."""
+    return local(f"{BIN}/ahead status {client.mount}; ps -Ls {job.process.pid} -o pid,tid,stat,time,wchan:20,comm", status=None).output
+
+
 def script_of(job, name):
     """All guesses before "ready" are confirmed once it is answered, so a bystander inherits none."""
     lines = [f": >> notes/{name}; cat calm > /dev/null"] if job["bystander"] else []
