@@ -79,6 +79,9 @@ BUGS = {
     "stores-to-a-mapping-kept-back": Bug([
         ("runtime/files/borrowed.cc", "if (!heed_recalls() && !only_looks(call)) write_stores();", "heed_recalls();")],
         ("twin",), "twins --gap 99 --only window"),
+    "base-of-a-patch-swept": Bug([
+        ("store/sweep.cc", "if (is_live || is_marked(bases, hash)) {", "if (is_live || bases.empty()) {")],
+        ("lost", "trouble"), "--servers 1 --rooms 0 --estates 4 --only"),
     "assurance-not-kept": Bug([
         ("server/judging/assurances.cc", "    ledger_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
         ("stale",), "--servers 1 --rooms 0 --only"),
