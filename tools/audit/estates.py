@@ -89,7 +89,7 @@ class Estate:
             while not reader.done():
                 with contextlib.suppress(TimeoutError):
                     reader.result(pace)
-                if time.time() > lines[-1][0] + HANG_SECONDS:
+                if time.time() > lines[-1][0] + HANG_SECONDS and not job["hung"]:
                     job["hung"], plight = True, plight_of(process, self.site.clients[client])
                     process.kill()
                 glimpsed.update(re.findall(r"<(\d{16})>", (self.outside / "board").read_text()))
@@ -97,7 +97,7 @@ class Estate:
         del self.witness.running[process]
         job.update(ended=time.time(), status=process.status, errors=process.errors[-1500:] + plight,
                    stats=json.loads(stats.read_text() or "{}"))
-        return job, [line for _, line in lines[1:]], glimpsed
+        return job, [line for _, line in lines if line.strip()], glimpsed
 
     def _check(self, job, lines, glimpsed):
         """A job that died may have saved chores that it never reported, and part of the last."""
@@ -136,7 +136,8 @@ class Estate:
         return local("stat -c '%n %s %z' *", share, None).output
 
     def _replay(self, seeds):
-        return local(f"{PYTHON} {PROGRAMS}/steward.py {self.scratch}/twin-outside diary {' '.join(seeds)}", self.twin).output.splitlines(True)
+        output = local(f"{PYTHON} {PROGRAMS}/steward.py {self.scratch}/twin-outside diary {' '.join(seeds)}", self.twin).output
+        return [line for line in output.splitlines(True) if line.strip()]
 
 
 class Estates:

@@ -116,6 +116,7 @@ def enter(dice, mark, _):
                 database.execute("insert into entries values(?, ?)", [f"{mark} {member} {row}", Random(mark).randbytes(size)])
                 glance()
                 database.execute("commit")
+                os.write(1, b"\n")  # a sign of life: rivals that share its index take seconds for each row
 
     def begun(database):
         try:
