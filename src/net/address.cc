@@ -10,9 +10,10 @@ namespace ahead {
 Result<Address> Address::parse(std::string_view text) {
   const Error malformed{EINVAL, concat("'", text, "' is not an address such as host:7440")};
   const size_t colon = text.rfind(':');
-  if (colon == 0 || colon == std::string_view::npos) return malformed;
+  if (colon == std::string_view::npos) return malformed;
   std::string_view host = text.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  if (host.empty() || host.find_first_of("[]") != std::string_view::npos) return malformed;
 
   Address address{.host = std::string(host)};
   const char* end = text.data() + text.size();
