@@ -50,8 +50,10 @@ Result<Roster> remove_server(const Context& context, ServerId id) {
   PeerView after = context.peers.view();
   after.self.roster = control->roster;
   AHEAD_TRY(unseat(after.self.roster));
-  if (!after.majority(&Report::votes))
+  if (!after.hears_majority())
     return Error{EINVAL, concat("without server ", id, ", those that are up are no majority")};
+  if (!after.majority(&Report::votes))  // as during an election
+    return Error{EAGAIN, concat("without server ", id, ", those that vote are no majority")};
   // The member goes first, while its server still helps to make the majority that this needs.
   const auto drop_member = [&]() -> Status {
     if (!context.config.runs_member()) return {};
