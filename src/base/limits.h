@@ -112,6 +112,7 @@ inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;    // a larger one is pa
 inline constexpr size_t kMaxWatchedMappings = 1024;        // of one process; further ones wait
 inline constexpr size_t kMaxBorrowedMappings = 64;         // of one process; further ones wait
 inline constexpr uint64_t kMaxBorrowedBytes = 128 * kMiB;  // by each of them
+inline constexpr size_t kMaxMappedLocks = 64;  // of one process; further ones keep no lock
 inline constexpr uint64_t kMaxPatchedBytes = 64 * kMiB;
 inline constexpr uint32_t kSetbacksUntilWary = 3, kWaryFacts = 12;
 inline constexpr uint8_t kGiftsInARow = 4;

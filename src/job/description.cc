@@ -32,14 +32,17 @@ void Description::release(Process& actor, Process& holder) {
   record.holder = &holder;
   released.affect(record);
   remove_holder(holder);
-  if (holders > 0 || locked == Ino::none) return;
-  unlock = &record_change(actor,
-                          {.verb = Verb::lock,
-                           .flags = flocked ? Mutation::kFlock : 0u,
-                           .ino = locked,
-                           .mode = F_UNLCK,
-                           .owner = opened_at},
-                          {});
+  if (holders > 0) return;
+  for (const bool is_flock : {false, true}) {
+    if (!locks[is_flock].taken) continue;
+    locks[is_flock].unlock = &record_change(actor,
+                                            {.verb = Verb::lock,
+                                             .flags = is_flock ? Mutation::kFlock : 0u,
+                                             .ino = locked,
+                                             .mode = F_UNLCK,
+                                             .owner = opened_at},
+                                            {});
+  }
 }
 
 void Description::move(Process& actor, State to) {
@@ -56,8 +59,10 @@ void Description::add_holder(Process& holder) {
   holder.holds.push(hold);
   holders++;
   // A release has been undone, so the description was not closed after all.
-  if (unlock) unlock->undone = true;
-  unlock = nullptr;
+  for (auto& [taken, unlock] : locks) {
+    if (unlock) unlock->undone = true;
+    unlock = nullptr;
+  }
 }
 
 void Description::remove_holder(Process& holder) {

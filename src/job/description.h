@@ -60,10 +60,13 @@ struct Description {
   Pipe* pipe = nullptr;
   Ino mapped{};
   Ino locked{};  // its locks on this file end with its last holder
-  bool flocked = false;
+  // For fcntl locks, and for flocks.
+  struct {
+    bool taken = false;
+    Change* unlock = nullptr;
+  } locks[2];
   bool may_be_mapped = false;  // of a local file: by another process, unknown to a lease
   bool handed_over = false;    // an epoll set or the end of a pipe, which the kernel has whole
-  Change* unlock = nullptr;
 };
 
 // How many jobs have given the kernel's description O_APPEND. The count is kept as its signal, for

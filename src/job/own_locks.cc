@@ -29,21 +29,19 @@ OwnLocks::Held* OwnLocks::in_way_of(const Mutation& lock) const {
   return nullptr;
 }
 
-bool OwnLocks::is_whole(const Held& held) const {
-  for (const Held& other : all_) {
-    if (other.owner == held.owner && other.exclusive == held.exclusive &&
-        (other.end == held.start || other.start == held.end))
-      return false;
-  }
-  return true;
-}
-
 void OwnLocks::apply(Change& change) {
   const Mutation& lock = change.mutation;
   if (lock.has(Mutation::kOnlyTests)) return;
+  bool touches = false;
   for (Held& held : all_) {
-    if (held.owner != lock.owner || !overlaps(held, lock)) continue;
+    if (held.owner != lock.owner || held.start > end_of(lock) || held.end < lock.offset) continue;
+    const bool joins = lock.mode == (held.exclusive ? F_WRLCK : F_RDLCK);
+    const bool is_covered = lock.offset <= held.start && held.end <= end_of(lock);
+    touches |= joins && !is_covered;
+    held.is_whole &= !joins && !overlaps(held, lock);
+    if (!overlaps(held, lock)) continue;
     if (held.start < lock.offset) {
+      has_forgotten(lock.owner) |= end_of(lock) < held.end;
       held.end = lock.offset;
     } else if (end_of(lock) < held.end) {
       held.start = end_of(lock);
@@ -52,19 +50,23 @@ void OwnLocks::apply(Change& change) {
     }
   }
   freed.ring();
-  if (lock.mode == F_UNLCK || count_ == kMaxOwnLocks) return;
+  if (lock.mode == F_UNLCK) return;
+  has_forgotten(lock.owner) |= count_ == kMaxOwnLocks;
+  if (count_ == kMaxOwnLocks) return;
   Held& held = job().heap.make<Held>() = {.ino = lock.ino,
                                           .owner = lock.owner,
                                           .start = lock.offset,
                                           .end = end_of(lock),
                                           .is_flock = lock.has(Mutation::kFlock),
-                                          .exclusive = lock.mode == F_WRLCK};
+                                          .exclusive = lock.mode == F_WRLCK,
+                                          .is_whole = !touches && !has_forgotten(lock.owner)};
   held.mark.affect(change);
   all_.push(held);
   count_++;
 }
 
 void OwnLocks::forget_owner(uint64_t owner) {
+  has_forgotten(owner) = true;
   for (Held& held : all_) {
     if (held.owner == owner) drop(held);
   }

@@ -21,13 +21,12 @@ class OwnLocks {
     uint64_t start = 0, end = 0;
     bool is_flock = false;
     bool exclusive = false;
+    bool is_whole = false;  // it is just as the server has it, which joins those that touch
     Mark mark;
   };
   static constexpr uint64_t kEndless = UINT64_MAX;
 
   Held* in_way_of(const Mutation& lock) const;
-  // False if its owner has another like it that it touches.
-  bool is_whole(const Held& held) const;
   void apply(Change& lock);
   // One of its locks or unlocks has been undone.
   void forget_owner(uint64_t owner);
@@ -36,9 +35,11 @@ class OwnLocks {
 
  private:
   void drop(Held& held);
+  bool& has_forgotten(uint64_t owner) { return forgotten_[owner % std::size(forgotten_)]; }
 
   List<Held> all_;
   uint32_t count_;
+  bool forgotten_[1021];  // by owner: it may have locks that are not here
 };
 
 }  // namespace ahead

@@ -24,6 +24,22 @@ def test_a_job_does_as_the_kernel_does(lab, case):
     assert client.run(f"{CORNERS} {case} {lab.scratch}/job").output == expected
 
 
+@pytest.mark.parametrize("case", [
+    "a_failed_upgrade_gives_up", "two_upgrade_at_once", "both_kinds_end_at_close", "a_mapping_keeps_it", "split_and_joined",
+    "at_the_last_offset", "of_an_open_file"])
+def test_a_lock_on_the_share_is_as_the_kernels(lab, case):
+    client, script = lab.client("client", "4ms"), f"{PYTHON} -u {PROGRAMS}/locks.py {case}"
+    expected = local(script, lab.scratch).output
+    for chaos in "0", "20":
+        assert client.run(f"mkdir {chaos}; cd {chaos}; {script}", "--chaos", chaos, timeout=60).output == expected
+
+
+def test_a_lock_is_not_lost_by_sending_its_descriptor(lab):
+    job = lab.client("client").run(f"""exec 3>file; flock 3
+        {PYTHON} -c 'import socket; ends = socket.socketpair(); socket.send_fds(ends[0], [b"x"], [3])'""", status=1)
+    assert "cannot be sent over a socket" in job.errors
+
+
 def test_a_job_sees_the_size_of_the_file_that_its_output_goes_to(lab):
     log = lab.scratch / "log"
     lab.client("client", "20ms").plain(f"{BIN}/ahead run -- sh -c '[ -e absent ]; echo text; stat -c %s {log}; [ -e absent ]; wc -c <{log}' >{log}")

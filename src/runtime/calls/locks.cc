@@ -9,6 +9,7 @@
 #include "runtime/core/pointers.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/files/borrowed.h"
+#include "runtime/files/mapped_locks.h"
 #include "runtime/files/mutate.h"
 #include "runtime/files/path.h"
 #include "runtime/files/watched.h"
@@ -47,7 +48,7 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
     if (!by_process) share_description(file);
     Description& owner = by_process ? process_locks_on(file.ino) : *file.shared;
     owner.locked = file.ino;
-    owner.flocked = lock.has(Mutation::kFlock);
+    owner.locks[lock.has(Mutation::kFlock)].taken = true;
     lock.owner = owner.opened_at;
     return 0;
   }));
@@ -73,21 +74,22 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   }
 }
 
-long describe(const LockRange& conflict, struct flock& range) {
+long describe(const LockRange& conflict, bool by_process, struct flock& range) {
   if (conflict.type == F_UNLCK) {
     range.l_type = F_UNLCK;
     return 0;
   }
   range = {.l_type = static_cast<short>(conflict.type),
            .l_start = static_cast<off_t>(conflict.offset),
-           .l_len = static_cast<off_t>(conflict.length)};
+           .l_len = static_cast<off_t>(conflict.length),
+           .l_pid = by_process ? 0 : -1};
   return 0;
 }
 
 // Part of a step. Only a whole lock will do: the server joins those that touch.
 long find_own_conflict(const Mutation& lock, LockRange& conflict) {
   OwnLocks::Held* held = job().locks.in_way_of(lock);
-  if (!held || !job().locks.is_whole(*held)) return 0;
+  if (!held || !held->is_whole) return 0;
   conflict = {.type = static_cast<uint32_t>(held->exclusive ? F_WRLCK : F_RDLCK),
               .offset = held->start,
               .length = held->end == OwnLocks::kEndless ? 0 : held->end - held->start};
@@ -101,7 +103,7 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
   lock.owner = owner ? owner->opened_at : 0;
   LockRange own{.type = F_UNLCK};
   AHEAD_PASS(step([&] { return find_own_conflict(lock, own); }));
-  if (own.type != F_UNLCK) return await_verdict() ?: describe(own, range);
+  if (own.type != F_UNLCK) return await_verdict() ?: describe(own, by_process, range);
   if (!job().hot.has(key_of_locks(file.ino))) {
     const long guessed = mutate(lock, true);
     if (guessed == 0) return await_verdict() ?: (range.l_type = F_UNLCK, 0);
@@ -111,7 +113,7 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
   const LockRange wanted{file.ino, owner ? owner->opened_at : 0, lock.mode, lock.offset,
                          lock.length};
   AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
-  return describe(process().answer.conflict, range);
+  return describe(process().answer.conflict, by_process, range);
 }
 
 long lock_on_disk(const Words& call) {
@@ -128,8 +130,17 @@ long sys_flock(int fd, int operation) {
   const int kind = operation & ~LOCK_NB;
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return -EINVAL;
   const uint32_t mode = kind == LOCK_SH ? F_RDLCK : kind == LOCK_EX ? F_WRLCK : F_UNLCK;
-  return take(fd, {.verb = Verb::lock, .flags = Mutation::kFlock, .mode = mode}, false,
-              !(operation & LOCK_NB));
+  const auto set = [&](uint32_t to, bool waits) {
+    return take(fd, {.verb = Verb::lock, .flags = Mutation::kFlock, .mode = to}, false, waits);
+  };
+  // As on a local disk, a conversion gives up the old lock: two that upgrade must not deadlock.
+  if (kind == LOCK_EX && owns_locks(descriptor(fd))) {
+    const long taken = set(mode, false);
+    if (taken != -EAGAIN) return taken;
+    AHEAD_PASS(set(F_UNLCK, false));
+    if (operation & LOCK_NB) return taken;
+  }
+  return set(mode, !(operation & LOCK_NB));
 }
 
 long lock_range(int fd, int command, struct flock* range) {
@@ -162,9 +173,13 @@ long lock_range(int fd, int command, struct flock* range) {
     AHEAD_PASS(sys_fstat(fd, &status));
     from = status.st_size;
   }
-  const int64_t start =
-      static_cast<int64_t>(from) + range->l_start + std::min(range->l_len, off_t{0});
-  if (start < 0 || range->l_whence < SEEK_SET || range->l_whence > SEEK_END) return -EINVAL;
+  if (range->l_whence < SEEK_SET || range->l_whence > SEEK_END) return -EINVAL;
+  int64_t start;
+  if (__builtin_add_overflow(from, range->l_start, &start)) return -EOVERFLOW;
+  if (start < 0 || start + std::min(range->l_len, off_t{0}) < 0) return -EINVAL;
+  if (range->l_len > 0 && range->l_len - 1 > INT64_MAX - start) return -EOVERFLOW;
+  start += std::min(range->l_len, off_t{0});
+  const int64_t length = range->l_len < 0 ? -range->l_len : range->l_len;
   const Description* mapping = find_mapping(file.ino);
   const bool mapped = ((mapping && mapping->state.flags == O_RDWR) || has_borrowed(file.ino)) &&
                       (start != 0 || range->l_len != 0);
@@ -173,7 +188,7 @@ long lock_range(int fd, int command, struct flock* range) {
       .flags = mapped ? Mutation::kMapped : 0u,
       .mode = static_cast<uint32_t>(type),
       .offset = static_cast<uint64_t>(start),
-      .length = static_cast<uint64_t>(range->l_len < 0 ? -range->l_len : range->l_len)};
+      .length = static_cast<uint64_t>(length - 1 == INT64_MAX - start ? 0 : length)};
   if (tests) return test(file, lock, by_process, *range);
   return take(fd, lock, by_process, command == F_SETLKW || command == F_OFD_SETLKW);
 }

@@ -11,6 +11,7 @@
 #include "runtime/core/shared_memory.h"
 #include "runtime/files/borrowed.h"
 #include "runtime/files/content.h"
+#include "runtime/files/mapped_locks.h"
 #include "runtime/files/path.h"
 #include "runtime/files/watched.h"
 #include "runtime/loader/patch.h"
@@ -92,6 +93,34 @@ long map_watched_copy(const Words& call, size_t length, int protection, int fd, 
   return address;
 }
 
+long map_from_share(const Words& call, const Descriptor& file) {
+  const auto [address, length, protection, flags, fd, offset] = call.arguments;
+  const bool shared = flags & MAP_SHARED;
+  if (shared && file.is_folder) return -ENODEV;
+  const long borrowed =
+      is_borrowable(call) ? borrow_from_share(file.ino, length, offset) : kUseMount;
+  if (borrowed != kUseMount) return borrowed;
+  if (shared) return map_watched_copy(call, length, protection, fd, offset);
+  checkpoint_before_growing(length);
+  if (static_cast<size_t>(length) > kMaxCopiedMapping)
+    return pass(call, "----f", "a very large mapping");
+  return map_copy(reinterpret_cast<void*>(address), length, protection, flags, fd, offset);
+}
+
+long map_locked(Words call, const Descriptor& file) {
+  const size_t length = call.arguments[1];
+  char* const place =
+      call.arguments[0] || call.arguments[3] & MAP_32BIT ? nullptr : place_to_watch(length);
+  if (!place) return map_from_share(call, file);
+  call.arguments[0] = as_word(place);
+  Description* const owner = file.shared;
+  const long address = map_from_share(call, file);
+  // Another thread may have closed it meanwhile.
+  if (address >= 0 && is_held(*owner))
+    note_mapped_lock(reinterpret_cast<char*>(address), length, *owner);
+  return address;
+}
+
 long map_watched_local(const Words& call, size_t length, const Descriptor& file) {
   const FileId id = file.id;
   if (file.shared) file.shared->may_be_mapped = true;
@@ -131,15 +160,9 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   if (file.is_ours() &&
       (!file.may_read() || (shared && protection & PROT_WRITE && !file.may_write())))
     return -EACCES;
-  if (file.kind == Kind::share) {
-    if (shared && file.is_folder) return -ENODEV;
-    const long borrowed =
-        is_borrowable(call) ? borrow_from_share(file.ino, length, offset) : kUseMount;
-    if (borrowed != kUseMount) return borrowed;
-    if (shared) return map_watched_copy(call, length, protection, fd, offset);
-    checkpoint_before_growing(length);
-    if (length > kMaxCopiedMapping) return pass(call, "----f", "a very large mapping");
-  } else if (shared) {
+  if (file.kind == Kind::share)
+    return owns_locks(file) ? map_locked(call, file) : map_from_share(call, file);
+  if (shared) {
     return file.kind == Kind::local ? map_watched_local(call, length, file)
                                     : map_shared(call, true);
   } else if (file.kind != Kind::local || !job().outlets.might_have(file.id)) {

@@ -13,6 +13,7 @@
 #include "runtime/files/borrowed.h"
 #include "runtime/files/cwd.h"
 #include "runtime/files/held.h"
+#include "runtime/files/mapped_locks.h"
 
 namespace ahead {
 namespace {
@@ -41,6 +42,10 @@ long make_passable(int& fd, std::span<int> to_close, size_t& closing) {
   if (descriptor(fd).kind == Descriptor::Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
   const Descriptor& file = descriptor(fd);
   if (!file.is_ours()) return 0;
+  if (owns_locks(file)) {
+    complain("a locked file of the share cannot be sent over a socket; use `ahead run --wait`");
+    return -EOPNOTSUPP;
+  }
   AHEAD_PASS(await_verdict());
   if (const Turn turn; file.kind == Descriptor::Kind::local) {
     share_description(descriptor(fd));

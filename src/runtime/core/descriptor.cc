@@ -6,14 +6,6 @@
 namespace ahead {
 namespace {
 
-bool held_elsewhere(const Description& description, int except) {
-  const Program& mine = program();
-  for (int fd = 0; fd < mine.descriptor_end; fd++) {
-    if (fd != except && mine.descriptors[fd].shared == &description) return true;
-  }
-  return false;
-}
-
 void update_twins(Descriptor& what) {
   if (what.twins == 0) return;
   int count = 0;
@@ -66,6 +58,15 @@ void set_own_offset(Descriptor& what, uint64_t offset) {
   update_twins(what);
 }
 
+bool is_held(const Description& description, int except) {
+  const Program& mine = program();
+  for (int fd = 0; fd < mine.descriptor_end; fd++) {
+    if (fd != except && mine.descriptors[fd].shared == &description) return true;
+  }
+  const std::span mappings(mine.mapped_locks, mine.mapped_lock_count);
+  return std::ranges::count(mappings, &description, &MappedLock::owner) > 0;
+}
+
 Description* find_process_locks(Ino ino) {
   for (const Hold& hold : process().holds) {
     Description& held = *hold.description;
@@ -81,7 +82,7 @@ void forget(int fd, Descriptor becomes) {
   Description* locks =
       closed.kind == Descriptor::Kind::share ? find_process_locks(closed.ino) : nullptr;
   if (locks && closed.flags() & O_PATH) locks = nullptr;
-  const bool last = closed.shared && !held_elsewhere(*closed.shared, fd);
+  const bool last = closed.shared && !is_held(*closed.shared, fd);
   // A checkpoint keeps it open, so that must go before anything that follows reaches the world.
   const bool kept = touches_outside() && closed.kind != Descriptor::Kind::share &&
                     closed.kind != Descriptor::Kind::harmless && actor().checkpoint;

@@ -93,6 +93,8 @@ long install(OwnedFd& fd, const Descriptor& what);
 void share_description(Descriptor& what);
 // Needs it not to be shared.
 void set_own_offset(Descriptor& what, uint64_t offset);
+// By any of the program's descriptors but that one, or by a mapping.
+bool is_held(const Description& description, int except = -1);
 // The owner of the process's fcntl locks on a file of the share, if it has any.
 Description* find_process_locks(Ino ino);
 // The real descriptor is being closed.

@@ -50,6 +50,13 @@ struct Borrowed {
   Time first_compared, time_comparing;
 };
 
+// See files/mapped_locks.h.
+struct MappedLock {
+  char* address;
+  size_t length;
+  Description* owner;
+};
+
 // From timer_create.
 struct Timer {
   clockid_t clock;
@@ -138,6 +145,7 @@ struct Program : Lineage {
   uint32_t epoll_sets;
   size_t watched_count;
   uint64_t watched_bytes;
+  size_t mapped_lock_count;
   size_t borrowed_count;
   uint64_t borrowed_bytes;
   uint64_t writes_followed;
@@ -180,6 +188,7 @@ struct Program : Lineage {
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
   Borrowed borrowed[kMaxBorrowedMappings];
+  MappedLock mapped_locks[kMaxMappedLocks];
   WatchedMapping watched[kMaxWatchedMappings];
   Descriptor descriptors[kMaxDescriptors];
 };

@@ -13,11 +13,7 @@ namespace {
 // Between the runtime and the lowest program.
 constexpr uintptr_t kFirstPlace = 0x5508'0000'0000, kPlaceBytes = 256 * kGiB;
 
-bool is_unmapped(const WatchedMapping& mapping) {
-  const char* last_page = mapping.address + (mapping.length - 1) / kPage * kPage;
-  return sys(SYS_msync, mapping.address, 1, MS_ASYNC) < 0 &&
-         sys(SYS_msync, last_page, 1, MS_ASYNC) < 0;
-}
+bool is_gone(const WatchedMapping& mapping) { return is_unmapped(mapping.address, mapping.length); }
 
 // `ends` gives 1 for a mapping that needs no more watching, 0, or an error.
 long sift(auto ends) {
@@ -31,7 +27,7 @@ long sift(auto ends) {
 }
 
 long replace_copy(const WatchedMapping& copy) {
-  if (is_unmapped(copy)) return 1;
+  if (is_gone(copy)) return 1;
   AHEAD_PASS(hold_mapping(copy.ino, false));
   AHEAD_PASS(settle_files("a mapped file"));
   Path path;
@@ -48,7 +44,7 @@ long catch_up(const WatchedMapping& mapping) {
   if (mapping.ino == Ino::none) {
     if (!job().outlets.might_have(mapping.id) || is_on_loan(mapping.address)) return 0;
     if (const Turn turn; !job().outlets.find(mapping.id)) return 0;
-    return is_unmapped(mapping) ? 1 : settle_files("a mapped file");
+    return is_gone(mapping) ? 1 : settle_files("a mapped file");
   }
   Inode inode;
   const long known = peek(mapping.ino, inode);
@@ -59,7 +55,7 @@ long catch_up(const WatchedMapping& mapping) {
 }
 
 bool has_room() {
-  if (program().watched_count == kMaxWatchedMappings) sift(is_unmapped);
+  if (program().watched_count == kMaxWatchedMappings) sift(is_gone);
   return program().watched_count < kMaxWatchedMappings && !program().borrows_memory;
 }
 
@@ -70,6 +66,11 @@ char* place_to_watch(size_t length) {
   if (!has_room() || length > kPlaceBytes - used) return nullptr;
   return reinterpret_cast<char*>(kFirstPlace +
                                  std::exchange(used, used + (length + kPage - 1) / kPage * kPage));
+}
+
+bool is_unmapped(const char* address, size_t length) {
+  const char* last_page = address + (length - 1) / kPage * kPage;
+  return sys(SYS_msync, address, 1, MS_ASYNC) < 0 && sys(SYS_msync, last_page, 1, MS_ASYNC) < 0;
 }
 
 void watch(const WatchedMapping& mapping) {

@@ -11,6 +11,7 @@ namespace ahead {
 // Where to put a copy that will be watched, or null if there is no room. These addresses are never
 // used twice, since munmap is not trapped.
 char* place_to_watch(size_t length);
+bool is_unmapped(const char* address, size_t length);
 void watch(const WatchedMapping& mapping);
 
 // Rises with every write that the job makes.

@@ -10,6 +10,7 @@
 #include "runtime/core/signals.h"
 #include "runtime/files/borrowed.h"
 #include "runtime/files/local.h"
+#include "runtime/files/mapped_locks.h"
 #include "runtime/loader/elf.h"
 
 namespace ahead {
@@ -201,6 +202,7 @@ bool receive_handoff(Launch& launch) {
     me.is_copy_of_parent = false;
     release_mappings();
     release_loans();
+    release_mapped_locks();
   }
   close_kept_file();
   for (int fd = 0; fd < mine.descriptor_end; fd++) {

@@ -7,14 +7,15 @@
 #include "runtime/calls/pass.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
+#include "runtime/files/borrowed.h"
 #include "runtime/files/glance.h"
+#include "runtime/files/guarded.h"
+#include "runtime/files/mapped_locks.h"
 #include "runtime/files/watched.h"
 #include "runtime/loader/sites.h"
 #include "runtime/table/table.h"
 
 extern "C" const char __executable_start[];
-#include "runtime/files/borrowed.h"
-#include "runtime/files/guarded.h"
 
 namespace ahead {
 namespace {
@@ -80,6 +81,7 @@ long dispatch(const Words& call) {
   if (!only_copies_still(call)) program().still.ino = Ino::none;
   const StoringCall storing(call);
   if (program().borrowed_count > 0) tend_loans(call);
+  if (program().mapped_lock_count > 0) end_unmapped_locks();
   const long result = follow_rule(call);
   if (await_verdict() < 0 || result == kRestart) return kRestart;
   if (actor().refusal.is_fresh) actor().refusal = {};
