@@ -1,8 +1,11 @@
 """With no server, a job fills its cap and stops. Everything is measured from outside."""
+import os
 import re
 import subprocess
+import zlib
 
 import pytest
+from harness import PYTHON
 from harness.stale import NEW, PAUSE, Stale, await_rest, proc_file, processes
 
 CAP, MIB = 8, 1 << 20
@@ -82,3 +85,13 @@ def test_rewriting_pages_costs_little_more_than_the_pages(lab):
 fd = os.open("pages", os.O_RDWR | os.O_CREAT)
 for _ in range(50_000): os.pwrite(fd, os.urandom(4096), 4096 * random.randrange(4))'""").finish()
     assert job.stats["bytes_sent"] < 50_000 * 4096 / 4
+
+
+@pytest.mark.parametrize("read", ["os.pread(f, 99 << 20, 0)", "os.pwrite(f, b'x', 9) and os.pread(f, 99 << 20, 0)",
+                                  "mmap.mmap(f, 0, mmap.MAP_PRIVATE)"], ids=["saved", "patched", "mapped"])
+def test_one_read_may_be_larger_than_the_cache(lab, read):
+    data = os.urandom(9) + b"x" + os.urandom(12 * MIB)
+    (lab.client("centre").mount / "large").write_bytes(data)
+    office = lab.client("office", settings=['cache_size = "4MiB"'])
+    job = office.run(f"""{PYTHON} -c "import mmap, os, zlib; f = os.open('large', os.O_RDWR); print(zlib.crc32({read}))" """, timeout=60)
+    assert int(job.output) == zlib.crc32(data)

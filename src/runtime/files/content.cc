@@ -75,24 +75,36 @@ long find_block(const Tree& tree, uint64_t offset, ChunkPlace& place) {
   return find_chunk(tree, leaves.hashes[(offset - start) / kBlockBytes], place);
 }
 
-// Calls `visit(place, offset in the block, part of bytes)` for each block in turn.
-long for_each_block(const Tree& tree, std::span<char> bytes, uint64_t offset, auto visit) {
-  while (!bytes.empty()) {
-    const size_t size = std::min(bytes.size(), kBlockBytes - offset % kBlockBytes);
+// How much of a read is in place. It is kept from one try to the next, since the cache may be too
+// small to hold it all at once.
+struct Progress {
+  Hash root;
+  uint64_t size = 0;  // of the tree
+  size_t bytes = 0;
+};
+
+long need_content(const Tree& tree, uint64_t offset, uint64_t length) {
+  return need_cached({.kind = Miss::Kind::content,
+                      .ino = tree.ino,
+                      .root = tree.root,
+                      .size = tree.size,
+                      .offset = offset,
+                      .length = length});
+}
+
+// Calls `visit(place, offset in the block, part of bytes)` for each block in turn that is not done.
+long for_each_block(const Tree& tree, std::span<char> bytes, uint64_t start, Progress& done,
+                    auto visit) {
+  if (done.root != tree.root || done.size != tree.size) done = {tree.root, tree.size};
+  while (done.bytes < bytes.size()) {
+    const uint64_t offset = start + done.bytes, left = bytes.size() - done.bytes;
+    const size_t size = std::min(left, kBlockBytes - offset % kBlockBytes);
     ChunkPlace place;
     long result = find_block(tree, offset, place);
-    if (result == 0) result = visit(place, offset % kBlockBytes, bytes.first(size));
-    if (result == -ENOENT) {
-      return need_cached({.kind = Miss::Kind::content,
-                          .ino = tree.ino,
-                          .root = tree.root,
-                          .size = tree.size,
-                          .offset = offset,
-                          .length = bytes.size()});
-    }
+    if (result == 0) result = visit(place, offset % kBlockBytes, bytes.subspan(done.bytes, size));
+    if (result == -ENOENT) return need_content(tree, offset, left);
     AHEAD_PASS(result);
-    bytes = bytes.subspan(size);
-    offset += size;
+    done.bytes += size;
   }
   return 0;
 }
@@ -123,13 +135,17 @@ class Mapper {
   }
 
   long flush() {
-    const uint64_t length = std::exchange(length_, 0);
-    if (length == 0) return 0;
-    return with_segment(segment_, [&](long fd) {
-      return std::min(0L, sys(SYS_mmap, memory_, length, PROT_READ | PROT_WRITE,
-                              MAP_PRIVATE | MAP_FIXED, fd, offset_));
-    });
+    if (length_ == 0) return 0;
+    AHEAD_PASS(with_segment(segment_, [&](long fd) {
+      return sys(SYS_mmap, memory_, length_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, fd,
+                 offset_);
+    }));
+    length_ = 0;
+    return 0;
   }
+
+  // Where the run starts that could not be flushed.
+  const char* unflushed() const { return memory_; }
 
  private:
   uint32_t segment_ = 0;
@@ -138,22 +154,22 @@ class Mapper {
   char* memory_ = nullptr;
 };
 
-long read_patched(Overlay::Node& node, Room& room, uint64_t offset) {
+long read_patched(Overlay::Node& node, Room& room, uint64_t offset, Progress& done) {
   const long size = room.fit(bytes_from(offset, node.now.size));
   AHEAD_PASS(size);
   const std::span<char> bytes = room.first(size);
   const uint64_t saved = node.body.showing_through(offset, bytes.size(), node.root_size);
   AHEAD_PASS(for_each_block({node.now.ino, node.root, node.root_size}, bytes.first(saved), offset,
-                            read_chunk));
+                            done, read_chunk));
   memset(bytes.data() + saved, 0, bytes.size() - saved);
   node.body.lay_over(bytes, offset);
   return bytes.size();
 }
 
-long read_saved(const Tree& tree, std::span<char> bytes, uint64_t offset) {
+long read_saved(const Tree& tree, std::span<char> bytes, uint64_t offset, Progress& done) {
   const long size = Room(bytes).fit(bytes_from(offset, tree.size));
   AHEAD_PASS(size);
-  AHEAD_PASS(for_each_block(tree, bytes.first(size), offset, read_chunk));
+  AHEAD_PASS(for_each_block(tree, bytes.first(size), offset, done, read_chunk));
   return size;
 }
 
@@ -168,19 +184,22 @@ long read_still(Ino ino, std::span<char> bytes, uint64_t offset) {
     still = {ino, inode.content, inode.size};
   }
   const Tree tree{ino, still.root, still.size};
-  long got = read_saved(tree, bytes, offset);
-  if (got == kAgain && satisfy_need() == 0) got = read_saved(tree, bytes, offset);
+  Progress done;
+  long got = read_saved(tree, bytes, offset, done);
+  if (got == kAgain && satisfy_need() == 0) got = read_saved(tree, bytes, offset, done);
   if (got <= 0 || program().unclonable) still.ino = Ino::none;
   return got;
 }
 
-// Calls `use_saved(tree)` if the job has not changed the file, and otherwise reads it into `bytes`.
+// Calls `use_saved(tree, progress)` if the job has not changed the file, and otherwise reads it
+// into `bytes`.
 long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset,
                   auto use_saved) {
   // Each try after the first follows a fetch, which a cache too small or too sick keeps losing.
   constexpr int kMaxTries = 1000;
   uint64_t stuck_at = 0;
   int tries = 0;
+  Progress done;
   std::optional<Version> version = vouched.version;
   bool in_overlay = vouched.in_overlay;
   const long result = patiently([&]() -> long {
@@ -205,14 +224,14 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
           AHEAD_PASS(know_in_turn(ino, Aspect::content, inode));
         version = node->now.content_version;
         in_overlay = true;
-        return read_patched(*node, room, offset);
+        return read_patched(*node, room, offset, done);
       }
     }
     // What we saw may have been the overlay's, which has no root; it has been confirmed since.
     if (!program().cache.find_inode(ino, inode))
       return need_cached({.kind = Miss::Kind::inode, .ino = ino});
     if (version != inode.content_version) return need_nothing();
-    return use_saved(Tree{ino, inode.content, inode.size});
+    return use_saved(Tree{ino, inode.content, inode.size}, done);
   });
   AHEAD_PASS(result);
   // A path of forty links must not take forty verdicts, of which any could start it over.
@@ -224,7 +243,9 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
 }  // namespace
 
 long read_share(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset) {
-  const auto read = [&](const Tree& tree) { return read_saved(tree, bytes, offset); };
+  const auto read = [&](const Tree& tree, Progress& done) {
+    return read_saved(tree, bytes, offset, done);
+  };
   if (program().still.ino == ino || job().hot.has(key_of(ino, Aspect::content))) {
     if (const long got = read_still(ino, bytes, offset); got != kAgain) return got;
   }
@@ -243,22 +264,20 @@ long read_symlink(const Inode& link, Path& target) {
 long map_share(Ino ino, Vouched& vouched, std::span<char> memory, uint64_t offset) {
   if (vouched.in_overlay) vouched = {};  // or our next write could leave the version as it is
   std::optional<Hash> started_with;
-  const long copied = with_content(ino, vouched, memory, offset, [&](const Tree& tree) -> long {
-    // Part of another version is in place, so the memory is no longer fresh.
-    if (std::exchange(started_with, tree.root).value_or(tree.root) != tree.root) return kRestart;
-    Mapper mapper;
-    const size_t size = std::min(memory.size(), bytes_from(offset, tree.size));
-    AHEAD_PASS(for_each_block(tree, memory.first(size), offset,
-                              [&](auto... block) { return mapper.add(block...); }));
-    const long result = mapper.flush();
-    if (result != -ENOENT) return result;
-    return need_cached({.kind = Miss::Kind::content,
-                        .ino = ino,
-                        .root = tree.root,
-                        .size = tree.size,
-                        .offset = offset,
-                        .length = memory.size()});
-  });
+  const long copied =
+      with_content(ino, vouched, memory, offset, [&](const Tree& tree, Progress& done) -> long {
+        // Part of another version is in place, so the memory is no longer fresh.
+        if (std::exchange(started_with, tree.root).value_or(tree.root) != tree.root)
+          return kRestart;
+        Mapper mapper;
+        const size_t size = std::min(memory.size(), bytes_from(offset, tree.size));
+        const long visited = for_each_block(tree, memory.first(size), offset, done,
+                                            [&](auto... block) { return mapper.add(block...); });
+        const long flushed = mapper.flush();
+        if (flushed != -ENOENT) return flushed ?: visited;
+        done.bytes = mapper.unflushed() - memory.data();
+        return need_content(tree, offset + done.bytes, size - done.bytes);
+      });
   return copied > 0 ? back_by_file(memory.first(copied)) : copied;
 }
 
