@@ -37,6 +37,8 @@ and wrote from there.
 | Claim each range by moving the kernel's offset as its batch is sent | Not built: a batch that fails leaves a hole |
 | If the offset is at the end, append, and give the kernel's description `O_APPEND` so that the starter does too | Chosen |
 
-`make` does the last to its output for good. We take it back when the last job ends, since the starter may seek. The jobs
-count themselves in the one number that a description has to spare, its `F_SETSIG`. A job that seeks, resizes or writes
-elsewhere in the file stops appending, so a program that reserves room first still gets its bytes where it expects them.
+`make` does the last to its output for good. We take it back when the last job ends, since the starter may seek. The
+jobs count themselves in the one number that a description has to spare, its `F_SETSIG`. We first did this for every
+inherited file, and a reader pointed out that a database's descriptor may be inherited by mere accident: now it is only
+for write-only standard output and error. A job that seeks, resizes or writes elsewhere in the file stops appending, so
+a program that reserves room first still gets its bytes where it expects them.

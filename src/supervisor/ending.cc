@@ -7,15 +7,22 @@
 
 namespace ahead {
 
+bool writes_inherited_files() {
+  return std::ranges::any_of(std::span(job().inherited_outputs, job().inherited_output_count),
+                             [](const auto& output) {
+                               return output.description->holders > 1 ||
+                                      output.description->last_use > job().journal.released;
+                             });
+}
+
 Ending Ending::of_job(int status) {
-  Ending ending{.status = status};
+  Ending ending{.status = status, .goes_on_writing = writes_inherited_files()};
   for (size_t i = 0; i < job().inherited_output_count; i++) {
     const auto& [fd, at_start, ino, description] = job().inherited_outputs[i];
     const Description::State& state = description->state;
     const bool known = description->last_use <= job().journal.released &&
                        state.offset != Description::kAtEnd &&
                        (!state.follows_end || state.offset == at_start);
-    ending.goes_on_writing |= description->holders > 1;
     ending.offsets[i] = {fd, at_start, known ? std::optional(state.offset) : std::nullopt};
   }
   return ending;

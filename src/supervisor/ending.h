@@ -5,6 +5,10 @@
 
 namespace ahead {
 
+// Whether a process still has a file of the share that the job inherited, or its writes are not
+// saved yet. Needs the job's lock.
+bool writes_inherited_files();
+
 struct Ending {
   // Of a file of the share that the job has inherited, and written through a description of its
   // own.
@@ -20,7 +24,7 @@ struct Ending {
   void hand_back_offsets() const;
 
   int status = 0;
-  bool goes_on_writing = false;  // a process in the background has such a file
+  bool goes_on_writing = false;  // in the background
   Offset offsets[kMaxInheritedOutputs];
 };
 

@@ -32,12 +32,13 @@ bool has_spare_cores() {
 }  // namespace
 
 Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front,
-                       Time start)
+                       CommonLogs logs, Time start)
     : options_(options),
       client_(std::move(client)),
       questions_(std::move(launched.notes), [this](ToDaemon message) { send(std::move(message)); }),
       outlets_(std::move(launched.outlets)),
       front_(std::move(front)),
+      logs_(std::move(logs)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       account_{.start = start},
       releaser_({.command_ended =
@@ -83,7 +84,9 @@ void Supervisor::run() {
       });
     }
     if (status_ != kRunning && !std::exchange(asked_for_totals_, true)) send(AskLink{});
-    if (ended_ && !front_) end_supervisor(0);
+    const bool ended = ended_;
+    if (!front_ && !logs_.empty() && (JobLock(), !writes_inherited_files())) leave_logs();
+    if (ended && !front_) end_supervisor(0);
   }
 }
 
@@ -257,9 +260,17 @@ void Supervisor::receive_outlets() {
 
 void Supervisor::hear_front() {
   int signal;
-  if (::read(front_.get(), &signal, sizeof signal) != sizeof signal) end_supervisor(125);
+  if (::read(front_.get(), &signal, sizeof signal) != sizeof signal) {
+    leave_logs();
+    end_supervisor(125);
+  }
   const JobLock lock;
   if (Process* first = job().first_process) first->send(signal);
+}
+
+void Supervisor::leave_logs() {
+  logs_.seek_to_end();
+  logs_.leave();
 }
 
 void Supervisor::finish_command(const LinkReport& link) {
@@ -283,6 +294,7 @@ void Supervisor::finish_command(const LinkReport& link) {
     const JobLock lock;
     return Ending::of_job(status);
   }();
+  if (!ending.goes_on_writing) logs_.forget();
   std::ignore = write_all(front_.get(), {reinterpret_cast<const char*>(&ending), sizeof ending});
   front_ = Fd();
 }

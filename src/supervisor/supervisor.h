@@ -6,6 +6,7 @@
 
 #include "supervisor/batches/pipeline.h"
 #include "supervisor/questions.h"
+#include "supervisor/start/common_logs.h"
 #include "supervisor/start/huge_pages.h"
 #include "supervisor/start/launch.h"
 
@@ -15,7 +16,8 @@ class Supervisor {
  public:
   // `front` is a socket to `ahead run`, which sends signals to pass on, and gets the command's
   // status.
-  Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front, Time start);
+  Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front,
+             CommonLogs logs, Time start);
 
   [[noreturn]] void run();
 
@@ -28,6 +30,7 @@ class Supervisor {
 
   void hear_daemon();
   void hear_front();
+  void leave_logs();
   void receive_outlets();
   void send(ToDaemon message);
 
@@ -39,6 +42,7 @@ class Supervisor {
   Questions questions_;
   Fd outlets_;
   Fd front_;
+  CommonLogs logs_;
   Fd wake_;  // an eventfd for the releaser's news
   Account account_;
   Checkpoints checkpoints_;

@@ -1,8 +1,11 @@
 """File offsets, which the runtime keeps in place of the kernel."""
+import fcntl
+import os
+import signal
 import subprocess
 
 import pytest
-from harness import BIN, PYTHON, Job, local
+from harness import BIN, PYTHON, Job, eventually, local
 from harness.stale import await_rest
 
 
@@ -117,3 +120,22 @@ def test_a_process_left_in_the_background_goes_on_sharing_an_inherited_log(lab):
         ({BIN}/ahead run sh -c '(read x <{lab.scratch}/go; echo two; echo >{lab.scratch}/gone) &'
         echo one >&1; /bin/true; echo >{lab.scratch}/go; read <{lab.scratch}/gone; echo three) >log""")
     assert client.plain("cat log").output.split() == ["one", "two", "three"]
+
+
+@pytest.mark.parametrize("end", ["in the background", "killed", "supervisor killed"])
+def test_a_starter_can_seek_in_its_log_again_however_the_job_ends(lab, end):
+    client = lab.client("a")
+    with open(client.mount / "log", "wb", 0) as log:
+        script = "echo one; exec 3<&0; read x <&3 &" if end == "in the background" else "echo one; echo >&2; read x"
+        with subprocess.Popen([BIN / "ahead", "run", "sh", "-c", script], cwd=client.mount, stdout=log,
+                              stdin=subprocess.PIPE, stderr=subprocess.PIPE) as front:
+            if end == "in the background":
+                front.wait()
+            else:
+                front.stderr.readline()
+                supervisor = int(open(f"/proc/{front.pid}/task/{front.pid}/children").read())
+                os.kill(front.pid if end == "killed" else supervisor, signal.SIGKILL)
+                front.wait()
+        eventually(lambda: not fcntl.fcntl(log, fcntl.F_GETFL) & os.O_APPEND)
+        log.write(b"two\n"), os.pwrite(log.fileno(), b"O", 0)
+    assert (client.mount / "log").read_text() == "One\ntwo\n"

@@ -1,11 +1,8 @@
 #include "supervisor/start/common_logs.h"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/sysmacros.h>
-
-#include <memory>
 
 #include "job/description.h"
 
@@ -19,7 +16,7 @@ bool is_output_on_share(int fd, dev_t device) {
   struct statx status;
   return ::statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) == 0 &&
          makedev(status.stx_dev_major, status.stx_dev_minor) == device &&
-         S_ISREG(status.stx_mode) && (::fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY;
+         S_ISREG(status.stx_mode) && (::fcntl(fd, F_GETFL) & O_ACCMODE) == O_WRONLY;
 }
 
 // Somebody may be writing there meanwhile.
@@ -42,19 +39,29 @@ bool join(int fd) {
 }  // namespace
 
 CommonLogs::CommonLogs(const JobClient& client) {
-  const std::unique_ptr<DIR, int (*)(DIR*)> open(::opendir("/proc/self/fd"), ::closedir);
-  while (const dirent* entry = open ? ::readdir(open.get()) : nullptr) {
-    const int fd = std::atoi(entry->d_name);
-    if (entry->d_name[0] == '.' || !is_output_on_share(fd, client.mount.device)) continue;
+  for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (!is_output_on_share(fd, client.mount.device)) continue;
     if (!turn_) turn_ = Fd(::open(client.welcome.index_path.c_str(), O_RDONLY | O_CLOEXEC));
     ::flock(turn_.get(), LOCK_EX);
-    if (join(fd)) joined_.push_back(fd);
+    if (join(fd)) joined_.emplace_back(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
     ::flock(turn_.get(), LOCK_UN);
   }
 }
 
-void CommonLogs::leave() const {
-  for (const int fd : joined_) {
+std::vector<int> CommonLogs::descriptors() const {
+  std::vector<int> all;
+  if (turn_) all.push_back(turn_.get());
+  for (const Fd& log : joined_) all.push_back(log.get());
+  return all;
+}
+
+void CommonLogs::seek_to_end() const {
+  for (const Fd& log : joined_) ::lseek(log.get(), 0, SEEK_END);
+}
+
+void CommonLogs::leave() {
+  for (const Fd& log : std::exchange(joined_, {})) {
+    const int fd = log.get();
     ::flock(turn_.get(), LOCK_EX);
     const int jobs = jobs_appending_to(fd);
     if (jobs < kMostCounted) ::fcntl(fd, F_SETSIG, jobs - 1);

@@ -128,7 +128,7 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
 }
 
 [[noreturn]] void supervise(const JobOptions& options, JobClient client, const TempFolder& temp,
-                            const sigset_t& mask, Fd front, Time start) {
+                            const sigset_t& mask, Fd front, CommonLogs logs, Time start) {
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_BLOCK, &all, nullptr);
@@ -137,14 +137,17 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   const int spare = static_cast<int>(std::min(8 * kMaxUncutBytes, options.max_undo / 16));
   ::mallopt(M_MMAP_THRESHOLD, spare / 4);
   ::mallopt(M_TRIM_THRESHOLD, spare);
-  auto launched = launch(options, client, temp.path(), mask, {client.socket.fd(), front.get()});
+  std::vector<int> keep = logs.descriptors();
+  keep.insert(keep.end(), {client.socket.fd(), front.get()});
+  auto launched = launch(options, client, temp.path(), mask, keep);
   if (!launched) abandon_job(launched.error().message);
-  Supervisor(options, std::move(client), std::move(*launched), std::move(front), start).run();
+  Supervisor(options, std::move(client), std::move(*launched), std::move(front), std::move(logs),
+             start)
+      .run();
 }
 
 // Empty if the supervisor ended without a status.
-std::optional<int> await_status(const Fd& supervisor, const Signals& signals,
-                                const CommonLogs& logs) {
+std::optional<int> await_status(const Fd& supervisor, const Signals& signals, CommonLogs& logs) {
   // When no server answers, the command's end cannot be confirmed either.
   constexpr int kInterruptsToGiveUp = 3;
   Time last_interrupt = 0;
@@ -182,7 +185,7 @@ void fill_standard_descriptors() {
 Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals& signals,
                       Time start) {
   const TempFolder temp(client.mount);
-  const CommonLogs logs(client);
+  CommonLogs logs(client);
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
     return system_error("socketpair");
@@ -190,10 +193,13 @@ Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals
   const pid_t supervisor = ::fork();
   if (supervisor < 0) return system_error("fork");
   if (supervisor == 0)
-    supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), start);
+    supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs),
+              std::move(logs), start);
   theirs = Fd();
 
   if (const std::optional<int> status = await_status(ours, signals, logs)) return *status;
+  logs.seek_to_end();
+  logs.leave();
   temp.remove();
   int ending = 0;
   ::waitpid(supervisor, &ending, 0);

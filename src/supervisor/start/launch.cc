@@ -120,7 +120,7 @@ void note_space(const Space& space) {
 
 Result<Launched> launch(const JobOptions& options, const JobClient& client,
                         const std::string& temp_folder, const sigset_t& mask,
-                        std::initializer_list<int> keep) {
+                        const std::vector<int>& keep) {
   const RaisedLimit limits[] = {RaisedLimit(RLIMIT_NOFILE), RaisedLimit(RLIMIT_FSIZE)};
   AHEAD_TRY(hide(create_job_memory(), kJobFd));
   AHEAD_TRY(hide(open_file(client.welcome.index_path, O_RDONLY), kIndexFd));
@@ -149,7 +149,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   first.real_pid = pid;
   job().processes.name(first);
 
-  std::set<int> kept = keep;
+  std::set<int> kept(keep.begin(), keep.end());
   kept.insert({STDERR_FILENO, kNotesFd, kIndexFd, notes->get(), outlets->get()});
   close_all_but(std::move(kept));
   ::setpgid(0, 0);

@@ -20,7 +20,7 @@ struct Launched {
 // descriptors but standard error and `keep`, and its own process group.
 Result<Launched> launch(const JobOptions& options, const JobClient& client,
                         const std::string& temp_folder, const sigset_t& mask,
-                        std::initializer_list<int> keep);
+                        const std::vector<int>& keep);
 
 // Replaces this process with the command, or ends it as a shell would.
 [[noreturn]] void execute(std::vector<std::string> command);
