@@ -9,6 +9,8 @@
 namespace ahead {
 
 constexpr size_t kLargest = 32 * kKiB - sizeof(Piece);
+constexpr Time kTimeToCheckpoint = 3 * kMillisecond, kTimeToTakeBack = 200 * kMicrosecond;
+constexpr uint32_t kKeptInARow = 64;
 
 void Pipe::touch_room(size_t bytes) {
   job().bulk.touch_next(sizeof(Piece) + std::min(bytes, kLargest));
@@ -48,7 +50,12 @@ const Mark* Pipe::next_write() const {
 }
 
 bool Pipe::observe_contents(Process& observer, uint64_t bytes) {
-  if (!reads_.observe(observer)) return false;
+  if (reads_.observe(observer) && observe_writes(observer, bytes)) return true;
+  if (unread_ > 0) keep_for(observer, kTimeToCheckpoint);
+  return false;
+}
+
+bool Pipe::observe_writes(Process& observer, uint64_t bytes) {
   if (unread_ == 0) return has_writers() || observe_writers_gone(observer);
   // Of a run of writes by one process, the last stands for all.
   Piece* pending = nullptr;
@@ -105,6 +112,7 @@ void Pipe::write(Process& actor, std::span<const char> bytes) {
     newest_->size += size;
     unread_ += size;
   }
+  if (was_empty && actor.last_pipe_read == this) keep_for(actor, kTimeToTakeBack);
   // Somebody may poll for an edge.
   if (was_empty || polled) announce();
 }
@@ -132,7 +140,9 @@ void Pipe::read(Process& actor, std::span<char> bytes) {
   actor.note_effect(record);
   reader_->last_use = record.at;
   reads_.supersede(record);
-  if (was_full) announce();
+  actor.last_pipe_read = this;
+  const bool was_kept = std::exchange(first_in_line_, nullptr);
+  if (was_full || (was_kept && unread_ > 0)) announce();
 }
 
 void Pipe::undo_write(Piece& piece) {
@@ -165,6 +175,18 @@ void Pipe::announce() {
     job().wakeups.poke(poller.thread);
     poller.pipes = 0;
   }
+}
+
+void Pipe::keep_for(const Process& reader, Time time) {
+  // An open race now and then, or one that spins on a token would starve the rest.
+  if (kept_from(reader) > 0 || ++times_kept_ % kKeptInARow == 0) return;
+  first_in_line_ = &reader;
+  kept_until_ = read_clock() + time;
+}
+
+Time Pipe::kept_from(const Process& reader) const {
+  const bool is_kept = unread_ > 0 && first_in_line_ && first_in_line_ != &reader;
+  return is_kept ? std::max<Time>(kept_until_ - read_clock(), 0) : 0;
 }
 
 void Pipe::stretch() {

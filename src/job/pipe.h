@@ -65,6 +65,11 @@ class Pipe {
   void touch_unread() const { touch(__atomic_load_n(&newest_, __ATOMIC_RELAXED)); }
   static void touch_room(size_t bytes);
 
+  // How much longer those who would sleep anyway should leave what is unread to the first in line.
+  // That is a reader which is taking a checkpoint in order to read, or which has just written and
+  // may take that back. Either would have won the race on a kernel's pipe.
+  Time kept_from(const Process& reader) const;
+
   // Its reader hangs back, so let the writer get further ahead.
   void stretch();
 
@@ -98,6 +103,8 @@ class Pipe {
  private:
   bool may_add_to_newest(const Process& actor) const;
   void add_piece(Process& actor, size_t capacity);
+  bool observe_writes(Process& observer, uint64_t bytes);
+  void keep_for(const Process& reader, Time time);
 
   Description* reader_ = nullptr;
   Description* writer_ = nullptr;
@@ -108,6 +115,9 @@ class Pipe {
   Position frozen_at_ = 0;
   bool stretched_ = false;
   Mark reads_;
+  const Process* first_in_line_ = nullptr;  // only compared
+  Time kept_until_ = 0;
+  uint32_t times_kept_ = 0;
 };
 
 }  // namespace ahead

@@ -15,6 +15,7 @@ namespace ahead {
 
 struct Description;
 struct Handoff;
+class Pipe;
 
 // A place to go back to: a parked clone or, for a process that cannot be cloned, the start of the
 // system call that it is in. It then waits at the end of that call for the verdict.
@@ -131,7 +132,8 @@ struct Process {
   int last_child_status = 0;
   bool owed_child_signal = false;
   List<Hold> holds;
-  bool has_real_pipes = false;  // which its runtime may not have noticed yet
+  bool has_real_pipes = false;           // which its runtime may not have noticed yet
+  const Pipe* last_pipe_read = nullptr;  // only compared
   Handoff* handoff = nullptr;
   bool is_copy_of_parent = false;  // it was forked, and has not called execve
   uint8_t gifts_due = 0;           // see runtime/core/gift.h

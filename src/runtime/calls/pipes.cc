@@ -19,12 +19,12 @@ namespace ahead {
 namespace {
 
 constexpr int kReadable = POLLIN | POLLRDNORM, kWritable = POLLOUT | POLLWRNORM;
-constexpr long kTurningReal = -1010, kWriterIsBusy = -1011;
+constexpr long kTurningReal = -1010, kHangsBack = -1011;
 
 // Seeing a write costs its writer a new checkpoint at its next guess. One that guesses and writes
 // by turns, as `cat *` does, would spend its time forking; so its reader hangs back until it rests,
 // and then sees many writes at once.
-constexpr timespec kHangBack = to_span(20 * kMillisecond);
+constexpr Time kHangBack = 20 * kMillisecond;
 // For a writer with threads, whose checkpoints are dearer, while it shows signs of work.
 constexpr int kMostHangBacks = 6;
 
@@ -206,7 +206,13 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   if (descriptor(fd).shared->pipe->counts) return read_count(fd, bytes);
   if (bytes.empty()) return 0;
   if (program().forked_lately) checkpoint_while_idle();
-  Bell::Ticket hang_back;
+  Bell::Ticket ticket;
+  timespec patience;
+  const auto hang_back = [&](Bell& bell, Time time) {
+    ticket = bell.listen();
+    patience = to_span(time);
+    return kHangsBack;
+  };
   int hang_backs = 0;
   Position writer_was_at = 0;
   Room room(bytes);
@@ -214,12 +220,13 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
     nonblocking |= flags & MSG_DONTWAIT;
     if (pipe.unread() == 0 && (outsider_has_written(fd) || is_reset(pipe))) return kTurningReal;
     if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking) return need_bell(pipe.bell);
+    if (const Time kept = nonblocking ? 0 : pipe.kept_from(actor()))
+      return hang_back(pipe.bell, kept);
     Process* writer = nonblocking ? nullptr : busy_writer(pipe);
     if (writer && hang_backs++ < (writer->checkpoint->of_threads ? kMostHangBacks : 1) &&
         std::exchange(writer_was_at, writer->last_record) != writer->last_record) {
       pipe.stretch();
-      hang_back = writer->rest_bell.listen();
-      return kWriterIsBusy;
+      return hang_back(writer->rest_bell, kHangBack);
     }
     const size_t size = std::min<uint64_t>(bytes.size(), pipe.unread());
     if (!pipe.observe_contents(actor(), size)) return need_checkpoint();
@@ -231,8 +238,8 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   room.fit(std::max<uint64_t>(descriptor(fd).shared->pipe->unread(), kAtomicWrite));
   descriptor(fd).shared->pipe->touch_unread();
   long result;
-  while ((result = with_pipe(fd, attempt)) == kWriterIsBusy)
-    sys(SYS_futex, hang_back.word, FUTEX_WAIT, hang_back.value, &kHangBack);
+  while ((result = with_pipe(fd, attempt)) == kHangsBack)
+    sys(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &patience);
   return result;
 }
 

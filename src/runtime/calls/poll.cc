@@ -24,7 +24,8 @@ void stop_polling() {
 }
 
 // Returns how many pipes are ready. If none is, and we `will_sleep`, asks to be poked.
-long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep) {
+// A lone pipe counts as empty for as long as it is `kept` for another reader.
+long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep, Time& kept) {
   return step([&]() -> long {
     long ready = 0;
     uint64_t watched = 0;
@@ -35,8 +36,10 @@ long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep) {
       Pipe &incoming = *end.shared->pipe, &outgoing = incoming.outgoing();
       const uint64_t changes = incoming.changes + outgoing.changes;
       PipeEdge* edge = edges ? &edges[&polled - fds.data()] : nullptr;
-      const long events =
-          edge && edge->reported == changes ? 0 : pipe_events(polled.fd, polled.events);
+      if (will_sleep && fds.size() == 1 && polled.events == POLLIN)
+        kept = incoming.kept_from(actor());
+      const bool is_quiet = kept > 0 || (edge && edge->reported == changes);
+      const long events = is_quiet ? 0 : pipe_events(polled.fd, polled.events);
       AHEAD_PASS(events);
       if (edge) edge->now = changes;
       polled.revents = static_cast<short>(events);
@@ -53,17 +56,20 @@ long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep) {
   });
 }
 
-// Takes the time that it has slept off `timeout`.
-long sleep_on(std::span<pollfd> fds, timespec* timeout, bool has_pipes, const uint64_t* mask) {
-  timespec slice = kLookAgain;
-  const bool sliced = has_pipes && (!timeout || timeout->tv_sec > slice.tv_sec);
+// For at most `longest`, unless that is 0. Takes the time that it has slept off `timeout`.
+long sleep_on(std::span<pollfd> fds, timespec* timeout, Time longest, const uint64_t* mask) {
+  timespec slice = to_span(longest);
+  const bool sliced =
+      longest && (!timeout || timeout->tv_sec > slice.tv_sec || to_time(*timeout) > longest);
   uint64_t real_mask;
   const long result = sleep_with_mask(
       words(SYS_ppoll, fds.data(), fds.size(), sliced ? &slice : timeout, &real_mask, 8), real_mask,
       mask);
   if (sliced && timeout) {
-    const timespec rest = to_span(timeout->tv_nsec + to_time(slice));
-    *timeout = {timeout->tv_sec - kLookAgain.tv_sec + rest.tv_sec, rest.tv_nsec};
+    const timespec slept = to_span(longest - to_time(slice));
+    const bool borrows = timeout->tv_nsec < slept.tv_nsec;
+    *timeout = {timeout->tv_sec - slept.tv_sec - borrows,
+                timeout->tv_nsec - slept.tv_nsec + borrows * kSecond};
   }
   return result;
 }
@@ -90,13 +96,14 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
   }
   if (any_theirs) AHEAD_PASS(await_held_streams());
   const bool may_sleep = ready == 0 && !has_passed(timeout);
-  const long pipes = any_pipe ? check_pipes(fds, edges, may_sleep) : 0;
+  Time kept = 0;
+  const long pipes = any_pipe ? check_pipes(fds, edges, may_sleep, kept) : 0;
   AHEAD_PASS(pipes);
   ready += pipes;
 
   long result = 0;
   if (ready == 0) {
-    result = sleep_on(theirs, timeout, any_pipe, mask);
+    result = sleep_on(theirs, timeout, kept ?: any_pipe ? to_time(kLookAgain) : 0, mask);
     if (any_pipe && may_sleep) {
       const Turn turn;
       stop_polling();
