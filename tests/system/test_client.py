@@ -160,9 +160,11 @@ def test_a_skewed_clock_is_corrected(lab):
 
 def test_a_command_gets_what_it_used_before_with_its_first_miss(lab):
     centre, _ = share_tree(lab, folders=20, files=10, size=20_000)
-    centre.plain("echo > first")
+    large = os.urandom(3_000_000)
+    (lab.scratch / "large").write_bytes(large)
+    centre.plain(f"echo > first; cp {lab.scratch}/large .")
     # It reads the files only the first time, so only the habit can bring them again.
-    script = f"cat first; if [ ! -e {lab.scratch}/ran ]; then cat tree/d*/src/f[13]; fi | cksum"
+    script = f"cat first; if [ ! -e {lab.scratch}/ran ]; then cat tree/d*/src/f[13] large; fi | cksum"
     office = lab.client("office")
     office.run(script)
     eventually(lambda: list((office.folder / "state").glob("habits/*")))
@@ -173,11 +175,26 @@ def test_a_command_gets_what_it_used_before_with_its_first_miss(lab):
     office.daemon("start")
     office.run(script)
     used = [path.read_bytes() for path in (lab.scratch / "tree").glob("d*/src/f[13]")]
+    used += [large[at:at + 1000] for at in range(0, len(large), 65536)]
 
     def all_cached():
         cached = b"".join(path.read_bytes() for path in (office.folder / "state/cache").glob("[0-9]*"))
         return all(content in cached for content in used)
     eventually(all_cached, 20)
+
+
+def test_large_files_bring_their_neighbours_but_not_all(lab):
+    local("mkdir objects; for n in {10..49}; do head -c 500k /dev/urandom >objects/$n; done", lab.scratch)
+    lab.client("centre").run(f"cp -r {lab.scratch}/objects .")
+    office = lab.client("office")
+    office.run("ls objects; cksum objects/1[01]")
+    office.run("cksum objects/20")
+
+    def is_cached(name):
+        start = (lab.scratch / "objects" / name).read_bytes()[:1000]
+        return any(start in path.read_bytes() for path in (office.folder / "state/cache").glob("[0-9]*"))
+    eventually(lambda: is_cached("21"), 20)
+    assert office.wire_bytes()[1] < 8 * MIB
 
 
 @pytest.mark.parametrize("cache", ["deleted", "small"])

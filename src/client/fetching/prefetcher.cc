@@ -92,7 +92,8 @@ void Prefetcher::survey(std::string_view path) {
 }
 
 void Prefetcher::missed(const Want& want, size_t waiting) {
-  if (replay_.busy() || want.kind == Want::Kind::inode || want.size > kPrefetchedFileBytes) return;
+  if (replay_.busy() || want.kind == Want::Kind::inode) return;
+  if (want.size > kPrefetchedFileBytes) return missed_large(want);
   const bool content = want.kind == Want::Kind::content;
   const auto folder = index_.last_known(content ? index_.home_of(want.ino) : want.ino);
   if (!folder || !folder->is_folder()) return;
@@ -190,11 +191,43 @@ void Prefetcher::missed_content(Ino file, Ino folder, const Miss& miss) {
   sweep.add_neighbours(file, Ino::none, std::min(64 * kKiB << 2 * misses, most));
 }
 
+// Whoever has read several large files of one folder, as a linker does, may well want the rest of
+// any folder. They come in the order of their names, for twice the bytes that have been read so.
+void Prefetcher::missed_large(const Want& want) {
+  keep_episode();
+  episode_.misses += episode_.misses == 0;  // so that uses count
+  const Ino folder = index_.home_of(want.ino);
+  auto& asked = episode_.trails[folder].large;
+  const bool begins = asked.insert(want.ino).second || want.offset == 0;
+  uint64_t room = std::min(episode_.large_credit, fetcher_.cache().segments().capacity() / 8);
+  if (!begins || room == 0) return;
+  std::map<std::string_view, Inode> found;
+  std::string_view missed;
+  index_.for_each_name(folder, [&](const NameFact& name) {
+    if (name.ino == want.ino) missed = name.name;
+    const auto inode = asked.contains(name.ino) ? std::nullopt : index_.last_known(name.ino);
+    if (inode && LargeFiles::suits(*inode)) found.emplace(name.name, *inode);
+  });
+  for (auto next = found.upper_bound(missed); !found.empty(); next = found.erase(next)) {
+    if (next == found.end()) next = found.begin();
+    const Inode& file = next->second;
+    if (file.size > room) return;
+    room -= file.size;
+    episode_.large_credit -= file.size;
+    asked.insert(file.ino);
+    large_.add(file);
+  }
+}
+
 void Prefetcher::used(const Inode& inode, Aspect aspect) {
   if (episode_.misses == 0 || aspect == Aspect::name) return;
   auto& counted = aspect == Aspect::content ? episode_.read : episode_.looked_at;
   if (!counted.insert(inode.ino).second) return;
   const bool read = aspect == Aspect::content && !inode.is_folder();
+  if (read && LargeFiles::suits(inode)) {
+    const auto& asked = episode_.trails[index_.home_of(inode.ino)].large;
+    if (asked.size() > 1 && asked.contains(inode.ino)) episode_.large_credit += 2 * inode.size;
+  }
   if (read && inode.size > kPrefetchedFileBytes) return;
   if (read) episode_.read_bytes += inode.size;
   // A use speaks for the scopes around it, out to the first in which most content goes unread.

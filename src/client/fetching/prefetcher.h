@@ -20,7 +20,7 @@ namespace ahead {
 class Prefetcher {
  public:
   Prefetcher(Fetcher& fetcher, const Identity& user)
-      : fetcher_(fetcher), index_(fetcher.cache().index()), user_(user), replay_(fetcher) {}
+      : fetcher_(fetcher), index_(fetcher.cache().index()), user_(user) {}
 
   // Knowing beats guessing, so misses earn nothing until this has arrived.
   void expect(const Habit& habit);
@@ -48,6 +48,7 @@ class Prefetcher {
   struct Trail {
     uint32_t misses = 0;
     absl::flat_hash_set<Ino> entered;  // subfolders with a miss in or below them
+    absl::flat_hash_set<Ino> large;    // files in it that have been missed or prefetched
   };
 
   // What has been learned since the client was last idle.
@@ -60,6 +61,7 @@ class Prefetcher {
     std::vector<std::string> common_names;
     absl::flat_hash_set<Ino> read, looked_at, surveyed;
     uint64_t read_bytes = 0;
+    uint64_t large_credit = 0;
     uint64_t content_before = 0, duplicates_before = 0;  // the Intake's counts
     Clock::time_point last_event;
   };
@@ -78,6 +80,7 @@ class Prefetcher {
   void hurry_names(const Inode& folder);
   void missed_names(const Inode& folder, const Miss& miss);
   void missed_content(Ino file, Ino folder, const Miss& miss);
+  void missed_large(const Want& want);
   void pump();
   bool has_room() const;
   bool expects_new_content() const;
@@ -85,7 +88,8 @@ class Prefetcher {
   Fetcher& fetcher_;
   Index& index_;
   const Identity& user_;
-  Replay replay_;
+  LargeFiles large_{fetcher_};
+  Replay replay_{fetcher_, large_};
   Episode episode_;
   std::optional<absl::flat_hash_set<Ino>> refreshed_;  // since changes were last missed
 };

@@ -13,7 +13,7 @@ constexpr size_t kWeightOfFiles = 8;  // as many listings
 
 void Replay::start(const Habit& habit) {
   if (busy()) return;
-  bytes_ = 0;
+  bytes_ = large_bytes_ = 0;
   folders_.assign(habit.folders.begin(), habit.folders.end());
   files_.assign(habit.files.begin(), habit.files.end());
   pump();
@@ -32,6 +32,7 @@ void Replay::pump() {
     }
     FetchInodes files{.content_up_to = kPrefetchedFileBytes};
     for (size_t i = 0; i < kRequestFiles && !files_.empty(); i++, files_.pop_front()) {
+      if (take_if_large(files_.front())) continue;
       const auto known = index.last_known(files_.front());
       if (!known || fetcher_.lacks(known->content)) files.inos.push_back(files_.front());
     }
@@ -39,10 +40,24 @@ void Replay::pump() {
   }
 }
 
+bool Replay::take_if_large(Ino file) {
+  const auto inode = fetcher_.cache().index().last_known(file);
+  if (!inode || inode->size <= kPrefetchedFileBytes) return false;
+  const uint64_t room = fetcher_.cache().segments().capacity() / 4;
+  if (LargeFiles::suits(*inode) && large_bytes_ + inode->size <= room) {
+    large_bytes_ += inode->size;
+    large_.add(*inode);
+  }
+  return true;
+}
+
 void Replay::fetch(Request::Question question) {
-  const size_t weight = std::holds_alternative<FetchInodes>(question) ? kWeightOfFiles : 1;
+  const auto* asked = std::get_if<FetchInodes>(&question);
+  const std::vector<Ino> files = asked ? asked->inos : std::vector<Ino>();
+  const size_t weight = asked ? kWeightOfFiles : 1;
   in_flight_ += weight;
-  fetcher_.fetch({std::move(question), Lane::bulk}, [this, weight](Fetcher::Outcome& outcome) {
+  fetcher_.fetch({std::move(question), Lane::bulk}, [=, this](Fetcher::Outcome& outcome) {
+    for (const Ino file : files) take_if_large(file);
     in_flight_ -= weight;
     bytes_ += outcome.content_bytes;
     if (outcome.error == EIO || outcome.error == ENOSPC) folders_ = files_ = {};

@@ -3,12 +3,13 @@
 
 #include "client/fetching/fetcher.h"
 #include "client/fetching/habits.h"
+#include "client/fetching/large_files.h"
 
 namespace ahead {
 
 class Replay {
  public:
-  explicit Replay(Fetcher& fetcher) : fetcher_(fetcher) {}
+  Replay(Fetcher& fetcher, LargeFiles& large) : fetcher_(fetcher), large_(large) {}
 
   void start(const Habit& habit);
   bool busy() const { return in_flight_ > 0; }
@@ -16,11 +17,14 @@ class Replay {
  private:
   void pump();
   void fetch(Request::Question question);
+  // False if it is not known to be large.
+  bool take_if_large(Ino file);
 
   Fetcher& fetcher_;
+  LargeFiles& large_;
   std::deque<Ino> folders_, files_;
   size_t in_flight_ = 0;
-  uint64_t bytes_ = 0;
+  uint64_t bytes_ = 0, large_bytes_ = 0;
 };
 
 }  // namespace ahead

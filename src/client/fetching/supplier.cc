@@ -147,7 +147,9 @@ std::optional<int> Supplier::advance_content(const std::shared_ptr<Waiter>& wait
     return std::nullopt;
   }
   uint64_t asked = want.offset;
-  if (!fetcher_.is_coming(missing->hash)) {
+  // The first blocks come with the index, so nobody could know their hashes.
+  const bool comes_with_root = want.offset < kMiB && fetcher_.is_coming(want.root);
+  if (!comes_with_root && !fetcher_.is_coming(missing->hash)) {
     const uint64_t length = want.offset == 0 ? kMiB : std::clamp(want.length, kUrgentBytes, kMiB);
     asked = std::min(want.offset + length, want.size);
     Gaps gaps = find_gaps(fetcher_, content, want.offset, asked);
