@@ -202,6 +202,10 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
   Progress done;
   std::optional<Version> version = vouched.version;
   bool in_overlay = vouched.in_overlay;
+  // Trying memory is cheap only until the job's lock is first taken, which is before we know the
+  // size.
+  Room room(bytes);
+  if (bytes.size() <= 2 * kPage && job().overlay.might_have(ino)) room.fit(bytes.size());
   const long result = patiently([&]() -> long {
     if (thread().need.miss.offset != stuck_at) {
       tries = 0;
@@ -216,7 +220,6 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
       in_overlay = false;
     }
     if (job().overlay.might_have(ino)) {
-      Room room(bytes);
       room.fit(bytes_from(offset, inode.size));
       const Turn turn;
       if (Overlay::Node* node = job().overlay.find(ino)) {
