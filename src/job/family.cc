@@ -171,7 +171,8 @@ void Processes::exit(Process& process, int status) {
   if (parent) parent->child_exits.affect(record);
   tell_parent(process, status);
   // A large output, such as a linker's, takes a while to save, and the job's end may be near.
-  if (&process == job().first_process || process.bytes_written >= kLargeOutputBytes)
+  const bool wrote_much = process.bytes_written >= kLargeOutputBytes;
+  if (&process == job().first_process || (wrote_much && !job().journal.batch_may_linger()))
     job().journal.ask_for_cut(Journal::Urgency::urgent);
 }
 

@@ -33,7 +33,8 @@ void Journal::link(Record& record, size_t bytes) {
   newest_ = &record;
   charge(record, bytes);
   uncut_bytes_ += bytes;
-  has_more_than_guesses_ |= record.kind != Record::Kind::guesses;
+  if (record.kind == Record::Kind::guesses) uncut_guess_bytes_ += bytes;
+  is_awaited |= record.kind == Record::Kind::output || record.kind == Record::Kind::remark;
   if (record.process) record.process->last_record = record.at;
   if (record.kind != Record::Kind::cut) ask_for_cut(Urgency::due);
 }
@@ -50,11 +51,13 @@ bool Journal::extend(Record& record, const char* end, size_t bytes) {
 
 // A batch of nothing but guesses is closed sooner. That costs no checkpoints, and lets the server
 // check one part while the next is made. So is one of plain writes, unless they queue anyway. One
-// that is being rewritten stays open to take in more.
+// that is being rewritten stays open to take in more, but never more steps than a server allows.
 bool Journal::batch_is_full() const {
-  if (!has_more_than_guesses_) return uncut_bytes_ >= kMaxUncutGuessBytes;
-  if (batch_is_being_rewritten()) return uncut_bytes_ >= kMaxUncutRewrittenBytes;
-  const bool streams = job().uncut_checkpoint_bytes == 0 && bytes_ < kMaxJournalBytes / 4;
+  if (uncut_guess_bytes_ == uncut_bytes_) return uncut_bytes_ >= kMaxUncutGuessBytes;
+  if (batch_is_being_rewritten())
+    return uncut_bytes_ >= kMaxUncutRewrittenBytes || uncut_guess_bytes_ >= kMaxUncutBytes;
+  const bool streams =
+      job().uncut_checkpoint_bytes == 0 && bytes_ < kMaxJournalBytes / 4 && !batch_may_linger();
   return uncut_bytes_ >= (streams ? kBatchTargetBytes : kMaxUncutBytes);
 }
 
@@ -73,8 +76,9 @@ Record& Journal::cut() {
   record.gate = std::exchange(gate_, {});
   if (record.gate.released) gates_[gate_count_++ % kMaxGates] = record.gate.released;
   last_cut_ = record.at;
-  uncut_bytes_ = rewritten_bytes_ = 0;
-  has_more_than_guesses_ = false;
+  uncut_bytes_ = uncut_guess_bytes_ = rewritten_bytes_ = 0;
+  scratch_file = Ino::none;
+  is_awaited = false;
   urgency_ = Urgency::idle;
   job().uncut_checkpoint_bytes = 0;
   job().processes.cut_waits = false;

@@ -92,6 +92,10 @@ class Journal {
   uint64_t bytes() const { return bytes_; }
   bool batch_is_full() const;
   bool batch_is_being_rewritten() const { return rewritten_bytes_ > uncut_bytes_ / 16; }
+  // Much of it may yet be replaced or die, and it holds nothing that the world is waiting for.
+  bool batch_may_linger() const {
+    return !is_awaited && (batch_is_being_rewritten() || scratch_file != Ino::none);
+  }
 
   // For readers without the lock: every record up to here has had its whole effect.
   Position published() const { return published_; }
@@ -104,7 +108,10 @@ class Journal {
   Position last_sent = 0;    // of a stream that the job opened itself
   Position last_rollback = 0;
   Copies last_copies;
-  Bell progress;  // rings when either of the next two rises
+  // These two concern the open batch, and only when it is cut.
+  Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept
+  bool is_awaited = false;  // it has held output, closes a stream or changes a lock
+  Bell progress;            // rings when either of the next two rises
   alignas(64) std::atomic<Position> confirmed;
   std::atomic<Position> released;
 
@@ -120,8 +127,8 @@ class Journal {
   std::atomic<Urgency> urgency_;
   uint64_t bytes_;
   uint64_t uncut_bytes_;
+  uint64_t uncut_guess_bytes_;
   uint64_t rewritten_bytes_;  // since the last cut, over bytes that were not saved yet
-  bool has_more_than_guesses_;
   Gate gate_;
   Position last_awaited_;      // by any gate
   Position gates_[kMaxGates];  // what the latest wait for

@@ -5,6 +5,16 @@
 #include "job/job.h"
 
 namespace ahead {
+namespace {
+
+// Whoever gives a temporary file another name or mode means to keep it.
+bool is_kept(Ino file, const Change& change) {
+  if (change.mutation.changes_bytes() || change.mutation.verb == Verb::remove) return false;
+  const std::span touches(change.plan.touches, change.plan.touch_count);
+  return std::ranges::find(touches, file, &Touch::ino) != touches.end();
+}
+
+}  // namespace
 
 void Writing::write_through(Description& through) {
   description = &through;
@@ -48,6 +58,8 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   actor.horizon = journal.last_change = change.at;
   job().overlay.apply(change);
   if (mutation.verb == Verb::lock) job().locks.apply(change);
+  journal.is_awaited |= mutation.verb == Verb::lock;
+  if (is_kept(journal.scratch_file, change)) journal.scratch_file = Ino::none;
   return change;
 }
 

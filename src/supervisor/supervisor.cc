@@ -19,6 +19,8 @@ using Urgency = Journal::Urgency;
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
 constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
 constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
+constexpr Time kLongestLinger = kSecond, kLingerStep = 10 * kMillisecond;
+constexpr Time kCalmAfterRollback = 5 * kSecond;
 
 // Of the whole machine, whatever else runs there.
 bool has_spare_cores() {
@@ -96,22 +98,31 @@ void Supervisor::run() {
 // large process from spending more than a twentieth of its time on them.
 Time Supervisor::lazy_gap() const {
   constexpr Time kCheckpointTimePerMiB = 100 * kMicrosecond;
-  // What is rewritten meanwhile need not be sent, so such batches go one at a time.
-  if (job().journal.batch_is_being_rewritten() &&
-      job().journal.confirmed < job().journal.last_cut())
-    return kSecond;
   const Time for_link = std::clamp(round_trip_ / 3, 5 * kMillisecond, 20 * kMillisecond);
   const Time for_stride = (last_cut_ - stride_since_) / 4;
   const Time for_large = 20 * kCheckpointTimePerMiB * static_cast<Time>(dearest_checkpoint_ / kMiB);
   return std::max(for_link, std::min(std::max(for_stride, for_large), kLongestGap));
 }
 
+// What is rewritten or removed meanwhile need not be sent. Even with output held, a batch that is
+// being rewritten waits for the one before. But guesses that have been failing are checked soon.
+bool Supervisor::lingers(Time now) const {
+  const Journal& journal = job().journal;
+  if (now >= due_since_ + kLongestLinger) return false;
+  if (journal.batch_is_being_rewritten() && journal.confirmed < journal.last_cut()) return true;
+  return journal.batch_may_linger() && now >= rolled_back_at_ + kCalmAfterRollback;
+}
+
 Time Supervisor::next_deadline() const {
   const Urgency urgency = job().journal.urgency();
   if (urgency == Urgency::idle) return next_housekeeping_;
   if (put_off_since_) return put_off_since_ + kLongestPutOff;
-  const Time cut = urgency == Urgency::urgent ? last_cut_ + kUrgentGap : due_since_ + lazy_gap();
-  return std::min(cut, next_housekeeping_);
+  return std::min(cut_due(urgency), next_housekeeping_);
+}
+
+Time Supervisor::cut_due(Urgency urgency) const {
+  if (urgency == Urgency::urgent) return last_cut_ + kUrgentGap;
+  return std::max(due_since_ + lazy_gap(), lingers_until_);
 }
 
 void Supervisor::cut_if_due(Time now) {
@@ -121,9 +132,8 @@ void Supervisor::cut_if_due(Time now) {
     return;
   }
   if (due_since_ == 0) due_since_ = now;
-  if (!put_off_since_ &&
-      now < (urgency == Urgency::urgent ? last_cut_ + kUrgentGap : due_since_ + lazy_gap()))
-    return;
+  lingers_until_ = lingers(now) ? now + kLingerStep : 0;
+  if (!put_off_since_ && now < cut_due(urgency)) return;
   Position cut;
   bool short_of_room;
   {
@@ -151,9 +161,7 @@ void Supervisor::cut_if_due(Time now) {
   job().has_spare_cores = options_.chaos > 0 ? cut % 2 : has_spare_cores();
   const bool spawns_fast =
       account_.processes - born_before >= static_cast<uint64_t>(now - last_cut_) / kSpawnGap;
-  if (!spawns_fast || job().journal.last_rollback != last_rollback_ || short_of_room)
-    stride_since_ = now;
-  last_rollback_ = job().journal.last_rollback;
+  if (!spawns_fast || rolled_back_at_ > last_cut_ || short_of_room) stride_since_ = now;
   last_cut_ = now;
   due_since_ = put_off_since_ = 0;
   huge_pages_.keep_up(account_.processes);
@@ -213,6 +221,7 @@ void Supervisor::hear_daemon() {
   const auto message = client_.socket.receive();
   if (!message) abandon_job(message.error().message);
   if (const auto* verdict = std::get_if<Verdict>(&*message)) {
+    if (verdict->outcome != Verdict::Outcome::passed) rolled_back_at_ = read_clock();
     pipeline_.judge(*verdict, round_trip_);
   } else if (const auto* supplied = std::get_if<Supplied>(&*message)) {
     questions_.pass_back(*supplied);

@@ -23,6 +23,8 @@ class Supervisor {
 
  private:
   Time lazy_gap() const;
+  bool lingers(Time now) const;
+  Time cut_due(Journal::Urgency urgency) const;
   Time next_deadline() const;
   void cut_if_due(Time now);
   void send_full_batches();
@@ -55,7 +57,8 @@ class Supervisor {
   Time round_trip_;
   Time last_cut_ = 0;
   Time stride_since_ = 0;  // the last lull in spawning, rollback or want of room
-  Position last_rollback_ = 0;
+  Time rolled_back_at_ = 0;
+  Time lingers_until_ = 0;  // when it is looked at again
   uint64_t dearest_checkpoint_ = 0;
   Time due_since_ = 0;      // 0 if nothing awaits a cut
   Time put_off_since_ = 0;  // for the sake of vfork children

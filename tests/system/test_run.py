@@ -96,6 +96,17 @@ def test_a_temporary_file_that_dies_young_is_not_sent(lab):
     assert client.wire_bytes()[0] - before < 95 * 50000
 
 
+def test_a_batch_waits_for_a_temporary_file_to_die(lab):
+    """It waits only for a second, which a busy machine may overrun, so one try of many is enough."""
+    client = lab.client("client", rtt="60ms")
+
+    def bytes_sent():
+        before = client.wire_bytes()[0]
+        client.run("file=$(mktemp -p .); head -c 1M /dev/urandom >$file; sleep 0.1; rm $file")
+        return client.wire_bytes()[0] - before
+    assert any(bytes_sent() < 100_000 for _ in range(30))
+
+
 def test_a_removed_file_keeps_its_bytes_for_whoever_has_it_open(lab):
     """The opener lives on; then only its child does; then the file has a second name."""
     script = """for n in {1..5}; do

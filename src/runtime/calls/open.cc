@@ -19,6 +19,11 @@ constexpr dev_t device(unsigned major, unsigned minor) { return major << 8 | min
 bool writes(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 bool is_unnamed(int flags) { return (flags & O_TMPFILE) == O_TMPFILE; }
 
+// As mkstemp and tmpfile make them.
+bool is_scratch(int flags, mode_t mode) {
+  return (flags & O_ACCMODE) == O_RDWR && flags & O_EXCL && mode == (S_IRUSR | S_IWUSR);
+}
+
 long make_placeholder(int flags) {
   return sys(SYS_fcntl, kPlaceholderFd, flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
 }
@@ -72,6 +77,10 @@ long create_shared(Target& target, int flags, mode_t mode) {
   // Another process of the job has just made it.
   if (result == -EEXIST && !(flags & O_EXCL)) return kRestart;
   AHEAD_PASS(result);
+  if (is_scratch(flags, mode)) {
+    const Turn turn;
+    job().journal.scratch_file = create.ino;
+  }
   return install_shared(placeholder, {create.ino, create.folder}, false, flags);
 }
 
