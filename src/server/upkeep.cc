@@ -24,19 +24,13 @@ bool Upkeep::rest(std::chrono::nanoseconds time) {
   return !changed_.wait_for(lock, time, [this] { return stopping_.load(); });
 }
 
-// Every fourth flush, however small, rewrites a level of the store. So a trickle of writes is left
-// to gather until it pauses.
 void Upkeep::keep_flushing(Store& store, Log& log) {
-  constexpr auto kPause = 10s, kLongestUnflushed = 60s;
-  uint64_t flushed_bytes = 0, applied_bytes = 0;
-  for (Clock::time_point first, last; rest(100ms);) {
-    const Clock::time_point now = Clock::now();
-    const uint64_t before = std::exchange(applied_bytes, store.bytes_applied());
-    if (before == flushed_bytes) first = now;
-    if (before != applied_bytes) last = now;
-    const bool due = now >= std::min(last + kPause, first + kLongestUnflushed);
-    if (applied_bytes - flushed_bytes < (due ? 1 : kFlushAfterBytes)) continue;
-    flushed_bytes = applied_bytes;
+  uint64_t flushed_bytes = 0;
+  for (Clock::time_point flushed = Clock::now(); rest(100ms);) {
+    const uint64_t waiting = store.bytes_applied() - flushed_bytes;
+    if (waiting == 0 || (waiting < kFlushAfterBytes && Clock::now() < flushed + 10s)) continue;
+    flushed_bytes += waiting;
+    flushed = Clock::now();
     const auto durable = store.flush();
     if (!durable) return;
     log.release(*durable);
