@@ -2,7 +2,9 @@
 // real sequencer. They must learn nothing of another user's private files, change none of them,
 // and leave a share that passes `ahead fsck`.
 #include <map>
+#include <random>
 
+#include "base/log.h"
 #include "files/blocks.h"
 #include "inventor.h"
 #include "server/judging/sequencer.h"
@@ -14,7 +16,6 @@
 namespace ahead {
 namespace {
 
-constexpr std::string_view kSecret = "the-secret";
 constexpr uint32_t kOwner = 1000, kIntruder = 1001;
 
 // The log and the store in one: an entry is applied as soon as it is appended.
@@ -62,15 +63,21 @@ struct User {
   uint64_t lease = 0, batches = 0;
 };
 
+// The fuzzer learns any text that it sees compared, and would soon say a lasting secret itself.
+std::string new_secret() {
+  static std::mt19937_64 random;
+  return concat("secret-", random() | uint64_t{1} << 63);
+}
+
 class Siege {
  public:
   Siege() {
     const Ino folder = owner_.ino(1), inside = owner_.ino(2), closed = owner_.ino(3);
     const Ino readable = owner_.ino(4);
     send_batch(owner_, {create(Ino::root, "a", folder, S_IFDIR | 0700),
-                        create(folder, kSecret, inside, S_IFREG | 0666), write(inside, kSecret),
-                        create(Ino::root, "b", closed, S_IFREG | 0600), write(closed, kSecret),
-                        Mutation{.verb = Verb::set_xattrs, .ino = closed, .data = kSecret},
+                        create(folder, secret_, inside, S_IFREG | 0666), write(inside, secret_),
+                        create(Ino::root, "b", closed, S_IFREG | 0600), write(closed, secret_),
+                        Mutation{.verb = Verb::set_xattrs, .ino = closed, .data = secret_},
                         create(Ino::root, "c", readable, S_IFREG | 0644), write(readable, "open")});
     for (const Ino ino : {folder, inside, closed, readable}) {
       guarded_[ino] = share_.get(inode_key(ino)).value().inode;
@@ -118,8 +125,8 @@ class Siege {
   static Mutation write(Ino ino, std::string_view data) {
     return {.verb = Verb::write, .ino = ino, .data = data};
   }
-  static void overhear(const ToClient& answer) {
-    AHEAD_CHECK(encode(answer).find(kSecret) == std::string::npos);
+  void overhear(const ToClient& answer) const {
+    AHEAD_CHECK(encode(answer).find(secret_) == std::string::npos);
   }
 
   void attack(Inventor& inventor) {
@@ -162,6 +169,7 @@ class Siege {
     return std::exchange(heard_, {});
   }
 
+  const std::string secret_ = new_secret();
   Share share_;
   Counters counters_;
   Clock::time_point now_;
