@@ -9,8 +9,8 @@
 namespace ahead {
 namespace {
 
-constexpr uint64_t kPieceBytes = 2 * kMiB;  // of one Want
-constexpr uint64_t kLeastCost = 8 * kKiB;   // so that small files, too, fill the window
+constexpr uint64_t kPieceBytes = kMiB;     // of one Want: the daemon asks for no more at once
+constexpr uint64_t kLeastCost = 8 * kKiB;  // so that small files, too, fill the window
 
 Error about(const std::string& path, const Error& error) {
   return error.code == kTransferBroken ? error : Error{error.code, path + ": " + error.message};

@@ -52,7 +52,9 @@ void ReadAhead::missed(const Content& content, uint64_t offset, uint64_t asked, 
   if (runs_.size() > kMaxRuns) runs_.pop_back();
 
   run->reader = std::max(run->reader, offset);
-  run->asked = std::max(run->asked, asked);
+  // Without the index, readers further on ask for nothing, and their part must not be left till
+  // last.
+  if (!run->awaits_index) run->asked = std::max(run->asked, asked);
   const uint64_t window = std::min({8 * (run->reader - run->start) + (offset == 0 ? 2 * kMiB : 0),
                                     kMaxWindow, fetcher_.cache().segments().capacity() / 4});
   run->goal = std::max(run->goal, std::min(std::max(end, offset + window), content.size));
