@@ -37,7 +37,9 @@ struct Edge : RecordOf<Record::Kind::edge> {
 };
 
 // An effect that the checkpoint alone undoes, such as closing a socket that it keeps open.
-struct Remark : RecordOf<Record::Kind::remark> {};
+struct Remark : RecordOf<Record::Kind::remark> {
+  bool awaits_clones = false;  // it is released only once all spent checkpoints are dead
+};
 
 // What changes to the share and to local files have in common.
 struct Writing : Record {

@@ -175,6 +175,14 @@ print([events for _, events in watcher.poll(0)])""")
     assert lab.client("client", rtt="10ms").run(script).output == local(script).output
 
 
+def test_a_dying_checkpoint_does_not_hide_a_hang_up_from_the_kernel(lab):
+    script = python("""import os, select
+(out, into), watcher, slow_to_free = os.pipe(), select.epoll(), b"x" * (100 << 20)
+os.path.exists("guess"), os.close(into), watcher.register(out, select.POLLIN), os.dup(out), os.close(out)
+print([events for _, events in watcher.poll(0)])""")
+    assert lab.client("client", rtt="10ms").run(script).output == local(script).output
+
+
 def test_a_local_file_does_not_seem_to_change_while_it_is_read(lab):
     script = python(f"""import os
 os.path.exists("guess"), os.write(os.open("{lab.scratch}/file", os.O_CREAT | os.O_WRONLY), b"x")

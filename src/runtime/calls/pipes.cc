@@ -130,6 +130,12 @@ void note_real_ends(const Pipe& pipe) {
   });
 }
 
+// The kernel takes a closed end to be open for as long as any checkpoint has it.
+void outlast_checkpoints() {
+  for (Checkpoint& checkpoint : job().checkpoints) checkpoint.process->seal();
+  job().journal.append<Remark>(&actor()).awaits_clones = true;
+}
+
 void move_through_inlet(Pipe* pipe) {
   const std::span<char> bytes = scratch<char>(pipe->unread());
   pipe->drain(bytes);
@@ -144,6 +150,8 @@ long turn_real(int fd, auto find_pipe) {
   AHEAD_PASS(step([&]() -> long {
     Pipe* pipe = find_pipe();
     if (!pipe || pipe->nature == Pipe::Nature::real) return 0;
+    if (pipe->nature == Pipe::Nature::ours && !(pipe->has_writers() && pipe->has_readers()))
+      outlast_checkpoints();
     Pipe* const directions[] = {pipe, &pipe->outgoing()};
     for (Pipe* each : directions) {
       if (each->nature == Pipe::Nature::ours) each->begin_turning_real();

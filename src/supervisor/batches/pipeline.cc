@@ -97,12 +97,14 @@ void Pipeline::confirm_passed() {
 void Pipeline::confirm(const Pending& batch) {
   std::vector<Record*> settled;
   size_t appends = 0;
+  bool awaits_clones = false;
   for_each_record(*batch.stretch.after, *batch.stretch.cut, [&](Record& record) {
     if (auto* change = record.as<Change>(); change && change->mutation.is_append()) {
       const std::vector<uint64_t>& ends = batch.verdict.append_ends;
       change->append_end = appends < ends.size() ? ends[appends++] : Description::kEndLost;
     }
     if (record.as<Change>() || record.as<PipeRead>()) settled.push_back(&record);
+    if (auto* remark = record.as<Remark>()) awaits_clones |= remark->awaits_clones;
   });
   std::vector<pid_t> lingering;
   {
@@ -115,7 +117,7 @@ void Pipeline::confirm(const Pending& batch) {
     job().journal.confirmed = batch.stretch.cut->at;
     job().journal.progress.ring();
     parts_.checkpoints.collect(read_clock());
-    lingering = parts_.checkpoints.take_lingering();
+    lingering = parts_.checkpoints.take_lingering(awaits_clones);
   }
   parts_.releaser.release(batch.stretch, std::move(lingering));
 }

@@ -85,6 +85,11 @@ void Checkpoints::dismiss(pid_t pid) {
   doomed_.push_back(pid);
 }
 
+std::vector<pid_t> Checkpoints::take_lingering(bool all) {
+  if (all) lingering_.assign(dismissed_.begin(), dismissed_.end());
+  return std::exchange(lingering_, {});
+}
+
 void Checkpoints::note_death(pid_t pid, bool by_signal) {
   if (const auto dead = dying_cradles_.extract(pid)) job().heap.destroy(*dead.mapped());
   if (dismissed_.erase(pid) || !by_signal) return;

@@ -23,8 +23,9 @@ class Checkpoints {
   std::vector<pid_t> take_dismissed() { return std::exchange(doomed_, {}); }
   // A child that is no process of the job has died.
   void note_death(pid_t pid, bool by_signal);
-  // Clones that have been killed and may still hold what outsiders can see. Each is given once.
-  std::vector<pid_t> take_lingering() { return std::exchange(lingering_, {}); }
+  // Clones that have been killed and may still hold what outsiders can see. Each is given once,
+  // unless `all` that are not dead yet are wanted.
+  std::vector<pid_t> take_lingering(bool all);
 
  private:
   void end_idle_cradles();
