@@ -274,8 +274,8 @@ def test_one_full_disk_stops_only_its_server(lab):
         lab.server(1, "start")
         with load(lab) as work:
             make_leader(lab, 1)
-            local(f"cat /dev/zero > {folder}/filler", status=1)
-            eventually(lambda: "No space left" in log(lab, 1))
+            # Again and again: if its etcd member is the first to fail, replacing that frees room.
+            eventually(lambda: local(f"cat /dev/zero >> {folder}/filler", status=1) and "No space left" in log(lab, 1))
             work.goes_on()
             (folder / "filler").unlink()
             lab.server(1, "kill")
