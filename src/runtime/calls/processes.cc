@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "runtime/calls/mutexes.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/signals.h"
 #include "runtime/core/arrivals.h"
@@ -186,6 +187,7 @@ long sys_exit_group(int status) {
   AHEAD_PASS(repay_all_arrivals());
   stop_glances();
   if (process().speculative()) keep_pending_signals();
+  bequeath_all_mutexes();
   // The parent can be told at once, unless it may expect the kernel to have closed something.
   if (!touches_outside()) {
     const rusage usage = own_usage();
@@ -203,6 +205,7 @@ long sys_exit_group(int status) {
 
 long sys_exit(int status) {
   if (!program().is_threaded()) return sys_exit_group(status);
+  bequeath_own_mutexes();
   end_this_thread();
   leave_runtime();
   return sys(SYS_exit, status);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "runtime/core/signals.h"
 #include "runtime/core/turn.h"
 #include "runtime/files/borrowed.h"
 
@@ -73,6 +74,7 @@ long hold_mapping(Ino ino, bool writable) {
 
 void note_shared_memory(bool writable) {
   program().had_shared_memory = program().touches_outside = true;
+  if (thread().tid != thread().real_tid) catch_endings(kAllEndings);  // see calls/mutexes.h
   // shares_memory() does not see this one, which mprotect may yet make writable.
   program().unclonable |= !writable;
 }

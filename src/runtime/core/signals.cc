@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include "runtime/calls/mutexes.h"
 #include "runtime/core/arrivals.h"
 #include "runtime/core/core_limit.h"
 #include "runtime/core/pointers.h"
@@ -65,6 +66,7 @@ void die_of(int signal) {
     completely([] { return enter_real_cwd(); });
     allow_core_file();
   }
+  bequeath_all_mutexes();
   const SignalAction none{};
   install_action(signal, &none);
   sys(SYS_tgkill, program().real_pid, thread().real_tid, signal);

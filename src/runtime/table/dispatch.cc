@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "runtime/calls/mutexes.h"
 #include "runtime/calls/pass.h"
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
@@ -52,6 +53,11 @@ class Filter {
     add(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(offset)));
   }
   void keep_bits(uint32_t bits) { add(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, bits)); }
+  // Two instructions: the upper half, rounded down to the size of the borrowed place.
+  void load_place_of_argument(size_t which) {
+    load(offsetof(seccomp_data, args) + 8 * which + 4);
+    keep_bits(~uint32_t{(kBorrowedPlaceBytes >> 32) - 1});
+  }
   void give(uint32_t action) { add(BPF_STMT(BPF_RET | BPF_K, action)); }
   // The next `count` instructions run only if what was loaded is, or is not, `value`.
   void when(uint32_t value, uint8_t count) {
@@ -130,18 +136,38 @@ long install_filter() {
   constexpr uint32_t kCommonest[] = {SYS_rt_sigprocmask, SYS_newfstatat,  SYS_close,
                                      SYS_pread64,        SYS_fcntl,       SYS_openat,
                                      SYS_mmap,           SYS_rt_sigaction};
+  const auto untrapped_count = std::ranges::count(all_rules(), untrapped, &Rule::treatment);
+  auto storing = std::ranges::count(all_rules(), true, &Rule::stores);
+  constexpr size_t kFutexLength = 3 + 2 * std::size(kInheritingOperations);
+  constexpr size_t kPointers = 5, kPointersLength = 3 * kPointers + 1;
   size_t to_skip =
-      std::size(kCommonest) + 2 * std::ranges::count(all_rules(), untrapped, &Rule::treatment);
+      std::size(kCommonest) + 1 + kFutexLength + 2 * untrapped_count - storing + kPointersLength;
   if (to_skip > UINT8_MAX) return -E2BIG;
   for (const uint32_t number : kCommonest) filter.unless(number, --to_skip);
+  filter.when(SYS_futex, kFutexLength);
+  filter.load(offsetof(seccomp_data, args[1]));
+  filter.keep_bits(~uint32_t{FUTEX_CLOCK_REALTIME});
+  for (const int operation : kInheritingOperations) {
+    filter.when(operation | FUTEX_PRIVATE_FLAG, 1);
+    filter.give(SECCOMP_RET_TRAP);
+  }
+  filter.give(SECCOMP_RET_ALLOW);
   for (const Rule& rule : all_rules()) {
-    if (rule.treatment != untrapped) continue;
+    if (rule.treatment != untrapped || rule.stores) continue;
     filter.when(rule.number, 1);
     filter.give(SECCOMP_RET_ALLOW);
   }
+  for (const Rule& rule : all_rules()) {
+    if (!rule.stores) continue;
+    --storing > 0 ? filter.unless(rule.number, storing) : filter.when(rule.number, kPointersLength);
+  }
+  for (size_t i = 0; i < kPointers; i++) {
+    filter.load_place_of_argument(i);
+    filter.unless(kBorrowedPlace >> 32, kPointersLength - 3 * (i + 1));
+  }
+  filter.give(SECCOMP_RET_ALLOW);
   constexpr uint32_t kOnMemory[] = {SYS_munmap, SYS_mprotect, SYS_msync};
-  filter.load(offsetof(seccomp_data, args[0]) + 4);
-  filter.keep_bits(~uint32_t{(kBorrowedPlaceBytes >> 32) - 1});
+  filter.load_place_of_argument(0);
   filter.unless(kBorrowedPlace >> 32, 1 + 2 * std::size(kOnMemory) + 6 + 5);
   filter.load(offsetof(seccomp_data, nr));
   for (const uint32_t number : kOnMemory) {

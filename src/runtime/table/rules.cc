@@ -7,6 +7,7 @@
 #include "runtime/calls/io.h"
 #include "runtime/calls/locks.h"
 #include "runtime/calls/memory.h"
+#include "runtime/calls/mutexes.h"
 #include "runtime/calls/names.h"
 #include "runtime/calls/offsets.h"
 #include "runtime/calls/open.h"
@@ -64,6 +65,8 @@ using enum Rule::Treatment;
 
 #define UNTRAPPED(name) \
   Rule { SYS_##name, #name, untrapped }
+#define STORES(name) \
+  Rule { SYS_##name, #name, untrapped, nullptr, "", true }
 #define REFUSED(name) \
   Rule { SYS_##name, #name, refused }
 #define HARMLESS(name, roles) \
@@ -77,9 +80,9 @@ using enum Rule::Treatment;
 // clang-format off
 constexpr Rule kRules[] = {
     // Memory. The filter lets private anonymous mmap through, and munmap, mprotect, msync and madvise nearly always.
-    UNTRAPPED(brk), OWN(undoable, munmap), OWN(harmless, mprotect), OWN(harmless, mremap), UNTRAPPED(mincore),
+    UNTRAPPED(brk), OWN(undoable, munmap), OWN(harmless, mprotect), OWN(harmless, mremap), STORES(mincore),
     OWN(undoable, msync), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
-    UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), UNTRAPPED(get_mempolicy),
+    UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), STORES(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), UNTRAPPED(pkey_mprotect),
     OWN(undoable, mmap), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning),
     OWN(undoable, memfd_create), REFUSED(userfaultfd),
@@ -106,7 +109,7 @@ constexpr Rule kRules[] = {
     UNTRAPPED(epoll_create), OWN(harmless, epoll_create1), OWN(undoable, epoll_ctl),
     OWN(undoable, epoll_wait), OWN(undoable, epoll_pwait), OWN(undoable, epoll_pwait2),
     UNTRAPPED(eventfd), OWN(undoable, eventfd2),
-    UNTRAPPED(timerfd_create), UNTRAPPED(timerfd_gettime), UNTRAPPED(inotify_init),
+    UNTRAPPED(timerfd_create), STORES(timerfd_gettime), UNTRAPPED(inotify_init),
     UNTRAPPED(inotify_init1), WAITS(inotify_add_watch, "-p"), WAITS(fanotify_mark, "---dp"),
 
     // Looking at files.
@@ -136,7 +139,7 @@ constexpr Rule kRules[] = {
     // Sockets.
     HARMLESS(socket, ""), OWN(undoable, socketpair), OWN(waits, setsockopt),
     BY(waits, shutdown, sys_use_socket), BY(waits, sendmmsg, sys_use_socket),
-    UNTRAPPED(getsockname), UNTRAPPED(getpeername), UNTRAPPED(getsockopt),
+    STORES(getsockname), STORES(getpeername), STORES(getsockopt),
     BY(waits, bind, sys_use_address), BY(waits, connect, sys_use_address), OWN(undoable, sendto),
     OWN(waits, sendmsg), BY(waits, accept, sys_receive), BY(waits, accept4, sys_receive),
     BY(undoable, recvfrom, sys_receive), BY(waits, recvmsg, sys_receive), BY(waits, recvmmsg, sys_receive),
@@ -148,7 +151,7 @@ constexpr Rule kRules[] = {
     OWN(undoable, getppid), OWN(harmless, getpgid), OWN(harmless, getpgrp), HARMLESS(getsid, "i"),
     OWN(waits, setpgid), OWN(waits, setsid), OWN(harmless, set_tid_address), OWN(harmless, prctl),
     OWN(harmless, arch_prctl), OWN(harmless, getrusage), OWN(harmless, times),
-    UNTRAPPED(futex), UNTRAPPED(set_robust_list), UNTRAPPED(sched_yield), UNTRAPPED(getcpu),
+    OWN(harmless, futex), UNTRAPPED(set_robust_list), UNTRAPPED(sched_yield), STORES(getcpu),
     OWN(harmless, getrlimit), OWN(harmless, setrlimit), OWN(harmless, prlimit64),
     UNTRAPPED(personality), UNTRAPPED(getpriority), OWN(harmless, setpriority), UNTRAPPED(ioprio_get),
     UNTRAPPED(sched_get_priority_max), UNTRAPPED(sched_get_priority_min),
@@ -160,10 +163,10 @@ constexpr Rule kRules[] = {
     REFUSED(chroot), REFUSED(pivot_root), REFUSED(landlock_create_ruleset), REFUSED(futex_waitv),
 
     // Users, and the machine.
-    UNTRAPPED(getuid), UNTRAPPED(geteuid), UNTRAPPED(getgid), UNTRAPPED(getegid), UNTRAPPED(getresuid),
-    UNTRAPPED(getresgid), UNTRAPPED(getgroups), UNTRAPPED(capget), OWN(harmless, setuid),
+    UNTRAPPED(getuid), UNTRAPPED(geteuid), UNTRAPPED(getgid), UNTRAPPED(getegid), STORES(getresuid),
+    STORES(getresgid), STORES(getgroups), STORES(capget), OWN(harmless, setuid),
     OWN(harmless, setreuid), OWN(harmless, setresuid), UNTRAPPED(setgid), UNTRAPPED(setregid),
-    UNTRAPPED(setresgid), UNTRAPPED(setgroups), UNTRAPPED(uname), UNTRAPPED(sysinfo), UNTRAPPED(getrandom),
+    UNTRAPPED(setresgid), UNTRAPPED(setgroups), STORES(uname), STORES(sysinfo), STORES(getrandom),
 
     // Signals and time.
     OWN(harmless, rt_sigaction), OWN(harmless, rt_sigprocmask), OWN(harmless, rt_sigpending),
@@ -172,10 +175,10 @@ constexpr Rule kRules[] = {
     OWN(harmless, signalfd4),
     OWN(waits, kill), OWN(waits, tgkill), OWN(waits, tkill), WAITS(rt_sigqueueinfo, "i"),
     WAITS(rt_tgsigqueueinfo, "ii"), OWN(harmless, nanosleep), OWN(harmless, clock_nanosleep),
-    UNTRAPPED(time), UNTRAPPED(gettimeofday), OWN(harmless, clock_gettime), UNTRAPPED(clock_getres),
-    UNTRAPPED(getitimer), BY(harmless, alarm, sys_set_timer), BY(harmless, setitimer, sys_set_timer),
-    OWN(harmless, timer_create), OWN(harmless, timer_delete), UNTRAPPED(timer_settime),
-    UNTRAPPED(timer_gettime), UNTRAPPED(timer_getoverrun),
+    STORES(time), STORES(gettimeofday), OWN(harmless, clock_gettime), STORES(clock_getres),
+    STORES(getitimer), BY(harmless, alarm, sys_set_timer), BY(harmless, setitimer, sys_set_timer),
+    OWN(harmless, timer_create), OWN(harmless, timer_delete), STORES(timer_settime),
+    STORES(timer_gettime), UNTRAPPED(timer_getoverrun),
 };
 // clang-format on
 

@@ -19,6 +19,7 @@ struct Rule {
   Treatment treatment;
   long (*handle)(const Words&) = nullptr;
   const char* roles = "";  // without a handler; see calls/pass.h
+  bool stores = false;     // so it is trapped after all if it points into guarded memory
 };
 
 std::span<const Rule> all_rules();
