@@ -107,7 +107,7 @@ class Journal {
   Position last_local = 0;   // of a local file
   Position last_sent = 0;    // of a stream that the job opened itself
   Position last_rollback = 0;
-  Copies last_copies;
+  Copies announced;  // what those who have changed the share knew of
   // These two concern the open batch, and only when it is cut.
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept
   bool is_awaited = false;  // it has held output, closes a stream or changes a lock

@@ -25,6 +25,7 @@ void Mark::affect(Record& record) {
   }
   by_ = record.process;
   at_ = record.at;
+  copies_.learn(by_->copies);
   record.affects[record.affects[0] != 0] = key();
 }
 
@@ -62,15 +63,8 @@ bool Mark::observe(Process& observer) {
     if (process) observer.horizon = std::max(observer.horizon, process->horizon);
     if (others) observer.horizon = std::max(observer.horizon, other_->horizon);
   }
-  pass_on_copies(observer);
+  observer.copies.learn(copies_);
   return true;
-}
-
-void Mark::pass_on_copies(Process& observer) const {
-  const Journal& journal = job().journal;
-  if (const Process* process = maker()) observer.copies.learn(process->copies);
-  if (others_at_ > journal.confirmed)
-    observer.copies.learn(other_ ? other_->copies : journal.last_copies);
 }
 
 }  // namespace ahead

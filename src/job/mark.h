@@ -17,9 +17,9 @@ class Mark {
   [[nodiscard]] bool observe(Process& observer);
   // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
   void seal(const Process& observer) const;
-  // `observer` learns of the held output that the makers know of.
-  void pass_on_copies(Process& observer) const;
 
+  // The held output that its makers knew of.
+  const Copies& copies() const { return copies_; }
   Position at() const { return at_; }
   // Null once the effect is confirmed.
   Process* maker() const;
@@ -35,6 +35,7 @@ class Mark {
   // Who last came to depend on the object, and when: it depends on all effects before that already.
   const Process* knower_ = nullptr;
   Position known_at_ = 0;
+  Copies copies_;
 };
 
 }  // namespace ahead

@@ -56,6 +56,7 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
 
   actor.note_effect(change);
   actor.horizon = journal.last_change = change.at;
+  journal.announced.learn(actor.copies);
   job().overlay.apply(change);
   if (mutation.verb == Verb::lock) job().locks.apply(change);
   journal.is_awaited |= mutation.verb == Verb::lock;

@@ -52,6 +52,13 @@ def test_nothing_is_destroyed_while_the_reader_has_not_taken_the_copy_or_once_it
     assert office.plain(SUMS).output == sums
 
 
+def test_a_removal_does_not_wait_for_output_that_it_has_not_heard_of(lab):
+    office = lab.client("office", "4ms")
+    office.run(MAKE)
+    assert office.plain(f"""{BIN}/ahead run sh -c 'exec 3<dir/1; (sleep 0.3; rm dir/1) & cat <&3; wait' |
+        (while [ -e dir/1 ]; do sleep 0.05; done; wc -c)""", timeout=60).output == "300000\n"
+
+
 @pytest.mark.parametrize("chaos", ["0", "30"])
 def test_an_archive_that_removes_its_files_is_whole(lab, chaos):
     office = lab.client("office", "5ms")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON, eventually, local
-from harness.stale import NEW, OLD, Stale, proc_file, processes
+from harness.stale import NEW, OLD, Stale, await_rest, proc_file, processes
 
 MAPS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/maps.py"
 PLACES = pytest.mark.parametrize("place", ["share", "local disk"])
@@ -89,6 +89,30 @@ def test_a_database_with_a_shared_index_runs_ahead(lab):
 def test_a_robust_mutex_tells_of_its_holders_death(lab, place):
     client, path, owner_died = lab.client("client", "4ms"), path_in(place, lab), "40000000"
     assert client.run(f"{MAPS} dies_with_a_mutex {path}; od -An -tx4 -N4 {path}").output.split() == [owner_died]
+
+
+@pytest.mark.parametrize("what, shown", [("inheriting", "1 1500"), ("robust", "1"), ("exits", "40000000"), ("terminated", "40000000")])
+def test_a_mutex_knows_its_holder_after_a_rollback(lab, what, shown):
+    program, file = lab.scratch / "mutexes", lab.scratch / "mapped"
+    local(f"gcc -pthread {Path(__file__).with_name('programs')}/mutexes.c -o {program}")
+    stale = Stale(lab, f"{program} {what} {file} || [ $? = 143 ]; [ ! -e {file} ] || od -An -tx4 -N4 {file}")
+    assert stale.heal().output.split() == shown.split()
+
+
+def test_a_call_that_is_not_trapped_can_store_in_a_guarded_semaphore(lab):
+    assert lab.client("client", "20ms").run(f"{MAPS} fills_a_semaphore {lab.scratch}/mapped").output == "32\n"
+
+
+@pytest.mark.unsanitized
+@pytest.mark.skipif(not 0 < int(Path("/proc/sys/fs/lease-break-time").read_text()) <= 45, reason="leases last too long")
+def test_held_stores_are_not_laid_over_those_of_an_outsider_that_outwaited_the_lease(lab):
+    client, file = lab.client("client"), lab.scratch / "mapped"
+    client.run("ls")
+    job = client.start(f"{MAPS} stores_late {file}", stdin=subprocess.PIPE)
+    job.read_line(), client.link("--cut"), job.tell(), await_rest(job)
+    local(f"printf other 1<>{file}")
+    client.link("--heal")
+    assert "timed out" in job.finish(125).errors and file.read_bytes()[:5] == b"other"
 
 
 @pytest.mark.parametrize("how", ["store", "read", "child", "thread", "blocked"])

@@ -53,6 +53,27 @@ print(os.lseek(log, 0, os.SEEK_CUR))""")
     assert job.finish().output == f"{len(log.read_text())}\n" and log.read_text() == "start theirs ours "
 
 
+def test_a_local_files_size_counts_held_appends_and_those_of_outsiders(lab):
+    client, log = lab.client("a"), lab.scratch / "log"
+    client.run("ls")
+    log.write_text("start ")
+    job = client.start(f"""{PYTHON} -c 'import os, time
+log = os.open("{log}", os.O_WRONLY | os.O_APPEND)
+print("ready", flush=True), os.read(0, 1), os.path.exists("guess"), os.write(log, b"ours ")
+while not os.path.exists("{lab.scratch}/appended"): time.sleep(0.01)
+print(os.fstat(log).st_size)'""", stdin=subprocess.PIPE)
+    job.read_line(), client.link("--cut"), job.tell(), await_rest(job)
+    local(f"printf 'theirs ' >>{log}; : >{lab.scratch}/appended; sleep 0.2")
+    client.link("--heal")
+    assert job.finish().output == f"{len(log.read_text())}\n"
+
+
+def test_a_program_finds_its_held_output_in_the_size_of_an_inherited_file(lab):
+    program = 'import os; os.path.exists("guess"), os.write(1, b"text "), print(os.fstat(1).st_size)'
+    lab.client("a", "20ms").plain(f"{BIN}/ahead run {PYTHON} -c '{program}' >{lab.scratch}/log")
+    assert (lab.scratch / "log").read_text() == "text 5\n"
+
+
 def test_a_read_gets_through_while_another_process_seeks_without_pause(lab):
     """The seeker stamps whichever block it has seen to be unread. Only its last stamp may come too late."""
     (lab.scratch / "race.py").write_text("""import os

@@ -5,12 +5,13 @@
 namespace ahead {
 namespace {
 
-// Nothing shows who made what is confirmed, so anybody may know of the output that came before it.
+// Nothing shows who has seen a change once it is confirmed, so anybody may know what its maker
+// knew.
 Copies known_copies() {
   const Journal& journal = job().journal;
   Copies known = actor().copies;
-  known.learn({std::min<Position>(journal.last_copies.local, journal.confirmed),
-               std::min<Position>(journal.last_copies.stream, journal.confirmed)});
+  known.learn({std::min<Position>(journal.announced.local, journal.confirmed),
+               std::min<Position>(journal.announced.stream, journal.confirmed)});
   return known;
 }
 
@@ -48,12 +49,12 @@ long put_behind_copies(const Mutation& mutation, const Plan& plan) {
 }
 
 long put_behind_copies(const Mutation& write) {
-  const Copies& last = job().journal.last_copies;
-  if (write.is_append() || std::max(last.local, last.stream) == 0) return 0;
+  const Copies known = known_copies();
+  if (write.is_append() || std::max(known.local, known.stream) == 0) return 0;
   Inode inode;
   AHEAD_PASS(peek_in_turn(write.ino, inode));
   if (write.offset >= inode.size) return 0;
-  return put_behind(if_read_before(write.ino, known_copies().local), write.ino);
+  return put_behind(if_read_before(write.ino, known.local), write.ino);
 }
 
 }  // namespace ahead

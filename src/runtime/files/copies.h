@@ -10,7 +10,6 @@ inline void note_reading(Ino file) { job().readings.note(file, job().journal.pub
 // Part of a step that has held a write to a local file.
 inline void note_local_copy(bool is_temporary) {
   (is_temporary ? program().temp_horizon : actor().copies.local) = actor().horizon;
-  job().journal.last_copies.learn(actor().copies);
 }
 
 // Parts of a step, before the change is journaled.

@@ -55,7 +55,7 @@ long guess_in_turn(const Guess& guess, const Mark* overlay_mark) {
   me.guess(thread().number, guess, overlay_mark != nullptr);
   if (overlay_mark) {
     overlay_mark->seal(me);
-    overlay_mark->pass_on_copies(me);
+    me.copies.learn(overlay_mark->copies());
   } else {
     GuessMemo(key, guess.value).note();
   }

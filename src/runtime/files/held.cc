@@ -134,8 +134,7 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
     outlet->is_inherited |= inherited;
     if (!inherited) job().journal.last_sent = job().journal.tail();
     // A terminal keeps nothing.
-    if (!S_ISCHR(outlet->status.st_mode))
-      actor().copies.stream = job().journal.last_copies.stream = job().journal.tail();
+    if (!S_ISCHR(outlet->status.st_mode)) actor().copies.stream = job().journal.tail();
     return bytes.size();
   });
 }

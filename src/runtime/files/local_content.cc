@@ -18,6 +18,21 @@ long observe_file(FileId id, Outlet*& outlet) {
   return outlet->mark.observe(actor()) ? 0 : need_checkpoint();
 }
 
+// Part of a step. If an outsider has changed the file's size, only the kernel will know what comes
+// of that and the held writes.
+long notice_outsiders(Outlet& outlet, const Target& target) {
+  const bool is_private = target.held || outlet.loan || descriptor(target.fd).is_temporary;
+  if (is_private || outlet.outdated ||
+      static_cast<uint64_t>(target.status.st_size) == outlet.saved_size)
+    return 0;
+  Journal& journal = job().journal;
+  // Our own writes may be leaving just now.
+  if (journal.released != target.released) return kRestart;
+  if (journal.confirmed > journal.released) return need_progress("held output", journal.progress);
+  outlet.outdated = true;
+  return 0;
+}
+
 constexpr long kNothingHeld = -ENODATA;
 constexpr size_t kLargestHeldRead = 1 * kMiB;  // it is copied under the job's lock
 
@@ -122,6 +137,7 @@ long add_held_writes(Target& target) {
     AHEAD_PASS(still_true());
     Outlet* outlet = outlets.find(id);
     if (outlet && outlet->kind == Outlet::Kind::file) {
+      AHEAD_PASS(notice_outsiders(*outlet, target));
       AHEAD_PASS(observe_file(id, outlet));
       status.st_size = outlet->status.st_size;
       status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);
@@ -132,6 +148,9 @@ long add_held_writes(Target& target) {
       if (outlet->created_at > target.released) status.st_nlink = 1;
     } else if (outlet && S_ISREG(status.st_mode) && !is_output) {
       output_until = outlet->last_use;
+    } else if (outlet && S_ISREG(status.st_mode) && program().has_held_output) {
+      if (!outlet->mark.observe(actor())) return need_checkpoint();
+      status.st_size = std::max<off_t>(status.st_size, outlet->saved_size + outlet->held_bytes);
     }
     Removal* removal = outlets.find_removal(id);
     if (!removal) return 0;

@@ -39,6 +39,13 @@ Status patch_file(int fd, Output& output) {
   return {};
 }
 
+// The kernel lets an outsider in after `lease-break-time`, and then lists the lease no more.
+bool has_lost_lease(int fd) {
+  if (::fcntl(fd, F_GETLEASE) != F_UNLCK) return false;
+  const auto locks = read_file("/proc/self/fdinfo/" + std::to_string(fd));
+  return locks && locks->find("LEASE") == std::string::npos;
+}
+
 Status change_file(int fd, Output& output) {
   if (output.action == Action::patch) return patch_file(fd, output);
   if (output.action == Action::sync) return ::fsync(fd) == 0 ? Status() : system_error("");
@@ -92,6 +99,8 @@ class Carrier {
       text_.append(output.patch.data, output.patch.length);
       return {};
     }
+    // A writer has got a borrowed file without these stores, which could now only damage it.
+    if (outlet->loan && has_lost_lease(outlet->fd)) return failure(*outlet, Error{ETIMEDOUT});
     for (const int fd : {outlet->fd, outlet->diverted_to}) {
       if (fd < 0) continue;
       const Status done = change_file(fd, output);

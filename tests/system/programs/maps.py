@@ -53,6 +53,12 @@ def stores_a_guess(ending):
         os.kill(os.getpid(), signal.SIGTERM)
 
 
+def stores_late():
+    pages = mapped()
+    print("ready"), os.read(0, 1), guess()
+    pages[:5] = b"later"
+
+
 def answers(meanwhile):
     def answer():
         while pages[100] != b"\1":
@@ -117,6 +123,14 @@ def shares_a_guess(how):
     else:
         pages.write(value)
     os.wait()
+
+
+def fills_a_semaphore():
+    pages = mmap.mmap(create(), 32)
+    if os.fork() == 0:
+        os._exit(0)
+    os.wait(), os.path.exists("absent too")
+    print(libc.getrandom(ctypes.byref(ctypes.c_char.from_buffer(pages)), 32, 0))
 
 
 def dies_with_a_mutex():
