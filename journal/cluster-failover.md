@@ -51,6 +51,26 @@ and was not tried.
 confined to 2 cores (`./dev bench saturation`). On the separate machines a 2 GiB write made peers report each other
 silent a few times, and the sequencer stayed.
 
+## A disk that hangs
+
+The thread that answers polls touches no disk, so a sequencer whose disk hung looked well. Small writes went on, through
+the other members of etcd. But an independent audit froze the file system under writes of 3 MB, and everybody waited
+until it thawed: a parcel counts only once the sequencer has it too.
+
+| Option | |
+|---|---|
+| Commit once any majority holds the parcel | Not built. It is as safe, but the blocked writes pile up, and the store stops soon after |
+| Resign after a fixed time | Not built. If every disk is slow, each new sequencer would begin the same large entry again, for ever |
+| **Resign when another server's disk has done it, and ours has had 3 s more than four times as long** | Built. The server does not stand again until that write has returned |
+
+The wait is long on purpose: a shorter one would depose a sequencer for one slow `fsync`. A hung store had been given
+20 s, and now gets 5 while another server's is ahead. With `fdatasync` made to hang under such writes, one run each:
+
+| What hangs | The writer's longest wait before, s | After, s |
+|---|---|---|
+| The whole disk | As long as the hang | 4.1 |
+| Only the store, once its write buffers are full | Up to 20, by the code | 6.2 |
+
 ## Confirming the epoch
 
 Nothing may be checked or answered until the sequencer knows that it still is one. The design said: a linearizable read

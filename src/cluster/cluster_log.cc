@@ -186,6 +186,7 @@ bool ClusterLog::should_claim(const PeerView& view) {
   if (!vacant) return false;
   if (!vacant_since_) vacant_since_ = now;
   if (now < no_claim_before_ || (view.self.full && view.majority_has_room())) return false;
+  if (context_.parcels.is_writing_own()) return false;  // its disk may be why it resigned
   if (!context_.config.runs_member()) return true;
 
   // Commits are quickest beside etcd's leader, so its server has the first chance.

@@ -36,6 +36,13 @@ Result<bool> Shipment::arrived(const PeerView& view) const {
   return holders_.contains(view.self.id) && voters >= view.roster().majority();
 }
 
+bool Shipment::is_stuck_here(ServerId self, Clock::duration patience) const {
+  std::lock_guard lock(mutex_);
+  if (holders_.empty() || holders_.contains(self)) return false;
+  // If every disk is slow, another sequencer would only have to begin again.
+  return Clock::now() - began_ > patience + 4 * quickest_;
+}
+
 std::vector<ServerId> Shipment::take_targets(const PeerView& view) {
   std::lock_guard lock(mutex_);
   std::vector<ServerId> targets;
@@ -49,6 +56,7 @@ std::vector<ServerId> Shipment::take_targets(const PeerView& view) {
 
 void Shipment::settle(ServerId server, bool holds) {
   std::unique_lock lock(mutex_);
+  if (holds && holders_.empty()) quickest_ = Clock::now() - began_;
   if (holds) holders_.insert(server);
   if (!holds && written_) not_before_[server] = Clock::now() + kResendAfter;
   lock.unlock();
@@ -119,8 +127,10 @@ void Parcels::sweep(Position trimmed) {
 void Parcels::ship(const std::shared_ptr<Shipment>& shipment, const PeerView& view) {
   std::vector<ServerId> targets = shipment->take_targets(view);
   if (std::erase(targets, view.self.id)) {
+    writing_own_++;
     asio::post(workers_, [this, shipment, self = view.self.id] {
       const Status written = put(shipment->name_, shipment->bytes_);
+      writing_own_--;
       {
         std::lock_guard lock(shipment->mutex_);
         shipment->written_ = written;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <asio/thread_pool.hpp>
+#include <atomic>
 #include <condition_variable>
 #include <set>
 
@@ -21,6 +22,8 @@ class Shipment {
   const ParcelName& name() const { return name_; }
   // Whether this server and a majority hold it. An error is this server's own disk's.
   Result<bool> arrived(const PeerView& view) const;
+  // Whether this server's disk has taken over `patience`, and far longer than another's did.
+  bool is_stuck_here(ServerId self, Clock::duration patience) const;
 
  private:
   friend class Parcels;
@@ -32,9 +35,11 @@ class Shipment {
   const std::string bytes_;
   const ParcelName name_;
   const std::function<void()> progress_;
+  const Clock::time_point began_ = Clock::now();
 
   mutable std::mutex mutex_;
   std::set<ServerId> holders_;
+  Clock::duration quickest_{};  // the first holder's time
   std::map<ServerId, Clock::time_point> not_before_;
   Status written_;
 };
@@ -52,6 +57,8 @@ class Parcels {
 
   // Sends it to every server that is heard and lacks it. Call again until it has arrived.
   void ship(const std::shared_ptr<Shipment>& shipment, const PeerView& view);
+  // Whether this server's disk has yet to take one that was shipped from here.
+  bool is_writing_own() const { return writing_own_ > 0; }
 
   // From this server's disk, or else from a peer by way of that disk. ENOENT if everyone who is
   // heard lacks it, EAGAIN if someone did not say.
@@ -67,6 +74,7 @@ class Parcels {
   std::condition_variable received_;
   Position newest_ = 0;  // of those received
   Clock::time_point received_at_;
+  std::atomic<int> writing_own_ = 0;
   asio::thread_pool workers_{8};
 };
 

@@ -17,8 +17,9 @@ constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
 constexpr size_t kEarlyParcelBytes = 32 * kKiB;
 constexpr size_t kCrowd = 6;
 constexpr auto kLeastCrowdedRound = 2ms;
-// A store that takes no entries for this long has hung, and another server had better lead.
-constexpr auto kHungStore = 20s;
+// After this many failure timeouts with no progress where another server has made some, that one
+// had better lead. Verdicts do not wait for the store at first, so it gets longer.
+constexpr int kHungDisk = 10, kHungStore = 16;
 constexpr const char* kAlone = "too many servers are silent, or stay out";
 
 // An idle sequencer confirms nothing to anybody, so it troubles etcd only when it may have to
@@ -191,6 +192,9 @@ Result<size_t> Term::pack_and_ship(size_t most_inline) {
       const auto arrived = shipment->arrived(*view);
       AHEAD_TRY(arrived);
       if (*arrived) continue;
+      if (shipment->is_stuck_here(view->self.id, kHungDisk * context_.config.failure_timeout)) {
+        return Error{ECANCELED, "its disk has hung"};
+      }
       context_.parcels.ship(shipment, *view);
       ready = std::min(ready, i);
     }
@@ -235,9 +239,13 @@ const char* Term::reason_to_resign(std::chrono::milliseconds elapsed) {
   alone_for_ = view.majority(&Report::admitted) ? 0ms : alone_for_ + elapsed;
   if (alone_for_ > 4 * context_.config.failure_timeout) return kAlone;
   if (view.self.full && view.majority_has_room()) return "its disk is nearly full";
+  const bool behind = std::ranges::any_of(
+      view.heard, [&](const Report& peer) { return peer.applied > view.self.applied; });
   std::lock_guard lock(shared_->mutex);
-  if (undelivered_for_ && (*undelivered_for_ += elapsed) > kHungStore) return "its store has hung";
-  return nullptr;
+  if (!undelivered_for_ || !behind) return nullptr;
+  *undelivered_for_ += elapsed;
+  return *undelivered_for_ > kHungStore * context_.config.failure_timeout ? "its store has hung"
+                                                                          : nullptr;
 }
 
 bool Term::persist(const std::function<Result<bool>(etcd::Timeout)>& attempt) {

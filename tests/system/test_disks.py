@@ -264,6 +264,34 @@ def test_a_failed_fsync_never_yields_saved(lab, failing, monkeypatch):
     check()
 
 
+HANGING_SYNC = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int fd) {
+  while (access(getenv("HANG_IF"), F_OK) == 0) usleep(20000);
+  return syscall(SYS_fdatasync, fd);
+}
+"""
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=3)
+def test_a_sequencer_whose_disk_hangs_makes_way(lab):
+    shim = lab.scratch / "shim.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", shim, "-"], input=HANGING_SYNC, text=True, check=True)
+    for server in 1, 2, 3:
+        (lab.folder / f"server-{server}/environment").write_text(f"LD_PRELOAD={shim}\nHANG_IF={lab.scratch}/hang-{server}\n")
+    lab.server("all", "kill")
+    lab.server("all", "start")
+    with load(lab) as work:
+        trigger = lab.scratch / f"hang-{lab.leader()}"
+        trigger.touch()
+        work.goes_on(), work.goes_on()  # so at least one large file was begun since
+        trigger.unlink()
+        await_spare(lab.folder, 1)
+
+
 @pytest.mark.lab(servers=3)
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts a small file system")
 def test_one_full_disk_stops_only_its_server(lab):
