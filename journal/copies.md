@@ -24,7 +24,11 @@ first happened. After eight waiting batches the processes wait too, or Ctrl-C wo
 | `make`, from nothing | 2.48 / 2.05 | 2.57 / 2.28 |
 | `make`, all again after a header changed | 2.76 / 2.88 | 3.96 / 2.03 |
 
-Compiles that take longer than a round trip or two hide it.
+But such a file nearly always gets the same bytes again. So the supervisor now compares a small file that a batch
+empties and refills with what the cache has, and does not wait if they are equal. On a quieter machine the last row was
+then 1.87 / 1.57 before any of this, 4.41 / 1.54 with the waits, and 2.04 / 1.69 with the comparison. What is left is a
+cut before each truncation, which adds a sixth to the checkpoints. A build that replaces such files by `rename`, as
+automake's do, still pays a round trip for each turn of its compilers, unless they take longer than that.
 
 The seven tests that make the copy fail (`tests/system/test_copies.py`) all lost data before. Two of them we had not
 expected: overwriting in place, and a removal by a process that learned from a file on the share that the copy was made.

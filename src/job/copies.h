@@ -25,8 +25,20 @@ struct Copies {
 
 // What must have left before a batch is sent.
 struct Gate {
+  void raise(const Gate& to) {
+    released = std::max(released, to.released);
+    delivered = std::max(delivered, to.delivered);
+  }
+
   Position released = 0;
   Position delivered = 0;  // to a reader that was still there
+};
+
+struct Gates {
+  Position last() const { return std::max(firm.released, unless_rewritten.released); }
+
+  Gate firm;
+  Gate unless_rewritten;  // see supervisor/batches/rewrites.h
 };
 
 // Which files of the share the job has opened for reading. A build's log follows every removal, but

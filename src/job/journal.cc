@@ -73,8 +73,8 @@ Record& Journal::cut() {
   }
   Cut& record = append<Cut>(nullptr);
   record.mid_spawn = job().processes.spawning > 0;
-  record.gate = std::exchange(gate_, {});
-  if (record.gate.released) gates_[gate_count_++ % kMaxGates] = record.gate.released;
+  record.gates = std::exchange(open_gates_, {});
+  if (record.gates.last()) gates_[gate_count_++ % kMaxGates] = record.gates.last();
   last_cut_ = record.at;
   uncut_bytes_ = uncut_guess_bytes_ = rewritten_bytes_ = 0;
   scratch_file = Ino::none;
@@ -99,13 +99,13 @@ void Journal::release_through(Record& cut) {
   progress.ring();
 }
 
-void Journal::raise_gate(Gate gate) {
-  gate_ = {std::max(gate_.released, gate.released), std::max(gate_.delivered, gate.delivered)};
+void Journal::raise_gate(Gate gate, bool is_firm) {
+  (is_firm ? open_gates_.firm : open_gates_.unless_rewritten).raise(gate);
   last_awaited_ = std::max(last_awaited_, gate.released);
 }
 
 bool Journal::has_too_many_gates() const {
-  return gate_.released == 0 && gates_[gate_count_ % kMaxGates] > released;
+  return open_gates_.last() == 0 && gates_[gate_count_ % kMaxGates] > released;
 }
 
 void Journal::ask_for_cut(Urgency urgency) {

@@ -75,7 +75,7 @@ class Journal {
   void release_through(Record& cut);
 
   // Of the open batch. It must not wait for anything of its own.
-  void raise_gate(Gate gate);
+  void raise_gate(Gate gate, bool is_firm);
   bool has_too_many_gates() const;
   // Held output that came after this never reached an inherited stream's reader.
   Position lost_after() const { return first_lost_ - 1; }
@@ -129,7 +129,7 @@ class Journal {
   uint64_t uncut_bytes_;
   uint64_t uncut_guess_bytes_;
   uint64_t rewritten_bytes_;  // since the last cut, over bytes that were not saved yet
-  Gate gate_;
+  Gates open_gates_;
   Position last_awaited_;      // by any gate
   Position gates_[kMaxGates];  // what the latest wait for
   uint64_t gate_count_;

@@ -14,7 +14,7 @@ struct RecordOf : Record {
 
 struct Cut : RecordOf<Record::Kind::cut> {
   bool mid_spawn;  // some vfork child still borrows its parent's memory
-  Gate gate;
+  Gates gates;
 };
 
 // BufferedGuesses follow it. They belong where they were made, which is earlier in the same batch.
@@ -62,6 +62,7 @@ struct Change : Writing {
 
   Mutation mutation;
   Plan plan;
+  std::optional<Version> empties;  // this saved content, behind Gates::unless_rewritten
   bool is_guess;  // its process has a checkpoint to go back to, should the server refuse it
 };
 

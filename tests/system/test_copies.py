@@ -7,13 +7,15 @@ import pytest
 from harness import BIN, Job, eventually
 from harness.stale import await_rest, proc_file, processes, supervisor_of
 
-MAKE = "mkdir dir; for n in 1 2 3; do head -c 300000 /dev/urandom >dir/$n; done"
+MAKE = "mkdir dir; echo small >dir/small; for n in 1 2 3; do head -c 300000 /dev/urandom >dir/$n; done"
 SUMS = "md5sum dir/*"
 DESTROYERS = {
     "tar": "tar --remove-files -cf - dir",
     "removal": "cat dir/* | cat; rm dir/1",
     "truncation": "cat dir/*; : >dir/1",
     "replacement": "cat dir/*; echo new >new; mv new dir/1",
+    "rewrite of a small file": "cat dir/*; echo SMALL >dir/small",
+    "rewrite beside a removal": "cat dir/*; echo small >dir/small; rm dir/1",
     "overwrite": "cat dir/*; echo new 1<>dir/1",
     "told by a file": "(cat dir/*; : >done) & until [ -e done ]; do sleep 0.01; done; rm dir/1",
 }

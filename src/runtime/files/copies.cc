@@ -1,5 +1,6 @@
 #include "runtime/files/copies.h"
 
+#include "files/blocks.h"
 #include "runtime/files/facts.h"
 
 namespace ahead {
@@ -19,7 +20,8 @@ Position if_read_before(Ino file, Position output) {
   return job().readings.began_before(file, output) ? output : 0;
 }
 
-long put_behind(Position local, Ino file) {
+// 1 if it has raised a gate.
+long put_behind(Position local, Ino file, bool is_firm = true) {
   Journal& journal = job().journal;
   const Position streamed = known_copies().stream;
   const bool may_be_lost = streamed > std::min<Position>(journal.released, journal.lost_after());
@@ -32,13 +34,21 @@ long put_behind(Position local, Ino file) {
     journal.ask_for_cut(Journal::Urgency::due);  // which wakes the supervisor to send it
     return need_nothing();
   }
-  journal.raise_gate({last, stream});
-  return 0;
+  journal.raise_gate({last, stream}, is_firm);
+  return 1;
 }
 
 }  // namespace
 
-long put_behind_copies(const Mutation& mutation, const Plan& plan) {
+long put_behind_copies(const Mutation& mutation, const Plan& plan,
+                       std::optional<Version>& empties) {
+  if (Inode saved; mutation.verb == Verb::resize && mutation.offset == 0 &&
+                   !job().overlay.find(mutation.ino) &&
+                   program().cache.find_inode(mutation.ino, saved) && saved.size <= kBlockBytes) {
+    const long raised = put_behind(known_copies().local, mutation.ino, false);
+    if (raised > 0) empties = saved.content_version;
+    return raised;
+  }
   if (mutation.verb == Verb::resize || mutation.verb == Verb::zero)
     return put_behind(known_copies().local, mutation.ino);
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {

@@ -12,8 +12,8 @@ inline void note_local_copy(bool is_temporary) {
   (is_temporary ? program().temp_horizon : actor().copies.local) = actor().horizon;
 }
 
-// Parts of a step, before the change is journaled.
-long put_behind_copies(const Mutation& mutation, const Plan& plan);
+// Parts of a step, before the change is journaled. `empties` is for Change::empties.
+long put_behind_copies(const Mutation& mutation, const Plan& plan, std::optional<Version>& empties);
 long put_behind_copies(const Mutation& write);
 
 }  // namespace ahead

@@ -90,12 +90,14 @@ long mutate(Mutation& mutation, bool insist) {
     AHEAD_PASS(-plan(just_asked ? static_cast<View&>(trusting) : view, job().settings.user,
                      mutation, planned));
     if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;
-    AHEAD_PASS(put_behind_copies(mutation, planned));
+    std::optional<Version> empties;
+    AHEAD_PASS(put_behind_copies(mutation, planned, empties));
     if (!actor().may_guess()) return need_checkpoint();
     AHEAD_PASS(adopt_inodes(planned));
     if (mutation.verb == Verb::create) job().inos.current.next++;
     Change& change = record_change(actor(), mutation, planned);
     change.is_guess = true;
+    change.empties = empties;
     actor().depend_through(change.at);
     return 0;
   });

@@ -1,6 +1,7 @@
 #include "supervisor/batches/pipeline.h"
 
 #include "supervisor/batches/blame.h"
+#include "supervisor/batches/rewrites.h"
 #include "supervisor/batches/temporaries.h"
 #include "supervisor/start/region.h"
 #include "supervisor/undo/rollback.h"
@@ -28,11 +29,12 @@ void Pipeline::advance() {
 
 void Pipeline::send_ready() {
   for (; sent_ < pending_.size(); sent_++) {
-    const Gate& gate = pending_[sent_].stretch.cut->as<Cut>()->gate;
-    if (gate.released > job().journal.released) return;
-    if (gate.delivered > job().journal.lost_after())
+    Pending& batch = pending_[sent_];
+    if (!batch.gate) batch.gate = gate_of(batch.stretch, parts_.cache);
+    if (batch.gate->released > job().journal.released) return;
+    if (batch.gate->delivered > job().journal.lost_after())
       abandon_job("the output's reader has gone, so files that it may have copied are being kept");
-    send(pending_[sent_]);
+    send(batch);
   }
 }
 

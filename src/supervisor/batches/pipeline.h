@@ -45,6 +45,7 @@ class Pipeline {
     Stretch stretch;
     uint64_t id = 0;  // 0 if it has no steps, or is not on its way
     bool may_be_spoiled = true;
+    std::optional<Gate> gate;  // once it is next to be sent
     bool passed = false;
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;

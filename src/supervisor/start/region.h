@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/fd.h"
+#include "cache/view.h"
 #include "job/job.h"
 
 namespace ahead {
@@ -22,6 +23,9 @@ class JobLock {
 // Returns once a child has died, and leaves it to be reaped.
 void await_death(pid_t child);
 bool is_dead(pid_t child);
+
+// Empty if the client's cache lacks it.
+std::optional<std::string> read_cached(const CacheView& cache, const Hash& chunk);
 
 // Removes the job's temporary folder, if it is empty, and exits.
 [[noreturn]] void end_supervisor(int status);

@@ -54,6 +54,8 @@ JobLock::JobLock() {
 
 void await_death(pid_t) {}
 
+std::optional<std::string> read_cached(const CacheView&, const Hash&) { return std::nullopt; }
+
 Rescue::Rescue(Process& process) : process_(process) {}
 uint64_t Rescue::finish() { return 0; }
 
