@@ -71,6 +71,10 @@ The wait is long on purpose: a shorter one would depose a sequencer for one slow
 | The whole disk | As long as the hang | 4.1 |
 | Only the store, once its write buffers are full | Up to 20, by the code | 6.2 |
 
+The audit's frozen file system then gave 3.4 and 6.3 s. With about a second for each `fdatasync` on every server, a
+write of 40 MB deposed nobody. With two slow servers and one seven times as quick, the office moved twice and stayed
+with the quick one.
+
 ## Confirming the epoch
 
 Nothing may be checked or answered until the sequencer knows that it still is one. The design said: a linearizable read
