@@ -20,6 +20,7 @@ struct Loan {
   Ino ino{};
   Outlet* outlet = nullptr;  // instead, on local disk
   std::atomic<bool> recalled = false;
+  bool user_was_told = false;        // that its holder is stopped
   std::atomic<bool> tended = false;  // since the supervisor last looked
 };
 

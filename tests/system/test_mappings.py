@@ -99,6 +99,26 @@ def test_a_mutex_knows_its_holder_after_a_rollback(lab, what, shown):
     assert stale.heal().output.split() == shown.split()
 
 
+@PLACES
+@pytest.mark.parametrize("by", ["itself", "parent"])
+def test_a_holder_that_the_job_stops_keeps_nobody_waiting(lab, place, by):
+    assert lab.client("client", "4ms").run(f"{MAPS} is_stopped {path_in(place, lab)} {by}", timeout=30).output == "first\n"
+
+
+def test_the_user_hears_of_a_stopped_holder_that_keeps_somebody_waiting(lab):
+    job = lab.client("client", "4ms").start(f"{MAPS} is_stopped mapped outsider")
+    holder = int(job.read_line())
+    await_rest(job)
+    os.kill(holder, signal.SIGSTOP)
+    eventually(lambda: f"process {holder} is stopped" in job.errors)
+    os.kill(holder, signal.SIGCONT)
+    assert job.finish().output == "first\n"
+
+
+def test_a_store_is_found_by_a_seek_for_data(lab):
+    assert lab.client("client", "4ms").run(f"{MAPS} fills_a_hole mapped").output == "True\n"
+
+
 def test_a_call_that_is_not_trapped_can_store_in_a_guarded_semaphore(lab):
     assert lab.client("client", "20ms").run(f"{MAPS} fills_a_semaphore {lab.scratch}/mapped").output == "32\n"
 

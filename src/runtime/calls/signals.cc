@@ -18,7 +18,8 @@ constexpr uint64_t kStops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) 
 // It concerns nobody else, and a rollback undoes it along with its sender.
 long signal_self(pid_t real_tid, int signal) {
   if (signal < 0 || signal > 64 || (signal && bit_of(signal) & kReservedSignals)) return -EINVAL;
-  if (signal && bit_of(signal) & kStops) AHEAD_PASS(settle("stopping"));
+  if (signal && bit_of(signal) & kStops)
+    AHEAD_PASS(recall_before_stopping(process().pid) ?: settle("stopping"));
   if (signal) process().raised |= bit_of(signal);
   const pid_t me = program().real_pid;
   return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
@@ -172,6 +173,7 @@ long sys_kill(pid_t pid, int signal) {
   if (signal < 0 || signal > 64) return -EINVAL;
   if (pid == process().pid) return signal_self(0, signal);
   if (signal == SIGKILL) await_stores();
+  if (signal && bit_of(signal) & kStops) AHEAD_PASS(recall_before_stopping(pid));
   return pid > 0 ? signal_other(pid, signal) : signal_group(-pid, signal);
 }
 

@@ -49,6 +49,8 @@ bool is_on_loan(const void* address);
 void write_stores();
 // Before SIGKILL is sent: gives the job's other holders a moment to write theirs.
 void await_stores();
+// Before a signal that stops `pid`, as kill() takes it. A stopped holder could give nothing back.
+long recall_before_stopping(pid_t pid);
 // Before every call.
 void tend_loans(const Words& call);
 // After the process itself has written the file by a call.

@@ -133,6 +133,33 @@ def fills_a_semaphore():
     print(libc.getrandom(ctypes.byref(ctypes.c_char.from_buffer(pages)), 32, 0))
 
 
+def is_stopped(by):
+    ready, tell = os.pipe()
+    if not (child := os.fork()):
+        pages = mapped()
+        guess(), os.write(tell, b"x")
+        pages[5] = b"!"
+        if by == "itself":
+            os.kill(os.getpid(), signal.SIGSTOP)
+        time.sleep(200)
+    os.read(ready, 1)
+    if by == "parent":
+        os.kill(child, signal.SIGSTOP)
+    if by == "outsider":
+        print(child)
+    os.waitpid(child, os.WUNTRACED)
+    print(mmap.mmap(os.open(PATH, os.O_RDWR), 0)[:5].decode())
+    os.kill(child, signal.SIGKILL)
+
+
+def fills_a_hole():
+    os.ftruncate(file := create(), 1 << 20)
+    pages = mmap.mmap(file, 0)
+    guess()
+    pages[1 << 19] = 1
+    print(os.lseek(file, 0, os.SEEK_DATA) <= 1 << 19)
+
+
 def dies_with_a_mutex():
     pages, kind = mapped(), ctypes.byref(ctypes.c_long())
     libc.pthread_mutexattr_init(kind), libc.pthread_mutexattr_setpshared(kind, 1), libc.pthread_mutexattr_setrobust(kind, 1)
