@@ -19,14 +19,16 @@ namespace ahead {
 namespace {
 
 constexpr int kReadable = POLLIN | POLLRDNORM, kWritable = POLLOUT | POLLWRNORM;
-constexpr long kTurningReal = -1010, kHangsBack = -1011;
+constexpr long kTurningReal = -1010, kWriterIsBusy = -1011, kNotOurTurn = -1012;
 
 // Seeing a write costs its writer a new checkpoint at its next guess. One that guesses and writes
 // by turns, as `cat *` does, would spend its time forking; so its reader hangs back until it rests,
 // and then sees many writes at once.
-constexpr Time kHangBack = 20 * kMillisecond;
+constexpr timespec kHangBack = to_span(20 * kMillisecond);
 // For a writer with threads, whose checkpoints are dearer, while it shows signs of work.
 constexpr int kMostHangBacks = 6;
+// Nobody wakes a reader when the first in line lets its turn go by.
+constexpr timespec kLookAtLineAgain = to_span(200 * kMicrosecond);
 
 Process* busy_writer(const Pipe& pipe) {
   const Mark* write = pipe.next_write();
@@ -214,13 +216,7 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   if (descriptor(fd).shared->pipe->counts) return read_count(fd, bytes);
   if (bytes.empty()) return 0;
   if (program().forked_lately) checkpoint_while_idle();
-  Bell::Ticket ticket;
-  timespec patience;
-  const auto hang_back = [&](Bell& bell, Time time) {
-    ticket = bell.listen();
-    patience = to_span(time);
-    return kHangsBack;
-  };
+  Bell::Ticket hang_back;
   int hang_backs = 0;
   Position writer_was_at = 0;
   Room room(bytes);
@@ -228,13 +224,13 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
     nonblocking |= flags & MSG_DONTWAIT;
     if (pipe.unread() == 0 && (outsider_has_written(fd) || is_reset(pipe))) return kTurningReal;
     if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking) return need_bell(pipe.bell);
-    if (const Time kept = nonblocking ? 0 : pipe.kept_from(actor()))
-      return hang_back(pipe.bell, kept);
+    if (!nonblocking && pipe.kept_from(actor()) > 0) return kNotOurTurn;
     Process* writer = nonblocking ? nullptr : busy_writer(pipe);
     if (writer && hang_backs++ < (writer->checkpoint->of_threads ? kMostHangBacks : 1) &&
         std::exchange(writer_was_at, writer->last_record) != writer->last_record) {
       pipe.stretch();
-      return hang_back(writer->rest_bell, kHangBack);
+      hang_back = writer->rest_bell.listen();
+      return kWriterIsBusy;
     }
     const size_t size = std::min<uint64_t>(bytes.size(), pipe.unread());
     if (!pipe.observe_contents(actor(), size)) return need_checkpoint();
@@ -245,10 +241,16 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   };
   room.fit(std::max<uint64_t>(descriptor(fd).shared->pipe->unread(), kAtomicWrite));
   descriptor(fd).shared->pipe->touch_unread();
-  long result;
-  while ((result = with_pipe(fd, attempt)) == kHangsBack)
-    sys(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &patience);
-  return result;
+  for (;;) {
+    const long result = with_pipe(fd, attempt);
+    if (result == kWriterIsBusy) {
+      sys(SYS_futex, hang_back.word, FUTEX_WAIT, hang_back.value, &kHangBack);
+    } else if (result == kNotOurTurn) {
+      sys(SYS_nanosleep, &kLookAtLineAgain, 0);
+    } else {
+      return result;
+    }
+  }
 }
 
 long write_pipe(int fd, std::span<const char> bytes, int flags) {
