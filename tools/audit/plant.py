@@ -28,8 +28,7 @@ BUGS = {
          "record.as<Output>(); output && early == (output->outlet && output->outlet->kind == Outlet::Kind::stream))"
          "  outputs.push_back(output);"),
         ("supervisor/batches/pipeline.cc", "  batch.guesses = claims.size();\n",
-         """  batch.guesses = claims.size();
-            if (first_time) parts_.releaser.worker_.post([&releaser = parts_.releaser, stretch = batch.stretch] {
+         """  if (std::exchange(batch.guesses, claims.size()) == 0) parts_.releaser.worker_.post([&releaser = parts_.releaser, stretch = batch.stretch] {
               Releaser::early = true, releaser.let_out(stretch), Releaser::early = false;
             });\n""")],
         ("leak", "output", "order")),
@@ -79,9 +78,9 @@ BUGS = {
     "stores-to-a-mapping-kept-back": Bug([
         ("runtime/files/borrowed.cc", "if (!heed_recalls() && !only_looks(call)) write_stores();", "heed_recalls();")],
         ("twin",), "twins --gap 99 --only window"),
-    "base-of-a-patch-swept": Bug([
-        ("store/sweep.cc", "if (is_live || is_marked(bases, hash)) {", "if (is_live || bases.empty()) {")],
-        ("lost", "trouble"), "--servers 1 --rooms 0 --estates 4 --only"),
+    "large-write-repeats-its-start": Bug([
+        ("runtime/files/mutate.cc", "write.data = {bytes.data() + done,", "write.data = {bytes.data() + done % (8 * kMaxRecordData),")],
+        ("lost", "twin"), "--servers 1 --rooms 0 --estates 6 --only"),
     "assurance-not-kept": Bug([
         ("server/judging/assurances.cc", "    ledger_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
         ("stale",), "--servers 1 --rooms 0 --only"),

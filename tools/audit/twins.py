@@ -22,7 +22,7 @@ from .record import tokens_in, tokens_on_disk
 from .sites import DEFECT
 from .witness import HANG_SECONDS, PROGRAMS, PYTHON, plight_of
 
-ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks burst bequest "
+ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks ranges burst bequest "
            "pipe stream datagrams eventfd fifo epoll ends conversation counter passing signals settings state standard_input "
            "nap fork execute shell thread crowd victim helper scatter board window database outsider pool").split()
 BELLS = "pipe stream eventfd fifo signal name lock".split()

@@ -20,6 +20,11 @@ def glance():
         bell.read()
 
 
+def show_life():
+    """A process that really shares a mapping waits at every call, so a chore can take minutes."""
+    os.write(1, b"\n")
+
+
 def ink(dice, mark):
     """A chore's bytes depend only on their offset, so that one cut short leaves each byte old or new."""
     well = dice.choice([dice.randbytes(3 * MIB + 1)] * 4 + [Random(0).randbytes(MIB), bytes(MIB), mark * 9999])
@@ -36,6 +41,8 @@ def pour(dice, mark, file):
     for at in range(0, len(body), piece):
         part = body[at:at + piece]
         assert os.pwrite(file, part, start + at) == len(part)
+        if at // piece % 64 == 63:
+            show_life()
         if dice.random() < 2 * piece / len(body):
             glance()
 
@@ -79,8 +86,8 @@ def store(dice, mark, file):
     return zlib.crc32(pages)
 
 
-def together(dice, work):
-    children = [os.fork() or os._exit(work(member) or 0) for member in range(1, dice.choice([1, 1, 2, 3]))]
+def together(dice, work, most=3):
+    children = [os.fork() or os._exit(work(member) or 0) for member in range(1, dice.choice([1, 1, 2, most]))]
     work(0)
     assert not any(os.waitpid(child, 0)[1] for child in children)
 
@@ -106,25 +113,31 @@ def count(dice, _, file):
 
 
 def enter(dice, mark, _):
+    """On a slow link, rivals can keep each other out until SQLite gives up. Then one of them stands back."""
     size, rows = dice.choice([9, 999, 99_999]), dice.choice([1, 3])
 
     def work(member):
-        with closing(sqlite3.connect("wal.db", timeout=99, isolation_level=None)) as database:
+        with closing(sqlite3.connect("wal.db", timeout=30, isolation_level=None)) as database:
             for row in range(rows):
-                while not begun(database):
-                    time.sleep(0.1)
-                database.execute("insert into entries values(?, ?)", [f"{mark} {member} {row}", Random(mark).randbytes(size)])
-                glance()
-                database.execute("commit")
-                os.write(1, b"\n")  # a sign of life: rivals that share its index take seconds for each row
+                for attempt in range(5):
+                    if done := entered(database, f"{mark} {member} {row}"):
+                        break
+                    show_life()
+                    time.sleep(member * 10 * 2 ** min(attempt, 3))
+                assert done, "SQLite gave up five times"
+                show_life()
 
-    def begun(database):
+    def entered(database, name):
         try:
-            return database.execute("begin immediate")
+            database.execute("begin immediate")
+            database.execute("insert into entries values(?, ?)", [name, Random(mark).randbytes(size)])
+            glance()
+            return database.execute("commit")
         except sqlite3.OperationalError as error:
             if str(error) not in ("database is locked", "locking protocol"):
                 raise
-    together(dice, work)
+            database.rollback()
+    together(dice, work, most=2)
 
 
 CHORES = [(pour, "bulk")] * 2 + [(patch, "bulk")] * 3 + [(enter, "wal.db")] * 3 + [(store, "board"), (store, "local/board")] * 2 + [
