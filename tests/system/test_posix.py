@@ -1,10 +1,11 @@
 """Random calls have the same outcomes on the share as on local disk."""
 import os
+import struct
 import tempfile
 from pathlib import Path
 
 import pytest
-from harness import eventually, local
+from harness import PYTHON, eventually, local
 
 PROGRAM = Path(__file__).with_name("programs") / "random_calls.py"
 SEEDS, STEPS = range(int(os.environ.get("AHEAD_SEEDS", 3))), 1000
@@ -75,3 +76,31 @@ def test_wild_pointers_give_efault(lab, linking):
     assert expected.count("EFAULT") > 2000
     client.run(prepare)
     assert client.run(f"{program} {lab.scratch}").output.splitlines() == expected.splitlines()
+
+
+@pytest.mark.parametrize("freed, still_locked", [(10, False), (9, True)])
+def test_a_process_runs_ahead_again_once_it_has_freed_its_local_locks(lab, freed, still_locked):
+    """`make --output-sync` locks and frees one byte."""
+    job = lab.client("client", rtt="60ms").run(f"""{PYTHON} -c 'import fcntl, os
+file = open("{lab.scratch}/lock", "w")
+fcntl.lockf(file, fcntl.LOCK_EX, 10)
+fcntl.lockf(file, fcntl.LOCK_UN, {freed})
+for name in "abcdefghij": os.mkdir(name)'""")
+    assert ("a process that cannot be checkpointed" in job.stats["waits"]) == still_locked
+
+
+@pytest.mark.parametrize("chaos", ["0", "0.3"])
+def test_a_copy_to_local_disk_keeps_its_mode_and_drops_an_inherited_access_list(lab, chaos):
+    names_a_user = struct.pack("<I" + "HHI" * 5, 2, 1, 7, 0, 2, 7, 12345, 4, 7, 0, 16, 7, 0, 32, 7, 0)
+    (lab.scratch / "listed").mkdir()
+    try:
+        os.setxattr(lab.scratch / "listed", "system.posix_acl_default", names_a_user)
+    except OSError:
+        pytest.skip("local disk keeps no access lists")
+    client = lab.client("client", rtt="20ms")
+    client.run("for mode in 604 640 751; do echo >$mode; chmod $mode $mode; done")
+    job = client.run("cp -p * $TMPDIR; cd $TMPDIR; stat -c %a *; rm *", "--chaos", chaos)
+    assert job.output.split() == ["604", "640", "751"] and (chaos != "0" or "extended attributes" not in job.stats["waits"])
+    client.run(f"cp -p * {lab.scratch}/listed", "--chaos", chaos)
+    for copy in (lab.scratch / "listed").iterdir():
+        assert f"{copy.stat().st_mode & 0o7777:o}" == copy.name and "system.posix_acl_access" not in os.listxattr(copy)

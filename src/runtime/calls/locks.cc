@@ -116,6 +116,20 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
   return describe(process().answer.conflict, by_process, range);
 }
 
+// A process can be checkpointed again once it has freed all that it locked.
+void note_local_lock(Descriptor& file, const struct flock& range) {
+  constexpr uint64_t kEndless = UINT32_MAX;
+  const bool from_start = range.l_whence == SEEK_SET;
+  const uint64_t end =
+      from_start && range.l_len > 0 ? range.l_start + uint64_t(range.l_len) : kEndless;
+  if (range.l_type != F_UNLCK) {
+    file.locked_below = std::clamp<uint64_t>(end, file.locked_below, kEndless);
+  } else if (from_start && range.l_start == 0) {
+    if (range.l_len == 0 || (end >= file.locked_below && file.locked_below < kEndless))
+      file.locked_below = 0;
+  }
+}
+
 long lock_on_disk(const Words& call) {
   program().touches_outside = true;
   return pass(call, "f", "a lock on local disk");
@@ -150,14 +164,11 @@ long lock_range(int fd, int command, struct flock* range) {
   if (file.kind != Descriptor::Kind::share) {
     const long result = lock_on_disk(words(SYS_fcntl, fd, command, range));
     if (result < 0 || !by_process || tests) return result;
-    const bool frees_all = range->l_type == F_UNLCK && range->l_whence == SEEK_SET &&
-                           range->l_start == 0 && range->l_len == 0;
     if (fd < program().descriptor_end)
-      descriptor(fd).took_local_lock = !frees_all;
+      note_local_lock(descriptor(fd), *range);
     else
       program().unclonable = true;
     program().took_local_locks = true;
-
     return 0;
   }
   if (!(tests ? writable(range) : readable(range))) return -EFAULT;

@@ -1,5 +1,7 @@
 #include "runtime/calls/status.h"
 
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <unistd.h>
 
 #include "runtime/calls/pass.h"
@@ -111,6 +113,38 @@ long find_first_argument(const Words& call, bool by_descriptor, int at_flags, Ta
              : find(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[0]), at_flags, target);
 }
 
+// The mode that an access list stands for, if it names nobody.
+std::optional<mode_t> mode_of_access_list(const void* value, size_t size) {
+  constexpr uint16_t kTags[] = {ACL_USER_OBJ, ACL_GROUP_OBJ, ACL_OTHER};
+  struct {
+    posix_acl_xattr_header header;
+    posix_acl_xattr_entry entries[std::size(kTags)];
+  } list;
+  if (size != sizeof list || readable_bytes(value, size) != size) return std::nullopt;
+  memcpy(&list, value, size);
+  if (list.header.a_version != POSIX_ACL_XATTR_VERSION) return std::nullopt;
+  mode_t mode = 0;
+  for (size_t i = 0; i < std::size(kTags); i++) {
+    if (list.entries[i].e_tag != kTags[i] || list.entries[i].e_perm > S_IRWXO) return std::nullopt;
+    mode = mode << 3 | list.entries[i].e_perm;
+  }
+  return mode;
+}
+
+// `cp -p` sets a mode by such a list. On a local file that has no other, it is the same as chmod.
+long hold_access_list(const Words& call, Target& file) {
+  constexpr std::string_view kName = "system.posix_acl_access";
+  const long* arguments = call.arguments;
+  const auto mode = mode_of_access_list(reinterpret_cast<void*>(arguments[2]), arguments[3]);
+  if (!mode || readable_text(reinterpret_cast<char*>(arguments[1])) != kName || arguments[4] != 0 ||
+      sys(SYS_fgetxattr, file.fd, kName.data(), nullptr, 0) != -ENODATA)
+    return kUseMount;
+  const struct stat saved = file.status;
+  AHEAD_PASS(add_held_writes(file));
+  const mode_t special = std::exchange(file.status, saved).st_mode & (S_ISUID | S_ISGID | S_ISVTX);
+  return hold_attributes(file, {.mode = special | *mode});
+}
+
 }  // namespace
 
 long sys_fstat(int fd, struct stat* status) {
@@ -210,6 +244,9 @@ long sys_change_xattr(const Words& call) {
   // Tools that copy a file's mode try an access list first, which the share does not keep.
   if (target.in_share && readable_text(name).value_or("").starts_with("system."))
     return -EOPNOTSUPP;
+  if (n == SYS_fsetxattr && !target.in_share) {
+    if (const long held = hold_access_list(call, target); held != kUseMount) return held;
+  }
   return pass(call, by_descriptor ? "f" : follows ? "p" : "l", "extended attributes");
 }
 

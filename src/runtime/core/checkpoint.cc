@@ -24,7 +24,7 @@ bool holds_local_locks() {
   const Program& mine = program();
   return mine.took_local_locks &&
          std::ranges::any_of(std::span(mine.descriptors, mine.descriptor_end),
-                             &Descriptor::took_local_lock);
+                             [](const Descriptor& file) { return file.locked_below > 0; });
 }
 
 // The kernel hangs up a terminal when the leader of its session dies.

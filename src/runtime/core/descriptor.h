@@ -42,11 +42,11 @@ struct Descriptor {
   bool is_folder = false;
   bool holds_output = false;  // inherited, and any amount may be held for it
   bool reads_signals = false;
-  bool took_local_lock = false;   // with fcntl, and may still have it
-  bool is_temporary = false;      // in the job's temporary folder
-  bool in_epoll = false;          // its Interests still stand
-  uint32_t epoll_set = 0;         // it is one that may have Interests
-  bool met_end = false;           // the last read was at the end of the file
+  bool is_temporary = false;  // in the job's temporary folder
+  bool in_epoll = false;      // its Interests still stand
+  uint32_t epoll_set = 0;     // it is one that may have Interests
+  uint32_t locked_below = 0;  // its fcntl locks on local disk end by here; the largest is endless
+  bool met_end = false;       // the last read was at the end of the file
   Description* shared = nullptr;  // once it has been inherited, locked or appended to
   Description::State own;         // until then; using this takes no lock and is no effect
   uint64_t twins = 0;             // duplicates have the same, and keep `own` the same
