@@ -31,6 +31,7 @@ three entries below are the place to start.
 | [borrowed-mappings](borrowed-mappings.md) | How can a process with a writable shared mapping run ahead? |
 | [build-speed](build-speed.md) | Where does the main job's time go, and what won some of it back? |
 | [everyday-speed](everyday-speed.md) | Where does the time go in git, the kernel's build, grep, tar and SQLite? |
+| [other-programs](other-programs.md) | Which of eighty other workloads still wait, and for what? |
 
 ## The client and its mount
 

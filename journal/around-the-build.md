@@ -36,3 +36,22 @@ in the last batch. Its 39 ms beyond the round trip:
 No part was large, so the cure was to cut when the linker exits, and not to make a large batch faster. Large messages
 are also compressed in pieces, side by side, but with the earlier cuts few of this build's are large enough, and we have
 no figure for that alone. With both, four builds ended 68, 69, 71 and 75 ms after their commands.
+
+## The incremental build
+
+One profile had put servers, daemons and link at 4% of this build, compaction first. We then counted each thread's time
+in three such builds on six cores. Beyond what the idle lab takes, they spent about 0.75 s in a build of 7 s: the daemon
+0.14, a colleague's who watches the same folders 0.03, the sequencer's server 0.3, and the rest in followers and etcd.
+Idle colleagues spent 1 ms. One build in three met a compaction, 0.15 s on each server. The save at the end took 63 to
+65 ms.
+
+Every fourth flush rewrites a level, however little it holds, so we flushed a trickle of writes once a minute and not
+every 10 s (9822aac). No compaction then fell into three more builds, though one large flush did. But on average the
+saving is at most 15 ms in each second, which the local build pays as well, and it left six times as much unflushed
+should most disks be lost. It was removed in 93735f3. Lowering compaction's priority had already
+[failed to help](server-latency.md), and a thread cannot take it back when the store falls behind. **Nothing on the
+servers was changed.**
+
+Batches of 512 and 256 KiB for plain writes did not shorten `git checkout`'s last save: 85, 84 and 107 ms for 1 MiB and
+those two, medians of eleven. It is bound by the servers' throughput, of which writing parcels and compressing them are
+the largest parts.

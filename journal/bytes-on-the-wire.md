@@ -47,11 +47,33 @@ sizes, versions and the numbers of steps stay as they were.
 The job's simulator failed 35 of 3,000 seeds at first, as it knew a write to be saved by its bytes. It now follows these
 writes too. With the check on exits taken out, it fails 7 of 3,000.
 
-**Not built:** holding back a batch with much young content. A long build's cuts are already up to 150 ms apart,
-compilers keep their temporaries in the job's local folder, and a held batch would delay every large copy. So a file
-that lives across a cut is sent, as is one that a lasting process has used.
+**A batch now waits for such a file.** We had not built that, for fear of delaying every large copy. But only a file
+made as `mkstemp` makes it (exclusive, for reading and writing, mode 600) need count, and only until it gets another
+name or mode. The batch then stays open for up to a second, unless it holds output or a lock, or somebody waits. That
+changes only when cuts fall, so it cannot change an answer. Nothing lingers for 5 s after a rollback: a fact is hot only
+if it fails twice within half a second.
 
-We looked again at a process that lives on. If it has no descriptor or mapping of the file when it removes it, no
-checkpoint that it can still go back to has one either, so the runtime could say so in the record. That is not built: a
-mistake there turns a readable file into zeros, and it would still not help a file that lives across a cut. **The
-issue's row stays missed.**
+| On six cores, KB sent and s | Before | Up to 24 MiB | **Up to 4 MiB** |
+|---|---|---|---|
+| 81 small compiles, `$TMPDIR` on the share (477 KB with it local) | 1,060, 0.8 | 733, 0.7 | 700, 0.8 |
+| 12 C++ compiles of 0.7 s (920 KB) | 2,260, 1.6 | not comparable | 2,100, 1.6 |
+| `sort -T`, two folders of Linux's `net` | 1,140, 0.28 | 3, 0.26 | 480, 0.28 |
+| `sort -T`, all of it | 10,000, 0.9 to 1.2 | 9,900, 1.2 to 1.5 | 10,000, 1.0 |
+| 20 MB written to such a file, which is then renamed | 21,000, 0.37 | 21,000, 0.8 | 21,000, 0.40 |
+
+The last row decided it: a large batch goes through the servers' stages whole, one after another. The second gains
+little, since in a parallel build some compile always straddles the cut. (With 24 MiB, a compiler's exit still closed
+the batch.)
+
+If a process that lives on has no descriptor or mapping of the file when it removes it, no checkpoint that it can still
+go back to has one either, so the runtime could say so in the record. That is not built: a mistake there turns a
+readable file into zeros. So SQLite's journals are still sent. **The issue's row is met only in part.**
+
+## Rewritten pages
+
+SQLite's large index sent 25 MB on one machine and 43 on another, and we suspected the 1 MiB batches. A trace showed
+none that small. Such batches went one at a time, each holding most of the index, so the bytes were the index's size
+times the number of verdicts: *quicker* servers got more. They now stay open for a second under the rule above, which
+took 28 MB to 13. That left the time as it was, 1.5 times local on six cores. It is the runtime's own: each page costs
+two changes of the signal mask, and each read also asked the kernel whether its buffer was good. Trying a small buffer
+before the lock is taken saved up to a tenth (medians of five noisy runs: 2.80 and 2.56 s).

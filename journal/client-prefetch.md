@@ -92,6 +92,20 @@ and add a hop to every call on the mount. It was not built. The rest of the cold
 there is any evidence; an empty cache now fetches the top of the share when it mounts, which is not in the figures
 above.
 
-Files over 256 KiB are not prefetched. A first `git status` that read all of Linux, one file after another, waited 28 s
-for 560 MB that the link carries in 5; we expect those files to be why. Sweeping them too needs the sweep to know which
-blocks are on their way, or a reader that catches up would fetch them twice. It was not built.
+## Large files
+
+Files over 256 KiB were not prefetched, and each cost a reader one to three round trips. A first `git status` that read
+all of Linux waited 28 s for 560 MB that the link carries in 5. `LargeFiles` now fetches a file's index and then its
+blocks, so that a reader who catches up knows them to be on their way. It is given the files of a habit, up to 64 MiB
+each, and the neighbours of a missed file, for twice the bytes of those that were read.
+
+| From an empty cache, s (MB down); one run each | Before | Credit for each folder | **Credit for the whole client** | With a habit: before, **after** |
+|---|---|---|---|---|
+| `cat` of 100 objects, 105 MB | 10.1 (159) | 1.8 (109) | 1.7 (106) | 10.1, 1.1 |
+| `cat` of three of them | 0.41 (4.9) | 0.41 (6.2) | 0.40 (3.6) | 0.41, 0.40 |
+| `grep -r` in Linux's AMD driver, 417 MB | 16.7 (34) | 9.7 (32) | 4.8 (30) | 16.3, 1.5 |
+| gcc and Python, both on the share | 2.2 (31) | 2.1 (30) | 2.0 (29) | 1.4, 0.6 |
+
+The 159 MB showed an old fault. A file's first MiB comes with its index, so nothing marks those blocks as on their way,
+and a reader that had got the first of them asked for the rest again. The third column has that mended too. A
+toolchain's first use is still a chain of misses in different folders.
