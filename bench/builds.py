@@ -61,15 +61,14 @@ RARE_HEADERS = [shared_header(number) for number in range(SHARED_HEADERS - 40, S
 
 
 @contextmanager
-def colleagues_editing(run):
+def colleagues_editing(run, turns):
     """Each second one shared header changes. About 40 models read it."""
     done = threading.Event()
 
     def keep_editing():
-        for turn, header in enumerate(itertools.cycle(RARE_HEADERS)):
-            if done.wait(1):
-                return
-            run(edit(header, turn))
+        while not done.wait(1):
+            turn = next(turns)
+            run(edit(RARE_HEADERS[turn % len(RARE_HEADERS)], turn))
 
     with ThreadPoolExecutor() as pool:
         editing = pool.submit(keep_editing)
@@ -87,13 +86,14 @@ def colleagues(lab, options):
     twin.time(Times("first"), office, options.make)
     row = Times("Slowest 1% of incremental builds, colleagues editing", 1.5, tail=True)
 
-    def build_often(colleague, build):
-        with colleagues_editing(colleague):
-            for turn in range(100 * options.runs // 3):
-                assert f"revision {turn}\n" in build(f"{edit(REVISION, turn)}; {options.make}"), "an edit was missed"
-
-    build_often(lambda script: twin.centre.run(script, cwd=twin.name), lambda script: row.time_share(office, script, cwd=twin.name))
-    build_often(lambda script: local(script, twin.folder), lambda script: row.time_local(script, twin.folder))
+    sides = [(lambda script: twin.centre.run(script, cwd=twin.name), lambda script: row.time_share(office, script, cwd=twin.name), itertools.count()),
+             (lambda script: local(script, twin.folder), lambda script: row.time_local(script, twin.folder), itertools.count())]
+    # Ten on each side in turn, so that a slow minute of the machine falls on both.
+    for first in range(0, 100 * options.runs // 3, 10):
+        for colleague, build, edits in sides:
+            with colleagues_editing(colleague, edits):
+                for turn in range(first, first + 10):
+                    assert f"revision {turn}\n" in build(f"{edit(REVISION, turn)}; {options.make}"), "an edit was missed"
     twin.both("; ".join(edit(header, 1) for header in RARE_HEADERS))
     twin.time(Times("last"), office, options.make, check=DIGEST)
     yield row
