@@ -172,7 +172,7 @@ void Processes::exit(Process& process, int status) {
   tell_parent(process, status);
   // A large output, such as a linker's, takes a while to save, and the job's end may be near.
   const bool wrote_much = process.bytes_written >= kLargeOutputBytes;
-  if (&process == job().first_process || (wrote_much && !job().journal.batch_may_linger()))
+  if (&process == job().first_process || (wrote_much && job().journal.scratch_file == Ino::none))
     job().journal.ask_for_cut(Journal::Urgency::urgent);
 }
 
