@@ -4,8 +4,8 @@ import resource
 import subprocess
 
 import pytest
-from harness import BIN, Job, eventually
-from harness.stale import await_rest, proc_file, processes, supervisor_of
+from harness import BIN, PYTHON, Job, eventually, local
+from harness.stale import PAUSE, Stale, await_rest, proc_file, processes, supervisor_of
 
 MAKE = "mkdir dir; echo small >dir/small; for n in 1 2 3; do head -c 300000 /dev/urandom >dir/$n; done"
 SUMS = "md5sum dir/*"
@@ -79,3 +79,19 @@ def test_removals_after_output_do_not_hold_processes_up(lab, steps, step):
         exec -a reached-the-end sleep 100""", stdin=subprocess.PIPE)
     job.read_line(), office.link("--cut"), job.tell()
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
+
+
+@pytest.mark.parametrize("write, status", [("os.write(plain, b'x')", 0),
+                                           ("os.write(os.open(path, os.O_WRONLY | os.O_SYNC), b'x')", 125),
+                                           ("os.write(os.open(path, os.O_WRONLY | os.O_DSYNC), b'x')", 125),
+                                           ("os.pwritev(plain, [b'x'], 0, os.RWF_SYNC)", 125),
+                                           ("os.pwritev(plain, [b'x'], 0, os.RWF_DSYNC)", 125)],
+                         ids=["plain", "O_SYNC", "O_DSYNC", "RWF_SYNC", "RWF_DSYNC"])
+def test_what_follows_a_held_synchronous_write_is_not_shown_unless_it_is_synced(lab, write, status):
+    """The supervisor's fsync always fails."""
+    local("echo 'int fsync(int fd) { return -1; }' | cc -shared -fPIC -xc -o shim.so -; : >file", lab.scratch)
+    stale = Stale(lab, f"""{PAUSE}; {PYTHON} -BISc "import os; path = '{lab.scratch}/file'; open('calm').read()
+plain = os.open(path, os.O_WRONLY); os.write(plain, b'first'); {write}; print('synced')" """,
+                  env={"LD_PRELOAD": str(lab.scratch / "shim.so")})
+    stale.office.link("--heal")
+    assert stale.job.finish(status).output == ("" if status else "synced\n")

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include "runtime/calls/limits.h"
+#include "runtime/calls/names.h"
 #include "runtime/calls/offsets.h"
 #include "runtime/calls/pass.h"
 #include "runtime/calls/pipes.h"
@@ -35,6 +36,7 @@ struct Transfer {
     const bool sequential = n == SYS_read || n == SYS_write || n == SYS_readv || n == SYS_writev ||
                             (with_flags && arguments[3] == -1);
     if (with_flags && arguments[5] & ~(RWF_HIPRI | RWF_DSYNC | RWF_SYNC)) return -EOPNOTSUPP;
+    syncs = with_flags && arguments[5] & (RWF_DSYNC | RWF_SYNC);
     if (!sequential && arguments[3] < 0) return -EINVAL;
     if (!sequential) offset = arguments[3];
     single = {reinterpret_cast<void*>(arguments[1]), static_cast<size_t>(arguments[2])};
@@ -47,6 +49,7 @@ struct Transfer {
   iovec single;
   std::span<iovec> parts;
   Offset offset;
+  bool syncs = false;
 };
 
 // Something that has been moved counts for more than the error that came after.
@@ -129,12 +132,16 @@ long in_pieces(int fd, std::span<const iovec> parts, Offset offset, auto move) {
   return done;
 }
 
-long write_ours(int fd, std::span<const iovec> parts, Offset offset) {
+long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) {
   if (!descriptor(fd).may_write()) return -EBADF;
-  return in_pieces(fd, parts, offset, [&](std::span<const char> piece, Offset at) -> long {
+  const auto write = [&](std::span<const char> piece, Offset at) -> long {
     const size_t good = readable_bytes(piece.data(), piece.size());
     return good > 0 ? write_part(fd, piece.first(good), at) : -EFAULT;
-  });
+  };
+  const long written = in_pieces(fd, parts, transfer.offset, write);
+  if (written > 0 && transfer.syncs && is_file(fd))
+    AHEAD_PASS(completely([&] { return sys_fsync(fd); }));
+  return written;
 }
 
 bool is_too_long_to_join(std::span<const iovec> parts) {
@@ -245,12 +252,13 @@ long sys_write(const Words& call) {
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
   if (to.is_ours() && is_too_long_to_join(transfer.parts))
-    return write_ours(fd, transfer.parts, transfer.offset);
+    return write_ours(fd, transfer.parts, transfer);
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, true, bytes));
   const iovec whole{bytes.data(), bytes.size()};
-  if (to.is_ours()) return write_ours(fd, {&whole, 1}, transfer.offset);
-  const bool holdable = !transfer.offset && bytes.size() <= kLargestWrite && !program().size_limit;
+  if (to.is_ours()) return write_ours(fd, {&whole, 1}, transfer);
+  const bool holdable =
+      !transfer.offset && !transfer.syncs && bytes.size() <= kLargestWrite && !program().size_limit;
   const long held = holdable ? hold_stream_write(fd, to, bytes) : -EWOULDBLOCK;
   return held == -EWOULDBLOCK ? write_stream_now(call, to) : held;
 }

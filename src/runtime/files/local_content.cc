@@ -241,6 +241,8 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
     hold_write(*outlet, bytes, start, appends, through);
+    // The supervisor may have the file open through another, ordinary descriptor.
+    if (file.flags() & O_DSYNC) hold(Output::Action::sync, outlet);
     note_local_copy(file.is_temporary);
     return 0;
   }));
