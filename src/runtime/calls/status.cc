@@ -115,7 +115,7 @@ long find_first_argument(const Words& call, bool by_descriptor, int at_flags, Ta
 
 // The mode that an access list stands for, if it names nobody.
 std::optional<mode_t> mode_of_access_list(const void* value, size_t size) {
-  constexpr uint16_t kTags[] = {ACL_USER_OBJ, ACL_GROUP_OBJ, ACL_OTHER};
+  static constexpr uint16_t kTags[] = {ACL_USER_OBJ, ACL_GROUP_OBJ, ACL_OTHER};
   struct {
     posix_acl_xattr_header header;
     posix_acl_xattr_entry entries[std::size(kTags)];
