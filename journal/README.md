@@ -30,6 +30,7 @@ three entries below are the place to start.
 | [exactness](exactness.md) | What could still leak or be silently wrong, and which waits can go without risking that? |
 | [borrowed-mappings](borrowed-mappings.md) | How can a process with a writable shared mapping run ahead? |
 | [build-speed](build-speed.md) | Where does the main job's time go, and what won some of it back? |
+| [token-race](token-race.md) | Why did a checkpoint of a millisecond leave cores idle for seventy? |
 | [everyday-speed](everyday-speed.md) | Where does the time go in git, the kernel's build, grep, tar and SQLite? |
 | [other-programs](other-programs.md) | Which of eighty other workloads still wait, and for what? |
 
