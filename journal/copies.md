@@ -32,3 +32,12 @@ automake's do, still pays a round trip for each turn of its compilers, unless th
 
 The seven tests that make the copy fail (`tests/system/test_copies.py`) all lost data before. Two of them we had not
 expected: overwriting in place, and a removal by a process that learned from a file on the share that the copy was made.
+
+**The job's `$TMPDIR`.** `sort f > $t; mv $t f` on a full disk was the same loss. But every compiler writes there, and
+the assembler then removes an object file that, in a shell's second build, the linker has read. So a temporary file
+counts as a copy only of what was read by a program that then wrote to one, or to a pipe. The main build takes as many
+checkpoints as before.
+
+**What an independent audit found.** A removal waited for a sibling's output that it had never heard of, whose reader
+was waiting for the removal. We had let everybody know of all confirmed output, because the overlay forgets who made a
+confirmed change. Now only what the makers of changes knew becomes common knowledge.

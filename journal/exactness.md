@@ -112,3 +112,17 @@ rename changes a folder's change time while `tar` may be reading it, the parent'
 One call could need a verdict for each symbolic link in its path, if its process could not be checkpointed. With a loop
 of links and 30% of batches failed on purpose it never ended; an independent audit found that. A read now waits for a
 verdict only if it has something to remember.
+
+## The list of deviations, once more
+
+| Deviation | Options | Chosen |
+|---|---|---|
+| A priority-inheriting mutex hung after a rollback, since it holds a thread's old id | Giving libc the new id breaks every recursive mutex that is held. Refusing the calls makes `pthread_mutex_init` fail in programs that work | Private ones are trapped, and made of plain waits. Shared ones are not, since an outsider would use the kernel's |
+| A robust mutex did not tell of its holder's end | As above | At the end we walk the list first, and write the kernel's id. `SIGKILL` gives no chance to |
+| After 45 s the kernel breaks a lease, and held stores were later laid over an outsider's | No call extends it | `fdinfo` shows that it has gone, and the job ends instead |
+| A local file's size ignored outsiders' appends | Waiting at every `fstat` costs each program a round trip with `>> log` | The kernel's size is at hand anyway; wait only if it is not what we left |
+| A stopped holder of a borrowed file kept others waiting | Catching Ctrl-Z and giving back first loses a `SIGCONT` that comes meanwhile | A stop that the job sends recalls first. Otherwise the job says whom it waits for |
+
+An independent audit of locks on the share, in a job, found five differences from the kernel in 23 probes. The worst
+were a deadlock of two that upgrade a `flock`, and two holders once a locked descriptor had been mapped and closed, or
+sent over a socket. The last is now refused: the server has no way to hand a lock from a job to the mount.

@@ -125,6 +125,7 @@ inline constexpr size_t kMaxInterests = 256;  // of its pipes in epoll sets; fur
 inline constexpr size_t kMaxInheritedOutputs = 32;  // on the share; further ones wait on the mount
 inline constexpr uint32_t kMaxOwnLocks = 1024;  // that a job remembers; the server knows them all
 inline constexpr size_t kMaxGates = 8;  // batches that wait for a copy to leave; then processes do
+inline constexpr size_t kMaxRecentReadings = 1024;  // of a program, that its next write may pass on
 inline constexpr uint32_t kMaxOutlets = 900;
 inline constexpr int kMaxDescriptors = 65536;
 

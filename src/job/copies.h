@@ -17,10 +17,12 @@ struct Copies {
   void learn(const Copies& more) {
     local = std::max(local, more.local);
     stream = std::max(stream, more.stream);
+    temporary = std::max(temporary, more.temporary);
   }
 
-  Position local = 0;   // to a local file that the job opened, outside its temporary folder
-  Position stream = 0;  // to a pipe, a socket or an inherited file
+  Position local = 0;      // to a local file that the job opened, outside its temporary folder
+  Position stream = 0;     // to a pipe, a socket or an inherited file
+  Position temporary = 0;  // to a file in its temporary folder
 };
 
 // What must have left before a batch is sent.

@@ -16,6 +16,8 @@ DESTROYERS = {
     "replacement": "cat dir/*; echo new >new; mv new dir/1",
     "rewrite of a small file": "cat dir/*; echo SMALL >dir/small",
     "rewrite beside a removal": "cat dir/*; echo small >dir/small; rm dir/1",
+    "temporary copy": "cp dir/1 $TMPDIR; rm dir/1",
+    "temporary copy through a pipe": "cat <dir/1 | cat >$TMPDIR/1; : >dir/1",
     "overwrite": "cat dir/*; echo new 1<>dir/1",
     "told by a file": "(cat dir/*; : >done) & until [ -e done ]; do sleep 0.01; done; rm dir/1",
 }
@@ -34,7 +36,7 @@ def start(lab, script, output):
 
 
 @pytest.mark.parametrize("how", DESTROYERS)
-def test_nothing_is_destroyed_if_the_inherited_file_refuses_the_copy(lab, how):
+def test_nothing_is_destroyed_if_the_local_disk_refuses_the_copy(lab, how):
     office, job, sums = start(lab, DESTROYERS[how], f">{lab.scratch}/backup")
     resource.prlimit(supervisor_of(job), resource.RLIMIT_FSIZE, (1000, 1000))  # as a full disk would
     office.link("--heal")

@@ -13,6 +13,7 @@
 #include "runtime/core/pointers.h"
 #include "runtime/files/borrowed.h"
 #include "runtime/files/content.h"
+#include "runtime/files/copies.h"
 #include "runtime/files/held.h"
 #include "runtime/files/local.h"
 #include "runtime/files/mutate.h"
@@ -99,6 +100,8 @@ long keep_to_size_limit(int fd, std::span<const char>& bytes, Offset offset) {
 
 long write_part(int fd, std::span<const char> bytes, Offset offset) {
   Descriptor& file = descriptor(fd);
+  // One byte in a pipe is a token, as make's are.
+  if (file.is_temporary || (file.kind == Kind::pipe && bytes.size() > 1)) pass_on_readings();
   if (file.kind == Kind::pipe) return offset ? -ESPIPE : write_pipe(fd, bytes);
   if (program().size_limit) AHEAD_PASS(keep_to_size_limit(fd, bytes, offset));
   if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));

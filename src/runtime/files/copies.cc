@@ -12,12 +12,23 @@ Copies known_copies() {
   const Journal& journal = job().journal;
   Copies known = actor().copies;
   known.learn({std::min<Position>(journal.announced.local, journal.confirmed),
-               std::min<Position>(journal.announced.stream, journal.confirmed)});
+               std::min<Position>(journal.announced.stream, journal.confirmed),
+               std::min<Position>(journal.announced.temporary, journal.confirmed)});
   return known;
 }
 
 Position if_read_before(Ino file, Position output) {
   return job().readings.began_before(file, output) ? output : 0;
+}
+
+// What stands for the file among the job's readings, once a reader has passed something on.
+Ino passed_on(Ino file) { return Ino{~static_cast<uint64_t>(file)}; }
+
+Position local_copies_of(Ino file) {
+  const Copies known = known_copies();
+  const bool holds_temporary = known.temporary > job().journal.released;
+  return std::max(known.local,
+                  holds_temporary ? if_read_before(passed_on(file), known.temporary) : 0);
 }
 
 // 1 if it has raised a gate.
@@ -40,20 +51,32 @@ long put_behind(Position local, Ino file, bool is_firm = true) {
 
 }  // namespace
 
+void note_reading(Ino file) {
+  job().readings.note(file, job().journal.published());
+  program().readings[program().reading_count++ % kMaxRecentReadings] = file;
+}
+
+void pass_on_readings() {
+  const size_t count = std::min(std::exchange(program().reading_count, 0), kMaxRecentReadings);
+  for (const Ino file : std::span(program().readings, count))
+    job().readings.note(passed_on(file), job().journal.published());
+}
+
 long put_behind_copies(const Mutation& mutation, const Plan& plan,
                        std::optional<Version>& empties) {
   if (Inode saved; mutation.verb == Verb::resize && mutation.offset == 0 &&
                    !job().overlay.find(mutation.ino) &&
                    program().cache.find_inode(mutation.ino, saved) && saved.size <= kBlockBytes) {
-    const long raised = put_behind(known_copies().local, mutation.ino, false);
+    const long raised = put_behind(local_copies_of(mutation.ino), mutation.ino, false);
     if (raised > 0) empties = saved.content_version;
     return raised;
   }
   if (mutation.verb == Verb::resize || mutation.verb == Verb::zero)
-    return put_behind(known_copies().local, mutation.ino);
+    return put_behind(local_copies_of(mutation.ino), mutation.ino);
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
     if (touch.role == Touch::Role::named && touch.links == -1)
-      AHEAD_PASS(put_behind(std::max(known_copies().local, program().temp_horizon), touch.ino));
+      AHEAD_PASS(
+          put_behind(std::max(local_copies_of(touch.ino), program().temp_horizon), touch.ino));
   }
   return 0;
 }

@@ -5,11 +5,15 @@
 
 namespace ahead {
 
-inline void note_reading(Ino file) { job().readings.note(file, job().journal.published()); }
+void note_reading(Ino file);
+// Before a write to a pipe or a temporary file. Every compiler writes one, so those count as copies
+// only of what their writers, or the writers of pipes, have read.
+void pass_on_readings();
 
 // Part of a step that has held a write to a local file.
 inline void note_local_copy(bool is_temporary) {
-  (is_temporary ? program().temp_horizon : actor().copies.local) = actor().horizon;
+  (is_temporary ? actor().copies.temporary : actor().copies.local) = actor().horizon;
+  if (is_temporary) program().temp_horizon = actor().horizon;
 }
 
 // Parts of a step, before the change is journaled. `empties` is for Change::empties.

@@ -9,6 +9,7 @@
 #include "runtime/core/shared_memory.h"
 #include "runtime/core/signals.h"
 #include "runtime/files/borrowed.h"
+#include "runtime/files/copies.h"
 #include "runtime/files/local.h"
 #include "runtime/files/mapped_locks.h"
 #include "runtime/loader/elf.h"
@@ -207,6 +208,9 @@ bool receive_handoff(Launch& launch) {
   close_kept_file();
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     if (mine.descriptors[fd].cloexec) forget(fd);
+    if (const Descriptor& file = descriptor(fd);
+        file.kind == Descriptor::Kind::share && file.may_read())
+      note_reading(file.ino);
   }
   return true;
 }
