@@ -117,7 +117,7 @@ verdict only if it has something to remember.
 
 | Deviation | Options | Chosen |
 |---|---|---|
-| A priority-inheriting mutex hung after a rollback, since it holds a thread's old id | Giving libc the new id breaks every recursive mutex that is held. Refusing the calls makes `pthread_mutex_init` fail in programs that work | Private ones are trapped, and made of plain waits. Shared ones are not, since an outsider would use the kernel's |
+| A priority-inheriting mutex hung after a rollback, since it holds a thread's old id | Giving libc the new id breaks every recursive mutex that is held. Refusing the calls makes `pthread_mutex_init` fail in programs that work | They are trapped, and made of plain waits. An outsider may wait for a shared one in the kernel, which allows no plain waiter beside it, so those are polled |
 | A robust mutex did not tell of its holder's end | As above | At the end we walk the list first, and write the kernel's id. `SIGKILL` gives no chance to |
 | After 45 s the kernel breaks a lease, and held stores were later laid over an outsider's | No call extends it | `fdinfo` shows that it has gone, and the job ends instead |
 | A local file's size ignored outsiders' appends | Waiting at every `fstat` costs each program a round trip with `>> log` | The kernel's size is at hand anyway; wait only if it is not what we left |

@@ -91,10 +91,29 @@ def test_a_robust_mutex_tells_of_its_holders_death(lab, place):
     assert client.run(f"{MAPS} dies_with_a_mutex {path}; od -An -tx4 -N4 {path}").output.split() == [owner_died]
 
 
-@pytest.mark.parametrize("what, shown", [("inheriting", "1 1500"), ("robust", "1"), ("exits", "40000000"), ("terminated", "40000000")])
+def build_mutexes(lab):
+    local(f"gcc -pthread {Path(__file__).with_name('programs')}/mutexes.c -o mutexes", lab.scratch)
+    return lab.scratch / "mutexes"
+
+
+def test_a_job_and_outsiders_share_a_mutex_that_inherits_priority(lab):
+    program, file, client = build_mutexes(lab), lab.scratch / "mapped", lab.client("client")
+    users = []
+    for start, what in (client.start_plain, "first-together"), (client.start_plain, "together"), (client.start, "together"):
+        users.append(start(f"{program} {what} {file}", stdin=subprocess.PIPE))
+        assert users[-1].read_line() == "ready\n"
+    for user in users:
+        user.tell()
+    for user in users:
+        user.finish(timeout=60)
+    assert int.from_bytes(file.read_bytes()[-8:], "little") == 1500
+
+
+@pytest.mark.parametrize("what, shown", [
+    ("inheriting", "1 1500"), ("inheriting-robust", "1 1500"), ("inheriting-shared", "1 1500"), ("robust", "1"), ("robust-priority", "1"),
+    ("exits", "40000000"), ("terminated", "40000000")])
 def test_a_mutex_knows_its_holder_after_a_rollback(lab, what, shown):
-    program, file = lab.scratch / "mutexes", lab.scratch / "mapped"
-    local(f"gcc -pthread {Path(__file__).with_name('programs')}/mutexes.c -o {program}")
+    program, file = build_mutexes(lab), lab.scratch / "mapped"
     stale = Stale(lab, f"{program} {what} {file} || [ $? = 143 ]; [ ! -e {file} ] || od -An -tx4 -N4 {file}")
     assert stale.heal().output.split() == shown.split()
 

@@ -1,5 +1,6 @@
 #include "runtime/calls/mutexes.h"
 
+#include "runtime/calls/pass.h"
 #include "runtime/core/pointers.h"
 
 namespace ahead {
@@ -29,6 +30,33 @@ long unlock(Word& word) {
   if ((word & FUTEX_TID_MASK) != static_cast<uint32_t>(thread().tid)) return -EPERM;
   word = 0;
   return std::min(0L, sys(SYS_futex, &word, FUTEX_WAKE_PRIVATE, INT32_MAX));
+}
+
+// Outsiders may wait for such a mutex in the kernel, which allows no plain waiter beside them. So
+// we look again and again, and join them only if there are any and it knows us.
+long lock_shared(const Words& call, Word& word, bool waits, clockid_t clock) {
+  constexpr Time kLongestPause = 2 * kMillisecond;
+  const auto me = static_cast<uint32_t>(thread().tid);
+  const auto* deadline = reinterpret_cast<const timespec*>(waits ? call.arguments[3] : 0);
+  if (deadline && !readable(deadline)) return -EFAULT;
+  if (deadline && (deadline->tv_nsec < 0 || deadline->tv_nsec >= kSecond)) return -EINVAL;
+  for (Time pause = 20 * kMicrosecond;; pause = std::min(2 * pause, kLongestPause)) {
+    uint32_t seen = word;
+    const uint32_t owner = seen & FUTEX_TID_MASK;
+    if (owner == me) return -EDEADLK;
+    if (seen & FUTEX_WAITERS && thread().tid == thread().real_tid) {
+      if (const long result = sleep_in(call); result != -ESRCH)
+        return result == -EINTR ? kRestart : result;
+    } else if (owner == 0 && word.compare_exchange_strong(seen, seen | me)) {
+      return 0;
+    }
+    if (!waits) return -EAGAIN;
+    const timespec now = to_span(read_clock(clock)), rest = to_span(pause);
+    if (deadline &&
+        std::pair(now.tv_sec, now.tv_nsec) >= std::pair(deadline->tv_sec, deadline->tv_nsec))
+      return -ETIMEDOUT;
+    if (sleep_in(words(SYS_nanosleep, &rest, 0)) < 0) return kRestart;
+  }
 }
 
 void bequeath(const Thread& owner) {
@@ -62,18 +90,14 @@ long sys_futex(const Words& call) {
   if (as_word(word) % sizeof *word != 0) return -EINVAL;
   if (!writable(word)) return -EFAULT;
   AHEAD_PASS(await_verdict());
-  switch (operation & FUTEX_CMD_MASK) {
-    case FUTEX_LOCK_PI:
-      return lock(*word, true, FUTEX_CLOCK_REALTIME, call.arguments[3]);
-    case FUTEX_LOCK_PI2:
-      return lock(*word, true, operation & FUTEX_CLOCK_REALTIME, call.arguments[3]);
-    case FUTEX_TRYLOCK_PI:
-      return lock(*word, false, 0, 0);
-    case FUTEX_UNLOCK_PI:
-      return unlock(*word);
-    default:
-      return -ENOSYS;
-  }
+  const int command = operation & FUTEX_CMD_MASK;
+  if (command == FUTEX_WAIT_REQUEUE_PI || command == FUTEX_CMP_REQUEUE_PI) return -ENOSYS;
+  const bool is_private = operation & FUTEX_PRIVATE_FLAG, waits = command != FUTEX_TRYLOCK_PI;
+  if (command == FUTEX_UNLOCK_PI)
+    return is_private || thread().tid != thread().real_tid ? unlock(*word) : call_now(call);
+  const bool by_date = command == FUTEX_LOCK_PI || operation & FUTEX_CLOCK_REALTIME;
+  if (is_private) return lock(*word, waits, by_date ? FUTEX_CLOCK_REALTIME : 0, call.arguments[3]);
+  return lock_shared(call, *word, waits, by_date ? CLOCK_REALTIME : CLOCK_MONOTONIC);
 }
 
 void bequeath_own_mutexes() { bequeath(thread()); }

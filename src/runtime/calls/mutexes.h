@@ -8,7 +8,7 @@
 
 namespace ahead {
 
-// These are trapped, if private, and made of plain waits and wakes. No priority is inherited.
+// These are trapped, and made of plain waits. No priority is inherited.
 inline constexpr int kInheritingOperations[] = {FUTEX_LOCK_PI,         FUTEX_LOCK_PI2,
                                                 FUTEX_TRYLOCK_PI,      FUTEX_UNLOCK_PI,
                                                 FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI};

@@ -138,7 +138,7 @@ long install_filter() {
                                      SYS_mmap,           SYS_rt_sigaction};
   const auto untrapped_count = std::ranges::count(all_rules(), untrapped, &Rule::treatment);
   auto storing = std::ranges::count(all_rules(), true, &Rule::stores);
-  constexpr size_t kFutexLength = 3 + 2 * std::size(kInheritingOperations);
+  constexpr size_t kFutexLength = 4 + std::size(kInheritingOperations);
   constexpr size_t kPointers = 5, kPointersLength = 3 * kPointers + 1;
   size_t to_skip =
       std::size(kCommonest) + 1 + kFutexLength + 2 * untrapped_count - storing + kPointersLength;
@@ -146,12 +146,11 @@ long install_filter() {
   for (const uint32_t number : kCommonest) filter.unless(number, --to_skip);
   filter.when(SYS_futex, kFutexLength);
   filter.load(offsetof(seccomp_data, args[1]));
-  filter.keep_bits(~uint32_t{FUTEX_CLOCK_REALTIME});
-  for (const int operation : kInheritingOperations) {
-    filter.when(operation | FUTEX_PRIVATE_FLAG, 1);
-    filter.give(SECCOMP_RET_TRAP);
-  }
+  filter.keep_bits(FUTEX_CMD_MASK);
+  for (size_t left = std::size(kInheritingOperations); left > 0; left--)
+    filter.unless(kInheritingOperations[left - 1], left);
   filter.give(SECCOMP_RET_ALLOW);
+  filter.load(offsetof(seccomp_data, nr));
   for (const Rule& rule : all_rules()) {
     if (rule.treatment != untrapped || rule.stores) continue;
     filter.when(rule.number, 1);

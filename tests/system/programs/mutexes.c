@@ -11,7 +11,7 @@
 
 static pthread_mutex_t own, *mutex = &own;
 static pthread_barrier_t back;
-static long count;
+static long own_count, *count = &own_count;
 
 static void be_rolled_back(void) {
   char text[99];
@@ -38,9 +38,9 @@ static void* add(void* unused) {
   pthread_barrier_wait(&back);
   for (int i = 0; i < 500; i++) {
     if (pthread_mutex_lock(mutex) != 0) _exit(4);
-    const long before = count;
+    const long before = *count;
     if (i % 50 == 0) usleep(1000);
-    count = before + 1;
+    *count = before + 1;
     if (pthread_mutex_unlock(mutex) != 0) _exit(5);
   }
   return unused;
@@ -60,8 +60,8 @@ static void* die_holding(void* unused) {
 int main(int argc, char** argv) {
   pthread_t threads[3];
   if (argc < 2) return 2;
-  if (strcmp(argv[1], "inheriting") == 0) {
-    make(PTHREAD_PRIO_INHERIT, PTHREAD_MUTEX_STALLED, PTHREAD_PROCESS_PRIVATE);
+  if (strstr(argv[1], "inheriting")) {
+    make(PTHREAD_PRIO_INHERIT, strstr(argv[1], "robust") != 0, strstr(argv[1], "shared") != 0);
     pthread_barrier_init(&back, 0, 4), pthread_mutex_lock(mutex);
     for (int i = 0; i < 3; i++) pthread_create(&threads[i], 0, add, 0);
     be_rolled_back();
@@ -69,13 +69,21 @@ int main(int argc, char** argv) {
     pthread_create(&impatient, 0, give_up, 0), pthread_join(impatient, 0);
     pthread_barrier_wait(&back), pthread_mutex_unlock(mutex);
     for (int i = 0; i < 3; i++) pthread_join(threads[i], 0);
-    printf("%ld\n", count);
-  } else if (strcmp(argv[1], "robust") == 0) {
-    make(PTHREAD_PRIO_NONE, PTHREAD_MUTEX_ROBUST, PTHREAD_PROCESS_PRIVATE);
+    printf("%ld\n", *count);
+  } else if (strstr(argv[1], "robust")) {
+    make(strstr(argv[1], "priority") ? PTHREAD_PRIO_INHERIT : PTHREAD_PRIO_NONE, PTHREAD_MUTEX_ROBUST, PTHREAD_PROCESS_PRIVATE);
     pthread_barrier_init(&back, 0, 2), pthread_create(threads, 0, die_holding, 0);
     pthread_barrier_wait(&back), be_rolled_back(), pthread_barrier_wait(&back);
     const struct timespec late = in_ms(30000);
     printf("%d\n", pthread_mutex_timedlock(mutex, &late) == EOWNERDEAD);
+  } else if (strstr(argv[1], "together")) {  // with another that the first has made it for
+    const int file = open(argv[2], O_RDWR | O_CREAT, 0600);
+    if (ftruncate(file, sizeof own + sizeof(long)) < 0) return 2;
+    mutex = mmap(0, sizeof own + sizeof(long), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    count = (long*)(mutex + 1);
+    if (strstr(argv[1], "first")) make(PTHREAD_PRIO_INHERIT, 0, PTHREAD_PROCESS_SHARED);
+    puts("ready"), fflush(stdout), getchar();
+    pthread_barrier_init(&back, 0, 1), add(0);
   } else {
     be_rolled_back();
     const int file = open(argv[2], O_RDWR | O_CREAT, 0600);
