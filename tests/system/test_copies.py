@@ -26,7 +26,8 @@ DESTROYERS = {
 def start(lab, script, output):
     """Everything is cached, and nothing can be confirmed before the job has gone as far as it can."""
     office = lab.client("office")
-    sums = office.run(f"{MAKE}; ls -a . dir >/dev/null; {SUMS}").output
+    office.run(MAKE)
+    sums = office.run(f"ls -la . dir >/dev/null; {SUMS}").output
     (lab.scratch / "script").write_text(f"echo ready >&3; read; {script}")
     job = lab.adopt(Job(f"exec {BIN}/ahead run bash {lab.scratch}/script 3>&1 {output}",
                         office.mount, stdin=subprocess.PIPE))
