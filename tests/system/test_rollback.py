@@ -203,6 +203,16 @@ def test_a_local_copy_that_cannot_be_written_keeps_the_original(lab):
     assert stale.centre.plain("cat calm").output == "calm\n"
 
 
+def check_until_a_guess_is_wrong(client, script, expected):
+    """A stalled disk can keep the colleague quiet for a whole job. That job must be right too, but proves too little."""
+    for letter in "abcde":
+        job = client.run(script, env={"ROUND": letter}, timeout=60)
+        assert job.output == expected
+        if job.stats["wrong_guesses"] > 0:
+            return
+    pytest.fail("no job ever met the colleague's changes")
+
+
 COMPILE = "cc -c n.c -o $n.o"
 RESTLESS = {
     "rewritten": ('echo "#define N $n" >n.h', COMPILE),
@@ -218,17 +228,15 @@ def test_a_header_that_never_stops_changing_does_not_starve_a_build(lab, way):
     office, centre = lab.client("office", rtt="100ms"), lab.client("centre")
     centre.plain("echo '#define N 0' >n.h; echo '#include \"n.h\"\nint n;' >n.c")
     centre.start_plain(f"for ((n = 0;; n++)); do {change}; sleep 0.05; done")
-    job = office.run(f"for n in 1 2 3 4; do {step}; done; ls *.o | wc -l", timeout=60)
-    assert job.output == "4\n" and job.stats["wrong_guesses"] > 0
+    check_until_a_guess_is_wrong(office, f"for n in 1 2 3 4; do {step}; done; ls *.o | wc -l; rm *.o", "4\n")
 
 
 def test_a_log_that_a_sibling_and_a_colleague_keep_appending_to_can_be_read(lab):
     office, centre = lab.client("office", rtt="100ms"), lab.client("centre")
     centre.plain("echo first >log")
     centre.start_plain("while :; do echo colleague >>log; sleep 0.02; done")
-    job = office.run("""(while :; do echo sibling >>log; sleep 0.02; done) &
-        for n in 1 2 3 4; do echo mine$n >>log; cat log | grep -c mine; done; kill $!""", timeout=60)
-    assert job.output == "1\n2\n3\n4\n" and job.stats["wrong_guesses"] > 0
+    check_until_a_guess_is_wrong(office, """(while :; do echo sibling >>log; sleep 0.02; done) &
+        for n in 1 2 3 4; do echo mine$ROUND$n >>log; cat log | grep -c mine$ROUND; done; kill $!""", "1\n2\n3\n4\n")
 
 
 def test_a_process_killed_while_it_waits_for_a_wrong_guess_stays_dead(lab):
