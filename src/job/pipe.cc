@@ -99,6 +99,7 @@ void Pipe::add_piece(Process& actor, size_t capacity) {
 void Pipe::write(Process& actor, std::span<const char> bytes) {
   const bool was_empty = unread_ == 0;
   changes++;
+  written_ += bytes.size();
   while (!bytes.empty()) {
     // For a writer that keeps ahead of its reader, each piece is twice as large as the last.
     const bool goes_on = unread_ > 0 && may_add_to_newest(actor);
@@ -147,6 +148,7 @@ void Pipe::read(Process& actor, std::span<char> bytes) {
 
 void Pipe::undo_write(Piece& piece) {
   unread_ -= piece.size;
+  written_ -= piece.size;
   piece.size = 0;
   announce();
 }

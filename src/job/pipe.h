@@ -48,6 +48,8 @@ class Pipe {
   bool has_readers() const { return reader_ && reader_->holders > 0; }
   bool has_writers() const { return writer_ && writer_->holders > 0; }
   uint64_t unread() const { return unread_; }
+  // Unlike `changes`, it rises only with news for a reader, and a rollback sets it back.
+  uint64_t arrivals() const { return 1 + written_ + !has_writers(); }
   uint64_t room() const;
   // Who wrote the next unread byte, if that is not confirmed yet.
   const Mark* next_write() const;
@@ -112,6 +114,7 @@ class Pipe {
   Piece* newest_ = nullptr;
   Cursor cursor_{};
   uint64_t unread_ = 0;
+  uint64_t written_ = 0;
   Position frozen_at_ = 0;
   bool stretched_ = false;
   Mark reads_;

@@ -183,6 +183,16 @@ print([events for _, events in watcher.poll(0)])""")
     assert lab.client("client", rtt="10ms").run(script).output == local(script).output
 
 
+def test_a_rollback_makes_no_edge_for_epoll(lab):
+    script = python("""import os, select, time
+(out, into), watcher = os.pipe(), select.epoll()
+watcher.register(out, select.EPOLLIN | select.EPOLLET)
+for turn in range(300):
+    os.path.exists(f"guess{turn}"), time.sleep(0.001), print(len(watcher.poll(0)))
+    turn % 3 == 1 and os.write(into, b"xx"), turn % 6 == 3 and os.read(out, 4)""")
+    assert lab.client("client", rtt="4ms").run(script, "--chaos", "25").output == local(script).output
+
+
 def test_a_local_file_does_not_seem_to_change_while_it_is_read(lab):
     script = python(f"""import os
 os.path.exists("guess"), os.write(os.open("{lab.scratch}/file", os.O_CREAT | os.O_WRONLY), b"x")

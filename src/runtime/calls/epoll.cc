@@ -93,7 +93,7 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
   size_t count = 1;
   for (const Interest& interest : interests()) {
     if (interest.set != set || interest.events == 0) continue;
-    edges[count] = {interest.events & EPOLLET ? interest.reported : 0};
+    edges[count] = {(interest.events & EPOLLET) != 0, interest.reported};
     fds[count++] = {.fd = interest.fd, .events = static_cast<short>(interest.events)};
   }
   thread().awaits_events = true;

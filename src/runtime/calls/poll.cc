@@ -34,13 +34,19 @@ long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep, Time& 
       const Descriptor& end = program().descriptors[polled.fd];
       if (end.kind != Kind::pipe) continue;
       Pipe &incoming = *end.shared->pipe, &outgoing = incoming.outgoing();
-      const uint64_t changes = incoming.changes + outgoing.changes;
       PipeEdge* edge = edges ? &edges[&polled - fds.data()] : nullptr;
+      if (edge && !edge->matters) edge = nullptr;
+      const bool only_reads = edge && end.may_read() && !(polled.events & (POLLOUT | POLLWRNORM));
+      const uint64_t changes =
+          only_reads ? incoming.arrivals() : incoming.changes + outgoing.changes;
       if (will_sleep && fds.size() == 1 && polled.events == POLLIN)
         kept = incoming.kept_from(actor());
       const bool is_quiet = kept > 0 || (edge && edge->reported == changes);
       const long events = is_quiet ? 0 : pipe_events(polled.fd, polled.events);
       AHEAD_PASS(events);
+      // If a write that it has counted were undone and made again, it would miss that edge.
+      if (events && only_reads && !incoming.observe_contents(actor(), incoming.unread()))
+        return need_checkpoint();
       if (edge) edge->now = changes;
       polled.revents = static_cast<short>(events);
       ready += events != 0;

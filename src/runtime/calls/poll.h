@@ -8,8 +8,9 @@
 
 namespace ahead {
 
-// A pipe counts as ready only if Pipe::changes is no longer `reported`.
+// If it `matters`, a pipe counts as ready only once its count of changes is no longer `reported`.
 struct PipeEdge {
+  bool matters;
   uint64_t reported, now;
 };
 
