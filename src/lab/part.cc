@@ -135,8 +135,9 @@ void Part::kill() const {
 
 Status Part::stop() const {
   const std::vector<pid_t> group = processes();
-  if (const pid_t pid = leader()) ::kill(pid, SIGTERM);
+  // In this order: a late SIGCONT would cancel the SIGSTOP for which LeakSanitizer waits at exit.
   resume();
+  if (const pid_t pid = leader()) ::kill(pid, SIGTERM);
   if (all_come_to(has_ended, group)) return {};
   kill();
   return Error{ETIMEDOUT, folder_ + " ignored SIGTERM, and was killed"};
