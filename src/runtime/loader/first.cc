@@ -1,8 +1,8 @@
 #include "runtime/loader/first.h"
 
+#include <asm/termbits.h>
 #include <dirent.h>
 #include <sys/ioctl.h>
-#include <termios.h>
 
 #include "runtime/calls/limits.h"
 #include "runtime/calls/open.h"
