@@ -59,3 +59,11 @@ The server used to decide those too, so every conflict was a refusal and a rollb
 loops of `sqlite3` inserting 15 rows took 19.7 s, against 0.07 on local disk. The job now remembers its own locks, and
 one that meets another depends on it and gets `EAGAIN`, or sleeps: 0.21 s. The table needs no undo. Since the server
 checks every lock that is taken, a rollback simply forgets the owners that it touches.
+
+## A lost update
+
+In an hour of the audit, a counter in a mapped file lost an increment in 2 rooms of 4,049, each time just after a loan
+had been recalled. The process that wanted the file noted its mapping, and then needed a checkpoint before the kernel
+had made it. A checkpoint looks in `/proc` for shared memory that is still there, found none, and forgot the note; so no
+lock refreshed that mapping again. We found it by reading, and then made it happen every time with a child that moves
+the file's offset under a guess.

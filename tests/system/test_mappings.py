@@ -134,6 +134,10 @@ def test_the_user_hears_of_a_stopped_holder_that_keeps_somebody_waiting(lab):
     assert job.finish().output == "first\n"
 
 
+def test_a_mapping_is_not_forgotten_by_a_checkpoint_that_is_taken_as_it_is_made(lab):
+    assert lab.client("client", "40ms").run(f"{MAPS} needs_a_checkpoint_to_map mapped").output == "b'\\x00'\nb'x'\n"
+
+
 def test_a_store_is_found_by_a_seek_for_data(lab):
     assert lab.client("client", "4ms").run(f"{MAPS} fills_a_hole mapped").output == "True\n"
 

@@ -35,7 +35,10 @@ long map_shared(const Words& call, bool of_file) {
 
 long map_through_mount(const Words& call, Ino ino) {
   AHEAD_PASS(hold_mapping(ino, call.arguments[2] & PROT_WRITE));
-  return map_shared(call, true);
+  program().mappings_under_way++;
+  const long address = map_shared(call, true);
+  program().mappings_under_way--;
+  return address;
 }
 
 bool is_borrowable(const Words& call) {

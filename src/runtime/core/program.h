@@ -131,6 +131,7 @@ struct Program : Lineage {
   bool borrows_memory;  // a vfork child
   bool unclonable;      // it has something that a clone would not get right
   bool had_shared_memory;
+  int mappings_under_way;  // held, though the kernel does not list them yet
   // Around its shared mappings for which mprotect is not trapped.
   struct Span {
     uintptr_t start, end;

@@ -34,7 +34,8 @@ size_t count_writable_shared_mappings() {
 
 bool shares_memory() {
   Program& mine = program();
-  if (!mine.had_shared_memory || mine.unclonable || count_writable_shared_mappings() > 0)
+  if (!mine.had_shared_memory || mine.unclonable || mine.mappings_under_way > 0 ||
+      count_writable_shared_mappings() > 0)
     return mine.had_shared_memory;
   mine.had_shared_memory = false;
   mine.shared_span = {};

@@ -152,6 +152,21 @@ def is_stopped(by):
     os.kill(child, signal.SIGKILL)
 
 
+def needs_a_checkpoint_to_map():
+    """Mapping through the mount needs the offset, which a child has moved under a guess."""
+    file, locked = create(), 0x2000
+    if not (child := os.fork()):
+        while True:
+            guess(), os.lseek(file, 1, os.SEEK_CUR), time.sleep(0.01)
+    end = time.monotonic() + 0.3
+    while time.monotonic() < end:
+        pass
+    address = libc.mmap(None, SIZE, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | locked, file, 0)
+    pages = (ctypes.c_char * SIZE).from_address(address)
+    os.kill(child, signal.SIGKILL), os.wait()
+    print(pages[0]), guess(), os.pwrite(file, b"x", 0), print(pages[0])
+
+
 def fills_a_hole():
     os.ftruncate(file := create(), 1 << 20)
     pages = mmap.mmap(file, 0)
