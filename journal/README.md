@@ -74,5 +74,6 @@ three entries below are the place to start.
 | [differential-testing](differential-testing.md) | What did random calls find, when compared with a local disk? |
 | [simulator](simulator.md) | How does the real code run under a seed, and can that fail? |
 | [audit](audit.md) | Does all that racing clients saw fit one run in which each call waited? |
+| [chance-failures](chance-failures.md) | Which tests fail one run in fifty, and was the test or the system wrong? |
 | [read-through](read-through.md) | What was still wrong after all those tests, and which questions found it? |
 | [deployment](deployment.md) | What went wrong when we installed it from the guide? |

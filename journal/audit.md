@@ -141,7 +141,7 @@ Run three at once on each pair of cores, CI's audit failed 9 times in 48: after 
 from the others again. A fresh machine passed 42 runs. With more sockets on it, the lab's relay had 4,097 connections
 waiting. It read all of `/proc/net/tcp` for each, to learn which server had dialled, and etcd gave up and dialled again
 faster than that. Now one reading serves the whole queue, and the first machine passed 52 runs. With 30,000 more sockets
-a single reading is too slow, and 11 of 12 still fail.
+a single reading is too slow, and 11 of 12 still failed, until the relay [asked about one socket](chance-failures.md).
 
 ## False alarms
 
