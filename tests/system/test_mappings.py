@@ -178,3 +178,21 @@ def test_a_process_that_cannot_be_checkpointed_gets_through_a_long_chain_of_link
 unclonable = mmap.mmap(-1, 1, prot=mmap.PROT_READ)
 print(os.path.exists("loop"))'""", "--chaos", "50", timeout=60)
     assert job.output == "False\n"
+
+
+@pytest.mark.lab(settings=['orphan_grace = "1s"'])
+@pytest.mark.parametrize("pause", [0, 4], ids=["just removed", "collected"])
+def test_a_lock_ignores_a_file_that_is_no_longer_mapped_but_refreshes_one_that_is(lab, pause):
+    job = lab.client("office").start(f"""{PYTHON} -BISc 'import fcntl, mmap, os, time
+keep, guard, files = mmap.mmap(-1, 4096), open("guard", "w"), [open(name, "w+b", 0) for name in "ab"]
+for file in files: file.write(b"old")
+gone, kept = (mmap.mmap(file.fileno(), 3) for file in files)
+gone.close(); files[0].close(); os.unlink("a"); time.sleep({pause})
+fcntl.flock(guard, fcntl.LOCK_EX); fcntl.flock(guard, fcntl.LOCK_UN)
+print(kept[:], flush=True); input()
+fcntl.flock(guard, fcntl.LOCK_EX)
+print(kept[:])'""", stdin=subprocess.PIPE)
+    assert job.read_line() == "b'old'\n", job.errors
+    lab.client("centre").plain("printf new 1<>b")
+    job.tell()
+    assert job.finish().output == "b'new'\n"

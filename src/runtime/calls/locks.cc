@@ -34,10 +34,14 @@ long refresh_mappings() {
     AHEAD_PASS(settle_files("a mapped file"));
     Path path;
     set_path_by_inode(path, hold.description->mapped);
-    const OwnedFd file(sys(SYS_open, path.c_str(), O_RDWR | O_CLOEXEC));
+    const long writable = sys(SYS_open, path.c_str(), O_RDWR | O_CLOEXEC);
+    const OwnedFd file(writable == -EACCES ? sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC)
+                                           : writable);
+    if (file.get() == -ENOENT || file.get() == -ESTALE) continue;  // removed long ago
     AHEAD_PASS(file.get());
     AHEAD_PASS(sys(SYS_fsync, file.get()));
   }
+  release_unmapped();
   return 0;
 }
 

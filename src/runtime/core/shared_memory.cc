@@ -7,6 +7,27 @@
 #include "runtime/files/borrowed.h"
 
 namespace ahead {
+namespace {
+
+// A line's fifth word is its inode number. Any device will do, and in doubt it is mapped.
+bool is_still_mapped(Ino ino) {
+  const OwnedFd maps(sys(SYS_open, "/proc/thread-self/maps", O_RDONLY | O_CLOEXEC));
+  int word = 1;
+  uint64_t number = 0;
+  char text[4096];
+  long got;
+  while ((got = sys(SYS_read, maps.get(), text, sizeof text)) > 0) {
+    for (const char letter : std::span(text, got)) {
+      if (word == 5 && letter == ' ' && Ino{number} == ino) return true;
+      if (word == 5) number = number * 10 + (letter - '0');
+      word += letter == ' ';
+      if (letter == '\n') word = 1, number = 0;
+    }
+  }
+  return got < 0;
+}
+
+}  // namespace
 
 // Each line starts "from-to rwxs". The job's own memory is one such. One that has been made
 // read-only may be made writable again unseen.
@@ -78,6 +99,16 @@ void note_shared_memory(bool writable) {
   if (thread().tid != thread().real_tid) catch_endings(kAllEndings);  // see calls/mutexes.h
   // shares_memory() does not see this one, which mprotect may yet make writable.
   program().unclonable |= !writable;
+}
+
+void release_unmapped() {
+  if (program().mappings_under_way > 0) return;
+  for (const Hold& hold : process().holds) {
+    Description& held = *hold.description;
+    if (held.role != Description::Role::shared_mapping || is_still_mapped(held.mapped)) continue;
+    const Turn turn;
+    held.release(actor(), process());
+  }
 }
 
 void release_mappings() {

@@ -18,5 +18,7 @@ long add_mapping(Ino ino, bool writable);
 void note_shared_memory(bool writable);
 // Gives up the files of the share that were mapped through the mount. Needs the job's lock.
 void release_mappings();
+// Gives up those that have been unmapped since, while other shared memory remains.
+void release_unmapped();
 
 }  // namespace ahead
