@@ -23,3 +23,9 @@ lesson: an error's default must be an error.
 **A refused write stayed visible**, as an independent audit found. An open kept the kernel's pages if the file's version
 had not changed, and a refusal leaves it unchanged. Pages now count as a version's only if nothing has been written
 since, and nothing was unsaved when they were read.
+
+**Two opens at one moment.** The daemon noted a file's new version as it told one open to drop the old pages, and so
+told the next to keep them. But the kernel drops them only when the first caller runs again, and says nothing. Its own
+check of size and time nearly always hid that. With both kept the same and twelve threads opening at once, one read the
+old byte within 14 rounds, in each of three runs. The suspicion came from an audit's finding that turned out to have
+another cause. Every open now drops the pages until one that did so has been closed.

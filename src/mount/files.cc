@@ -50,14 +50,15 @@ Result<HandleId> open_handle(Request& request, Inode inode, fuse_file_info& file
   file.fh = static_cast<uint64_t>(handle->id);
   // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.
   file.direct_io = handle->direct = (file.flags & O_ACCMODE) == O_WRONLY && (file.flags & O_APPEND);
-  file.keep_cache = handles.pages_are_current(inode) && !request.is_visit();
+  handle->drop = handles.check_pages(inode);
+  file.keep_cache = !handle->drop && !request.is_visit();
   return handle->id;
 }
 
 // The caller was interrupted, so the kernel will neither release the handle nor drop old pages.
 void undo_open(Handles& handles, HandleId id, Ino ino) {
-  handles.close(id);
   handles.forget_pages(ino);
+  handles.close(id);
 }
 
 Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {

@@ -17,7 +17,8 @@ std::shared_ptr<Handle> Handles::open(Ino ino, bool writes) {
 
 void Handles::close(HandleId id) {
   const std::lock_guard lock(mutex_);
-  handles_.erase(id);
+  if (const auto closed = handles_.extract(id); closed && closed.mapped()->drop)
+    finish_drop(*closed.mapped()->drop);
   // An inode can outlive its last handle by a request or a verdict, so sweep for the dead.
   if (inodes_.size() < 2 * handles_.size() + 64) return;
   std::erase_if(inodes_, [](const auto& entry) { return entry.second.expired(); });
@@ -68,20 +69,31 @@ void Handles::drain_all(std::chrono::seconds at_most) {
   budget_.wait_for_verdicts(at_most);
 }
 
-bool Handles::pages_are_current(const Inode& file) {
+std::optional<PageDrop> Handles::check_pages(const Inode& file) {
   std::unique_lock lock(mutex_);
-  const auto [known, added] = page_versions_.try_emplace(file.ino);
-  const bool current =
-      std::exchange(known->second, file.content_version) == file.content_version && !added;
+  const auto [known, added] = pages_.try_emplace(file.ino);
+  Pages& pages = known->second;
+  if (added || pages.version != file.content_version) pages = {file.content_version, ++last_drop_};
+  const PageDrop drop{file.ino, pages.drop};
   lock.unlock();
   // Pages that are read now would hold writes that may yet be refused.
   if (const auto open = open_inode(file.ino); open && open->has_unsaved()) forget_pages(file.ino);
-  return current;
+  return drop.serial ? std::optional(drop) : std::nullopt;
+}
+
+void Handles::note_dropped(const PageDrop& drop) {
+  const std::lock_guard lock(mutex_);
+  finish_drop(drop);
+}
+
+void Handles::finish_drop(const PageDrop& drop) {
+  const auto known = pages_.find(drop.ino);
+  if (known != pages_.end() && known->second.drop == drop.serial) known->second.drop = 0;
 }
 
 void Handles::forget_pages(Ino ino) {
   const std::lock_guard lock(mutex_);
-  page_versions_.erase(ino);
+  pages_.erase(ino);
 }
 
 }  // namespace ahead::mount

@@ -14,10 +14,17 @@ struct Snapshot {
   std::vector<char> names;  // ListedNames
 };
 
+// The dropping of a file's old pages, which others may count on only once it is over.
+struct PageDrop {
+  Ino ino{};
+  uint64_t serial = 0;
+};
+
 struct Handle {
   HandleId id{};
   std::shared_ptr<OpenInode> inode;
   std::unique_ptr<Claims::Claim> claim;  // if it could be mapped for writing
+  std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
   bool writes = false;
   bool direct = false;  // its writes pass by the page cache
   // Any later loss fails it for good: were it reported once, a child's close could swallow it.
@@ -48,21 +55,28 @@ class Handles {
   Status refresh_each();
   void drain_all(std::chrono::seconds at_most);
 
-  // Notes that the kernel's pages of the file will now be as new as `file`. False if those that it
-  // has may be older.
-  bool pages_are_current(const Inode& file);
+  // Nothing if the kernel's pages of the file are as new as `file`. Otherwise the caller is to have
+  // them dropped.
+  std::optional<PageDrop> check_pages(const Inode& file);
+  void note_dropped(const PageDrop& drop);
   void forget_pages(Ino ino);
 
  private:
+  struct Pages {
+    Version version = 0;
+    uint64_t drop = 0;  // the serial of the one that is awaited, if any is
+  };
+
   std::vector<std::shared_ptr<OpenInode>> open_inodes();
+  void finish_drop(const PageDrop& drop);
 
   Share& share_;
   WriteBudget budget_;
   std::mutex mutex_;
-  uint64_t last_id_ = 0;
+  uint64_t last_id_ = 0, last_drop_ = 0;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
-  std::unordered_map<Ino, Version> page_versions_;
+  std::unordered_map<Ino, Pages> pages_;
 };
 
 }  // namespace ahead::mount

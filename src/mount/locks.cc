@@ -33,9 +33,11 @@ Status show_latest(MountState& mount, Ino ino) {
   tell_size(mount, ino);
   const Result<Inode> file = mount.share.inode(ino);
   AHEAD_TRY(file);
-  if (mount.handles.pages_are_current(*file) || mount.visitor.drop_pages(ino)) return {};
-  mount.handles.forget_pages(ino);
-  return Error{EIO};
+  const std::optional<PageDrop> drop = mount.handles.check_pages(*file);
+  if (!drop) return {};
+  if (!mount.visitor.drop_pages(ino)) return Error{EIO};
+  mount.handles.note_dropped(*drop);
+  return {};
 }
 
 // A mapping that is shared under locks on its parts is an index of other files, as a rule. So such

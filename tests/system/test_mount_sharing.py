@@ -8,6 +8,7 @@ import os
 import signal
 import struct
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -426,3 +427,21 @@ def test_renaming_one_link_onto_another_changes_nothing(lab):
     script = f"""echo 1 >a; ln a b; {PYTHON} -c 'import os; os.rename("a", "b"); os.rename("a", "a")'
         echo 2 >>b; cat a; stat -c %h a b"""
     assert lab.client("client").plain(script).output.split() == ["1", "2", "2", "2"]
+
+
+def test_opens_at_one_moment_all_see_the_new_content(lab):
+    """Only one of them finds the version new. Size and time stay, so the kernel drops no page by itself."""
+    near, far, readers, size = lab.client("near"), lab.client("far", rtt="6ms"), 12, 1 << 20
+    start = threading.Barrier(readers)
+
+    def last_byte(_):
+        start.wait()
+        with open(far.mount / "f", "rb", buffering=0) as file:
+            return os.pread(file.fileno(), 1, size - 1)
+
+    near.plain(f"head -c {size} /dev/zero >f")
+    with ThreadPoolExecutor(readers) as pool, open(near.mount / "f", "r+b", buffering=0) as writer:
+        for turn in range(1, 100):
+            (far.mount / "f").read_bytes()
+            os.pwrite(writer.fileno(), bytes([turn]), size - 1), os.utime(writer.fileno(), (1, 1)), os.fsync(writer.fileno())
+            assert set(pool.map(last_byte, range(readers))) == {bytes([turn])}
