@@ -110,7 +110,7 @@ def build(name, bug):
 
 
 def is_caught(name, bug, programs):
-    options = ["--seconds", "60", "--rooms", "6", "--record", COPY / name / "record", *bug.options.split()]
+    options = ["--seconds", "60", "--rooms", "6", "--estates", "0", "--record", COPY / name / "record", *bug.options.split()]
     done = subprocess.run([sys.executable, "-m", "audit", *options],
                           env={**os.environ, "AHEAD_BIN": str(programs)}, capture_output=True, text=True)
     lines = done.stdout.splitlines()
