@@ -134,6 +134,7 @@ def enter(dice, mark, _):
             glance()
             return database.execute("commit")
         except sqlite3.OperationalError as error:
+            print(f"{time.time():.0f} {error.sqlite_errorname}", file=sys.stderr)
             if str(error) not in ("database is locked", "locking protocol"):
                 raise
             database.rollback()
