@@ -143,6 +143,34 @@ waiting. It read all of `/proc/net/tcp` for each, to learn which server had dial
 faster than that. Now one reading serves the whole queue, and the first machine passed 52 runs. With 30,000 more sockets
 a single reading is too slow, and 11 of 12 still failed, until the relay [asked about one socket](chance-failures.md).
 
+## Estates
+
+Rooms last seconds and have small files, and no fault kills a twin. So borrowed mappings, large transfers and the
+store's patches had never met a power cut with anybody checking the bytes. An estate is a twin that lives on the
+cluster: its seeds go into a diary on the share before each chore, so even a job that dies says what it had begun.
+
+No byte was ever wrong. What estates found was jobs that stopped, and we misread that twice:
+
+- The first hang looked like slow SQLite. It was the one client with a 4 MiB cache, which had downloaded 13 GiB for one
+  read. Only recording `ahead status` at a hang showed it.
+- Other hangs really were slow: a process that shares a mapping waits a round trip for each of 1,280 writes. The program
+  now shows signs of life. That made it easy to explain the rest away too. When two SQLite writers got "locking
+  protocol" for minutes, we took it for starvation, asked for it to be documented, and made the load back off. It still
+  failed, with the rival asleep. A process kept its hold on every index file that it had ever mapped, and once the
+  server had collected one, each lock failed. Sixteen plain attempts had not repeated it, since it needs a second
+  mapping and `orphan_grace`. The load was changed three times before the system was suspected again.
+
+The lost update came from rooms, twice in an hour, and looked like a race in the mount's page cache. But in one room the
+same process was stale again four seconds later, and in between had seen only what its siblings' locks had brought in.
+So its mapping had been forgotten for good, by a checkpoint taken just before the `mmap`. A program aimed at that failed
+5 times in 421, and 0 in 2,809 after the fix.
+
+Going through the documents for promises without a check found two more bugs within minutes: "a sequencer resigns when
+its store hangs" had never met a frozen file system, nor had a job's `fsync` of a local file met a power cut.
+
+The first bug that we planted for estates swept the bases of patches. The server noticed by itself and stopped, which
+proved nothing about the comparison of bytes, so a quiet one took its place.
+
 ## False alarms
 
 - The first client with its clock ahead never connected. That was libfaketime, which also shifts timers on the monotonic
@@ -153,4 +181,6 @@ a single reading is too slow, and 11 of 12 still failed, until the relay [asked 
 - A twin differed in a link count, since `mv` between two of its folders was a rename on local disk and a copy from the
   share. It now moves within one.
 - One run ended when a fault tried to copy a cache that the fault before had deleted.
+- An estate's first "loss" was `copy_file_range` copying less than it was asked to, as it may.
+- One hour ended in `ENOSPC`: a server that copies a store needs room for two, and its disk had 8 GB.
 - The first run on separate machines was thrown away, after another test killed its servers and took their ports.
