@@ -41,3 +41,10 @@ checkpoints as before.
 **What an independent audit found.** A removal waited for a sibling's output that it had never heard of, whose reader
 was waiting for the removal. We had let everybody know of all confirmed output, because the overlay forgets who made a
 confirmed change. Now only what the makers of changes knew becomes common knowledge.
+
+**Scripts.** We had measured only builds. The serial script, which prints a small file and then replaces it, went from
+5.2 s to 33: a round trip for each step. A small file whose creation is still unconfirmed now waits for no stream,
+unless another file has been destroyed since it was made, as in `gzip f; cat f.gz; rm f.gz`. That alone cannot spare
+the script, since each of its files does derive from one that is gone. So up to 4 KiB that a `rename` replaces also
+waits for no pipe or socket, in whose buffer it could be lost in a waiting run too. That knowingly gives up a little.
+With its output in a file, such a script still pays the round trips.

@@ -106,7 +106,10 @@ class Journal {
   Position last_change = 0;  // of the share
   Position last_local = 0;   // of a local file
   Position last_sent = 0;    // of a stream that the job opened itself
+  Position last_filed = 0;   // of output to an inherited file
   Position last_rollback = 0;
+  Position last_destruction =
+      0;             // of a file of the share that may have had the only copy of something
   Copies announced;  // what those who have changed the share knew of
   // These two concern the open batch, and only when it is cut.
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept

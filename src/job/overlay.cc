@@ -66,6 +66,7 @@ void Overlay::apply(Change& change) {
     const Touch& touch = plan.touches[i];
     Node* node = find(touch.ino);
     if (!node) node = &add(touch.ino);
+    if (touch.role == Touch::Role::created) node->created_at = change.at;
     if (touch.ino == mutation.ino && change.has_patch()) {
       if (change.appends) change.patch.offset = node->now.size;
       node->body.push(change.patch);

@@ -34,6 +34,7 @@ class Overlay {
     Body body;
     List<Name> names;
     Mark mark;
+    Position created_at = 0;    // if the job made it
     bool version_seen = false;  // since its last change
   };
 

@@ -57,6 +57,23 @@ def test_nothing_is_destroyed_while_the_reader_has_not_taken_the_copy_or_once_it
     assert office.plain(SUMS).output == sums
 
 
+def test_a_new_file_that_has_the_bytes_of_a_removed_one_is_kept_too(lab):
+    script = "cp dir/small a; rm dir/small; cp a b; rm a; cat b dir/1; rm b"
+    office, job, _ = start(lab, script, f">{lab.scratch}/backup")
+    resource.prlimit(supervisor_of(job), resource.RLIMIT_FSIZE, (1000, 1000))
+    office.link("--heal")
+    job.finish(status=125)
+    assert "small\n" in lab.client("centre").plain("cat dir/small a b || true").output
+
+
+@pytest.mark.parametrize("step", ["expr $(cat n) + 1 >new; mv new n; cat n", "echo $i >t; cat t; rm t"])
+def test_a_script_does_not_wait_to_discard_the_small_files_that_it_has_printed(lab, step):
+    stale = Stale(lab, f"{PAUSE}; echo 0 >n; for i in $(seq 30); do {step}; done")
+    stale.office.link("--heal")
+    assert stale.job.finish().output.split() == [str(n) for n in range(1, 31)]
+    assert "saving a copy first" not in stale.job.stats["waits"]
+
+
 def test_a_removal_does_not_wait_for_output_that_it_has_not_heard_of(lab):
     office = lab.client("office", "4ms")
     office.run(MAKE)

@@ -31,12 +31,12 @@ Position local_copies_of(Ino file) {
                   holds_temporary ? if_read_before(passed_on(file), known.temporary) : 0);
 }
 
-// 1 if it has raised a gate.
-long put_behind(Position local, Ino file, bool is_firm = true) {
+// 1 if it has raised a gate. Streams count only if they may hold a copy of `file`.
+long put_behind(Position local, std::optional<Ino> file, bool is_firm = true) {
   Journal& journal = job().journal;
   const Position streamed = known_copies().stream;
   const bool may_be_lost = streamed > std::min<Position>(journal.released, journal.lost_after());
-  const Position stream = may_be_lost ? if_read_before(file, streamed) : 0;
+  const Position stream = may_be_lost && file ? if_read_before(*file, streamed) : 0;
   const Position last = std::max(local, stream);
   if (stream == 0 && last <= journal.released) return 0;
   if (journal.has_too_many_gates()) return need_progress("saving a copy first");
@@ -47,6 +47,21 @@ long put_behind(Position local, Ino file, bool is_firm = true) {
   }
   journal.raise_gate({last, stream}, is_firm);
   return 1;
+}
+
+// Scripts make, read and discard small files between any two lines of their output, and would pay a
+// round trip for each. One that was never saved is no loss, unless it took the place of another
+// that has gone since. And a tiny one's copy could lie unread in a pipe even if each call waited.
+long put_destruction_behind(Position local, Ino file, Verb verb) {
+  Journal& journal = job().journal;
+  const Overlay::Node* node = job().overlay.find(file);
+  const bool is_young = node && node->created_at > journal.confirmed;
+  const bool is_scratch =
+      is_young && node->now.size <= kBlockBytes && node->created_at > journal.last_destruction;
+  const bool is_superseded = is_young && node->now.size <= kAtomicWrite && verb == Verb::rename &&
+                             journal.last_filed <= journal.released;
+  if (!is_scratch) journal.last_destruction = journal.tail();
+  return put_behind(local, is_scratch || is_superseded ? std::nullopt : std::optional(file));
 }
 
 }  // namespace
@@ -67,16 +82,17 @@ long put_behind_copies(const Mutation& mutation, const Plan& plan,
   if (Inode saved; mutation.verb == Verb::resize && mutation.offset == 0 &&
                    !job().overlay.find(mutation.ino) &&
                    program().cache.find_inode(mutation.ino, saved) && saved.size <= kBlockBytes) {
+    job().journal.last_destruction = job().journal.tail();
     const long raised = put_behind(local_copies_of(mutation.ino), mutation.ino, false);
     if (raised > 0) empties = saved.content_version;
     return raised;
   }
   if (mutation.verb == Verb::resize || mutation.verb == Verb::zero)
-    return put_behind(local_copies_of(mutation.ino), mutation.ino);
+    return put_destruction_behind(local_copies_of(mutation.ino), mutation.ino, mutation.verb);
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
-    if (touch.role == Touch::Role::named && touch.links == -1)
-      AHEAD_PASS(
-          put_behind(std::max(local_copies_of(touch.ino), program().temp_horizon), touch.ino));
+    if (touch.role != Touch::Role::named || touch.links != -1) continue;
+    const Position local = std::max(local_copies_of(touch.ino), program().temp_horizon);
+    AHEAD_PASS(put_destruction_behind(local, touch.ino, mutation.verb));
   }
   return 0;
 }

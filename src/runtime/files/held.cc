@@ -133,6 +133,7 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
     hold_write(*outlet, bytes, 0, false, nullptr);
     outlet->is_inherited |= inherited;
     if (!inherited) job().journal.last_sent = job().journal.tail();
+    if (S_ISREG(outlet->status.st_mode)) job().journal.last_filed = job().journal.tail();
     // A terminal keeps nothing.
     if (!S_ISCHR(outlet->status.st_mode)) actor().copies.stream = job().journal.tail();
     return bytes.size();
