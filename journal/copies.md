@@ -43,8 +43,9 @@ was waiting for the removal. We had let everybody know of all confirmed output, 
 confirmed change. Now only what the makers of changes knew becomes common knowledge.
 
 **Scripts.** We had measured only builds. The serial script, which prints a small file and then replaces it, went from
-5.2 s to 33: a round trip for each step. A small file whose creation is still unconfirmed now waits for no stream,
-unless another file has been destroyed since it was made, as in `gzip f; cat f.gz; rm f.gz`. That alone cannot spare
-the script, since each of its files does derive from one that is gone. So up to 4 KiB that a `rename` replaces also
-waits for no pipe or socket, in whose buffer it could be lost in a waiting run too. That knowingly gives up a little.
-With its output in a file, such a script still pays the round trips.
+5.2 s to 33: a round trip for each step. A small file whose creation is still unconfirmed now waits for no stream, nor
+for `$TMPDIR` (which had taken a configure script from 1.2 to 1.8 times local), unless another file has been destroyed
+since it was made, as in `gzip f; cat f.gz; rm f.gz`. That alone cannot spare the script, since each of its files does
+derive from one that is gone. So up to 4 KiB that a `rename` replaces also waits for no pipe or socket, in whose buffer
+it could be lost in a waiting run too. That knowingly gives up a little. With its output in a file, such a script still
+pays the round trips.

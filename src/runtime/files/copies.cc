@@ -52,7 +52,7 @@ long put_behind(Position local, std::optional<Ino> file, bool is_firm = true) {
 // Scripts make, read and discard small files between any two lines of their output, and would pay a
 // round trip for each. One that was never saved is no loss, unless it took the place of another
 // that has gone since. And a tiny one's copy could lie unread in a pipe even if each call waited.
-long put_destruction_behind(Position local, Ino file, Verb verb) {
+long put_destruction_behind(Ino file, Verb verb, Position also = 0) {
   Journal& journal = job().journal;
   const Overlay::Node* node = job().overlay.find(file);
   const bool is_young = node && node->created_at > journal.confirmed;
@@ -60,8 +60,10 @@ long put_destruction_behind(Position local, Ino file, Verb verb) {
       is_young && node->now.size <= kBlockBytes && node->created_at > journal.last_destruction;
   const bool is_superseded = is_young && node->now.size <= kAtomicWrite && verb == Verb::rename &&
                              journal.last_filed <= journal.released;
-  if (!is_scratch) journal.last_destruction = journal.tail();
-  return put_behind(local, is_scratch || is_superseded ? std::nullopt : std::optional(file));
+  if (is_scratch) return put_behind(std::max(known_copies().local, also), std::nullopt);
+  journal.last_destruction = journal.tail();
+  return put_behind(std::max(local_copies_of(file), also),
+                    is_superseded ? std::nullopt : std::optional(file));
 }
 
 }  // namespace
@@ -88,11 +90,10 @@ long put_behind_copies(const Mutation& mutation, const Plan& plan,
     return raised;
   }
   if (mutation.verb == Verb::resize || mutation.verb == Verb::zero)
-    return put_destruction_behind(local_copies_of(mutation.ino), mutation.ino, mutation.verb);
+    return put_destruction_behind(mutation.ino, mutation.verb);
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
-    if (touch.role != Touch::Role::named || touch.links != -1) continue;
-    const Position local = std::max(local_copies_of(touch.ino), program().temp_horizon);
-    AHEAD_PASS(put_destruction_behind(local, touch.ino, mutation.verb));
+    if (touch.role == Touch::Role::named && touch.links == -1)
+      AHEAD_PASS(put_destruction_behind(touch.ino, mutation.verb, program().temp_horizon));
   }
   return 0;
 }
