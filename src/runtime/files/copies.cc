@@ -49,18 +49,24 @@ long put_behind(Position local, std::optional<Ino> file, bool is_firm = true) {
   return 1;
 }
 
-// Scripts make, read and discard small files between any two lines of their output, and would pay a
-// round trip for each. One that was never saved is no loss, unless it took the place of another
-// that has gone since. And a tiny one's copy could lie unread in a pipe even if each call waited.
-long put_destruction_behind(Ino file, Verb verb, Position also = 0) {
-  Journal& journal = job().journal;
+// Whether the job has made the file, which has not been saved yet and is no larger than this.
+bool is_young(const Overlay::Node* file, uint64_t bytes) {
+  return file && file->created_at > job().journal.confirmed && file->now.size <= bytes;
+}
+
+// Such a file is no loss, unless it took the place of another that has gone since.
+bool is_scratch(Ino file) {
   const Overlay::Node* node = job().overlay.find(file);
-  const bool is_young = node && node->created_at > journal.confirmed;
-  const bool is_scratch =
-      is_young && node->now.size <= kBlockBytes && node->created_at > journal.last_destruction;
-  const bool is_superseded = is_young && node->now.size <= kAtomicWrite && verb == Verb::rename &&
-                             journal.last_filed <= journal.released;
-  if (is_scratch) return put_behind(std::max(known_copies().local, also), std::nullopt);
+  return is_young(node, kBlockBytes) && node->created_at > job().journal.last_destruction;
+}
+
+// Scripts make, read and discard small files between any two lines of their output, and would pay a
+// round trip for each. A tiny one's copy could lie unread in a pipe even if each call waited.
+long put_destruction_behind(Ino file, Verb verb, Position also = 0) {
+  if (is_scratch(file)) return put_behind(std::max(known_copies().local, also), std::nullopt);
+  Journal& journal = job().journal;
+  const bool is_superseded = verb == Verb::rename && journal.last_filed <= journal.released &&
+                             is_young(job().overlay.find(file), kAtomicWrite);
   journal.last_destruction = journal.tail();
   return put_behind(std::max(local_copies_of(file), also),
                     is_superseded ? std::nullopt : std::optional(file));
@@ -99,11 +105,12 @@ long put_behind_copies(const Mutation& mutation, const Plan& plan,
 }
 
 long put_behind_copies(const Mutation& write) {
-  const Copies known = known_copies();
-  if (write.is_append() || std::max(known.local, known.stream) == 0) return 0;
+  if (write.is_append()) return 0;
   Inode inode;
   AHEAD_PASS(peek_in_turn(write.ino, inode));
   if (write.offset >= inode.size) return 0;
+  if (!is_scratch(write.ino)) job().journal.last_destruction = job().journal.tail();
+  const Copies known = known_copies();
   return put_behind(if_read_before(write.ino, known.local), write.ino);
 }
 
