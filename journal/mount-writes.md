@@ -28,4 +28,5 @@ since, and nothing was unsaved when they were read.
 told the next to keep them. But the kernel drops them only when the first caller runs again, and says nothing. Its own
 check of size and time nearly always hid that. With both kept the same and twelve threads opening at once, one read the
 old byte within 14 rounds, in each of three runs. The suspicion came from an audit's finding that turned out to have
-another cause. Every open now drops the pages until one that did so has been closed.
+another cause. Every open now drops the pages until one that did so has been closed. A build on the plain mount took 3.5
+to 3.8 s before, and 3.5 to 3.6 after, on a busy machine.
