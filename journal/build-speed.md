@@ -104,7 +104,7 @@ made the call. And `ld`'s reads of its own output now follow a chain of patches 
 
 On a host that took a tenth of our processor time, twelve builds between the two gave 0.86 to 1.46, which says nothing.
 
-## The incremental build is now the one that misses
+## The incremental build
 
 Five runs of the acceptance check on the last commits, each on a host that took about 1% of our processor time:
 
@@ -116,15 +116,27 @@ Five runs of the acceptance check on the last commits, each on a host that took 
 | | 1.22 | 1.15 | 1.19 | 1.25 | yes |
 | 073247a | 1.15 | **1.20** | **1.24** | 1.30 | no |
 
-The incremental build takes 2.3 s on local disk and 0.5 s more here, where 0.46 s is allowed. The round trips take
-0.14 s of that and the link step 0.05. One profile, on 18 cores of a busy machine, showed 10% more processor time: 7 in
-the job, over half of it forks, and the rest in the servers, compaction first. That explains two thirds of what remains.
-We have tried nothing that is aimed at this build alone. Its 100 blocks run in four rounds, of which the last leaves
-most cores idle, so the next thing to measure is one block's latency.
+The incremental build took 2.3 s on local disk and 0.5 s more here, where 0.46 s is allowed. Its profile showed 10% more
+processor time, which explained only part of that. The rest was idleness: [token-race](token-race.md).
+
+With that mended we tried four more ideas, behind switches and in random order, on 32 quiet cores. Each figure is the
+median of five builds, in seconds:
+
+| | Incremental | Warm |
+|---|---|---|
+| Local disk | 2.10, 1.99, 1.84 | 3.91, 3.56, 3.65 |
+| As it is | 2.25, 2.21, 2.05 | 4.42, 4.02, 4.20 |
+| `SCHED_BATCH` for dying clones and their reaper | 2.23, 2.16, 2.09 | 4.33, 4.22, 4.13 |
+| Cuts up to 400 ms apart | 2.25, 2.18, 2.10 | 4.43, 4.13, 4.15 |
+| Huge pages for the shared records only | 2.21, 2.17, 2.07 | 4.49, 4.11, 4.13 |
+| No huge pages | 2.58, 2.19, 2.09 | 4.54, 4.11, 4.17 |
+
+None gains more than one run differs from the next, so none was kept. An earlier run had made us think that huge pages
+now cost time; here they are what prevents the bad runs.
 
 ## What is left
 
-Of the 0.6 s by which a warm build is slower, 0.15 s is the two round trips and the last batch, and 0.05 s is `ld`. The
+Of the 0.5 s by which a warm build is slower, 0.15 s is the two round trips and the last batch, and 0.05 s is `ld`. The
 rest is 12% more processor time. More than half of that is checkpoints, one for each run of `gcc` and one or two for
 each child of `make`. The runtime's own code and page faults are most of the remainder, less what ext4 would have cost.
 

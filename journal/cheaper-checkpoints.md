@@ -106,3 +106,7 @@ clock or the processor's random numbers would replay differently, and there woul
 
 **Cradles that differ only in their pipes.** `ninja` gives each command a pipe of its own, so no two share a cradle. A
 rollback would have to find or remake each real pipe. That would spare one fork for each command, under 2% of a compile.
+A command's own programs do not share a cradle either, since each cradle holds its program's file open. The whole
+workspace built by `ninja` so takes 17,500 forks where `make` takes 5,800, and 1.20 times local's processor time.
+Handing program files to the supervisor would spare 6,000 of them, which the profile puts at 2%. `ninja`'s own 2,300
+forks of 17 MB cost twice that, and set its pace on 32 cores.
