@@ -236,7 +236,7 @@ class Planner {
   int change_bytes(const Inode& inode, Touch& subject) const {
     if (!inode.is_file()) return inode.is_folder() ? EISDIR : EINVAL;
     if (!may_write(inode)) return EACCES;
-    const uint64_t start = mutation_.has(Mutation::kAppend) ? inode.size : mutation_.offset;
+    const uint64_t start = mutation_.is_append() ? inode.size : mutation_.offset;
     if (start > kMaxFileSize || mutation_.length > kMaxFileSize) return EFBIG;
     if (start + mutation_.data.size() > kMaxFileSize) return EFBIG;
     if (!user_.is_root()) subject.mode = privilege_bits(inode);

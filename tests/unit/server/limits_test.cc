@@ -23,6 +23,16 @@ TEST_F(LimitTest, ABatchThatWouldRewriteTooMuchIsRefusedWhole) {
   EXPECT_TRUE(passes(bob, {name_is(Ino::root, "0", Ino{})}));
 }
 
+TEST_F(LimitTest, AResizeThatClaimsToAppendIsHeldToTheLargestSize) {
+  const Ino ino = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "file", ino)}));
+  const Mutation resize{
+      .verb = Verb::resize, .flags = Mutation::kAppend, .ino = ino, .offset = UINT64_MAX};
+  const Verdict verdict = run(ann, {resize}).verdict;
+  ASSERT_EQ(verdict.objections.size(), 1);
+  EXPECT_EQ(verdict.objections[0].error, EFBIG);
+}
+
 TEST_F(LimitTest, AStreamIsRememberedForThirtyDaysOfSilence) {
   ASSERT_TRUE(passes(ann, {create(Ino::root, "file", ann.new_ino())}));
   sequencer->disconnect(*ann.caller);
