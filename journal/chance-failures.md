@@ -10,11 +10,12 @@ the rates below are higher than CI's, except the fuzzer's.
 
 ## What was found
 
-Five causes were in the system:
+Six causes were in the system:
 
 | Seen | Cause | Now |
 |---|---|---|
 | The decoders' fuzzer stopped in 4 of 89 runs of 20 s | `[]:0` was read as an address with no host, which could not be read again | Refused |
+| The intruder's fuzzer stopped on a shift by 64, after a quarter of an hour or more; never in 20 s | A resize that carried the append flag escaped the size limit, so any user could hang the sequencer with a crafted batch. We overlooked its report for half an hour, because our tally counted only the short runs | Refused with `EFBIG` |
 | `cluster remove` said "no majority", in 3 of about 120 sanitized runs | Just after the sequencer is killed, a peer's last report says that it has no leader. That refusal was final | The command tries again, unless the peer is silent |
 | `epoll` missed a hang-up, 3 times | A pipe was handed to the kernel while a checkpoint that had been killed, but was not yet dead, still had the closed end. With 100 MB to free: 6 times in 6 | The handover waits for those deaths |
 | An edge-triggered `epoll` gave one event too many, once | Undoing a read or a write counted as a change. With batches cut between the calls: 31 times in 100 | A reader's edge is the count of bytes written, which a rollback sets back: 0 in 100 |
@@ -50,6 +51,13 @@ are fixed.
 The record of one of CI's failures held a hundred lines of reconnection warnings, and not the cause. A report now has a
 short traceback, then any failed assertion or sanitizer's finding in a log, then the ends of the logs, in which lines
 that differ only in their numbers count as one.
+
+## Counts
+
+In all, the suite ran 246 times on 8 cores and 72 times on 2, the ASan stage 255 times, the TSan stage 266 times, and
+the fuzzers' stage 354 times. Of those, 96, 28, 99, 101 and 97 were on the source as it stood before the last fix, that
+of the resize. One of these failed: a lab drew the addresses of a server that we had orphaned an hour earlier, by
+killing a loop with SIGKILL.
 
 ## What remains
 
