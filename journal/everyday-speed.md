@@ -172,3 +172,7 @@ might save 50 ms; it was not built, since in a busy office news never stops.
 **In the end** ([docs/speed.md](../docs/speed.md)), `git status` took 0.38 s and met its bar, and `git checkout` 0.48,
 which misses by 0.01. Its last 25 MB still take 30 ms beyond the round trip, and its seven to ten checkpoints about 25.
 The workspace's incremental build missed by 0.06 s. [build-speed](build-speed.md) goes on with that one.
+
+**Later,** with nothing changed for git, the checkout took 0.46 s in two sets of six runs, and so met its bar by 0.02 s
+at most. Smaller batches did not help it ([around-the-build](around-the-build.md)). Linux's no-op took 1.43 times local.
+A new profile showed the same 2,000 forks and nothing else of any size, so nothing more was tried.
