@@ -47,5 +47,6 @@ confirmed change. Now only what the makers of changes knew becomes common knowle
 for `$TMPDIR` (which had taken a configure script from 1.2 to 1.8 times local), unless another file has been destroyed
 since it was made, as in `gzip f; cat f.gz; rm f.gz`. That alone cannot spare the script, since each of its files does
 derive from one that is gone. So up to 4 KiB that a `rename` replaces also waits for no pipe or socket, in whose buffer
-it could be lost in a waiting run too. That knowingly gives up a little. With its output in a file, such a script still
-pays the round trips.
+it could be lost in a waiting run too. At first that was so even if the reader had already gone, which no waiting run
+explains. Each held write now asks whether the pipe has a reader and room. With its output in a file, such a script
+still pays the round trips.

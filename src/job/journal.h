@@ -106,11 +106,11 @@ class Journal {
   Position last_change = 0;  // of the share
   Position last_local = 0;   // of a local file
   Position last_sent = 0;    // of a stream that the job opened itself
-  Position last_filed = 0;   // of output to an inherited file
+  Position last_at_risk =
+      0;  // of output to an inherited file, or to a stream that was full or broken
   Position last_rollback = 0;
-  Position last_destruction =
-      0;             // of a file of the share that may have had the only copy of something
-  Copies announced;  // what those who have changed the share knew of
+  Position last_destruction = 0;  // of a file of the share that may have been the only copy
+  Copies announced;               // what those who have changed the share knew of
   // These two concern the open batch, and only when it is cut.
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept
   bool is_awaited = false;  // it has held output, closes a stream or changes a lock

@@ -23,13 +23,13 @@ DESTROYERS = {
 }
 
 
-def start(lab, script, output):
+def start(lab, script, output, before=":"):
     """Everything is cached, and nothing can be confirmed before the job has gone as far as it can."""
     office = lab.client("office")
     office.run(MAKE)
     sums = office.run(f"ls -la . dir >/dev/null; {SUMS}").output
     (lab.scratch / "script").write_text(f"echo ready >&3; read; {script}")
-    job = lab.adopt(Job(f"exec {BIN}/ahead run bash {lab.scratch}/script 3>&1 {output}",
+    job = lab.adopt(Job(f"{before}; exec {BIN}/ahead run bash {lab.scratch}/script 3>&1 {output}",
                         office.mount, stdin=subprocess.PIPE))
     assert job.read_line() == "ready\n", job.errors
     office.link("--cut"), job.tell(), await_rest(job)
@@ -55,6 +55,14 @@ def test_nothing_is_destroyed_while_the_reader_has_not_taken_the_copy_or_once_it
         assert lab.client("centre").plain(SUMS).output == sums
     assert "reader has gone" in job.finish(status=125).errors
     assert office.plain(SUMS).output == sums
+
+
+def test_a_tiny_new_file_is_not_replaced_after_it_was_printed_to_a_reader_that_had_gone(lab):
+    script = "cp dir/small n; rm dir/small; echo other >x; cat n && mv x n"
+    office, job, _ = start(lab, script, ">&4", before="exec 4> >(:); wait $!")
+    office.link("--heal")
+    assert "reader has gone" in job.finish(status=125).errors
+    assert lab.client("centre").plain("cat dir/small n || true").output.startswith("small\n")
 
 
 def test_a_new_file_that_has_the_bytes_of_a_removed_one_is_kept_too(lab):

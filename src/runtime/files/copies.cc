@@ -65,7 +65,7 @@ bool is_scratch(Ino file) {
 long put_destruction_behind(Ino file, Verb verb, Position also = 0) {
   if (is_scratch(file)) return put_behind(std::max(known_copies().local, also), std::nullopt);
   Journal& journal = job().journal;
-  const bool is_superseded = verb == Verb::rename && journal.last_filed <= journal.released &&
+  const bool is_superseded = verb == Verb::rename && journal.last_at_risk <= journal.released &&
                              is_young(job().overlay.find(file), kAtomicWrite);
   journal.last_destruction = journal.tail();
   return put_behind(std::max(local_copies_of(file), also),

@@ -9,11 +9,15 @@
 namespace ahead {
 namespace {
 
+bool takes_output(int fd) {
+  pollfd ready{.fd = fd, .events = POLLOUT};
+  return sys(SYS_poll, &ready, 1, 0) == 1 && ready.revents == POLLOUT;
+}
+
 // How much can be held for a stream that the job opened itself. Its reader may be in the job, and
 // waiting for this very output to leave, so the supervisor must never block on it.
 uint64_t room_in(int fd, const struct stat& status) {
-  pollfd ready{.fd = fd, .events = POLLOUT};
-  if (sys(SYS_poll, &ready, 1, 0) != 1 || ready.revents != POLLOUT) return 0;
+  if (!takes_output(fd)) return 0;
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
   if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY) return 0;
   if (S_ISSOCK(status.st_mode)) {
@@ -122,6 +126,7 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
     room = room_in(fd, status);
   }
   if (bytes.size() > room || !readable(bytes.data(), bytes.size())) return -EWOULDBLOCK;
+  const bool would_be_taken = !inherited || takes_output(fd);
   return step([&]() -> long {
     const Outlet* known = job().outlets.find(id);
     if (job().outlets.is_broken(id) || (known && known->held_bytes > room - bytes.size()))
@@ -133,7 +138,8 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
     hold_write(*outlet, bytes, 0, false, nullptr);
     outlet->is_inherited |= inherited;
     if (!inherited) job().journal.last_sent = job().journal.tail();
-    if (S_ISREG(outlet->status.st_mode)) job().journal.last_filed = job().journal.tail();
+    if (S_ISREG(outlet->status.st_mode) || !would_be_taken)
+      job().journal.last_at_risk = job().journal.tail();
     // A terminal keeps nothing.
     if (!S_ISCHR(outlet->status.st_mode)) actor().copies.stream = job().journal.tail();
     return bytes.size();

@@ -1,6 +1,7 @@
 #include "simulator/job/kernel.h"
 
 #include <linux/futex.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <bit>
@@ -152,6 +153,8 @@ long Kernel::call(long number, std::span<const long, 6> arguments) {
       return futex(pointer<uint32_t>(a), static_cast<int>(b), static_cast<uint32_t>(c));
     case SYS_sched_yield:
       return sleep(50 * kMicrosecond), 0;
+    case SYS_poll:  // only whether the witness takes output
+      return pointer<pollfd>(a)->revents = POLLOUT, 1;
     case SYS_nanosleep:
       return sleep(to_time(*pointer<timespec>(a))), 0;
     case SYS_clock_gettime:
