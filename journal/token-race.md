@@ -48,6 +48,8 @@ The acceptance check, alternating, on a host that took 6% of our processor time 
 | Before (584f3eb) | 1.21, missed | 1.18 | 1.33, missed |
 | After (0543274) | 1.11 | 1.14 | 1.20, missed |
 
+In eleven later runs it took 1.05 to 1.18 times local, and met its bar in all.
+
 **What we got wrong.** For a long time we profiled only where the processor's time went, and a profile cannot show
 idleness. We had also guessed that the last of four rounds of blocks was to blame. And the first version waited on the
 pipe's futex with a time limit, which hung five seeds of the simulator: its futexes never time out, so that a lost
