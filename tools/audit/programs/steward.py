@@ -86,8 +86,8 @@ def store(dice, mark, file):
     return zlib.crc32(pages)
 
 
-def together(dice, work, most=3):
-    children = [os.fork() or os._exit(work(member) or 0) for member in range(1, dice.choice([1, 1, 2, most]))]
+def together(dice, work):
+    children = [os.fork() or os._exit(work(member) or 0) for member in range(1, dice.choice([1, 1, 2, 3]))]
     work(0)
     assert not any(os.waitpid(child, 0)[1] for child in children)
 
@@ -113,17 +113,16 @@ def count(dice, _, file):
 
 
 def enter(dice, mark, _):
-    """On a slow link, rivals can keep each other out until SQLite gives up. Then one of them stands back."""
     size, rows = dice.choice([9, 999, 99_999]), dice.choice([1, 3])
 
     def work(member):
         with closing(sqlite3.connect("wal.db", timeout=30, isolation_level=None)) as database:
             for row in range(rows):
-                for attempt in range(5):
+                for _ in range(5):
                     if done := entered(database, f"{mark} {member} {row}"):
                         break
                     show_life()
-                    time.sleep(member * 10 * 2 ** min(attempt, 3))
+                    time.sleep(0.1)
                 assert done, "SQLite gave up five times"
                 show_life()
 
@@ -138,7 +137,7 @@ def enter(dice, mark, _):
             if str(error) not in ("database is locked", "locking protocol"):
                 raise
             database.rollback()
-    together(dice, work, most=2)
+    together(dice, work)
 
 
 CHORES = [(pour, "bulk")] * 2 + [(patch, "bulk")] * 3 + [(enter, "wal.db")] * 3 + [(store, "board"), (store, "local/board")] * 2 + [
