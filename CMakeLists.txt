@@ -10,15 +10,17 @@ add_compile_options(${OPTIMISATION} -g1 -Wall -Wextra -Wno-missing-field-initial
 include_directories(src)
 include(cmake/parts.cmake)
 
-# Each folder depends only on those before it. tools/check-layout holds them to that.
+# Each of these folders is a library or a program. tools/check-layout says which may include which.
 set(folders
-    base config files protocol local content trust net
-    log store server peers etcd cluster
-    cache office client mount transfer
-    speculation job runtime supervisor
-    admin cli lab)
+    base base/config
+    fs fs/content
+    wire/protocol wire/content wire/local wire/trust wire/net
+    server/log server/store server server/cluster/peers server/cluster/etcd server/cluster
+    client/cache client/office client client/fuse
+    run/state run/runtime run/supervisor
+    tools/transfer tools/admin tools/cli tools/lab)
 foreach(folder ${folders})
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(tests/fuzz)
-add_subdirectory(tests/simulator)
+add_subdirectory(tests/sim)

@@ -3,11 +3,18 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 enable_testing()
 
-# ahead_part(NAME LIBRARY...) makes the library ahead_NAME from the current folder, but for its
-# main.cc, and the test program NAME_test from tests/unit/NAME.
+# ahead_part(NAME LIBRARY...) makes the library ahead_NAME, and the test program NAME_test from
+# tests/unit/NAME. The library holds the sources in and below the current folder, except main.cc
+# and those of folders that have a CMakeLists.txt of their own.
 function(ahead_part name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  file(GLOB other_parts */CMakeLists.txt)
+  foreach(other ${other_parts})
+    get_filename_component(folder ${other} DIRECTORY)
+    file(GLOB_RECURSE theirs ${folder}/*.cc)
+    list(REMOVE_ITEM sources ${theirs})
+  endforeach()
   add_library(ahead_${name} STATIC ${sources})
   target_link_libraries(ahead_${name} PUBLIC ${ARGN})
 

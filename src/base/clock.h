@@ -2,7 +2,7 @@
 
 #include <chrono>
 
-namespace ahead {
+namespace ahead::inline base {
 
 // For intervals and deadlines.
 using Clock = std::chrono::steady_clock;
@@ -12,4 +12,4 @@ inline std::chrono::nanoseconds wall_time() {
   return std::chrono::system_clock::now().time_since_epoch();
 }
 
-}  // namespace ahead
+}  // namespace ahead::inline base

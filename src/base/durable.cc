@@ -8,13 +8,13 @@
 #include "base/fd.h"
 #include "base/limits.h"
 
-namespace ahead {
+namespace ahead::inline base {
 namespace {
 
-namespace fs = std::filesystem;
+namespace stdfs = std::filesystem;
 
 std::string parent_of(const std::string& path) {
-  const std::string parent = fs::path(path).parent_path();
+  const std::string parent = stdfs::path(path).parent_path();
   return parent.empty() ? "." : parent;
 }
 
@@ -52,7 +52,7 @@ Status rename_path(const std::string& from, const std::string& to) {
 
 Status remove_tree(const std::string& path) {
   std::error_code why;
-  const auto removed = fs::remove_all(path, why);
+  const auto removed = stdfs::remove_all(path, why);
   if (why) return system_error(path, why);
   return removed ? sync_path(parent_of(path)) : Status{};
 }
@@ -60,7 +60,7 @@ Status remove_tree(const std::string& path) {
 Result<std::vector<std::string>> list_folder(const std::string& path) {
   std::vector<std::string> names;
   std::error_code why;
-  for (fs::directory_iterator at(path, why); !why && at != end(at); at.increment(why)) {
+  for (stdfs::directory_iterator at(path, why); !why && at != end(at); at.increment(why)) {
     names.push_back(at->path().filename());
   }
   if (why) return system_error(path, why);
@@ -69,8 +69,8 @@ Result<std::vector<std::string>> list_folder(const std::string& path) {
 
 bool is_nearly_full(const std::string& path) {
   std::error_code why;
-  const fs::space_info disk = fs::space(path, why);
+  const stdfs::space_info disk = stdfs::space(path, why);
   return !why && disk.available < std::min(disk.capacity / 4, kDiskReserveBytes);
 }
 
-}  // namespace ahead
+}  // namespace ahead::inline base

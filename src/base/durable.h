@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 
-namespace ahead {
+namespace ahead::inline base {
 
 // Makes a file's bytes, or a folder's names, durable.
 Status sync_path(const std::string& path);
@@ -28,4 +28,4 @@ Result<std::vector<std::string>> list_folder(const std::string& path);
 // The last of a server's disk is for the log, compaction and removals.
 bool is_nearly_full(const std::string& path);
 
-}  // namespace ahead
+}  // namespace ahead::inline base

@@ -5,7 +5,7 @@
 
 #include <cerrno>
 
-namespace ahead {
+namespace ahead::inline base {
 namespace {
 
 bool worth_retrying(int fd, short event) {
@@ -54,4 +54,4 @@ Status read_exactly(int fd, std::span<char> bytes) {
   return {};
 }
 
-}  // namespace ahead
+}  // namespace ahead::inline base

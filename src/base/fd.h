@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 
-namespace ahead {
+namespace ahead::inline base {
 
 // Owns a file descriptor.
 class Fd {
@@ -41,4 +41,4 @@ Result<std::string> read_file(const std::string& path);
 Status write_all(int fd, std::string_view bytes);
 Status read_exactly(int fd, std::span<char> bytes);
 
-}  // namespace ahead
+}  // namespace ahead::inline base

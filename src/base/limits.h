@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace ahead {
+namespace ahead::inline base {
 
 inline constexpr uint64_t kKiB = 1024, kMiB = 1024 * kKiB, kGiB = 1024 * kMiB;
 inline constexpr uint64_t kPage = 4 * kKiB, kHugePage = 2 * kMiB;
@@ -129,4 +129,4 @@ inline constexpr size_t kMaxRecentReadings = 1024;  // of a program, that its ne
 inline constexpr uint32_t kMaxOutlets = 900;
 inline constexpr int kMaxDescriptors = 65536;
 
-}  // namespace ahead
+}  // namespace ahead::inline base

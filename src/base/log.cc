@@ -6,7 +6,7 @@
 
 #include "base/fd.h"
 
-namespace ahead {
+namespace ahead::inline base {
 
 void write_log_line(std::string_view level, std::string_view text) {
   timespec now{};
@@ -25,4 +25,4 @@ void write_log_line(std::string_view level, std::string_view text) {
   std::ignore = write_all(STDERR_FILENO, line);
 }
 
-}  // namespace ahead
+}  // namespace ahead::inline base

@@ -7,7 +7,7 @@
 #include <sstream>
 #include <string_view>
 
-namespace ahead {
+namespace ahead::inline base {
 
 void write_log_line(std::string_view level, std::string_view text);
 
@@ -21,4 +21,4 @@ void log_info(const auto&... pieces) { write_log_line("info", concat(pieces...))
 void log_warning(const auto&... pieces) { write_log_line("warning", concat(pieces...)); }
 void log_error(const auto&... pieces) { write_log_line("error", concat(pieces...)); }
 
-}  // namespace ahead
+}  // namespace ahead::inline base

@@ -11,7 +11,7 @@
 #include "base/fd.h"
 #include "base/limits.h"
 
-namespace ahead {
+namespace ahead::inline base {
 
 std::string sibling_program(std::string_view name) {
   char self[kMaxPath] = {};
@@ -58,4 +58,4 @@ void announce_ready() {
            offsetof(sockaddr_un, sun_path) + length);
 }
 
-}  // namespace ahead
+}  // namespace ahead::inline base

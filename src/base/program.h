@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-namespace ahead {
+namespace ahead::inline base {
 
 // The path of another of our programs: they are all installed side by side.
 std::string sibling_program(std::string_view name);
@@ -22,4 +22,4 @@ void run_in_background(const char* name);
 // Lets `systemctl start` return, if this process is a service. See sd_notify(3).
 void announce_ready();
 
-}  // namespace ahead
+}  // namespace ahead::inline base

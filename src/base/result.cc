@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <system_error>
 
-namespace ahead {
+namespace ahead::inline base {
 
 Error system_error(std::string_view what) {
   return system_error(what, {errno, std::generic_category()});
@@ -20,4 +20,4 @@ void check_failed(const char* condition, const char* file, int line) {
   std::abort();
 }
 
-}  // namespace ahead
+}  // namespace ahead::inline base

@@ -9,7 +9,7 @@
 #include <utility>
 #include <variant>
 
-namespace ahead {
+namespace ahead::inline base {
 
 struct Error {
   int code = 0;         // the closest errno
@@ -51,7 +51,7 @@ class [[nodiscard]] Status {
 
 [[noreturn]] void check_failed(const char* condition, const char* file, int line);
 
-}  // namespace ahead
+}  // namespace ahead::inline base
 
 // Returns from the calling function if a Status or Result holds an error.
 #define AHEAD_TRY(outcome)                                      \

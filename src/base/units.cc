@@ -9,7 +9,7 @@
 
 #include "base/limits.h"
 
-namespace ahead {
+namespace ahead::inline base {
 namespace {
 
 struct Unit {
@@ -81,4 +81,4 @@ std::string format_duration(std::chrono::nanoseconds duration) {
   return format(std::abs(seconds) >= 0.01 ? "%.0f ms" : "%.1f ms", seconds * 1e3);
 }
 
-}  // namespace ahead
+}  // namespace ahead::inline base

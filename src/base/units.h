@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 
-namespace ahead {
+namespace ahead::inline base {
 
 // "4096", "32MiB", "1.5GB"; K, M, G and T alone are binary.
 Result<uint64_t> parse_size(std::string_view text);
@@ -21,4 +21,4 @@ std::string format_size(uint64_t bytes);
 std::string format_date(int64_t nanoseconds_since_1970);
 std::string format_duration(std::chrono::nanoseconds duration);
 
-}  // namespace ahead
+}  // namespace ahead::inline base

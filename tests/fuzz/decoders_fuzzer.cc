@@ -1,16 +1,16 @@
 // Every type that is decoded from a socket. The first byte chooses which.
-#include "content/abridge.h"
-#include "net/address.h"
-#include "office/messages.h"
-#include "peers/messages.h"
-#include "protocol/local.h"
-#include "protocol/messages.h"
-#include "protocol/steps.h"
-#include "protocol/xattrs.h"
-#include "store/entry.h"
-#include "trust/identity.h"
+#include "client/office/messages.h"
+#include "server/cluster/peers/messages.h"
+#include "server/store/entry.h"
+#include "wire/content/abridge.h"
+#include "wire/net/address.h"
+#include "wire/protocol/local.h"
+#include "wire/protocol/messages.h"
+#include "wire/protocol/steps.h"
+#include "wire/protocol/xattrs.h"
+#include "wire/trust/identity.h"
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 template <class T>
@@ -58,8 +58,8 @@ constexpr void (*kDecoders[])(std::string_view) = {
     message<ToJob>,
     message<Xattrs>,
     message<Facts>,
-    message<office::ToOffice>,
-    message<office::Got>,
+    message<client::office::ToOffice>,
+    message<client::office::Got>,
     abridged_batch,
     message<cluster::PeerCall>,
     message<cluster::PeerReply>,
@@ -73,10 +73,10 @@ constexpr void (*kDecoders[])(std::string_view) = {
 };
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server
 
 extern "C" int LLVMFuzzerTestOneInput(const char* bytes, size_t size) {
-  using ahead::kDecoders;
+  using ahead::server::kDecoders;
   if (size == 0) return 0;
   kDecoders[static_cast<uint8_t>(bytes[0]) % std::size(kDecoders)]({bytes + 1, size - 1});
   return 0;

@@ -1,7 +1,7 @@
 // What arrives on a connection: however it is split, the same messages or the same refusal.
 #include <vector>
 
-#include "net/frames.h"
+#include "wire/net/frames.h"
 
 namespace ahead {
 namespace {

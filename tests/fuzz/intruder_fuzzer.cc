@@ -5,15 +5,15 @@
 #include <random>
 
 #include "base/log.h"
-#include "files/blocks.h"
+#include "fs/blocks.h"
 #include "inventor.h"
-#include "server/judging/sequencer.h"
-#include "server/judging/truth.h"
-#include "server/reading/fetch.h"
-#include "store/entry.h"
-#include "store/fsck.h"
+#include "server/frontend/reading/fetch.h"
+#include "server/sequencer/sequencer.h"
+#include "server/sequencer/truth.h"
+#include "server/store/entry.h"
+#include "server/store/fsck.h"
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 constexpr uint32_t kOwner = 1000, kIntruder = 1001;
@@ -187,10 +187,10 @@ class Siege {
 };
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* bytes, size_t size) {
   ahead::Inventor inventor(bytes, size);
-  ahead::Siege().run(inventor);
+  ahead::server::Siege().run(inventor);
   return 0;
 }

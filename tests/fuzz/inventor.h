@@ -6,8 +6,8 @@
 
 #include <deque>
 
-#include "protocol/messages.h"
-#include "protocol/steps.h"
+#include "wire/protocol/messages.h"
+#include "wire/protocol/steps.h"
 
 namespace ahead {
 

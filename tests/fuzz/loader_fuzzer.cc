@@ -1,8 +1,8 @@
 // The first bytes of a program that a job executes. What the loader goes on to map must be sane.
 #include "base/result.h"
-#include "runtime/loader/elf.h"
+#include "run/runtime/loader/elf.h"
 
-namespace ahead {
+namespace ahead::run {
 namespace {
 
 void check(const ElfImage& image) {
@@ -24,9 +24,9 @@ void fuzz(std::string_view head) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::run
 
 extern "C" int LLVMFuzzerTestOneInput(const char* bytes, size_t size) {
-  ahead::fuzz({bytes, size});
+  ahead::run::fuzz({bytes, size});
   return 0;
 }

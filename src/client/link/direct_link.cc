@@ -5,7 +5,7 @@
 #include "base/clock.h"
 #include "base/log.h"
 
-namespace ahead {
+namespace ahead::client {
 namespace {
 
 constexpr size_t kOpenBatches = 16;
@@ -114,4 +114,4 @@ Status DirectLink::send_batch() {
   return refused_;
 }
 
-}  // namespace ahead
+}  // namespace ahead::client

@@ -2,9 +2,9 @@
 
 #include "base/clock.h"
 #include "client/link/link.h"
-#include "protocol/steps.h"
+#include "wire/protocol/steps.h"
 
-namespace ahead {
+namespace ahead::client {
 
 // For tools that speak to the servers without a cache or a mount. Its calls block, on one thread.
 class DirectLink {
@@ -44,4 +44,4 @@ class DirectLink {
   Status refused_;
 };
 
-}  // namespace ahead
+}  // namespace ahead::client

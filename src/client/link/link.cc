@@ -6,9 +6,9 @@
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "protocol/watching.h"
+#include "wire/protocol/watching.h"
 
-namespace ahead {
+namespace ahead::client {
 namespace {
 
 using namespace std::chrono_literals;
@@ -218,4 +218,4 @@ void Link::note_hint(const std::string& address) {
   hinted_since_ = Clock::now();
 }
 
-}  // namespace ahead
+}  // namespace ahead::client

@@ -14,9 +14,9 @@
 #include "client/link/replica.h"
 #include "client/link/session.h"
 #include "client/link/timing.h"
-#include "net/connection.h"
+#include "wire/net/connection.h"
 
-namespace ahead {
+namespace ahead::client {
 
 // Lives on one io_context's thread, and is destroyed only once that has stopped.
 class Link {
@@ -120,4 +120,4 @@ class Link {
   uint64_t closed_sent_ = 0, closed_received_ = 0;
 };
 
-}  // namespace ahead
+}  // namespace ahead::client

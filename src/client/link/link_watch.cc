@@ -5,7 +5,7 @@
 #include "base/units.h"
 #include "client/link/link.h"
 
-namespace ahead {
+namespace ahead::client {
 namespace {
 
 using namespace std::chrono_literals;
@@ -135,4 +135,4 @@ void Link::give_up(Error why) {
   if (session_.waiting()) tick_in(0s);
 }
 
-}  // namespace ahead
+}  // namespace ahead::client

@@ -2,7 +2,7 @@
 
 #include <asio/post.hpp>
 
-namespace ahead {
+namespace ahead::client {
 
 void Packer::send(std::shared_ptr<Connection> connection, std::function<std::string()> make) {
   std::promise<void> sent;
@@ -16,4 +16,4 @@ void Packer::send(std::shared_ptr<Connection> connection, std::function<std::str
   });
 }
 
-}  // namespace ahead
+}  // namespace ahead::client

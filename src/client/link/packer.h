@@ -3,9 +3,9 @@
 #include <asio/thread_pool.hpp>
 #include <future>
 
-#include "net/connection.h"
+#include "wire/net/connection.h"
 
-namespace ahead {
+namespace ahead::client {
 
 // Makes and compresses large messages on threads of its own, so that the link's thread stays free
 // for small ones. They leave in the bulk lane, in the order of the calls.
@@ -18,4 +18,4 @@ class Packer {
   asio::thread_pool threads_{3};
 };
 
-}  // namespace ahead
+}  // namespace ahead::client

@@ -1,8 +1,8 @@
 #include "client/link/replica.h"
 
-#include "protocol/watching.h"
+#include "wire/protocol/watching.h"
 
-namespace ahead {
+namespace ahead::client {
 namespace {
 
 using namespace std::chrono_literals;
@@ -199,4 +199,4 @@ void Replica::check() {
   expect_answer();
 }
 
-}  // namespace ahead
+}  // namespace ahead::client

@@ -12,9 +12,9 @@
 #include "base/clock.h"
 #include "client/link/session.h"
 #include "client/link/timing.h"
-#include "net/connection.h"
+#include "wire/net/connection.h"
 
-namespace ahead {
+namespace ahead::client {
 
 // Lives on its link's thread.
 class Replica {
@@ -87,4 +87,4 @@ class Replica {
   uint64_t closed_sent_ = 0, closed_received_ = 0;
 };
 
-}  // namespace ahead
+}  // namespace ahead::client

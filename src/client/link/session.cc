@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "content/abridge.h"
+#include "wire/content/abridge.h"
 
-namespace ahead {
+namespace ahead::client {
 namespace {
 
 // All that was sent behind a batch that fails is sent again, which a busy server cannot afford.
@@ -198,4 +198,4 @@ std::vector<StreamId> Session::stream_ids() const {
   return ids;
 }
 
-}  // namespace ahead
+}  // namespace ahead::client

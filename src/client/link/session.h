@@ -9,11 +9,11 @@
 #include <map>
 
 #include "base/result.h"
-#include "content/block_hashes.h"
-#include "net/message.h"
-#include "protocol/messages.h"
+#include "fs/content/block_hashes.h"
+#include "wire/net/message.h"
+#include "wire/protocol/messages.h"
 
-namespace ahead {
+namespace ahead::client {
 
 // A handler may call the session, and may be called before the call that took it returns.
 class Session {
@@ -117,4 +117,4 @@ class Session {
   uint64_t last_request_ = 0;
 };
 
-}  // namespace ahead
+}  // namespace ahead::client

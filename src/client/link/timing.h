@@ -3,9 +3,9 @@
 
 #include <atomic>
 
-#include "files/inode.h"
+#include "fs/inode.h"
 
-namespace ahead {
+namespace ahead::client {
 
 // One thread adds samples; any may read.
 class Timing {
@@ -36,4 +36,4 @@ class Timing {
   std::atomic<Time> clock_offset_ = 0;
 };
 
-}  // namespace ahead
+}  // namespace ahead::client

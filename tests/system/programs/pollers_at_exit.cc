@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <thread>
 
-#include "job/job.h"
+#include "run/state/job.h"
 
 int main() {
   constexpr int kChildren = 10;
@@ -24,6 +24,6 @@ int main() {
   }
   // A thread may begin to poll in the very instant of its process's end.
   int left = 0;
-  for ([[maybe_unused]] const ahead::Poller& poller : ahead::job().pollers) left++;
+  for ([[maybe_unused]] const ahead::run::Poller& poller : ahead::run::job().pollers) left++;
   puts(left < kChildren / 2 ? "forgotten" : "kept");
 }

@@ -1,4 +1,4 @@
-#include "cache/cache.h"
+#include "client/cache/cache.h"
 
 #include <gtest/gtest.h>
 
@@ -6,17 +6,17 @@
 #include <fstream>
 #include <random>
 
-#include "content/draft.h"
+#include "fs/content/draft.h"
 
-namespace ahead {
+namespace ahead::client {
 namespace {
 
-namespace fs = std::filesystem;
+namespace stdfs = std::filesystem;
 
 class CacheTest : public testing::Test {
  protected:
   CacheTest() { restart(); }
-  ~CacheTest() { fs::remove_all(folder); }
+  ~CacheTest() { stdfs::remove_all(folder); }
 
   void restart(const std::string& owner = "me") {
     cache = std::move(*Cache::open(folder, 4 * kMiB));
@@ -40,11 +40,11 @@ class CacheTest : public testing::Test {
     return bytes ? *bytes : "not cached";
   }
 
-  void damage(const fs::path& path, uint64_t offset) {
+  void damage(const stdfs::path& path, uint64_t offset) {
     std::fstream(path).seekp(offset).put('\xfe').put('\0');
   }
 
-  fs::path folder = fs::temp_directory_path() / ("cache-test-" + std::to_string(getpid()));
+  stdfs::path folder = stdfs::temp_directory_path() / ("cache-test-" + std::to_string(getpid()));
   std::mt19937 random;
   std::unique_ptr<Cache> cache;
 };
@@ -60,7 +60,7 @@ TEST_F(CacheTest, OutlastsARestartOfTheSameOwnerOnly) {
   EXPECT_EQ(read(store("more")), "more");
   restart("another");
   EXPECT_FALSE(cache->view().find_inode(Ino{9}, inode));
-  EXPECT_TRUE(fs::is_empty(folder));
+  EXPECT_TRUE(stdfs::is_empty(folder));
 }
 
 TEST_F(CacheTest, ChecksContentAfterAnUncleanStop) {
@@ -76,19 +76,19 @@ TEST_F(CacheTest, ChecksContentAfterAnUncleanStop) {
 TEST_F(CacheTest, DropsADamagedIndex) {
   const Hash hash = store("lost");
   ASSERT_TRUE(cache->save(true));
-  damage(folder / "index", fs::file_size(folder / "index") - 20);
+  damage(folder / "index", stdfs::file_size(folder / "index") - 20);
   restart();
   EXPECT_EQ(read(hash), "not cached");
 }
 
 TEST_F(CacheTest, CanBeDeletedWhileInUse) {
   const Hash hash = store("again");
-  fs::remove_all(folder);
+  stdfs::remove_all(folder);
   EXPECT_FALSE(cache->segments().check(cache->view().find_chunk(hash)->segment));
   EXPECT_EQ(read(hash), "not cached");
   store("again");
   EXPECT_TRUE(cache->segments().check(cache->view().find_chunk(hash)->segment));
-  EXPECT_EQ(fs::status(folder).permissions(), fs::perms::owner_all);
+  EXPECT_EQ(stdfs::status(folder).permissions(), stdfs::perms::owner_all);
 }
 
 TEST_F(CacheTest, EvictsWhatIsNotInUse) {
@@ -100,7 +100,7 @@ TEST_F(CacheTest, EvictsWhatIsNotInUse) {
     ASSERT_EQ(read(used), hot);
   }
   uint64_t on_disk = 0;
-  for (const auto& entry : fs::directory_iterator(folder)) on_disk += entry.file_size();
+  for (const auto& entry : stdfs::directory_iterator(folder)) on_disk += entry.file_size();
   EXPECT_LE(on_disk, 4 * kMiB);
   EXPECT_EQ(read(others[10]), "not cached");
   EXPECT_NE(read(others[290]), "not cached");
@@ -113,7 +113,7 @@ TEST_F(CacheTest, OnlyPaddedChunksStartOnAPage) {
   EXPECT_NE(small.offset % kPage, 0u);
   EXPECT_EQ(first.offset % kPage, 0u);
   EXPECT_EQ(second.offset, first.offset + 64 * kKiB);
-  EXPECT_EQ(fs::file_size(folder / "1") % kPage, 0u);
+  EXPECT_EQ(stdfs::file_size(folder / "1") % kPage, 0u);
 }
 
 TEST_F(CacheTest, ReadsAcrossBlocksAndHoles) {
@@ -131,4 +131,4 @@ TEST_F(CacheTest, ReadsAcrossBlocksAndHoles) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::client

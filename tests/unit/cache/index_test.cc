@@ -1,4 +1,4 @@
-#include "cache/index.h"
+#include "client/cache/index.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-namespace ahead {
+namespace ahead::client {
 namespace {
 
 using NameMap = std::map<std::string, Ino>;
@@ -186,4 +186,4 @@ TEST_F(IndexTest, ReadersSeeNothingTornWhileMemoryIsReused) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::client

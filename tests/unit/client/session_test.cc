@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "client/link/timing.h"
-#include "protocol/steps.h"
+#include "wire/protocol/steps.h"
 
-namespace ahead {
+namespace ahead::client {
 namespace {
 
 using testing::ElementsAre;
@@ -162,4 +162,4 @@ TEST(Timing, CorrectsOnlyACertainSkew) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::client

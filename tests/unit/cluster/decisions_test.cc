@@ -1,11 +1,11 @@
 #include <gtest/gtest.h>
 
-#include "cluster/admission.h"
-#include "cluster/roll_call.h"
-#include "cluster/seal.h"
-#include "cluster/trimming.h"
+#include "server/cluster/admission.h"
+#include "server/cluster/roll_call.h"
+#include "server/cluster/seal.h"
+#include "server/cluster/trimming.h"
 
-namespace ahead::cluster {
+namespace ahead::server::cluster {
 namespace {
 
 using enum Admission::Verdict;
@@ -117,4 +117,4 @@ TEST(Seal, NoticesEveryFlippedBit) {
 }
 
 }  // namespace
-}  // namespace ahead::cluster
+}  // namespace ahead::server::cluster

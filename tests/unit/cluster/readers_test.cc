@@ -1,8 +1,8 @@
-#include "cluster/readers.h"
+#include "server/cluster/readers.h"
 
 #include <gmock/gmock.h>
 
-namespace ahead::cluster {
+namespace ahead::server::cluster {
 namespace {
 
 using testing::ElementsAre;
@@ -34,4 +34,4 @@ TEST(Readers, AreTurnedAwayByAServerThatIsFarBehind) {
 }
 
 }  // namespace
-}  // namespace ahead::cluster
+}  // namespace ahead::server::cluster

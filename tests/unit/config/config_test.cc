@@ -1,4 +1,4 @@
-#include "config/config.h"
+#include "base/config/config.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

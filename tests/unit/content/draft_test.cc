@@ -1,4 +1,4 @@
-#include "content/draft.h"
+#include "fs/content/draft.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 #include <unordered_map>
 
 #include "content/read_range.h"
-#include "files/blocks.h"
+#include "fs/blocks.h"
 
 namespace ahead {
 namespace {

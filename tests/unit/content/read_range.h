@@ -1,6 +1,6 @@
 #pragma once
 
-#include "content/walk.h"
+#include "fs/content/walk.h"
 
 namespace ahead {
 

@@ -1,5 +1,5 @@
 // A link may be late on a busy machine, but never early; only that is asserted.
-#include "lab/link.h"
+#include "tools/lab/link.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>
@@ -12,7 +12,7 @@
 
 #include "base/limits.h"
 
-namespace ahead::lab {
+namespace ahead::tools::lab {
 namespace {
 
 using asio::ip::tcp;
@@ -112,4 +112,4 @@ TEST_F(LinkTest, AReceiverThatDoesNotReadStopsTheSender) {
 }
 
 }  // namespace
-}  // namespace ahead::lab
+}  // namespace ahead::tools::lab

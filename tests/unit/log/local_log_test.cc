@@ -1,4 +1,4 @@
-#include "log/local_log.h"
+#include "server/log/local_log.h"
 
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
@@ -7,7 +7,7 @@
 #include <filesystem>
 
 #include "base/limits.h"
-#include "log/segment.h"
+#include "server/log/segment.h"
 
 namespace {
 std::atomic<int> syncs = 0;
@@ -20,7 +20,7 @@ extern "C" int fdatasync(int fd) {
   return sync_fails ? (errno = EIO, -1) : ::syscall(SYS_fdatasync, fd);
 }
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 using testing::ElementsAre;
@@ -208,4 +208,4 @@ TEST_F(LocalLogTest, ReleasedSegmentsAreDropped) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

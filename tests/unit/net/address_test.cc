@@ -1,4 +1,4 @@
-#include "net/address.h"
+#include "wire/net/address.h"
 
 #include <gtest/gtest.h>
 

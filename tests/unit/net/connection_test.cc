@@ -1,4 +1,4 @@
-#include "net/connection.h"
+#include "wire/net/connection.h"
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@
 #include <random>
 
 #include "base/log.h"
-#include "trust/authority.h"
+#include "wire/trust/authority.h"
 
 namespace ahead {
 namespace {

@@ -1,4 +1,4 @@
-#include "net/frames.h"
+#include "wire/net/frames.h"
 
 #include <gtest/gtest.h>
 #include <zstd.h>

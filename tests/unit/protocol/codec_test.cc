@@ -1,8 +1,8 @@
-#include "protocol/codec.h"
+#include "wire/protocol/codec.h"
 
 #include <gtest/gtest.h>
 
-#include "protocol/messages.h"
+#include "wire/protocol/messages.h"
 
 namespace ahead {
 namespace {

@@ -1,4 +1,4 @@
-#include "protocol/steps.h"
+#include "wire/protocol/steps.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include "server/rig.h"
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 using namespace std::chrono_literals;
@@ -73,4 +73,4 @@ TEST_F(AssuranceTest, NothingIsPromisedOfWhatIsOutOfReach) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

@@ -1,10 +1,10 @@
 #include <unistd.h>
 
-#include "files/blocks.h"
-#include "server/reading/bulletin.h"
+#include "fs/blocks.h"
+#include "server/frontend/reading/bulletin.h"
 #include "server/rig.h"
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 constexpr Ino kRoot = Ino::root;
@@ -96,4 +96,4 @@ TEST_F(FetchTest, ASupersededRootGetsTheNewContent) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

@@ -1,10 +1,10 @@
-#include "store/fsck.h"
+#include "server/store/fsck.h"
 
 #include <random>
 
 #include "server/rig.h"
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 struct FsckTest : Rig {
@@ -78,4 +78,4 @@ TEST_F(FsckTest, AnyMissingRowIsFound) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

@@ -3,7 +3,7 @@
 
 #include "rig.h"
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 using LimitTest = Rig;
@@ -43,4 +43,4 @@ TEST_F(LimitTest, AStreamIsRememberedForThirtyDaysOfSilence) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

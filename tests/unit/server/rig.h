@@ -5,13 +5,13 @@
 
 #include "base/durable.h"
 #include "content/read_range.h"
-#include "protocol/steps.h"
-#include "server/judging/sequencer.h"
-#include "server/judging/truth.h"
-#include "server/reading/fetch.h"
-#include "store/store.h"
+#include "server/frontend/reading/fetch.h"
+#include "server/sequencer/sequencer.h"
+#include "server/sequencer/truth.h"
+#include "server/store/store.h"
+#include "wire/protocol/steps.h"
 
-namespace ahead {
+namespace ahead::server {
 
 using Outcome = Verdict::Outcome;
 
@@ -163,4 +163,4 @@ struct Rig : testing::Test {
   std::optional<Sequencer> sequencer;
 };
 
-}  // namespace ahead
+}  // namespace ahead::server

@@ -1,7 +1,7 @@
 // Answers that leave when the log has an entry, before the store does.
 #include "server/rig.h"
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 using SavingTest = Rig;
@@ -35,4 +35,4 @@ TEST_F(SavingTest, ARevocationIsAnsweredOnlyOnceItIsInForce) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

@@ -1,12 +1,12 @@
 // Small writes all over a large file, as a database makes them.
 #include <random>
 
-#include "files/blocks.h"
+#include "fs/blocks.h"
+#include "server/frontend/upkeep.h"
 #include "server/rig.h"
-#include "server/upkeep.h"
-#include "store/sweep.h"
+#include "server/store/sweep.h"
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 struct ScatteredWrites : Rig {
@@ -110,4 +110,4 @@ TEST(SweepSigns, ASweepBeginsLongBeforeGarbageCouldFillTheDisk) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

@@ -1,10 +1,10 @@
 #include <fcntl.h>
 
-#include "files/blocks.h"
+#include "fs/blocks.h"
 #include "server/rig.h"
-#include "store/sweep.h"
+#include "server/store/sweep.h"
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 using SequencerTest = Rig;
@@ -210,4 +210,4 @@ TEST_F(LockTest, ABatchIsFencedWithItsGuard) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

@@ -1,10 +1,10 @@
-#include "server/ledger/slot_index.h"
+#include "server/sequencer/state/slot_index.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 TEST(SlotIndex, FindsExactlyWhatIsThereThoughHashesCollide) {
@@ -30,4 +30,4 @@ TEST(SlotIndex, FindsExactlyWhatIsThereThoughHashesCollide) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

@@ -1,8 +1,8 @@
-#include "server/term/turnstile.h"
+#include "server/sequencer/thread/turnstile.h"
 
 #include <gmock/gmock.h>
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 using testing::ElementsAre;
@@ -27,4 +27,4 @@ TEST(Turnstile, OnlyOtherStreamsSmallBatchesPassThoseThatWait) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

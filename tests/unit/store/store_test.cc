@@ -1,4 +1,4 @@
-#include "store/store.h"
+#include "server/store/store.h"
 
 #include <gmock/gmock.h>
 
@@ -7,11 +7,11 @@
 #include <random>
 
 #include "base/durable.h"
-#include "store/database.h"
-#include "store/entry.h"
-#include "store/sweep.h"
+#include "server/store/database.h"
+#include "server/store/entry.h"
+#include "server/store/sweep.h"
 
-namespace ahead {
+namespace ahead::server {
 namespace {
 
 struct StoreTest : testing::Test {
@@ -88,4 +88,4 @@ TEST_F(StoreTest, SweepingGivesTheRoomBack) {
 }
 
 }  // namespace
-}  // namespace ahead
+}  // namespace ahead::server

@@ -1,0 +1,148 @@
+#include "base/config/config.h"
+
+#include <toml++/toml.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <set>
+
+#include "base/fd.h"
+#include "base/log.h"
+#include "base/units.h"
+
+namespace ahead::inline base {
+
+namespace {
+
+std::string with_home(const std::string& path) {
+  const char* home = std::getenv("HOME");
+  return home && path.starts_with("~/") ? home + path.substr(1) : path;
+}
+
+}  // namespace
+
+struct ConfigFile::State {
+  std::string path;
+  toml::table root;
+  std::set<std::string> known;
+  std::optional<Error> mistake;
+
+  const toml::node* take(const std::string& key) {
+    known.insert(key);
+    return root.at_path(key).node();
+  }
+
+  Error error_at(const toml::node* node, const std::string& what) const {
+    const std::string line = node ? concat(":", node->source().begin.line) : "";
+    return {EINVAL, concat(path, line, ": ", what)};
+  }
+
+  bool knows_a_key_in(const std::string& prefix) const {
+    const auto next = known.lower_bound(prefix);
+    return next != known.end() && next->starts_with(prefix);
+  }
+
+  Status check_known(const toml::table& table, const std::string& prefix) const {
+    for (const auto& [name, node] : table) {
+      const std::string key = concat(prefix, name.str());
+      if (known.contains(key)) continue;
+      if (!node.is_table() || !knows_a_key_in(key + ".")) {
+        return error_at(&node, "unknown key '" + key + "'");
+      }
+      AHEAD_TRY(check_known(*node.as_table(), key + "."));
+    }
+    return {};
+  }
+};
+
+Result<ConfigFile> ConfigFile::open(const std::string& given) {
+  const std::string path = with_home(given);
+  auto text = read_file(path);
+  AHEAD_TRY(text);
+  ConfigFile file;
+  try {
+    file.state_ = std::make_shared<State>(State{.path = path, .root = toml::parse(*text)});
+  } catch (const toml::parse_error& error) {
+    return Error{EINVAL, concat(path, ":", error.source().begin.line, ": ", error.description())};
+  }
+  return file;
+}
+
+bool ConfigFile::has(const std::string& key) const { return !!state_->root.at_path(key); }
+
+void ConfigFile::read(const std::string& key, std::string& value) {
+  const toml::node* node = state_->take(key);
+  if (!node) return;
+  if (!node->is_string()) return reject(key, "must be text in quotes");
+  value = node->as_string()->get();
+}
+
+void ConfigFile::read(const std::string& key, bool& value) {
+  const toml::node* node = state_->take(key);
+  if (!node) return;
+  if (!node->is_boolean()) return reject(key, "must be true or false");
+  value = node->as_boolean()->get();
+}
+
+void ConfigFile::read(const std::string& key, std::vector<std::string>& values) {
+  const toml::node* node = state_->take(key);
+  if (!node) return;
+  const toml::array* items = node->as_array();
+  if (!items || !(items->empty() || items->is_homogeneous(toml::node_type::string))) {
+    return reject(key, R"(must be a list such as ["a", "b"])");
+  }
+  values.clear();
+  for (const toml::node& item : *items) values.push_back(item.as_string()->get());
+}
+
+void ConfigFile::read_size(const std::string& key, uint64_t& bytes) {
+  const toml::node* node = state_->take(key);
+  if (!node) return;
+  if (node->is_integer()) return read(key, bytes);
+  const auto size = parse_size(node->value_or(""));
+  if (!size) return reject(key, R"(must be a size such as "32MiB")");
+  bytes = *size;
+}
+
+void ConfigFile::read_path(const std::string& key, std::string& path) {
+  namespace stdfs = std::filesystem;
+  read(key, path);
+  if (!has(key)) return;
+  if (path.empty()) return reject(key, "must not be empty");
+  path = (stdfs::absolute(state_->path).parent_path() / with_home(path)).lexically_normal();
+}
+
+void ConfigFile::reject(const std::string& key, const std::string& why) {
+  const toml::node* node = state_->take(key);
+  if (!state_->mistake) state_->mistake = state_->error_at(node, "'" + key + "' " + why);
+}
+
+Status ConfigFile::finish() const {
+  AHEAD_TRY(state_->check_known(state_->root, ""));
+  if (state_->mistake) return *state_->mistake;
+  return {};
+}
+
+bool ConfigFile::expect(const std::string& key) {
+  if (!has(key)) reject(key, "is missing");
+  return has(key);
+}
+
+std::optional<uint64_t> ConfigFile::count(const std::string& key, uint64_t most) {
+  const toml::node* node = state_->take(key);
+  if (!node) return std::nullopt;
+  const int64_t number = node->value_exact<int64_t>().value_or(-1);
+  if (number >= 0 && static_cast<uint64_t>(number) <= most) return number;
+  reject(key, concat("must be a whole number from 0 to ", most));
+  return std::nullopt;
+}
+
+std::optional<std::chrono::nanoseconds> ConfigFile::duration(const std::string& key) {
+  const toml::node* node = state_->take(key);
+  if (!node) return std::nullopt;
+  if (auto time = parse_duration(node->value_or(""))) return *time;
+  reject(key, R"(must be a duration such as "60ms" or "30s")");
+  return std::nullopt;
+}
+
+}  // namespace ahead::inline base

@@ -1,2 +1,0 @@
-pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
-ahead_part(cache ahead_content PkgConfig::xxhash)

@@ -1,0 +1,146 @@
+#include "client/cache/cache.h"
+
+#include <fcntl.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/durable.h"
+#include "base/log.h"
+#include "fs/content/walk.h"
+
+namespace ahead::client {
+namespace {
+
+constexpr uint32_t kSnapshotFormat = 2;
+
+// The file holds a checksum of this, this, and the index's bytes.
+struct Snapshot {
+  uint32_t format = kSnapshotFormat;
+  std::string owner;
+  bool synced = false;
+  std::vector<SegmentSize> segments;
+  Index::Image image;
+  uint64_t image_bytes = 0;
+  uint64_t image_checksum = 0;
+
+  AHEAD_FIELDS(format, owner, synced, segments, image.generation, image.groups, image.chunks,
+               image.inode_count, image_bytes, image_checksum)
+};
+
+uint64_t checksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+std::optional<Snapshot> parse_snapshot(std::string_view file) {
+  uint64_t expected = 0;
+  std::string_view head;
+  Decoder decoder(file);
+  decoder(expected, head);
+  if (!decoder.ok() || checksum(head) != expected) return std::nullopt;
+  auto snapshot = decode<Snapshot>(head);
+  if (!snapshot || snapshot->format != kSnapshotFormat) return std::nullopt;
+  snapshot->image.bytes = file.substr(head.end() - file.begin());
+  const bool whole = snapshot->image.bytes.size() == snapshot->image_bytes &&
+                     checksum(snapshot->image.bytes) == snapshot->image_checksum;
+  return whole ? snapshot : std::nullopt;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Cache>> Cache::open(const std::string& folder, uint64_t capacity,
+                                           uint64_t index_bytes) {
+  AHEAD_TRY(make_folder(folder));
+  if (chmod(folder.c_str(), 0700) < 0) return system_error(folder);
+  auto index = Index::create(index_bytes);
+  AHEAD_TRY(index);
+  return std::unique_ptr<Cache>(new Cache(folder, capacity, std::move(*index)));
+}
+
+Cache::Cache(const std::string& folder, uint64_t capacity, std::unique_ptr<Index> index)
+    : snapshot_path_(folder + "/index"),
+      index_(std::move(index)),
+      segments_(folder, capacity, *index_) {}
+
+void Cache::restore(std::string owner) {
+  owner_ = std::move(owner);
+  const auto file = read_file(snapshot_path_);
+  const auto snapshot = file ? parse_snapshot(*file) : std::nullopt;
+  if (!snapshot || snapshot->owner != owner_) {
+    if (file) log_info("the cache is damaged, or from another share, user or version: emptying it");
+    unlink(snapshot_path_.c_str());
+    std::ignore = sync_path(segments_.folder());  // it must not come back and describe new segments
+    return segments_.adopt({});
+  }
+  index_->restore(snapshot->image);
+  segments_.adopt(snapshot->segments);
+  if (!snapshot->synced) verify_chunks();
+}
+
+void Cache::verify_chunks() {
+  std::vector<layout::PlacedChunk> chunks;
+  index_->for_each_chunk([&](Hash hash, ChunkPlace place) { chunks.push_back({hash, place}); });
+  std::ranges::sort(chunks, {}, [](const auto& chunk) {
+    return std::pair(chunk.place.segment, chunk.place.offset);
+  });
+  log_info("the client did not stop cleanly: checking ", chunks.size(), " cached chunks");
+  std::string bytes;
+  for (const auto& [hash, place] : chunks) {
+    // The zeros after a chunk that can be mapped are served too.
+    const bool paged = place.offset % kPage == 0;
+    bytes.resize(place.length + (paged ? -uint64_t{place.length} % kPage : 0));
+    if (!segments_.read(place, 0, bytes) || hash_chunk(bytes) != hash) index_->forget_chunk(hash);
+  }
+}
+
+Status Cache::save(bool final) {
+  Snapshot snapshot{.owner = owner_,
+                    .synced = final && segments_.sync(),
+                    .segments = segments_.sizes(),
+                    .image = index_->image()};
+  snapshot.image_bytes = snapshot.image.bytes.size();
+  snapshot.image_checksum = checksum(snapshot.image.bytes);
+  const std::string head = encode(snapshot);
+  std::string front;
+  Encoder{front}(checksum(head), head);
+
+  // Renaming over the old one would wait for the disk, and losing both costs only time.
+  mkdir(segments_.folder().c_str(), 0700);
+  unlink(snapshot_path_.c_str());
+  const auto file = open_file(snapshot_path_, O_WRONLY | O_CREAT | O_EXCL);
+  AHEAD_TRY(file);
+  AHEAD_TRY(write_all(file->get(), front));
+  return write_all(file->get(), snapshot.image.bytes);
+}
+
+Result<std::string> Cache::read_chunk(const Hash& hash) {
+  const auto place = view().find_chunk(hash);
+  std::string bytes(place ? place->length : 0, '\0');
+  if (!place || !segments_.read(*place, 0, bytes)) return Error{ENOENT, "a chunk is not cached"};
+  return bytes;
+}
+
+bool Cache::read(const Inode& file, uint64_t offset, std::span<char> buffer) {
+  size_t filled = 0;
+  TreeWalk walk(file.content, file.size, offset, buffer.size());
+  while (const auto node = walk.next()) {
+    if (node->height > 0) {
+      const auto index = read_chunk(node->hash);
+      if (!index) return false;
+      walk.enter(*node, *index);
+      continue;
+    }
+    const auto place = view().find_chunk(node->hash, file.ino);
+    if (!place) return false;
+    const uint64_t from = std::max(offset, node->offset);
+    const uint64_t to = std::min(offset + buffer.size(), node->offset + place->length);
+    if (from >= to) continue;
+    std::ranges::fill(buffer.subspan(filled, from - offset - filled), 0);
+    if (!segments_.read(*place, from - node->offset, buffer.subspan(from - offset, to - from))) {
+      return false;
+    }
+    filled = to - offset;
+  }
+  std::ranges::fill(buffer.subspan(filled), 0);
+  return true;
+}
+
+}  // namespace ahead::client

@@ -1,0 +1,128 @@
+// The daemon's side of the index in wire/local/cache_layout.h. One thread writes. Facts may arrive
+// in any order: none replaces a newer one.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/fd.h"
+#include "wire/local/cache_layout.h"
+
+namespace ahead::client {
+
+struct NameFact {
+  std::string_view name;
+  Ino ino{};  // Ino::none: the name is absent
+  uint8_t type = 0;
+};
+
+class Index {
+ public:
+  // Past `live_bytes` the index forgets the oldest files that no job has used.
+  static Result<std::unique_ptr<Index>> create(uint64_t live_bytes = kMaxIndexLiveBytes);
+  ~Index();
+
+  CacheView view() const { return CacheView(base_); }
+  std::string path() const;  // by which this user's other processes open it
+  uint64_t bytes() const { return end_ - start(); }
+  uint64_t inode_count() const { return inode_count_; }
+
+  void put_inode(const Inode& inode);
+  void forget_inode(Ino ino);
+  void mark_used(Ino ino);
+  // The last version known, even if it has since been forgotten.
+  std::optional<Inode> last_known(Ino ino) const;
+  Ino home_of(Ino ino) const;  // a folder that it was in, or Ino::none
+
+  // Each of these does nothing unless the folder's inode has been put. A version is the folder's
+  // content_version. put_listing() is false if the listing is too large to keep.
+  bool put_listing(Ino folder, Version version, std::span<const NameFact> names);
+  void put_name(Ino folder, Version version, const NameFact& name);
+  // `changes` has every name that was touched between the two versions, as it was at `to`.
+  void change_names(Ino folder, Version from, Version to, std::span<const NameFact> changes);
+  void forget_name(Ino folder, std::string_view name);
+  void forget_listing(Ino folder);
+  std::optional<Version> listed_version(Ino folder) const;
+  // Whether all its names were fetched, even if some changes have been missed since.
+  bool was_listed(Ino folder) const;
+  std::vector<Ino> folders_with_names() const;
+  // Visits the present names that are known. `visit` must not change the index.
+  void for_each_name(Ino folder, auto visit) const;
+
+  void put_chunk(const Hash& hash, const ChunkPlace& place);
+  void forget_chunk(const Hash& hash);  // only while there are no other readers
+  // Lets readers find the file's root chunk from its inode.
+  void link_root(Ino file);
+  void for_each_chunk(auto visit) const;
+  void set_segment(uint32_t number, bool live);
+
+  // The space in use, which restore() takes back after a restart.
+  struct Image {
+    uint64_t generation = 0;
+    layout::Ref groups = 0, chunks = 0;
+    uint64_t inode_count = 0;
+    std::string_view bytes;
+  };
+  Image image() const;
+  void restore(const Image& image);
+
+  void compact();
+
+ private:
+  using Ref = layout::Ref;
+  class Compaction;
+
+  Index(Fd file, char* base, uint64_t live_bytes);
+
+  template <class T>
+  T& at(Ref ref) const {
+    return const_cast<T&>(layout::at<T>(base_, ref));
+  }
+  layout::Header& header() const { return at<layout::Header>(0); }
+  layout::Roots& roots() const { return header().roots[generation_ % 2]; }
+  uint64_t start() const;
+  layout::Node* node(Ino ino) const;
+  Ref names_of(Ino folder) const;
+
+  void begin_space();
+  void make_room();
+  Ref allocate(size_t bytes);
+  Ref new_table(size_t header_bytes, size_t count);
+  void place(Ref table, uint32_t tag, Ref record);
+  void insert(std::atomic<Ref>& table, layout::Probe probe, uint32_t tag, Ref record);
+  layout::Node& add_node(const Inode& inode, Ref below);
+  Ref add_chunk(const layout::PlacedChunk& chunk);
+  Ref new_names(size_t count, const layout::NameTable* like);
+  Ref new_entry(const NameFact& name, Version seen_at);
+  ListedName known(Ref names, std::string_view name) const;
+  void set_name(layout::Node& folder, const NameFact& name, Version seen_at);
+  void set_home(Ino ino, Ino folder);
+  void set_listed(layout::Node& folder, std::optional<Version> version);
+
+  Fd file_;
+  char* base_;
+  uint64_t live_limit_;
+  uint64_t generation_ = 0;  // ahead of the header's during a compaction
+  uint64_t end_ = 0;
+  uint64_t compact_at_ = 0;
+  uint64_t inode_count_ = 0;
+};
+
+void Index::for_each_name(Ino folder, auto visit) const {
+  const Ref names = names_of(folder);
+  if (!names) return;
+  layout::for_each(base_, names + layout::kNamesTable, [&](Ref ref) {
+    const ListedName& entry = at<ListedName>(ref);
+    if (entry.ino == Ino::none || entry.ino == layout::kUnknown) return;
+    visit(NameFact{entry.name(), entry.ino, entry.type});
+  });
+}
+
+void Index::for_each_chunk(auto visit) const {
+  layout::for_each(base_, roots().chunks, [&](Ref ref) {
+    const auto& chunk = at<layout::PlacedChunk>(ref);
+    if (header().has_segment(chunk.place.segment)) visit(chunk.hash, chunk.place);
+  });
+}
+
+}  // namespace ahead::client

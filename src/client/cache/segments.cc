@@ -1,0 +1,191 @@
+#include "client/cache/segments.h"
+
+#include <fcntl.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "base/durable.h"
+
+namespace ahead::client {
+namespace {
+
+constexpr uint64_t kPagedFromBytes = 16 * kKiB;  // padding a smaller chunk would waste too much
+constexpr uint64_t kWriteBytes = 1 * kMiB;
+
+uint64_t to_page_end(uint64_t offset) { return -offset % kPage; }
+
+}  // namespace
+
+Segments::Segments(std::string folder, uint64_t capacity, Index& index)
+    : folder_(std::move(folder)), limit_(capacity), capacity_(capacity), index_(index) {}
+
+std::string Segments::path_of(uint32_t number) const {
+  return folder_ + "/" + std::to_string(number);
+}
+
+std::vector<SegmentSize> Segments::sizes() const {
+  std::vector<SegmentSize> sizes;
+  for (const auto& [number, segment] : segments_) sizes.push_back({number, segment.size});
+  return sizes;
+}
+
+void Segments::adopt(std::span<const SegmentSize> saved) {
+  for (const auto [number, saved_size] : saved) {
+    last_number_ = std::max(last_number_, number);
+    auto file = open_file(path_of(number), O_RDONLY);
+    const uint64_t size = file ? lseek(file->get(), 0, SEEK_END) : 0;
+    if (!file || size < saved_size) continue;
+    segments_[number] = {std::make_shared<Fd>(std::move(*file)), size};
+    bytes_ += size;
+    index_.set_segment(number, true);
+  }
+  if (const auto names = list_folder(folder_)) {
+    for (const std::string& name : *names) {
+      const uint32_t number = std::strtoul(name.c_str(), nullptr, 10);
+      if (!segments_.contains(number)) unlink(path_of(number).c_str());
+    }
+  }
+  fit_to_disk();
+  while (bytes_ > capacity_) evict_least_used();
+  index_.compact();  // forgets the chunks of segments whose numbers may now be used again
+}
+
+// Read-ahead and prefetch go by the capacity, and would otherwise evict what is about to be read.
+void Segments::fit_to_disk() {
+  struct statvfs disk;
+  if (statvfs(folder_.c_str(), &disk) < 0) return;
+  const uint64_t room = (bytes_ + disk.f_bavail * disk.f_frsize) / 4 * 3;
+  capacity_ = std::min(limit_, std::max(room, kMinCacheBytes));
+}
+
+Status Segments::start_segment() {
+  head_ = 0;
+  fit_to_disk();
+  while (segments_.size() >= kMaxSegments / 2) evict_least_used();
+  const auto shares_its_slot = [&](const auto& other) {
+    return other.first % kMaxSegments == last_number_ % kMaxSegments;
+  };
+  do last_number_++;
+  while (std::ranges::any_of(segments_, shares_its_slot));
+
+  const auto create = [&] { return open_file(path_of(last_number_), O_RDWR | O_CREAT | O_EXCL); };
+  auto file = create();
+  // Whoever deleted the folder may still be at it.
+  while (!file && file.error().code == ENOENT) {
+    if (mkdir(folder_.c_str(), 0700) < 0 && errno != EEXIST) break;
+    file = create();
+  }
+  AHEAD_TRY(file);
+  head_ = last_number_;
+  index_.set_segment(head_, true);
+  const std::lock_guard lock(mutex_);
+  segments_[head_] = {std::make_shared<Fd>(std::move(*file))};
+  return {};
+}
+
+// Writes some of `chunks` with one call, and takes them off its front.
+Status Segments::append(std::span<const ChunkBytes>& chunks) {
+  if (!head_ || segments_.at(head_).size >= segment_bytes()) AHEAD_TRY(start_segment());
+  Segment& head = segments_.at(head_);
+  std::vector<layout::PlacedChunk> placed;
+  buffer_.clear();
+  size_t taken = 0;
+  const auto end = [&] { return head.size + buffer_.size(); };
+  while (taken < chunks.size() && buffer_.size() < kWriteBytes && end() < segment_bytes()) {
+    const ChunkBytes& chunk = chunks[taken++];
+    if (chunk.hash.empty()) continue;
+    if (const auto cached = index_.view().find_chunk(chunk.hash)) {
+      touch(cached->segment);
+      continue;
+    }
+    const bool paged = chunk.bytes.size() >= kPagedFromBytes;
+    buffer_.append(paged ? to_page_end(end()) : end() % kPage == 0, '\0');
+    placed.push_back({chunk.hash, {head_, static_cast<uint32_t>(chunk.bytes.size()), end()}});
+    buffer_.append(chunk.bytes);
+    if (paged) buffer_.append(to_page_end(end()), '\0');
+  }
+  if (Status written = write_all(head.file->get(), buffer_); !written) {
+    const uint64_t size = lseek(head.file->get(), 0, SEEK_END);
+    bytes_ += size - std::exchange(head.size, size);
+    head_ = 0;
+    return Error{written.error().code, folder_ + ": " + written.error().message};
+  }
+  head.size += buffer_.size();
+  bytes_ += buffer_.size();
+  touch(head_);
+  for (const auto& chunk : placed) index_.put_chunk(chunk.hash, chunk.place);
+  chunks = chunks.subspan(taken);
+  return {};
+}
+
+Status Segments::store(std::span<const ChunkBytes> chunks) {
+  while (!chunks.empty()) {
+    const uint64_t before = bytes_;
+    if (Status appended = append(chunks); !appended) {
+      const int code = appended.error().code;
+      if (code != ENOSPC && code != EDQUOT) return appended;
+      // Each try starts with less than the last, so that they end.
+      while (bytes_ >= before) {
+        if (!evict_least_used()) return appended;
+      }
+    }
+    while (bytes_ > capacity_ && segments_.size() > 1) evict_least_used();
+  }
+  return {};
+}
+
+bool Segments::read(const ChunkPlace& place, uint64_t offset, std::span<char> buffer) {
+  std::shared_ptr<Fd> file;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto found = segments_.find(place.segment);
+    if (found == segments_.end()) return false;
+    found->second.last_use = ++clock_;
+    file = found->second.file;
+  }
+  const ssize_t got = pread(file->get(), buffer.data(), buffer.size(), place.offset + offset);
+  return got == static_cast<ssize_t>(buffer.size());
+}
+
+void Segments::touch(uint32_t number) {
+  const std::lock_guard lock(mutex_);
+  const auto found = segments_.find(number);
+  if (found != segments_.end()) found->second.last_use = ++clock_;
+}
+
+bool Segments::check(uint32_t number) {
+  const auto found = segments_.find(number);
+  if (found == segments_.end()) return false;
+  struct stat status;
+  const bool whole = stat(path_of(number).c_str(), &status) == 0 &&
+                     static_cast<uint64_t>(status.st_size) == found->second.size;
+  if (!whole) evict(number);
+  return whole;
+}
+
+bool Segments::sync() {
+  return std::ranges::all_of(
+      segments_, [](const auto& entry) { return fdatasync(entry.second.file->get()) == 0; });
+}
+
+void Segments::evict(uint32_t number) {
+  index_.set_segment(number, false);
+  unlink(path_of(number).c_str());
+  if (number == head_) head_ = 0;
+  bytes_ -= segments_.at(number).size;
+  const std::lock_guard lock(mutex_);
+  segments_.erase(number);
+}
+
+bool Segments::evict_least_used() {
+  std::unique_lock lock(mutex_);
+  if (segments_.empty()) return false;
+  const auto by_use = [](const auto& entry) { return entry.second.last_use; };
+  const uint32_t number = std::ranges::min_element(segments_, {}, by_use)->first;
+  lock.unlock();
+  evict(number);
+  return true;
+}
+
+}  // namespace ahead::client

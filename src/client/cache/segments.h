@@ -1,0 +1,79 @@
+// The files that hold the cache's chunks. Each only grows, and is then deleted whole: the least
+// recently used first. Anybody may delete them at any time.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "client/cache/index.h"
+#include "wire/protocol/codec.h"
+
+namespace ahead::client {
+
+struct SegmentSize {
+  uint32_t number = 0;
+  uint64_t size = 0;
+
+  AHEAD_FIELDS(number, size)
+};
+
+struct ChunkBytes {
+  Hash hash;
+  std::string_view bytes;
+};
+
+// read() and touch() are for any thread, the rest for the index's writer.
+class Segments {
+ public:
+  Segments(std::string folder, uint64_t capacity, Index& index);
+
+  // Takes up those of an earlier run's files that are whole, and deletes the others.
+  void adopt(std::span<const SegmentSize> saved);
+
+  // Writes those that are not cached yet, in order, and enters them in the index.
+  Status store(std::span<const ChunkBytes> chunks);
+  // Fills `buffer` from `offset` in the chunk on. False if the segment is gone or cut short.
+  bool read(const ChunkPlace& place, uint64_t offset, std::span<char> buffer);
+  void touch(uint32_t number);
+  // Evicts a segment whose file has been deleted or cut short, and says whether it is whole.
+  bool check(uint32_t number);
+  bool sync();
+
+  const std::string& folder() const { return folder_; }
+  uint64_t bytes() const { return bytes_; }
+  // Less than was asked for while the disk is nearly full.
+  uint64_t capacity() const { return capacity_; }
+  std::vector<SegmentSize> sizes() const;
+
+ private:
+  struct Segment {
+    std::shared_ptr<Fd> file;
+    uint64_t size = 0;
+    uint64_t last_use = 0;
+  };
+
+  std::string path_of(uint32_t number) const;
+  uint64_t segment_bytes() const { return std::max(capacity_ / 64, 128 * kKiB); }
+  void fit_to_disk();
+  Status start_segment();
+  Status append(std::span<const ChunkBytes>& chunks);
+  void evict(uint32_t number);
+  bool evict_least_used();
+
+  std::string folder_;
+  uint64_t limit_;
+  uint64_t capacity_;
+  Index& index_;
+  uint64_t bytes_ = 0;
+  uint32_t last_number_ = 0;
+  uint32_t head_ = 0;  // the segment that is growing, if any
+  std::string buffer_;
+
+  std::mutex mutex_;  // held by the writer only to change segments_ or a last_use
+  std::map<uint32_t, Segment> segments_;
+  uint64_t clock_ = 0;
+};
+
+}  // namespace ahead::client

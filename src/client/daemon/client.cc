@@ -1,0 +1,256 @@
+// Client, as calls that cross to the Engine's thread.
+#include "client/daemon/client.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <asio/post.hpp>
+#include <filesystem>
+#include <future>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/durable.h"
+#include "client/daemon/job_server.h"
+
+namespace ahead::client {
+namespace {
+
+constexpr uint64_t kMountInos = 4096;
+constexpr int kMaxReadTries = 1000;
+
+// Calls `start` with a function that takes the outcome, and waits for that.
+template <class T>
+T wait_for(auto start) {
+  const auto promise = std::make_shared<std::promise<T>>();
+  auto future = promise->get_future();
+  start([promise](T outcome) { promise->set_value(std::move(outcome)); });
+  return future.get();
+}
+
+class Daemon final : public Client {
+ public:
+  Daemon(const ClientConfig& config, Fd folder, std::shared_ptr<Tls> tls,
+         std::unique_ptr<Cache> cache)
+      : folder_(std::move(folder)),
+        cache_(std::move(cache)),
+        engine_(io_, config, std::move(tls), *cache_, [this] { jobs_.report_trouble(); }),
+        jobs_(io_, engine_, config.folder + "/habits", config.max_undo),
+        thread_([this] {
+          pthread_setname_np(pthread_self(), "ahead-engine");
+          const auto keep_running = asio::make_work_guard(io_);
+          io_.run();
+        }) {}
+
+  ~Daemon() override {
+    stop();
+    io_.stop();
+    thread_.join();
+  }
+
+  Status connect() {
+    AHEAD_TRY(take_number(streams_));
+    return call<Status>([&](auto done) { done(jobs_.listen(folder_)); });
+  }
+
+  void stop() override {
+    call<bool>([&](auto done) {
+      engine_.stop();
+      done(true);
+    });
+  }
+
+  Identity user() const override { return engine_.user(); }
+  Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }
+  Time round_trip() const override { return engine_.link().timing().round_trip(); }
+  CacheView cache() const override { return cache_->view(); }
+  std::string index_path() const override { return cache_->index().path(); }
+
+  bool is_assured(std::span<const Guess> guesses) override {
+    return engine_.assurance().covers(guesses);
+  }
+  HeldLocks& held_locks() override { return engine_.held_locks(); }
+  void hear_of_names(std::function<void(const Names&)> hear) override {
+    call<bool>([&](auto done) {
+      engine_.hear_of_names(hear);
+      done(true);
+    });
+  }
+  void hear_of_gaps(std::function<void()> hear) override {
+    call<bool>([&](auto done) {
+      engine_.hear_of_gaps(hear);
+      done(true);
+    });
+  }
+
+  void after(std::chrono::nanoseconds delay, std::function<void()> call) override {
+    const auto timer = std::make_shared<asio::steady_timer>(io_, delay);
+    timer->async_wait([this, timer, call = std::move(call)](std::error_code) {
+      if (!engine_.stopped()) call();
+    });
+  }
+
+  Result<Ino> new_ino() override {
+    const auto number = take_number(inos_);
+    AHEAD_TRY(number);
+    return Ino{*number};
+  }
+
+  Result<StreamId> open_stream() override {
+    const auto number = take_number(streams_);
+    AHEAD_TRY(number);
+    return StreamId{*number};
+  }
+
+  void close_stream(StreamId stream) override {
+    asio::post(io_, [this, stream] { engine_.link().end_stream(stream); });
+  }
+
+  void submit(Batch batch, std::function<void(Result<Verdict>)> done) override {
+    asio::post(io_, [this, batch = std::move(batch), done = std::move(done)]() mutable {
+      engine_.submit(std::move(batch), nullptr, std::move(done));
+    });
+  }
+
+  Status want(Want want) override {
+    return call<Status>([&](auto done) {
+      engine_.supplier().want(std::move(want), [this, done](int error) {
+        done(error ? engine_.explain(error) : Status());
+      });
+    });
+  }
+
+  Result<size_t> read(const Inode& file, uint64_t offset, std::span<char> buffer) override {
+    buffer = buffer.first(std::min(buffer.size(), file.size - std::min(offset, file.size)));
+    for (size_t done = 0; done < buffer.size(); done += kMinCacheBytes / 4) {
+      const size_t length = std::min(buffer.size() - done, kMinCacheBytes / 4);
+      AHEAD_TRY(read_piece(file, offset + done, buffer.subspan(done, length)));
+    }
+    return buffer.size();
+  }
+
+  Result<std::string> chunk(const Inode& file, const Hash& hash, uint64_t offset) override {
+    for (char byte;;) {
+      if (auto bytes = cache_->read_chunk(hash)) return bytes;
+      AHEAD_TRY(read_piece(file, offset, {&byte, 1}));
+    }
+  }
+
+  Result<std::string> xattrs(Ino ino) override {
+    auto reply = ask(FetchXattrs{ino});
+    AHEAD_TRY(reply);
+    return std::move(reply->xattrs);
+  }
+
+  Result<std::optional<HeldLock>> test_lock(StreamId stream, const Mutation& lock) override {
+    const auto reply = ask(TestLock{lock.ino,
+                                    {.stream = stream,
+                                     .owner = lock.owner,
+                                     .flock = lock.has(Mutation::kFlock),
+                                     .exclusive = lock.mode == F_WRLCK,
+                                     .offset = lock.offset,
+                                     .length = lock.length}});
+    AHEAD_TRY(reply);
+    const auto& held = reply->conflict;
+    if (!held) return std::optional<HeldLock>();
+    return std::optional(
+        HeldLock{uint32_t(held->exclusive ? F_WRLCK : F_RDLCK), held->offset, held->length});
+  }
+
+  Result<Space> space() override {
+    const auto reply = ask(FetchSpace{});
+    AHEAD_TRY(reply);
+    return reply->space.value_or(Space{});
+  }
+
+  void hold(Ino ino) override {
+    asio::post(io_, [this, ino] { engine_.hold(ino); });
+  }
+  void release(Ino ino) override {
+    asio::post(io_, [this, ino] { engine_.release(ino); });
+  }
+
+ private:
+  struct Numbers {
+    std::mutex mutex;
+    InoRange left;
+  };
+
+  // Runs `start` on the engine's thread, and waits for the outcome.
+  template <class T>
+  T call(auto start) {
+    return wait_for<T>([&](auto done) { asio::post(io_, [start, done] { start(done); }); });
+  }
+
+  Result<uint64_t> take_number(Numbers& numbers) {
+    const std::lock_guard lock(numbers.mutex);
+    if (numbers.left.count == 0) {
+      const auto more =
+          call<Result<InoRange>>([&](auto done) { engine_.take_numbers(kMountInos, done); });
+      AHEAD_TRY(more);
+      numbers.left = *more;
+    }
+    numbers.left.count--;
+    return numbers.left.first++;
+  }
+
+  Result<Reply> ask(Request::Question question) {
+    return call<Result<Reply>>([&](auto done) {
+      engine_.fetcher().fetch({std::move(question)}, [this, done](Fetcher::Outcome& outcome) {
+        if (outcome.error) return done(engine_.explain(outcome.error));
+        done(std::move(outcome.last));
+      });
+    });
+  }
+
+  Status read_piece(const Inode& file, uint64_t offset, std::span<char> buffer) {
+    for (int tries = 0; !cache_->read(file, offset, buffer); tries++) {
+      if (tries == kMaxReadTries) return Error{ENOSPC, "the cache keeps losing what it fetches"};
+      Inode now;
+      if (tries > 0 && cache().find_inode(file.ino, now) && now.content != file.content) {
+        return Error{ESTALE, "the file has changed"};
+      }
+      AHEAD_TRY(want({.kind = Want::Kind::content,
+                      .ino = file.ino,
+                      .root = file.content,
+                      .size = file.size,
+                      .offset = offset,
+                      .length = buffer.size()}));
+    }
+    return {};
+  }
+
+  Fd folder_;  // locked
+  std::unique_ptr<Cache> cache_;
+  // With a concurrency hint of 1, what the engine's own thread posts can be overtaken by what other
+  // threads post later, and a stream's batches would lose their order.
+  asio::io_context io_;
+  Engine engine_;
+  JobServer jobs_;
+  Numbers inos_, streams_;
+  std::thread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
+  auto tls = Tls::load(config.credentials);
+  AHEAD_TRY(tls);
+  AHEAD_TRY(make_folder(config.folder));
+  auto folder = open_file(config.folder, O_RDONLY | O_DIRECTORY);
+  AHEAD_TRY(folder);
+  if (flock(folder->get(), LOCK_EX | LOCK_NB) < 0) {
+    return Error{EBUSY, "another client is using " + config.folder};
+  }
+  auto cache = Cache::open(std::filesystem::absolute(config.folder) / "cache", config.cache_bytes);
+  AHEAD_TRY(cache);
+  auto daemon = std::make_unique<Daemon>(config, std::move(*folder), *tls, std::move(*cache));
+  AHEAD_TRY(daemon->connect());
+  return std::unique_ptr<Client>(std::move(daemon));
+}
+
+Result<Verdict> Client::submit(Batch batch) {
+  return wait_for<Result<Verdict>>([&](auto done) { submit(std::move(batch), done); });
+}
+
+}  // namespace ahead::client

@@ -1,0 +1,92 @@
+// One user's client on one machine: a cache, a link to the servers, and the socket that jobs use.
+// The mount calls it from any number of threads. A call that returns a Result or a Status may
+// wait for the server; once no server has answered for ClientConfig::patience it fails with EIO.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/result.h"
+#include "client/daemon/config.h"
+#include "client/daemon/held_locks.h"
+#include "fs/guess.h"
+#include "fs/mutation.h"
+#include "wire/local/cache_view.h"
+#include "wire/protocol/local.h"
+#include "wire/protocol/messages.h"
+
+namespace ahead::client {
+
+struct HeldLock {
+  uint32_t type = 0;  // F_RDLCK or F_WRLCK
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+class Client {
+ public:
+  // Returns once a server has accepted the user, with the root folder's inode in the cache.
+  static Result<std::unique_ptr<Client>> start(const ClientConfig& config);
+  virtual ~Client() = default;
+  // Makes every waiting and later call fail with EIO, so that their threads can be joined.
+  virtual void stop() = 0;
+
+  virtual Identity user() const = 0;
+  virtual Time now() const = 0;  // corrected for clock skew: the time to put in a Mutation
+  virtual Time round_trip() const = 0;
+  // Committed state, perhaps stale. Any thread may read it, for as long as the client lives.
+  virtual CacheView cache() const = 0;
+  virtual std::string index_path() const = 0;
+
+  // Whether the server is sure to confirm these guesses, so that it need not be asked.
+  virtual bool is_assured(std::span<const Guess> guesses) = 0;
+  virtual HeldLocks& held_locks() = 0;
+  // `hear` runs on the client's own thread and must not wait. It is told, as a hint, of the names
+  // that jobs and other clients change, once the cache shows them. An empty one ends that.
+  virtual void hear_of_names(std::function<void(const Names&)> hear) = 0;
+  // Likewise, of the times when such news may have been lost.
+  virtual void hear_of_gaps(std::function<void()> hear) = 0;
+
+  // Runs `call` on the client's own thread, unless that has stopped. It must not wait.
+  virtual void after(std::chrono::nanoseconds delay, std::function<void()> call) = 0;
+
+  // Rarely waits. Numbers taken one after another are mostly consecutive.
+  virtual Result<Ino> new_ino() = 0;
+
+  // A stream orders batches and owns locks. Closing it releases them, after its batches.
+  virtual Result<StreamId> open_stream() = 0;
+  virtual void close_stream(StreamId stream) = 0;
+
+  // `done` runs on the client's own thread, in the stream's order, and must not wait. By then the
+  // cache shows a passed batch's names, inodes and bytes, and no longer shows the facts that a
+  // failed one was wrong about. After an error it is unknown whether the batch applied, and every
+  // later batch of that stream fails too: open another.
+  virtual void submit(Batch batch, std::function<void(Result<Verdict>)> done) = 0;
+  Result<Verdict> submit(Batch batch);
+
+  // Returns once the cache holds what is wanted; `want.id` is unused. Eviction may take it away
+  // again, so look, want, and look again in a loop. Errors are those of Supplied.
+  virtual Status want(Want want) = 0;
+
+  // Reads the version of the file that `file` describes, fetching and reading ahead as needed.
+  // Short only at the end of the file. ESTALE if the file has changed and those bytes are gone;
+  // the cache then holds its new inode. A symlink's bytes are its target.
+  virtual Result<size_t> read(const Inode& file, uint64_t offset, std::span<char> buffer) = 0;
+  // One chunk of that version, which lies on the way to `offset`. Fails as read() does.
+  virtual Result<std::string> chunk(const Inode& file, const Hash& hash, uint64_t offset) = 0;
+
+  // These three always ask the server. xattrs() gives what Verb::set_xattrs last stored.
+  virtual Result<std::string> xattrs(Ino ino) = 0;
+  // A lock that stands in the way of `lock`, a Verb::lock, were `stream` to ask for it.
+  virtual Result<std::optional<HeldLock>> test_lock(StreamId stream, const Mutation& lock) = 0;
+  virtual Result<Space> space() = 0;
+
+  // Counted, and cheap. While an inode is held, the server keeps it even if it is removed.
+  virtual void hold(Ino ino) = 0;
+  virtual void release(Ino ino) = 0;
+};
+
+}  // namespace ahead::client

@@ -1,0 +1,38 @@
+#include "client/daemon/config.h"
+
+#include <algorithm>
+
+#include "base/config/config.h"
+#include "base/units.h"
+#include "wire/net/address.h"
+
+namespace ahead::client {
+
+Result<ClientConfig> ClientConfig::load(const std::string& path) {
+  auto file = ConfigFile::open(path);
+  AHEAD_TRY(file);
+  ClientConfig config;
+  file->require_path("mount", config.mount);
+  file->require_path("folder", config.folder);
+  file->require("servers", config.servers);
+  file->require_path("credentials", config.credentials);
+  file->read("office_cache", config.office_cache);
+  file->read_size("cache_size", config.cache_bytes);
+  file->read_size("max_undo", config.max_undo);
+  file->read("discover_servers", config.discover_servers);
+  file->read("patience", config.patience);
+  if (config.servers.empty()) file->reject("servers", "must name at least one server");
+  if (!std::ranges::all_of(config.servers, Address::is_valid)) {
+    file->reject("servers", "must each be \"host:port\"");
+  }
+  if (!config.office_cache.empty() && !Address::is_valid(config.office_cache)) {
+    file->reject("office_cache", "must be \"host:port\"");
+  }
+  if (config.cache_bytes < kMinCacheBytes) {
+    file->reject("cache_size", "must be at least " + format_size(kMinCacheBytes));
+  }
+  AHEAD_TRY(file->finish());
+  return config;
+}
+
+}  // namespace ahead::client

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "base/limits.h"
+#include "base/result.h"
+
+namespace ahead::client {
+
+// See docs/client.md.
+struct ClientConfig {
+  static constexpr char kUsualFile[] = "~/.config/ahead/client.toml";
+  static Result<ClientConfig> load(const std::string& path);
+
+  std::string folder;                // holds the socket, and the cache in its subfolder "cache"
+  std::vector<std::string> servers;  // each "host:port"
+  std::string credentials;           // the user's certificate and key, and the authority's
+  std::string office_cache;          // "host:port", or empty
+  uint64_t cache_bytes = 10 * kGiB;  // of disk, for content
+  uint64_t max_undo = kDefaultClientMaxUndo;
+  std::chrono::seconds patience{300};  // how long work waits for a server before it fails
+  bool discover_servers = true;  // off where `servers` are tunnels, which must not be bypassed
+  std::string mount;             // where the share appears
+};
+
+}  // namespace ahead::client

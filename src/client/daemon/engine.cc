@@ -1,0 +1,265 @@
+#include "client/daemon/engine.h"
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "wire/protocol/steps.h"
+
+namespace ahead::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kSaveWhenIdleFor = 10s;
+constexpr auto kSaveAtLeastEvery = 10min;
+constexpr size_t kInosPerMessage = 10'000;
+
+void in_pieces(const std::vector<Ino>& inos, auto visit) {
+  for (size_t at = 0; at < inos.size(); at += kInosPerMessage) {
+    const auto piece = std::span(inos).subspan(at, std::min(kInosPerMessage, inos.size() - at));
+    visit(std::vector(piece.begin(), piece.end()));
+  }
+}
+
+}  // namespace
+
+Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls,
+               Cache& cache, std::function<void()> on_trouble)
+    : cache_(cache),
+      link_(io, {.tls = std::move(tls),
+                 .servers = config.servers,
+                 .patience = config.patience,
+                 .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
+                 .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
+                 .on_trouble = std::move(on_trouble),
+                 .discover_servers = config.discover_servers,
+                 .server_has =
+                     [&cache](const Hash& hash) { return bool(cache.view().find_chunk(hash)); },
+                 .packer = &packer_}),
+      office_(io, config.office_cache),
+      route_(link_, office_, cache),
+      intake_(cache),
+      fetcher_(cache, intake_, route_,
+               [this] {
+                 save_later();
+                 supplier_.look_again();
+               }),
+      prefetcher_(fetcher_, user_),
+      supplier_(fetcher_, prefetcher_),
+      assurance_(io, link_, fetcher_),
+      keep_open_timer_(io),
+      save_timer_(io) {}
+
+Status Engine::on_welcome(const Welcome& welcome) {
+  log_info("connected to ", link_.sequencer());
+  const std::string owner = encode(welcome.cluster) + encode(welcome.user);
+  if (owner_.empty()) {
+    user_ = welcome.user;
+    office_.set_cluster(welcome.cluster);
+    cache_.restore(owner_ = owner);
+  } else if (owner != owner_) {
+    return Error{EIO, "the servers now hold another share, as after a restore: restart the client"};
+  }
+  const std::vector<Ino> folders = cache_.index().folders_with_names();
+  in_pieces(folders, [&](auto piece) { link_.watch(std::move(piece)); });
+  if (!folders.empty()) note_gap();
+  cache_.index().put_inode(welcome.root);
+  // Every path starts there, so an empty cache need not wait for the first miss.
+  prefetcher_.missed({.kind = Want::Kind::listing, .ino = Ino::root}, 0);
+  keep_open_every_ = std::chrono::nanoseconds(welcome.orphan_grace / 4);
+  keep_open();
+  return {};
+}
+
+void Engine::on_changes(Changes changes) {
+  if (changes.missed) note_gap();
+  std::ignore = intake_.take(changes.facts);  // only a hint
+  tell_of_names(changes.facts);
+  save_later();
+}
+
+void Engine::note_gap() {
+  prefetcher_.missed_changes();
+  if (hear_of_gap_) hear_of_gap_();
+}
+
+void Engine::tell_of_names(const Facts& facts) const {
+  for (const Names& names : facts.names) {
+    if (hear_ && names.kind == Names::Kind::changes) hear_(names);
+  }
+}
+
+void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done) {
+  const auto hashes = std::make_shared<BlockHashes>();
+  auto judged = [=, this, done = std::move(done)](const Batch& batch, Result<Judgement> judgement) {
+    if (!judgement) return done(judgement.error());
+    intake_.take(batch, *hashes, *judgement);
+    if (usage) tell_of_names(judgement->facts);
+    if (!judgement->facts.inodes.empty()) save_later();
+    note_wrong(batch, judgement->verdict);
+    done(std::move(judgement->verdict));
+  };
+  note_uses(*link_.submit(std::move(batch), std::move(judged), hashes), usage);
+}
+
+// Processes read the cache without a word to the daemon, but their guesses tell what they used.
+void Engine::note_uses(const Batch& batch, Usage* usage) {
+  Ino last_folder{};
+  Ino accessed{};  // which is no use of it if a mutation follows
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const Ino just_accessed = std::exchange(accessed, Ino::none);
+    if (const auto* mutation = std::get_if<Mutation>(step)) {
+      if (usage && mutation->verb == Verb::create) usage->exclude(mutation->ino);
+      continue;
+    }
+    if (just_accessed != Ino::none) note_use(just_accessed, Aspect::access, usage);
+    const Guess& guess = std::get<Guess>(*step);
+    if (guess.aspect == Aspect::access) {
+      accessed = guess.ino;
+    } else if (guess.aspect != Aspect::name || std::exchange(last_folder, guess.ino) != guess.ino) {
+      note_use(guess.ino, guess.aspect, usage);
+    }
+  }
+  if (accessed != Ino::none) note_use(accessed, Aspect::access, usage);
+  prefetcher_.end_of_uses();
+}
+
+void Engine::note_use(Ino ino, Aspect aspect, Usage* usage) {
+  Inode inode;
+  if (!cache_.view().find_inode(ino, inode)) return;
+  cache_.index().mark_used(ino);
+  // Opening a file guesses its access. Reading it may guess nothing more, as after an fstat.
+  if (aspect == Aspect::access && !inode.is_file()) return;
+  if (aspect == Aspect::access) aspect = Aspect::content;
+  prefetcher_.used(inode, aspect);
+  if (aspect == Aspect::attributes) return;
+  if (usage) usage->add(inode);
+  if (const auto root = cache_.view().find_chunk(inode.content, ino)) {
+    cache_.segments().touch(root->segment);
+  }
+}
+
+void Engine::note_wrong(const Batch& batch, const Verdict& verdict) {
+  for_each_wrong_guess(batch, verdict, [&](const Guess& guess) {
+    const auto inode = cache_.index().last_known(guess.ino);
+    if (!inode) return;
+    prefetcher_.guessed_wrong(inode->is_folder() ? guess.ino : cache_.index().home_of(guess.ino));
+  });
+}
+
+void Engine::take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done) {
+  takers_.push_back({count, std::move(done)});
+  serve_takers();
+}
+
+void Engine::serve_takers() {
+  while (!takers_.empty() && !leases_.empty()) {
+    InoRange& lease = leases_.front();
+    if (lease.count < takers_.front().count) {
+      leases_.pop_front();
+      continue;
+    }
+    const Taker taker = std::move(takers_.front());
+    takers_.pop_front();
+    lease.count -= taker.count;
+    taker.done(InoRange{std::exchange(lease.first, lease.first + taker.count), taker.count});
+  }
+  if (leasing_ || (!leases_.empty() && leases_.back().count > kLeaseInos / 2)) return;
+  leasing_ = true;
+  link_.ask(LeaseInos{}, Lane::urgent, [this](Reply reply) {
+    leasing_ = false;
+    if (!reply.lease) {
+      for (const Taker& taker : std::exchange(takers_, {})) taker.done(explain(EIO));
+      return;
+    }
+    leases_.push_back({static_cast<uint64_t>(*reply.lease), kLeaseInos});
+    serve_takers();
+  });
+}
+
+void Engine::hold(Ino ino) {
+  held_[ino]++;
+  if (!keeping_open_) keep_open_later();
+}
+
+void Engine::release(Ino ino) {
+  const auto found = held_.find(ino);
+  if (found != held_.end() && --found->second == 0) held_.erase(found);
+}
+
+// Also those that seem to have a name, since the news of a removal may not come.
+void Engine::keep_open() {
+  if (held_.empty()) return;
+  std::vector<Ino> inos;
+  for (const auto& [ino, count] : held_) inos.push_back(ino);
+  in_pieces(inos, [&](auto piece) { link_.tell(KeepOpen{std::move(piece)}); });
+  keep_open_later();
+}
+
+void Engine::keep_open_later() {
+  keeping_open_ = true;
+  keep_open_timer_.expires_after(keep_open_every_);
+  keep_open_timer_.async_wait([this](std::error_code cancelled) {
+    if (cancelled) return;
+    keeping_open_ = false;
+    keep_open();
+  });
+}
+
+void Engine::save_later() {
+  last_change_ = Clock::now();
+  if (unsaved_since_) return;
+  unsaved_since_ = last_change_;
+  save_when_idle();
+}
+
+void Engine::save_when_idle() {
+  const auto due = std::min(last_change_ + kSaveWhenIdleFor, *unsaved_since_ + kSaveAtLeastEvery);
+  if (Clock::now() >= due) return save(false);
+  save_timer_.expires_at(due);
+  save_timer_.async_wait([this](std::error_code cancelled) {
+    if (!cancelled && !stopped_) save_when_idle();
+  });
+}
+
+void Engine::save(bool final) {
+  unsaved_since_.reset();
+  if (const Status saved = cache_.save(final); !saved) {
+    log_warning("the cache will not outlast a restart: ", saved.error().message);
+  }
+}
+
+void Engine::stop() {
+  if (std::exchange(stopped_, true)) return;
+  link_.stop({EIO, "the client is stopping"});
+  if (!owner_.empty()) save(true);
+}
+
+ClientStatus Engine::status() const {
+  return {.uid = user_.uid,
+          .sequencer = link_.sequencer(),
+          .trouble = link_.trouble(),
+          .round_trip = link_.timing().round_trip(),
+          .clock_offset = link_.timing().clock_offset(),
+          .bytes_sent = link_.bytes_sent(),
+          .bytes_received = link_.bytes_received(),
+          .office_cache = office_.connected() ? office_.address() : "",
+          .office_bytes = office_.bytes_received(),
+          .open_batches = link_.session().open_batches(),
+          .open_requests = link_.session().open_requests(),
+          .cached_inodes = cache_.index().inode_count(),
+          .index_bytes = cache_.index().bytes(),
+          .content_bytes = cache_.segments().bytes(),
+          .content_capacity = cache_.segments().capacity(),
+          .misses = supplier_.misses(),
+          .open_misses = supplier_.waiting()};
+}
+
+Error Engine::explain(int error) const {
+  if (error == EIO && link_.failure().code) return link_.failure();
+  return {error, std::generic_category().message(error)};
+}
+
+}  // namespace ahead::client

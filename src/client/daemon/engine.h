@@ -1,0 +1,95 @@
+// The client's parts, put together. Everything here runs on the io_context's thread; the mount and
+// the jobs' socket are its two callers.
+#pragma once
+
+#include "base/clock.h"
+#include "client/daemon/assurance.h"
+#include "client/daemon/config.h"
+#include "client/daemon/held_locks.h"
+#include "client/fetch/office_route.h"
+#include "client/fetch/supplier.h"
+
+namespace ahead::client {
+
+class Engine {
+ public:
+  // user() and the cache are ready once any request has been answered.
+  Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls, Cache& cache,
+         std::function<void()> on_trouble);
+
+  // A job's batch adds to its `usage`. The mount's has none.
+  void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done);
+  // Numbers for inodes and streams. `count` is far below kLeaseInos.
+  void take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done);
+  void hold(Ino ino);
+  void release(Ino ino);
+  void hear_of_names(std::function<void(const Names&)> hear) { hear_ = std::move(hear); }
+  void hear_of_gaps(std::function<void()> hear) { hear_of_gap_ = std::move(hear); }
+  // Fails all work, and saves the cache.
+  void stop();
+  bool stopped() const { return stopped_; }
+
+  ClientStatus status() const;  // without its jobs
+  Error explain(int error) const;
+  const Identity& user() const { return user_; }
+  Link& link() { return link_; }
+  const Link& link() const { return link_; }
+  Cache& cache() { return cache_; }
+  Assurance& assurance() { return assurance_; }
+  HeldLocks& held_locks() { return held_locks_; }
+  Fetcher& fetcher() { return fetcher_; }
+  Prefetcher& prefetcher() { return prefetcher_; }
+  Supplier& supplier() { return supplier_; }
+
+ private:
+  struct Taker {
+    uint64_t count;
+    std::function<void(Result<InoRange>)> done;
+  };
+
+  Status on_welcome(const Welcome& welcome);
+  void on_changes(Changes changes);
+  void note_gap();
+  void tell_of_names(const Facts& facts) const;
+  void note_uses(const Batch& batch, Usage* usage);
+  void note_use(Ino ino, Aspect aspect, Usage* usage);
+  void note_wrong(const Batch& batch, const Verdict& verdict);
+  void serve_takers();
+  void keep_open();
+  void keep_open_later();
+  void save_later();
+  void save_when_idle();
+  void save(bool final);
+
+  Cache& cache_;
+  Identity user_;
+  std::string owner_;  // of the cache; empty until the first Welcome
+  Packer packer_;
+  Link link_;
+  office::OfficeLink office_;
+  OfficeRoute route_;
+  Intake intake_;
+  Fetcher fetcher_;
+  Prefetcher prefetcher_;
+  Supplier supplier_;
+  Assurance assurance_;
+  HeldLocks held_locks_;
+  std::function<void(const Names&)> hear_;
+  std::function<void()> hear_of_gap_;
+
+  std::deque<InoRange> leases_;
+  std::deque<Taker> takers_;
+  bool leasing_ = false;
+
+  std::unordered_map<Ino, uint32_t> held_;
+  Clock::duration keep_open_every_{};
+  asio::steady_timer keep_open_timer_;
+  bool keeping_open_ = false;
+
+  asio::steady_timer save_timer_;
+  std::optional<Clock::time_point> unsaved_since_;
+  Clock::time_point last_change_;
+  bool stopped_ = false;
+};
+
+}  // namespace ahead::client

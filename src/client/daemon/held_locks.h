@@ -1,0 +1,35 @@
+// The locks that the mount holds, and which processes count on them. A lock often stands for other
+// files than its own, so whatever such a process changes must be refused once the lock is lost.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "wire/protocol/batch.h"
+
+namespace ahead::client {
+
+// For any thread.
+class HeldLocks {
+ public:
+  void add(Ino file, StreamId stream);
+  void remove(Ino file);
+  // Changes whenever a lock is taken or given up.
+  uint64_t generation() const { return generation_; }
+
+  // For Batch::guards: the streams that lock a file which this thread's process, or one of its
+  // ancestors, has open. All of them if the process cannot be looked at.
+  std::vector<StreamId> guards_of(pid_t thread, Ino but_for = Ino::none) const;
+  std::vector<StreamId> still_held(std::vector<StreamId> streams) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<Ino, StreamId> streams_;
+  std::atomic<uint64_t> generation_ = 0;
+};
+
+}  // namespace ahead::client

@@ -1,0 +1,70 @@
+// Serves `ahead run` and the other commands on the Unix socket in the client's folder.
+#pragma once
+
+#include <asio/local/stream_protocol.hpp>
+
+#include "base/clock.h"
+#include "client/daemon/engine.h"
+#include "client/fetch/warmer.h"
+#include "wire/net/plain_socket.h"
+
+namespace ahead::client {
+
+class JobServer {
+ public:
+  JobServer(asio::io_context& io, Engine& engine, std::string habits_folder, uint64_t max_undo)
+      : engine_(engine),
+        max_undo_(max_undo),
+        habits_(std::move(habits_folder)),
+        acceptor_(io),
+        retry_(io) {}
+
+  // `folder` is the client's, which the caller has locked.
+  Status listen(const Fd& folder);
+  void report_trouble();
+
+ private:
+  struct Job {
+    std::shared_ptr<PlainSocket> socket;
+    JobHello hello;
+    std::optional<Space> space;  // that it has yet to hear of
+    JobStatus status;
+    Clock::time_point started = Clock::now();
+    Usage usage;
+    std::shared_ptr<Warmer> warmer;
+    bool greeted = false;
+    std::optional<StreamId> stream;
+    std::vector<StreamId> guards;  // the mount's locks, under which it was started
+    uint64_t sent_before = 0, received_before = 0;
+    uint64_t undo_share = 0;
+
+    void send(const ToJob& message) const { socket->send(encode(message)); }
+  };
+  using JobPtr = std::shared_ptr<Job>;
+
+  void accept();
+  void serve(asio::local::stream_protocol::socket socket, pid_t pid);
+  void finish(Job& job);
+  void share_undo();
+  void refresh_space();
+  void handle(const JobPtr& job, JobHello hello);
+  void handle(const JobPtr& job, Batch batch);
+  void handle(const JobPtr& job, Want want);
+  void handle(const JobPtr& job, MoreInos);
+  void handle(const JobPtr& job, AskLink);
+  void handle(const JobPtr& job, AskLock ask);
+  void handle(const JobPtr& job, JobReport report) { job->status.report = std::move(report); }
+  void handle(const JobPtr& tool, AskStatus);
+  void handle(const JobPtr& tool, Warm warm);
+
+  Engine& engine_;
+  const uint64_t max_undo_;
+  Habits habits_;
+  asio::local::stream_protocol::acceptor acceptor_;
+  asio::steady_timer retry_;
+  std::list<JobPtr> jobs_;
+  std::optional<Space> space_;
+  Clock::time_point next_space_;
+};
+
+}  // namespace ahead::client

@@ -1,0 +1,60 @@
+#include "client/fetch/fetcher.h"
+
+#include "base/log.h"
+
+namespace ahead::client {
+void Fetcher::fetch(Order order, Done done) {
+  struct Progress {
+    std::vector<Hash> chunks;
+    std::vector<Ino> trees;
+    Done done;
+    Intake::Pages pages;
+    Outcome outcome;
+  };
+  const auto progress = std::make_shared<Progress>(order.chunks);
+  progress->done = std::move(done);
+  if (const auto* tree = std::get_if<FetchTree>(&order.question); tree && !order.is_survey)
+    progress->trees = tree->folders;
+  chunks_.insert(progress->chunks.begin(), progress->chunks.end());
+  trees_.insert(progress->trees.begin(), progress->trees.end());
+
+  const bool bulk = order.lane == Lane::bulk;
+  open_bulk_fetches_ += bulk;
+  route_.ask(std::move(order), [this, progress, bulk](Reply reply) {
+    Outcome& outcome = progress->outcome;
+    const uint64_t before = intake_.content_bytes();
+    const Status taken = intake_.take(reply.facts, progress->pages);
+    if (!taken) {
+      // Its own errno would seem to be about the program's file.
+      if (!outcome.error) log_warning("cannot cache what was fetched: ", taken.error().message);
+      outcome.error = ENOSPC;
+    }
+    if (reply.error) outcome.error = reply.error;
+    const uint64_t content = intake_.content_bytes() - before;
+    outcome.content_bytes += content;
+    outcome.inodes += reply.facts.inodes.size();
+    outcome.bytes += content + reply.facts.inodes.size() * kBytesPerInode;
+    if (!reply.more) {
+      open_bulk_fetches_ -= bulk;
+      for (const Hash& hash : progress->chunks) chunks_.erase(chunks_.find(hash));
+      for (const Ino folder : progress->trees) trees_.erase(trees_.find(folder));
+      reply.facts = {};
+      outcome.last = std::move(reply);
+      if (progress->done) progress->done(outcome);
+    }
+    on_arrival_();
+  });
+}
+
+bool Fetcher::lacks(const Hash& chunk) const {
+  return !chunk.empty() && chunk != kHiddenContent && !is_coming(chunk) &&
+         !cache_.view().find_chunk(chunk);
+}
+
+bool Fetcher::is_coming(Ino folder) const {
+  bool coming = trees_.contains(folder);
+  climb(cache_.index(), folder, [&](Ino parent, Ino) { coming |= trees_.contains(parent); });
+  return coming;
+}
+
+}  // namespace ahead::client

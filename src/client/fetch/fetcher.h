@@ -1,0 +1,80 @@
+// Asks the servers for facts, puts the answers in the cache, and knows what is on its way.
+#pragma once
+
+#include <unordered_set>
+
+#include "client/fetch/intake.h"
+#include "client/link/session.h"
+#include "fs/content/chunk.h"
+
+namespace ahead::client {
+
+inline constexpr uint64_t kBytesPerInode = 100;  // with its name, as a budget counts it
+
+class Fetcher {
+ public:
+  struct Order {
+    Request::Question question;
+    Lane lane = Lane::urgent;
+    std::vector<Hash> chunks;  // that it is to bring: one for each of its inodes or ranges
+    bool is_survey = false;    // a tree's names alone, which nothing waits for
+  };
+
+  class Route {
+   public:
+    virtual void ask(Order order, Session::OnReply on_reply) = 0;
+    // Whether trees without content, and orders that name their chunks, may come from the office.
+    virtual bool is_shared() const = 0;
+
+   protected:
+    ~Route() = default;
+  };
+
+  struct Outcome {
+    int error = 0;
+    uint64_t bytes = 0;  // roughly as a FetchTree's budget counts them
+    uint64_t content_bytes = 0;
+    uint64_t inodes = 0;
+    Reply last;  // without its facts
+  };
+  using Done = std::function<void(Outcome&)>;
+
+  // `on_arrival` is called whenever the cache may hold more, or less is on its way.
+  Fetcher(Cache& cache, Intake& intake, Route& route, std::function<void()> on_arrival)
+      : cache_(cache), intake_(intake), route_(route), on_arrival_(std::move(on_arrival)) {}
+
+  // `done` is never called before this returns.
+  void fetch(Order order, Done done = {});
+
+  bool is_coming(const Hash& chunk) const { return chunks_.contains(chunk); }
+  // Neither cached nor on its way.
+  bool lacks(const Hash& chunk) const;
+  // Whether a tree that holds the folder is on its way. Its budget may not reach that far.
+  bool is_coming(Ino folder) const;
+
+  size_t open_bulk_fetches() const { return open_bulk_fetches_; }
+  bool is_shared() const { return route_.is_shared(); }
+  Cache& cache() const { return cache_; }
+  const Intake& intake() const { return intake_; }
+
+ private:
+  Cache& cache_;
+  Intake& intake_;
+  Route& route_;
+  std::function<void()> on_arrival_;
+  std::unordered_multiset<Hash> chunks_;
+  std::unordered_multiset<Ino> trees_;
+  size_t open_bulk_fetches_ = 0;
+};
+
+// Calls `visit(parent, child)` for each step from `folder` up to the root, as far as is cached.
+void climb(const Index& index, Ino folder, auto visit) {
+  // A stale cache can hold a cycle.
+  for (int depth = 0; depth < 256 && folder != Ino::root; depth++) {
+    const Ino parent = index.home_of(folder);
+    if (parent == Ino::none) return;
+    visit(parent, std::exchange(folder, parent));
+  }
+}
+
+}  // namespace ahead::client

@@ -1,0 +1,169 @@
+#include "client/fetch/intake.h"
+
+#include <algorithm>
+#include <map>
+
+#include "fs/content/draft.h"
+#include "wire/protocol/steps.h"
+
+namespace ahead::client {
+namespace {
+
+constexpr size_t kMaxRecentNames = 20'000;
+
+std::vector<NameFact> facts_of(const Names& names) {
+  std::vector<NameFact> facts;
+  facts.reserve(names.names.size());
+  for (const Name& name : names.names) {
+    if (name.name.size() <= kMaxName) facts.push_back({name.name, name.ino, name.type});
+  }
+  return facts;
+}
+
+}  // namespace
+
+Status Intake::take(Facts& facts) {
+  Pages pages;
+  return take(facts, pages);
+}
+
+// A reader that finds a name goes on to its inode and then its content, so those come first.
+Status Intake::take(Facts& facts, Pages& pages) {
+  Status status = take_chunks(facts.chunks);
+  for (const Ino ino : facts.gone) index_.forget_inode(ino);
+  for (const Inode& inode : facts.inodes) index_.put_inode(inode);
+  for (Names& names : facts.names) {
+    if (Status taken = take_names(names, pages); !taken) status = taken;
+  }
+  return status;
+}
+
+Status Intake::take_chunks(const std::vector<Chunk>& chunks) {
+  std::vector<ChunkBytes> hashed;
+  hashed.reserve(chunks.size());
+  for (const Chunk& chunk : chunks) {
+    hashed.push_back({hash_chunk(chunk.bytes), without_trailing_zeros(chunk.bytes)});
+    content_bytes_ += chunk.bytes.size();
+    if (cache_.view().find_chunk(hashed.back().hash)) duplicate_bytes_ += chunk.bytes.size();
+  }
+  return cache_.segments().store(hashed);
+}
+
+Status Intake::take_names(Names& names, Pages& pages) {
+  if (names.kind == Names::Kind::some) {
+    for (const NameFact& name : facts_of(names)) index_.put_name(names.folder, names.version, name);
+    return {};
+  }
+  if (names.kind == Names::Kind::changes) {
+    take_changes(names);
+    return {};
+  }
+  const Ino folder = names.folder;
+  const bool last = names.last_page;
+  if (names.first_page) {
+    pages[folder] = std::move(names);
+  } else if (const auto begun = pages.find(folder); begun != pages.end()) {
+    std::ranges::move(names.names, std::back_inserter(begun->second.names));
+  }
+  if (!last || !pages.contains(folder)) return {};
+  Names listing = std::move(pages.extract(folder).mapped());
+  catch_up(listing);
+  if (index_.put_listing(folder, listing.version, facts_of(listing))) return {};
+  return Error{ENOSPC, "a folder has too many names to cache"};
+}
+
+void Intake::take_changes(const Names& changes) {
+  if (changes.previous == 0) index_.put_listing(changes.folder, 0, {});  // as it was created
+  index_.change_names(changes.folder, changes.previous, changes.version, facts_of(changes));
+  if (index_.listed_version(changes.folder)) return;
+  recent_names_ += 1 + changes.names.size();
+  recent_changes_.push_back(changes);
+  for (; recent_names_ > kMaxRecentNames; recent_changes_.pop_front()) {
+    recent_names_ -= 1 + recent_changes_.front().names.size();
+  }
+}
+
+// Without this, a large folder that keeps changing could never be listed.
+void Intake::catch_up(Names& listing) const {
+  const auto folder = index_.last_known(listing.folder);
+  if (!folder || folder->content_version <= listing.version) return;
+  std::map<std::string_view, const Name*> changed;
+  for (const Names& changes : recent_changes_) {
+    const bool follows = changes.previous <= listing.version && listing.version < changes.version;
+    if (changes.folder != listing.folder || !follows) continue;
+    for (const Name& name : changes.names) changed[name.name] = &name;
+    listing.version = changes.version;
+  }
+  std::erase_if(listing.names, [&](const Name& name) { return changed.contains(name.name); });
+  for (const auto& [text, name] : changed) listing.names.push_back(*name);
+}
+
+void Intake::take(const Batch& batch, BlockHashes& hashes, Judgement& judgement) {
+  const Verdict& verdict = judgement.verdict;
+  for_each_wrong_guess(batch, verdict, [this](const Guess& wrong) { forget(wrong); });
+  if (!verdict.inodes.empty()) keep_written(batch, hashes);
+  judgement.facts.inodes.insert(judgement.facts.inodes.end(), verdict.inodes.begin(),
+                                verdict.inodes.end());
+  std::ignore = take(judgement.facts);  // whoever wants what had no room will hear of it
+}
+
+// Works out the chunks that the server did, so that they need never be downloaded. Starting from
+// the wrong version of a file is harmless: a chunk is found only by its hash.
+void Intake::keep_written(const Batch& batch, BlockHashes& hashes) {
+  std::map<Ino, Draft> drafts;
+  StepReader reader(batch.steps);
+  while (const auto step = reader.next()) {
+    const auto* mutation = std::get_if<Mutation>(&*step);
+    if (!mutation || !(mutation->changes_bytes() || mutation->verb == Verb::create)) continue;
+    const auto [draft, first] = drafts.try_emplace(mutation->ino);
+    if (first && mutation->verb != Verb::create) {
+      const Inode before = index_.last_known(mutation->ino).value_or(Inode{});
+      draft->second = Draft(before.content, before.size);
+    }
+    draft->second.apply(*mutation);
+  }
+  std::deque<std::string> bytes;
+  std::vector<ChunkBytes> chunks;
+  for (const auto& [ino, draft] : drafts) {
+    std::ignore =
+        draft.finish([&](const Hash& hash) { return cache_.read_chunk(hash); },
+                     [&](const Hash& hash, Chunk chunk, const Hash&) {
+                       chunks.push_back({hash, bytes.emplace_back(std::move(chunk.bytes))});
+                     },
+                     &hashes);
+  }
+  std::ignore = cache_.segments().store(chunks);
+}
+
+// The truth that comes with the verdict then fills these in again.
+void Intake::forget(const Guess& wrong) {
+  if (wrong.aspect == Aspect::name && wrong.name != "..") {
+    if (cache_.view().find_name(wrong.ino, wrong.name) == Ino{wrong.value}) {
+      index_.forget_name(wrong.ino, wrong.name);
+    }
+    return;
+  }
+  const auto inode = index_.last_known(wrong.ino);
+  if (!inode) return;
+  const bool stale = wrong.aspect == Aspect::name ? inode->parent == Ino{wrong.value}
+                                                  : version_of(*inode, wrong.aspect) <= wrong.value;
+  if (stale) index_.forget_inode(wrong.ino);
+  if (wrong.aspect == Aspect::content && index_.listed_version(wrong.ino) == wrong.value) {
+    index_.forget_listing(wrong.ino);
+  }
+}
+
+void for_each_wrong_guess(const Batch& batch, const Verdict& verdict,
+                          const std::function<void(const Guess&)>& visit) {
+  if (verdict.objections.empty()) return;
+  std::vector<uint32_t> wrong;
+  for (const Objection& objection : verdict.objections) wrong.push_back(objection.step);
+  std::ranges::sort(wrong);
+  StepReader reader(batch.steps);
+  for (uint32_t number = 0; const auto step = reader.next(); number++) {
+    const auto* guess = std::get_if<Guess>(&*step);
+    if (guess && std::ranges::binary_search(wrong, number)) visit(*guess);
+  }
+}
+
+}  // namespace ahead::client

@@ -1,0 +1,172 @@
+#include "client/fetch/office_route.h"
+
+#include <algorithm>
+
+#include "fs/blocks.h"
+#include "fs/content/walk.h"
+#include "wire/content/bundle.h"
+
+namespace ahead::client {
+namespace {
+
+using Answers = std::vector<office::OfficeLink::Answer>;
+
+// The part of a question that brings those of its order's chunks.
+Request::Question narrowed(Request::Question question, const std::vector<size_t>& wanted) {
+  if (auto* files = std::get_if<FetchInodes>(&question)) {
+    const std::vector<Ino> all = std::exchange(files->inos, {});
+    for (const size_t index : wanted) files->inos.push_back(all[index]);
+  } else if (auto& content = std::get<FetchContent>(question);
+             content.parts == FetchContent::Parts::leaves) {
+    const std::vector<ByteRange> all = std::exchange(content.ranges, {});
+    for (const size_t index : wanted) content.ranges.push_back(all[index]);
+  }
+  return question;
+}
+
+// The file whose root that chunk is; empty if it is a block of a longer one.
+std::optional<Ino> whole_file(const Request::Question& question, size_t index) {
+  if (const auto* files = std::get_if<FetchInodes>(&question)) return files->inos[index];
+  const auto& content = std::get<FetchContent>(question);
+  return content.parts == FetchContent::Parts::all ? std::optional(content.ino) : std::nullopt;
+}
+
+bool holds_all_of(const std::vector<Chunk>& chunks, const Hash& hash, uint64_t size) {
+  auto chunk = chunks.begin();
+  TreeWalk walk(hash, size);
+  for (; const auto node = walk.next(); ++chunk) {
+    if (chunk == chunks.end() || hash_chunk(chunk->bytes) != node->hash) return false;
+    if (node->height > 0) walk.enter(*node, chunk->bytes);
+  }
+  return chunk == chunks.end();
+}
+
+}  // namespace
+
+void OfficeRoute::Errand::close(size_t count) {
+  if ((open -= count) == 0) on_reply(std::move(last));
+}
+
+void OfficeRoute::ask(Fetcher::Order order, Session::OnReply on_reply) {
+  const bool tree = std::holds_alternative<FetchTree>(order.question);
+  if (!is_shared() || (!tree && order.chunks.empty())) {
+    return link_.ask(std::move(order.question), order.lane, std::move(on_reply));
+  }
+  const auto errand = std::make_shared<Errand>(std::move(order), std::move(on_reply));
+  if (tree) {
+    ask_tree(errand);
+  } else {
+    get_content(errand);
+  }
+}
+
+void OfficeRoute::ask_tree(const ErrandPtr& errand) {
+  std::get<FetchTree>(errand->order.question).digests = true;
+  errand->open++;
+  link_.ask(errand->order.question, errand->order.lane, [this, errand](Reply reply) {
+    errand->pass_on(std::move(reply.facts));
+    get_bundles(errand, std::move(reply.digests));
+    if (reply.more) return;
+    errand->last.unvisited = std::move(reply.unvisited);
+    if (reply.error) errand->last.error = reply.error;
+    errand->close();
+  });
+}
+
+void OfficeRoute::get_bundles(const ErrandPtr& errand, std::vector<Digest> digests) {
+  if (!is_shared()) {
+    for (const Digest& digest : digests) fetch_bundle(errand, digest);
+    return;
+  }
+  std::vector<Hash> hashes;
+  for (const Digest& digest : digests) hashes.push_back(digest.hash);
+  errand->open += hashes.size();
+  const auto all = std::make_shared<std::vector<Digest>>(std::move(digests));
+  office_.get(hashes, [this, errand, all](Answers answers) {
+    for (const auto& [index, blob] : answers) {
+      const Digest& digest = (*all)[index];
+      auto bundle = blob && hash_chunk(*blob) == digest.hash ? decode<Facts>(*blob) : std::nullopt;
+      if (bundle) {
+        errand->pass_on(std::move(*bundle));
+      } else {
+        fetch_bundle(errand, digest);
+      }
+    }
+    errand->close(answers.size());
+  });
+}
+
+void OfficeRoute::fetch_bundle(const ErrandPtr& errand, const Digest& digest) {
+  errand->open++;
+  const auto on_reply = [this, errand, digest, listing = Names(),
+                         inodes = std::vector<Inode>()](Reply reply) mutable {
+    std::ranges::copy(reply.facts.inodes, std::back_inserter(inodes));
+    for (const Names& page : reply.facts.names) {
+      listing.version = page.version;
+      std::ranges::copy(page.names, std::back_inserter(listing.names));
+    }
+    errand->pass_on(std::move(reply.facts));
+    if (reply.more) return;
+    std::ranges::sort(inodes, {}, &Inode::ino);
+    const std::string blob = bundle_of(digest.folder, listing.version, listing.names, inodes);
+    office_.put(digest.hash, hash_chunk(blob) == digest.hash ? blob : "");
+    if (reply.error == EIO) errand->last.error = EIO;
+    errand->close();
+  };
+  link_.ask(FetchListing{digest.folder}, errand->order.lane, on_reply);
+}
+
+void OfficeRoute::get_content(const ErrandPtr& errand) {
+  errand->open = errand->order.chunks.size();
+  office_.get(errand->order.chunks, [this, errand](Answers answers) {
+    Facts facts;
+    std::vector<size_t> wanted;
+    for (const auto& [index, blob] : answers) {
+      auto chunks = blob ? decode<std::vector<Chunk>>(*blob) : std::nullopt;
+      if (chunks && holds_all_of(*chunks, errand->order.chunks[index], size_of(*errand, index))) {
+        std::ranges::move(*chunks, std::back_inserter(facts.chunks));
+      } else {
+        wanted.push_back(index);
+      }
+    }
+    if (!wanted.empty()) fetch_content(errand, std::move(wanted));
+    if (!facts.chunks.empty()) errand->pass_on(std::move(facts));
+    errand->close(answers.size());
+  });
+}
+
+void OfficeRoute::fetch_content(const ErrandPtr& errand, std::vector<size_t> wanted) {
+  errand->open++;
+  const Fetcher::Order& order = errand->order;
+  link_.ask(narrowed(order.question, wanted), order.lane, [=, this, &order](Reply reply) {
+    errand->pass_on(std::move(reply.facts));
+    if (reply.more) return;
+    for (const size_t index : wanted) {
+      office_.put(order.chunks[index], blob_of(order.chunks[index], size_of(*errand, index)));
+    }
+    if (reply.error) errand->last.error = reply.error;
+    errand->close();
+  });
+}
+
+// Of the content below that chunk, as far as it decides the height of its tree.
+uint64_t OfficeRoute::size_of(const Errand& errand, size_t index) const {
+  const auto file = whole_file(errand.order.question, index);
+  const auto inode = file ? cache_.index().last_known(*file) : std::nullopt;
+  return inode && inode->content == errand.order.chunks[index] ? inode->size : kBlockBytes;
+}
+
+// The chunk and all below it, parents first. Empty if some are not cached.
+std::string OfficeRoute::blob_of(const Hash& hash, uint64_t size) const {
+  std::vector<Chunk> chunks;
+  TreeWalk walk(hash, size);
+  while (const auto node = walk.next()) {
+    auto bytes = cache_.read_chunk(node->hash);
+    if (!bytes) return "";
+    if (node->height > 0) walk.enter(*node, *bytes);
+    chunks.push_back({node->kind, std::move(*bytes)});
+  }
+  return encode(chunks);
+}
+
+}  // namespace ahead::client

@@ -1,0 +1,174 @@
+#include "client/fetch/supplier.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "fs/blocks.h"
+
+namespace ahead::client {
+namespace {
+
+// An answer can be lost again at once, as when somebody is deleting the cache.
+constexpr int kMaxAnswers = 200;
+constexpr uint64_t kUrgentBytes = 256 * kKiB;
+
+std::vector<std::string> names_on_path(const Want& want) {
+  std::vector<std::string> names{want.name};
+  for (const auto piece : std::views::split(want.rest, '/')) {
+    const std::string name(piece.begin(), piece.end());
+    if (name == ".." || name.size() > kMaxName) break;
+    if (!name.empty() && name != ".") names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace
+
+void Supplier::want(Want want, Done done) {
+  if (want.kind == Want::Kind::content) {
+    if (want.root == kHiddenContent) return done(EACCES);
+    if (want.size > kMaxFileSize) return done(EINVAL);
+    want.offset = std::min(want.offset, want.size);
+    want.length =
+        std::min({want.length, want.size - want.offset, cache_.segments().capacity() / 4});
+  }
+  const auto waiter = std::make_shared<Waiter>(std::move(want), std::move(done));
+  if (!waiter->want.fresh) {
+    const bool content = waiter->want.kind == Want::Kind::content;
+    if (content ? !first_missing(waiter->want) : has_metadata(waiter->want)) return waiter->done(0);
+    misses_++;
+    prefetcher_.missed(waiter->want, waiters_.size());
+  }
+  if (const auto outcome = advance(waiter)) return waiter->done(*outcome);
+  waiters_.push_back(waiter);
+}
+
+void Supplier::look_again() {
+  std::vector<std::pair<Done, int>> finished;
+  waiters_.remove_if([&](const auto& waiter) {
+    const auto outcome = advance(waiter);
+    if (outcome) finished.emplace_back(std::move(waiter->done), *outcome);
+    return outcome.has_value();
+  });
+  for (const auto& [done, error] : finished) done(error);
+}
+
+// The same test as the reader's, or the two could disagree for ever.
+bool Supplier::has_metadata(const Want& want) const {
+  Inode inode;
+  if (want.kind == Want::Kind::listing) {
+    const auto version = cache_.index().listed_version(want.ino);
+    return version && *version >= want.version;
+  }
+  if (want.kind != Want::Kind::name) return cache_.view().find_inode(want.ino, inode);
+  const auto found = cache_.view().find_name(want.ino, want.name);
+  return found && (*found == Ino::none || cache_.view().find_inode(*found, inode));
+}
+
+Request::Question Supplier::question_for(const Want& want) const {
+  if (want.kind == Want::Kind::listing) return FetchListing{want.ino};
+  if (want.kind != Want::Kind::name) return FetchInodes{{want.ino}};
+  return FetchPath{want.ino, names_on_path(want), want.fresh ? 0 : kSmallContentBytes};
+}
+
+void Supplier::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order order, bool shared) {
+  const Question question{waiter->want.kind, waiter->want.ino, waiter->want.name};
+  if (shared && !asked_.insert(question).second) return;
+  waiter->asking = true;
+  fetcher_.fetch(std::move(order), [=, this](Fetcher::Outcome& outcome) {
+    if (shared) asked_.erase(question);
+    waiter->asking = waiter->want.fresh = false;
+    waiter->answers++;
+    waiter->error = outcome.error;
+  });
+}
+
+std::optional<int> Supplier::advance(const std::shared_ptr<Waiter>& waiter) {
+  const Want& want = waiter->want;
+  const bool names_only = want.kind == Want::Kind::name;
+  // The rest of a path may lead through a folder that is closed.
+  if (waiter->error &&
+      !(names_only && waiter->error == EACCES && !want.rest.empty() && has_metadata(want))) {
+    return waiter->error;
+  }
+  if (!want.fresh) {
+    if (want.kind == Want::Kind::content) return advance_content(waiter);
+    if (has_metadata(want)) return 0;
+    // A version that the job predicted, and that never came to be.
+    if (waiter->answers > 0 && want.kind == Want::Kind::listing &&
+        cache_.index().listed_version(want.ino))
+      return ESTALE;
+    // What is asked for by itself would cross the office's link once for each client.
+    if (fetcher_.is_shared() && fetcher_.is_coming(want.ino)) return std::nullopt;
+  }
+  if (waiter->answers == kMaxAnswers) return ESTALE;
+  if (!waiter->asking) ask(waiter, {question_for(want)}, !want.fresh);
+  return std::nullopt;
+}
+
+// Moves the want's start past what is cached.
+std::optional<TreeNode> Supplier::first_missing(Want& want) {
+  uint32_t checked = 0;
+  TreeWalk walk(want.root, want.size, want.offset, want.length);
+  while (const auto node = walk.next()) {
+    const uint64_t cached = std::max(node->offset, want.offset) - want.offset;
+    want.offset += cached;
+    want.length -= cached;
+    const auto place = cache_.view().find_chunk(node->hash);
+    if (!place) return node;
+    if (place->segment != checked && !cache_.segments().check(place->segment)) return node;
+    cache_.segments().touch(checked = place->segment);
+    if (node->height == 0) continue;
+    const auto index = cache_.read_chunk(node->hash);
+    if (!index) return node;
+    walk.enter(*node, *index);
+  }
+  return std::nullopt;
+}
+
+std::optional<int> Supplier::advance_content(const std::shared_ptr<Waiter>& waiter) {
+  Want& want = waiter->want;
+  const uint64_t before = want.offset;
+  const auto missing = first_missing(want);
+  if (!missing) return 0;
+  if (want.offset > before) waiter->answers = std::min(waiter->answers, 1);
+  if (waiter->asking) return std::nullopt;
+  if (waiter->answers > 0) {
+    const auto inode = cache_.index().last_known(want.ino);
+    if (inode && inode->content != want.root) return inode->content == kHiddenContent ? EACCES : 0;
+    if (waiter->answers == kMaxAnswers) return ENOSPC;
+  }
+
+  const Content content{want.ino, want.root, want.size};
+  if (want.size <= kUrgentBytes && missing->height == height_for(want.size)) {
+    // Even if a prefetch is to bring it, since that may be far back in the queue.
+    const FetchContent whole{want.ino, want.root, {{0, want.size}}};
+    ask(waiter, {whole, Lane::urgent, {want.root}}, true);
+    return std::nullopt;
+  }
+  uint64_t asked = want.offset;
+  // The first blocks come with the index, so nobody could know their hashes.
+  const bool comes_with_root = want.offset < kMiB && fetcher_.is_coming(want.root);
+  if (!comes_with_root && !fetcher_.is_coming(missing->hash)) {
+    const uint64_t length = want.offset == 0 ? kMiB : std::clamp(want.length, kUrgentBytes, kMiB);
+    asked = std::min(want.offset + length, want.size);
+    Gaps gaps = find_gaps(fetcher_, content, want.offset, asked);
+    Fetcher::Order order = std::move(gaps.leaves);
+    if (missing->height > 0 && fetcher_.is_shared()) {
+      order = {
+          FetchContent{want.ino, want.root, {{want.offset, kMiB}}, FetchContent::Parts::index}};
+      asked = want.offset;
+    } else if (missing->height > 0) {
+      order.question = FetchContent{want.ino, want.root, {{want.offset, asked - want.offset}}};
+      order.chunks = {missing->hash};
+    } else {
+      asked = gaps.end;
+    }
+    order.lane = asked - want.offset <= kUrgentBytes ? Lane::urgent : Lane::bulk;
+    ask(waiter, std::move(order), false);
+  }
+  read_ahead_.missed(content, want.offset, asked, want.offset + want.length);
+  return std::nullopt;
+}
+
+}  // namespace ahead::client

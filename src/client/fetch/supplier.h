@@ -1,0 +1,56 @@
+// Gets what a waiting program wants into the cache. It asks for exactly that, ahead of all
+// prefetching, and tells the program as soon as it is there, whichever answer brought it.
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "client/fetch/prefetcher.h"
+#include "client/fetch/read_ahead.h"
+
+namespace ahead::client {
+
+class Supplier {
+ public:
+  using Done = std::function<void(int error)>;
+
+  Supplier(Fetcher& fetcher, Prefetcher& prefetcher)
+      : fetcher_(fetcher), cache_(fetcher.cache()), prefetcher_(prefetcher), read_ahead_(fetcher) {}
+
+  // `done` may be called before this returns.
+  void want(Want want, Done done);
+  // The cache or what is on its way has changed.
+  void look_again();
+
+  uint64_t misses() const { return misses_; }
+  size_t waiting() const { return waiters_.size(); }
+
+ private:
+  struct Waiter {
+    Want want;
+    Done done;
+    bool asking = false;
+    int answers = 0;  // since it last got further
+    int error = 0;
+  };
+  using Question = std::tuple<Want::Kind, Ino, std::string>;
+
+  // Each returns the outcome once there is one.
+  std::optional<int> advance(const std::shared_ptr<Waiter>& waiter);
+  std::optional<int> advance_content(const std::shared_ptr<Waiter>& waiter);
+
+  bool has_metadata(const Want& want) const;
+  std::optional<TreeNode> first_missing(Want& want);
+  Request::Question question_for(const Want& want) const;
+  void ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order order, bool shared);
+
+  Fetcher& fetcher_;
+  Cache& cache_;
+  Prefetcher& prefetcher_;
+  ReadAhead read_ahead_;
+  uint64_t misses_ = 0;
+  std::list<std::shared_ptr<Waiter>> waiters_;
+  std::set<Question> asked_;  // so that many processes that want one thing ask once
+};
+
+}  // namespace ahead::client

@@ -1,0 +1,134 @@
+#include <algorithm>
+
+#include "client/fuse/operations.h"
+
+#include "wire/protocol/space.h"
+
+namespace ahead::client::mount {
+namespace {
+
+Time to_time(const timespec& time) {
+  constexpr Time kLastSecond = INT64_MAX / kSecond - 1;
+  return std::clamp<Time>(time.tv_sec, -kLastSecond, kLastSecond) * kSecond + time.tv_nsec;
+}
+
+Status reply_attributes(Request& request, const Result<Inode>& inode) {
+  AHEAD_TRY(inode);
+  const auto status = status_of(request, *inode);
+  AHEAD_TRY(status);
+  request.reply(fuse_reply_attr, &*status, 0.0);
+  return {};
+}
+
+// What is open was confirmed by its open, which is all that close-to-open consistency asks. A path
+// to a file ends with a look-up, which has confirmed it; one to a folder need not, as with ".".
+Result<Inode> inode_to_show(Request& request, Ino ino) {
+  if (const auto open = request.mount.handles.open_inode(ino)) {
+    const Result<Inode> inode = request.mount.share.inode(ino);
+    AHEAD_TRY(inode);
+    if (!inode->is_folder() || request.walk().on_descriptor()) {
+      AHEAD_TRY(open->keep_fresh());
+      return request.mount.share.inode(ino);
+    }
+  }
+  return request.walk().confirmed(ino);
+}
+
+Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info*) {
+  if (node != kByInodeNode) return reply_attributes(request, inode_to_show(request, ino_of(node)));
+  const struct stat status = by_inode_status();
+  request.reply(fuse_reply_attr, &status, 0.0);
+  return {};
+}
+
+Mutation attribute_change(Ino ino, const struct stat& wanted, int which, Time now) {
+  constexpr int kBothNow = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
+  const auto flag_if = [&](int bit, Mutation::Flag flag) { return which & bit ? flag : 0u; };
+  return {.verb = Verb::set_attributes,
+          .flags = flag_if(FUSE_SET_ATTR_MODE, Mutation::kSetMode) |
+                   flag_if(FUSE_SET_ATTR_UID, Mutation::kSetUid) |
+                   flag_if(FUSE_SET_ATTR_GID, Mutation::kSetGid) |
+                   flag_if(FUSE_SET_ATTR_ATIME, Mutation::kSetAtime) |
+                   flag_if(FUSE_SET_ATTR_MTIME, Mutation::kSetMtime) |
+                   ((which & kBothNow) == kBothNow ? Mutation::kTimesAreNow : 0u),
+          .ino = ino,
+          .mode = wanted.st_mode,
+          .uid = wanted.st_uid,
+          .gid = wanted.st_gid,
+          .atime = which & FUSE_SET_ATTR_ATIME_NOW ? now : to_time(wanted.st_atim),
+          .mtime = which & FUSE_SET_ATTR_MTIME_NOW ? now : to_time(wanted.st_mtim)};
+}
+
+Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, int which,
+                      fuse_file_info* file) {
+  const Ino ino = ino_of(node);
+  Share& share = request.mount.share;
+  // A resize itself sets the times and drops the privilege bits, which the kernel asks for too.
+  const Mutation change =
+      which & FUSE_SET_ATTR_SIZE
+          ? Mutation{.verb = Verb::resize, .ino = ino, .offset = uint64_t(wanted->st_size)}
+          : attribute_change(ino, *wanted, which, share.client().now());
+  if (change.verb == Verb::resize) {
+    if (!file) AHEAD_TRY(presume_access(request, ino, W_OK));
+    AHEAD_TRY(change_bytes(request, ino, {change}));
+  } else if (change.flags == 0) {
+    AHEAD_TRY(request.walk().settle());
+  } else {
+    request.mount.handles.drain(ino);
+    AHEAD_TRY(request.walk().change({change}));
+  }
+  return reply_attributes(request, share.inode(ino));
+}
+
+Status check_access(Request& request, fuse_ino_t node, int wanted) {
+  if (node == kByInodeNode) return Error{EACCES};
+  const Result<Inode> inode = request.walk().confirmed(ino_of(node), Aspect::access);
+  AHEAD_TRY(inode);
+  if (!request.mount.share.user().may(wanted, *inode)) return Error{EACCES};
+  return {};
+}
+
+Status report_space(Request& request, fuse_ino_t) {
+  const Result<Space> space = request.mount.share.client().space();
+  AHEAD_TRY(space);
+  struct statvfs report = {.f_namemax = kMaxName};
+  describe_space(*space, report);
+  request.reply(fuse_reply_statfs, &report);
+  return {};
+}
+
+}  // namespace
+
+Result<struct stat> status_of(Request& request, const Inode& inode) {
+  const auto open = inode.is_file() ? request.mount.handles.open_inode(inode.ino) : nullptr;
+  // The cache never goes back, and may have gained this client's own writes since `inode`.
+  const Result<Inode> shown = open ? open->attributes() : request.mount.share.inode(inode.ino);
+  AHEAD_TRY(shown);
+  return to_stat(*shown, 0);
+}
+
+void tell_size(MountState& mount, Ino file) {
+  // The kernel ignores a reply if it has taken another meanwhile, even an older one.
+  constexpr int kTries = 20;
+  for (int tries = 0; tries < kTries; tries++) {
+    const Result<Inode> saved = mount.share.inode(file);
+    const Result<uint64_t> size = mount.visitor.look_up(file);
+    if (!saved || !size || *size >= saved->size) return;
+  }
+}
+
+Result<Inode> presume_access(Request& request, Ino ino, int wanted) {
+  Result<Inode> inode = request.walk().presumed(ino);
+  if (!inode || request.mount.share.user().may(wanted, *inode)) return inode;
+  AHEAD_TRY(request.walk().settle());
+  return Error{EACCES};
+}
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = serve<get_attributes>;
+  operations.setattr = serve<set_attributes>;
+  operations.access = serve<check_access>;
+  operations.statfs = serve<report_space>;
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,36 @@
+// The kernel follows ".." without asking, to where it last saw the folder. So a call whose path
+// climbs out of the folder that it starts in rests on guesses too.
+#pragma once
+
+#include "client/fuse/places.h"
+#include "client/fuse/system_call.h"
+
+namespace ahead::client::mount {
+
+// One thread's.
+class Climbs {
+ public:
+  Climbs(Share& share, Places& places, dev_t device, pid_t thread)
+      : share_(share), places_(places), device_(device), thread_(thread) {}
+
+  // `paths` are the call's, and then the targets of the symlinks on its way.
+  std::vector<Guess> guess(const SystemCall& call, std::span<const CallPath> paths);
+  // Whether the kernel can have come to this folder, without a look-up, only by a climb that it
+  // made before the latest move.
+  bool led_astray(Ino folder, const SystemCall& call, std::span<const CallPath> paths) const;
+  // After a batch has failed: has the kernel move the folders about which it was wrong.
+  void correct();
+  void forget() { guesses_.clear(); }
+
+ private:
+  // Where the path starts and so many folders above, as far as they are on the mount.
+  std::vector<Ino> lineage(const CallPath& path, size_t climbs) const;
+
+  Share& share_;
+  Places& places_;
+  const dev_t device_;
+  const pid_t thread_;
+  std::vector<Guess> guesses_;
+};
+
+}  // namespace ahead::client::mount

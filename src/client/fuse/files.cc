@@ -1,0 +1,258 @@
+#include <fcntl.h>
+
+#include <thread>
+#include "client/fuse/operations.h"
+#include "fs/blocks.h"
+#include "fs/content/walk.h"
+
+namespace ahead::client::mount {
+namespace {
+
+constexpr int kOpenedToExecute = 040;  // the kernel's FMODE_EXEC
+
+int access_for(int flags) {
+  if (flags & kOpenedToExecute) return X_OK;
+  const int mode = flags & O_ACCMODE;
+  return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY || (flags & O_TRUNC) ? W_OK : 0);
+}
+
+// Checks the right to open, and truncates if asked to.
+Result<Inode> admit(Request& request, Ino ino, int flags) {
+  AHEAD_TRY(presume_access(request, ino, access_for(flags)));
+  AHEAD_TRY(flags & O_TRUNC ? change_bytes(request, ino, {{.verb = Verb::resize, .ino = ino}})
+                            : request.walk().settle());
+  return request.mount.share.inode(ino);
+}
+
+// Waits for a job on this machine that has the file on loan, and then brings `inode` up to date.
+Result<std::unique_ptr<Claims::Claim>> claim(Request& request, Inode& inode) {
+  Claims& claims = request.mount.claims;
+  auto made = claims.add(inode.ino);
+  if (made && claims.is_borrowed(inode.ino)) {
+    for (; claims.is_borrowed(inode.ino);
+         std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
+      if (request.interrupted()) return Error{EINTR};
+    }
+    tell_size(request.mount, inode.ino);
+  }
+  if (const Result<Inode> latest = request.mount.share.inode(inode.ino)) inode = *latest;
+  return made;
+}
+
+Result<HandleId> open_handle(Request& request, Inode inode, fuse_file_info& file) {
+  auto claimed =
+      (file.flags & O_ACCMODE) == O_RDWR ? claim(request, inode) : std::unique_ptr<Claims::Claim>();
+  AHEAD_TRY(claimed);
+  Handles& handles = request.mount.handles;
+  const auto handle = handles.open(inode.ino, (file.flags & O_ACCMODE) != O_RDONLY);
+  handle->claim = std::move(*claimed);
+  handle->writer = request.thread;
+  file.fh = static_cast<uint64_t>(handle->id);
+  // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.
+  file.direct_io = handle->direct = (file.flags & O_ACCMODE) == O_WRONLY && (file.flags & O_APPEND);
+  handle->drop = handles.check_pages(inode);
+  file.keep_cache = !handle->drop && !request.is_visit();
+  return handle->id;
+}
+
+// The caller was interrupted, so the kernel will neither release the handle nor drop old pages.
+void undo_open(Handles& handles, HandleId id, Ino ino) {
+  handles.forget_pages(ino);
+  handles.close(id);
+}
+
+Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
+  const Result<Inode> inode = request.is_visit() ? request.mount.share.inode(ino_of(node))
+                                                 : admit(request, ino_of(node), file->flags);
+  AHEAD_TRY(inode);
+  if ((file->flags & O_APPEND) && !(file->flags & O_TRUNC)) tell_size(request.mount, inode->ino);
+  const Result<HandleId> id = open_handle(request, *inode, *file);
+  AHEAD_TRY(id);
+  if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, *id, inode->ino);
+  return {};
+}
+
+// Another client may make the file between the kernel's look-up and its request to create.
+Result<Inode> create_or_admit(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
+                              int flags) {
+  for (;;) {
+    Result<Inode> created = create_inode(request, folder, name, mode);
+    if (created || created.error().code != EEXIST || (flags & O_EXCL)) return created;
+    const Result<Inode> found = request.mount.share.fresh_name(ino_of(folder), name);
+    AHEAD_TRY(found);
+    if (found->is_file()) return admit(request, found->ino, flags);
+    if (found->ino != Ino::none) return Error{found->is_folder() ? EISDIR : ESTALE};
+  }
+}
+
+Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
+                   fuse_file_info* file) {
+  if (strcmp(name, "/") == 0) name = "";  // O_TMPFILE: see read_request()
+  const Result<Inode> inode = create_or_admit(request, folder, name, mode, file->flags);
+  AHEAD_TRY(inode);
+  const auto entry = entry_of(request, folder, name, *inode);
+  AHEAD_TRY(entry);
+  const Result<HandleId> id = open_handle(request, *inode, *file);
+  AHEAD_TRY(id);
+  if (!request.reply(fuse_reply_create, &*entry, file))
+    undo_open(request.mount.handles, *id, inode->ino);
+  return {};
+}
+
+Status read_bytes(Request& request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* file) {
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  const auto buffer = std::make_unique_for_overwrite<char[]>(size);
+  const Result<size_t> length = (*handle)->inode->read(offset, {buffer.get(), size});
+  AHEAD_TRY(length);
+  request.reply(fuse_reply_buf, buffer.get(), *length);
+  return {};
+}
+
+Status save(Handle& handle) {
+  handle.inode->drain();
+  return handle.inode->report_loss_since(handle.earlier_losses);
+}
+
+// The file's own locks need no guard, as they are in the stream of its writes.
+Guards guards_of_write(Request& request, Handle& handle, bool from_mapping) {
+  const HeldLocks& locks = request.mount.share.client().held_locks();
+  const std::lock_guard lock(handle.mutex);
+  const pid_t writer = from_mapping ? handle.writer : request.thread;
+  if (writer != handle.writer || handle.guards_generation != locks.generation()) {
+    handle.writer = writer;
+    handle.guards_generation = locks.generation();
+    handle.guards = locks.guards_of(writer, handle.inode->ino());
+  }
+  return handle.guards;
+}
+
+Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
+                   fuse_file_info* file) {
+  const auto found = request.mount.handles.find(file->fh);
+  AHEAD_TRY(found);
+  Handle& handle = **found;
+  Status taken = handle.inode->report_loss_since(handle.earlier_losses);
+  if (taken) {
+    taken = handle.inode->write({.offset = static_cast<uint64_t>(offset),
+                                 .append = (file->flags & O_APPEND) && !file->writepage,
+                                 .paged = !handle.direct,
+                                 .data = {bytes, size}},
+                                guards_of_write(request, handle, file->writepage));
+  }
+  // The kernel's pages hold these bytes already, and a refusal leaves the version as it is.
+  request.mount.handles.forget_pages(handle.inode->ino());
+  AHEAD_TRY(taken);
+  // A mapping can outlast its descriptor, so no close need follow the writing of its pages.
+  if (file->writepage) AHEAD_TRY(save(handle));
+  request.reply(fuse_reply_write, size);
+  return {};
+}
+
+// Comes with each close.
+Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  const Status saved = (*handle)->writes ? save(**handle) : Status{};
+  const Status unlocked = (*handle)->inode->release_locks(LockOwner{file->lock_owner});
+  return saved ? unlocked : saved;
+}
+
+Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  // A job does this as it locks the file, and must then find what others on this machine have
+  // written.
+  if ((*handle)->inode->locked_while_mapped) request.mount.handles.drain_each();
+  return save(**handle);
+}
+
+// Comes after the last close, and nobody waits for it.
+Status release(Request& request, fuse_ino_t, fuse_file_info* file) {
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  request.reply(fuse_reply_err, 0);
+  (*handle)->inode->release_locks((*handle)->id);
+  if ((*handle)->writes) (*handle)->inode->drain();
+  request.mount.handles.close((*handle)->id);
+  return {};
+}
+
+// Holes are free and nothing is ever reserved, so to allocate is only to make the file long enough.
+Status allocate(Request& request, fuse_ino_t node, int mode, off_t offset, off_t length,
+                fuse_file_info*) {
+  constexpr int kZeroes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if (mode & ~(kZeroes | FALLOC_FL_KEEP_SIZE)) return Error{EOPNOTSUPP};
+  const Ino ino = ino_of(node);
+  const uint64_t start = offset, count = length;
+  std::vector<Mutation> changes;
+  if (mode & kZeroes) {
+    changes.push_back({.verb = Verb::zero, .ino = ino, .offset = start, .length = count});
+  }
+  if (!(mode & FALLOC_FL_KEEP_SIZE)) {
+    changes.push_back({.verb = Verb::write, .ino = ino, .offset = start + count});
+  }
+  return changes.empty() ? Status{} : change_bytes(request, ino, std::move(changes));
+}
+
+// Holes are whole blocks of zeros, however they were written.
+Result<uint64_t> find_edge(Client& client, const Inode& file, uint64_t offset, int whence) {
+  if (offset >= file.size) return Error{ENXIO};
+  TreeWalk walk(file.content, file.size, offset);
+  while (const std::optional<TreeNode> node = walk.next()) {
+    const uint64_t start = std::max(offset, node->offset);
+    if (whence == SEEK_HOLE && start > offset) break;
+    if (node->height > 0) {
+      const Result<std::string> index = client.chunk(file, node->hash, start);
+      AHEAD_TRY(index);
+      walk.enter(*node, *index);
+    } else if (whence == SEEK_DATA) {
+      return start;
+    } else {
+      offset = std::min(file.size, node->offset + kBlockBytes);
+    }
+  }
+  if (whence == SEEK_DATA) return Error{ENXIO};
+  return offset;
+}
+
+Status seek(Request& request, fuse_ino_t node, off_t offset, int whence, fuse_file_info*) {
+  Share& share = request.mount.share;
+  request.mount.handles.drain(ino_of(node));
+  for (;;) {
+    const Result<Inode> file = share.inode(ino_of(node));
+    AHEAD_TRY(file);
+    const Result<uint64_t> edge = find_edge(share.client(), *file, offset, whence);
+    if (!edge && edge.error().code == ESTALE) continue;
+    AHEAD_TRY(edge);
+    request.reply(fuse_reply_lseek, *edge);
+    return {};
+  }
+}
+
+}  // namespace
+
+Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) {
+  const auto open = request.mount.handles.open_inode(ino);
+  if (open && open->has_locks()) {
+    AHEAD_TRY(request.walk().settle());
+    return open->change(std::move(mutations),
+                        request.mount.share.client().held_locks().guards_of(request.thread, ino));
+  }
+  if (open) open->drain();
+  return request.walk().change(std::move(mutations));
+}
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = serve<open_existing>;
+  operations.create = serve<create_file>;
+  operations.read = serve<read_bytes>;
+  operations.write = serve<write_bytes>;
+  operations.flush = serve<flush>;
+  operations.fsync = serve<synchronise>;
+  operations.release = serve<release>;
+  operations.lseek = serve<seek>;
+  operations.fallocate = serve<allocate>;
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,99 @@
+#include "client/fuse/handles.h"
+
+namespace ahead::client::mount {
+
+std::shared_ptr<Handle> Handles::open(Ino ino, bool writes) {
+  auto handle = std::make_shared<Handle>();
+  const std::lock_guard lock(mutex_);
+  handle->id = HandleId{++last_id_};
+  handle->writes = writes;
+  handle->inode = inodes_[ino].lock();
+  if (!handle->inode)
+    inodes_[ino] = handle->inode = std::make_shared<OpenInode>(share_, budget_, ino);
+  handle->inode->mark_fresh();
+  handle->earlier_losses = handle->inode->losses();
+  return handles_[handle->id] = handle;
+}
+
+void Handles::close(HandleId id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto closed = handles_.extract(id); closed && closed.mapped()->drop)
+    finish_drop(*closed.mapped()->drop);
+  // An inode can outlive its last handle by a request or a verdict, so sweep for the dead.
+  if (inodes_.size() < 2 * handles_.size() + 64) return;
+  std::erase_if(inodes_, [](const auto& entry) { return entry.second.expired(); });
+}
+
+Result<std::shared_ptr<Handle>> Handles::find(uint64_t id) {
+  const std::lock_guard lock(mutex_);
+  const auto found = handles_.find(HandleId{id});
+  if (found == handles_.end()) return Error{EBADF};
+  return found->second;
+}
+
+std::shared_ptr<OpenInode> Handles::open_inode(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  const auto found = inodes_.find(ino);
+  return found == inodes_.end() ? nullptr : found->second.lock();
+}
+
+void Handles::drain(Ino ino) {
+  if (const auto open = open_inode(ino)) open->drain();
+}
+
+std::vector<std::shared_ptr<OpenInode>> Handles::open_inodes() {
+  std::vector<std::shared_ptr<OpenInode>> all;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [ino, inode] : inodes_) {
+    if (auto open = inode.lock()) all.push_back(std::move(open));
+  }
+  return all;
+}
+
+void Handles::drain_each() {
+  for (const auto& open : open_inodes()) open->drain();
+}
+
+Status Handles::refresh_each() {
+  StepWriter steps;
+  for (const auto& open : open_inodes()) {
+    if (const Result<Inode> inode = share_.inode(open->ino()))
+      steps.add(guess_about(*inode, Aspect::attributes));
+  }
+  AHEAD_TRY(share_.submit(std::move(steps)).get());  // if it fails, its verdict corrects the cache
+  return {};
+}
+
+void Handles::drain_all(std::chrono::seconds at_most) {
+  for (const auto& open : open_inodes()) open->send_now();
+  budget_.wait_for_verdicts(at_most);
+}
+
+std::optional<PageDrop> Handles::check_pages(const Inode& file) {
+  std::unique_lock lock(mutex_);
+  const auto [known, added] = pages_.try_emplace(file.ino);
+  Pages& pages = known->second;
+  if (added || pages.version != file.content_version) pages = {file.content_version, ++last_drop_};
+  const PageDrop drop{file.ino, pages.drop};
+  lock.unlock();
+  // Pages that are read now would hold writes that may yet be refused.
+  if (const auto open = open_inode(file.ino); open && open->has_unsaved()) forget_pages(file.ino);
+  return drop.serial ? std::optional(drop) : std::nullopt;
+}
+
+void Handles::note_dropped(const PageDrop& drop) {
+  const std::lock_guard lock(mutex_);
+  finish_drop(drop);
+}
+
+void Handles::finish_drop(const PageDrop& drop) {
+  const auto known = pages_.find(drop.ino);
+  if (known != pages_.end() && known->second.drop == drop.serial) known->second.drop = 0;
+}
+
+void Handles::forget_pages(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  pages_.erase(ino);
+}
+
+}  // namespace ahead::client::mount

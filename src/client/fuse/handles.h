@@ -1,0 +1,82 @@
+// Everything that is open on the mount.
+#pragma once
+
+#include <unordered_map>
+
+#include "client/fuse/claims.h"
+#include "client/fuse/open_inode.h"
+
+namespace ahead::client::mount {
+
+// A folder's names, as one reader goes through them.
+struct Snapshot {
+  Ino parent{};
+  std::vector<char> names;  // ListedNames
+};
+
+// The dropping of a file's old pages, which others may count on only once it is over.
+struct PageDrop {
+  Ino ino{};
+  uint64_t serial = 0;
+};
+
+struct Handle {
+  HandleId id{};
+  std::shared_ptr<OpenInode> inode;
+  std::unique_ptr<Claims::Claim> claim;  // if it could be mapped for writing
+  std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
+  bool writes = false;
+  bool direct = false;  // its writes pass by the page cache
+  // Any later loss fails it for good: were it reported once, a child's close could swallow it.
+  uint64_t earlier_losses = 0;
+  std::mutex mutex;
+  std::optional<Snapshot> snapshot;
+  // The thread that opened it or wrote last, and its guards as of that generation of HeldLocks.
+  pid_t writer = 0;
+  Guards guards;
+  std::optional<uint64_t> guards_generation;
+  std::map<uint64_t, uint64_t> lock_owners;  // our name for each of the kernel's
+};
+
+class Handles {
+ public:
+  explicit Handles(Share& share) : share_(share) {}
+
+  std::shared_ptr<Handle> open(Ino ino, bool writes);
+  void close(HandleId id);
+  // EBADF if it has been closed, which an interrupted request may find.
+  Result<std::shared_ptr<Handle>> find(uint64_t id);
+  // Null unless the inode is open.
+  std::shared_ptr<OpenInode> open_inode(Ino ino);
+  // Waits for the inode's unsaved writes, if it has any.
+  void drain(Ino ino);
+  // For each inode that is open.
+  void drain_each();
+  Status refresh_each();
+  void drain_all(std::chrono::seconds at_most);
+
+  // Nothing if the kernel's pages of the file are as new as `file`. Otherwise the caller is to have
+  // them dropped.
+  std::optional<PageDrop> check_pages(const Inode& file);
+  void note_dropped(const PageDrop& drop);
+  void forget_pages(Ino ino);
+
+ private:
+  struct Pages {
+    Version version = 0;
+    uint64_t drop = 0;  // the serial of the one that is awaited, if any is
+  };
+
+  std::vector<std::shared_ptr<OpenInode>> open_inodes();
+  void finish_drop(const PageDrop& drop);
+
+  Share& share_;
+  WriteBudget budget_;
+  std::mutex mutex_;
+  uint64_t last_id_ = 0, last_drop_ = 0;
+  std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
+  std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
+  std::unordered_map<Ino, Pages> pages_;
+};
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,133 @@
+#include "client/fuse/mount.h"
+
+#include <linux/fuse.h>
+#include <signal.h>
+#include <sys/vfs.h>
+
+#include <filesystem>
+
+#include "base/log.h"
+#include "client/fuse/operations.h"
+#include "wire/local/mount_table.h"
+
+namespace ahead::client::mount {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kWakeSignal = SIGUSR2;
+
+void negotiate(void*, fuse_conn_info* connection) {
+  // With AUTO_INVAL_DATA, each read first compares the file's time with that of its cached pages.
+  connection->want =
+      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+                             FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA);
+  connection->max_background = 256;
+  connection->congestion_threshold = 192;
+}
+
+fuse_lowlevel_ops all_operations() {
+  fuse_lowlevel_ops operations = {.init = negotiate};
+  add_name_operations(operations);
+  add_attribute_operations(operations);
+  add_file_operations(operations);
+  add_folder_operations(operations);
+  add_lock_operations(operations);
+  add_xattr_operations(operations);
+  return operations;
+}
+
+fuse_session* new_session(MountState& state, const std::string& source) {
+  const std::string_view type = kMountType;
+  std::string options = concat("-onoatime,subtype=", type.substr(type.find('.') + 1), ",fsname=");
+  for (const char c : source)
+    options += c == ',' || c == '\\' ? std::string{'\\', c} : std::string{c};
+  char program[] = "ahead-client";
+  char* words[] = {program, options.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(2, words);
+  const fuse_lowlevel_ops operations = all_operations();
+  fuse_session* session = fuse_session_new(&arguments, &operations, sizeof operations, &state);
+  fuse_opt_free_args(&arguments);
+  return session;
+}
+
+// Debian's libfuse 3.14 cannot ask for these, so they are added to its first reply, that to INIT.
+// Without the first, look-ups in one folder wait for each other. The server drops setuid bits
+// itself.
+ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
+  if (!static_cast<MountState*>(state)->negotiated.test_and_set() && count > 1) {
+    static_cast<fuse_init_out*>(pieces[1].iov_base)->flags |=
+        FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
+  }
+  return writev(device, pieces, count);
+}
+
+// Nor does it know TMPFILE, which looks just like a CREATE of the name "/".
+ssize_t read_request(int device, void* buffer, size_t size, void* state) {
+  const ssize_t length =
+      static_cast<MountState*>(state)->reception.read_request(device, buffer, size);
+  auto* header = static_cast<fuse_in_header*>(buffer);
+  if (length > 0 && header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;
+  return length;
+}
+
+// Each request that waits has a thread.
+void serve_requests(fuse_session* session) {
+  const fuse_custom_io transport = {.writev = write_reply, .read = read_request};
+  fuse_session_custom_io(session, &transport, fuse_session_fd(session));
+  fuse_loop_config* threads = fuse_loop_cfg_create();
+  fuse_loop_cfg_set_max_threads(threads, kMaxMountThreads);
+  fuse_loop_cfg_set_idle_threads(threads, kIdleMountThreads);
+  fuse_session_loop_mt(session, threads);
+  fuse_loop_cfg_destroy(threads);
+}
+
+}  // namespace
+
+Status prepare_mount_point(const std::string& path) {
+  for (struct statfs found; statfs(path.c_str(), &found) != 0 && errno == ENOTCONN;) {
+    log_info("clearing the dead mount at ", path);
+    AHEAD_TRY(detach_mount(path));
+  }
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) return system_error("cannot mount on " + path, error);
+  return {};
+}
+
+Result<std::unique_ptr<Mount>> Mount::start(Client& client, const std::string& path,
+                                            const std::string& source,
+                                            std::function<void()> on_unmount) {
+  std::unique_ptr<Mount> mount(new Mount(client));
+  fuse_session* session = mount->state_.session = new_session(mount->state_, source);
+  if (!session || fuse_session_mount(session, path.c_str()) != 0) {
+    return Error{EIO, "cannot mount on " + path + ": is fuse3 installed, and /dev/fuse writable?"};
+  }
+  AHEAD_TRY(mount->state_.visitor.begin(path));
+  const struct sigaction wake = {{[](int) {}}};
+  sigaction(kWakeSignal, &wake, nullptr);
+  mount->serving_ = true;
+  mount->loop_ = std::thread([&serving = mount->serving_, session, on_unmount] {
+    serve_requests(session);
+    serving = false;
+    on_unmount();
+  });
+  return mount;
+}
+
+Mount::~Mount() {
+  if (!state_.session) return;
+  state_.handles.drain_all(5s);
+  state_.share.client().stop();
+  state_.visitor.end();
+  // libfuse's loop looks at this flag only when a signal wakes it.
+  for (; serving_; std::this_thread::sleep_for(1ms)) {
+    fuse_session_exit(state_.session);
+    pthread_kill(loop_.native_handle(), kWakeSignal);
+  }
+  if (loop_.joinable()) loop_.join();
+  fuse_session_unmount(state_.session);
+  fuse_session_destroy(state_.session);
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,33 @@
+// The FUSE mount, on which any program works by waiting. docs/mount.md says what it promises.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "client/fuse/request.h"
+
+namespace ahead::client::mount {
+
+// Creates the folder if need be, and clears away a mount whose daemon has died.
+Status prepare_mount_point(const std::string& path);
+
+class Mount {
+ public:
+  // `source` is shown in mountinfo. `on_unmount` is called, on another thread, if someone else
+  // unmounts it.
+  static Result<std::unique_ptr<Mount>> start(Client& client, const std::string& path,
+                                              const std::string& source,
+                                              std::function<void()> on_unmount);
+  // Gives unsaved writes a few seconds, then stops the client and unmounts.
+  ~Mount();
+
+ private:
+  explicit Mount(Client& client) : state_(client) {}
+
+  MountState state_;
+  std::atomic<bool> serving_ = false;
+  std::thread loop_;
+};
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,168 @@
+#include <charconv>
+#include <cstdio>
+
+#include "client/fuse/operations.h"
+
+namespace ahead::client::mount {
+namespace {
+
+Result<fuse_ino_t> node_of(Request& request, fuse_ino_t folder, const char* name,
+                           const Inode& inode) {
+  static std::atomic<uint64_t> stand_ins = 0;
+  const auto node = static_cast<fuse_ino_t>(inode.ino);
+  const bool moved = folder != kByInodeNode && !request.is_visit() &&
+                     request.mount.places.saw({ino_of(folder), name}, inode.ino);
+  const auto stand_in = [&] {
+    return node + (1 + stand_ins++ % (kByInodeNode / kFirstStandIn - 1)) * kFirstStandIn;
+  };
+  if (!inode.is_folder())
+    return !request.is_visit() && request.walk().met_source_again() ? stand_in() : node;
+  if (high_bits_of(folder)) return node | high_bits_of(folder);
+  if (!moved) return node;
+  const Result<bool> may_move = request.walk().may_move_folder();
+  AHEAD_TRY(may_move);
+  return *may_move ? node : stand_in();
+}
+
+Status reply_entry(Request& request, fuse_ino_t folder, const char* name,
+                   const Result<Inode>& inode) {
+  AHEAD_TRY(inode);
+  Places& places = request.mount.places;
+  if (inode->ino == Ino::none) {
+    places.saw({ino_of(folder), name}, Ino::none);
+    return Error{ENOENT};
+  }
+  const auto entry = entry_of(request, folder, name, *inode);
+  AHEAD_TRY(entry);
+  const bool placed = inode->is_folder() && !high_bits_of(entry->ino);
+  if (placed) places.told(inode->ino, {ino_of(folder), name});
+  if (!request.reply(fuse_reply_entry, &*entry) && placed) places.forgot(inode->ino, 1);
+  return {};
+}
+
+Status look_up_by_number(Request& request, const char* name) {
+  uint64_t number = 0;
+  if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
+  const Result<Inode> inode = request.is_visit() ? request.mount.share.inode(Ino{number})
+                                                 : request.walk().look_up(Ino{number});
+  if (!inode && inode.error().code == ESTALE) return Error{ENOENT};
+  return reply_entry(request, kByInodeNode, name, inode);
+}
+
+Status look_up(Request& request, fuse_ino_t folder, const char* name) {
+  if (strlen(name) > kMaxName) return Error{ENAMETOOLONG};
+  if (folder == kByInodeNode) return look_up_by_number(request, name);
+  if (folder == FUSE_ROOT_ID && strcmp(name, kByInodeFolder) == 0) {
+    const fuse_entry_param entry = {.ino = kByInodeNode, .attr = by_inode_status()};
+    request.reply(fuse_reply_entry, &entry);
+    return {};
+  }
+  return reply_entry(request, folder, name,
+                     request.is_visit() ? request.mount.share.name(ino_of(folder), name)
+                                        : request.walk().look_up(ino_of(folder), name));
+}
+
+void forget(fuse_req_t request, fuse_ino_t node, uint64_t times) {
+  MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  mount.handles.forget_pages(ino_of(node));
+  if (!high_bits_of(node)) mount.places.forgot(ino_of(node), times);
+  fuse_reply_none(request);
+}
+
+// A symlink never changes, so its target needs no confirming.
+Status read_link(Request& request, fuse_ino_t node) {
+  const Result<Inode> link = request.mount.share.inode(ino_of(node));
+  AHEAD_TRY(link);
+  std::string target(link->size, '\0');
+  AHEAD_TRY(request.mount.share.client().read(*link, 0, target));
+  AHEAD_TRY(request.walk().settle());
+  request.walk().follow(target);
+  request.reply(fuse_reply_readlink, target.c_str());
+  return {};
+}
+
+Status make_node(Request& request, fuse_ino_t folder, const char* name, mode_t mode, dev_t) {
+  return reply_entry(request, folder, name, create_inode(request, folder, name, mode));
+}
+
+Status make_folder(Request& request, fuse_ino_t folder, const char* name, mode_t mode) {
+  return reply_entry(request, folder, name, create_inode(request, folder, name, S_IFDIR | mode));
+}
+
+Status make_symlink(Request& request, const char* target, fuse_ino_t folder, const char* name) {
+  return reply_entry(request, folder, name,
+                     create_inode(request, folder, name, S_IFLNK | 0777, target));
+}
+
+Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const char* name) {
+  AHEAD_TRY(request.walk().change(
+      {{.verb = Verb::link, .ino = ino_of(node), .folder = ino_of(folder), .name = name}}));
+  return reply_entry(request, folder, name, request.mount.share.inode(ino_of(node)));
+}
+
+template <uint32_t flags>
+Status remove_name(Request& request, fuse_ino_t folder, const char* name) {
+  return request.walk().change(
+      {{.verb = Verb::remove, .flags = flags, .folder = ino_of(folder), .name = name}});
+}
+
+Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino_t to_folder,
+                 const char* to_name, unsigned flags) {
+  if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return Error{EINVAL};
+  if (to_folder == FUSE_ROOT_ID && strcmp(to_name, kByInodeFolder) == 0) return Error{EPERM};
+  AHEAD_TRY(
+      request.walk().change({{.verb = Verb::rename,
+                              .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
+                                       (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),
+                              .folder = ino_of(folder),
+                              .name = name,
+                              .to_folder = ino_of(to_folder),
+                              .to_name = to_name}}));
+  const Place from{ino_of(folder), name}, to{ino_of(to_folder), to_name};
+  if (high_bits_of(folder | to_folder)) {
+    for (const Place& place : {from, to}) request.mount.places.saw(place, Ino::none);
+  } else {
+    request.mount.places.renamed(from, to, flags & RENAME_EXCHANGE);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
+                                  const Inode& inode) {
+  const auto status = status_of(request, inode);
+  AHEAD_TRY(status);
+  const Result<fuse_ino_t> node = node_of(request, folder, name, inode);
+  AHEAD_TRY(node);
+  return fuse_entry_param{.ino = *node, .attr = *status};
+}
+
+Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
+                           std::string_view target) {
+  if (folder == kByInodeNode) return Error{EACCES};
+  const Result<Ino> ino = request.mount.share.client().new_ino();
+  AHEAD_TRY(ino);
+  AHEAD_TRY(request.walk().change({{.verb = Verb::create,
+                                    .ino = *ino,
+                                    .folder = ino_of(folder),
+                                    .name = name,
+                                    .mode = mode,
+                                    .data = target}}));
+  return request.mount.share.inode(*ino);
+}
+
+void add_name_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = serve<look_up>;
+  operations.forget = forget;
+  operations.readlink = serve<read_link>;
+  operations.mknod = serve<make_node>;
+  operations.mkdir = serve<make_folder>;
+  operations.symlink = serve<make_symlink>;
+  operations.link = serve<make_link>;
+  operations.unlink = serve<remove_name<0>>;
+  operations.rmdir = serve<remove_name<Mutation::kFolder>>;
+  operations.rename = serve<move_name>;
+}
+
+}  // namespace ahead::client::mount

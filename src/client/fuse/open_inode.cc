@@ -1,0 +1,286 @@
+#include "client/fuse/open_inode.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace ahead::client::mount {
+namespace {
+
+constexpr std::chrono::milliseconds kPatienceForTheRest(200);
+
+uint64_t end_of(const Write& write) { return write.offset + write.data.size(); }
+
+}  // namespace
+
+OpenInode::OpenInode(Share& share, WriteBudget& budget, Ino ino)
+    : share_(share), budget_(budget), ino_(ino) {
+  share_.client().hold(ino_);
+}
+
+OpenInode::~OpenInode() {
+  share_.client().release(ino_);
+  budget_.refund(unsent_.bytes);
+  if (!lock_owners_.empty()) share_.client().held_locks().remove(ino_);
+  if (!stream_) return;
+  if (lock_owners_.empty()) {
+    share_.give_back(*stream_);
+  } else {
+    share_.client().close_stream(stream_->id);
+  }
+}
+
+void OpenInode::for_each_unsaved(const std::function<void(const Write&)>& visit) const {
+  for (const Parcel& parcel : sent_) std::ranges::for_each(parcel.writes, visit);
+  std::ranges::for_each(unsent_.writes, visit);
+}
+
+// Only the server knows where an append lands.
+void OpenInode::drain_appends(Lock& lock) {
+  bool appending = false;
+  for_each_unsaved([&](const Write& write) { appending |= write.append; });
+  if (appending) drain(lock);
+}
+
+// Here and in read(), the unsaved writes are taken before the cached inode. One that is saved in
+// between then counts twice, which is harmless, rather than not at all.
+Result<Inode> OpenInode::attributes() {
+  Lock lock(mutex_);
+  drain_appends(lock);
+  uint64_t end = 0;
+  std::optional<Time> time;
+  for_each_unsaved([&](const Write& write) {
+    if (!write.append) {
+      end = std::max(end, end_of(write));
+      time = write.time;
+    }
+  });
+  lock.unlock();
+  Result<Inode> inode = share_.inode(ino_);
+  AHEAD_TRY(inode);
+  if (time && (inode->mode & (S_ISUID | S_ISGID))) {  // a write may cost it these bits
+    drain();
+    return share_.inode(ino_);
+  }
+  inode->size = std::max(inode->size, end);
+  if (time) inode->mtime = inode->ctime = *time;
+  return inode;
+}
+
+Result<size_t> OpenInode::read(uint64_t offset, std::span<char> buffer) {
+  Lock lock(mutex_);
+  drain_appends(lock);
+  if (fenced_) return Error{EIO};
+  const uint64_t limit = offset + buffer.size();
+  uint64_t end = offset;
+  std::vector<Write> pieces;
+  for_each_unsaved([&](const Write& write) {
+    if (write.append) return;
+    const uint64_t from = std::max(offset, write.offset), to = std::min(limit, end_of(write));
+    end = std::max(end, to);
+    if (from < to)
+      pieces.push_back({.offset = from, .data = write.data.substr(from - write.offset, to - from)});
+  });
+  lock.unlock();
+
+  for (;;) {
+    const Result<Inode> inode = share_.inode(ino_);
+    AHEAD_TRY(inode);
+    const Result<size_t> saved = share_.client().read(*inode, offset, buffer);
+    if (!saved && saved.error().code == ESTALE) continue;
+    AHEAD_TRY(saved);
+    const size_t length = std::max(*saved, end - offset);
+    std::fill(buffer.begin() + *saved, buffer.begin() + length, 0);
+    for (const Write& piece : pieces) piece.data.copy(&buffer[piece.offset - offset], limit);
+    return length;
+  }
+}
+
+void OpenInode::mark_fresh() {
+  const Lock lock(mutex_);
+  fresh_at_ = Clock::now();
+}
+
+Status OpenInode::keep_fresh() {
+  Lock lock(mutex_);
+  if (fenced_) return Error{EIO};
+  if (Clock::now() - fresh_at_ < std::chrono::seconds(kOpenFileRefreshSeconds)) return {};
+  const bool locked = !lock_owners_.empty();
+  if (!locked) fresh_at_ = Clock::now();
+  lock.unlock();
+
+  const Result<Inode> inode = share_.inode(ino_);
+  AHEAD_TRY(inode);
+  StepWriter steps;
+  steps.add(guess_about(*inode, Aspect::attributes));
+  if (!locked) {
+    share_.submit(std::move(steps));  // if it fails, its verdict corrects the cache
+    return {};
+  }
+  AHEAD_TRY(exchange(std::move(steps)));
+  mark_fresh();
+  return {};
+}
+
+Status OpenInode::write(Write write, const Guards& guards) {
+  if (end_of(write) > kMaxFileSize) return Error{EFBIG};
+  budget_.wait_for_room();
+  const Lock turn(turn_);
+  Lock lock(mutex_);
+  AHEAD_TRY(need_stream(lock));
+
+  // An append must stay in one piece.
+  writes_++;
+  unfinished_ = write.append && write.paged && end_of(write) % kPage == 0;
+  if (unfinished_) await_the_rest();
+  write.time = share_.client().now();
+  Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
+  const bool continues = last && last->append == write.append && end_of(*last) == write.offset;
+  const size_t bytes = write.data.size() + (continues ? 0 : sizeof write);
+  if (continues) {
+    last->data += write.data;
+    last->time = write.time;
+  } else {
+    unsent_.writes.push_back(std::move(write));
+  }
+  unsent_.bytes += bytes;
+  unsent_.guards.insert(guards.begin(), guards.end());
+  budget_.spend(bytes);
+  // As in Nagle's algorithm, writes gather only while an earlier batch is on its way.
+  if (unsent_.bytes >= kBatchTargetBytes || (sent_.empty() && !unfinished_)) send_unsent();
+  return {};
+}
+
+void OpenInode::await_the_rest() {
+  share_.client().after(kPatienceForTheRest, [weak = weak_from_this(), writes = writes_] {
+    const auto self = weak.lock();
+    if (!self) return;
+    const Lock lock(self->mutex_);
+    if (self->writes_ == writes) self->send_unsent();
+  });
+}
+
+bool OpenInode::has_unsaved() {
+  const Lock lock(mutex_);
+  return !sent_.empty() || !unsent_.writes.empty();
+}
+
+void OpenInode::send_now() {
+  const Lock lock(mutex_);
+  send_unsent();
+}
+
+Status OpenInode::change(std::vector<Mutation> mutations, Guards guards) {
+  StepWriter steps;
+  for (Mutation& mutation : mutations) {
+    mutation.time = share_.client().now();
+    steps.add(mutation);
+  }
+  const Result<Verdict> verdict = exchange(std::move(steps), std::move(guards));
+  AHEAD_TRY(verdict);
+  if (passed(*verdict)) return {};
+  return Error{first_error(*verdict)};
+}
+
+Status OpenInode::need_stream(Lock& lock) {
+  // Batches of a stream that has been lost must be answered before another's can follow them.
+  changed_.wait(lock, [this] { return stream_ || sent_.empty(); });
+  if (fenced_) return Error{EIO};
+  if (stream_) return {};
+  lock.unlock();
+  const Result<Stream> stream = share_.take_stream();
+  lock.lock();
+  AHEAD_TRY(stream);
+  stream_ = *stream;
+  return {};
+}
+
+void OpenInode::send_unsent() {
+  if (unsent_.writes.empty()) return;
+  StepWriter steps;
+  for (const Write& write : unsent_.writes) {
+    steps.add(Mutation{.verb = Verb::write,
+                       .flags = write.append ? Mutation::kAppend : 0u,
+                       .time = write.time,
+                       .ino = ino_,
+                       .offset = write.append ? 0 : write.offset,
+                       .data = write.data});
+  }
+  Batch batch = stream_->next(std::move(steps), {unsent_.guards.begin(), unsent_.guards.end()},
+                              !sent_.empty());
+  budget_.count_batches(+1);
+  sent_.push_back(std::exchange(unsent_, {}));
+  parcels_sent_++;
+  share_.client().submit(std::move(batch), [self = shared_from_this()](Result<Verdict> verdict) {
+    self->on_verdict(verdict);
+  });
+}
+
+void OpenInode::on_verdict(const Result<Verdict>& verdict) {
+  const Lock lock(mutex_);
+  budget_.refund(sent_.front().bytes);
+  sent_.pop_front();
+  if (!verdict || !passed(*verdict)) {
+    losses_++;
+    if (!verdict) {
+      loss_error_ = EIO;
+      lose_stream();
+    } else if (!verdict->objections.empty()) {  // one that was skipped keeps the first error
+      loss_error_ = first_error(*verdict) ?: EIO;
+    }
+    log_warning("writes to inode ", static_cast<uint64_t>(ino_),
+                " were not saved: ", verdict ? strerror(loss_error_) : verdict.error().message);
+  }
+  if (sent_.empty() && !unfinished_) send_unsent();
+  budget_.count_batches(-1);
+  changed_.notify_all();
+}
+
+void OpenInode::lose_stream() {
+  if (!stream_) return;
+  share_.client().close_stream(std::exchange(stream_, std::nullopt)->id);
+  budget_.refund(std::exchange(unsent_, {}).bytes);
+  fenced_ = !lock_owners_.empty();
+}
+
+void OpenInode::drain() {
+  Lock lock(mutex_);
+  drain(lock);
+}
+
+void OpenInode::drain(Lock& lock) {
+  send_unsent();
+  changed_.wait(lock, [this, all = parcels_sent_] { return parcels_sent_ - sent_.size() >= all; });
+}
+
+uint64_t OpenInode::losses() {
+  const Lock lock(mutex_);
+  return losses_;
+}
+
+Status OpenInode::report_loss_since(uint64_t losses) {
+  const Lock lock(mutex_);
+  if (losses == losses_) return {};
+  return Error{loss_error_};
+}
+
+// Sends a batch that may fail, with no write before or behind it.
+Result<Verdict> OpenInode::exchange(StepWriter steps, Guards guards,
+                                    const std::function<void()>& if_passed) {
+  const Lock turn(turn_);
+  Lock lock(mutex_);
+  drain(lock);
+  AHEAD_TRY(need_stream(lock));
+  Batch batch = stream_->next(std::move(steps), std::move(guards));
+  lock.unlock();
+  Result<Verdict> verdict = share_.client().submit(std::move(batch));
+  lock.lock();
+  if (verdict) {
+    if (if_passed && passed(*verdict)) if_passed();
+    return verdict;
+  }
+  lose_stream();
+  return Error{EIO};
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,116 @@
+// What all descriptors of one inode share: its unsaved writes and its locks. Both go in one stream,
+// so that the server refuses the writes of a holder that has lost its locks.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/clock.h"
+#include "client/fuse/share.h"
+#include "client/fuse/write_budget.h"
+
+namespace ahead::client::mount {
+
+struct Write {
+  uint64_t offset = 0;
+  bool append = false;
+  bool paged = false;  // the kernel may have split it at the end of a page
+  std::string data;
+  Time time = 0;
+};
+
+struct LockOwner {
+  uint64_t id = 0;
+  bool flock = false;
+
+  auto operator<=>(const LockOwner&) const = default;
+};
+
+// One open file description.
+enum class HandleId : uint64_t {};
+
+class OpenInode : public std::enable_shared_from_this<OpenInode> {
+ public:
+  OpenInode(Share& share, WriteBudget& budget, Ino ino);
+  ~OpenInode();
+
+  Ino ino() const { return ino_; }
+
+  // The cached inode, with the unsaved writes.
+  Result<Inode> attributes();
+  Result<size_t> read(uint64_t offset, std::span<char> buffer);
+  // Sees to it that the cache is not left stale for long, and that a lost lock is noticed.
+  Status keep_fresh();
+  void mark_fresh();
+
+  Status write(Write write, const Guards& guards);
+  // Saves them in this stream, and gives them their time.
+  Status change(std::vector<Mutation> mutations, Guards guards);
+  bool has_unsaved();
+  void send_now();
+  // Waits until every earlier write has been saved or has failed.
+  void drain();
+  // How often writes have been lost.
+  uint64_t losses();
+  Status report_loss_since(uint64_t losses);
+
+  // `request` is a Verb::lock. EAGAIN if another holds it. Afterwards the cache is up to date.
+  Status lock(const Mutation& request, HandleId through);
+  Result<std::optional<HeldLock>> test_lock(const Mutation& request);
+  // Ends early if a lock is released on this client.
+  void wait_for_unlock(std::chrono::nanoseconds at_most);
+  Status release_locks(LockOwner owner);
+  void release_locks(HandleId taken_through);
+  bool has_locks();
+
+  std::atomic<bool> locked_while_mapped = false;  // see Mutation::kMapped
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  // One batch.
+  struct Parcel {
+    std::vector<Write> writes;
+    size_t bytes = 0;
+    std::set<StreamId> guards;
+  };
+
+  void for_each_unsaved(const std::function<void(const Write&)>& visit) const;
+  void drain_appends(Lock& lock);
+  void drain(Lock& lock);
+  Status need_stream(Lock& lock);
+  void send_unsent();
+  void await_the_rest();
+  void on_verdict(const Result<Verdict>& verdict);
+  void lose_stream();
+  Result<Verdict> exchange(StepWriter steps, Guards guards = {},
+                           const std::function<void()>& if_passed = {});
+  Status unlock(const Mutation& request);
+
+  Share& share_;
+  WriteBudget& budget_;
+  const Ino ino_;
+
+  // An owner whose handle is being closed may be another's already, if we could not see its call.
+  std::mutex locking_;  // before turn_
+  std::mutex turn_;  // held to add to the stream, and across a batch that may fail; before mutex_
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Clock::time_point fresh_at_ = Clock::now();
+  std::optional<Stream> stream_;
+  std::deque<Parcel> sent_;
+  Parcel unsent_;
+  bool unfinished_ = false;  // unsent_ ends with what may be only a part of one append
+  uint64_t writes_ = 0;
+  uint64_t parcels_sent_ = 0;
+  uint64_t losses_ = 0;
+  int loss_error_ = EIO;
+  std::map<LockOwner, HandleId> lock_owners_;
+  bool fenced_ = false;  // their locks are lost; lasts until they have all let go
+};
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,53 @@
+// The FUSE operations, by family. Each is a function that takes a Request and returns a Status.
+#pragma once
+
+#include "client/fuse/request.h"
+
+namespace ahead::client::mount {
+
+void add_name_operations(fuse_lowlevel_ops& operations);
+void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_file_operations(fuse_lowlevel_ops& operations);
+void add_folder_operations(fuse_lowlevel_ops& operations);
+void add_lock_operations(fuse_lowlevel_ops& operations);
+void add_xattr_operations(fuse_lowlevel_ops& operations);
+
+// Makes an operation fit for libfuse. Its Status is the answer, unless it has given another.
+template <auto operation, class... Arguments>
+void serve(fuse_req_t raw, Arguments... arguments) {
+  Request request(raw);
+  const Status status = operation(request, arguments...);
+  request.reply(fuse_reply_err, status ? 0 : status.error().code);
+}
+
+// A FUSE node's number is its Ino. But the kernel keeps a folder in one place only, and would move
+// it, with everyone whose working folder it is. So the high bits make further nodes for a folder:
+// one under kByInodeFolder, and stand-ins for while the kernel has yet to move it.
+inline constexpr auto kByInodeNode = static_cast<fuse_ino_t>(kByInodeIno);
+inline constexpr fuse_ino_t kFirstStandIn = uint64_t{1} << 54;
+
+inline Ino ino_of(fuse_ino_t node) { return Ino{node % kFirstStandIn}; }
+inline fuse_ino_t high_bits_of(fuse_ino_t node) { return node - node % kFirstStandIn; }
+
+inline struct stat by_inode_status() {
+  return to_stat({.ino = kByInodeIno, .mode = S_IFDIR | 0111, .links = 2}, 0);
+}
+
+// What stat shows, unsaved writes included.
+Result<struct stat> status_of(Request& request, const Inode& inode);
+// The kernel may keep neither the name nor the attributes.
+Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
+                                  const Inode& inode);
+
+// The kernel works out an append's offset from the size that it last heard, and does not ask.
+void tell_size(MountState& mount, Ino file);
+
+// Returns the new inode.
+Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
+                           std::string_view target = {});
+// Comes after the file's unsaved writes, and like them fails if its locks have been lost.
+Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations);
+// Fails with EACCES only once that is confirmed. Success may rest on an open guess.
+Result<Inode> presume_access(Request& request, Ino ino, int wanted);
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,208 @@
+#include "client/fuse/places.h"
+
+#include "client/fuse/system_call.h"
+
+namespace ahead::client::mount {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The kernel refuses to move a folder while a rename, or a change to the old parent, is under way.
+constexpr int kTries = 400;
+constexpr auto kPause = 5ms;
+
+}  // namespace
+
+Places::Places(Share& share, Visitor& visitor)
+    : share_(share),
+      visitor_(visitor),
+      corrector_([this](std::stop_token stop) { correct_doubtful(stop); }) {
+  share_.client().hear_of_names([this](const Names& names) {
+    for (const Name& name : names.names) saw({names.folder, name.name}, name.ino);
+  });
+  share_.client().hear_of_gaps([this] {
+    const std::lock_guard lock(mutex_);
+    news_lost_ = true;
+    changed_.notify_all();
+  });
+}
+
+Places::~Places() {
+  share_.client().hear_of_names({});
+  share_.client().hear_of_gaps({});
+}
+
+void Places::told(Ino folder, const Place& place) {
+  const std::lock_guard lock(mutex_);
+  Known& known = folders_[folder];
+  if (known.times++ == 0) put(folder, place);
+  if (known.place == place) return;
+  put(folder, {});
+  known.moved_at = Clock::now();
+}
+
+void Places::forgot(Ino folder, uint64_t times) {
+  const std::lock_guard lock(mutex_);
+  const auto found = folders_.find(folder);
+  if (found == folders_.end() || (found->second.times -= times) > 0) return;
+  put(folder, {});
+  folders_.erase(found);
+  changed_.notify_all();
+}
+
+void Places::renamed(const Place& from, const Place& to, bool exchanged) {
+  const std::lock_guard lock(mutex_);
+  renames_++;
+  const Ino moved = take(from), displaced = take(to);
+  if (moved != Ino::none) put(moved, to);
+  if (displaced != Ino::none && exchanged) put(displaced, from);
+}
+
+bool Places::saw(const Place& place, Ino found) {
+  const std::lock_guard lock(mutex_);
+  const auto occupant = occupants_.find(place);
+  if (occupant != occupants_.end() && occupant->second != found) doubt(take(place));
+  const auto known = folders_.find(found);
+  if (known == folders_.end() || known->second.place == place) return false;
+  doubt(found);
+  return true;
+}
+
+void Places::correct_now(Ino folder) {
+  const auto patience = 1s + 8 * std::chrono::nanoseconds(share_.client().round_trip());
+  std::unique_lock lock(mutex_);
+  if (!folders_.contains(folder)) return;
+  doubt(folder);
+  std::erase(doubtful_, folder);
+  doubtful_.push_front(folder);
+  changed_.wait_for(lock, patience, [&, before = folders_[folder].tries] {
+    return !folders_.contains(folder) || folders_[folder].tries > before;
+  });
+}
+
+bool Places::has_just_moved(Ino folder) {
+  const std::lock_guard lock(mutex_);
+  const auto known = folders_.find(folder);
+  return known != folders_.end() && known->second.moved_at > Clock::now() - 1min;
+}
+
+void Places::doubt(Ino folder) {
+  if (std::exchange(folders_.at(folder).tries_left, kTries) > 0) return;
+  doubtful_.push_back(folder);
+  changed_.notify_all();
+}
+
+// An empty place stands for one that is not known.
+void Places::put(Ino folder, const Place& place) {
+  Known& known = folders_.at(folder);
+  take(known.place);
+  if (place == Place{}) return;
+  if (const Ino displaced = take(place); displaced != Ino::none) doubt(displaced);
+  occupants_[known.place = place] = folder;
+}
+
+Ino Places::take(const Place& place) {
+  const auto occupant = occupants_.extract(place);
+  if (!occupant) return Ino::none;
+  folders_.at(occupant.mapped()).place = {};
+  return occupant.mapped();
+}
+
+void Places::check_working_folders() {
+  const std::set<Ino> working = working_folders(visitor_.device());
+  std::map<Ino, Place> places;
+  std::unique_lock lock(mutex_);
+  for (Ino at : working) {
+    while (folders_.contains(at) && places.emplace(at, folders_[at].place).second) {
+      at = places[at].folder;
+    }
+  }
+  lock.unlock();
+  if (places.empty()) return;
+  StepWriter steps;
+  for (const auto& [folder, place] : places) {
+    if (place != Place{})
+      steps.add(Guess{Aspect::name, place.folder, place.name, uint64_t(folder)});
+  }
+  std::ignore =
+      share_.submit(std::move(steps)).get();  // if it fails, its verdict corrects the cache
+  lock.lock();
+  for (const auto& [folder, place] : places) {
+    const bool stays = share_.cache().find_name(place.folder, place.name) == folder;
+    if (!stays && folders_.contains(folder)) doubt(folder);
+  }
+}
+
+void Places::correct_doubtful(std::stop_token stop) {
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [this] { return news_lost_ || !doubtful_.empty(); }) &&
+         !stop.stop_requested()) {
+    if (doubtful_.empty()) {
+      news_lost_ = false;
+      lock.unlock();
+      check_working_folders();
+      lock.lock();
+      continue;
+    }
+    const Ino folder = doubtful_.front();
+    doubtful_.pop_front();
+    if (!folders_.contains(folder)) continue;
+    // A doubt that arises meanwhile queues it again.
+    const int tries_left = std::exchange(folders_[folder].tries_left, 0) - 1;
+    const uint64_t renames = renames_;
+    lock.unlock();
+    Result<Place> place = correct(folder, tries_left == kTries - 1);
+    lock.lock();
+    if (place && renames != renames_) place = Error{EAGAIN};
+    if (!folders_.contains(folder)) continue;
+    Known& known = folders_[folder];
+    known.tries++;
+    changed_.notify_all();
+    if (place) {
+      put(folder, *place);
+    } else if (place.error().code == EAGAIN && tries_left > 0 && known.tries_left == 0) {
+      doubt(folder);
+      known.tries_left = tries_left;
+      changed_.wait_for(lock, stop, kPause, [] { return false; });
+    }
+  }
+}
+
+// EAGAIN if another try may do better.
+Result<Place> Places::correct(Ino ino, bool fresh) {
+  Inode cached;
+  if (share_.cache().find_inode(ino, cached) && cached.links == 0) return Error{ENOENT};
+  Result<Inode> folder = share_.inode(ino, fresh);
+  Place own;
+  std::string path;
+  while (folder && folder->ino != Ino::root && path.size() < kMaxPath) {
+    if (folder->links == 0) return Error{path.empty() ? ENOENT : EAGAIN};
+    const Result<Place> place = place_of(*folder);
+    AHEAD_TRY(place);
+    if (path.empty()) own = *place;
+    path.insert(0, "/" + place->name);
+    folder = share_.inode(place->folder);
+  }
+  AHEAD_TRY(folder);
+  const Result<Ino> found = visitor_.look_up(path);
+  if (!found || *found != ino) return Error{EAGAIN};
+  return own;
+}
+
+Result<Place> Places::place_of(const Inode& folder) {
+  for (const bool fresh : {false, true}) {
+    const Result<Inode> parent = share_.inode(folder.parent, fresh);
+    AHEAD_TRY(parent);
+    const Result<std::vector<char>> names = share_.listing(*parent);
+    AHEAD_TRY(names);
+    for (size_t at = 0; at < names->size();) {
+      const auto& name = reinterpret_cast<const ListedName&>((*names)[at]);
+      if (name.ino == folder.ino) return Place{folder.parent, std::string(name.name())};
+      at += name.bytes();
+    }
+  }
+  AHEAD_TRY(share_.inode(folder.ino, true));
+  return Error{EAGAIN};
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,73 @@
+// Where the kernel has each folder. It answers getcwd and ".." from that without asking, so when
+// somebody else moves a folder, the daemon walks its new path, on which the kernel moves it too.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <thread>
+
+#include "base/clock.h"
+#include "client/fuse/share.h"
+#include "client/fuse/visitor.h"
+
+namespace ahead::client::mount {
+
+struct Place {
+  Ino folder{};
+  std::string name;
+
+  auto operator<=>(const Place&) const = default;
+};
+
+class Places {
+ public:
+  Places(Share& share, Visitor& visitor);
+  ~Places();
+
+  // The kernel counts how often it has been told of a folder, and gives that back as it forgets.
+  void told(Ino folder, const Place& place);
+  void forgot(Ino folder, uint64_t times);
+  // By a call on the mount, so that the kernel knows.
+  void renamed(const Place& from, const Place& to, bool exchanged);
+
+  // What a name was found to lead to, perhaps nothing. True if the kernel has that elsewhere.
+  bool saw(const Place& place, Ino found);
+  // Waits for one try, but not for long: the caller may hold a lock that the kernel needs for it.
+  void correct_now(Ino folder);
+  // Whether the kernel may have moved it while a call that we now hear of was on its way.
+  bool has_just_moved(Ino folder);
+
+ private:
+  struct Known {
+    Place place;
+    uint64_t times = 0;
+    int tries_left = 0;  // in doubt, unless 0
+    uint64_t tries = 0;
+    Clock::time_point moved_at;
+  };
+
+  void doubt(Ino folder);
+  void put(Ino folder, const Place& place);
+  Ino take(const Place& place);
+  // Doubts the working folders, and those above them, that are no longer in their places.
+  void check_working_folders();
+  void correct_doubtful(std::stop_token stop);
+  // Where the kernel has it afterwards. ENOENT if it has been removed.
+  Result<Place> correct(Ino folder, bool fresh);
+  Result<Place> place_of(const Inode& folder);
+
+  Share& share_;
+  Visitor& visitor_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::map<Ino, Known> folders_;
+  std::map<Place, Ino> occupants_;
+  std::deque<Ino> doubtful_;
+  bool news_lost_ = false;
+  uint64_t renames_ = 0;
+  std::jthread corrector_;
+};
+
+}  // namespace ahead::client::mount

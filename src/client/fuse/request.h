@@ -1,0 +1,90 @@
+// One FUSE request, which is answered exactly once: by its handler, or early if it is interrupted.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+#include <chrono>
+#include <condition_variable>
+#include <set>
+#include <thread>
+
+#include "base/clock.h"
+#include "client/fuse/handles.h"
+#include "client/fuse/reception.h"
+#include "client/fuse/walk.h"
+
+namespace ahead::client::mount {
+
+class Request;
+
+// The kernel reports every signal, and programs do not expect EINTR from a disk. So a wait ends
+// early only if its thread is being killed, or is told to stop while the servers do not answer.
+// The handler carries on, and its answer is dropped.
+class Interrupts {
+ public:
+  explicit Interrupts(const Client& client);
+
+  void add(Request& request);
+  void remove(Request& request);
+
+ private:
+  void watch(std::stop_token stop);
+
+  const Client& client_;
+  std::mutex mutex_;
+  std::condition_variable_any added_;
+  std::set<Request*> requests_;
+  std::jthread watcher_;
+};
+
+// What all requests share.
+struct MountState {
+  explicit MountState(Client& client)
+      : share(client), claims(client.index_path()), interrupts(client) {}
+
+  Share share;
+  Visitor visitor;
+  Places places{share, visitor};
+  Walks walks{share, places, visitor};
+  Claims claims;
+  Handles handles{share};
+  Interrupts interrupts;
+  Reception reception;
+  fuse_session* session = nullptr;
+  std::atomic_flag negotiated;
+};
+
+class Request {
+ public:
+  explicit Request(fuse_req_t request);
+  Request(const Request&) = delete;
+  ~Request();
+
+  MountState& mount;
+  const pid_t thread;
+  const Clock::time_point started = Clock::now();
+
+  Walk& walk();
+  bool is_visit() const { return mount.visitor.is(thread); }
+  bool interrupted() const { return interrupted_; }
+
+  // Calls one of the fuse_reply functions. False if the answer reached nobody.
+  bool reply(auto function, auto... arguments) {
+    const fuse_req_t request = unanswered_.exchange(nullptr);
+    if (!request) return false;
+    fuse_req_interrupt_func(request, nullptr, nullptr);
+    // The thread's next request may come at once.
+    if (walk_) mount.walks.keep(thread, std::move(walk_));
+    return function(request, arguments...) == 0;
+  }
+  // From any thread.
+  void abandon();
+
+ private:
+  std::atomic<fuse_req_t> unanswered_;
+  std::atomic<bool> interrupted_ = false;
+  std::unique_ptr<Walk> walk_;
+};
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,81 @@
+#include "client/fuse/share.h"
+
+namespace ahead::client::mount {
+
+Result<Inode> Share::inode(Ino ino, bool fresh) {
+  for (Inode inode;; fresh = false) {
+    if (!fresh && cache_.find_inode(ino, inode)) return inode;
+    AHEAD_TRY(client_.want({.kind = Want::Kind::inode, .fresh = fresh, .ino = ino}));
+  }
+}
+
+Result<Inode> Share::name(Ino folder, std::string_view name) {
+  const std::optional<Ino> found = cache_.find_name(folder, name);
+  if (!found) return fresh_name(folder, name);
+  return found == Ino::none ? Inode{} : inode(*found);
+}
+
+Result<Inode> Share::fresh_name(Ino folder, std::string_view name, const std::string& rest) {
+  for (Inode inode;;) {
+    AHEAD_TRY(client_.want({.kind = Want::Kind::name,
+                            .fresh = true,
+                            .ino = folder,
+                            .name = std::string(name),
+                            .rest = rest}));
+    const std::optional<Ino> found = cache_.find_name(folder, name);
+    if (found == Ino::none) return Inode{};
+    if (found && cache_.find_inode(*found, inode)) return inode;
+  }
+}
+
+Result<std::vector<char>> Share::listing(const Inode& folder) {
+  for (std::vector<char> names;;) {
+    const std::optional<Listing> listing = cache_.list(folder.ino, names);
+    if (!listing || listing->version < folder.content_version) {
+      AHEAD_TRY(client_.want(
+          {.kind = Want::Kind::listing, .ino = folder.ino, .version = folder.content_version}));
+      continue;
+    }
+    const bool fitted = listing->bytes <= names.size();
+    names.resize(listing->bytes);
+    if (fitted) return names;
+  }
+}
+
+std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards) {
+  auto promise = std::make_shared<std::promise<Result<Verdict>>>();
+  auto future = promise->get_future();
+  auto stream = take_stream();
+  if (!stream) {
+    promise->set_value(stream.error());
+    return future;
+  }
+  Batch batch = stream->next(std::move(steps), std::move(guards));
+  client_.submit(std::move(batch), [this, promise, stream = *stream](Result<Verdict> verdict) {
+    if (verdict) {
+      give_back(stream);
+    } else {
+      client_.close_stream(stream.id);
+    }
+    promise->set_value(std::move(verdict));
+  });
+  return future;
+}
+
+Result<Stream> Share::take_stream() {
+  if (const std::lock_guard lock(mutex_); !idle_streams_.empty()) {
+    const Stream stream = idle_streams_.back();
+    idle_streams_.pop_back();
+    return stream;
+  }
+  const auto id = client_.open_stream();
+  AHEAD_TRY(id);
+  return Stream{*id};
+}
+
+void Share::give_back(Stream stream) {
+  const std::lock_guard lock(mutex_);
+  idle_streams_.push_back(stream);
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,70 @@
+// The share as the mount asks for it: through the client's cache, and on streams that are reused.
+#pragma once
+
+#include <functional>
+#include <future>
+#include <mutex>
+#include <vector>
+
+#include "client/daemon/client.h"
+#include "wire/protocol/steps.h"
+
+namespace ahead::client::mount {
+
+using Guards = std::vector<StreamId>;  // see HeldLocks
+
+struct Stream {
+  StreamId id{};
+  uint64_t last_batch = 0;
+
+  // `pipelined`: the batch before it still awaits its verdict.
+  Batch next(StepWriter steps, Guards guards, bool pipelined = false) {
+    const uint64_t after = pipelined ? last_batch : 0;
+    return {id, ++last_batch, after, std::move(steps).finish(), std::move(guards)};
+  }
+};
+
+inline Guess guess_about(const Inode& inode, Aspect aspect) {
+  return {.aspect = aspect, .ino = inode.ino, .value = version_of(inode, aspect)};
+}
+
+inline bool passed(const Verdict& verdict) { return verdict.outcome == Verdict::Outcome::passed; }
+
+// Of a batch that did not pass: 0 for a wrong guess, else the errno of the refused mutation.
+inline int first_error(const Verdict& verdict) {
+  return verdict.objections.empty() ? EIO : verdict.objections.front().error;
+}
+
+class Share {
+ public:
+  explicit Share(Client& client) : client_(client), cache_(client.cache()), user_(client.user()) {}
+
+  Client& client() const { return client_; }
+  const CacheView& cache() const { return cache_; }
+  const Identity& user() const { return user_; }
+
+  // Perhaps stale; fetched if the cache lacks it. With `fresh`, the server's, as of this call.
+  Result<Inode> inode(Ino ino, bool fresh = false);
+  // What the name leads to, perhaps stale. An Inode without a number if it is absent.
+  Result<Inode> name(Ino folder, std::string_view name);
+  // The same, as of this call. The `rest` of the path comes into the cache with it.
+  Result<Inode> fresh_name(Ino folder, std::string_view name, const std::string& rest = {});
+  // ListedNames, as of `folder` or later.
+  Result<std::vector<char>> listing(const Inode& folder);
+
+  // Sends one batch, in no order with any other.
+  std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {});
+
+  Result<Stream> take_stream();
+  // It must hold no lock, await no verdict and have met no error.
+  void give_back(Stream stream);
+
+ private:
+  Client& client_;
+  const CacheView cache_;
+  const Identity user_;
+  std::mutex mutex_;
+  std::vector<Stream> idle_streams_;
+};
+
+}  // namespace ahead::client::mount

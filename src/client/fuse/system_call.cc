@@ -1,0 +1,226 @@
+#include "client/fuse/system_call.h"
+
+#include <sched.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <cstdio>
+#include <cstring>
+#include <fstream>
+
+#include "base/durable.h"
+#include "base/limits.h"
+
+namespace ahead::client::mount {
+namespace {
+
+using Arguments = std::array<uint64_t, 6>;
+
+struct PathArgument {
+  uint64_t address = 0;
+  Goal goal{};
+  int start = AT_FDCWD;
+};
+
+Goal goal_of_open(uint64_t flags) {
+  if (flags & (O_PATH | O_DIRECTORY)) return Goal::none;
+  const bool truncates = (flags & O_TRUNC) && !(flags & O_EXCL);
+  if (flags & O_CREAT) return truncates ? Goal::create_or_truncate : Goal::create;
+  return truncates ? Goal::truncate : Goal::none;
+}
+
+Goal goal_of_rename_target(uint64_t flags) {
+  if (flags == 0) return Goal::rename_target;
+  return flags == RENAME_NOREPLACE ? Goal::rename_new_target : Goal::none;
+}
+
+std::vector<PathArgument> path_arguments(long number, const Arguments& a) {
+  // A path that comes after its folder's descriptor.
+  const auto at = [&](size_t path, Goal goal = {}) {
+    return PathArgument{a[path], goal, static_cast<int>(a[path - 1])};
+  };
+  switch (number) {
+    case SYS_stat:
+    case SYS_lstat:
+    case SYS_access:
+    case SYS_chdir:
+    case SYS_execve:
+    case SYS_readlink:
+    case SYS_statfs:
+    case SYS_getxattr:
+    case SYS_lgetxattr:
+    case SYS_listxattr:
+    case SYS_llistxattr:
+    case SYS_setxattr:
+    case SYS_lsetxattr:
+    case SYS_removexattr:
+    case SYS_lremovexattr:
+      return {{a[0]}};
+    case SYS_newfstatat:
+    case SYS_statx:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_execveat:
+    case SYS_readlinkat:
+    case SYS_openat2:
+      return {at(1)};
+    case SYS_inotify_add_watch:
+      return {{a[1]}};
+    case SYS_open:
+      return {{a[0], goal_of_open(a[1])}};
+    case SYS_openat:
+      return {at(1, goal_of_open(a[2]))};
+    case SYS_creat:
+      return {{a[0], Goal::create_or_truncate}};
+    case SYS_truncate:
+      return {{a[0], Goal::truncate}};
+    case SYS_mkdir:
+    case SYS_mknod:
+      return {{a[0], Goal::create}};
+    case SYS_mkdirat:
+    case SYS_mknodat:
+      return {at(1, Goal::create)};
+    case SYS_symlink:
+      return {{a[1], Goal::create}};
+    case SYS_symlinkat:
+      return {at(2, Goal::create)};
+    case SYS_unlink:
+      return {{a[0], Goal::remove_file}};
+    case SYS_rmdir:
+      return {{a[0], Goal::remove_folder}};
+    case SYS_unlinkat:
+      return {at(1, a[2] & AT_REMOVEDIR ? Goal::remove_folder : Goal::remove_file)};
+    case SYS_chmod:
+    case SYS_chown:
+    case SYS_lchown:
+    case SYS_utime:
+    case SYS_utimes:
+      return {{a[0], Goal::set_attributes}};
+    case SYS_fchmodat:
+    case SYS_fchownat:
+    case SYS_utimensat:
+      return {at(1, Goal::set_attributes)};
+    case SYS_link:
+      return {{a[0], Goal::link_source}, {a[1], Goal::create}};
+    case SYS_linkat:
+      return {at(1, Goal::link_source), at(3, Goal::create)};
+    case SYS_rename:
+      return {{a[0], Goal::rename_source}, {a[1], Goal::rename_target}};
+    case SYS_renameat:
+      return {at(1, Goal::rename_source), at(3, Goal::rename_target)};
+    case SYS_renameat2:
+      return {at(1, Goal::rename_source), at(3, goal_of_rename_target(uint32_t(a[4])))};
+    default:
+      return {};
+  }
+}
+
+uint64_t signal_set(const std::string& status, const char* key) {
+  const size_t at = status.find(key);
+  return at == std::string::npos ? 0 : strtoull(&status[at + strlen(key)], nullptr, 16);
+}
+
+}  // namespace
+
+std::string Caller::read_registers() {
+  // A request can arrive before its sender has gone to sleep.
+  constexpr int kYields = 50, kAttempts = 250;
+  bool reopened = false;
+  for (int attempt = 0; attempt < kAttempts; attempt++) {
+    char line[256];
+    const ssize_t length = pread(registers_.get(), line, sizeof line, 0);
+    if (length > 0 && line[0] != 'r') return {line, static_cast<size_t>(length)};
+    if (length > 0) {
+      if (attempt < kYields) {
+        sched_yield();
+      } else {
+        usleep(50);
+      }
+    } else if (!std::exchange(reopened, true)) {  // not open yet, or the thread's id was reused
+      const std::string path = "/proc/" + std::to_string(thread_) + "/syscall";
+      registers_ = Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    } else {
+      break;
+    }
+  }
+  return {};
+}
+
+std::optional<std::string> Caller::read_string(uint64_t address) const {
+  // Only the pages that hold the string, which the kernel has just read: any other might have to
+  // come from this very mount.
+  constexpr uint64_t kPiece = 512;
+  std::string text;
+  while (address != 0 && text.size() < kMaxPath) {
+    char piece[kPiece];
+    const size_t length = kPiece - address % kPiece;
+    const iovec here{piece, length}, there{reinterpret_cast<void*>(address), length};
+    if (process_vm_readv(thread_, &here, 1, &there, 1, 0) <= 0) return std::nullopt;
+    const size_t used = strnlen(piece, length);
+    text.append(piece, used);
+    address = used < length ? 0 : address + length;
+  }
+  return text;
+}
+
+std::optional<SystemCall> Caller::system_call() {
+  SystemCall call{.registers = read_registers()};
+  char* rest = call.registers.data();
+  const long number = strtol(rest, &rest, 10);
+  if (call.registers.empty() || number < 0) return std::nullopt;
+  Arguments arguments{};
+  for (uint64_t& argument : arguments) argument = strtoull(rest, &rest, 16);
+  for (const PathArgument& argument : path_arguments(number, arguments)) {
+    std::optional<std::string> text = read_string(argument.address);
+    if (!text) return std::nullopt;
+    const bool makes_folder = number == SYS_mkdir || number == SYS_mkdirat;
+    while (makes_folder && text->size() > 1 && text->ends_with('/')) text->pop_back();
+    call.paths.push_back({std::move(*text), argument.goal, argument.start});
+  }
+  call.on_descriptor = number == SYS_fstat || (!call.paths.empty() && call.paths[0].text.empty());
+  call.changes_folder = number == SYS_chdir;
+  const int command = number == SYS_fcntl ? static_cast<int>(arguments[1]) : 0;
+  call.locks_for_open_file =
+      command == F_OFD_GETLK || command == F_OFD_SETLK || command == F_OFD_SETLKW;
+  return call;
+}
+
+std::optional<KernelInode> kernel_inode(const std::string& path) {
+  struct statx found;
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &found) != 0)
+    return std::nullopt;
+  return KernelInode{makedev(found.stx_dev_major, found.stx_dev_minor), Ino{found.stx_ino},
+                     (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0, found.stx_size};
+}
+
+std::set<Ino> working_folders(dev_t device) {
+  std::set<Ino> folders;
+  const auto names = list_folder("/proc");
+  if (!names) return folders;
+  for (const std::string& name : *names) {
+    const auto folder = isdigit(name[0]) ? kernel_inode("/proc/" + name + "/cwd") : std::nullopt;
+    if (folder && folder->device == device) folders.insert(folder->ino);
+  }
+  return folders;
+}
+
+bool maps_for_writing(pid_t thread, uint64_t inode) {
+  std::ifstream maps("/proc/" + std::to_string(thread) + "/maps");
+  std::string range, rights, offset, device, path;
+  for (uint64_t mapped; maps >> range >> rights >> offset >> device >> mapped;
+       std::getline(maps, path)) {
+    if (mapped == inode && rights[1] == 'w' && rights[3] == 's') return true;
+  }
+  return false;
+}
+
+uint64_t pending_signals(pid_t thread) {
+  const auto status = read_file("/proc/" + std::to_string(thread) + "/status");
+  if (!status) return 0;
+  return (signal_set(*status, "SigPnd:") | signal_set(*status, "ShdPnd:")) &
+         ~signal_set(*status, "SigBlk:");
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,88 @@
+// FUSE hands over a path one name at a time, and never says which name is the last or what it is
+// for. The caller's own system call says both, and /proc shows it to the same user.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/types.h>
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+#include "fs/inode.h"
+
+namespace ahead::client::mount {
+
+// What a path's last name must lead to for the kernel to go on and send another request.
+enum class Goal : uint8_t {
+  none,  // the call changes nothing, or may end at the look-up
+  create,
+  truncate,
+  create_or_truncate,
+  remove_file,
+  remove_folder,
+  set_attributes,
+  link_source,
+  rename_source,
+  rename_target,
+  rename_new_target,  // with RENAME_NOREPLACE
+  pass_through,       // the path is the target of a symlink in the middle of another
+};
+
+struct CallPath {
+  std::string text;
+  Goal goal{};
+  int start = AT_FDCWD;  // the descriptor of the folder that it is relative to
+
+  bool operator==(const CallPath&) const = default;
+};
+
+struct SystemCall {
+  std::string registers;  // as /proc shows them
+  std::vector<CallPath> paths;
+  bool on_descriptor = false;        // fstat and its like
+  bool changes_folder = false;       // chdir
+  bool locks_for_open_file = false;  // F_OFD_SETLK and its like
+
+  bool operator==(const SystemCall&) const = default;
+};
+
+// A thread that is waiting for the mount.
+class Caller {
+ public:
+  explicit Caller(pid_t thread) : thread_(thread) {}
+
+  // Empty if the system does not let us look, as under Yama or for a setuid program.
+  std::optional<SystemCall> system_call();
+
+ private:
+  std::string read_registers();
+  std::optional<std::string> read_string(uint64_t address) const;
+
+  pid_t thread_;
+  Fd registers_;
+};
+
+// What the kernel knows of a file without asking the mount.
+struct KernelInode {
+  dev_t device = 0;
+  Ino ino{};
+  bool is_mount_root = false;
+  uint64_t size = 0;
+};
+std::optional<KernelInode> kernel_inode(const std::string& path);
+
+// Of the processes that we may look at, those on this device.
+std::set<Ino> working_folders(dev_t device);
+
+// The st_ino of kByInodeFolder.
+inline constexpr Ino kByInodeIno{uint64_t{1} << 63};
+// Whether its process has a shared, writable mapping of a file with this inode number.
+bool maps_for_writing(pid_t thread, uint64_t inode);
+
+// The signals that wait for `thread` and that it does not block: signal N is bit N - 1.
+uint64_t pending_signals(pid_t thread);
+
+}  // namespace ahead::client::mount

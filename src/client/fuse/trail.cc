@@ -1,0 +1,46 @@
+#include "client/fuse/trail.h"
+
+#include <algorithm>
+
+namespace ahead::client::mount {
+
+bool Trail::has_name(std::string_view name) const {
+  return std::ranges::count(open_, name, &OpenGuess::name) > 0;
+}
+
+std::vector<Guess> Trail::take() {
+  taken_ = std::exchange(open_, {});
+  std::vector<Guess> guesses;
+  for (OpenGuess& open : taken_) {
+    open.guess.name = open.name;
+    guesses.push_back(open.guess);
+  }
+  return guesses;
+}
+
+bool Trail::judge(const Verdict& verdict) {
+  if (verdict.objections.empty() || verdict.objections.front().step >= taken_.size()) return true;
+  const auto is_look_up = [](const OpenGuess& open) {
+    return open.guess.aspect == Aspect::name && open.name != "..";
+  };
+  std::set<Ino> searched;  // a path may come back to the folder that it started in
+  for (const OpenGuess& open : taken_) {
+    if (!is_look_up(open) || open.guess.value == 0) continue;
+    searched.insert(open.guess.ino);
+    if (!searched.contains(Ino{open.guess.value})) suspects_.insert(Ino{open.guess.value});
+  }
+  const OpenGuess& wrong = taken_[verdict.objections.front().step];
+  if (is_look_up(wrong)) refuted_ = {wrong.guess.ino, wrong.name};
+  return false;
+}
+
+void Trail::note_look_up(const Place& place, Ino found) {
+  // A new walk misses the wrong name if one before it has changed too.
+  const bool diverged =
+      std::exchange(answers_.try_emplace(place, found).first->second, found) != found;
+  if (refuted_ == place || diverged) refuted_.reset();
+  suspects_.erase(found);
+  reached_.insert(found);
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,71 @@
+#include "client/fuse/visitor.h"
+
+#include <fcntl.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "base/log.h"
+#include "client/fuse/system_call.h"
+#include "wire/protocol/by_inode.h"
+
+namespace ahead::client::mount {
+
+Status Visitor::begin(const std::string& mount_path) {
+  mount_path_ = std::filesystem::absolute(mount_path);
+  const std::optional<KernelInode> root = kernel_inode(mount_path_);
+  if (!root) return system_error(mount_path_);
+  device_ = root->device;
+  return {};
+}
+
+void Visitor::end() {
+  const std::lock_guard lock(visiting_);
+  ended_ = true;
+}
+
+bool Visitor::is(pid_t thread) const {
+  const std::lock_guard lock(mutex_);
+  return threads_.contains(thread);
+}
+
+Result<Ino> Visitor::look_up(const std::string& path) {
+  std::optional<KernelInode> found;
+  AHEAD_TRY(visit([&] { return (found = kernel_inode(mount_path_ + path)).has_value(); }));
+  return found->ino;
+}
+
+Result<uint64_t> Visitor::look_up(Ino file) {
+  std::optional<KernelInode> found;
+  AHEAD_TRY(visit([&] { return (found = kernel_inode(path_of(file))).has_value(); }));
+  return found->size;
+}
+
+std::string Visitor::path_of(Ino file) const {
+  return concat(mount_path_, "/", kByInodeFolder, "/", uint64_t(file));
+}
+
+// The mount tells the kernel to keep no pages when a visitor opens a file.
+Status Visitor::drop_pages(Ino file) {
+  const std::string path = path_of(file);
+  return visit([&] { return bool(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))); });
+}
+
+Status Visitor::visit(const std::function<bool()>& call) {
+  const std::shared_lock visiting(visiting_);
+  const std::optional<KernelInode> root = kernel_inode(mount_path_);
+  if (ended_ || !root || root->device != device_) return Error{EIO, "the share is not mounted"};
+  int error = 0;
+  std::thread([&] {
+    std::unique_lock lock(mutex_);
+    threads_.insert(gettid());
+    lock.unlock();
+    if (close_range(STDERR_FILENO + 1, ~0u, CLOSE_RANGE_UNSHARE) != 0 || !call()) error = errno;
+    lock.lock();
+    threads_.erase(gettid());
+  }).join();
+  if (error) return Error{error};
+  return {};
+}
+
+}  // namespace ahead::client::mount

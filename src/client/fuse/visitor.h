@@ -1,0 +1,53 @@
+// The daemon as a user of its own mount, which is how it makes the kernel move a folder, learn a
+// file's size or drop its pages.
+//
+// Such a call can wait, unkillably, for a request that only the daemon can answer. If the waiting
+// thread kept /dev/fuse open, a killed daemon would never end, and neither would its callers. So
+// each visit has a thread with no descriptors.
+#pragma once
+
+#include <sys/types.h>
+#include <atomic>
+
+#include <functional>
+#include <mutex>
+#include <set>
+#include <shared_mutex>
+#include <string>
+
+#include "base/result.h"
+#include "fs/inode.h"
+
+namespace ahead::client::mount {
+
+class Visitor {
+ public:
+  // Once it is mounted, and before any request is served.
+  Status begin(const std::string& mount_path);
+  // Waits for the visits that have begun, and fails later ones.
+  void end();
+
+  dev_t device() const { return device_; }
+  bool is(pid_t thread) const;
+
+  // Walks the path, which starts with a slash at the share's root. The cache answers.
+  Result<Ino> look_up(const std::string& path);
+  // Returns the size that the kernel then has.
+  Result<uint64_t> look_up(Ino file);
+  // Mapped ones too.
+  Status drop_pages(Ino file);
+
+ private:
+  std::string path_of(Ino file) const;
+  // `call` gives false and sets errno if it fails. It may use no descriptor of the daemon's.
+  Status visit(const std::function<bool()>& call);
+
+  std::string mount_path_;
+  std::atomic<dev_t> device_ = 0;
+  std::shared_mutex visiting_;
+  bool ended_ = false;
+  mutable std::mutex mutex_;
+  std::set<pid_t> threads_;
+};
+
+}  // namespace ahead::client::mount

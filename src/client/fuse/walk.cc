@@ -1,0 +1,242 @@
+#include "client/fuse/walk.h"
+
+#include <signal.h>
+
+#include <algorithm>
+
+#include "client/fuse/foresight.h"
+
+namespace ahead::client::mount {
+namespace {
+
+StepWriter steps_of(std::span<const Guess> guesses) {
+  StepWriter steps;
+  for (const Guess& guess : guesses) steps.add(guess);
+  return steps;
+}
+
+}  // namespace
+
+void Walk::resume() {
+  std::optional<SystemCall> call = caller_.system_call();
+  if (call && call == call_) return;
+  // Guesses that are open stay so if we merely failed to look.
+  if (call) {
+    trail_ = {};
+    some_confirmed_ = careful_ = doomed_ = false;
+  }
+  climbs_.forget();
+  call_ = std::move(call);
+  paths_ = call_ ? call_->paths : std::vector<CallPath>{};
+  found_ = {};
+  found_before_ = {};
+  answer_ = Answer::none;
+}
+
+Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
+  // When a name that the kernel knows fails or has changed, it forgets it and asks once more.
+  const bool again = folder == folder_ && name == name_;
+  // If the thread makes the same call again, that is a new walk.
+  if (std::exchange(may_have_ended_, false) && !again) careful_ = false;
+  if (doomed_ && again) return Inode{};
+  if (!again) found_before_ = found_.ino;
+  folder_ = folder;
+  name_ = name;
+  guess_climbs();
+  const bool may_doom = !trail_.empty() && goes_on(folder, name, {});
+  Result<Inode> found = is_astray(folder) ? start_again() : answer(folder, name);
+  if (found) trail_.note_look_up({folder, name_}, found->ino);
+  doomed_ = may_doom && !found && found.error().code == ESTALE;
+  if (doomed_) found = Inode{};
+  found_ = found ? *found : Inode{};
+  some_confirmed_ |= answer_ != Answer::guessed;
+  if (!found) answer_ = Answer::none;
+  return found;
+}
+
+Result<Inode> Walk::look_up(Ino ino) {
+  answer_ = Answer::none;
+  Result<Inode> found = confirmed(ino);
+  if (found) {
+    found_ = *found;
+    answer_ = Answer::confirmed;
+  }
+  return found;
+}
+
+Result<Inode> Walk::answer(Ino ino, std::string_view name) {
+  answer_ = Answer::confirmed;
+  Inode folder;
+  if (!share_.cache().find_inode(ino, folder)) return fetch(ino, name);
+  std::optional<Inode> found = cached_name(folder, name);
+  if (!found) return fetch(ino, name);
+
+  const bool defers =
+      !careful_ && goes_on(ino, name, *found) && may_leave_guesses_open(paths_, some_confirmed_);
+  std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
+                                {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
+  if (found->ino != Ino::none && !(defers && found->is_folder())) {
+    guesses.push_back(guess_about(*found, defers ? Aspect::access : Aspect::attributes));
+  }
+  if (defers) {
+    for (const Guess& guess : guesses) trail_.add(guess);
+    answer_ = Answer::guessed;
+    return *found;
+  }
+  const Result<size_t> held = settle_with(guesses);
+  AHEAD_TRY(held);
+  // If only its attributes were wrong, the verdict has brought them.
+  if (*held < guesses.size() && (*held < 2 || !share_.cache().find_inode(found->ino, *found))) {
+    return fetch(ino, name);
+  }
+  const bool only_looks = paths_.size() == 1 && paths_[0].goal == Goal::none;
+  may_have_ended_ = only_looks && !found->is_folder() && !found->is_symlink();
+  return *found;
+}
+
+std::optional<Inode> Walk::cached_name(const Inode& folder, std::string_view name) const {
+  if (!share_.user().may(X_OK, folder)) return std::nullopt;
+  const std::optional<Ino> ino = share_.cache().find_name(folder.ino, name);
+  Inode found;
+  if (!ino || (*ino != Ino::none && !share_.cache().find_inode(*ino, found))) return std::nullopt;
+  return found;
+}
+
+bool Walk::goes_on(Ino folder, std::string_view name, const Inode& found) const {
+  std::vector<Ino> lineage = {folder};
+  for (Inode at; lineage.back() != Ino::root && lineage.size() < kMaxPath &&
+                 share_.cache().find_inode(lineage.back(), at);) {
+    lineage.push_back(at.parent);
+  }
+  return call_goes_on(paths_, {name, found, found_, trail_.has_name(name), lineage});
+}
+
+// A fresh answer cannot be wrong, so a name that keeps changing starves nobody.
+Result<Inode> Walk::fetch(Ino folder, std::string_view name) {
+  std::future<Result<Verdict>> earlier;
+  if (!trail_.empty()) earlier = share_.submit(steps_of(trail_.take()));
+  Result<Inode> found = share_.fresh_name(folder, name, names_after(paths_, name));
+  if (earlier.valid()) {
+    const Result<Verdict> verdict = earlier.get();
+    AHEAD_TRY(verdict);
+    if (!trail_.judge(*verdict)) return start_again();
+  }
+  if (!found && found.error().code == ESTALE) return Inode{};  // the folder is gone
+  return found;
+}
+
+Result<bool> Walk::may_move_folder() {
+  if (!call_ || call_->changes_folder) return true;
+  if (careful_ || paths_.empty() || paths_[0].goal != Goal::none) return false;
+  // The next walk is the last, so no guess may be left that could fail it.
+  AHEAD_TRY(settle());
+  return careful_ = true;
+}
+
+bool Walk::met_source_again() const {
+  return !paths_.empty() && paths_[0].goal == Goal::rename_source && found_.ino == found_before_;
+}
+
+void Walk::follow(std::string target) {
+  if (answer_ == Answer::none || !found_.is_symlink()) return;
+  CallPath path{std::move(target), goal_behind_symlink(paths_, name_)};
+  // The same call may be made again and again.
+  if (std::ranges::count(paths_, path) == 0) paths_.push_back(std::move(path));
+}
+
+Result<Inode> Walk::confirmed(Ino ino, Aspect aspect) {
+  if (answer_ == Answer::confirmed && found_.ino == ino) return found_;
+  guess_climbs();
+  if (is_astray(ino)) return start_again();
+  Inode inode;
+  const bool cached = share_.cache().find_inode(ino, inode);
+  const Guess guess = guess_about(inode, aspect);
+  const Result<size_t> held = settle_with({&guess, cached});
+  AHEAD_TRY(held);
+  if (*held == 1) return inode;
+  return share_.inode(ino, true);
+}
+
+Result<Inode> Walk::presumed(Ino ino) {
+  if (answer_ == Answer::guessed && found_.ino == ino && !found_.is_folder()) return found_;
+  return confirmed(ino);
+}
+
+Status Walk::settle() {
+  AHEAD_TRY(settle_with({}));
+  return {};
+}
+
+Result<size_t> Walk::settle_with(std::span<const Guess> more) {
+  std::vector<Guess> guesses = trail_.take();
+  guesses.insert(guesses.end(), more.begin(), more.end());
+  if (guesses.empty() || share_.client().is_assured(guesses)) return more.size();
+  const Result<Verdict> verdict = share_.submit(steps_of(guesses)).get();
+  AHEAD_TRY(verdict);
+  if (!trail_.judge(*verdict)) return start_again();
+  if (passed(*verdict)) return more.size();
+  if (verdict->objections.empty()) return size_t{0};
+  return verdict->objections.front().step - (guesses.size() - more.size());
+}
+
+Status Walk::change(std::vector<Mutation> mutations) {
+  guess_climbs();
+  if (std::exchange(doomed_, false) || trail_.is_unwalked() ||
+      trail_.is_suspect(mutations[0].ino)) {
+    trail_ = {};  // from here, the kernel does begin the whole call again
+    return start_again();
+  }
+  StepWriter steps = steps_of(trail_.take());
+  for (Mutation& mutation : mutations) {
+    mutation.time = share_.client().now();
+    steps.add(mutation);
+  }
+  answer_ = Answer::none;
+  some_confirmed_ = careful_ = false;
+  Guards guards = share_.client().held_locks().guards_of(thread_);
+  const Result<Verdict> verdict = share_.submit(std::move(steps), std::move(guards)).get();
+  if (!verdict) return Error{EIO};
+  trail_ = {};
+  if (passed(*verdict)) return {};
+  const int error = first_error(*verdict);
+  return error == 0 ? start_again() : Error{error};
+}
+
+// They go with every batch, since one call cannot be told from the next that is just like it.
+void Walk::guess_climbs() {
+  if (!call_ || !trail_.empty()) return;
+  for (const Guess& guess : climbs_.guess(*call_, paths_)) trail_.add(guess);
+}
+
+bool Walk::is_astray(Ino ino) const {
+  if (!call_) return false;
+  return trail_.is_suspect(ino) ||
+         (!trail_.has_reached(ino) && climbs_.led_astray(ino, *call_, paths_));
+}
+
+Error Walk::start_again() {
+  trail_.take();
+  climbs_.correct();
+  careful_ = true;
+  may_have_ended_ = false;
+  answer_ = Answer::none;
+  return {ESTALE};
+}
+
+std::unique_ptr<Walk> Walks::take(pid_t thread) {
+  const std::lock_guard lock(mutex_);
+  auto kept = walks_.extract(thread);
+  return kept ? std::move(kept.mapped())
+              : std::make_unique<Walk>(share_, places_, visitor_.device(), thread);
+}
+
+void Walks::keep(pid_t thread, std::unique_ptr<Walk> walk) {
+  const std::lock_guard lock(mutex_);
+  walks_[thread] = std::move(walk);
+  if (walks_.size() < sweep_at_) return;
+  std::erase_if(walks_,
+                [](const auto& kept) { return kill(kept.first, 0) != 0 && errno == ESRCH; });
+  sweep_at_ = 2 * walks_.size() + 32;
+}
+
+}  // namespace ahead::client::mount

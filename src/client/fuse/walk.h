@@ -1,0 +1,100 @@
+// One system call's way through the mount, which may take several FUSE requests.
+//
+// The kernel caches no name, so it asks for each. While another request is sure to follow
+// (foresight.h) a look-up is answered from the cache, and its guesses stay open. The request that
+// may be the last sends them all in one batch. If one was wrong it fails with ESTALE, on which the
+// kernel walks the path again; that time each answer is confirmed before it is given.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <span>
+#include <unordered_map>
+
+#include "client/fuse/climbs.h"
+#include "client/fuse/trail.h"
+
+namespace ahead::client::mount {
+
+class Walk {
+ public:
+  Walk(Share& share, Places& places, dev_t device, pid_t thread)
+      : share_(share), thread_(thread), caller_(thread), climbs_(share, places, device, thread) {}
+
+  // Begins each request. Forgets the earlier ones unless they belong to the same system call.
+  void resume();
+  bool on_descriptor() const { return call_ && call_->on_descriptor; }
+
+  // An Inode without a number if the name is absent.
+  Result<Inode> look_up(Ino folder, std::string_view name);
+  Result<Inode> look_up(Ino ino);
+  // The kernel fails a look-up with ESTALE if it cannot at once move the folder that it is told of.
+  // Whether to risk that, as it will walk again. A working folder is always worth the risk.
+  Result<bool> may_move_folder();
+  // Whether the latest look-up may be that of a rename's target, and found its source's file. The
+  // kernel would say that there is nothing to do, though somebody else may have just moved it
+  // there.
+  bool met_source_again() const;
+  // The kernel is about to walk the target of the symlink that was looked up last.
+  void follow(std::string target);
+
+  // With that aspect as the server had it at some moment of this call.
+  Result<Inode> confirmed(Ino ino, Aspect aspect = Aspect::attributes);
+  // As confirmed(), or else its mode and owner are among the open guesses.
+  Result<Inode> presumed(Ino ino);
+  // Confirms the open guesses.
+  Status settle();
+  // Saves the mutations if the open guesses hold. Gives them their time.
+  Status change(std::vector<Mutation> mutations);
+
+ private:
+  std::optional<Inode> cached_name(const Inode& folder, std::string_view name) const;
+  bool goes_on(Ino folder, std::string_view name, const Inode& found) const;
+  Result<Inode> answer(Ino folder, std::string_view name);
+  Result<Inode> fetch(Ino folder, std::string_view name);
+  // How many of `more` held too, from the first on.
+  Result<size_t> settle_with(std::span<const Guess> more);
+  void guess_climbs();
+  bool is_astray(Ino ino) const;
+  Error start_again();
+
+  Share& share_;
+  const pid_t thread_;
+  Caller caller_;
+  Climbs climbs_;
+  std::optional<SystemCall> call_;
+  std::vector<CallPath> paths_;  // the call's, and the targets of the symlinks on the way
+  Trail trail_;
+  bool some_confirmed_ = false;
+  bool careful_ = false;         // this is the walk after an ESTALE
+  bool may_have_ended_ = false;  // with the latest look-up
+
+  // The latest look-up.
+  Ino folder_{};
+  std::string name_;
+  Inode found_;
+  Ino found_before_{};  // under another name
+  enum class Answer : uint8_t { none, guessed, confirmed } answer_{};
+  // A guess was wrong, and the name was said to be absent so that change() could give the ESTALE.
+  bool doomed_ = false;
+};
+
+// Keeps each thread's Walk between its requests.
+class Walks {
+ public:
+  Walks(Share& share, Places& places, const Visitor& visitor)
+      : share_(share), places_(places), visitor_(visitor) {}
+
+  std::unique_ptr<Walk> take(pid_t thread);
+  void keep(pid_t thread, std::unique_ptr<Walk> walk);
+
+ private:
+  Share& share_;
+  Places& places_;
+  const Visitor& visitor_;
+  std::mutex mutex_;
+  std::unordered_map<pid_t, std::unique_ptr<Walk>> walks_;
+  size_t sweep_at_ = 0;
+};
+
+}  // namespace ahead::client::mount

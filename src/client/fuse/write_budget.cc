@@ -1,0 +1,33 @@
+#include "client/fuse/write_budget.h"
+
+#include "base/limits.h"
+
+namespace ahead::client::mount {
+
+void WriteBudget::wait_for_room() {
+  std::unique_lock lock(mutex_);
+  refunded_.wait(lock, [this] { return spent_ < kMaxUnsavedMountBytes || batches_ == 0; });
+}
+
+void WriteBudget::spend(size_t bytes) {
+  const std::lock_guard lock(mutex_);
+  spent_ += bytes;
+}
+
+void WriteBudget::refund(size_t bytes) {
+  const std::lock_guard lock(mutex_);
+  spent_ -= bytes;
+}
+
+void WriteBudget::count_batches(int change) {
+  const std::lock_guard lock(mutex_);
+  batches_ += change;
+  refunded_.notify_all();
+}
+
+void WriteBudget::wait_for_verdicts(std::chrono::seconds at_most) {
+  std::unique_lock lock(mutex_);
+  refunded_.wait_for(lock, at_most, [this] { return batches_ == 0; });
+}
+
+}  // namespace ahead::client::mount

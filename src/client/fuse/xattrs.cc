@@ -1,0 +1,94 @@
+#include "wire/protocol/xattrs.h"
+
+#include <sys/xattr.h>
+
+#include <algorithm>
+
+#include "client/fuse/operations.h"
+
+namespace ahead::client::mount {
+namespace {
+
+bool is_stored(std::string_view name) { return name.starts_with(kXattrPrefix); }
+
+Result<Xattrs> fetch_all(Share& share, const Result<Inode>& inode) {
+  AHEAD_TRY(inode);
+  if (!inode->has_xattrs) return Xattrs{};
+  const Result<std::string> bytes = share.client().xattrs(inode->ino);
+  AHEAD_TRY(bytes);
+  return decode_xattrs(*bytes);
+}
+
+Status reply_value(Request& request, std::string_view value, size_t room) {
+  if (room != 0 && room < value.size()) return Error{ERANGE};
+  if (room == 0) {
+    request.reply(fuse_reply_xattr, value.size());
+  } else {
+    request.reply(fuse_reply_buf, value.data(), value.size());
+  }
+  return {};
+}
+
+Status get_one(Request& request, fuse_ino_t node, const char* name, size_t room) {
+  // The kernel asks for security.capability before each write.
+  if (!is_stored(name)) return Error{ENODATA};
+  const Result<Inode> inode = request.walk().confirmed(ino_of(node));
+  if (inode && !request.mount.share.user().may(R_OK, *inode)) return Error{EACCES};
+  const Result<Xattrs> all = fetch_all(request.mount.share, inode);
+  AHEAD_TRY(all);
+  const auto found = std::ranges::find(*all, name, &Xattr::name);
+  if (found == all->end()) return Error{ENODATA};
+  return reply_value(request, found->value, room);
+}
+
+Status list_all(Request& request, fuse_ino_t node, size_t room) {
+  const auto all = fetch_all(request.mount.share, request.walk().confirmed(ino_of(node)));
+  AHEAD_TRY(all);
+  std::string names;
+  for (const Xattr& xattr : *all) names.append(xattr.name).push_back('\0');
+  return reply_value(request, names, room);
+}
+
+// They are stored together, so this starts again if another client has changed one meanwhile.
+Status put(Request& request, Ino ino, const char* name, std::optional<std::string_view> value,
+           int flags) {
+  if (!is_stored(name)) return Error{EOPNOTSUPP};
+  Share& share = request.mount.share;
+  for (Result<Inode> inode = request.walk().confirmed(ino);; inode = share.inode(ino, true)) {
+    Result<Xattrs> all = fetch_all(share, inode);
+    AHEAD_TRY(all);
+    const bool existed = std::erase_if(*all, [&](const Xattr& old) { return old.name == name; });
+    if (existed && (flags & XATTR_CREATE)) return Error{EEXIST};
+    if (!existed && (flags & XATTR_REPLACE)) return Error{ENODATA};
+    if (value) all->push_back({name, std::string(*value)});
+
+    const std::string bytes = encode_xattrs(*all);
+    StepWriter steps;
+    steps.add(guess_about(*inode, Aspect::access));
+    steps.add({.verb = Verb::set_xattrs, .time = share.client().now(), .ino = ino, .data = bytes});
+    const Result<Verdict> verdict = share.submit(std::move(steps)).get();
+    AHEAD_TRY(verdict);
+    if (passed(*verdict)) return {};
+    if (const int error = first_error(*verdict)) return Error{error};
+  }
+}
+
+Status set_one(Request& request, fuse_ino_t node, const char* name, const char* value, size_t size,
+               int flags) {
+  return put(request, ino_of(node), name, std::string_view(value, size), flags);
+}
+
+Status remove_one(Request& request, fuse_ino_t node, const char* name) {
+  return put(request, ino_of(node), name, std::nullopt, XATTR_REPLACE);
+}
+
+}  // namespace
+
+void add_xattr_operations(fuse_lowlevel_ops& operations) {
+  operations.getxattr = serve<get_one>;
+  operations.listxattr = serve<list_all>;
+  operations.setxattr = serve<set_one>;
+  operations.removexattr = serve<remove_one>;
+}
+
+}  // namespace ahead::client::mount

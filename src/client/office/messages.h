@@ -1,0 +1,48 @@
+// What a client and an office cache say to each other, on a PlainSocket. The cache sees only the
+// labels and sealed blobs of client/office/seal.h. docs/office-cache.md explains the design.
+#pragma once
+
+#include <variant>
+
+#include "wire/protocol/codec.h"
+
+namespace ahead::client::office {
+
+inline constexpr uint32_t kVersion = 1;
+inline constexpr size_t kMaxLabels = 64;  // in one Get
+inline constexpr size_t kMaxBlobBytes = 4 * kMiB;
+
+struct Get {
+  uint32_t version = kVersion;
+  uint64_t id = 0;
+  std::vector<Hash> labels;
+
+  AHEAD_FIELDS(version, id, labels)
+};
+
+struct Put {
+  Hash label;
+  std::string sealed;  // empty: I was to fetch it, but cannot
+
+  AHEAD_FIELDS(label, sealed)
+};
+
+struct Found {
+  uint32_t index = 0;  // in the Get's labels
+  std::string sealed;  // empty: fetch it yourself and Put it, since others may be waiting
+
+  AHEAD_FIELDS(index, sealed)
+};
+
+// Each label is answered once. One that another client is fetching is answered when that is done.
+// Meanwhile Gots with nothing in them show that the cache is alive.
+struct Got {
+  uint64_t id = 0;
+  std::vector<Found> found;
+
+  AHEAD_FIELDS(id, found)
+};
+
+using ToOffice = std::variant<Get, std::vector<Put>>;
+
+}  // namespace ahead::client::office

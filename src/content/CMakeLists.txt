@@ -1,2 +1,0 @@
-find_package(OpenSSL REQUIRED)
-ahead_part(content ahead_protocol OpenSSL::Crypto)

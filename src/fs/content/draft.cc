@@ -1,0 +1,173 @@
+#include "fs/content/draft.h"
+
+#include <algorithm>
+
+#include "fs/blocks.h"
+
+namespace ahead::inline fs {
+
+class Draft::Builder {
+ public:
+  // A part of the old tree. At offset 0 its height may differ from that of what replaces it.
+  struct Old {
+    Hash hash;
+    int height = 0;
+  };
+
+  Builder(const Draft& draft, const ChunkSource& source, const ChunkSink& sink, BlockHashes* known)
+      : draft_(draft), source_(source), sink_(sink), known_(known) {}
+
+  Result<Hash> build(int height, uint64_t start, Old old) {
+    const Survey found = survey(start, start + span_at(height));
+    if (!found.keeps_old) old = {};
+    for (; old.height > height && !old.hash.empty(); old.height--) {
+      auto index = source_(old.hash);
+      AHEAD_TRY(index);
+      old.hash = child_of(*index, 0);
+    }
+    if (old.hash.empty() && !found.has_bytes) return Hash{};
+    if (!found.changed && old.height == height) return old.hash;
+    return height == 0 ? build_leaf(start, old.hash) : build_index(height, start, old);
+  }
+
+ private:
+  struct Survey {
+    bool changed = false;
+    bool has_bytes = false;
+    bool keeps_old = false;
+  };
+
+  // Calls `visit` with the part of each extent that lies in [start, end).
+  void each_extent(uint64_t start, uint64_t end, const auto& visit) const {
+    auto at = draft_.extents_.upper_bound(start);
+    if (at != draft_.extents_.begin() && std::prev(at)->second.end > start) --at;
+    for (; at != draft_.extents_.end() && at->first < end; ++at) {
+      const uint64_t from = std::max(start, at->first);
+      const char* bytes = at->second.bytes;
+      visit(from,
+            Extent{std::min(end, at->second.end), bytes ? bytes + (from - at->first) : bytes});
+    }
+  }
+
+  Survey survey(uint64_t start, uint64_t end) const {
+    Survey found;
+    uint64_t covered = start;
+    each_extent(start, end, [&](uint64_t from, Extent extent) {
+      found.changed = true;
+      found.has_bytes |= extent.bytes != nullptr;
+      if (from == covered) covered = extent.end;
+    });
+    found.keeps_old = covered < std::min(end, draft_.old_size_);
+    return found;
+  }
+
+  Result<std::string> load(const Hash& hash) const {
+    return hash.empty() ? Result(std::string()) : source_(hash);
+  }
+
+  Hash emit(ChunkKind kind, std::string bytes, const Hash& origin) const {
+    bytes.resize(without_trailing_zeros(bytes).size());
+    const Hash hash = hash_chunk(bytes);
+    if (!hash.empty()) sink_(hash, {kind, std::move(bytes)}, origin);
+    return hash;
+  }
+
+  // Null unless one write covers the range.
+  const char* written_at_once(uint64_t start, uint64_t end) const {
+    const char* bytes = nullptr;
+    each_extent(start, end, [&](uint64_t from, Extent extent) {
+      if (from == start && extent.end == end) bytes = extent.bytes;
+    });
+    return bytes;
+  }
+
+  Result<Hash> build_leaf(uint64_t start, const Hash& old) {
+    const uint64_t end = std::min(start + kBlockBytes, draft_.size_);
+    const ChunkKind kind = draft_.size_ > kBlockBytes ? ChunkKind::leaf : ChunkKind::whole;
+    if (const char* const written = written_at_once(start, end)) {
+      const std::string_view bytes = without_trailing_zeros({written, end - start});
+      const Hash hash = known_ ? known_->of(bytes) : hash_chunk(bytes);
+      if (!hash.empty()) sink_(hash, {kind, std::string(bytes)}, {});
+      return hash;
+    }
+    auto block = load(old);
+    AHEAD_TRY(block);
+    block->resize(end - start);
+    each_extent(start, end, [&](uint64_t from, Extent extent) {
+      char* const target = block->data() + (from - start);
+      if (extent.bytes) {
+        std::memcpy(target, extent.bytes, extent.end - from);
+      } else {
+        std::memset(target, 0, extent.end - from);
+      }
+    });
+    return emit(kind, std::move(*block), old);
+  }
+
+  Result<Hash> build_index(int height, uint64_t start, const Old& old) {
+    const bool grown = old.height < height;
+    auto old_index = load(grown ? Hash{} : old.hash);
+    AHEAD_TRY(old_index);
+    std::string index;
+    for (uint64_t child = 0; child < kFanOut && start < draft_.size_; child++) {
+      const Old below = grown && child == 0 ? old : Old{child_of(*old_index, child), height - 1};
+      auto hash = build(height - 1, start, below);
+      AHEAD_TRY(hash);
+      index += bytes_of(*hash);
+      start += span_at(height - 1);
+    }
+    return emit(ChunkKind::index, std::move(index), grown ? Hash{} : old.hash);
+  }
+
+  const Draft& draft_;
+  const ChunkSource& source_;
+  const ChunkSink& sink_;
+  BlockHashes* const known_;
+};
+
+void Draft::apply(const Mutation& mutation) {
+  if (mutation.verb == Verb::resize) return resize(mutation.offset);
+  if (mutation.verb == Verb::zero) return zero(mutation.offset, mutation.length);
+  if (mutation.verb == Verb::create) return write(0, mutation.data);
+  write(mutation.has(Mutation::kAppend) ? size_ : mutation.offset, mutation.data);
+}
+
+void Draft::write(uint64_t offset, std::string_view bytes) {
+  size_ = std::max(size_, offset + bytes.size());
+  cover(offset, {offset + bytes.size(), bytes.data()});
+}
+
+void Draft::zero(uint64_t offset, uint64_t length) {
+  if (offset < size_) cover(offset, {offset + std::min(length, size_ - offset)});
+}
+
+void Draft::resize(uint64_t size) {
+  cover(size, {size_});
+  size_ = size;
+}
+
+void Draft::split_at(uint64_t offset) {
+  const auto next = extents_.lower_bound(offset);
+  if (next == extents_.begin()) return;
+  auto& [start, extent] = *std::prev(next);
+  if (extent.end <= offset) return;
+  const char* const rest = extent.bytes ? extent.bytes + (offset - start) : nullptr;
+  extents_.emplace_hint(next, offset, Extent{extent.end, rest});
+  extent.end = offset;
+}
+
+void Draft::cover(uint64_t start, Extent extent) {
+  if (start >= extent.end) return;
+  split_at(start);
+  split_at(extent.end);
+  const auto next = extents_.erase(extents_.lower_bound(start), extents_.lower_bound(extent.end));
+  extents_.emplace_hint(next, start, extent);
+}
+
+Result<Hash> Draft::finish(const ChunkSource& source, const ChunkSink& sink,
+                           BlockHashes* known) const {
+  return Builder(*this, source, sink, known)
+      .build(height_for(size_), 0, {old_root_, height_for(old_size_)});
+}
+
+}  // namespace ahead::inline fs

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <string_view>
+
+#include "fs/content/block_hashes.h"
+#include "fs/mutation.h"
+
+namespace ahead::inline fs {
+
+// A file's content with changes noted on top. Nothing is read or hashed until finish(), so a block
+// is hashed once however often it was written. It borrows the bytes that it is given.
+class Draft {
+ public:
+  Draft() = default;
+  Draft(const Hash& root, uint64_t size) : old_root_(root), old_size_(size), size_(size) {}
+
+  // A write, resize or zero that plan() has allowed; or a create, whose data is a symlink's target.
+  void apply(const Mutation& mutation);
+  void write(uint64_t offset, std::string_view bytes);
+  void zero(uint64_t offset, uint64_t length);
+  void resize(uint64_t size);
+
+  uint64_t size() const { return size_; }
+
+  // The new root. Reads only the old chunks that are partly kept, and fails only if `source` does.
+  Result<Hash> finish(const ChunkSource& source, const ChunkSink& sink,
+                      BlockHashes* known = nullptr) const;
+
+ private:
+  class Builder;
+
+  struct Extent {
+    uint64_t end = 0;
+    const char* bytes = nullptr;  // null for zeros
+  };
+
+  void split_at(uint64_t offset);
+  void cover(uint64_t start, Extent extent);
+
+  Hash old_root_;
+  uint64_t old_size_ = 0;
+  uint64_t size_ = 0;
+  std::map<uint64_t, Extent> extents_;  // by where they start; none overlap
+};
+
+}  // namespace ahead::inline fs

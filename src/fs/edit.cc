@@ -1,0 +1,62 @@
+#include <algorithm>
+
+#include "fs/rules.h"
+
+namespace ahead::inline fs {
+namespace {
+
+Inode created(const Touch& touch, const Mutation& mutation) {
+  return {.ino = touch.ino,
+          .parent = touch.parent,
+          .mode = touch.mode,
+          .uid = touch.uid,
+          .gid = touch.gid,
+          .links = static_cast<uint32_t>(touch.links),
+          .size = mutation.data.size(),
+          .atime = mutation.time,
+          .mtime = mutation.time,
+          .ctime = mutation.time};
+}
+
+void set_attributes(Inode& inode, const Mutation& mutation) {
+  const bool now = mutation.has(Mutation::kTimesAreNow);
+  if (mutation.has(Mutation::kSetMode))
+    inode.mode = (inode.mode & S_IFMT) | (mutation.mode & 07777);
+  if (mutation.has(Mutation::kSetUid)) inode.uid = mutation.uid;
+  if (mutation.has(Mutation::kSetGid)) inode.gid = mutation.gid;
+  if (mutation.has(Mutation::kSetAtime)) inode.atime = now ? mutation.time : mutation.atime;
+  if (mutation.has(Mutation::kSetMtime)) inode.mtime = now ? mutation.time : mutation.mtime;
+}
+
+void resize_for(Inode& inode, const Mutation& mutation) {
+  if (mutation.verb == Verb::resize) inode.size = mutation.offset;
+  if (mutation.verb != Verb::write) return;
+  const uint64_t start = mutation.has(Mutation::kAppend) ? inode.size : mutation.offset;
+  inode.size = std::max(inode.size, start + mutation.data.size());
+}
+
+}  // namespace
+
+void edit(Inode& inode, const Touch& touch, const Mutation& mutation) {
+  if (touch.role == Touch::Role::created) {
+    inode = created(touch, mutation);
+    return;
+  }
+  inode.version++;
+  inode.access_version += touch.changes_access;
+  inode.ctime = mutation.time;
+  inode.links += touch.links;
+  inode.size += touch.names;
+  if (touch.parent != Ino::none) inode.parent = touch.parent;
+  if (touch.role == Touch::Role::folder || mutation.changes_bytes()) {
+    inode.content_version++;
+    inode.mtime = mutation.time;
+  }
+  if (touch.role != Touch::Role::subject) return;
+  resize_for(inode, mutation);
+  if (mutation.verb == Verb::set_attributes) set_attributes(inode, mutation);
+  if (mutation.verb == Verb::set_xattrs) inode.has_xattrs = !mutation.data.empty();
+  inode.mode &= ~touch.mode;
+}
+
+}  // namespace ahead::inline fs

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string_view>
+
+#include "fs/inode.h"
+
+namespace ahead::inline fs {
+
+// What an answer relied on. A guess is as narrow as the answer given.
+enum class Aspect : uint8_t {
+  name,        // which inode, if any, a name in a folder leads to; ".." is a name too
+  access,      // mode, owner, xattrs, and whether the inode has been removed
+  content,     // a file's bytes and size, or a folder's names
+  attributes,  // all that stat shows, which includes access and content
+};
+
+// A guess states a value, so it is right or wrong however the client came by it.
+struct Guess {
+  Aspect aspect{};
+  Ino ino{};              // for a name, its folder
+  std::string_view name;  // for Aspect::name only
+  uint64_t value = 0;     // the Ino that the name leads to, or the aspect's Version
+};
+
+// Not for Aspect::name.
+constexpr Version version_of(const Inode& inode, Aspect aspect) {
+  if (aspect == Aspect::access) return inode.access_version;
+  return aspect == Aspect::content ? inode.content_version : inode.version;
+}
+
+}  // namespace ahead::inline fs

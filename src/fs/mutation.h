@@ -1,0 +1,66 @@
+#pragma once
+
+#include <string_view>
+
+#include "fs/inode.h"
+
+namespace ahead::inline fs {
+
+enum class Verb : uint8_t {
+  create,          // ino, folder, name, mode; data is a symlink's target; no name: O_TMPFILE
+  link,            // ino, folder, name
+  remove,          // folder, name; kFolder for rmdir
+  rename,          // folder, name, to_folder, to_name; kNoReplace or kExchange
+  set_attributes,  // ino; mode, uid, gid, atime and mtime as the kSet flags say
+  resize,          // ino; offset is the new size
+  write,           // ino, data; offset or kAppend
+  zero,            // ino, offset, length: punches a hole, and keeps the size
+  set_xattrs,      // ino; data replaces them all, and is opaque to the server
+  lock,            // ino, owner, offset, length (0: to the end); mode is F_RDLCK, F_WRLCK, F_UNLCK
+};
+
+// One change to the share. It borrows its strings.
+struct Mutation {
+  enum Flag : uint32_t {
+    kFolder = 1 << 0,
+    kNoReplace = 1 << 1,
+    kExchange = 1 << 2,
+    kAppend = 1 << 3,
+    kSetMode = 1 << 4,
+    kSetUid = 1 << 5,
+    kSetGid = 1 << 6,
+    kSetAtime = 1 << 7,
+    kSetMtime = 1 << 8,
+    kSetAll = kSetMode | kSetUid | kSetGid | kSetAtime | kSetMtime,
+    kTimesAreNow = 1 << 9,  // a touch, which needs only the right to write
+    kFlock = 1 << 10,       // flock locks and fcntl locks do not conflict with each other
+    kMapped = 1 << 11,      // a lock on part of a file that its owner has mapped for writing
+    kOnlyTests = 1 << 12,   // a lock that is refused as any other, but not taken
+  };
+
+  Verb verb{};
+  uint32_t flags = 0;
+  Time time = 0;  // chosen by the client, so that what a program saw stays true
+  Ino ino{};
+  Ino folder{};
+  std::string_view name;
+  Ino to_folder{};
+  std::string_view to_name;
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  Time atime = 0;
+  Time mtime = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  uint64_t owner = 0;  // of a lock, within the batch's stream
+  std::string_view data;
+
+  bool has(Flag flag) const { return flags & flag; }
+  bool is_append() const { return verb == Verb::write && has(kAppend); }
+  bool changes_bytes() const {
+    return verb == Verb::write || verb == Verb::resize || verb == Verb::zero;
+  }
+};
+
+}  // namespace ahead::inline fs

@@ -1,1 +1,0 @@
-ahead_part(job ahead_speculation)

@@ -1,1 +1,0 @@
-ahead_part(protocol ahead_base ahead_files)

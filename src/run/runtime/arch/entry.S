@@ -1,0 +1,186 @@
+// Every way into and out of the runtime. %gs points at the current Thread (core/thread.h).
+#include <asm/unistd.h>
+
+#include "run/runtime/arch/thread_layout.h"
+
+#define RED_ZONE 128
+#define FUNCTION(name) .globl name; .hidden name; .type name, @function; name
+
+  .text
+
+// The kernel starts us in place of the program, on the stack that the program will get.
+FUNCTION(_start):
+  mov %rsp, %rdi
+  lea first_memory + STACK_BYTES(%rip), %rsp
+  call start_runtime
+
+// enter_program(entry, stack, const uint64_t* mask)
+FUNCTION(enter_program):
+  mov %rdi, %r12
+  mov %rsi, %rsp
+  mov %rdx, %rsi
+  call leave_with_mask
+  xor %edx, %edx
+  jmp *%r12
+
+leave_with_mask:
+  movl $0, %gs:THREAD_INSIDE
+  movb $0, %gs:THREAD_MASKED
+  mov $2, %edi  // SIG_SETMASK
+  xor %edx, %edx
+  mov $8, %r10d
+  mov $__NR_rt_sigprocmask, %eax
+  syscall
+  ret
+
+// SIGSYS, with every signal blocked: the filter has trapped a system call.
+FUNCTION(trap_entry):
+  mov %gs:THREAD_STACK, %rsp
+  mov %rdx, %rdi
+  call handle_trap
+  mov %rax, %rdi
+// return_through(Frame*)
+FUNCTION(return_through):
+  mov %rdi, %rsp
+FUNCTION(return_from_signal):
+  mov $__NR_rt_sigreturn, %eax
+  syscall
+
+// A signal that the program catches, with every signal blocked. Its handler never runs inside the
+// runtime, and finds the frame as the kernel made it.
+FUNCTION(signal_entry):
+  mov %rsi, %gs:THREAD_IN_HAND
+  cmpl $0, %gs:THREAD_INSIDE
+  jne defer_signal
+  mov %rsp, %rbx
+  mov %edi, %r12d
+  mov %rsi, %r13
+  mov %rdx, %r14
+  mov %gs:THREAD_STACK, %rsp
+  call handle_signal
+  mov %r14, %rdi
+  test %rax, %rax
+  jz return_through
+  mov %rax, %r15
+  mov %rbx, %rsp
+  mov %gs:THREAD_SELF, %rsi
+  add $THREAD_HANDLER_MASK, %rsi
+  call leave_with_mask
+  mov %r12d, %edi
+  mov %r13, %rsi
+  mov %r14, %rdx
+  xor %eax, %eax
+  jmp *%r15
+
+// The runtime's own signal: from another thread, to freeze, or else a reminder of loans.
+FUNCTION(freeze_entry):
+  cmpl $FROM_THREAD, SIGNAL_CODE(%rsi)
+  je on_freeze
+  mov %rdx, %rdi
+  cmpl $0, %gs:THREAD_INSIDE
+  jne end_sleep
+  mov %rdx, %rbx
+  mov %gs:THREAD_STACK, %rsp
+  call handle_reminder
+  mov %rbx, %rdi
+  jmp return_through
+
+// From a patched call site (loader/sites.h), with signals as the program has them. Like the
+// instruction, it changes only %rax, %rcx and %r11.
+FUNCTION(fast_entry):
+  // The kernel would take our leaving the alternate stack to mean that it is free.
+  mov %rsp, %r11
+  sub %gs:THREAD_ALTERNATE_STACK, %r11
+  cmp %gs:THREAD_ALTERNATE_BYTES, %r11
+  jb 2f
+  movl $1, %gs:THREAD_INSIDE
+  mov %rsp, %r11
+  mov %rsp, %gs:THREAD_FAST_STACK_POINTER
+  mov %gs:THREAD_STACK, %rsp
+  .irp register, r11, r11, rcx, r9, r8, r10, rdx, rsi, rdi, rax
+  push %\register
+  .endr
+  mov %rsp, %rdi
+  call handle_fast_call
+  .irp register, r11, rdi, rsi, rdx, r10, r8, r9, rcx
+  pop %\register
+  .endr
+  pop %rsp
+  cmp $RESTART_CALL, %rax
+  cmove %r11, %rax
+  je 1f
+  add $2, %rcx
+1:
+  movl $0, %gs:THREAD_INSIDE
+  cmpb $0, %gs:THREAD_MASKED
+  jne 3f
+2:
+  jmp *%rcx
+3:
+  lea -RED_ZONE(%rsp), %rsp
+  .irp register, rax, rcx, rdi, rsi, rdx, r10
+  push %\register
+  .endr
+  mov %gs:THREAD_FRAME, %rsi
+  add $FRAME_MASK, %rsi
+  call leave_with_mask
+  .irp register, r10, rdx, rsi, rdi, rcx, rax
+  pop %\register
+  .endr
+  lea RED_ZONE(%rsp), %rsp
+  jmp *%rcx
+
+// try_touch(address, to_write): false if it faults, or if signals are blocked and it cannot tell.
+FUNCTION(try_touch):
+  cmpb $0, %gs:THREAD_MASKED
+  jne try_touch_failed
+  mov $1, %eax
+  test %sil, %sil
+  jnz 1f
+  cmpb $0, (%rdi)
+  ret
+1:
+  orb $0, (%rdi)
+  ret
+FUNCTION(try_touch_failed):
+  xor %eax, %eax
+  ret
+
+FUNCTION(ignore_signal):
+  ret
+
+// guarded_syscall(const long words[7]): the number, then the arguments. A signal that is deferred
+// at or before the instruction sends it to the other exit, so none is slept through.
+FUNCTION(guarded_syscall):
+FUNCTION(guarded_syscall_start):
+  cmpl $0, %gs:THREAD_INTERRUPTED
+  jne guarded_syscall_cancel
+  mov (%rdi), %rax
+  mov 16(%rdi), %rsi
+  mov 24(%rdi), %rdx
+  mov 32(%rdi), %r10
+  mov 40(%rdi), %r8
+  mov 48(%rdi), %r9
+  mov 8(%rdi), %rdi
+FUNCTION(guarded_syscall_instruction):
+  syscall
+  ret
+FUNCTION(guarded_syscall_cancel):
+  mov $RESTART_CALL, %rax
+  ret
+
+// clone_thread(flags, stack, parent_tid, child_tid, tls, Thread*): the child shares our memory, and
+// calls begin_thread(Thread*) on `stack`.
+FUNCTION(clone_thread):
+  mov %rcx, %r10
+  mov $__NR_clone, %eax
+  syscall
+  test %rax, %rax
+  jz 1f
+  ret
+1:
+  and $-16, %rsp
+  mov %r9, %rdi
+  call begin_thread
+
+  .section .note.GNU-stack, "", @progbits

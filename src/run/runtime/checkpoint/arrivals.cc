@@ -1,0 +1,126 @@
+#include "run/runtime/checkpoint/arrivals.h"
+
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+namespace {
+
+size_t slot_of(int serial) { return static_cast<unsigned>(serial) % kMaxArrivals; }
+
+bool merges_with_pending(int signal) {
+  uint64_t pending = 0;
+  block_signals();
+  sys(SYS_rt_sigpending, &pending, sizeof pending);
+  return signal < kFirstRealTimeSignal && pending & bit_of(signal);
+}
+
+// A signal that was sent to the whole group has reached the checkpoint too.
+void drop_copy(int signal) {
+  const uint64_t copy = bit_of(signal) & process().signals_in_checkpoint;
+  const timespec at_once{};
+  sys(SYS_rt_sigtimedwait, &copy, 0, &at_once, sizeof copy);
+}
+
+}  // namespace
+
+// Only a thread that names itself may give a signal any origin.
+void queue_signal(const siginfo_t& info, bool for_thread) {
+  const pid_t me = thread().real_tid;
+  if (for_thread) {
+    sys(SYS_rt_tgsigqueueinfo, program().real_pid, me, info.si_signo, &info);
+  } else {
+    sys(SYS_rt_sigqueueinfo, me, info.si_signo, &info);
+  }
+}
+
+// A rollback may come between any two of these stores, and goes by the serial in the log.
+void log_arrival(siginfo_t& info, Arrival::Met met) {
+  if (info.si_errno == 0 && from_outside(info, program().real_pid)) {
+    const int serial = info.si_errno = ++process().arrived;
+    Arrival& arrival = process().arrivals[slot_of(serial)];
+    arrival = {.signal = static_cast<uint8_t>(info.si_signo),
+               .met = met,
+               .code = static_cast<int16_t>(info.si_code),
+               .sender = info.si_pid,
+               .user = info.si_uid,
+               .value = info.si_ptr};
+    __atomic_store_n(&arrival.serial, serial, __ATOMIC_RELEASE);
+  }
+  std::atomic_signal_fence(std::memory_order_release);
+  thread().in_hand = nullptr;
+}
+
+bool take_arrival(siginfo_t& info) {
+  const int serial = std::exchange(info.si_errno, 0);
+  if (serial == 0) return true;
+  int& taken = program().arrivals_taken[slot_of(serial)];
+  if (taken == serial) return false;
+  taken = std::max(taken, serial);
+  // No rollback may go further back than the log does.
+  if (serial % (kMaxArrivals / 2) == 0) completely([] { return settle("many signals"); });
+  return true;
+}
+
+void recall_arrivals() {
+  Program& mine = program();
+  process().arrivals_owed = 0;
+  process().owed_since = read_clock();
+  for (size_t slot = 0; slot < kMaxArrivals; slot++) {
+    const Arrival& arrival = process().arrivals[slot];
+    if (arrival.serial <= mine.arrivals_taken[slot]) continue;
+    process().arrivals_owed |= 1u << slot;
+    drop_copy(arrival.signal);
+  }
+  const Turn turn;
+  for (const QueuedSignal& queued : process().queued) drop_copy(queued.info.si_signo);
+}
+
+void deliver_arrivals() {
+  repay_arrivals(0);
+  const Turn turn;
+  for (QueuedSignal& queued : process().queued) {
+    queue_signal(queued.info, false);
+    process().queued.remove(queued);
+    job().heap.destroy(queued);
+  }
+}
+
+void keep_pending_signals() {
+  const uint64_t kept = ~(kReservedSignals | bit_of(SIGCHLD));
+  uint64_t pending = 0;
+  sys(SYS_rt_sigpending, &pending, sizeof pending);
+  if (!(pending & kept)) return;
+  const Turn turn;
+  const timespec at_once{};
+  for (siginfo_t info; sys(SYS_rt_sigtimedwait, &kept, &info, &at_once, sizeof kept) > 0;)
+    process().keep_queued(info);
+}
+
+void repay_arrivals(uint64_t awaited) {
+  Program& mine = program();
+  std::atomic<uint32_t>& owed = process().arrivals_owed;
+  for (size_t age = 1; age <= kMaxArrivals && owed; age++) {
+    const size_t slot = (process().arrived + age) % kMaxArrivals;
+    const Arrival& arrival = process().arrivals[slot];
+    if (!(owed & 1u << slot)) continue;
+    const uint64_t bit = bit_of(arrival.signal);
+    const bool ready = arrival.met == Arrival::Met::by_default ||
+                       mine.actions[arrival.signal].handler || awaited & bit ||
+                       (arrival.met == Arrival::Met::by_waiting && program_mask() & bit);
+    if (!ready || !(owed.fetch_and(~(1u << slot)) & 1u << slot)) continue;
+    if (merges_with_pending(arrival.signal)) {
+      mine.arrivals_taken[slot] = arrival.serial;
+      continue;
+    }
+    queue_signal(arrival.describe(), false);
+  }
+}
+
+long repay_all_arrivals() {
+  if (!process().arrivals_owed) return 0;
+  repay_arrivals(kAllSignals);
+  return kRestart;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,33 @@
+// Signals from outside are input, which a process must get exactly once however it is rolled back.
+// Each gets a serial number when the kernel first hands it over, and is logged in the job's memory,
+// which a rollback leaves alone. Which have been taken is in the process's own, which goes back.
+// The number rides in si_errno while the signal is put back or delivered again.
+#pragma once
+
+#include "run/state/signals.h"
+
+namespace ahead::run {
+
+// To the calling thread, or to its process.
+void queue_signal(const siginfo_t& info, bool for_thread);
+
+// Needs no lock.
+void log_arrival(siginfo_t& info, Arrival::Met met);
+// False if it has been taken already.
+bool take_arrival(siginfo_t& info);
+
+// Before exit, which may be undone.
+void keep_pending_signals();
+
+// In a checkpoint that has been resumed: what was logged and has not been taken is owed.
+void recall_arrivals();
+// After that, once it has its threads again.
+void deliver_arrivals();
+// Delivers those that the program is ready for again: it has a handler for them, or blocks them if
+// it waited for them before, or they are `awaited` now.
+void repay_arrivals(uint64_t awaited);
+// Before input is taken, which may have been sent after them, and before exit. kRestart if there
+// were any. The supervisor sends those that a program leaves owed for long without doing either.
+long repay_all_arrivals();
+
+}  // namespace ahead::run

@@ -1,0 +1,186 @@
+#include "run/runtime/checkpoint/checkpoint.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/checkpoint/gift.h"
+#include "run/runtime/checkpoint/timers.h"
+#include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/turn.h"
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/guarded.h"
+#include "run/runtime/mm/shared_memory.h"
+
+namespace ahead::run {
+namespace {
+
+// How many times as long a checkpoint takes them, for their memory's size.
+constexpr uint64_t kCostOfThreads = 4;
+
+// A clone would not have them.
+bool holds_local_locks() {
+  const Program& mine = program();
+  return mine.took_local_locks &&
+         std::ranges::any_of(std::span(mine.descriptors, mine.descriptor_end),
+                             [](const Descriptor& file) { return file.locked_below > 0; });
+}
+
+// The kernel hangs up a terminal when the leader of its session dies.
+bool controls_a_terminal() {
+  return program().leads_session &&
+         OwnedFd(sys(SYS_open, "/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)).get() >= 0;
+}
+
+bool could_be_cloned() {
+  const Program& mine = program();
+  return !mine.unclonable && !holds_local_locks() && !mine.borrows_memory &&
+         mine.calls_outside == 0 && !thread().cautious && !controls_a_terminal();
+}
+
+bool can_be_cloned() { return could_be_cloned() && !shares_memory(); }
+
+// What a clone does not inherit: timers, processor time, and what is kept in the job's memory.
+class Uninherited {
+ public:
+  void restore() {
+    timers_.restore();
+    recall_arrivals();
+    program().used_before = used_;
+    process().raised = raised_;
+    process().reaps_automatically = reaps_automatically_;
+  }
+
+ private:
+  SavedTimers timers_;
+  const rusage used_ = own_usage();
+  const uint64_t raised_ = process().raised;
+  const bool reaps_automatically_ = process().reaps_automatically;
+};
+
+bool clone_into(Checkpoint& checkpoint) {
+  Uninherited state;
+  freeze_other_threads();
+  const long pid = clone_for(checkpoint.pid);
+  if (pid == 0) {
+    park();
+    state.restore();
+    revive_threads();
+    deliver_arrivals();
+  } else {
+    thaw_other_threads();
+  }
+  return pid >= 0;
+}
+
+// A clone shares with the next one every page that was neither written nor freed in between.
+Checkpoint* reserve_clone(const Footprint& memory) {
+  const uint64_t cost = memory.bytes + kProcessCost;
+  Checkpoint* added = reserve_checkpoint(actor(), cost);
+  if (!added) return nullptr;
+  added->faults = memory.faults;
+  if (Checkpoint* last = added->earlier; last && last->faults) {
+    const uint64_t copied = (memory.faults - last->faults) * kPage;
+    const uint64_t freed = last->cost - std::min(last->cost, cost), page_tables = last->cost / 256;
+    last->set_cost(std::min(last->cost, copied + freed + page_tables + 2 * kProcessCost));
+  }
+  return added;
+}
+
+bool complete(Checkpoint& checkpoint) {
+  if (clone_into(checkpoint)) return true;
+  const Turn turn;
+  actor().remove_checkpoint(checkpoint);
+  return false;
+}
+
+}  // namespace
+
+Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost) {
+  if (job().undo_bytes() + cost > job().settings.max_undo) return nullptr;
+  Checkpoint& checkpoint = owner.add_checkpoint(Checkpoint::Kind::clone, cost);
+  checkpoint.holds_outside = touches_outside();
+  checkpoint.of_threads = program().is_threaded();
+  if (checkpoint.of_threads)
+    job().dearest_checkpoint = std::max(job().dearest_checkpoint, kCostOfThreads * cost);
+  job().statistics.checkpoints++;
+  return &checkpoint;
+}
+
+long clone_for(pid_t& pid) {
+  return sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &pid);
+}
+
+void park() {
+  end_with_supervisor();
+  const uint64_t poke = bit_of(kPokeSignal);
+  do {
+    sys(SYS_rt_sigtimedwait, &poke, 0, 0, sizeof poke);
+  } while (process().real_pid != sys(SYS_getpid));
+  program().real_pid = process().real_pid;
+}
+
+long take_checkpoint() {
+  AHEAD_PASS(await_verdict());
+  if (await_gift()) return 0;
+  stop_glances();
+  if (program().borrowed_count > 0 && could_be_cloned()) {
+    borrow_local_files();
+    guard_shared_memory();
+  }
+  if (can_be_cloned()) {
+    const Footprint memory = footprint();
+    Checkpoint* checkpoint = nullptr;
+    if (memory.bytes + kProcessCost <= job().settings.max_undo / 2) {
+      AHEAD_PASS(step([&] {
+        checkpoint = reserve_clone(memory);
+        return checkpoint ? 0 : need_progress("the cap on unconfirmed state");
+      }));
+      const pid_t before = program().real_pid;
+      // What the call had found out so far, such as that a fact was not hot, may be why we are
+      // back.
+      if (complete(*checkpoint)) return program().real_pid == before ? 0 : kRestart;
+    }
+  }
+  const Turn turn;
+  actor().add_checkpoint(Checkpoint::Kind::call, 0);
+  thread().waits_at_end = true;
+  return 0;
+}
+
+void checkpoint_while_idle() {
+  program().forked_lately = false;
+  if (!actor().speculative() || program().is_threaded() || thread().waits_at_end) return;
+  // It can hear from an only child as it is, but most go on to guess or spawn again.
+  const bool prepares = job().has_spare_cores || program().spawns > 2;
+  if (const Turn turn;
+      actor().may_guess() || process().children.empty() || (actor().may_hear_from() && !prepares))
+    return;
+  checkpoint_in_advance(false);
+}
+
+void checkpoint_before_growing(uint64_t bytes) {
+  if (bytes < kMiB || actor().first_effect == 0 || thread().waits_at_end) return;
+  if (bytes < 2 * footprint().bytes || !can_be_cloned()) return;
+  {
+    const Turn turn;
+    actor().seal();
+  }
+  checkpoint_in_advance(false);
+}
+
+void checkpoint_in_advance(bool before_loading) {
+  if (!can_be_cloned()) return;
+  const Footprint memory = before_loading ? Footprint{kProcessCost} : footprint();
+  if (memory.bytes + kProcessCost > job().settings.max_undo / 2) return;
+  Checkpoint* checkpoint;
+  stop_glances();
+  {
+    const Turn turn;
+    checkpoint = actor().may_guess() ? nullptr : reserve_clone(memory);
+  }
+  if (checkpoint) complete(*checkpoint);
+}
+
+}  // namespace ahead::run

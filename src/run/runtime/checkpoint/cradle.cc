@@ -1,0 +1,103 @@
+#include "run/runtime/checkpoint/cradle.h"
+
+#include <linux/futex.h>
+
+#include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/kernel/signals.h"
+
+namespace ahead::run {
+namespace {
+
+// What is sent to its group is meant for its users too. A clone of their own would have kept it
+// pending, so each new one queues it for itself.
+class GroupSignals {
+ public:
+  GroupSignals() {}  // leaves the room untouched
+
+  void add(const siginfo_t& info) {
+    const bool merges = info.si_signo < kFirstRealTimeSignal &&
+                        std::ranges::count(all(), info.si_signo, &siginfo_t::si_signo) > 0;
+    if (!merges && count_ < std::size(kept_)) kept_[count_++] = info;
+  }
+  void withdraw_stops() {
+    count_ -=
+        std::ranges::remove_if(all(), [](const siginfo_t& info) {
+          return info.si_signo == SIGTSTP || info.si_signo == SIGTTIN || info.si_signo == SIGTTOU;
+        }).size();
+  }
+  void queue() {
+    for (const siginfo_t& info : all())
+      sys(SYS_rt_sigqueueinfo, sys(SYS_getpid), info.si_signo, &info);
+  }
+
+ private:
+  std::span<siginfo_t> all() { return {kept_, count_}; }
+
+  size_t count_ = 0;
+  siginfo_t kept_[128];
+};
+
+void finish_one(Cradle& cradle) {
+  if (--cradle.asked == 0) sys(SYS_futex, &cradle.asked, FUTEX_WAKE, 1);
+}
+
+void make_wanted_clones(Cradle& cradle, GroupSignals& signals, void (*resume)(Handoff&)) {
+  for (Checkpoint& checkpoint : job().checkpoints) {
+    if (checkpoint.cradle != &cradle || !checkpoint.wanted) continue;
+    program().process = program().actor = checkpoint.process;
+    cradle.asked++;
+    const long pid = clone_for(checkpoint.pid);
+    if (pid > 0) continue;
+    if (pid == 0) signals.queue();
+    finish_one(cradle);
+    if (pid < 0) continue;
+    park();
+    resume(*process().handoff);
+  }
+  finish_one(cradle);
+}
+
+[[noreturn]] void serve(Cradle& cradle, void (*resume)(Handoff&)) {
+  end_with_supervisor();
+  for (GroupSignals signals;;) {
+    siginfo_t info;
+    const long signal = sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals);
+    if (signal == kPokeSignal) {
+      if (cradle.asked) make_wanted_clones(cradle, signals, resume);
+    } else if (signal == SIGCONT) {
+      signals.withdraw_stops();
+    } else if (signal > 0) {
+      cradle.retired = true;
+      signals.add(info);
+    }
+  }
+}
+
+}  // namespace
+
+Cradle* find_cradle(Key state) {
+  const auto is_open = [](const Cradle& cradle) { return cradle.pid > 0 && !cradle.retired; };
+  return job().cradles.find(state, is_open);
+}
+
+Cradle& add_cradle(Key state, uint64_t cost) {
+  Cradle& made = job().heap.make<Cradle>();
+  job().cradles.add(state, made);
+  job().checkpoint_bytes += made.cost = cost;
+  return made;
+}
+
+void use_cradle(Checkpoint& checkpoint, Cradle& cradle, Handoff& start) {
+  checkpoint.cradle = &cradle;
+  checkpoint.start = &start;
+  cradle.users++;
+  job().statistics.forks_spared += cradle.pid > 0;
+}
+
+bool fork_cradle(Cradle& cradle, void (*resume)(Handoff&)) {
+  const long pid = clone_for(cradle.pid);
+  if (pid == 0) serve(cradle, resume);
+  return pid > 0;
+}
+
+}  // namespace ahead::run

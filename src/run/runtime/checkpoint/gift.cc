@@ -1,0 +1,62 @@
+#include "run/runtime/checkpoint/gift.h"
+
+#include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+namespace {
+
+// A larger parent would be kept too long from its next child.
+constexpr uint64_t kLargestGiver = 16 * kMiB;
+constexpr Time kLongestWait = kMillisecond;
+
+// A bare fork copies all that matters of it, and outsiders cannot tell that a clone lives.
+bool is_plain() {
+  const Program& mine = program();
+  return !mine.unclonable && !mine.borrows_memory && !mine.is_threaded() && !touches_outside();
+}
+
+}  // namespace
+
+Checkpoint* promise_gift(Process& child, uint64_t bytes) {
+  uint8_t& due = process().gifts_due;
+  child.is_copy_of_parent = true;
+  child.gifts_due = due;
+  if (due == 0 || !job().has_spare_cores || !is_plain()) return nullptr;
+  due--;
+
+  Checkpoint* gift =
+      bytes <= kLargestGiver ? reserve_checkpoint(child, bytes + kProcessCost) : nullptr;
+  if (gift) gift->is_gift = true;
+  return gift;
+}
+
+bool make_gift(Checkpoint& gift) {
+  Process& child = *gift.process;
+  const bool reaps_automatically = process().reaps_automatically;
+  const long pid = clone_for(gift.pid);
+  if (pid < 0) {
+    const Turn turn;
+    child.remove_checkpoint(gift);
+  }
+  if (pid != 0) return false;
+  program().process = program().actor = &child;
+  park();
+  child.raised = 0;
+  child.reaps_automatically = reaps_automatically;
+  return true;
+}
+
+bool await_gift() {
+  const auto is_on_its_way = [] {
+    const Checkpoint* newest = __atomic_load_n(&actor().checkpoint, __ATOMIC_RELAXED);
+    return newest && newest->is_gift && newest->awaits_fork();
+  };
+  if (!actor().is_copy_of_parent) return false;
+  for (const Time start = read_clock(); is_on_its_way() && read_clock() - start < kLongestWait;)
+    sys(SYS_sched_yield);
+  const Turn turn;
+  return actor().may_guess();
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,67 @@
+#include "run/runtime/checkpoint/pending.h"
+
+#include <sys/mman.h>
+
+#include <bit>
+
+#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/kernel/signals.h"
+
+namespace ahead::run {
+namespace {
+
+// A rollback sends SIGCHLD afresh.
+constexpr uint64_t kSaved = ~(kReservedSignals | bit_of(SIGCHLD));
+
+uint64_t pending_for_thread() {
+  const OwnedFd file(sys(SYS_open, "/proc/thread-self/status", O_RDONLY | O_CLOEXEC));
+  char text[2048];
+  const std::string_view status(text, std::max(0L, sys(SYS_read, file.get(), text, sizeof text)));
+  constexpr std::string_view kLabel = "SigPnd:\t";
+  const size_t at = status.find(kLabel);
+  uint64_t set = 0;
+  if (at == status.npos) return set;
+  for (const char digit : status.substr(at + kLabel.size(), 16))
+    set = set << 4 | (digit <= '9' ? digit - '0' : digit - 'a' + 10);
+  return set;
+}
+
+}  // namespace
+
+// The kernel shows a signal only by giving it up, so all are taken and then put back.
+void PendingSignals::save(bool with_shared) {
+  uint64_t pending = 0;
+  sys(SYS_rt_sigpending, &pending, sizeof pending);
+  if (!(pending & kSaved)) return;
+  const long memory = sys(SYS_mmap, 0, kMaxPendingSignals * sizeof(Saved), PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory < 0) return;
+  saved_ = reinterpret_cast<Saved*>(memory);
+  saved_as_ = program().real_pid;
+  // A rollback must not find them gone meanwhile. A frozen thread cannot take a Turn.
+  job().lock.acquire(saved_as_);
+  for (const timespec at_once{}; count_ < kMaxPendingSignals; count_++) {
+    const uint64_t own = pending_for_thread() & kSaved;
+    const uint64_t wanted = own ? bit_of(std::countr_zero(own) + 1) : with_shared ? kSaved : 0;
+    saved_[count_].for_thread = own != 0;
+    if (sys(SYS_rt_sigtimedwait, &wanted, &saved_[count_].info, &at_once, sizeof wanted) < 0) break;
+  }
+  for (const Saved& saved : std::span(saved_, count_)) queue_signal(saved.info, saved.for_thread);
+  unlock_job();
+}
+
+void PendingSignals::restore() {
+  for (Saved& saved : std::span(saved_, count_)) {
+    if (from_outside(saved.info, saved_as_)) continue;  // see arrivals.h
+    if (names_sender(saved.info)) saved.info.si_pid = program().real_pid;
+    queue_signal(saved.info, saved.for_thread);
+  }
+  forget();
+}
+
+void PendingSignals::forget() {
+  if (saved_) sys(SYS_munmap, saved_, kMaxPendingSignals * sizeof(Saved));
+  *this = {};
+}
+
+}  // namespace ahead::run

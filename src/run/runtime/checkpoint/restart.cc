@@ -1,0 +1,69 @@
+#include "run/runtime/checkpoint/restart.h"
+
+#include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/checkpoint/cradle.h"
+#include "run/runtime/checkpoint/kernel_state.h"
+#include "run/runtime/checkpoint/usage.h"
+#include "run/state/handoff.h"
+
+namespace ahead::run {
+namespace {
+
+// More would be copied for too long under the job's lock.
+constexpr size_t kMostStringBytes = 64 * kKiB;
+
+// The kernel lays them end to end.
+std::string_view strings_on(const InitialStack& stack) {
+  const char* const* end = reinterpret_cast<const char* const*>(stack.auxiliary) - 1;
+  const std::string_view last = end == stack.environment ? end[-2] : end[-1];
+  return {stack.arguments[0], last.end() + 1};
+}
+
+void start_again(Handoff& handoff) {
+  const std::span<const char*> words = scratch<const char*>(handoff.string_bytes + 2);
+  size_t count = 0;
+  const char* strings = handoff.strings();
+  for (const char* next = strings; next < strings + handoff.string_bytes;
+       next += strlen(next) + 1) {
+    words[count++] = next;
+    if (count == handoff.argument_count) words[count++] = nullptr;
+  }
+  words[count] = nullptr;
+  sys(SYS_execveat, kRuntimeFd, "", words.data(), &words[handoff.argument_count + 1],
+      AT_EMPTY_PATH);
+  die("cannot start a program again after a rollback");
+}
+
+}  // namespace
+
+void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
+  if (program().touches_outside && holds_nothing_outside(launch.program_fd))
+    program().touches_outside = false;
+  if (actor().may_guess()) return;
+  uint64_t pending = 0;
+  sys(SYS_rt_sigpending, &pending, sizeof pending);
+  const std::string_view strings = stack.top[0] > 0 ? strings_on(stack) : "";
+  const bool copyable = !pending && !strings.empty() && strings.size() <= kMostStringBytes;
+  const std::optional<Key> state = copyable ? kernel_state(launch.program_fd) : std::nullopt;
+  if (!state) return checkpoint_in_advance(true);
+
+  launch.again = {own_usage(), process().raised, process().reaps_automatically};
+  Checkpoint* checkpoint;
+  Cradle* found;
+  job().bulk.touch_next(sizeof(Handoff) + strings.size() + kKiB);
+  {
+    const Turn turn;
+    checkpoint = reserve_checkpoint(actor(), strings.size() + 4 * kKiB);
+    if (!checkpoint) return;
+    found = find_cradle(*state);
+    use_cradle(*checkpoint, found ? *found : add_cradle(*state, 2 * kProcessCost),
+               reserve_handoff(launch, strings));
+  }
+  checkpoint->start->argument_count = stack.top[0];
+  fill_handoff(*checkpoint->start, launch, strings);
+  if (found || fork_cradle(*checkpoint->cradle, start_again)) return;
+  const Turn turn;
+  actor().remove_checkpoint(*checkpoint);
+}
+
+}  // namespace ahead::run

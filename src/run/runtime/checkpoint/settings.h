@@ -1,0 +1,25 @@
+// What the kernel keeps for each thread, and a thread that is made anew would take from its maker.
+#pragma once
+
+#include <sched.h>
+
+namespace ahead::run {
+
+class ThreadSettings {
+ public:
+  // Both are for the calling thread. Without save(), restore() does nothing.
+  void save();
+  void restore() const;
+
+ private:
+  bool saved_ = false;
+  char name_[16];
+  int policy_;
+  int nice_;
+  sched_param priority_;
+  long timer_slack_;
+  long personality_;
+  cpu_set_t processors_;
+};
+
+}  // namespace ahead::run

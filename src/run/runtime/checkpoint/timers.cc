@@ -1,0 +1,83 @@
+#include "run/runtime/checkpoint/timers.h"
+
+#include "run/runtime/kernel/pointers.h"
+
+namespace ahead::run {
+namespace {
+
+long create(const Timer& timer, int& id) {
+  sigevent event{.sigev_value = timer.value,
+                 .sigev_signo = timer.signal,
+                 .sigev_notify = timer.signal ? SIGEV_SIGNAL : SIGEV_NONE};
+  return sys(SYS_timer_create, timer.clock, &event, &id);
+}
+
+// One of processor time, or for a thread, could not be made again as it was.
+bool can_be_saved(clockid_t clock, const sigevent& event) {
+  return (clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME) &&
+         (event.sigev_notify == SIGEV_SIGNAL || event.sigev_notify == SIGEV_NONE) &&
+         program().timer_count < kMaxTimers;
+}
+
+}  // namespace
+
+SavedTimers::SavedTimers() {
+  for (int which = 0; which < 3 && program().has_interval_timers; which++)
+    sys(SYS_getitimer, which, &intervals_[which]);
+  for (size_t id = 0; id < program().timer_count; id++) sys(SYS_timer_gettime, id, &created_[id]);
+}
+
+void SavedTimers::restore() {
+  for (int which = 0; which < 3 && program().has_interval_timers; which++) {
+    itimerval& timer = intervals_[which];
+    // One that has just rung shows as stopped until its signal is taken.
+    if (!timerisset(&timer.it_value)) timer.it_value = timer.it_interval;
+    sys(SYS_setitimer, which, &timer, 0);
+  }
+  // The kernel numbers them from zero.
+  for (int id; const Timer& timer : std::span(program().timers, program().timer_count)) {
+    if (create(timer, id) < 0 || &timer != &program().timers[id])
+      die("cannot set a timer again after a rollback");
+    if (timer.deleted) {
+      sys(SYS_timer_delete, id);
+    } else {
+      sys(SYS_timer_settime, id, 0, &created_[id], 0);
+    }
+  }
+}
+
+long sys_set_timer(const Words& call) {
+  program().has_interval_timers = true;
+  process().raised |= kTimerSignals;
+  return sys(call.number, call.arguments[0], call.arguments[1], call.arguments[2]);
+}
+
+long sys_timer_create(clockid_t clock, const sigevent* given, int* id) {
+  if ((given && !readable(given)) || !writable(id)) return -EFAULT;
+  Program& mine = program();
+  sigevent event = given ? *given
+                         : sigevent{.sigev_value = {static_cast<int>(mine.timer_count)},
+                                    .sigev_signo = SIGALRM,
+                                    .sigev_notify = SIGEV_SIGNAL};
+  if (event.sigev_notify & SIGEV_THREAD_ID) {
+    if (const Thread* named = find_thread(event._sigev_un._tid))
+      event._sigev_un._tid = named->real_tid;
+  }
+  const bool saved = can_be_saved(clock, event);
+
+  AHEAD_PASS(sys(SYS_timer_create, clock, given ? &event : nullptr, id));
+  const int signal = event.sigev_notify == SIGEV_NONE ? 0 : event.sigev_signo;
+  if (signal) process().raised |= bit_of(signal);
+  // A number is skipped after a failure, and numbers go on through execve.
+  mine.unclonable |= !saved || static_cast<size_t>(*id) != mine.timer_count;
+  if (!mine.unclonable) mine.timers[mine.timer_count++] = {clock, signal, event.sigev_value};
+  return 0;
+}
+
+long sys_timer_delete(int id) {
+  AHEAD_PASS(sys(SYS_timer_delete, id));
+  if (static_cast<size_t>(id) < program().timer_count) program().timers[id].deleted = true;
+  return 0;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,102 @@
+#include "run/runtime/checkpoint/usage.h"
+
+#include "run/runtime/kernel/pointers.h"
+
+namespace ahead::run {
+namespace {
+
+void add(timeval& sum, const timeval& more) {
+  const long micros = sum.tv_usec + more.tv_usec;
+  sum = {sum.tv_sec + more.tv_sec + micros / 1'000'000, micros % 1'000'000};
+}
+
+Time to_time(const timeval& time) { return time.tv_sec * kSecond + time.tv_usec * kMicrosecond; }
+
+// A negative clock is that of a process or thread: the complement of its id, above three bits.
+constexpr int kIdShift = 3, kOfThread = 4;
+
+// Makes `clock` one that the kernel knows, and returns what to add to it.
+Time translate(clockid_t& clock) {
+  const pid_t id = ~(clock >> kIdShift);
+  const Thread* named = clock >= 0 || id == 0 ? &thread() : find_thread(id);
+  const bool of_thread = clock >= 0 ? clock == CLOCK_THREAD_CPUTIME_ID : clock & kOfThread;
+  if (!named || (clock >= 0 && !of_thread && clock != CLOCK_PROCESS_CPUTIME_ID)) return 0;
+  const auto real = static_cast<unsigned>(of_thread ? named->real_tid : program().real_pid);
+  if (clock < 0)
+    clock = static_cast<clockid_t>(~real << kIdShift) | (clock & ((1 << kIdShift) - 1));
+  return of_thread ? named->used_before : processor_time(program().used_before);
+}
+
+uint64_t count_private_pages() {
+  const OwnedFd statm(sys(SYS_open, "/proc/self/statm", O_RDONLY | O_CLOEXEC));
+  char line[128];
+  const long length = sys(SYS_read, statm.get(), line, sizeof line);
+  uint64_t pages[3] = {};  // all, resident, and resident but shared
+  for (long i = 0, field = 0; i < length && field < 3; i++) {
+    if (line[i] == ' ') {
+      field++;
+    } else {
+      pages[field] = pages[field] * 10 + (line[i] - '0');
+    }
+  }
+  return pages[1] - pages[2];
+}
+
+}  // namespace
+
+// Asking /proc would add a tenth to a small checkpoint. So while the process is too small for huge
+// pages to matter, each of a few faults counts as one more page.
+Footprint footprint() {
+  constexpr uint64_t kFewFaults = 256, kSmall = 32 * kMiB;
+  const rusage usage = own_usage();
+  const auto faults = static_cast<uint64_t>(usage.ru_minflt + usage.ru_majflt);
+  auto& counted = program().pages_counted;
+  if (faults - counted.faults > kFewFaults || usage.ru_maxrss * kKiB > kSmall)
+    counted = {count_private_pages(), faults};
+  return {(counted.pages + faults - counted.faults) * kPage, faults};
+}
+
+void add_usage(rusage& sum, const rusage& more) {
+  add(sum.ru_utime, more.ru_utime);
+  add(sum.ru_stime, more.ru_stime);
+  sum.ru_maxrss = std::max(sum.ru_maxrss, more.ru_maxrss);
+  sum.ru_minflt += more.ru_minflt;
+  sum.ru_majflt += more.ru_majflt;
+}
+
+Time processor_time(const rusage& usage) {
+  return to_time(usage.ru_utime) + to_time(usage.ru_stime);
+}
+
+rusage own_usage() {
+  rusage usage;
+  sys(SYS_getrusage, RUSAGE_SELF, &usage);
+  add_usage(usage, program().used_before);
+  return usage;
+}
+
+long sys_clock_gettime(clockid_t clock, timespec* time) {
+  const Time before = translate(clock);
+  AHEAD_PASS(sys(SYS_clock_gettime, clock, time));
+  *time = to_span(run::to_time(*time) + before);
+  return 0;
+}
+
+long sys_getrusage(int who, rusage* usage) {
+  if (who == RUSAGE_SELF) return give(usage, own_usage());
+  if (who == RUSAGE_CHILDREN) return give(usage, program().children);
+  AHEAD_PASS(sys(SYS_getrusage, who, usage));
+  const timespec before = to_span(thread().used_before);
+  add(usage->ru_utime, {before.tv_sec, before.tv_nsec / kMicrosecond});
+  return 0;
+}
+
+long sys_times(tms* times) {
+  const auto ticks = [](timeval time) { return time.tv_sec * 100 + time.tv_usec / 10'000; };
+  const rusage own = own_usage(), &children = program().children;
+  AHEAD_PASS(give_if_wanted(times, {ticks(own.ru_utime), ticks(own.ru_stime),
+                                    ticks(children.ru_utime), ticks(children.ru_stime)}));
+  return sys(SYS_times, 0);
+}
+
+}  // namespace ahead::run

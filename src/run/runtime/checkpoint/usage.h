@@ -1,0 +1,24 @@
+// Processor time. The kernel starts a checkpoint's at zero, so what came before is added.
+#pragma once
+
+#include <sys/resource.h>
+#include <sys/times.h>
+
+#include "run/runtime/kernel/program.h"
+
+namespace ahead::run {
+
+void add_usage(rusage& sum, const rusage& more);
+Time processor_time(const rusage& usage);
+rusage own_usage();
+struct Footprint {
+  uint64_t bytes = 0;   // what a clone comes to cost if the process goes on to dirty every page
+  uint64_t faults = 0;  // so far
+};
+Footprint footprint();
+
+long sys_clock_gettime(clockid_t clock, timespec* time);
+long sys_getrusage(int who, rusage* usage);
+long sys_times(tms* times);
+
+}  // namespace ahead::run

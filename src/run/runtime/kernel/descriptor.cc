@@ -1,0 +1,154 @@
+#include "run/runtime/kernel/descriptor.h"
+
+#include "run/runtime/kernel/program.h"
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+namespace {
+
+void update_twins(Descriptor& what) {
+  if (what.twins == 0) return;
+  int count = 0;
+  for (Descriptor& twin : std::span(program().descriptors, program().descriptor_end)) {
+    if (twin.twins == what.twins) twin.own = what.own, twin.shared = what.shared, count++;
+  }
+  if (count == 1) what.twins = 0;
+}
+
+}  // namespace
+
+Descriptor& descriptor(int fd) {
+  static Descriptor none;
+  return fd < 0 || fd >= program().descriptor_end ? none : program().descriptors[fd];
+}
+
+void notice_real_pipes() {
+  Program& mine = program();
+  if (mine.real_pipes_noticed == job().real_pipes) return;
+  mine.real_pipes_noticed = job().real_pipes;
+  for (int fd = 0; fd < mine.descriptor_end; fd++) {
+    const Descriptor& end = mine.descriptors[fd];
+    if (end.kind != Descriptor::Kind::pipe || end.shared->pipe->nature != Pipe::Nature::real)
+      continue;
+    // Whoever noticed first may have changed the kernel's flags since.
+    if (const Turn turn; !std::exchange(end.shared->handed_over, true))
+      sys(SYS_fcntl, fd, F_SETFL, end.flags());
+    forget(fd, {.in_epoll = end.in_epoll});
+    mine.touches_outside = true;
+  }
+}
+
+long install(OwnedFd& fd, const Descriptor& what) {
+  AHEAD_PASS(fd.get());
+  if (fd.get() >= kMaxDescriptors) return -EMFILE;
+  Program& mine = program();
+  while (mine.descriptor_end <= fd.get()) mine.descriptors[mine.descriptor_end++] = {};
+  mine.descriptors[fd.get()] = what;
+  return fd.keep();
+}
+
+void share_description(Descriptor& what) {
+  if (!what.is_ours() || what.shared) return;
+  what.shared = &Description::open(actor(), process(), what.own);
+  update_twins(what);
+}
+
+void set_own_offset(Descriptor& what, uint64_t offset) {
+  what.own.offset = offset;
+  update_twins(what);
+}
+
+bool is_held(const Description& description, int except) {
+  const Program& mine = program();
+  for (int fd = 0; fd < mine.descriptor_end; fd++) {
+    if (fd != except && mine.descriptors[fd].shared == &description) return true;
+  }
+  const std::span mappings(mine.mapped_locks, mine.mapped_lock_count);
+  return std::ranges::count(mappings, &description, &MappedLock::owner) > 0;
+}
+
+Description* find_process_locks(Ino ino) {
+  for (const Hold& hold : process().holds) {
+    Description& held = *hold.description;
+    if (held.role == Description::Role::process_locks && held.locked == ino) return &held;
+  }
+  return nullptr;
+}
+
+void forget(int fd, Descriptor becomes) {
+  Descriptor unknown;
+  Descriptor& closed = fd < program().descriptor_end ? program().descriptors[fd] : unknown;
+  // Closing any descriptor of a file ends the process's fcntl locks on it.
+  Description* locks =
+      closed.kind == Descriptor::Kind::share ? find_process_locks(closed.ino) : nullptr;
+  if (locks && closed.flags() & O_PATH) locks = nullptr;
+  const bool last = closed.shared && !is_held(*closed.shared, fd);
+  // A checkpoint keeps it open, so that must go before anything that follows reaches the world.
+  const bool kept = touches_outside() && closed.kind != Descriptor::Kind::share &&
+                    closed.kind != Descriptor::Kind::harmless && actor().checkpoint;
+  if (locks || last || kept) {
+    const Turn turn;
+    if (locks) locks->release(actor(), process());
+    if (last) closed.shared->release(actor(), process());
+    if (kept) {
+      const Remark& remark = job().journal.append<Remark>(&actor());
+      actor().note_effect(remark);
+      actor().horizon = remark.at;
+      const bool real = closed.kind == Descriptor::Kind::pipe &&
+                        closed.shared->pipe->nature != Pipe::Nature::ours;
+      if (real || closed.kind == Descriptor::Kind::outside) job().journal.last_sent = remark.at;
+    }
+  }
+  closed = becomes;
+  // A shell keeps a high descriptor or two, which its children would go on paying for.
+  Program& mine = program();
+  while (mine.descriptor_end > 0 && mine.descriptor_end <= kFirstHiddenFd &&
+         mine.descriptors[mine.descriptor_end - 1] == Descriptor{})
+    mine.descriptor_end--;
+}
+
+long observe_state(Description& description) {
+  return description.moved.observe(actor()) && description.written.observe(actor())
+             ? 0
+             : need_checkpoint();
+}
+
+long get_offset(Descriptor& what, uint64_t& offset) {
+  offset = what.own.offset;
+  if (!what.shared) return 0;
+  return step([&]() -> long {
+    offset = what.shared->state.offset;
+    return observe_state(*what.shared);
+  });
+}
+
+long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expected,
+                std::optional<uint32_t> seeks) {
+  if (!what.shared) {
+    AHEAD_PASS(await_verdict());
+    set_own_offset(what, offset);
+    return 0;
+  }
+  return step([&]() -> long {
+    const Description::State state = what.shared->state;
+    if ((expected && state.offset != *expected) || (seeks && what.shared->seeks != *seeks))
+      return -EBUSY;
+    AHEAD_PASS(observe_state(*what.shared));
+    if (offset != state.offset) what.shared->move(actor(), {offset, state.flags});
+    return 0;
+  });
+}
+
+long set_flags(Descriptor& what, int flags) {
+  if (flags == what.flags()) return 0;
+  what.own.flags = flags;
+  update_twins(what);
+  if (!what.shared) return 0;
+  return step([&]() -> long {
+    AHEAD_PASS(observe_state(*what.shared));
+    what.shared->move(actor(), {what.shared->state.offset, flags, what.shared->state.follows_end});
+    return 0;
+  });
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,112 @@
+// What the runtime knows of each of the program's descriptors. Every one is also a real descriptor
+// of the same number, so the kernel picks the numbers and closes them at execve.
+#pragma once
+
+#include <fcntl.h>
+
+#include <optional>
+#include <utility>
+
+#include "run/state/job.h"
+
+namespace ahead::run {
+
+// A version of a file's content that can be read without a further guess. The overlay counts on
+// from what may be stale, so its version N need not be the server's N.
+struct Vouched {
+  std::optional<Version> version;
+  bool in_overlay = false;
+
+  bool operator==(const Vouched&) const = default;
+};
+
+struct Descriptor {
+  enum class Kind : uint8_t {
+    outside,    // a socket, a terminal, or anything else that is the kernel's alone; or closed
+    inherited,  // the same, from whoever started the job
+    harmless,   // /dev/null and its like
+    local,      // a file or folder on local disk; the offset is ours, not the kernel's
+    share,      // a file or folder of the share; the real descriptor is a placeholder
+    pipe,
+  };
+
+  bool operator==(const Descriptor&) const = default;
+  bool is_ours() const { return kind >= Kind::local; }
+  int flags() const { return shared ? shared->state.flags : own.flags; }
+  bool follows_end() const { return shared && shared->state.follows_end; }
+  bool may_read() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_WRONLY; }
+  bool may_write() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_RDONLY; }
+
+  Kind kind{};
+  bool cloexec = false;
+  bool is_folder = false;
+  bool holds_output = false;  // inherited, and any amount may be held for it
+  bool reads_signals = false;
+  bool is_temporary = false;  // in the job's temporary folder
+  bool in_epoll = false;      // its Interests still stand
+  uint32_t epoll_set = 0;     // it is one that may have Interests
+  uint32_t locked_below = 0;  // its fcntl locks on local disk end by here; the largest is endless
+  bool met_end = false;       // the last read was at the end of the file
+  Description* shared = nullptr;  // once it has been inherited, locked or appended to
+  Description::State own;         // until then; using this takes no lock and is no effect
+  uint64_t twins = 0;             // duplicates have the same, and keep `own` the same
+  FileId id;                      // local or inherited
+  Ino ino{};
+  Ino folder{};  // where it was found
+  Vouched vouched;
+  struct Times {
+    Time modified = 0, changed = 0;
+    bool operator==(const Times&) const = default;
+  } times_seen;  // of a local file with held writes
+};
+
+// Closes a real descriptor unless it is kept.
+class OwnedFd {
+ public:
+  explicit OwnedFd(long number_or_error) : number_(number_or_error) {}
+  OwnedFd(const OwnedFd&) = delete;
+  ~OwnedFd() {
+    if (number_ >= 0) sys(SYS_close, number_);
+  }
+
+  long get() const { return number_; }
+  long keep() { return std::exchange(number_, -1); }
+
+ private:
+  long number_;
+};
+
+// An outside one for any number that is out of range.
+Descriptor& descriptor(int fd);
+// Another process may turn a pipe real at any moment. Our descriptors for it become outside ones
+// only here, at the start of a call or when the call itself turns it, so none changes unawares.
+void notice_real_pipes();
+inline bool is_file(int fd) {
+  const Descriptor::Kind kind = descriptor(fd).kind;
+  return kind == Descriptor::Kind::local || kind == Descriptor::Kind::share;
+}
+inline bool is_hidden(int fd) { return fd >= kFirstHiddenFd && fd < kHiddenFdEnd; }
+
+// Takes over `fd`, and returns its number.
+long install(OwnedFd& fd, const Descriptor& what);
+// Before it is inherited. Needs the job's lock.
+void share_description(Descriptor& what);
+// Needs it not to be shared.
+void set_own_offset(Descriptor& what, uint64_t offset);
+// By any of the program's descriptors but that one, or by a mapping.
+bool is_held(const Description& description, int except = -1);
+// The owner of the process's fcntl locks on a file of the share, if it has any.
+Description* find_process_locks(Ino ino);
+// The real descriptor is being closed.
+void forget(int fd, Descriptor becomes = {});
+
+// Part of a step: before using its offset.
+long observe_state(Description& description);
+// The offset; an append leaves Description::kAtEnd.
+long get_offset(Descriptor& what, uint64_t& offset);
+// -EBUSY if the offset is no longer `expected`, or the count of seeks no longer `seeks`.
+long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expected = {},
+                std::optional<uint32_t> seeks = {});
+long set_flags(Descriptor& what, int flags);
+
+}  // namespace ahead::run

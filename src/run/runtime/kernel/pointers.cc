@@ -1,0 +1,85 @@
+#include "run/runtime/kernel/pointers.h"
+
+#include <sys/mman.h>
+
+#include "run/runtime/kernel/signals.h"
+
+namespace ahead::run {
+
+extern "C" {
+bool try_touch(uintptr_t address, bool to_write);
+extern const char try_touch_failed[];
+}
+
+namespace {
+
+uintptr_t page_after(uintptr_t address) { return (address | (kPage - 1)) + 1; }
+
+bool is_our_own(uintptr_t address) {
+  const Thread& me = thread();
+  return as_word(me.stack_top) - address <= STACK_BYTES ||
+         address - as_word(me.scratch) < Thread::kScratchBytes;
+}
+
+// What is in use of the first thread's stack needs no trying. Nothing else is mapped so near it.
+// Of any other stack, we know only the page that is in use now.
+bool is_on_stack(uintptr_t start, uintptr_t end) {
+  const uintptr_t pointer = as_word((*thread().frame)[REG_RSP]), top = program().stack_top;
+  return start >= pointer && end <= (top - pointer < 64 * kMiB ? top : page_after(pointer));
+}
+
+bool populate(uintptr_t start, uintptr_t end, bool to_write) {
+  return sys(SYS_madvise, start - start % kPage, end - start + start % kPage,
+             to_write ? MADV_POPULATE_WRITE : MADV_POPULATE_READ) == 0;
+}
+
+[[gnu::noinline]] uintptr_t ask_kernel(uintptr_t at, uintptr_t end, bool to_write) {
+  if (is_our_own(at) || is_on_stack(at, end) || populate(at, end, to_write)) return end;
+  while (at < end && populate(at, at + 1, to_write)) at = page_after(at);
+  return at;
+}
+
+size_t usable_bytes(const void* pointer, size_t size, bool to_write) {
+  const uintptr_t start = as_word(pointer), end = start + std::min(size, ~start);
+  uintptr_t at = start;
+  if (!thread().blocks_faults && !(program().ignored & kMemoryFaults)) {
+    while (at < end && try_touch(at, to_write)) at = page_after(at);
+  }
+  return std::min(at < end ? ask_kernel(at, end, to_write) : end, end) - start;
+}
+
+}  // namespace
+
+size_t readable_bytes(const void* start, size_t size) { return usable_bytes(start, size, false); }
+size_t writable_bytes(void* start, size_t size) { return usable_bytes(start, size, true); }
+
+std::optional<std::string_view> readable_text(const char* text) {
+  for (size_t length = 0; length < kMaxPath;) {
+    const size_t more = page_after(as_word(text + length)) - as_word(text + length);
+    if (!readable(text + length)) return std::nullopt;
+    if (const void* end = memchr(text + length, 0, more))
+      return std::string_view(text, static_cast<const char*>(end));
+    length += more;
+  }
+  return std::string_view(text, kMaxPath);
+}
+
+long Room::fit(uint64_t wanted) {
+  wanted = std::min(wanted, bytes_.size());
+  if (good_ < wanted) good_ += writable_bytes(bytes_.data() + good_, wanted - good_);
+  return wanted > 0 && good_ == 0 ? -EFAULT : static_cast<long>(std::min(wanted, good_));
+}
+
+void note_signal_mask(Thread& thread, uint64_t mask) {
+  thread.blocks_faults = thread.may_block_faults_unseen || mask & kMemoryFaults;
+}
+
+// Any other signal blocks faults from then on, so it ends the touch too.
+bool abandon_touch(int signal, const siginfo_t& info, Frame& frame) {
+  if (frame[REG_RIP] < as_word(try_touch) || frame[REG_RIP] >= as_word(try_touch_failed))
+    return false;
+  frame[REG_RIP] = as_word(try_touch_failed);
+  return bit_of(signal) & kMemoryFaults && info.si_code > 0;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,62 @@
+// The program may pass any pointer, and must get EFAULT for a bad one. So memory of its choosing is
+// tried before it is used, which also faults it in before the job's lock is taken.
+#pragma once
+
+#include <csignal>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "run/runtime/kernel/thread.h"
+
+namespace ahead::run {
+
+// How many of these bytes, from the first on, can be used so.
+size_t readable_bytes(const void* start, size_t size);
+size_t writable_bytes(void* start, size_t size);
+
+template <class T>
+bool readable(const T* items, size_t count = 1) {
+  return readable_bytes(items, count * sizeof(T)) == count * sizeof(T);
+}
+
+template <class T>
+bool writable(T* items, size_t count = 1) {
+  return writable_bytes(items, count * sizeof(T)) == count * sizeof(T);
+}
+
+// 0 or -EFAULT.
+template <class T>
+long give(T* place, const T& value) {
+  return writable(place) ? (*place = value, 0) : -EFAULT;
+}
+
+template <class T>
+long give_if_wanted(T* place, const T& value) {
+  return place ? give(place, value) : 0;
+}
+
+// A path or a name, of which no more is read than shows that it is too long.
+std::optional<std::string_view> readable_text(const char* text);
+
+// A buffer to read into. As with the kernel, only the part that there are bytes for need be good.
+class Room {
+ public:
+  explicit Room(std::span<char> bytes) : bytes_(bytes) {}
+
+  // How many of `wanted` bytes it takes, or -EFAULT. Asking again for no more costs nothing.
+  long fit(uint64_t wanted);
+  std::span<char> first(size_t size) const { return bytes_.first(size); }
+
+ private:
+  std::span<char> bytes_;
+  size_t good_ = 0;
+};
+
+// Whenever a thread is given a signal mask. Memory is tried by touching it if a fault can be
+// caught, and otherwise by asking the kernel.
+void note_signal_mask(Thread& thread, uint64_t mask);
+// For a signal that comes inside the runtime. True if it was the fault of such a touch.
+bool abandon_touch(int signal, const siginfo_t& info, Frame& frame);
+
+}  // namespace ahead::run

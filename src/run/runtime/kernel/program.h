@@ -1,0 +1,236 @@
+// The runtime's private state in one process. A checkpoint keeps it, as it keeps all memory.
+#pragma once
+
+#include "run/runtime/kernel/descriptor.h"
+#include "run/runtime/kernel/thread.h"
+#include "wire/local/cache_view.h"
+
+namespace ahead::run {
+
+// As rt_sigaction takes it.
+struct SignalAction {
+  void* handler;
+  unsigned long flags;
+  void* restorer;
+  uint64_t mask;
+};
+
+// A file of the share, and a folder in which to look for its name.
+struct SharedFile {
+  Ino ino{};
+  Ino folder{};
+};
+
+// See files/watched.h.
+struct WatchedMapping {
+  char* address;
+  size_t length;
+  uint64_t offset;
+  int protection;
+  FileId id;  // on local disk
+  Ino ino;
+  Version version;  // of the copy
+};
+
+// See files/borrowed.h.
+struct Borrowed {
+  char* address;
+  size_t length;  // in whole pages
+  uint64_t offset;
+  Ino ino;
+  FileId id;   // instead, on local disk
+  Loan* loan;  // null while a local one is real
+  char* twin;
+  char* real;  // where a local one's real mapping is kept meanwhile
+  Vouched vouched;
+  bool was_read;
+  bool is_semaphore;  // see files/guarded.h
+  bool is_shared;     // with another process, for good
+  Time rests_until;
+  Time first_compared, time_comparing;
+};
+
+// See files/mapped_locks.h.
+struct MappedLock {
+  char* address;
+  size_t length;
+  Description* owner;
+};
+
+// From timer_create.
+struct Timer {
+  clockid_t clock;
+  int signal;
+  sigval value;
+  bool deleted;
+};
+
+// One of the job's pipes in an epoll set. See calls/epoll.h.
+struct Interest {
+  uint32_t set;
+  int fd;
+  uint32_t events;  // 0 once a one-shot has been reported
+  uint64_t data;
+  uint64_t reported;  // Pipe::changes, at the last edge
+};
+
+// What lasts through execve.
+struct Lineage {
+  // What fork does not pass on.
+  void start_afresh();
+  // After a call that may have changed something that the kernel keeps for the process, and that
+  // cradle/kernel_state.h does not ask for.
+  void note_oddity();
+
+  Ino cwd{};  // none while it is on local disk, where the kernel keeps it
+  mode_t umask = 0;
+  bool took_local_locks = false;
+  bool has_interval_timers = false;
+  bool leads_session = false;
+  bool has_borrowed = false;     // so a reminder of its loans may come, even after execve
+  bool touches_outside = false;  // outsiders can tell when its descriptors close
+  uint64_t ignored = 0;          // signals
+  uint64_t oddity = 0;
+  uint64_t last_twins = 0;  // see Descriptor
+  FileId kept_file;         // see files/borrowed.h
+  SharedFile executable;
+  rlimit core_limit{};  // see core/core_limit.h
+
+  std::optional<uint64_t> size_limit;  // see calls/limits.h
+  rusage children{};
+  rusage used_before{};                   // by the real processes whose place it took in rollbacks
+  int arrivals_taken[kMaxArrivals] = {};  // see core/arrivals.h
+};
+
+struct Program : Lineage {
+  static constexpr int kSegmentFds = kHiddenFdEnd - kFirstSegmentFd;
+
+  bool is_threaded() const { return threads.first() != threads.last(); }
+
+  Process* process;
+  // Whose guesses and effects ours count as: the process's own, but in a vfork child its parent's.
+  Process* actor;
+  pid_t real_pid;
+  pid_t supervisor;  // spares a clone that parks from mapping the job's memory
+  CacheView cache;
+  Mutex lock;
+  std::atomic<bool> forbids_glances;  // until the lock is released
+  uint32_t threads_made;
+  List<Thread> threads;
+  List<Thread> ended_threads;
+  struct {
+    std::atomic<uint32_t> awaited, round;
+  } freezing;
+  uint64_t real_pipes_noticed;
+  struct {
+    uint64_t pages, faults;
+  } pages_counted;      // see footprint()
+  uint32_t spawns;      // by vfork
+  bool forked_lately;   // and has not slept since
+  int calls_outside;    // of other threads, whose results a rollback would lose
+  bool borrows_memory;  // a vfork child
+  bool unclonable;      // it has something that a clone would not get right
+  bool had_shared_memory;
+  int mappings_under_way;  // held, though the kernel does not list them yet
+  // Around its shared mappings for which mprotect is not trapped.
+  struct Span {
+    uintptr_t start, end;
+  } shared_span;
+  bool is_guarded;  // see files/guarded.h
+  int storing_calls;
+  bool has_held_output;  // to a stream that the job inherited
+  bool maps_copies;
+  bool watches_all_local;  // it has more such mappings than `watched` holds
+  size_t timer_count;
+  size_t interest_count;
+  uint32_t epoll_sets;
+  size_t watched_count;
+  uint64_t watched_bytes;
+  size_t mapped_lock_count;
+  size_t borrowed_count;
+  uint64_t borrowed_bytes;
+  uint64_t writes_followed;
+  size_t reading_count;
+  Position temp_horizon;  // its last held write in the job's temporary folder
+  uint64_t caught;        // signals that have a handler
+  uint64_t endings_caught;
+  struct {
+    Key name;
+    Ino file;
+  } hot_names[8];      // by inode number: where the last few led
+  uint64_t local_cwd;  // a hash of its path, or 0 if not worked out
+  std::optional<uint32_t> segments[kSegmentFds];
+  struct {
+    Ino folder;
+    char* bytes;
+    size_t capacity;
+    size_t count;
+  } listing;  // the last folder of the share to be read
+  // A file that keeps changing, as the server last gave it. Close-to-open lets a reader go on with
+  // that, and so reach its end, until the reader does something that could tell it of a later
+  // write.
+  struct {
+    Ino ino;
+    Hash root;
+    uint64_t size;
+  } still;
+  struct {
+    Hash root;
+    int height;  // of the root; 0 if there are none
+    uint64_t start;
+    Hash hashes[16];
+  } leaves;             // of the blocks around the last to be read
+  uintptr_t stack_top;  // of the first thread
+  int descriptor_end;
+
+  // The rest is large, and touched sparsely.
+  SignalAction actions[65];
+  Path cwd_path;                     // in the share; a hint until it is checked
+  Path executable_path;              // on local disk
+  Ino readings[kMaxRecentReadings];  // see files/copies.h
+  Timer timers[kMaxTimers];
+  Interest interests[kMaxInterests];
+  Borrowed borrowed[kMaxBorrowedMappings];
+  MappedLock mapped_locks[kMaxMappedLocks];
+  WatchedMapping watched[kMaxWatchedMappings];
+  Descriptor descriptors[kMaxDescriptors];
+};
+
+inline Program& program() { return *thread().program; }
+inline Process& process() { return *program().process; }
+inline Process& actor() { return *program().actor; }
+
+// In a new address space: see Job::heap.
+void map_job_memory();
+void end_with_supervisor();
+inline bool exceeds_size_limit(uint64_t size) {
+  return program().size_limit && size > *program().size_limit;
+}
+// Whether others can tell when its descriptors close.
+inline bool touches_outside() { return program().touches_outside || process().has_real_pipes; }
+
+// What a new process does first. Its Program already names its Process.
+void begin_child();
+
+// Tells the user, at once, about something that will not work.
+void complain(std::string_view first, std::string_view second = {}, std::string_view third = {});
+[[noreturn]] void die(std::string_view why);
+
+// `number` in decimal, in a buffer that lives as long as the result.
+class Decimal {
+ public:
+  explicit Decimal(uint64_t number) {
+    do {
+      digits_[--start_] = static_cast<char>('0' + number % 10);
+    } while (number /= 10);
+  }
+  operator std::string_view() const { return {digits_ + start_, sizeof digits_ - start_}; }
+
+ private:
+  char digits_[20];
+  size_t start_ = sizeof digits_;
+};
+
+std::optional<uint64_t> parse_decimal(std::string_view text);
+
+}  // namespace ahead::run

@@ -1,0 +1,304 @@
+#include "run/runtime/kernel/signals.h"
+
+#include <sys/wait.h>
+
+#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/kernel/core_limit.h"
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/turn.h"
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/guarded.h"
+#include "run/runtime/mm/watched.h"
+#include "run/runtime/syscalls/mutexes.h"
+#include "run/runtime/vfs/cwd.h"
+
+namespace ahead::run {
+
+extern "C" {
+void trap_entry();
+void signal_entry();
+void ignore_signal();
+void return_from_signal();
+extern const char guarded_syscall_start[], guarded_syscall_instruction[], guarded_syscall_cancel[];
+}
+
+namespace {
+
+constexpr unsigned long kHasRestorer = 0x04000000;
+
+// A core file is output like any other, so these are caught even when the program leaves them be.
+constexpr uint64_t kDumpCore =
+    kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
+
+uint64_t caught_by_default() { return kDumpCore | program().endings_caught; }
+
+bool is_default(const SignalAction& action) { return action.handler == nullptr; }
+bool is_ignored(const SignalAction& action) { return action.handler == reinterpret_cast<void*>(1); }
+
+Arrival::Met how_met(int signal) {
+  return is_default(program().actions[signal]) ? Arrival::Met::by_default
+                                               : Arrival::Met::by_handler;
+}
+
+long install_action(int signal, const SignalAction* action, SignalAction* old = nullptr) {
+  return sys(SYS_rt_sigaction, signal, action, old, 8);
+}
+
+SignalAction ours(void* handler, unsigned long flags) {
+  return {handler, flags | SA_SIGINFO | kHasRestorer, reinterpret_cast<void*>(return_from_signal),
+          kAllSignals};
+}
+
+SignalAction wrapped(int signal, const SignalAction& action) {
+  void* entry = reinterpret_cast<void*>(signal_entry);
+  if (is_ignored(action)) return action;
+  if (is_default(action))
+    return bit_of(signal) & caught_by_default() ? ours(entry, SA_ONSTACK) : action;
+  return {entry, (action.flags | SA_SIGINFO) & ~SA_RESETHAND, action.restorer, kAllSignals};
+}
+
+// The signal comes again as we leave. The Program's lock is kept, so no other thread is inside
+// then.
+void die_of(int signal) {
+  write_stores();
+  if (bit_of(signal) & kDumpCore) {
+    completely([] { return settle("a crash"); });
+    completely([] { return enter_real_cwd(); });
+    allow_core_file();
+  }
+  bequeath_all_mutexes();
+  const SignalAction none{};
+  install_action(signal, &none);
+  sys(SYS_tgkill, program().real_pid, thread().real_tid, signal);
+}
+
+}  // namespace
+
+extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* frame) {
+  Thread& me = thread();
+  if (abandon_touch(signal, *info, *frame)) {
+    me.in_hand = nullptr;
+    return;
+  }
+  log_arrival(*info, how_met(signal));
+  sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
+  me.interrupted = true;
+  me.restarts = me.program->actions[signal].flags & SA_RESTART;
+  if (!std::exchange(me.masked, true)) me.fast_frame.mask = frame->mask;
+  frame->mask = kAllSignals;
+  const auto* at = reinterpret_cast<const char*>((*frame)[REG_RIP]);
+  if (at >= guarded_syscall_start && at <= guarded_syscall_instruction) {
+    (*frame)[REG_RIP] = reinterpret_cast<greg_t>(guarded_syscall_cancel);
+  }
+}
+
+// A reminder of loans that comes inside the runtime. The kernel is about to resume a sleep.
+extern "C" [[gnu::used]] void end_sleep(Frame* frame) {
+  process().reminded = false;
+  if ((*frame)[REG_RIP] != as_word(guarded_syscall_instruction)) return;
+  (*frame)[REG_RAX] = -EINTR;
+  (*frame)[REG_RIP] += 2;
+}
+
+// Returns the program's handler, or null if there is none to run.
+extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame* frame) {
+  Thread& me = thread();
+  log_arrival(*info, how_met(signal));
+  enter_runtime(*frame);
+  if (permit_store(signal, *info)) {
+    leave_runtime();
+    return nullptr;
+  }
+  const SignalAction action = program().actions[signal];
+  if (is_default(action) && bit_of(signal) & caught_by_default()) {
+    die_of(signal);
+    return nullptr;
+  }
+  if (is_default(action)) {  // another thread has just changed it
+    sys(SYS_rt_tgsigqueueinfo, program().real_pid, me.real_tid, signal, info);
+    leave_runtime();
+    return nullptr;
+  }
+  if (!receive_signal(signal, *info) || is_ignored(action)) {
+    leave_runtime();
+    return nullptr;
+  }
+  follow_writes();
+  if (action.flags & SA_RESETHAND) {
+    const SignalAction none{};
+    set_action(signal, &none, nullptr);
+  }
+  me.handler_mask =
+      real_mask(frame->mask | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal)));
+  frame->mask = me.mask_after_handler.value_or(frame->mask);
+  me.mask_after_handler.reset();
+  me.may_block_faults_unseen |= (frame->mask & kMemoryFaults) != 0;
+  note_signal_mask(me, me.handler_mask);
+  if (me.blocks_faults) unguard_anyhow();
+  if (me.alternate_stack_off) {
+    const stack_t on{.ss_sp = frame->alternate_stack.ss_sp,
+                     .ss_size = frame->alternate_stack.ss_size};
+    sys(SYS_sigaltstack, &on, 0);
+  }
+  leave_runtime();
+  return action.handler;
+}
+
+siginfo_t describe_child(pid_t pid, int status) {
+  siginfo_t info{.si_signo = SIGCHLD};
+  info.si_pid = pid;
+  info.si_uid = job().settings.user.uid;
+  if (WIFCONTINUED(status)) {
+    info.si_code = CLD_CONTINUED;
+    info.si_status = SIGCONT;
+  } else if (WIFSIGNALED(status)) {
+    info.si_code = WCOREDUMP(status) ? CLD_DUMPED : CLD_KILLED;
+    info.si_status = WTERMSIG(status);
+  } else {
+    info.si_code = WIFSTOPPED(status) ? CLD_STOPPED : CLD_EXITED;
+    info.si_status = WEXITSTATUS(status);
+  }
+  return info;
+}
+
+bool receive_signal(int signal, siginfo_t& info) {
+  if (signal == SIGCHLD) {
+    completely([&] {
+      return step([&] {
+        process().owed_child_signal = false;
+        info = describe_child(process().last_child, process().last_child_status);
+        return process().child_exits.observe(actor()) ? 0 : need_checkpoint();
+      });
+    });
+  } else if (from_outside(info, program().real_pid)) {
+    if (!take_arrival(info)) return false;
+    const Turn turn;
+
+    if (const Process* sender =
+            names_sender(info) ? job().processes.find_real(info.si_pid) : nullptr) {
+      info.si_pid = sender->pid;
+    }
+  } else if (names_sender(info)) {
+    info.si_pid = process().pid;
+  }
+  return true;
+}
+
+void catch_reserved(int signal, void* handler) {
+  const SignalAction action = ours(handler, SA_ONSTACK | SA_RESTART);
+  install_action(signal, &action);
+}
+
+void begin_signals() {
+  job().signal_entry = as_word(signal_entry);
+  for (int signal = 1; signal <= 64; signal++) {
+    SignalAction action{};
+    install_action(signal, nullptr, &action);
+    if (is_ignored(action)) program().ignored |= bit_of(signal);
+  }
+}
+
+void take_over_signals() {
+  Program& mine = program();
+  catch_reserved(SIGSYS, reinterpret_cast<void*>(trap_entry));
+  catch_reserved(kPokeSignal, reinterpret_cast<void*>(ignore_signal));
+  if (mine.has_borrowed) catch_freezes();
+  const SignalAction catcher = wrapped(SIGABRT, {});
+  mine.caught = kDumpCore & ~mine.ignored;
+  for (uint64_t left = mine.caught | mine.ignored; left; left &= left - 1) {
+    const int signal = __builtin_ctzl(left) + 1;
+    if (mine.ignored & bit_of(signal)) {
+      mine.actions[signal].handler = reinterpret_cast<void*>(SIG_IGN);
+    } else {
+      install_action(signal, &catcher);
+    }
+  }
+}
+
+long set_action(int signal, const SignalAction* action, SignalAction* old) {
+  if (signal < 1 || signal > 64 || (action && (signal == SIGKILL || signal == SIGSTOP)))
+    return -EINVAL;
+  Program& mine = program();
+  const uint64_t bit = bit_of(signal);
+  const SignalAction before = mine.actions[signal];
+  if (action) {
+    if (bit & kMemoryFaults && is_ignored(*action)) unguard_anyhow();
+    // posix_spawn sets every signal to its default, which most have.
+    if (!(bit & kReservedSignals) && !(is_default(before) && is_default(*action))) {
+      const SignalAction real = wrapped(signal, *action);
+      AHEAD_PASS(install_action(signal, &real));
+      mine.caught = is_default(real) || is_ignored(real) ? mine.caught & ~bit : mine.caught | bit;
+    }
+    mine.ignored = is_ignored(*action) ? mine.ignored | bit : mine.ignored & ~bit;
+    mine.actions[signal] = *action;
+    if (signal == SIGCHLD) {
+      mine.process->reaps_automatically = is_ignored(*action) || action->flags & SA_NOCLDWAIT;
+    }
+  }
+  if (old) *old = before;
+  if (action) repay_arrivals(0);
+  return 0;
+}
+
+void catch_endings(uint64_t endings) {
+  Program& mine = program();
+  endings &= ~mine.endings_caught;
+  mine.endings_caught |= endings;
+  for (uint64_t left = endings & ~mine.ignored; left; left &= left - 1) {
+    const int signal = __builtin_ctzl(left) + 1;
+    const SignalAction real = wrapped(signal, mine.actions[signal]);
+    install_action(signal, &real);
+    mine.caught |= bit_of(signal);
+  }
+}
+
+// The trap's frame may be at the top of the alternate stack, where the kernel, seeing us on another
+// stack, would put the next one. Returning through the frame turns the alternate stack on again.
+void prepare_for_nested_signals() {
+  Thread& me = thread();
+  if (me.alternate_stack_off || me.frame->alternate_stack.ss_size == 0) return;
+  const stack_t off{.ss_flags = SS_DISABLE};
+  sys(SYS_sigaltstack, &off, 0);
+  me.alternate_stack_off = true;
+}
+
+void deliver_under_mask(uint64_t mask) {
+  thread().mask_after_handler = std::exchange(thread().frame->mask, mask);
+}
+
+void lock_program() {
+  if (program().lock.spin_to_acquire(1)) return;
+  // The holder may be waiting for us to freeze.
+  block_signals();
+  prepare_for_nested_signals();
+  set_signal_mask(~bit_of(kFreezeSignal));
+  program().lock.acquire(1);
+  set_signal_mask(kAllSignals);
+}
+
+void unlock_program() {
+  Program& mine = program();
+  if (mine.forbids_glances) mine.forbids_glances = false;
+  mine.lock.release();
+}
+
+static void enter(Frame& frame) {
+  Thread& me = thread();
+  me.interrupted = me.alternate_stack_off = me.cautious = false;
+  me.frame = &frame;
+  lock_program();
+}
+
+void enter_runtime(Frame& frame) {
+  thread().inside = thread().masked = true;
+  enter(frame);
+}
+
+void enter_runtime_fast() { enter(thread().fast_frame); }
+
+void leave_runtime() {
+  unlock_program();
+  thread().inside = thread().masked = false;
+}
+
+}  // namespace ahead::run

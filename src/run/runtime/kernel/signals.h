@@ -1,0 +1,50 @@
+// The program's handlers are wrapped. A signal that comes while we are inside is put back, the call
+// ends as the kernel would end it, and the signal comes again in the program's own context.
+#pragma once
+
+#include <csignal>
+
+#include "run/runtime/kernel/program.h"
+
+namespace ahead::run {
+
+inline constexpr uint64_t kAllSignals = ~uint64_t{0};
+
+// The mask that a thread really has when the program asks for `wanted`.
+constexpr uint64_t real_mask(uint64_t wanted) {
+  return (wanted & ~kReservedSignals) | bit_of(kPokeSignal);
+}
+inline uint64_t& program_mask() { return block_signals(), thread().frame->mask; }
+inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, 8); }
+
+// At the start of the job, and of each program.
+void begin_signals();
+void take_over_signals();
+void catch_reserved(int signal, void* handler);
+long set_action(int signal, const SignalAction* action, SignalAction* old);
+
+// One thread must not end the process while another has the job's lock, and none may with stores
+// unwritten. So these are caught from the second thread on, and all from the first loan on.
+inline constexpr uint64_t kCommonEndings = bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGTERM);
+inline constexpr uint64_t kAllEndings =
+    ~(kReservedSignals | bit_of(SIGKILL) | bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) |
+      bit_of(SIGTTOU) | bit_of(SIGCONT) | bit_of(SIGCHLD) | bit_of(SIGURG) | bit_of(SIGWINCH));
+void catch_endings(uint64_t endings);
+
+// Before any signal is unblocked inside the runtime.
+void prepare_for_nested_signals();
+// The deferred signal's handler runs as if under `mask`, and the program's own comes back after it.
+void deliver_under_mask(uint64_t mask);
+// The program learns of a signal, by a handler or by waiting for it. False if it has already.
+bool receive_signal(int signal, siginfo_t& info);
+siginfo_t describe_child(pid_t pid, int status);
+
+// Every entry to the runtime is between these.
+void enter_runtime(Frame& frame);
+void leave_runtime();
+// The fast path leaves the rest to entry.S.
+void enter_runtime_fast();
+void lock_program();
+void unlock_program();
+
+}  // namespace ahead::run

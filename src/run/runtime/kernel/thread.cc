@@ -1,0 +1,262 @@
+#include "run/runtime/kernel/thread.h"
+
+#include <asm/prctl.h>
+#include <linux/futex.h>
+#include <sched.h>
+#include <sys/mman.h>
+
+#include <climits>
+
+#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/program.h"
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/mm/borrowed.h"
+
+namespace ahead::run {
+
+namespace {
+
+// What a process uses most lies together, since every page table costs each fork and execve.
+// A Thread shares a page with the top of its stack. Zeros are a valid Program.
+struct Memory {
+  alignas(64) char stack[STACK_BYTES];
+  alignas(64) char thread[sizeof(Thread)];
+  alignas(64) char scratch[Thread::kScratchBytes];
+};
+struct MemoryWithProgram {
+  alignas(64) char stack[STACK_BYTES];
+  alignas(64) char thread[sizeof(Thread)];
+  alignas(64) char program[sizeof(Program)];
+  alignas(64) char scratch[Thread::kScratchBytes];
+};
+
+}  // namespace
+
+extern "C" {
+[[gnu::used]] alignas(4096) char first_memory[sizeof(MemoryWithProgram)];
+void fast_entry();
+void freeze_entry();
+long clone_thread(long flags, void* stack, void* parent_tid, void* child_tid, long tls, Thread*);
+}
+
+namespace {
+
+template <class Layout>
+Thread& lay_out(Layout& memory) {
+  auto& made = *reinterpret_cast<Thread*>(memory.thread);
+  made.self = &made;
+  made.stack_top = std::end(memory.stack);
+  made.scratch = memory.scratch;
+  made.fast_entry = fast_entry;
+  if constexpr (requires { memory.program; })
+    made.program = reinterpret_cast<Program*>(memory.program);
+  return made;
+}
+
+template <class Layout>
+Thread* map_thread() {
+  const long memory = sys(SYS_mmap, 0, sizeof(Layout), PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  return memory < 0 ? nullptr : &lay_out(*reinterpret_cast<Layout*>(memory));
+}
+
+// The kernel wakes whoever joins a thread only at the very end of it.
+bool is_gone(Thread& ended) {
+  if (ended.real_tid && sys(SYS_tgkill, program().real_pid, ended.real_tid, 0) == -ESRCH)
+    ended.real_tid = 0;
+  return ended.real_tid == 0;
+}
+
+void save_kernel_state(Thread& me) {
+  me.frozen.used = me.used_before + read_clock(CLOCK_THREAD_CPUTIME_ID);
+  sys(SYS_arch_prctl, ARCH_GET_FS, &me.frozen.tls);
+  sys(SYS_get_robust_list, 0, &me.frozen.robust_list, &me.frozen.robust_list_bytes);
+}
+
+void restore_kernel_state(Thread& me) {
+  me.real_tid = sys(SYS_set_tid_address, me.clear_tid);
+  if (me.frozen.robust_list) {
+    sys(SYS_set_robust_list, me.frozen.robust_list, me.frozen.robust_list_bytes);
+  }
+  me.used_before = me.frozen.used;
+  me.frozen.signals.restore();
+}
+
+// The only call that sleeps untrapped is futex, which may wake early but must not fail.
+void hide_interruption(Frame& frame) {
+  const auto* resume = reinterpret_cast<const uint8_t*>(frame[REG_RIP]);
+  const bool failed = frame[REG_RAX] == -EINTR && frame[REG_RCX] == frame[REG_RIP];
+  if (failed && resume[-2] == 0x0f && resume[-1] == 0x05) frame[REG_RAX] = 0;
+}
+
+extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
+  hide_interruption(*frame);
+  enter_runtime(*frame);
+  process().reminded = false;
+  if (!heed_recalls()) write_stores();
+  leave_runtime();
+}
+
+extern "C" [[gnu::used]] void on_freeze(int, siginfo_t*, Frame* frame) {
+  Thread& me = thread();
+  auto& freezing = me.program->freezing;
+  if (!me.inside) hide_interruption(*frame);
+
+  // Or the clone would log it a second time.
+  if (me.awaited && me.awaited->si_signo) log_arrival(*me.awaited, Arrival::Met::by_waiting);
+  me.frozen.frame = frame;
+  save_kernel_state(me);
+  me.frozen.signals.save(false);
+  me.frozen.settings.save();
+  const uint32_t round = freezing.round;
+  if (--freezing.awaited == 0) sys(SYS_futex, &freezing.awaited, FUTEX_WAKE_PRIVATE, 1);
+  while (freezing.round == round) sys(SYS_futex, &freezing.round, FUTEX_WAIT_PRIVATE, round);
+  me.frozen.signals.forget();
+}
+
+}  // namespace
+
+extern "C" [[gnu::used, noreturn]] void begin_thread(Thread* me) {
+  sys(SYS_arch_prctl, ARCH_SET_GS, me);
+  restore_kernel_state(*me);
+  me->frozen.settings.restore();
+  if (me->program->borrows_memory) {
+    me->masked = true;
+    begin_child();
+    me->masked = false;
+  }
+  return_through(me->frozen.frame);
+}
+
+void begin_first_thread() {
+  Thread& me = lay_out(*reinterpret_cast<MemoryWithProgram*>(first_memory));
+  me.inside = me.masked = true;
+  me.program->threads.push(me);
+  sys(SYS_arch_prctl, ARCH_SET_GS, &me);
+}
+
+Thread* make_thread() {
+  Program& mine = program();
+  for (Thread& ended : mine.ended_threads) {
+    if (!is_gone(ended)) continue;
+    mine.ended_threads.remove(ended);
+    return &ended;
+  }
+  Thread* made = map_thread<Memory>();
+  if (made) made->number = ++mine.threads_made;
+  return made;
+}
+
+Thread* make_thread_with_program() { return map_thread<MemoryWithProgram>(); }
+
+Frame& copy_frame(const Frame& frame, char* below) {
+  constexpr size_t kExtendedSizeAt = 468;  // in the kernel's note within the xsave area
+  const auto* registers = reinterpret_cast<const char*>(frame.machine.fpregs);
+  uint32_t bytes;
+  memcpy(&bytes, registers + kExtendedSizeAt, sizeof bytes);
+  auto* copied =
+      reinterpret_cast<char*>(reinterpret_cast<uintptr_t>(below - bytes) & ~uintptr_t{63});
+  memcpy(copied, registers, bytes);
+  Frame& copy = *new (copied - 512) Frame(frame);
+  copy.machine.fpregs = reinterpret_cast<fpregset_t>(copied);
+  return copy;
+}
+
+long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid,
+                  long tls) {
+  if (flags & CLONE_THREAD && !program().is_threaded()) {
+    catch_freezes();
+    catch_endings(kCommonEndings);
+  }
+  child.inside = child.interrupted = child.masked = child.glancing = false;
+  child.alternate_stack = frame.alternate_stack.ss_sp;
+  child.alternate_bytes = frame.alternate_stack.ss_size;
+  child.mask_after_handler.reset();
+  child.may_block_faults_unseen = false;
+  note_signal_mask(child, frame.mask);
+  child.clear_tid = flags & CLONE_CHILD_CLEARTID ? static_cast<int*>(child_tid) : nullptr;
+  child.frozen = {.frame = &frame};
+  return clone_thread(flags, reinterpret_cast<char*>(&frame) - 128, parent_tid, child_tid, tls,
+                      &child);
+}
+
+void end_this_thread() {
+  // The first thread lingers until the process ends, so nobody could tell when it has been joined.
+  if (Thread& me = thread(); me.real_tid == program().real_pid && me.clear_tid) {
+    sys(SYS_set_tid_address, 0);
+    give(me.clear_tid, 0);
+    sys(SYS_futex, me.clear_tid, FUTEX_WAKE, 1);
+  }
+
+  program().threads.remove(thread());
+  program().ended_threads.push(thread());
+}
+
+Thread* find_thread(pid_t tid) {
+  for (Thread& candidate : program().threads) {
+    if (candidate.tid == tid) return &candidate;
+  }
+  return nullptr;
+}
+
+void forget_other_threads() {
+  Program& mine = program();
+  for (Thread& other : mine.threads) {
+    if (&other == &thread()) continue;
+    mine.threads.remove(other);
+    mine.ended_threads.push(other);
+  }
+  mine.calls_outside = 0;
+}
+
+// A thread says that it glances and then reads the flag, so one of us sees the other.
+void stop_glances() {
+  Program& mine = program();
+  if (!mine.is_threaded()) return;
+  mine.forbids_glances = true;
+  for (const Thread& other : mine.threads) {
+    while (other.glancing) sys(SYS_sched_yield);
+  }
+}
+
+void catch_freezes() { catch_reserved(kFreezeSignal, reinterpret_cast<void*>(freeze_entry)); }
+
+void freeze_other_threads() {
+  Program& mine = program();
+  save_kernel_state(thread());
+  for (Thread& ended : mine.ended_threads) {
+    while (ended.real_tid != mine.real_pid && !is_gone(ended)) sys(SYS_sched_yield);
+  }
+  for (const Thread& other : mine.threads) {
+    if (&other == &thread()) continue;
+    mine.freezing.awaited++;
+    sys(SYS_tgkill, mine.process->real_pid, other.real_tid, kFreezeSignal);
+  }
+  while (const uint32_t left = mine.freezing.awaited) {
+    sys(SYS_futex, &mine.freezing.awaited, FUTEX_WAIT_PRIVATE, left);
+  }
+  thread().frozen.signals.save(true);
+}
+
+void thaw_other_threads() {
+  thread().frozen.signals.forget();
+  if (!program().is_threaded()) return;
+  program().freezing.round++;
+  sys(SYS_futex, &program().freezing.round, FUTEX_WAKE_PRIVATE, INT_MAX);
+}
+
+void revive_threads() {
+  constexpr long kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
+                          CLONE_SYSVSEM | CLONE_SETTLS | CLONE_PARENT_SETTID;
+  restore_kernel_state(thread());
+  for (Thread& other : program().threads) {
+    if (&other == &thread()) continue;
+    char* stack = reinterpret_cast<char*>(other.frozen.frame) - 128;
+    if (clone_thread(kFlags, stack, &other.real_tid, nullptr, other.frozen.tls, &other) < 0) {
+      die("cannot restart a thread after a rollback");
+    }
+  }
+}
+
+}  // namespace ahead::run

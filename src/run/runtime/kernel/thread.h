@@ -1,0 +1,179 @@
+// The runtime lives inside every process of a job. A seccomp filter sends it each system call that
+// is not known to be harmless, and it runs on a stack of its own with every signal blocked.
+//
+// Lock order: the Program's lock, which a thread holds whenever it is inside and neither asleep nor
+// glancing, and then the job's.
+#pragma once
+
+#include <ucontext.h>
+
+#include <csignal>
+#include <cstddef>
+#include <optional>
+#include <span>
+
+#include "run/runtime/arch/thread_layout.h"
+#include "run/runtime/checkpoint/pending.h"
+#include "run/runtime/checkpoint/settings.h"
+#include "run/state/job.h"
+#include "run/state/notes.h"
+
+// Returns from the calling function if a call gave an error, which includes kRestart and kAgain.
+#define AHEAD_PASS(call)                                       \
+  do {                                                         \
+    if (const long passed = (call); passed < 0) return passed; \
+  } while (false)
+
+namespace ahead::run {
+
+struct Program;
+
+// Results that no program sees.
+inline constexpr long kRestart = RESTART_CALL;  // make the system call again, from the start
+inline constexpr long kAgain = -1001;           // satisfy Thread::need, then try this step again
+inline constexpr long kUseMount = -1002;        // this cannot run ahead; wait, on the plain mount
+
+// A thread's registers and signal mask, as the kernel saves them for a signal.
+struct Frame {
+  unsigned long flags;
+  void* link;
+  stack_t alternate_stack;
+  mcontext_t machine;
+  uint64_t mask;
+
+  greg_t& operator[](int which) { return machine.gregs[which]; }
+};
+
+// Why a step could not go on.
+struct Need {
+  enum class Kind : uint8_t { nothing, checkpoint, cache, bell, loan, progress };
+
+  Kind kind{};
+  const char* reason = nullptr;
+  Bell::Ticket ticket{};
+  Miss miss;
+};
+
+struct Thread {
+  static constexpr size_t kScratchBytes = 4 * kMiB;
+
+  Thread* self;
+  char* stack_top;
+  uint32_t inside;
+  uint32_t interrupted;   // a signal waits for us to leave
+  uint64_t handler_mask;  // for the handler that is about to run
+  void (*fast_entry)();
+  void* alternate_stack;
+  size_t alternate_bytes;
+  bool masked;   // the fast path blocks signals only if it comes to need that
+  Frame* frame;  // the program's; on the fast path, `fast_frame`, which has only a mask and %rsp
+  // Where a rollback finds a signal that has been handed over and not logged yet: to the handler,
+  // and to sigtimedwait.
+  siginfo_t* volatile in_hand;
+  siginfo_t* volatile awaited;
+  Frame fast_frame;
+
+  Link<Thread> link;
+  Program* program;
+  pid_t tid;
+  pid_t real_tid;
+  int* clear_tid;
+  char* scratch;
+
+  bool restarts;  // the signal that waits has SA_RESTART
+  bool alternate_stack_off;
+  bool blocks_faults;
+  bool may_block_faults_unseen;                // by returning from a handler
+  bool waits_at_end;                           // this call has a Checkpoint::Kind::call
+  bool awaits_events;                          // in epoll_wait
+  bool cautious;                               // this call must not run ahead
+  std::optional<uint64_t> mask_after_handler;  // as after sigsuspend
+  Time used_before;  // of the processor, by the threads whose place it took in rollbacks
+  Thread* spawn;     // lent to each of its vfork children in turn
+  struct {
+    Frame* frame;
+    unsigned long tls;
+    void* robust_list;
+    size_t robust_list_bytes;
+    Time used;
+    PendingSignals signals;
+    ThreadSettings settings;
+  } frozen;
+  void* refused_store;  // see permit_store()
+  Need need;
+
+  uint32_t number;  // picks its GuessBuffer
+  std::atomic<bool> glancing;
+  uint64_t recent_guesses[128];  // see files/memo.h
+  struct RecentFolder {
+    uint64_t stamp;
+    Ino folder;
+  } recent_folders[64];
+};
+
+static_assert(offsetof(Thread, self) == THREAD_SELF && offsetof(Thread, stack_top) == THREAD_STACK);
+static_assert(offsetof(Thread, inside) == THREAD_INSIDE);
+static_assert(offsetof(Thread, interrupted) == THREAD_INTERRUPTED);
+static_assert(offsetof(Thread, handler_mask) == THREAD_HANDLER_MASK);
+static_assert(offsetof(Thread, fast_entry) == THREAD_FAST_ENTRY);
+static_assert(offsetof(Thread, alternate_stack) == THREAD_ALTERNATE_STACK);
+static_assert(offsetof(Thread, alternate_bytes) == THREAD_ALTERNATE_BYTES);
+static_assert(offsetof(Thread, masked) == THREAD_MASKED && offsetof(Thread, frame) == THREAD_FRAME);
+static_assert(offsetof(Thread, fast_frame.machine.gregs[REG_RSP]) == THREAD_FAST_STACK_POINTER);
+static_assert(offsetof(Thread, in_hand) == THREAD_IN_HAND);
+static_assert(offsetof(Thread, awaited) == THREAD_AWAITED);
+static_assert(offsetof(siginfo_t, si_code) == SIGNAL_CODE && SI_TKILL == FROM_THREAD);
+static_assert(offsetof(Frame, mask) == FRAME_MASK);
+
+inline Thread& thread() {
+  Thread* current;
+  asm("mov %%gs:0, %0" : "=r"(current));
+  return *current;
+}
+
+// Before taking the job's lock, and before the frame's mask is used.
+inline void block_signals() {
+  Thread& me = thread();
+  if (me.masked) return;
+  const uint64_t all = ~uint64_t{0};
+  uint64_t before;
+  sys(SYS_rt_sigprocmask, SIG_SETMASK, &all, &before, sizeof all);
+  if (!me.masked) me.frame->mask = before;  // else a signal came first, and has noted it
+  me.masked = true;
+}
+
+// Room for `count` items until the call ends; empty if that is too many. There is one such room.
+template <class T>
+std::span<T> scratch(size_t count) {
+  return {reinterpret_cast<T*>(thread().scratch),
+          count <= Thread::kScratchBytes / sizeof(T) ? count : 0};
+}
+
+void begin_first_thread();
+// A thread that is not running yet, with its own stack. Null if there is no memory.
+Thread* make_thread();
+Thread* make_thread_with_program();
+// Copies a frame to the top of a thread's stack, below `used` bytes.
+Frame& copy_frame(const Frame& frame, char* below);
+
+// Starts `child` with clone's arguments. It returns to the program through `frame`.
+long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid,
+                  long tls);
+void end_this_thread();
+Thread* find_thread(pid_t tid);
+// After fork, only the caller is left.
+void forget_other_threads();
+
+// Until the Program's lock is released, no other thread guesses; see files/glance.h.
+void stop_glances();
+
+void catch_freezes();
+// A checkpoint stops the other threads in a signal handler, so that their registers are in the
+// memory that is cloned. The clone, if it is resumed, makes them anew.
+void freeze_other_threads();
+void thaw_other_threads();
+void revive_threads();
+
+extern "C" [[noreturn]] void return_through(Frame* frame);
+
+}  // namespace ahead::run

@@ -1,0 +1,224 @@
+#include "run/runtime/kernel/turn.h"
+
+#include <linux/futex.h>
+#include <poll.h>
+
+#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/mm/borrowed.h"
+
+namespace ahead::run {
+
+extern "C" long guarded_syscall(const Words* call);
+
+namespace {
+
+long need(Need::Kind kind, const char* reason = nullptr, Bell::Ticket ticket = {}) {
+  Need& needed = thread().need;
+  needed.kind = kind;
+  needed.reason = reason;
+  needed.ticket = ticket;
+  return kAgain;
+}
+
+// A wait of our own making. A signal that kills or stops still does; handlers must wait their turn.
+void stall(Bell::Ticket ticket, const char* reason) {
+  Waits::Reason& account = job().statistics.waits[reason];
+  const Time start = read_clock();
+  process().waiting_for = &account;
+  set_signal_mask(program_mask() | program().caught | kReservedSignals);
+  sys(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain);
+  set_signal_mask(kAllSignals);
+  process().waiting_for = nullptr;
+  account.total += read_clock() - start;
+}
+
+// Other threads may enter the runtime, and so take a checkpoint, while this lives.
+class Asleep {
+ public:
+  Asleep() {
+    prepare_for_nested_signals();
+    process().asleep = true;
+    if (process().rest_bell.is_awaited()) {
+      const Turn turn;
+      process().rest_bell.ring();
+    }
+    unlock_program();
+  }
+  ~Asleep() {
+    lock_program();
+    process().asleep = false;
+  }
+};
+
+const char* reason_for(const Miss& miss) {
+  if (miss.fresh) return "a file that keeps changing";
+  return miss.kind == Miss::Kind::content ? "fetching content" : "fetching names";
+}
+
+}  // namespace
+
+void Turn::sleep_for_lock() {
+  const Time start = read_clock();
+  job().lock.acquire(program().real_pid);
+  job().statistics.waits["other processes of the job"].total += read_clock() - start;
+}
+
+long need_cached(const Miss& miss, std::string_view path) {
+  Miss& kept = thread().need.miss = miss;
+  if (path.size() > sizeof kept.path) path = path.substr(0, path.rfind('/', sizeof kept.path));
+  kept.path_length = path.copy(kept.path, sizeof kept.path);
+  return need(Need::Kind::cache);
+}
+
+long need_nothing() { return need(Need::Kind::nothing); }
+
+long need_checkpoint() { return need(Need::Kind::checkpoint); }
+
+long need_bell(Bell& bell) { return need(Need::Kind::bell, nullptr, bell.listen()); }
+
+long need_loan_back() {
+  job().journal.ask_for_cut(Journal::Urgency::urgent);
+  return need(Need::Kind::loan, "a file that another process has mapped",
+              job().journal.progress.listen());
+}
+
+long need_progress(const char* reason) {
+  job().journal.ask_for_cut(Journal::Urgency::urgent);
+  return need_progress(reason, job().journal.progress);
+}
+
+long need_progress(const char* reason, Bell& bell) {
+  return need(Need::Kind::progress, reason, bell.listen());
+}
+
+long satisfy_need() {
+  const Need& needed = thread().need;
+  const Bell::Ticket ticket = needed.ticket;
+  switch (needed.kind) {
+    case Need::Kind::nothing:
+      break;
+    case Need::Kind::checkpoint:
+      return take_checkpoint();
+    case Need::Kind::cache:
+      return ask_supervisor({.kind = Note::Kind::miss, .miss = needed.miss},
+                            reason_for(needed.miss));
+    case Need::Kind::bell: {
+      const long result =
+          sleep_in(words(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
+      if (result != -EINTR && result != kRestart) return 0;
+      return thread().restarts ? kRestart : -EINTR;
+    }
+    case Need::Kind::loan: {
+      const char* reason = needed.reason;
+      if (await_verdict() == 0 && !heed_recalls()) stall(ticket, reason);
+      return kRestart;
+    }
+    case Need::Kind::progress:
+      stall(ticket, needed.reason);
+  }
+  return 0;
+}
+
+long admit_step() {
+  if (thread().waits_at_end && actor().call_failed) return kRestart;
+  Journal& journal = job().journal;
+  if (journal.batch_is_full()) {
+    journal.cut();
+    journal.ask_for_cut(Journal::Urgency::due);  // which wakes the supervisor to send it
+  }
+  const bool full =
+      job().undo_bytes() > job().settings.max_undo || journal.bytes() > kMaxJournalBytes;
+  return full ? need_progress("the cap on unconfirmed state") : 0;
+}
+
+long await_verdict() {
+  if (!thread().waits_at_end) return 0;
+  thread().waits_at_end = false;
+  return patiently([]() -> long {
+    const Turn turn;
+    Process& me = actor();
+    me.seal();
+    if (me.call_failed.exchange(false)) return kRestart;
+    return me.speculative() ? need_progress("a process that cannot be checkpointed") : 0;
+  });
+}
+
+long settle(const char* reason, Position also) {
+  AHEAD_PASS(await_verdict());
+  Process& me = actor();
+  const auto done = [&] { return std::max(me.horizon, also) <= job().journal.released; };
+  if (done() && !me.checkpoint && me.start_was_seen) return 0;
+  return patiently([&]() -> long {
+    const Turn turn;
+    me.seal();
+    if (me.checkpoint) job().journal.ask_for_cut(Journal::Urgency::due);
+    return done() ? 0 : need_progress(reason);
+  });
+}
+
+long settle_files(const char* reason) {
+  Position last;
+  {
+    const Turn turn;
+    last = std::max(job().journal.last_change, job().journal.last_local);
+  }
+  return settle(reason, last);
+}
+
+long ask_supervisor(Note note, const char* reason) {
+  note.asker = process().pid;
+  note.question = ++job().questions;
+  while (send_note(note) == -EAGAIN) {
+    pollfd room{.fd = kNotesFd, .events = POLLOUT};
+    sys(SYS_poll, &room, 1, -1);
+  }
+  for (;;) {
+    Bell::Ticket ticket;
+    {
+      const Turn turn;
+      auto& answer = process().answer;
+      if (answer.question == note.question) return -answer.error;
+      ticket = answer.bell.listen();
+    }
+    stall(ticket, reason);
+  }
+}
+
+long sleep_in(const Words& call, siginfo_t* taken) {
+  AHEAD_PASS(await_verdict());
+  for (;;) {
+    heed_recalls();
+    const Asleep asleep;
+    if (taken) taken->si_signo = 0;
+    thread().awaited = taken;
+    set_signal_mask(program_mask());
+    const long result = guarded_syscall(&call);
+    set_signal_mask(kAllSignals);
+    if (taken && result > 0) log_arrival(*taken, Arrival::Met::by_waiting);
+    thread().awaited = nullptr;
+    if (result != -EINTR || thread().interrupted) return result;
+  }
+}
+
+long sleep_with_mask(const Words& call, uint64_t& mask_slot, const uint64_t* wanted) {
+  AHEAD_PASS(await_verdict());
+  heed_recalls();
+  const uint64_t mask = wanted ? real_mask(*wanted) : program_mask();
+  mask_slot = mask & ~bit_of(kPokeSignal);
+  const Asleep asleep;
+  const long result = guarded_syscall(&call);
+  if (!thread().interrupted) return result == -EINTR ? 0 : result;
+  if (wanted) deliver_under_mask(mask);
+  return -EINTR;
+}
+
+long call_outside(const Words& call) {
+  program().calls_outside++;
+  const long result = sleep_in(call);
+  program().calls_outside--;
+  return result;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,44 @@
+// Reads the headers of programs. It trusts nothing, and makes no system call.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+namespace ahead::run {
+
+// A program's headers must lie within its first bytes, as every linker puts them.
+inline constexpr size_t kHeadBytes = 4096;
+
+struct ElfImage {
+  struct Segment {
+    uint64_t address, file_offset, file_bytes, memory_bytes;
+    int protection;
+  };
+  static constexpr size_t kMaxSegments = 32;
+
+  std::span<const Segment> segments() const { return {all_segments, segment_count}; }
+
+  bool relocatable = false;
+  bool executable_stack = false;
+  uint64_t entry = 0;
+  uint64_t start = 0, end = 0, alignment = 4096;  // of all segments, in whole pages
+  uint64_t headers_address = 0, header_count = 0;
+  uint64_t interpreter_offset = 0, interpreter_bytes = 0;
+  size_t segment_count = 0;
+  Segment all_segments[kMaxSegments];
+};
+
+// Empty unless it is a sound x86-64 program.
+std::optional<ElfImage> parse_elf(std::string_view head);
+
+// "#!interpreter argument"
+struct Shebang {
+  std::string_view interpreter;
+  std::string_view argument;
+};
+
+std::optional<Shebang> parse_shebang(std::string_view head);
+
+}  // namespace ahead::run

@@ -1,0 +1,218 @@
+#include "run/runtime/loader/exec.h"
+
+#include <unistd.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/loader/elf.h"
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/mapped_locks.h"
+#include "run/runtime/mm/shared_memory.h"
+#include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/open.h"
+#include "run/runtime/vfs/copies.h"
+#include "run/runtime/vfs/local.h"
+#include "run/state/handoff.h"
+
+namespace ahead::run {
+namespace {
+
+constexpr int kMaxInterpreters = 4;
+
+// Calls `move(address, bytes)` for each thing that is handed over, so that sizing, writing and
+// reading agree. A length comes before what it measures.
+void handed_over(Program& mine, Launch& launch, auto move) {
+  move(static_cast<Lineage*>(&mine), sizeof(Lineage));
+  move(&launch.program_fd, sizeof launch.program_fd);
+  move(&launch.signal_mask, sizeof launch.signal_mask);
+  move(&launch.again, sizeof launch.again);
+  for (Path* path : {&launch.name, &mine.cwd_path, &mine.executable_path}) {
+    move(&path->length, sizeof path->length);
+    move(path->bytes, path->length + 1);
+  }
+  move(&mine.descriptor_end, sizeof mine.descriptor_end);
+  move(mine.descriptors, mine.descriptor_end * sizeof(Descriptor));
+}
+
+long refuse_privileged(const Target& target) {
+  const struct stat& status = target.status;
+  const bool changes_user = status.st_mode & S_ISUID && status.st_uid != sys(SYS_geteuid);
+  const bool changes_group = (status.st_mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP) &&
+                             sys(SYS_geteuid) != 0 && status.st_gid != sys(SYS_getegid);
+  if (!changes_user && !changes_group) return 0;
+  complain(target.path,
+           " is setuid or setgid and cannot run ahead; start it outside `ahead run`, or with "
+           "`ahead run --wait`");
+  return -EPERM;
+}
+
+long open_program(Target& target) {
+  if (target.in_share) {
+    if (!target.inode.is_file()) return target.inode.is_symlink() ? -ELOOP : -EACCES;
+    AHEAD_PASS(require(X_OK, target));
+    return open_shared(target, O_RDONLY);
+  }
+  if (!S_ISREG(target.status.st_mode)) return -EACCES;
+  AHEAD_PASS(require_local(X_OK, target, AT_EACCESS));
+  return open_local_file(target, O_RDONLY);
+}
+
+// The arguments, with room in front for the interpreters of scripts.
+class Arguments {
+ public:
+  explicit Arguments(const char* const* given) : list_(given) {}
+
+  const char* const* list() const { return list_; }
+
+  long interpose(const Shebang& line, const char* script) {
+    if (depth_ == kMaxInterpreters) return -ELOOP;
+    if (depth_ == 0) {
+      size_t count = 0;
+      for (; list_; count++) {
+        if (!readable(&list_[count])) return -EFAULT;
+        if (!list_[count]) break;
+      }
+      const std::span<const char*> room = scratch<const char*>(count + 2 * kMaxInterpreters + 2);
+      if (room.empty()) return -E2BIG;
+      first_ = &room[2 * kMaxInterpreters];
+      std::copy_n(list_, count, first_);
+      first_[std::max<size_t>(count, 1)] = nullptr;
+    }
+    char* text = lines_[depth_++];
+    *first_ = script;
+    for (const std::string_view word : {line.argument, line.interpreter}) {
+      if (word.empty()) continue;
+      *--first_ = text;
+      text += word.copy(text, word.size());
+      *text++ = '\0';
+    }
+    list_ = first_;
+    return 0;
+  }
+
+ private:
+  const char* const* list_;
+  const char** first_ = nullptr;
+  int depth_ = 0;
+  char lines_[kMaxInterpreters][260];
+};
+
+long start(const Target& target, Launch& launch, const char* const* arguments,
+           const char* const* environment) {
+  if (!target.in_share) AHEAD_PASS(refuse_privileged(target));
+  AHEAD_PASS(await_verdict());
+  Program& mine = program();
+  const SharedFile old_file = mine.executable;
+  Path old_path;
+  old_path.assign(mine.executable_path.text());
+  mine.executable = target.in_share ? SharedFile{target.inode.ino, target.folder} : SharedFile{};
+  if (!target.in_share) absolute_local_path(target.base, target.path, mine.executable_path);
+  launch.signal_mask = program_mask();
+  job().bulk.touch_next(kKiB + sizeof(Handoff));
+  {
+    const Turn turn;
+    discard(process().handoff);
+    process().handoff = &reserve_handoff(launch);
+    job().processes.let_cuts_go(process());
+  }
+  fill_handoff(*process().handoff, launch);
+  const long error = sys(SYS_execveat, kRuntimeFd, "", arguments, environment, AT_EMPTY_PATH);
+  mine.executable = old_file;
+  mine.executable_path.assign(old_path.text());
+  return error;
+}
+
+}  // namespace
+
+long sys_execveat(int base, const char* path, const char* const* given,
+                  const char* const* environment, int flags) {
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  Launch launch;
+  if (!path) return -EFAULT;
+  launch.name.assign(path);
+  if (base != AT_FDCWD && *path != '/') {
+    launch.name.assign("/dev/fd/");
+    launch.name.append(Decimal(base));
+    if (*path) {
+      launch.name.append("/");
+      launch.name.append(path);
+    }
+  }
+  Arguments arguments(given);
+  for (const char* name = launch.name.c_str();; name = arguments.list()[0]) {
+    const long fd = open_program(target);
+    AHEAD_PASS(fd);
+    launch.program_fd = static_cast<int>(fd);
+    char buffer[kHeadBytes];
+    long result = read_at(launch.program_fd, buffer, 0);
+    const std::string_view head(buffer, std::max(result, 0L));
+    const std::optional<Shebang> script = parse_shebang(head);
+    if (script) {
+      result = arguments.interpose(*script, name);
+    } else if (parse_elf(head)) {
+      result = start(target, launch, arguments.list(), environment);
+    } else if (result >= 0) {
+      if (head.starts_with("\177ELF\1"))
+        complain(name, " is a 32-bit program and cannot run ahead; use `ahead run --wait`");
+      result = -ENOEXEC;
+    }
+    sys_close(launch.program_fd);
+    AHEAD_PASS(result);
+    new (&target) Target;
+    AHEAD_PASS(find(AT_FDCWD, arguments.list()[0], 0, target));
+  }
+}
+
+Handoff& reserve_handoff(Launch& launch, std::string_view strings) {
+  size_t total = 0;
+  handed_over(program(), launch, [&](void*, size_t bytes) { total += bytes; });
+  return make_handoff(strings.size(), total);
+}
+
+void fill_handoff(Handoff& handoff, Launch& launch, std::string_view strings) {
+  memcpy(handoff.strings(), strings.data(), strings.size());
+  char* next = handoff.data();
+  handed_over(program(), launch,
+              [&](void* from, size_t bytes) { memcpy(next, from, bytes), next += bytes; });
+  __atomic_store_n(&handoff.is_filled, true, __ATOMIC_RELEASE);
+}
+
+bool receive_handoff(Launch& launch) {
+  Program& mine = program();
+  map_job_memory();
+  job().processes.touch_real(mine.real_pid);
+  {
+    const Turn turn;
+    mine.process = mine.actor = job().processes.find_real(mine.real_pid);
+  }
+  Process& me = process();
+  if (!me.handoff) return false;
+  const char* next = me.handoff->data();
+  handed_over(mine, launch,
+              [&](void* to, size_t bytes) { memcpy(to, next, bytes), next += bytes; });
+  // None of the job's memory is mapped in a new address space.
+  touch(me.parent);
+  for (const Hold& hold : me.holds) touch(hold.description);
+  job().heap.touch_next(sizeof(Checkpoint));
+  touch(job().checkpoints.last());
+  {
+    const Turn turn;
+    discard(me.handoff);
+    job().processes.wean(me);
+    me.is_copy_of_parent = false;
+    release_mappings();
+    release_loans();
+    release_mapped_locks();
+  }
+  close_kept_file();
+  for (int fd = 0; fd < mine.descriptor_end; fd++) {
+    if (mine.descriptors[fd].cloexec) forget(fd);
+    if (const Descriptor& file = descriptor(fd);
+        file.kind == Descriptor::Kind::share && file.may_read())
+      note_reading(file.ino);
+  }
+  return true;
+}
+
+}  // namespace ahead::run

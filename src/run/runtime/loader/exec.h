@@ -1,0 +1,32 @@
+// Every execve becomes an execve of the runtime, which then maps the real program. Whatever could
+// make the call fail is found out first, since the loader has nobody to return an error to.
+#pragma once
+
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+
+long sys_execveat(int base, const char* path, const char* const* arguments,
+                  const char* const* environment, int flags);
+
+// What the old program leaves for the new one's runtime.
+struct Launch {
+  int program_fd;
+  uint64_t signal_mask;
+  // If it is started again in a rollback: what a clone would have kept.
+  struct Again {
+    rusage used;
+    uint64_t raised;
+    bool reaps_automatically;
+  };
+  std::optional<Again> again;
+  Path name;  // as execve was given it
+};
+
+// The first needs the job's lock, and the second is better off without.
+Handoff& reserve_handoff(Launch& launch, std::string_view strings = {});
+void fill_handoff(Handoff& handoff, Launch& launch, std::string_view strings = {});
+// Restores the Program. False in the job's first process, which has been left nothing.
+bool receive_handoff(Launch& launch);
+
+}  // namespace ahead::run

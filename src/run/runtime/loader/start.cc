@@ -1,0 +1,71 @@
+// Where the runtime starts, in place of every program of a job.
+#include <sys/mman.h>
+
+#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/checkpoint/restart.h"
+#include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/loader/first.h"
+#include "run/runtime/loader/load.h"
+#include "run/runtime/syscalls/table.h"
+
+namespace ahead::run {
+namespace {
+
+bool attach_to_job(Program& mine) {
+  const long shared = sys(SYS_mmap, kJobAddress, kJobBytes, PROT_READ | PROT_WRITE,
+                          MAP_SHARED | MAP_FIXED_NOREPLACE, kJobFd, 0);
+  if (shared < 0 || job().settings.job_size != sizeof(Job)) return false;
+  const long index = sys(SYS_mmap, kIndexAddress, job().settings.index_bytes, PROT_READ,
+                         MAP_SHARED | MAP_FIXED_NOREPLACE, kIndexFd, 0);
+  mine.supervisor = job().settings.supervisor;
+  mine.cache = CacheView(reinterpret_cast<void*>(index));
+  return index >= 0;
+}
+
+[[noreturn]] void run_alone(const InitialStack& stack) {
+  if (stack.top[0] == 2 && std::string_view(stack.arguments[1]) == "--list-calls") {
+    print_table();
+    sys(SYS_exit_group, 0);
+  }
+  constexpr std::string_view kWhy =
+      "ahead-runtime: cannot map the job's memory. Only `ahead run` of the same version starts "
+      "this program, and it "
+      "needs 4 GiB of address space.\n";
+  sys(SYS_write, 2, kWhy.data(), kWhy.size());
+  sys(SYS_exit_group, 126);
+  __builtin_unreachable();
+}
+
+}  // namespace
+
+extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
+  const InitialStack stack(top);
+  begin_first_thread();
+  Program& mine = program();
+  if (!attach_to_job(mine)) run_alone(stack);
+  mine.real_pid = thread().real_tid = static_cast<pid_t>(sys(SYS_getpid));
+  Launch launch;
+  const bool continues = receive_handoff(launch);
+  const std::optional<Launch::Again> again = launch.again;
+  if (again) {
+    mine.used_before = again->used;
+    process().raised = again->raised;
+    process().reaps_automatically = again->reaps_automatically;
+  }
+  thread().tid = process().pid;
+  thread().used_before = processor_time(mine.used_before);
+  if (!continues) begin_signals();
+  take_over_signals();
+  Frame frame{.mask = continues ? launch.signal_mask : real_mask(job().settings.signal_mask)};
+  enter_runtime(frame);
+  if (!continues) start_first_program(stack);
+  if (again) {
+    recall_arrivals();
+    deliver_arrivals();
+  }
+  checkpoint_before_loading(launch, stack);
+  load_and_enter(launch, stack);
+}
+
+}  // namespace ahead::run

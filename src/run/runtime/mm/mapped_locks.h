@@ -1,0 +1,19 @@
+// A mapping keeps its open file description, and so its flock, when the last descriptor is closed.
+// munmap is not trapped, so such a mapping gets an address that is not used again, and each call
+// begins by looking whether it is still there.
+#pragma once
+
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+
+inline bool owns_locks(const Descriptor& file) {
+  return file.shared && file.shared->locked != Ino::none;
+}
+
+void note_mapped_lock(char* address, size_t length, Description& owner);
+void end_unmapped_locks();
+// Before execve is through. Needs the job's lock.
+void release_mapped_locks();
+
+}  // namespace ahead::run

@@ -1,0 +1,193 @@
+#include <linux/falloc.h>
+#include <unistd.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/change.h"
+#include "run/runtime/syscalls/names.h"
+#include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/open.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/vfs/local.h"
+
+namespace ahead::run {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+Mutation setting(const Target& target, uint32_t flags) {
+  return {.verb = Verb::set_attributes, .flags = flags, .ino = target.inode.ino};
+}
+
+// A time too far off to count in nanoseconds becomes the nearest that is not.
+Time clamped(const timespec& time) {
+  constexpr Time kLimit = INT64_MAX / kSecond - 1;
+  return time.tv_nsec == UTIME_NOW
+             ? share_time()
+             : std::clamp(time.tv_sec, -kLimit, kLimit) * kSecond + time.tv_nsec;
+}
+
+// Every local file system keeps such a time as it is.
+bool is_holdable(const timespec& time) { return time.tv_sec >= 0 && time.tv_sec <= INT32_MAX; }
+
+std::optional<Time> local_time(const timespec& time) {
+  if (time.tv_nsec == UTIME_OMIT) return std::nullopt;
+  return time.tv_nsec == UTIME_NOW ? read_clock(CLOCK_REALTIME) : to_time(time);
+}
+
+long change_bytes(const Words& call, Mutation mutation) {
+  AHEAD_PASS(stop_following_end(mutation.ino));
+  const long result = job().overlay.is_mapped(mutation.ino) ? kUseMount : mutate(mutation);
+  return result == kUseMount ? pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file")
+                             : result;
+}
+
+}  // namespace
+
+long sys_fchmodat2(int base, const char* path, mode_t mode, int flags) {
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  if (S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode)) return -EOPNOTSUPP;
+  if (!target.in_share) {
+    if (const long held = hold_attributes(target, {.mode = mode & 07777}); held != kUseMount)
+      return held;
+  }
+  Mutation chmod = setting(target, Mutation::kSetMode);
+  chmod.mode = mode & 07777;
+  return change(chmod, {&target}, "chmod on local disk",
+                [&] { return words(SYS_fchmodat, target.base, target.path, mode); });
+}
+
+long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags) {
+  constexpr auto kUnchanged = static_cast<uid_t>(-1);
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  if (uid == kUnchanged && gid == kUnchanged) return 0;
+  const bool same = !target.in_share && (uid == kUnchanged || uid == target.status.st_uid) &&
+                    (gid == kUnchanged || gid == target.status.st_gid);
+  if (const long held = same ? hold_attributes(target, {}) : kUseMount; held != kUseMount)
+    return held;
+  Mutation chown = setting(target, (uid == kUnchanged ? 0u : Mutation::kSetUid) |
+                                       (gid == kUnchanged ? 0u : Mutation::kSetGid));
+  chown.uid = uid;
+  chown.gid = gid;
+  return change(chown, {&target}, "chown on local disk", [&] {
+    return words(SYS_fchownat, target.base, target.path, uid, gid, target.at_flags());
+  });
+}
+
+long sys_utimensat(int base, const char* path, const timespec* times, int flags) {
+  constexpr timespec kNow[2] = {{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_NOW}};
+  if (!times) times = kNow;
+  if (!readable(times, 2)) return -EFAULT;
+  for (const timespec& time : std::span(times, 2)) {
+    const bool special = time.tv_nsec == UTIME_NOW || time.tv_nsec == UTIME_OMIT;
+    if (!special && (time.tv_nsec < 0 || time.tv_nsec >= kSecond)) return -EINVAL;
+  }
+  if (times[0].tv_nsec == UTIME_OMIT && times[1].tv_nsec == UTIME_OMIT) return 0;
+  if (!path && descriptor(base).flags() & O_PATH) return -EBADF;
+  Target target;
+  AHEAD_PASS(path || base == AT_FDCWD ? find(base, path, flags, target)
+                                      : find_descriptor(base, target));
+  if (!target.in_share && is_holdable(times[0]) && is_holdable(times[1])) {
+    const long held =
+        hold_attributes(target, {.atime = local_time(times[0]), .mtime = local_time(times[1])});
+    if (held != kUseMount) return held;
+  }
+  const bool now = times[0].tv_nsec == UTIME_NOW && times[1].tv_nsec == UTIME_NOW;
+  Mutation touch = setting(target, (times[0].tv_nsec == UTIME_OMIT ? 0u : Mutation::kSetAtime) |
+                                       (times[1].tv_nsec == UTIME_OMIT ? 0u : Mutation::kSetMtime) |
+                                       (now ? Mutation::kTimesAreNow : 0u));
+  if (!now) {
+    touch.atime = clamped(times[0]);
+    touch.mtime = clamped(times[1]);
+  }
+  return change(touch, {&target}, "setting times on local disk", [&] {
+    return words(SYS_utimensat, target.base, target.path, times, target.at_flags());
+  });
+}
+
+long sys_futimesat(int base, const char* path, const timeval* times) {
+  if (!times) return sys_utimensat(base, path, nullptr, 0);
+  if (!readable(times, 2)) return -EFAULT;
+  const timespec finer[2] = {{times[0].tv_sec, times[0].tv_usec * 1000},
+                             {times[1].tv_sec, times[1].tv_usec * 1000}};
+  return sys_utimensat(base, path, finer, 0);
+}
+
+long sys_utime(const char* path, const utimbuf* times) {
+  if (!times) return sys_utimensat(AT_FDCWD, path, nullptr, 0);
+  if (!readable(times)) return -EFAULT;
+  const timespec finer[2] = {{times->actime, 0}, {times->modtime, 0}};
+  return sys_utimensat(AT_FDCWD, path, finer, 0);
+}
+
+long sys_ftruncate(int fd, int64_t size) {
+  const Words call = words(SYS_ftruncate, fd, size);
+  const Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
+  if (!file.is_ours()) return pass(call, "", "ftruncate");
+  if (file.flags() & O_PATH) return -EBADF;
+  if (size < 0 || !file.may_write()) return -EINVAL;
+  if (exceeds_size_limit(size)) return pass(call, "f", "a limit on the size of files");
+  if (file.kind == Kind::local) return resize_local(fd, file, size);
+  return change_bytes(
+      call, {.verb = Verb::resize, .ino = file.ino, .offset = static_cast<uint64_t>(size)});
+}
+
+long sys_truncate(const char* path, int64_t size) {
+  if (size < 0) return -EINVAL;
+  Target target;
+  AHEAD_PASS(find(AT_FDCWD, path, 0, target));
+  if (!S_ISREG(target.in_share ? target.inode.mode : target.status.st_mode))
+    return target.is_folder() ? -EISDIR : -EINVAL;
+  const Words call = words(SYS_truncate, path, size);
+  if (exceeds_size_limit(size)) return pass(call, "p", "a limit on the size of files");
+  if (target.in_share) {
+    AHEAD_PASS(require(W_OK, target));
+    return change_bytes(
+        call,
+        {.verb = Verb::resize, .ino = target.inode.ino, .offset = static_cast<uint64_t>(size)});
+  }
+  // Holding it takes a descriptor, and closing that would end the process's locks on the file.
+  if (program().took_local_locks) return pass(call, "p", "a lock on local disk");
+  const long fd = sys_openat(AT_FDCWD, path, O_WRONLY | O_CLOEXEC, 0);
+  AHEAD_PASS(fd);
+  const long result = sys_ftruncate(static_cast<int>(fd), size);
+  sys_close(static_cast<int>(fd));
+  return result;
+}
+
+long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
+  const Words call = words(SYS_fallocate, fd, mode, offset, length);
+  const Descriptor& file = descriptor(fd);
+  if (offset < 0 || length <= 0) return -EINVAL;
+  if (file.is_ours() && !file.may_write()) return -EBADF;
+  if (file.kind != Kind::share)
+    return file.kind == Kind::pipe ? -ESPIPE : pass(call, "f", "fallocate");
+  const uint64_t start = offset, end = start + length;
+  if (mode == (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
+    return change_bytes(
+        call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
+  }
+  if (mode == FALLOC_FL_KEEP_SIZE) return 0;
+  if (mode != 0 || exceeds_size_limit(end)) return pass(call, "f", "fallocate");
+  Inode inode;
+  AHEAD_PASS(know(file.ino, Aspect::content, inode));
+  if (end <= inode.size) return 0;
+  // Unlike a resize, an empty write cannot cut off what somebody else has added meanwhile.
+  return change_bytes(call, {.verb = Verb::write, .ino = file.ino, .offset = end});
+}
+
+// On the share it returns at once: nobody can learn that it has returned until the write is saved.
+long sys_fsync(int fd) {
+  const Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::local) return sync_local(fd, file);
+  if (file.kind == Kind::share && !job().overlay.is_mapped(file.ino))
+    return file.flags() & O_PATH ? -EBADF : 0;
+  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return sys(SYS_fsync, fd);
+  return pass(words(SYS_fsync, fd), "f", "fsync");
+}
+
+long sys_umask(mode_t mask) { return sys(SYS_umask, program().umask = mask & 0777); }
+
+}  // namespace ahead::run

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/mutate.h"
+#include "run/runtime/vfs/path.h"
+
+namespace ahead::run {
+
+// The kernel keeps a folder in one place, which may be where it was last reached by inode, and
+// cannot move it during a rename. A look beforehand does, unless another process undoes that.
+inline long rename_on_mount(std::initializer_list<Target*> targets, const Words& call) {
+  constexpr int kMostTries = 20;
+  for (int tries = 1;; tries++) {
+    struct stat status;
+    for (const Target* target : targets) {
+      if (target->present && target->is_folder())
+        call_outside(
+            words(SYS_newfstatat, target->base, target->path, &status, AT_SYMLINK_NOFOLLOW));
+    }
+    const long result = call_outside(call);
+    if (result != -ESTALE || tries == kMostTries) return result;
+  }
+}
+
+// Runs ahead of a change to the share. Otherwise waits, and makes the call that `by_kernel` gives
+// once the targets name real paths.
+long change(Mutation mutation, std::initializer_list<Target*> targets, const char* reason,
+            auto by_kernel) {
+  if ((*targets.begin())->in_share) {
+    const long result = mutate(mutation);
+    if (result != kUseMount) return result;
+    reason = "a file that keeps changing";
+  } else if (mutation.verb <= Verb::rename) {
+    return change_local(targets, by_kernel(), reason);
+  }
+  for (Target* target : targets) target->use_mount();
+  AHEAD_PASS(settle_files(reason));
+  const long result = mutation.verb == Verb::rename ? rename_on_mount(targets, by_kernel())
+                                                    : call_outside(by_kernel());
+  if (mutation.verb <= Verb::rename) job().plain_folders_generation++;
+  return result;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,194 @@
+#include <asm/ioctls.h>
+#include <linux/close_range.h>
+#include <linux/fs.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/syscalls/epoll.h"
+#include "run/runtime/syscalls/groups.h"
+#include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/locks.h"
+#include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/open.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/status.h"
+#include "run/runtime/vfs/held.h"
+
+namespace ahead::run {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+constexpr int kLargeFile = 0100000;  // the kernel reports it; libc's is 0
+constexpr int kChangeableFlags = O_APPEND | O_NONBLOCK | O_NOATIME;
+
+// `copy` makes the real descriptor.
+long duplicate(int fd, bool cloexec, auto copy) {
+  if (is_hidden(fd)) return -EBADF;
+  if (!cloexec) AHEAD_PASS(hand_over_epoll(fd));
+  if (Descriptor& what = descriptor(fd); what.is_ours() && !what.shared && what.twins == 0)
+    what.twins = ++program().last_twins;
+  Descriptor same = descriptor(fd);
+  same.cloexec = cloexec;
+  same.in_epoll = false;
+  OwnedFd made(copy());
+  AHEAD_PASS(made.get());
+  forget(made.get());
+  return install(made, same);
+}
+
+long set_cloexec(int fd, bool cloexec) {
+  if (!cloexec) AHEAD_PASS(hand_over_epoll(fd));
+  if (descriptor(fd) != Descriptor{}) descriptor(fd).cloexec = cloexec;
+  return sys(SYS_fcntl, fd, F_SETFD, cloexec ? FD_CLOEXEC : 0);
+}
+
+long get_status_flags(int fd) {
+  Descriptor& file = descriptor(fd);
+  if (!file.is_ours()) return sys(SYS_fcntl, fd, F_GETFL) | (file.own.flags & O_APPEND);
+  if (file.shared) {
+    AHEAD_PASS(step([&] { return file.shared->flagged.observe(actor()) ? 0 : need_checkpoint(); }));
+  }
+  return file.flags() | (file.kind == Kind::pipe || file.flags() & O_PATH ? 0 : kLargeFile);
+}
+
+long set_status_flags(int fd, int flags) {
+  Descriptor& file = descriptor(fd);
+  if (file.flags() & O_PATH) return -EBADF;
+  if (file.is_ours())
+    return set_flags(file, (file.flags() & ~kChangeableFlags) | (flags & kChangeableFlags));
+  if (file.kind == Kind::harmless) return sys(SYS_fcntl, fd, F_SETFL, flags);
+  const long now = sys(SYS_fcntl, fd, F_GETFL);
+  if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT)))
+    return std::min(now, 0L);
+  if (file.holds_output && flags == (now | O_APPEND) && !is_settled())
+    return hold_append_mode(fd, file);
+  AHEAD_PASS(pass(words(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl"));
+  if (file.kind == Kind::inherited)
+    file.own.flags = (file.own.flags & ~O_APPEND) | (flags & O_APPEND);
+  return 0;
+}
+
+long count_unread(int fd, int* count) {
+  if (descriptor(fd).kind == Kind::pipe) {
+    const long unread = unread_in_pipe(fd);
+    AHEAD_PASS(unread);
+    return give(count, static_cast<int>(unread));
+  }
+  uint64_t offset;
+  struct stat status;
+  AHEAD_PASS(current_offset(fd, offset));
+  AHEAD_PASS(sys_fstat(fd, &status));
+  return give(count, static_cast<int>(status.st_size - offset));
+}
+
+bool only_asks(unsigned request) {
+  constexpr unsigned kTcgets2 = 0x802c542a;
+  for (const unsigned asking : {TCGETS, TIOCGWINSZ, TIOCGSID, TIOCOUTQ, FIONREAD}) {
+    if (request == asking) return true;
+  }
+  return request == kTcgets2;
+}
+
+}  // namespace
+
+long sys_close(int fd) {
+  if (is_hidden(fd)) return -EBADF;
+  AHEAD_PASS(keep_in_epoll(fd));
+  if (program().borrowed_count > 0) keep_mapped_file(fd);
+  const long result = sys(SYS_close, fd);
+  if (result != -EBADF) forget(fd);
+  return result;
+}
+
+long sys_close_range(unsigned first, unsigned last, unsigned flags) {
+  if (first > last || flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) return -EINVAL;
+  flags &= CLOSE_RANGE_CLOEXEC;
+  if (first < kFirstHiddenFd)
+    AHEAD_PASS(sys(SYS_close_range, first, std::min<unsigned>(last, kFirstHiddenFd - 1), flags));
+  if (last >= kHiddenFdEnd)
+    AHEAD_PASS(sys(SYS_close_range, std::max<unsigned>(first, kHiddenFdEnd), last, flags));
+  for (unsigned fd = first; fd <= last && fd < static_cast<unsigned>(program().descriptor_end);
+       fd++) {
+    if (!flags) forget(fd);
+    if (flags && descriptor(fd) != Descriptor{}) descriptor(fd).cloexec = true;
+  }
+  return 0;
+}
+
+long sys_dup(int fd) { return sys_fcntl(fd, F_DUPFD, 0); }
+
+long sys_dup3(int fd, int as, int flags) {
+  if (is_hidden(as)) return -EBADF;
+  AHEAD_PASS(keep_in_epoll(as));
+  return duplicate(fd, flags & O_CLOEXEC, [&] { return sys(SYS_dup3, fd, as, flags); });
+}
+
+long sys_dup2(int fd, int as) {
+  if (fd != as) return sys_dup3(fd, as, 0);
+  AHEAD_PASS(sys_fcntl(fd, F_GETFD, 0));
+  return fd;
+}
+
+long sys_fcntl(int fd, int command, long argument) {
+  const Words call = words(SYS_fcntl, fd, command, argument);
+  if (is_hidden(fd)) return -EBADF;
+  switch (command) {
+    case F_DUPFD:
+    case F_DUPFD_CLOEXEC:
+      return duplicate(fd, command == F_DUPFD_CLOEXEC, [&] { return call_now(call); });
+    case F_GETFD:
+    case F_GETPIPE_SZ:
+
+    case F_GET_SEALS:
+      return call_now(call);
+    case F_SETFD:
+      return set_cloexec(fd, argument & FD_CLOEXEC);
+    case F_GETFL:
+      return get_status_flags(fd);
+    case F_SETFL:
+      return set_status_flags(fd, static_cast<int>(argument));
+    case F_GETLK:
+    case F_OFD_GETLK:
+    case F_SETLK:
+    case F_SETLKW:
+    case F_OFD_SETLK:
+    case F_OFD_SETLKW:
+      return lock_range(fd, command, reinterpret_cast<struct flock*>(argument));
+    default:
+      return pass(call, "f", "fcntl");
+  }
+}
+
+long sys_ioctl(int fd, unsigned request, long argument) {
+  const Words call = words(SYS_ioctl, fd, request, argument);
+  auto* number = reinterpret_cast<int*>(argument);
+  const Kind kind = descriptor(fd).kind;
+  if (is_hidden(fd)) return -EBADF;
+  if (request == FIOCLEX || request == FIONCLEX) return set_cloexec(fd, request == FIOCLEX);
+  if (request == FIONBIO) {
+    const long flags = get_status_flags(fd);
+    AHEAD_PASS(flags);
+    if (!readable(number)) return -EFAULT;
+    return set_status_flags(fd,
+                            static_cast<int>(*number ? flags | O_NONBLOCK : flags & ~O_NONBLOCK));
+  }
+  if (request == FIONREAD && descriptor(fd).is_ours()) return count_unread(fd, number);
+  if (request == FICLONE || request == FICLONERANGE) return -EOPNOTSUPP;
+  if (kind == Kind::share || kind == Kind::pipe) return -ENOTTY;
+  if (request == TIOCGPGRP) {
+    AHEAD_PASS(call_now(call));
+    *number = known_group(*number);
+    return 0;
+  }
+  if (request == TIOCSPGRP && readable(number)) {
+    const pid_t group = real_group(*number);
+    return pass(words(SYS_ioctl, fd, request, &group), "", "changing the process group");
+  }
+  if (request == FIONREAD) AHEAD_PASS(await_held_streams());
+  if (only_asks(request) || kind == Kind::harmless) return call_now(call);
+  return pass(call, kind == Kind::local ? "f" : "", "ioctl");
+}
+
+}  // namespace ahead::run

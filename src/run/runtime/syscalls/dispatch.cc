@@ -1,0 +1,234 @@
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/loader/sites.h"
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/guarded.h"
+#include "run/runtime/mm/mapped_locks.h"
+#include "run/runtime/mm/shared_memory.h"
+#include "run/runtime/mm/watched.h"
+#include "run/runtime/syscalls/mutexes.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/table.h"
+#include "run/runtime/vfs/glance.h"
+
+extern "C" const char __executable_start[];
+
+namespace ahead::run {
+namespace {
+
+using enum Rule::Treatment;
+
+constexpr long kFirstX32Call = 0x4000'0000;
+
+// Whether the call reads Program::still or writes elsewhere, and so learns nothing new.
+bool only_copies_still(const Words& call) {
+  const Ino still = program().still.ino;
+  if (still == Ino::none) return true;
+  const auto is_still = [&](int argument) {
+    return descriptor(static_cast<int>(call.arguments[argument])).ino == still;
+  };
+  if (call.number == SYS_copy_file_range) return is_still(0) && !is_still(2);
+  return call.number == SYS_read ? is_still(0) : call.number == SYS_write && !is_still(0);
+}
+
+long follow_rule(const Words& call) {
+  if (call.number == kInsideJobCall) return 0;
+  const Rule* rule = rule_for(call.number);
+  if (!rule) program().note_oddity();
+  if (!rule) return call.number >= kFirstX32Call ? -ENOSYS : pass(call, "", "another system call");
+  if (rule->handle) return rule->handle(call);
+  if (rule->treatment == refused) return -ENOSYS;
+  return rule->treatment == waits ? pass(call, rule->roles, rule->name)
+                                  : pass_at_once(call, rule->roles);
+}
+
+class Filter {
+ public:
+  void load(size_t offset) {
+    add(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(offset)));
+  }
+  void keep_bits(uint32_t bits) { add(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, bits)); }
+  // Two instructions: the upper half, rounded down to the size of the borrowed place.
+  void load_place_of_argument(size_t which) {
+    load(offsetof(seccomp_data, args) + 8 * which + 4);
+    keep_bits(~uint32_t{(kBorrowedPlaceBytes >> 32) - 1});
+  }
+  void give(uint32_t action) { add(BPF_STMT(BPF_RET | BPF_K, action)); }
+  // The next `count` instructions run only if what was loaded is, or is not, `value`.
+  void when(uint32_t value, uint8_t count) {
+    add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, count));
+  }
+  void unless(uint32_t value, uint8_t count) {
+    add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, count, 0));
+  }
+
+  long install() {
+    const sock_fprog whole{count_, instructions_};
+    AHEAD_PASS(sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+    return sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &whole);
+  }
+
+ private:
+  void add(sock_filter instruction) { instructions_[count_++] = instruction; }
+
+  sock_filter instructions_[512];
+  unsigned short count_ = 0;
+};
+
+}  // namespace
+
+long dispatch(const Words& call) {
+  notice_real_pipes();
+  if (!only_copies_still(call)) program().still.ino = Ino::none;
+  const StoringCall storing(call);
+  if (program().borrowed_count > 0) tend_loans(call);
+  if (program().mapped_lock_count > 0) end_unmapped_locks();
+  const long result = follow_rule(call);
+  if (await_verdict() < 0 || result == kRestart) return kRestart;
+  if (actor().refusal.is_fresh) actor().refusal = {};
+  follow_writes();
+  // Its next store may tell others of this call, through a file that they have mapped too.
+  if (find_mapping(Ino::none) && !is_settled()) completely([] { return settle("a mapped file"); });
+  return result;
+}
+
+extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
+  enter_runtime(*frame);
+  Frame& given = *frame;
+  const long number = given[REG_RAX];
+  const long result = dispatch({number,
+                                {given[REG_RDI], given[REG_RSI], given[REG_RDX], given[REG_R10],
+                                 given[REG_R8], given[REG_R9]}});
+  Frame& returning = *thread().frame;
+  returning[REG_RAX] = result == kRestart ? number : result;
+  if (result == kRestart) returning[REG_RIP] -= 2;
+  leave_runtime();
+  return &returning;
+}
+
+extern "C" [[gnu::used]] long handle_fast_call(const Words* call) {
+  if (!is_fast_call(call->number)) return kRestart;
+  if (const std::optional<long> result = glance(*call)) return *result;
+  enter_runtime_fast();
+  // A thread that is cancelled while it blocks must be unwound from the program's own code.
+  const bool transfers =
+      call->number == SYS_read || call->number == SYS_write || call->number == SYS_writev;
+  const bool may_be_cancelled =
+      program().is_threaded() &&
+      (call->number == SYS_wait4 || (transfers && !is_file(static_cast<int>(call->arguments[0]))));
+  const long result = may_be_cancelled ? kRestart : dispatch(*call);
+  unlock_program();
+  return result;
+}
+
+long install_filter() {
+  Filter filter;
+  filter.load(offsetof(seccomp_data, arch));
+  filter.unless(AUDIT_ARCH_X86_64, 1);
+  filter.give(SECCOMP_RET_ERRNO | ENOSYS);
+  // The number comes first, so that the kernel can remember what is always allowed.
+  filter.load(offsetof(seccomp_data, nr));
+  constexpr uint32_t kCommonest[] = {SYS_rt_sigprocmask, SYS_newfstatat,  SYS_close,
+                                     SYS_pread64,        SYS_fcntl,       SYS_openat,
+                                     SYS_mmap,           SYS_rt_sigaction};
+  const auto untrapped_count = std::ranges::count(all_rules(), untrapped, &Rule::treatment);
+  auto storing = std::ranges::count(all_rules(), true, &Rule::stores);
+  constexpr size_t kFutexLength = 4 + std::size(kInheritingOperations);
+  constexpr size_t kPointers = 5, kPointersLength = 3 * kPointers + 1;
+  size_t to_skip =
+      std::size(kCommonest) + 1 + kFutexLength + 2 * untrapped_count - storing + kPointersLength;
+  if (to_skip > UINT8_MAX) return -E2BIG;
+  for (const uint32_t number : kCommonest) filter.unless(number, --to_skip);
+  filter.when(SYS_futex, kFutexLength);
+  filter.load(offsetof(seccomp_data, args[1]));
+  filter.keep_bits(FUTEX_CMD_MASK);
+  for (size_t left = std::size(kInheritingOperations); left > 0; left--)
+    filter.unless(kInheritingOperations[left - 1], left);
+  filter.give(SECCOMP_RET_ALLOW);
+  filter.load(offsetof(seccomp_data, nr));
+  for (const Rule& rule : all_rules()) {
+    if (rule.treatment != untrapped || rule.stores) continue;
+    filter.when(rule.number, 1);
+    filter.give(SECCOMP_RET_ALLOW);
+  }
+  for (const Rule& rule : all_rules()) {
+    if (!rule.stores) continue;
+    --storing > 0 ? filter.unless(rule.number, storing) : filter.when(rule.number, kPointersLength);
+  }
+  for (size_t i = 0; i < kPointers; i++) {
+    filter.load_place_of_argument(i);
+    filter.unless(kBorrowedPlace >> 32, kPointersLength - 3 * (i + 1));
+  }
+  filter.give(SECCOMP_RET_ALLOW);
+  constexpr uint32_t kOnMemory[] = {SYS_munmap, SYS_mprotect, SYS_msync};
+  filter.load_place_of_argument(0);
+  filter.unless(kBorrowedPlace >> 32, 1 + 2 * std::size(kOnMemory) + 6 + 5);
+  filter.load(offsetof(seccomp_data, nr));
+  for (const uint32_t number : kOnMemory) {
+    filter.when(number, 1);
+    filter.give(SECCOMP_RET_ALLOW);
+  }
+  filter.when(SYS_madvise, 5);
+  filter.load(offsetof(seccomp_data, args[2]));
+  filter.when(MADV_WIPEONFORK, 1);  // it would wipe checkpoints too
+  filter.give(SECCOMP_RET_ERRNO | EINVAL);
+  filter.unless(MADV_DONTFORK, 1);
+  filter.give(SECCOMP_RET_ALLOW);
+  filter.when(SYS_mmap, 4);
+  filter.load(offsetof(seccomp_data, args[3]));
+  filter.keep_bits(MAP_ANONYMOUS | MAP_SHARED);
+  filter.when(MAP_ANONYMOUS, 1);
+  filter.give(SECCOMP_RET_ALLOW);
+
+  // Only the clocks of processor time need us.
+  constexpr clockid_t kPlainClocks[] = {CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW,
+                                        CLOCK_BOOTTIME};
+  filter.when(SYS_clock_gettime, 1 + 2 * std::size(kPlainClocks));
+  filter.load(offsetof(seccomp_data, args[0]));
+  for (const clockid_t clock : kPlainClocks) {
+    filter.when(clock, 1);
+    filter.give(SECCOMP_RET_ALLOW);
+  }
+
+  // The runtime's own calls come from its first mebibyte.
+  const auto start = reinterpret_cast<uint64_t>(__executable_start);
+  filter.load(offsetof(seccomp_data, instruction_pointer) + 4);
+  filter.when(start >> 32, 4);
+  filter.load(offsetof(seccomp_data, instruction_pointer));
+  filter.keep_bits(~uint32_t{kMiB - 1});
+  filter.when(static_cast<uint32_t>(start), 1);
+  filter.give(SECCOMP_RET_ALLOW);
+  filter.give(SECCOMP_RET_TRAP);
+  return filter.install();
+}
+
+void print_table() {
+  constexpr std::pair<Rule::Treatment, std::string_view> kRows[] = {
+      {untrapped, "harmless, not trapped"},
+      {harmless, "harmless"},
+      {undoable, "undoable"},
+      {waits, "waits"},
+      {refused, "refused"}};
+  for (const auto& [treatment, title] : kRows) {
+    Path row;
+    row.assign("| ");
+    row.append(title);
+    row.append(" |");
+    for (const Rule& rule : all_rules()) {
+      if (rule.treatment == treatment) {
+        row.append(" `");
+        row.append(rule.name);
+        row.append("`");
+      }
+    }
+    row.append(" |\n");
+    sys(SYS_write, 1, row.bytes, row.length);
+  }
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,204 @@
+#include "run/runtime/syscalls/epoll.h"
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/poll.h"
+
+namespace ahead::run {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+std::span<Interest> interests() { return {program().interests, program().interest_count}; }
+
+// The rest keep their order.
+void drop(Interest& interest) {
+  std::copy(&interest + 1, interests().data() + interests().size(), &interest);
+  program().interest_count--;
+}
+
+// Forgets those that have been closed, and gives the kernel those of this set that have turned
+// real.
+long tidy(int epoll) {
+  for (size_t i = interests().size(); i-- > 0;) {
+    Interest& interest = interests()[i];
+    const Descriptor& end = descriptor(interest.fd);
+    if (end.in_epoll && (end.kind == Kind::pipe || interest.set != descriptor(epoll).epoll_set))
+      continue;
+    if (end.in_epoll) {
+      epoll_event event{interest.events ?: EPOLLONESHOT, {.u64 = interest.data}};
+      AHEAD_PASS(settle("epoll"));
+      const long added = sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event);
+      if (added != -EEXIST) AHEAD_PASS(added);
+    }
+    drop(interest);
+  }
+  return 0;
+}
+
+// Of the harmless devices, only this one can be polled.
+bool is_random(int fd) {
+  constexpr dev_t kRandom = 1 << 8 | 8;
+  struct stat status;
+  return sys(SYS_fstat, fd, &status) == 0 && status.st_rdev == kRandom;
+}
+
+Interest* find_interest(uint32_t set, int fd) {
+  const auto found = std::ranges::find_if(
+      interests(), [&](const Interest& one) { return one.set == set && one.fd == fd; });
+  return found == interests().end() ? nullptr : &*found;
+}
+
+long change_interest(uint32_t set, int operation, int fd, const epoll_event* event) {
+  Interest* interest = find_interest(set, fd);
+  if (operation != EPOLL_CTL_ADD && operation != EPOLL_CTL_MOD && operation != EPOLL_CTL_DEL)
+    return -EINVAL;
+  if (operation != EPOLL_CTL_DEL && !readable(event)) return -EFAULT;
+  if ((operation == EPOLL_CTL_ADD) == (interest != nullptr)) return interest ? -EEXIST : -ENOENT;
+  if (operation == EPOLL_CTL_DEL) return drop(*interest), 0;
+  if (!interest) interest = &program().interests[program().interest_count++];
+  *interest = {set, fd, event->events | EPOLLERR | EPOLLHUP, event->data.u64};
+  program().descriptors[fd].in_epoll = true;
+  for (const Thread& other : program().threads) {
+    if (other.awaits_events) sys(SYS_tgkill, program().real_pid, other.real_tid, kPokeSignal);
+  }
+  return 0;
+}
+
+// Interests are one process's own, so a set that is used while two processes have it is handed
+// over.
+long claim(int epoll) {
+  Description* set = descriptor(epoll).epoll_set ? descriptor(epoll).shared : nullptr;
+  if (!set) return 0;
+  // A child that is on its way through execve is about to let go.
+  constexpr timespec kMoment = to_span(kMillisecond / 4);
+  for (int tries = 0; tries < 80 && set->holders > 1 && !set->handed_over; tries++)
+    sys(SYS_nanosleep, &kMoment, 0);
+  const long shared = step([&]() -> long {
+    if (set->holders > 1 || set->handed_over) return 1;
+    return set->released.observe(actor()) ? 0 : need_checkpoint();
+  });
+  return shared == 1 ? hand_over_epoll(epoll) : shared;
+}
+
+// Returns how many events there are; perhaps 0 before the time is up.
+long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, const uint64_t* mask) {
+  AHEAD_PASS(claim(epoll));
+  AHEAD_PASS(tidy(epoll));
+  const uint32_t set = descriptor(epoll).epoll_set;
+  pollfd fds[1 + kMaxInterests];
+  PipeEdge edges[1 + kMaxInterests];
+  fds[0] = {.fd = epoll, .events = POLLIN};
+  size_t count = 1;
+  for (const Interest& interest : interests()) {
+    if (interest.set != set || interest.events == 0) continue;
+    edges[count] = {(interest.events & EPOLLET) != 0, interest.reported};
+    fds[count++] = {.fd = interest.fd, .events = static_cast<short>(interest.events)};
+  }
+  thread().awaits_events = true;
+  const long ready = poll_once({fds, count}, timeout, mask, edges);
+  thread().awaits_events = false;
+  if (ready <= 0) return ready;
+  AHEAD_PASS(fds[0].revents ? settle("epoll") : await_verdict());
+  const long theirs =
+      fds[0].revents ? sys(SYS_epoll_wait, epoll, events.data(), events.size(), 0) : 0;
+  AHEAD_PASS(theirs);
+  size_t filled = theirs;
+  for (size_t i = 1; i < count && filled < events.size(); i++) {
+    Interest* found = fds[i].revents ? find_interest(set, fds[i].fd) : nullptr;
+    if (!found) continue;
+    events[filled++] = {static_cast<uint16_t>(fds[i].revents), {.u64 = found->data}};
+    found->reported = edges[i].now;
+    if (found->events & EPOLLONESHOT) found->events = 0;
+    // To the back, so that each gets its turn.
+    std::rotate(found, found + 1, interests().data() + interests().size());
+  }
+  return static_cast<long>(filled);
+}
+
+}  // namespace
+
+long sys_epoll_create1(int flags) {
+  OwnedFd made(sys(SYS_epoll_create1, flags));
+  if (made.get() < 0 || flags == 0) return made.keep();
+  Descriptor set{.cloexec = true, .epoll_set = ++program().epoll_sets};
+  AHEAD_PASS(step(
+      [&] { return set.shared = &Description::open(actor(), process(), {.flags = O_RDWR}), 0; }));
+  return install(made, set);
+}
+
+long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
+  if (is_file(fd) || (descriptor(fd).kind == Kind::harmless && !is_random(fd))) return -EPERM;
+  AHEAD_PASS(hand_over_epoll(fd));
+  AHEAD_PASS(claim(epoll));
+  AHEAD_PASS(tidy(epoll));
+  const bool is_pipe = descriptor(fd).kind == Kind::pipe;
+  const uint32_t set = descriptor(epoll).epoll_set;
+  if (is_pipe && set && (interests().size() < kMaxInterests || find_interest(set, fd)))
+    return change_interest(set, operation, fd, event);
+  if (is_pipe) AHEAD_PASS(make_pipe_real(fd));
+  return pass(words(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "",
+              "epoll");
+}
+
+long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec* timeout,
+                      const uint64_t* mask) {
+  if (count <= 0) return -EINVAL;
+  if ((timeout && !readable(timeout)) || (mask && !readable(mask)) || !writable(events, count))
+    return -EFAULT;
+  timespec left = timeout ? *timeout : timespec{};
+  for (;;) {
+    const bool last_look = timeout && has_passed(&left);
+    const long got =
+        look_once(epoll, {events, static_cast<size_t>(count)}, timeout ? &left : nullptr, mask);
+    if (got != 0 || last_look) return got;
+  }
+}
+
+long sys_epoll_pwait(int epoll, epoll_event* events, int count, int milliseconds,
+                     const uint64_t* mask) {
+  const auto timeout = from_milliseconds(milliseconds);
+  return sys_epoll_pwait2(epoll, events, count, timeout ? &*timeout : nullptr, mask);
+}
+
+long sys_epoll_wait(int epoll, epoll_event* events, int count, int milliseconds) {
+  return sys_epoll_pwait(epoll, events, count, milliseconds, nullptr);
+}
+
+long keep_in_epoll(int fd) {
+  if (!descriptor(fd).in_epoll || descriptor(fd).kind != Kind::pipe) return 0;
+  const Description* end = descriptor(fd).shared;
+  const std::span all(program().descriptors, program().descriptor_end);
+  if (end->holders < 2 && std::ranges::count(all, end, &Descriptor::shared) < 2) return 0;
+  for (const Descriptor& set : all) {
+    if (set.epoll_set && find_interest(set.epoll_set, fd))
+      AHEAD_PASS(hand_over_epoll(static_cast<int>(&set - all.data())));
+  }
+  return 0;
+}
+
+long hand_over_epoll(int fd) {
+  const uint32_t set = descriptor(fd).epoll_set;
+  if (set == 0) return 0;
+  AHEAD_PASS(settle("epoll"));
+  // If another process has done it, those that it knew of have turned real, and may be gone again.
+  const bool second = std::atomic_ref(descriptor(fd).shared->handed_over).exchange(true);
+  notice_real_pipes();
+  for (size_t i = interests().size(); i-- > 0;) {
+    Interest& interest = interests()[i];
+    if (interest.set != set || !descriptor(interest.fd).in_epoll) continue;
+    if (second && descriptor(interest.fd).kind != Kind::pipe) {
+      drop(interest);
+    } else {
+      completely([&] { return make_pipe_real(interest.fd); });
+    }
+  }
+  AHEAD_PASS(completely([&] { return tidy(fd); }));
+  for (Descriptor& same : std::span(program().descriptors, program().descriptor_end)) {
+    if (same.epoll_set == set) same.epoll_set = 0;
+  }
+  return 0;
+}
+
+}  // namespace ahead::run

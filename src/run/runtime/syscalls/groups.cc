@@ -1,0 +1,59 @@
+#include "run/runtime/syscalls/groups.h"
+
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/signals.h"
+
+namespace ahead::run {
+namespace {
+
+long change_group(const Words& call) {
+  const long result = call_now(call);
+  AHEAD_PASS(result);
+  const Turn turn;
+  job().processes.note_group(process());
+  return result > 0 ? process().pid : 0;
+}
+
+}  // namespace
+
+pid_t real_group(pid_t group) {
+  const Turn turn;
+  return job().processes.groups.real(group);
+}
+
+pid_t known_group(pid_t real) {
+  const Turn turn;
+  return job().processes.groups.known(real);
+}
+
+long sys_setpgid(pid_t pid, pid_t group) {
+  const bool own = pid == 0 || pid == process().pid;
+  // A new group concerns nobody else yet, and a checkpoint stays behind in the old one.
+  if (own && (group == 0 || group == process().pid)) {
+    AHEAD_PASS(await_verdict());
+    return process().group == process().pid && !program().leads_session
+               ? 0
+               : change_group(words(SYS_setpgid, 0, 0));
+  }
+  AHEAD_PASS(settle("changing the process group"));
+  if (own) return change_group(words(SYS_setpgid, 0, real_group(group)));
+  return ask_supervisor(
+      {.kind = Note::Kind::set_group, .child = pid, .group = group == pid ? 0 : real_group(group)},
+      "changing the process group");
+}
+
+long sys_getpgid(pid_t pid) {
+  long real = pid;
+  AHEAD_PASS(translate_pid(real));
+  const long group = sys(SYS_getpgid, real);
+  return group < 0 ? group : known_group(static_cast<pid_t>(group));
+}
+
+long sys_setsid() {
+  AHEAD_PASS(settle("changing the process group"));
+  const long session = change_group(words(SYS_setsid));
+  program().leads_session |= session > 0;
+  return session;
+}
+
+}  // namespace ahead::run

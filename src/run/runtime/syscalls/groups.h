@@ -1,0 +1,16 @@
+// Process groups and sessions.
+#pragma once
+
+#include <sys/types.h>
+
+namespace ahead::run {
+
+long sys_setpgid(pid_t pid, pid_t group);
+long sys_getpgid(pid_t pid);
+long sys_setsid();
+
+// See GroupNames.
+pid_t real_group(pid_t group);
+pid_t known_group(pid_t real);
+
+}  // namespace ahead::run

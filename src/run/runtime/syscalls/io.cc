@@ -1,0 +1,292 @@
+#include "run/runtime/syscalls/io.h"
+
+#include <linux/fs.h>
+#include <sys/uio.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/syscalls/limits.h"
+#include "run/runtime/syscalls/names.h"
+#include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/signals.h"
+#include "run/runtime/syscalls/status.h"
+#include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/copies.h"
+#include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/mutate.h"
+
+namespace ahead::run {
+namespace {
+
+using Kind = Descriptor::Kind;
+using Offset = std::optional<uint64_t>;
+
+// One step writes this much at most, so a larger append may have another's in its middle.
+constexpr size_t kLargestWrite = 1 * kMiB;
+
+// The arguments of any call of the read or write families.
+struct Transfer {
+  long decode(const Words& call) {
+    const long* arguments = call.arguments;
+    const long n = call.number;
+    const bool plain = n == SYS_read || n == SYS_write || n == SYS_pread64 || n == SYS_pwrite64;
+    const bool with_flags = n == SYS_preadv2 || n == SYS_pwritev2;
+    const bool sequential = n == SYS_read || n == SYS_write || n == SYS_readv || n == SYS_writev ||
+                            (with_flags && arguments[3] == -1);
+    if (with_flags && arguments[5] & ~(RWF_HIPRI | RWF_DSYNC | RWF_SYNC)) return -EOPNOTSUPP;
+    syncs = with_flags && arguments[5] & (RWF_DSYNC | RWF_SYNC);
+    if (!sequential && arguments[3] < 0) return -EINVAL;
+    if (!sequential) offset = arguments[3];
+    single = {reinterpret_cast<void*>(arguments[1]), static_cast<size_t>(arguments[2])};
+    if (!plain && single.iov_len > 1024) return -EINVAL;
+    parts = plain ? std::span(&single, 1)
+                  : std::span(static_cast<iovec*>(single.iov_base), single.iov_len);
+    return plain || readable(parts.data(), parts.size()) ? 0 : -EFAULT;
+  }
+
+  iovec single;
+  std::span<iovec> parts;
+  Offset offset;
+  bool syncs = false;
+};
+
+// Something that has been moved counts for more than the error that came after.
+long partly(size_t done, long error) { return done > 0 ? static_cast<long>(done) : error; }
+
+// The bytes are taken first and the offset moved after. If somebody seeks in between, they have
+// seen that the read has not happened yet, so it starts again, and asks them to leave it time.
+long read_sequentially(int fd, std::span<char> bytes) {
+  for (uint32_t tries = 1;; tries++) {
+    Descriptor& file = descriptor(fd);
+    std::optional<uint32_t> seeks;
+    if (file.shared) seeks = file.shared->seeks;
+    uint64_t offset;
+    AHEAD_PASS(current_offset(fd, offset));
+    // Who reads again at the end is waiting for the file to grow, and wants a new answer.
+    if (file.met_end) file.vouched = {};
+    const long got = read_at(fd, bytes, offset);
+    file.met_end = got == 0;
+    if (got <= 0) return got;
+    const long moved =
+        set_offset(file, offset + got, file.shared ? Offset(offset) : std::nullopt, seeks);
+    if (moved != -EBUSY) return moved < 0 ? moved : got;
+    file.shared->spoiled_reads = tries;
+  }
+}
+
+long read_ours(int fd, std::span<char> bytes, Offset offset) {
+  const Descriptor& file = descriptor(fd);
+  if (!file.may_read()) return -EBADF;
+  if (file.kind == Kind::pipe) return offset ? -ESPIPE : read_pipe(fd, bytes);
+  return offset ? read_at(fd, bytes, *offset) : read_sequentially(fd, bytes);
+}
+
+long keep_to_size_limit(int fd, std::span<const char>& bytes, Offset offset) {
+  uint64_t start = offset.value_or(0);
+  if (descriptor(fd).flags() & O_APPEND) {
+    struct stat status;
+    AHEAD_PASS(sys_fstat(fd, &status));
+    start = status.st_size;
+  } else if (!offset) {
+    AHEAD_PASS(current_offset(fd, start));
+  }
+  const uint64_t limit = *program().size_limit;
+  bytes = bytes.first(std::min(bytes.size(), limit - std::min(limit, start)));
+  return bytes.empty() ? refuse_oversize() : 0;
+}
+
+long write_part(int fd, std::span<const char> bytes, Offset offset) {
+  Descriptor& file = descriptor(fd);
+  // One byte in a pipe is a token, as make's are.
+  if (file.is_temporary || (file.kind == Kind::pipe && bytes.size() > 1)) pass_on_readings();
+  if (file.kind == Kind::pipe) return offset ? -ESPIPE : write_pipe(fd, bytes);
+  if (program().size_limit) AHEAD_PASS(keep_to_size_limit(fd, bytes, offset));
+  if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));
+  if (file.kind == Kind::local) return write_local(fd, file, bytes, offset);
+  if (!(file.flags() & O_APPEND) && (offset || !file.follows_end()))
+    AHEAD_PASS(stop_following_end(file.ino));
+  note_own_write(file.ino);
+  if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
+  const long number = offset ? SYS_pwrite64 : SYS_write;
+  return pass(words(number, fd, bytes.data(), bytes.size(), offset.value_or(0)), "f",
+              "a mapped file");
+}
+
+// Calls `move(bytes, offset)` for one piece after another, until one falls short.
+long in_pieces(int fd, std::span<const iovec> parts, Offset offset, auto move) {
+  size_t done = 0;
+  for (const iovec& part : parts) {
+    for (std::span rest(static_cast<char*>(part.iov_base), part.iov_len); !rest.empty();) {
+      const std::span<char> piece = rest.first(std::min(rest.size(), kLargestWrite));
+      const auto attempt = [&] { return move(piece, offset ? Offset(*offset + done) : offset); };
+      // Once part of it is done, the call can no longer start over.
+      const bool insists = done > 0 && descriptor(fd).kind != Kind::pipe;
+      long moved = insists ? completely(attempt) : attempt();
+      if (moved >= 0 && await_verdict() < 0) moved = kRestart;
+      if (moved < 0) return partly(done, moved);
+      done += moved;
+      if (static_cast<size_t>(moved) < piece.size()) return done;
+      rest = rest.subspan(moved);
+    }
+  }
+  return done;
+}
+
+long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) {
+  if (!descriptor(fd).may_write()) return -EBADF;
+  const auto write = [&](std::span<const char> piece, Offset at) -> long {
+    const size_t good = readable_bytes(piece.data(), piece.size());
+    return good > 0 ? write_part(fd, piece.first(good), at) : -EFAULT;
+  };
+  const long written = in_pieces(fd, parts, transfer.offset, write);
+  if (written > 0 && transfer.syncs && is_file(fd))
+    AHEAD_PASS(completely([&] { return sys_fsync(fd); }));
+  return written;
+}
+
+bool is_too_long_to_join(std::span<const iovec> parts) {
+  size_t size = 0;
+  for (const iovec& part : parts) size += std::min(part.iov_len, Thread::kScratchBytes + 1);
+  return parts.size() > 1 && size > Thread::kScratchBytes;
+}
+
+// In the scratch room, unless there is only one part. Cut short if it is too large for that, or at
+// a bad pointer.
+long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
+  if (parts.size() == 1) {
+    bytes = {static_cast<char*>(parts[0].iov_base), parts[0].iov_len};
+    return 0;
+  }
+  const std::span<char> room = scratch<char>(Thread::kScratchBytes);
+  size_t size = 0;
+  for (const iovec& part : parts) {
+    const size_t wanted = std::min(part.iov_len, room.size() - size);
+    const size_t taken =
+        copy ? readable_bytes(part.iov_base, wanted) : writable_bytes(part.iov_base, wanted);
+    if (copy) memcpy(room.data() + size, part.iov_base, taken);
+    size += taken;
+    if (taken < wanted && size == 0) return -EFAULT;
+    if (taken < wanted) break;
+  }
+  bytes = room.first(size);
+  return 0;
+}
+
+long write_stream_now(const Words& call, const Descriptor& stream) {
+  const FileId id = stream.id;
+  const long written = pass(call, "", "writing outside");
+  if (written <= 0 || !job().outlets.might_have(id)) return written;
+  // Others have output held for it, and stream_offset() counts from there.
+  const Turn turn;
+  Outlet* outlet = job().outlets.find(id);
+  if (outlet && outlet->kind == Outlet::Kind::stream) outlet->saved_size += written;
+  return written;
+}
+
+long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count) {
+  const Descriptor& source = descriptor(from);
+  if (!source.may_read()) return -EBADF;
+  if ((from_offset && !writable(from_offset)) || (to_offset && !writable(to_offset)))
+    return -EFAULT;
+  if ((from_offset && *from_offset < 0) || (to_offset && *to_offset < 0)) return -EINVAL;
+  uint64_t offset = from_offset ? *from_offset : 0;
+  if (!from_offset) AHEAD_PASS(current_offset(from, offset));
+  const std::span<char> buffer = scratch<char>(std::min(count, kLargestWrite / 4));
+  const long got = read_at(from, buffer, offset);
+  if (got <= 0) return got;
+  const long written = sys_write(words(to_offset ? SYS_pwrite64 : SYS_write, to, buffer.data(), got,
+                                       to_offset ? *to_offset : 0));
+  AHEAD_PASS(written);
+  AHEAD_PASS(await_verdict());
+  if (to_offset) *to_offset += written;
+  if (from_offset) *from_offset += written;
+  if (!from_offset) completely([&] { return set_offset(descriptor(from), offset + written); });
+  return written;
+}
+
+}  // namespace
+
+long read_at(int fd, std::span<char> bytes, uint64_t offset) {
+  Descriptor& file = descriptor(fd);
+  if (file.is_folder) return -EISDIR;
+  if (file.kind == Kind::local) return read_local(fd, file, bytes, offset);
+  if (!job().overlay.is_mapped(file.ino)) return read_share(file.ino, file.vouched, bytes, offset);
+  return pass(words(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f", "a mapped file");
+}
+
+long write_bytes(int fd, std::span<const char> bytes) {
+  return sys_write(words(SYS_write, fd, bytes.data(), bytes.size()));
+}
+
+long sys_read(const Words& call) {
+  const int fd = call.arguments[0];
+  if (is_hidden(fd)) return -EBADF;
+  if (descriptor(fd).kind == Kind::harmless) return sleep_in(call);
+  if (descriptor(fd).reads_signals && call.number == SYS_read) return read_signals(call);
+  if (!descriptor(fd).is_ours()) return take_input(call, "reading from outside");
+  Transfer transfer;
+  AHEAD_PASS(transfer.decode(call));
+  if (is_too_long_to_join(transfer.parts) && is_file(fd)) {
+    return in_pieces(fd, transfer.parts, transfer.offset,
+                     [&](std::span<char> piece, Offset at) { return read_ours(fd, piece, at); });
+  }
+  std::span<char> bytes;
+  AHEAD_PASS(join(transfer.parts, false, bytes));
+  const long got = read_ours(fd, bytes, transfer.offset);
+  if (got <= 0 || transfer.parts.size() == 1) return got;
+  bytes = bytes.first(got);
+  for (const iovec& part : transfer.parts) {
+    const size_t size = std::min(part.iov_len, bytes.size());
+    memcpy(part.iov_base, bytes.data(), size);
+    bytes = bytes.subspan(size);
+  }
+  return got;
+}
+
+long sys_write(const Words& call) {
+  const int fd = call.arguments[0];
+  const Descriptor& to = descriptor(fd);
+  if (is_hidden(fd)) return -EBADF;
+  if (to.kind == Kind::harmless) return call_now(call);
+  if (!to.is_ours() && is_settled()) return write_stream_now(call, to);
+  Transfer transfer;
+  AHEAD_PASS(transfer.decode(call));
+  if (to.is_ours() && is_too_long_to_join(transfer.parts))
+    return write_ours(fd, transfer.parts, transfer);
+  std::span<char> bytes;
+  AHEAD_PASS(join(transfer.parts, true, bytes));
+  const iovec whole{bytes.data(), bytes.size()};
+  if (to.is_ours()) return write_ours(fd, {&whole, 1}, transfer);
+  const bool holdable =
+      !transfer.offset && !transfer.syncs && bytes.size() <= kLargestWrite && !program().size_limit;
+  const long held = holdable ? hold_stream_write(fd, to, bytes) : -EWOULDBLOCK;
+  return held == -EWOULDBLOCK ? write_stream_now(call, to) : held;
+}
+
+long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
+  if (!is_file(from)) return pass(words(SYS_sendfile, to, from, offset, count), "ff", "sendfile");
+  const Descriptor &source = descriptor(from), &target = descriptor(to);
+  if (!source.may_read() || (target.is_ours() && !target.may_write())) return -EBADF;
+  if (source.is_folder || (is_file(to) && target.flags() & O_APPEND)) return -EINVAL;
+  return copy(from, offset, to, nullptr, count);
+}
+
+long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
+                         unsigned flags) {
+  if (flags != 0) return -EINVAL;
+  // As between two file systems: the caller falls back to read and write.
+  if (!is_file(from) || !is_file(to)) return -EXDEV;
+  const Descriptor &source = descriptor(from), &target = descriptor(to);
+  if (source.is_folder || target.is_folder) return -EISDIR;
+  if (target.flags() & O_APPEND) return -EBADF;
+  // The kernel knows whether the ranges overlap.
+  if (source.ino == target.ino && source.id == target.id)
+    return pass(words(SYS_copy_file_range, from, from_offset, to, to_offset, count, 0), "f-f",
+                "a copy within one file");
+  return copy(from, from_offset, to, to_offset, count);
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,211 @@
+#include "run/runtime/syscalls/locks.h"
+
+#include <sys/file.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/mapped_locks.h"
+#include "run/runtime/mm/shared_memory.h"
+#include "run/runtime/mm/watched.h"
+#include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/status.h"
+#include "run/runtime/vfs/mutate.h"
+#include "run/runtime/vfs/path.h"
+
+namespace ahead::run {
+namespace {
+
+// Needs the job's lock.
+Description& process_locks_on(Ino ino) {
+  Description* locks = find_process_locks(ino);
+  if (!locks) locks = &Description::open(actor(), process(), {});
+  locks->role = Description::Role::process_locks;
+  return *locks;
+}
+
+// A lock covers the process's shared mappings too. Opening a file on the mount drops pages that
+// another client has changed, and fsync saves those that we have.
+long refresh_mappings() {
+  if (!program().had_shared_memory) return 0;
+  for (const Hold& hold : process().holds) {
+    if (hold.description->mapped == Ino::none) continue;
+    AHEAD_PASS(settle_files("a mapped file"));
+    Path path;
+    set_path_by_inode(path, hold.description->mapped);
+    const long writable = sys(SYS_open, path.c_str(), O_RDWR | O_CLOEXEC);
+    const OwnedFd file(writable == -EACCES ? sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC)
+                                           : writable);
+    if (file.get() == -ENOENT || file.get() == -ESTALE) continue;  // removed long ago
+    AHEAD_PASS(file.get());
+    AHEAD_PASS(sys(SYS_fsync, file.get()));
+  }
+  release_unmapped();
+  return 0;
+}
+
+long take(int fd, Mutation lock, bool by_process, bool waits) {
+  Descriptor& file = descriptor(fd);
+  lock.ino = file.ino;
+  AHEAD_PASS(step([&] {
+    if (!by_process) share_description(file);
+    Description& owner = by_process ? process_locks_on(file.ino) : *file.shared;
+    owner.locked = file.ino;
+    owner.locks[lock.has(Mutation::kFlock)].taken = true;
+    lock.owner = owner.opened_at;
+    return 0;
+  }));
+  // What was read before the lock says nothing about what is there under it, in any file.
+  for (Descriptor& other : std::span(program().descriptors, program().descriptor_end))
+    other.vouched = {};
+  if (lock.mode != F_WRLCK) AHEAD_PASS(refresh_mappings());
+  for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
+    if (waits)
+      AHEAD_PASS(
+          step([&] { return job().locks.in_way_of(lock) ? need_bell(job().locks.freed) : 0; }));
+    // A lock that is often taken is not worth running ahead of.
+    thread().cautious = lock.mode != F_UNLCK && job().hot.has(key_of_locks(lock.ino));
+    if (thread().cautious) AHEAD_PASS(settle("a lock that is taken"));
+    const long result = completely([&] { return mutate(lock, true); });
+    if (result == 0 && lock.mode != F_UNLCK)
+      return completely(
+          [&] { return follow_loans(true) ?: refresh_watched(lock.ino) ?: refresh_mappings(); });
+    if (result != -EAGAIN || !waits) return result;
+    timespec left = to_span(pause);
+    const long slept = sleep_in(words(SYS_nanosleep, &left, &left));
+    if (slept < 0) return thread().restarts ? kRestart : slept;
+  }
+}
+
+long describe(const LockRange& conflict, bool by_process, struct flock& range) {
+  if (conflict.type == F_UNLCK) {
+    range.l_type = F_UNLCK;
+    return 0;
+  }
+  range = {.l_type = static_cast<short>(conflict.type),
+           .l_start = static_cast<off_t>(conflict.offset),
+           .l_len = static_cast<off_t>(conflict.length),
+           .l_pid = by_process ? 0 : -1};
+  return 0;
+}
+
+// Part of a step. Only a whole lock will do: the server joins those that touch.
+long find_own_conflict(const Mutation& lock, LockRange& conflict) {
+  OwnLocks::Held* held = job().locks.in_way_of(lock);
+  if (!held || !held->is_whole) return 0;
+  conflict = {.type = static_cast<uint32_t>(held->exclusive ? F_WRLCK : F_RDLCK),
+              .offset = held->start,
+              .length = held->end == OwnLocks::kEndless ? 0 : held->end - held->start};
+  return held->mark.observe(actor()) ? 0 : need_checkpoint();
+}
+
+long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& range) {
+  const Description* owner = by_process ? find_process_locks(file.ino) : file.shared;
+  lock.flags = Mutation::kOnlyTests;
+  lock.ino = file.ino;
+  lock.owner = owner ? owner->opened_at : 0;
+  LockRange own{.type = F_UNLCK};
+  AHEAD_PASS(step([&] { return find_own_conflict(lock, own); }));
+  if (own.type != F_UNLCK) return await_verdict() ?: describe(own, by_process, range);
+  if (!job().hot.has(key_of_locks(file.ino))) {
+    const long guessed = mutate(lock, true);
+    if (guessed == 0) return await_verdict() ?: (range.l_type = F_UNLCK, 0);
+    if (guessed == kRestart) return guessed;
+  }
+  AHEAD_PASS(settle_files("testing a lock"));
+  const LockRange wanted{file.ino, owner ? owner->opened_at : 0, lock.mode, lock.offset,
+                         lock.length};
+  AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
+  return describe(process().answer.conflict, by_process, range);
+}
+
+// A process can be checkpointed again once it has freed all that it locked.
+void note_local_lock(Descriptor& file, const struct flock& range) {
+  constexpr uint64_t kEndless = UINT32_MAX;
+  const bool from_start = range.l_whence == SEEK_SET;
+  const uint64_t end =
+      from_start && range.l_len > 0 ? range.l_start + uint64_t(range.l_len) : kEndless;
+  if (range.l_type != F_UNLCK) {
+    file.locked_below = std::clamp<uint64_t>(end, file.locked_below, kEndless);
+  } else if (from_start && range.l_start == 0) {
+    if (range.l_len == 0 || (end >= file.locked_below && file.locked_below < kEndless))
+      file.locked_below = 0;
+  }
+}
+
+long lock_on_disk(const Words& call) {
+  program().touches_outside = true;
+  return pass(call, "f", "a lock on local disk");
+}
+
+}  // namespace
+
+long sys_flock(int fd, int operation) {
+  if (descriptor(fd).kind != Descriptor::Kind::share)
+    return lock_on_disk(words(SYS_flock, fd, operation));
+  if (descriptor(fd).flags() & O_PATH) return -EBADF;
+  const int kind = operation & ~LOCK_NB;
+  if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return -EINVAL;
+  const uint32_t mode = kind == LOCK_SH ? F_RDLCK : kind == LOCK_EX ? F_WRLCK : F_UNLCK;
+  const auto set = [&](uint32_t to, bool waits) {
+    return take(fd, {.verb = Verb::lock, .flags = Mutation::kFlock, .mode = to}, false, waits);
+  };
+  // As on a local disk, a conversion gives up the old lock: two that upgrade must not deadlock.
+  if (kind == LOCK_EX && owns_locks(descriptor(fd))) {
+    const long taken = set(mode, false);
+    if (taken != -EAGAIN) return taken;
+    AHEAD_PASS(set(F_UNLCK, false));
+    if (operation & LOCK_NB) return taken;
+  }
+  return set(mode, !(operation & LOCK_NB));
+}
+
+long lock_range(int fd, int command, struct flock* range) {
+  const bool by_process = command == F_SETLK || command == F_SETLKW || command == F_GETLK;
+  const bool tests = command == F_GETLK || command == F_OFD_GETLK;
+  const Descriptor& file = descriptor(fd);
+  if (file.kind != Descriptor::Kind::share) {
+    const long result = lock_on_disk(words(SYS_fcntl, fd, command, range));
+    if (result < 0 || !by_process || tests) return result;
+    if (fd < program().descriptor_end)
+      note_local_lock(descriptor(fd), *range);
+    else
+      program().unclonable = true;
+    program().took_local_locks = true;
+    return 0;
+  }
+  if (!(tests ? writable(range) : readable(range))) return -EFAULT;
+  const short type = range->l_type;
+  if (type != F_RDLCK && type != F_WRLCK && type != F_UNLCK) return -EINVAL;
+  if (tests && type == F_UNLCK) return -EINVAL;
+  if (!tests && ((type == F_RDLCK && !file.may_read()) || (type == F_WRLCK && !file.may_write())))
+    return -EBADF;
+  uint64_t from = 0;
+  if (range->l_whence == SEEK_CUR) AHEAD_PASS(current_offset(fd, from));
+  if (range->l_whence == SEEK_END) {
+    struct stat status;
+    AHEAD_PASS(sys_fstat(fd, &status));
+    from = status.st_size;
+  }
+  if (range->l_whence < SEEK_SET || range->l_whence > SEEK_END) return -EINVAL;
+  int64_t start;
+  if (__builtin_add_overflow(from, range->l_start, &start)) return -EOVERFLOW;
+  if (start < 0 || start + std::min(range->l_len, off_t{0}) < 0) return -EINVAL;
+  if (range->l_len > 0 && range->l_len - 1 > INT64_MAX - start) return -EOVERFLOW;
+  start += std::min(range->l_len, off_t{0});
+  const int64_t length = range->l_len < 0 ? -range->l_len : range->l_len;
+  const Description* mapping = find_mapping(file.ino);
+  const bool mapped = ((mapping && mapping->state.flags == O_RDWR) || has_borrowed(file.ino)) &&
+                      (start != 0 || range->l_len != 0);
+  const Mutation lock{
+      .verb = Verb::lock,
+      .flags = mapped ? Mutation::kMapped : 0u,
+      .mode = static_cast<uint32_t>(type),
+      .offset = static_cast<uint64_t>(start),
+      .length = static_cast<uint64_t>(length - 1 == INT64_MAX - start ? 0 : length)};
+  if (tests) return test(file, lock, by_process, *range);
+  return take(fd, lock, by_process, command == F_SETLKW || command == F_OFD_SETLKW);
+}
+
+}  // namespace ahead::run

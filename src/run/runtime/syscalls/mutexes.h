@@ -1,0 +1,22 @@
+// A mutex holds its owner's id. A thread keeps that through a rollback, but the kernel then knows
+// it by another, and so would take it for no owner of a robust or priority-inheriting mutex.
+#pragma once
+
+#include <linux/futex.h>
+
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+
+// These are trapped, and made of plain waits. No priority is inherited.
+inline constexpr int kInheritingOperations[] = {FUTEX_LOCK_PI,         FUTEX_LOCK_PI2,
+                                                FUTEX_TRYLOCK_PI,      FUTEX_UNLOCK_PI,
+                                                FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI};
+long sys_futex(const Words& call);
+
+// Each writes the kernel's id into the robust mutexes that are held by those about to end: this
+// thread, or all.
+void bequeath_own_mutexes();
+void bequeath_all_mutexes();
+
+}  // namespace ahead::run

@@ -1,0 +1,149 @@
+#include "run/runtime/syscalls/names.h"
+
+#include <linux/fs.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/change.h"
+#include "run/runtime/vfs/facts.h"
+#include "run/runtime/vfs/local.h"
+
+namespace ahead::run {
+namespace {
+
+long find_vacancy(int base, const char* path, bool for_folder, Target& target) {
+  AHEAD_PASS(resolve_name(base, path, target));
+  if (target.present) return -EEXIST;
+  return target.ends_in_slash && !for_folder ? -ENOENT : 0;
+}
+
+Mutation creation(const Target& target, mode_t mode) {
+  return {.verb = Verb::create, .folder = target.folder, .name = target.name, .mode = mode};
+}
+
+// Linux looks for these two before it minds a slash or a second file system.
+long refuse_if_folder_is_gone(const Target& target) {
+  if (!target.in_share) return is_in_removed_local_folder(target) ? -ENOENT : 0;
+  Inode folder;
+  AHEAD_PASS(know(target.folder, Aspect::access, folder));
+  return folder.links == 0 ? -ENOENT : 0;
+}
+
+long refuse_if_above(const Target& upper, const Target& lower, int error) {
+  if (!upper.present || !upper.is_folder()) return 0;
+  if (!upper.in_share) return is_within_local(lower, FileId::of(upper.status)) ? -error : 0;
+  for (Ino at = lower.folder; at != upper.inode.ino;) {
+    if (at == Ino::root || at == Ino::none) return 0;
+    AHEAD_PASS(know_name(at, "..", {}, at));
+  }
+  return -error;
+}
+
+}  // namespace
+
+long sys_mkdirat(int base, const char* path, mode_t mode) {
+  Target target;
+  AHEAD_PASS(find_vacancy(base, path, true, target));
+  return change(creation(target, S_IFDIR | (mode & 01777 & ~program().umask)), {&target},
+                "mkdir on local disk",
+                [&] { return words(SYS_mkdirat, target.base, target.path, mode); });
+}
+
+long sys_mknodat(int base, const char* path, mode_t mode, unsigned device) {
+  if (S_ISDIR(mode)) return -EPERM;
+  if (S_ISLNK(mode)) return -EINVAL;
+  Target target;
+  AHEAD_PASS(find_vacancy(base, path, false, target));
+  return change(creation(target, (mode & S_IFMT ? mode : mode | S_IFREG) & ~program().umask),
+                {&target}, "mknod on local disk",
+                [&] { return words(SYS_mknodat, target.base, target.path, mode, device); });
+}
+
+long sys_symlinkat(const char* text, int base, const char* path) {
+  const std::optional<std::string_view> given = readable_text(text);
+  if (!given) return -EFAULT;
+  if (given->empty()) return -ENOENT;
+  if (given->size() >= kMaxPath) return -ENAMETOOLONG;
+  Target target;
+  AHEAD_PASS(find_vacancy(base, path, false, target));
+  Mutation link = creation(target, S_IFLNK | 0777);
+  link.data = *given;
+  return change(link, {&target}, "a link on local disk",
+                [&] { return words(SYS_symlinkat, text, target.base, target.path); });
+}
+
+long sys_linkat(int from_base, const char* from, int to_base, const char* to, int flags) {
+  if (flags & ~(AT_SYMLINK_FOLLOW | AT_EMPTY_PATH)) return -EINVAL;
+  Target old, added;
+  AHEAD_PASS(find(from_base, from,
+                  (flags & AT_EMPTY_PATH) | (flags & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW),
+                  old));
+  AHEAD_PASS(find_vacancy(to_base, to, false, added));
+  if (old.in_share != added.in_share) return refuse_if_folder_is_gone(added) ?: -EXDEV;
+  return change(
+      {.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
+      {&old, &added}, "a link on local disk", [&] {
+        return words(SYS_linkat, old.base, old.path, added.base, added.path,
+                     old.kernel_follows ? AT_SYMLINK_FOLLOW : 0);
+      });
+}
+
+long sys_unlinkat(int base, const char* path, int flags) {
+  if (flags & ~AT_REMOVEDIR) return -EINVAL;
+  Target target;
+  AHEAD_PASS(resolve_name(base, path, target));
+  if (!target.present) return -ENOENT;
+  if (!flags && target.is_folder()) return -EISDIR;
+  if (!flags && target.ends_in_slash) return -ENOTDIR;
+  if (!flags && !target.in_share) return remove_local_file(target);
+  if (target.in_share && !target.has_plain_name()) {
+    return target.name == "." ? -EINVAL : target.name == ".." ? -ENOTEMPTY : -EBUSY;
+  }
+  return change({.verb = Verb::remove,
+                 .flags = flags ? Mutation::kFolder : 0u,
+                 .folder = target.folder,
+                 .name = target.name},
+                {&target}, "rmdir on local disk",
+                [&] { return words(SYS_unlinkat, target.base, target.path, flags); });
+}
+
+long sys_renameat2(int from_base, const char* from, int to_base, const char* to, unsigned flags) {
+  Target old, fresh;
+  AHEAD_PASS(resolve_name(from_base, from, old));
+  AHEAD_PASS(resolve_name(to_base, to, fresh));
+  if (old.in_share != fresh.in_share) return -EXDEV;
+  if (old.in_share) {
+    if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return -EINVAL;
+    if (!old.has_plain_name()) return -EBUSY;
+    if (!fresh.has_plain_name()) return flags & RENAME_NOREPLACE ? -EEXIST : -EBUSY;
+  }
+  if (!old.present) return -ENOENT;
+  if (fresh.present && flags == RENAME_NOREPLACE) return -EEXIST;
+  if (!fresh.present && flags == RENAME_EXCHANGE) return -ENOENT;
+  const bool slash_after_file =
+      (old.ends_in_slash && !old.is_folder()) ||
+      (fresh.ends_in_slash && !(flags == RENAME_EXCHANGE ? fresh : old).is_folder());
+  // The mount cannot tell these two, should the call come to wait.
+  const bool moves_folder = old.in_share && old.folder != fresh.folder &&
+                            (old.is_folder() || (fresh.present && fresh.is_folder()));
+  if (slash_after_file || moves_folder) {
+    AHEAD_PASS(refuse_if_folder_is_gone(fresh));
+    AHEAD_PASS(refuse_if_above(old, fresh, EINVAL));
+    AHEAD_PASS(refuse_if_above(fresh, old, flags == RENAME_EXCHANGE ? EINVAL : ENOTEMPTY));
+  }
+  if (slash_after_file) return -ENOTDIR;
+  if (const long held = old.in_share ? kUseMount : hold_rename(old, fresh, flags);
+      held != kUseMount)
+    return held;
+  const Mutation rename{.verb = Verb::rename,
+                        .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
+                                 (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),
+                        .folder = old.folder,
+                        .name = old.name,
+                        .to_folder = fresh.folder,
+                        .to_name = fresh.name};
+  return change(rename, {&old, &fresh}, "rename on local disk", [&] {
+    return words(SYS_renameat2, old.base, old.path, fresh.base, fresh.path, flags);
+  });
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,146 @@
+#include "run/runtime/syscalls/offsets.h"
+
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/status.h"
+#include "run/runtime/vfs/facts.h"
+#include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/holes.h"
+
+namespace ahead::run {
+namespace {
+
+using Kind = Descriptor::Kind;
+using Offset = std::optional<uint64_t>;
+
+constexpr long kWrittenSince = -ENODATA;
+
+// Part of a step: the file's size, if the last append through its description is its last change.
+long size_after_append(const Descriptor& file) {
+  const Description& description = *file.shared;
+  if (file.kind == Kind::local) {
+    Outlet* outlet = job().outlets.find(file.id);
+    const Position append = description.written.at();
+    // Nothing could confirm that no outsider appends first, except where only the job makes files.
+    if (!file.is_temporary || !outlet || outlet->mark.at() != append ||
+        append <= job().journal.last_rollback)
+      return kWrittenSince;
+    return outlet->mark.observe(actor()) ? outlet->status.st_size : need_checkpoint();
+  }
+  Inode inode;
+  AHEAD_PASS(peek_in_turn(file.ino, inode));
+  if (inode.content_version != description.appended.version) return kWrittenSince;
+  // A predicted version is never above the true one, so if it is right nobody has come between.
+  AHEAD_PASS(know_in_turn(file.ino, Aspect::content, inode));
+  return inode.size;
+}
+
+// Part of a step.
+long end_of_append(const Descriptor& file) {
+  const uint64_t end = file.shared->appended.end;
+  const bool released = file.shared->written.at() <= job().journal.released;
+  if (released && end != Description::kEndLost) return end;
+  const bool hot = !released && job().hot.has(key_of(file.ino, Aspect::content));
+  const long size = hot ? kWrittenSince : size_after_append(file);
+  if (size != kWrittenSince) return size;
+  return released ? -EIO : need_progress("where an append ended");
+}
+
+// Part of a step. Unlike any other move, this leaves it following the end, if it was.
+void note_end(Description& description, uint64_t end) {
+  description.move(actor(), {end, description.state.flags, description.state.follows_end});
+}
+
+void begin_seek(Description& description) {
+  constexpr Time kPauseForEachTry = 20'000;
+  if (const uint32_t tries = description.spoiled_reads.exchange(0); tries > 1) {
+    const timespec pause = to_span(tries * kPauseForEachTry);
+    sys(SYS_nanosleep, &pause, 0);
+  }
+  description.seeks++;
+}
+
+}  // namespace
+
+long current_offset(int fd, uint64_t& offset) {
+  const Descriptor& file = descriptor(fd);
+  offset = file.own.offset;
+  if (!file.shared) return 0;
+  return step([&]() -> long {
+    Description& description = *file.shared;
+    AHEAD_PASS(observe_state(description));
+    if (description.state.offset == Description::kAtEnd) {
+      const long end = end_of_append(file);
+      AHEAD_PASS(end);
+      note_end(description, end);
+    }
+    offset = description.state.offset;
+    return 0;
+  });
+}
+
+long prepare_offset_for_write(int fd) {
+  Descriptor& file = descriptor(fd);
+  if (file.flags() & O_APPEND && !file.shared) {
+    // The supervisor needs somewhere to note where the append ended.
+    AHEAD_PASS(await_verdict());
+    const Turn turn;
+    share_description(file);
+  }
+  const bool unknown = file.shared && file.shared->state.offset == Description::kAtEnd;
+  uint64_t offset;
+  return unknown && !(file.flags() & O_APPEND) && !file.follows_end() ? current_offset(fd, offset)
+                                                                      : 0;
+}
+
+long stop_following_end(Ino ino) {
+  for (const auto& output : std::span(job().inherited_outputs, job().inherited_output_count)) {
+    if (output.ino != ino) continue;
+    AHEAD_PASS(step([&]() -> long {
+      Description& log = *output.description;
+      if (!log.state.follows_end) return log.flagged.observe(actor()) ? 0 : need_checkpoint();
+      AHEAD_PASS(observe_state(log));
+      return log.move(actor(), {log.state.offset, log.state.flags}), 0;
+    }));
+  }
+  return 0;
+}
+
+long sys_lseek(int fd, int64_t offset, int whence) {
+  const Words call = words(SYS_lseek, fd, offset, whence);
+  Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
+  if (!file.is_ours()) {
+    if (file.kind == Kind::inherited && offset == 0 && whence == SEEK_CUR)
+      return stream_offset(fd, file);
+    AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_CUR));
+    return pass(call, "", "seeking outside");
+  }
+  if (file.flags() & O_PATH) return -EBADF;
+  if (whence < 0 || whence > SEEK_HOLE) return -EINVAL;
+  if (whence >= SEEK_DATA) {
+    const long edge = find_edge(fd, offset, whence);
+    if (edge == kUseMount) return pass(call, "f", "looking for holes");
+    AHEAD_PASS(edge);
+    return sys_lseek(fd, edge, SEEK_SET);
+  }
+  for (;;) {
+    if (file.shared) begin_seek(*file.shared);
+    uint64_t from = 0;
+    if (whence == SEEK_CUR) AHEAD_PASS(current_offset(fd, from));
+    if (whence == SEEK_END) {
+      struct stat status;
+      AHEAD_PASS(sys_fstat(fd, &status));
+      from = status.st_size;
+    }
+    int64_t to;
+    if (__builtin_add_overflow(from, offset, &to) || to < 0) return -EINVAL;
+    if (whence == SEEK_END && offset == 0 && file.follows_end())
+      return step([&] { return observe_state(*file.shared) ?: (note_end(*file.shared, to), to); });
+    const long moved =
+        set_offset(file, to, whence == SEEK_CUR && file.shared ? Offset(from) : std::nullopt);
+    file.met_end &= whence == SEEK_CUR;
+    if (moved != -EBUSY) return moved < 0 ? moved : to;
+  }
+}
+
+}  // namespace ahead::run

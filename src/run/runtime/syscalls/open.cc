@@ -1,0 +1,170 @@
+#include "run/runtime/syscalls/open.h"
+
+#include <unistd.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/vfs/copies.h"
+#include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/mutate.h"
+
+namespace ahead::run {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+constexpr dev_t device(unsigned major, unsigned minor) { return major << 8 | minor; }
+
+bool writes(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+bool is_unnamed(int flags) { return (flags & O_TMPFILE) == O_TMPFILE; }
+
+// As mkstemp and tmpfile make them.
+bool is_scratch(int flags, mode_t mode) {
+  return (flags & O_ACCMODE) == O_RDWR && flags & O_EXCL && mode == (S_IRUSR | S_IWUSR);
+}
+
+long make_placeholder(int flags) {
+  return sys(SYS_fcntl, kPlaceholderFd, flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
+}
+
+long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int flags) {
+  constexpr int kOnlyForOpen =
+      O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY | O_TMPFILE | O_NOFOLLOW | O_DIRECT;
+  AHEAD_PASS(await_verdict());
+  if (!is_folder && !(flags & (O_PATH | O_WRONLY))) note_reading(file.ino);
+  return install(placeholder, {.kind = Kind::share,
+                               .cloexec = (flags & O_CLOEXEC) != 0,
+                               .is_folder = is_folder,
+                               .own = {.flags = flags & ~kOnlyForOpen},
+                               .ino = file.ino,
+                               .folder = file.folder});
+}
+
+// As in /proc and /sys, whose file systems have no blocks.
+bool is_control_file(const Target& target) {
+  const struct stat& status = target.status;
+  const bool has_device = (status.st_dev >> 8 & 0xfff) != 0;
+  if (target.in_share || target.held || target.fd >= 0 || has_device || status.st_blocks > 0)
+    return false;
+  const OwnedFd file(sys(SYS_openat, target.base, target.path, O_PATH | O_CLOEXEC));
+  struct statfs system;
+  return S_ISREG(status.st_mode) && sys(SYS_fstatfs, file.get(), &system) == 0 &&
+         system.f_blocks == 0;
+}
+
+// A FIFO, a device, or a control file: even opening it can be seen.
+long open_outside(Target& target, int flags, mode_t mode) {
+  target.use_mount();
+  AHEAD_PASS(settle_files("opening a FIFO or device"));
+  program().touches_outside = true;
+  if (is_control_file(target)) program().note_oddity();
+  OwnedFd opened(call_outside(words(SYS_openat, target.base, target.path, flags, mode)));
+  if (opened.get() >= 0 && target.kernel_follows && S_ISFIFO(target.status.st_mode)) {
+    AHEAD_PASS(make_reopened_pipe_real(static_cast<int>(opened.get()), target.status.st_ino));
+  }
+  return install(opened, {});
+}
+
+long create_shared(Target& target, int flags, mode_t mode) {
+  OwnedFd placeholder(make_placeholder(flags));
+  AHEAD_PASS(placeholder.get());
+  Mutation create{.verb = Verb::create,
+                  .folder = is_unnamed(flags) ? target.inode.ino : target.folder,
+                  .name = is_unnamed(flags) ? "" : target.name,
+                  .mode = S_IFREG | (mode & 07777 & ~program().umask)};
+  const long result = mutate(create, true);
+  // Another process of the job has just made it.
+  if (result == -EEXIST && !(flags & O_EXCL)) return kRestart;
+  AHEAD_PASS(result);
+  if (is_scratch(flags, mode)) {
+    const Turn turn;
+    job().journal.scratch_file = create.ino;
+  }
+  return install_shared(placeholder, {create.ino, create.folder}, false, flags);
+}
+
+long open_in_share(Target& target, int flags, mode_t mode) {
+  if (!target.present || is_unnamed(flags)) return create_shared(target, flags, mode);
+  if (flags & O_PATH) return open_shared(target, flags);
+  const Inode& inode = target.inode;
+  if (inode.is_symlink()) return -ELOOP;
+  if (inode.is_folder() && (writes(flags) || flags & (O_CREAT | O_TRUNC))) return -EISDIR;
+  if (!inode.is_folder() && !inode.is_file()) return open_outside(target, flags, mode);
+  const int reading = (flags & O_ACCMODE) == O_WRONLY ? 0 : R_OK;
+  AHEAD_PASS(require(reading | (writes(flags) || flags & O_TRUNC ? W_OK : 0), target));
+  if (!(flags & O_TRUNC)) return open_shared(target, flags);
+
+  OwnedFd placeholder(make_placeholder(flags));
+  AHEAD_PASS(placeholder.get());
+  Mutation truncate{.verb = Verb::resize, .ino = inode.ino};
+  AHEAD_PASS(stop_following_end(inode.ino));
+  AHEAD_PASS(mutate(truncate, true));
+  return install_shared(placeholder, {inode.ino, target.folder}, false, flags);
+}
+
+// Whether a duplicate will do for /dev/stdout or its like, which could not be opened a second time
+// without the world's knowing.
+bool is_as_good_as_new(const Target& target, int flags) {
+  const Descriptor& open = descriptor(target.fd);
+  if (open.kind != Kind::pipe && open.kind != Kind::inherited) return false;
+  if ((flags ^ open.flags()) & O_NONBLOCK) return false;
+  if (writes(flags)) return open.may_write();
+  return open.may_read() && !S_ISREG(target.status.st_mode);  // a file is read from its start
+}
+
+long open_on_disk(Target& target, int flags, mode_t mode) {
+  if (!target.present) return create_local_file(target, flags, mode);
+  if (target.fd >= 0 && is_as_good_as_new(target, flags))
+    return sys_fcntl(target.fd, flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
+  if (is_unnamed(flags)) return create_unnamed_local_file(target, flags, mode);
+  if (flags & (O_CREAT | O_TRUNC) && target.is_folder()) return -EISDIR;
+  const Kind kind =
+      flags & O_PATH || S_ISLNK(target.status.st_mode) ? Kind::local : kind_of(target.status);
+  if (kind == Kind::local && !(writes(flags) && is_control_file(target)))
+    return open_local_file(target, flags);
+
+  const bool is_terminal = S_ISCHR(target.status.st_mode) && target.status.st_rdev == device(5, 0);
+  if (kind != Kind::harmless && !is_terminal) return open_outside(target, flags, mode);
+  AHEAD_PASS(await_verdict());
+  OwnedFd opened(sys(SYS_openat, target.base, target.path, flags, mode));
+  return install(opened, {.kind = kind, .cloexec = (flags & O_CLOEXEC) != 0});
+}
+
+}  // namespace
+
+Kind kind_of(const struct stat& status) {
+  if (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) return Kind::local;
+  // Null, zero, full, random and urandom, of the memory devices.
+  constexpr unsigned kHarmless = 1 << 3 | 1 << 5 | 1 << 7 | 1 << 8 | 1 << 9;
+  const uint64_t minor = status.st_rdev - device(1, 0);
+  return S_ISCHR(status.st_mode) && minor < 16 && kHarmless >> minor & 1 ? Kind::harmless
+                                                                         : Kind::outside;
+}
+
+long open_shared(const Target& target, int flags) {
+  OwnedFd placeholder(make_placeholder(flags));
+  return install_shared(placeholder, {target.inode.ino, target.folder}, target.inode.is_folder(),
+                        flags);
+}
+
+long sys_openat(int base, const char* path, int flags, mode_t mode) {
+  if (flags & O_PATH) flags &= O_PATH | O_CLOEXEC | O_DIRECTORY | O_NOFOLLOW;
+  if (is_unnamed(flags) && (!writes(flags) || flags & O_CREAT)) return -EINVAL;
+  if (flags & O_CREAT && flags & O_DIRECTORY) return -EINVAL;
+  const bool exclusive = flags & O_CREAT && flags & O_EXCL;
+  Target target;
+  if (flags & O_CREAT && readable_text(path).value_or("").ends_with('/'))
+    return resolve_name(base, path, target) ?: -EISDIR;
+  const Follow follow = flags & O_NOFOLLOW || exclusive ? Follow::no
+                        : flags & O_CREAT               ? Follow::to_create
+                                                        : Follow::yes;
+  AHEAD_PASS(resolve(base, path, follow, target));
+  if (flags & O_CREAT && target.ends_in_slash) return -EISDIR;
+  if (target.present && exclusive) return -EEXIST;
+  if (!target.present && !(flags & O_CREAT)) return -ENOENT;
+  if (target.present && flags & O_DIRECTORY && !target.is_folder()) return -ENOTDIR;
+  return target.in_share ? open_in_share(target, flags, mode) : open_on_disk(target, flags, mode);
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,176 @@
+#include "run/runtime/syscalls/pass.h"
+
+#include <asm/ioctls.h>
+#include <asm/termbits.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <linux/magic.h>
+#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/poll.h"
+#include "run/runtime/syscalls/signals.h"
+#include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/path.h"
+
+namespace ahead::run {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+// A real descriptor, at the right offset, that stands for one of ours during a call.
+class StandIn {
+ public:
+  StandIn() = default;
+  StandIn(const StandIn&) = delete;
+  ~StandIn() {
+    if (real_ != ours_) sys(SYS_close, real_);
+  }
+
+  long prepare(long& argument) {
+    const int fd = argument;
+    if (is_hidden(fd)) return -EBADF;
+    if (descriptor(fd).kind == Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
+    if (!descriptor(fd).is_ours()) return 0;
+    AHEAD_PASS(recall_loans(descriptor(fd)));
+    real_ = ours_ = fd;
+    return descriptor(fd).flags() & O_PATH ? 0 : current_offset(fd, offset_);
+  }
+
+  long open(long& argument) {
+    if (ours_ < 0) return 0;
+    const Descriptor& file = descriptor(ours_);
+    if (file.kind == Kind::share) {
+      Path path;
+      set_path_by_inode(path, file.ino);
+      const long opened = sys(SYS_open, path.c_str(), file.flags() | O_CLOEXEC);
+      AHEAD_PASS(opened);
+      argument = real_ = opened;
+    }
+    sys(SYS_lseek, real_, offset_, SEEK_SET);
+    return 0;
+  }
+
+  void finish() {
+    if (real_ != ours_) job().calls_on_mount++;
+    if (const Descriptor& file = descriptor(ours_); file.kind == Kind::local && file.may_write())
+      note_direct_change(file.id);
+    const long offset = ours_ < 0 ? -1 : sys(SYS_lseek, real_, 0, SEEK_CUR);
+    if (offset < 0 || static_cast<uint64_t>(offset) == offset_) return;
+    completely([&] { return set_offset(descriptor(ours_), offset); });
+  }
+
+ private:
+  int ours_ = -1;
+  int real_ = -1;
+  uint64_t offset_ = 0;
+};
+
+// The arguments of a call, as the kernel needs them.
+class Translation {
+ public:
+  Translation(const Words& call, std::string_view roles) : call_(call), roles_(roles) {}
+
+  // This may guess.
+  long prepare() {
+    for (size_t i = 0, files = 0, paths = 0; i < roles_.size(); i++) {
+      long& argument = call_.arguments[i];
+      if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].prepare(argument));
+      if (roles_[i] == 'i') AHEAD_PASS(translate_pid(argument));
+      if (roles_[i] == 'p' || roles_[i] == 'l') AHEAD_PASS(translate_path(i, targets_[paths++]));
+    }
+    return 0;
+  }
+
+  long run(long (*make_call)(const Words&)) {
+    for (size_t i = 0, files = 0; i < roles_.size(); i++) {
+      if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].open(call_.arguments[i]));
+    }
+    const long result = make_call(call_);
+    for (StandIn& stand_in : stand_ins_) stand_in.finish();
+    return result;
+  }
+
+ private:
+  long translate_path(size_t i, Target& target) {
+    long* base = i > 0 && roles_[i - 1] == 'd' ? &call_.arguments[i - 1] : nullptr;
+    const auto* path = reinterpret_cast<const char*>(call_.arguments[i]);
+    if (!path) return 0;
+    const int from = base ? static_cast<int>(*base) : AT_FDCWD;
+    AHEAD_PASS(
+        resolve(from, path, follow_unless(roles_[i] == 'l'), target, base ? AT_EMPTY_PATH : 0));
+    target.use_mount();
+    if (base) *base = target.base;
+    call_.arguments[i] = as_word(target.path);
+    return 0;
+  }
+
+  Words call_;
+  std::string_view roles_;
+  StandIn stand_ins_[2];
+  Target targets_[2];
+};
+
+// Whether a read of it may end without its becoming readable.
+bool times_out(int fd) {
+  timeval timeout{};
+  socklen_t size = sizeof timeout;
+  sys(SYS_getsockopt, fd, SOL_SOCKET, SO_RCVTIMEO, &timeout, &size);
+  termios terminal{};
+  const bool raw = sys(SYS_ioctl, fd, TCGETS, &terminal) == 0 && !(terminal.c_lflag & ICANON);
+  return timeout.tv_sec || timeout.tv_usec || (raw && terminal.c_cc[VMIN] == 0);
+}
+
+// An eventfd and its like refuse such a read before they look for input.
+bool is_too_short(const Words& call) {
+  if (call.number != SYS_read || static_cast<size_t>(call.arguments[2]) >= sizeof(uint64_t))
+    return false;
+  struct statfs kind;
+  return sys(SYS_fstatfs, call.arguments[0], &kind) == 0 && kind.f_type == ANON_INODE_FS_MAGIC;
+}
+
+// 0 once there is something to read.
+long await_input(int fd, bool nonblocking) {
+  AHEAD_PASS(await_held_streams());
+  pollfd input{.fd = fd, .events = POLLIN};
+  if (sys(SYS_poll, &input, 1, 0) != 0) return 0;
+  const long flags = sys(SYS_fcntl, fd, F_GETFL);
+  if (flags < 0 || (flags & O_ACCMODE) == O_WRONLY) return 0;
+  if (nonblocking || flags & O_NONBLOCK) return -EAGAIN;
+  // While one thread is in the call itself, the others cannot run ahead.
+  if (!program().is_threaded() || times_out(fd)) return 0;
+  const long result = sys_ppoll(&input, 1, nullptr, nullptr);
+  return result == -EINTR && thread().restarts ? kRestart : std::min(result, 0L);
+}
+
+}  // namespace
+
+long pass(const Words& call, std::string_view roles, const char* reason) {
+  if (roles.empty()) {
+    AHEAD_PASS(settle(reason));
+    return call_outside(call);
+  }
+  Translation translation(call, roles);
+  AHEAD_PASS(translation.prepare());
+  AHEAD_PASS(roles.find_first_of("fpl") == roles.npos ? settle(reason) : settle_files(reason));
+  return translation.run(call_outside);
+}
+
+long pass_at_once(const Words& call, std::string_view roles) {
+  Translation translation(call, roles);
+  AHEAD_PASS(translation.prepare());
+  return translation.run(call_now);
+}
+
+long take_input(const Words& call, const char* reason, bool nonblocking) {
+  AHEAD_PASS(repay_all_arrivals());
+  if ((!is_settled() || program().is_threaded()) && !is_too_short(call)) {
+    AHEAD_PASS(await_input(static_cast<int>(call.arguments[0]), nonblocking));
+  }
+  return pass(call, "", reason);
+}
+
+}  // namespace ahead::run

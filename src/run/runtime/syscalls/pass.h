@@ -1,0 +1,26 @@
+// The safety net: whatever cannot be undone waits until the process has no open guess, and is then
+// left to the kernel.
+#pragma once
+
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+
+inline long call_now(const Words& call) {
+  const long* a = call.arguments;
+  return raw_syscall(call.number, a[0], a[1], a[2], a[3], a[4], a[5]);
+}
+
+// `roles` has a letter for each argument, up to the last that the kernel cannot take as it is:
+//
+//   f  a descriptor          p  a path             i  a process or thread id
+//   d  where the next        l  the same, not      -  anything else
+//      path starts              following a link
+long pass(const Words& call, std::string_view roles, const char* reason);
+// For a call that changes nothing outside the process, and so does not wait.
+long pass_at_once(const Words& call, std::string_view roles);
+
+// A call that consumes input from its first argument, which a rollback could not give back.
+long take_input(const Words& call, const char* reason, bool nonblocking = false);
+
+}  // namespace ahead::run

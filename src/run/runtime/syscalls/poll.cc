@@ -1,0 +1,203 @@
+#include "run/runtime/syscalls/poll.h"
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/epoll.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/vfs/held.h"
+
+namespace ahead::run {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+// Half of the scratch room is for select's own array.
+constexpr size_t kMostPolled = Thread::kScratchBytes / sizeof(pollfd) / 2;
+
+// Needs the job's lock. After a rollback there is none.
+void stop_polling() {
+  for (Poller& poller : job().pollers) {
+    if (poller.process != &process() || poller.thread.thread != thread().real_tid) continue;
+    job().pollers.remove(poller);
+    return job().heap.destroy(poller);
+  }
+}
+
+// Returns how many pipes are ready. If none is, and we `will_sleep`, asks to be poked.
+// A lone pipe counts as empty for as long as it is `kept` for another reader.
+long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep, Time& kept) {
+  return step([&]() -> long {
+    long ready = 0;
+    uint64_t watched = 0;
+    for (pollfd& polled : fds) {
+      if (polled.fd < 0 || polled.fd >= program().descriptor_end) continue;
+      const Descriptor& end = program().descriptors[polled.fd];
+      if (end.kind != Kind::pipe) continue;
+      Pipe &incoming = *end.shared->pipe, &outgoing = incoming.outgoing();
+      PipeEdge* edge = edges ? &edges[&polled - fds.data()] : nullptr;
+      if (edge && !edge->matters) edge = nullptr;
+      const bool only_reads = edge && end.may_read() && !(polled.events & (POLLOUT | POLLWRNORM));
+      const uint64_t changes =
+          only_reads ? incoming.arrivals() : incoming.changes + outgoing.changes;
+      if (will_sleep && fds.size() == 1 && polled.events == POLLIN)
+        kept = incoming.kept_from(actor());
+      const bool is_quiet = kept > 0 || (edge && edge->reported == changes);
+      const long events = is_quiet ? 0 : pipe_events(polled.fd, polled.events);
+      AHEAD_PASS(events);
+      // If a write that it has counted were undone and made again, it would miss that edge.
+      if (events && only_reads && !incoming.observe_contents(actor(), incoming.unread()))
+        return need_checkpoint();
+      if (edge) edge->now = changes;
+      polled.revents = static_cast<short>(events);
+      ready += events != 0;
+      incoming.polled = outgoing.polled = true;
+      watched |= incoming.bit() | outgoing.bit();
+    }
+    if (ready > 0 || !will_sleep) return ready;
+    Poller& poller = job().heap.make<Poller>();
+    poller = {
+        .process = &process(), .thread = {program().real_pid, thread().real_tid}, .pipes = watched};
+    job().pollers.push(poller);
+    return 0;
+  });
+}
+
+// For at most `longest`, unless that is 0. Takes the time that it has slept off `timeout`.
+long sleep_on(std::span<pollfd> fds, timespec* timeout, Time longest, const uint64_t* mask) {
+  timespec slice = to_span(longest);
+  const bool sliced =
+      longest && (!timeout || timeout->tv_sec > slice.tv_sec || to_time(*timeout) > longest);
+  uint64_t real_mask;
+  const long result = sleep_with_mask(
+      words(SYS_ppoll, fds.data(), fds.size(), sliced ? &slice : timeout, &real_mask, 8), real_mask,
+      mask);
+  if (sliced && timeout) {
+    const timespec slept = to_span(longest - to_time(slice));
+    const bool borrows = timeout->tv_nsec < slept.tv_nsec;
+    *timeout = {timeout->tv_sec - slept.tv_sec - borrows,
+                timeout->tv_nsec - slept.tv_nsec + borrows * kSecond};
+  }
+  return result;
+}
+
+}  // namespace
+
+long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, PipeEdge* edges) {
+  const std::span<pollfd> theirs = scratch<pollfd>(fds.size());
+  long ready = 0;
+  bool any_pipe = false, any_theirs = false;
+  for (size_t i = 0; i < fds.size(); i++) {
+    const Kind kind = descriptor(fds[i].fd).kind;
+    if (kind == Kind::pipe && descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
+      AHEAD_PASS(make_pipe_real(fds[i].fd));
+      return 0;
+    }
+    const bool ours = kind == Kind::pipe || kind == Kind::share;
+    theirs[i] = {.fd = ours ? -1 : fds[i].fd, .events = fds[i].events};
+    fds[i].revents =
+        kind == Kind::share ? fds[i].events & (POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM) : 0;
+    ready += fds[i].revents != 0;
+    any_pipe |= kind == Kind::pipe;
+    any_theirs |= theirs[i].fd >= 0;
+  }
+  if (any_theirs) AHEAD_PASS(await_held_streams());
+  const bool may_sleep = ready == 0 && !has_passed(timeout);
+  Time kept = 0;
+  const long pipes = any_pipe ? check_pipes(fds, edges, may_sleep, kept) : 0;
+  AHEAD_PASS(pipes);
+  ready += pipes;
+
+  long result = 0;
+  if (ready == 0) {
+    result = sleep_on(theirs, timeout, kept ?: any_pipe ? to_time(kLookAgain) : 0, mask);
+    if (any_pipe && may_sleep) {
+      const Turn turn;
+      stop_polling();
+    }
+  } else if (any_theirs) {
+    result = sys(SYS_poll, theirs.data(), theirs.size(), 0);
+  }
+  AHEAD_PASS(result);
+  for (size_t i = 0; i < fds.size() && result > 0; i++) fds[i].revents |= theirs[i].revents;
+  return ready + result;
+}
+
+long sys_ppoll(pollfd* fds, size_t count, timespec* timeout, const uint64_t* mask) {
+  if (count > kMostPolled) return -EINVAL;
+  if (!writable(fds, count) || (timeout && !readable(timeout)) || (mask && !readable(mask)))
+    return -EFAULT;
+  for (const pollfd& polled : std::span(fds, count)) AHEAD_PASS(hand_over_epoll(polled.fd));
+  for (;;) {
+    const bool last_look = has_passed(timeout);
+    const long ready = poll_once({fds, count}, timeout, mask);
+    if (ready != 0 || last_look) return ready;
+  }
+}
+
+long sys_poll(pollfd* fds, size_t count, int milliseconds) {
+  auto timeout = from_milliseconds(milliseconds);
+  return sys_ppoll(fds, count, timeout ? &*timeout : nullptr, nullptr);
+}
+
+long sys_pselect6(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timespec* timeout,
+                  const uint64_t** mask) {
+  if (count < 0) return -EINVAL;
+  const struct {
+    uint64_t* bits;
+    short asks, answers;
+  } sets[] = {{in, POLLIN, POLLIN | POLLHUP | POLLERR},
+              {out, POLLOUT, POLLOUT | POLLERR},
+              {urgent, POLLPRI, POLLPRI}};
+  count = std::min(count, kMaxDescriptors);
+  for (const auto& set : sets) {
+    if (set.bits && !writable(set.bits, (count + 63) / 64)) return -EFAULT;
+  }
+  if (mask && !readable(mask)) return -EFAULT;
+  pollfd* fds = scratch<pollfd>(2 * kMostPolled).data() + kMostPolled;
+  size_t used = 0;
+  for (int fd = 0; fd < count; fd++) {
+    short events = 0;
+    for (const auto& set : sets)
+      events |= set.bits && set.bits[fd / 64] >> fd % 64 & 1 ? set.asks : 0;
+    if (events) fds[used++] = {.fd = fd, .events = events};
+  }
+  AHEAD_PASS(sys_ppoll(fds, used, timeout, mask ? *mask : nullptr));
+  AHEAD_PASS(await_verdict());
+  const std::span polled(fds, used);
+  if (std::ranges::any_of(polled, [](const pollfd& one) { return one.revents & POLLNVAL; }))
+    return -EBADF;
+  long ready = 0;
+  for (const auto& set : sets) {
+    for (const pollfd& one : polled) {
+      if (!(one.events & set.asks)) continue;
+      ready += (one.revents & set.answers) != 0;
+      if (!(one.revents & set.answers)) set.bits[one.fd / 64] &= ~(uint64_t{1} << one.fd % 64);
+    }
+  }
+  return ready;
+}
+
+long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeval* timeout) {
+  if (!timeout) return sys_pselect6(count, in, out, urgent, nullptr, nullptr);
+  if (!writable(timeout)) return -EFAULT;
+  timespec left{timeout->tv_sec + timeout->tv_usec / 1'000'000,
+                timeout->tv_usec % 1'000'000 * 1000};
+  const long result = sys_pselect6(count, in, out, urgent, &left, nullptr);
+  *timeout = {left.tv_sec, left.tv_nsec / 1000};
+  return result;
+}
+
+// These are trapped only so that freezing a thread does not cut its sleep short.
+long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
+  if (!readable(time)) return -EFAULT;
+  timespec rest = *time;
+  const long result = sleep_in(words(SYS_clock_nanosleep, clock, flags, &rest, &rest));
+  if (result == -EINTR && !(flags & TIMER_ABSTIME)) AHEAD_PASS(give_if_wanted(left, rest));
+  return result;
+}
+
+long sys_nanosleep(const timespec* time, timespec* left) {
+  return sys_clock_nanosleep(CLOCK_MONOTONIC, 0, time, left);
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,289 @@
+#include "run/runtime/syscalls/processes.h"
+
+#include <asm/prctl.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+
+#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/syscalls/mutexes.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/signals.h"
+
+#include "run/runtime/checkpoint/gift.h"
+#include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/mm/borrowed.h"
+
+namespace ahead::run {
+namespace {
+
+constexpr unsigned long kIdFlags = CLONE_PARENT_SETTID | CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID;
+constexpr unsigned long kAsSibling = CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD;
+
+// The child's own stack starts below a copy of our frame, through which it goes to the program.
+Frame& frame_for(Thread& child, void* stack) {
+  Frame& frame = copy_frame(*thread().frame, child.stack_top);
+  frame[REG_RAX] = 0;
+  if (stack) frame[REG_RSP] = as_word(stack);
+  return frame;
+}
+
+long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid,
+                   long tls) {
+  Thread* child = make_thread();
+  if (!child) return -ENOMEM;
+  child->program = &program();
+  Frame& frame = frame_for(*child, stack);
+  frame.alternate_stack = {.ss_flags = SS_DISABLE};
+  const long tid = start_thread(*child, frame, flags, parent_tid, child_tid, tls);
+  (tid < 0 ? program().ended_threads : program().threads).push(*child);
+  if (tid > 0) child->tid = child->real_tid = static_cast<pid_t>(tid);
+  return tid;
+}
+
+long bear_child(bool borrows_memory, Process*& child, auto then) {
+  int tries = 0;
+  bool wants_checkpoint = false;
+  return patiently([&]() -> long {
+    // Until it calls execve a vfork child runs in our memory, where a wrong guess could leave its
+    // mark. So its guesses are ours, and go back to our checkpoint.
+    if (std::exchange(wants_checkpoint, false)) checkpoint_in_advance(false);
+    const Turn turn;
+    AHEAD_PASS(admit_step());
+    Processes& processes = job().processes;
+    if (borrows_memory && processes.cut_waits)
+      return need_progress("a cut between spawns", processes.cut_done);
+    wants_checkpoint = borrows_memory && !actor().may_guess() && tries++ < 2;
+    if (wants_checkpoint) return need_nothing();
+    for (int fd = 0; fd < program().descriptor_end; fd++)
+      share_description(program().descriptors[fd]);
+    child = &job().processes.bear(process(), actor());
+    child->being_born = true;
+    child->spawning = child->holds_up_cuts = borrows_memory;
+    processes.spawning += borrows_memory;
+    processes.holding_up_cuts += borrows_memory;
+    if (!borrows_memory) actor().seal(*child, job().journal.tail());
+    program().forked_lately = !borrows_memory || job().has_spare_cores;
+    program().spawns += borrows_memory;
+    then();
+    return 0;
+  });
+}
+
+// Returns the child's pid, or the error.
+long finish_birth(Process& child, long real_pid) {
+  const Turn turn;
+  Processes& processes = job().processes;
+  child.being_born = false;
+  processes.name(child);
+  processes.wean(child);
+  if (real_pid < 0) processes.stillborn(child);
+  return real_pid < 0 ? real_pid : child.pid;
+}
+
+long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
+  Process* child = nullptr;
+  AHEAD_PASS(share_mappings());
+  Checkpoint* gift;
+  const uint64_t bytes = process().gifts_due ? footprint().bytes : kUnmeasured;
+  AHEAD_PASS(bear_child(false, child, [&] { gift = promise_gift(*child, bytes); }));
+  const long pid =
+      sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
+  const bool starts_again = pid > 0 && gift && make_gift(*gift);
+  if (pid != 0 && !starts_again) return finish_birth(*child, pid);
+  Program& mine = program();
+  mine.process = mine.actor = child;
+  mine.start_afresh();
+  mine.timer_count = 0;
+  mine.borrows_memory = mine.forked_lately = false;
+  forget_other_threads();
+  thread().used_before = 0;
+  begin_child();
+  thread().clear_tid = flags & CLONE_CHILD_CLEARTID ? child_tid : nullptr;
+  if (starts_again) {
+    sys(SYS_set_tid_address, thread().clear_tid);
+    recall_arrivals();
+    deliver_arrivals();
+  }
+  if (flags & CLONE_CHILD_SETTID) give(child_tid, child->pid);
+  if (stack) (*thread().frame)[REG_RSP] = as_word(stack);
+  return 0;
+}
+
+// A vfork child shares our memory but not our descriptors, so it gets a runtime of its own.
+Thread* lend_thread() {
+  Thread*& spawn = thread().spawn;
+  if (!spawn && !(spawn = make_thread_with_program())) return nullptr;
+  const Program& mine = program();
+  Program& copy = *spawn->program;
+  const auto listing = copy.listing;
+  memcpy(static_cast<void*>(&copy), &mine,
+         reinterpret_cast<const char*>(&mine.cwd_path) - reinterpret_cast<const char*>(&mine));
+  copy.cwd_path.assign(mine.cwd_path.text());
+  copy.executable_path.assign(mine.executable_path.text());
+  std::copy_n(mine.descriptors, mine.descriptor_end, copy.descriptors);
+  new (&copy.lock) Mutex;
+  copy.threads = copy.ended_threads = {};
+  copy.threads.push(*spawn);
+  copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
+  copy.start_afresh();
+  copy.timer_count = copy.mapped_lock_count = copy.reading_count = 0;
+  std::copy_n(mine.interests, mine.interest_count, copy.interests);
+  copy.borrows_memory = true;
+  spawn->number = thread().number;  // we sleep while it guesses for us
+  return spawn;
+}
+
+long spawn_child(void* stack) {
+  Process* child = nullptr;
+  AHEAD_PASS(prepare_to_spawn());
+  if (!lend_thread()) return -ENOMEM;
+  stop_glances();
+  AHEAD_PASS(bear_child(true, child, [] {}));
+  Thread& borrower = *lend_thread();
+  borrower.program->process = child;
+  // The child will overwrite our frame, which is below the program's stack pointer.
+  Thread& me = thread();
+  me.frame = &copy_frame(*me.frame, me.stack_top - STACK_BYTES + 32 * kKiB);
+  const long pid = start_thread(borrower, frame_for(borrower, stack),
+                                kAsSibling | CLONE_VM | CLONE_VFORK, &child->real_pid, nullptr, 0);
+  return finish_birth(*child, pid);
+}
+
+// Part of a step. The supervisor hands orphans on only once their parent's end has been released.
+long await_fate_of(const Process* parent) {
+  const bool ending = parent && parent->state != Process::State::running &&
+                      parent->life.at() > job().journal.released;
+  return ending ? need_progress("a parent that has ended") : 0;
+}
+
+long set_death_signal(unsigned long signal) {
+  if (signal > 64 || (signal && bit_of(static_cast<int>(signal)) & kReservedSignals))
+    return -EINVAL;
+  AHEAD_PASS(settle("a signal for the parent's end"));
+  return step([&]() -> long {
+    AHEAD_PASS(await_fate_of(process().parent));
+    process().death_signal = static_cast<int>(signal);
+    return 0;
+  });
+}
+
+}  // namespace
+
+long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid, long tls) {
+  if (flags & CLONE_THREAD) return create_thread(flags, stack, parent_tid, child_tid, tls);
+  const unsigned long sharing = flags & ~(kIdFlags | CSIGNAL | CLONE_VFORK);
+  if (sharing != 0 && !(sharing == CLONE_VM && flags & CLONE_VFORK)) return -EINVAL;
+  const long pid = sharing && !program().borrows_memory ? spawn_child(stack)
+                                                        : fork_child(flags, stack, child_tid);
+  if (pid > 0 && flags & CLONE_PARENT_SETTID) give(parent_tid, static_cast<pid_t>(pid));
+  return pid;
+}
+
+long sys_exit_group(int status) {
+  AHEAD_PASS(repay_all_arrivals());
+  stop_glances();
+  if (process().speculative()) keep_pending_signals();
+  bequeath_all_mutexes();
+  // The parent can be told at once, unless it may expect the kernel to have closed something.
+  if (!touches_outside()) {
+    const rusage usage = own_usage();
+    const Turn turn;
+    process().usage = usage;
+    if (program().is_threaded()) {
+      process().drop_pollers();
+    } else {
+      process().give_up_buffer();
+    }
+    job().processes.exit(process(), (status & 0xff) << 8);
+  }
+  return sys(SYS_exit_group, status);
+}
+
+long sys_exit(int status) {
+  if (!program().is_threaded()) return sys_exit_group(status);
+  bequeath_own_mutexes();
+  end_this_thread();
+  leave_runtime();
+  return sys(SYS_exit, status);
+}
+
+long sys_set_tid_address(int* address) {
+  sys(SYS_set_tid_address, thread().clear_tid = address);
+  return thread().tid;
+}
+
+long sys_getppid() {
+  return step([]() -> long {
+    Process* parent = process().parent;
+    if (&process() == job().first_process) return job().settings.supervisor;
+    if (!parent || parent->state == Process::State::running) return parent ? parent->pid : 1;
+    if (Processes::adopter_above(*parent)) AHEAD_PASS(await_fate_of(parent));
+    return parent->life.observe(actor()) ? 1 : need_checkpoint();
+  });
+}
+
+// A job is one user's, on the share and among its own processes.
+long sys_setresuid(uid_t real, uid_t effective, uid_t saved) {
+  const auto me = static_cast<uid_t>(sys(SYS_getuid));
+  const auto stays = [&](uid_t uid) { return uid == me || uid == static_cast<uid_t>(-1); };
+  if (stays(real) && stays(effective) && stays(saved)) return 0;
+  if (me == 0) complain("a job that runs ahead cannot change its user; use `ahead run --wait`");
+  return -EPERM;
+}
+
+long sys_prctl(const Words& call) {
+  auto* answer = reinterpret_cast<int*>(call.arguments[1]);
+  switch (static_cast<int>(call.arguments[0])) {
+    case PR_SET_PDEATHSIG:  // the kernel's ends the process with its supervisor
+      return set_death_signal(call.arguments[1]);
+    case PR_GET_PDEATHSIG:
+      return give(answer, process().death_signal);
+    case PR_SET_CHILD_SUBREAPER:
+      AHEAD_PASS(settle("adopting orphans"));
+      process().adopts_orphans = call.arguments[1] != 0;
+      return 0;
+    case PR_GET_CHILD_SUBREAPER:
+      return give<int>(answer, process().adopts_orphans);
+    case PR_SET_SECCOMP:
+    case PR_SET_SYSCALL_USER_DISPATCH:
+      return -EINVAL;
+    case PR_SET_NAME:
+    case PR_GET_NAME:
+    case PR_CAPBSET_READ:
+      return call_now(call);
+    default:
+      program().note_oddity();
+      return call_now(call);
+  }
+}
+
+long sys_arch_prctl(const Words& call) {
+  return call.arguments[0] == ARCH_SET_GS ? -EPERM : call_now(call);
+}
+
+long sys_ptrace() {
+  complain(
+      "debuggers and tracers cannot run ahead; start them outside `ahead run`, or with `ahead run "
+      "--wait`");
+  return -EPERM;
+}
+
+long sys_setpriority(const Words& call) {
+  const auto who = static_cast<pid_t>(call.arguments[1]);
+  if (static_cast<int>(call.arguments[0]) != PRIO_PROCESS)
+    return pass(call, "", "changing another process");
+  return who == 0 || find_thread(who) ? pass_at_once(call, "-i")
+                                      : pass(call, "-i", "changing another process");
+}
+
+long sys_set_own(const Words& call) {
+  const auto pid = static_cast<pid_t>(call.arguments[0]);
+  return pid == 0 || find_thread(pid) ? pass_at_once(call, "i")
+                                      : pass(call, "i", "changing another process");
+}
+
+}  // namespace ahead::run

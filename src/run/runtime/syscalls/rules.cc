@@ -1,0 +1,203 @@
+#include <sched.h>
+
+#include <array>
+
+#include "run/runtime/checkpoint/timers.h"
+#include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/loader/exec.h"
+#include "run/runtime/syscalls/epoll.h"
+#include "run/runtime/syscalls/groups.h"
+#include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/locks.h"
+#include "run/runtime/syscalls/memory.h"
+#include "run/runtime/syscalls/mutexes.h"
+#include "run/runtime/syscalls/names.h"
+#include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/older.h"
+#include "run/runtime/syscalls/open.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/poll.h"
+#include "run/runtime/syscalls/processes.h"
+#include "run/runtime/syscalls/signals.h"
+#include "run/runtime/syscalls/sockets.h"
+#include "run/runtime/syscalls/status.h"
+#include "run/runtime/syscalls/table.h"
+
+// Newer than Debian 12's headers.
+#define SYS_fchmodat2 452
+#define SYS_setxattrat 463
+#define SYS_getxattrat 464
+#define SYS_listxattrat 465
+#define SYS_removexattrat 466
+#define SYS_file_getattr 468
+#define SYS_file_setattr 469
+#include "run/runtime/mm/borrowed.h"
+
+namespace ahead::run {
+namespace {
+
+template <class T>
+T from_word(long word) {
+  if constexpr (std::is_pointer_v<T>) {
+    return reinterpret_cast<T>(word);
+  } else {
+    return static_cast<T>(word);
+  }
+}
+
+// Calls a handler with the arguments as the types that it declares.
+template <class... Parameters>
+long apply(long (*handler)(Parameters...), const Words& call) {
+  return [&]<size_t... i>(std::index_sequence<i...>) {
+    return handler(from_word<Parameters>(call.arguments[i])...);
+  }
+  (std::index_sequence_for<Parameters...>());
+}
+long apply(long (*handler)(const Words&), const Words& call) { return handler(call); }
+
+template <auto handler>
+long handle(const Words& call) {
+  return apply(handler, call);
+}
+
+using enum Rule::Treatment;
+
+#define UNTRAPPED(name) \
+  Rule { SYS_##name, #name, untrapped }
+#define STORES(name) \
+  Rule { SYS_##name, #name, untrapped, nullptr, "", true }
+#define REFUSED(name) \
+  Rule { SYS_##name, #name, refused }
+#define HARMLESS(name, roles) \
+  Rule { SYS_##name, #name, harmless, nullptr, roles }
+#define WAITS(name, roles) \
+  Rule { SYS_##name, #name, waits, nullptr, roles }
+#define BY(treatment, name, handler) \
+  Rule { SYS_##name, #name, treatment, handle<handler> }
+#define OWN(treatment, name) BY(treatment, name, sys_##name)
+
+// clang-format off
+constexpr Rule kRules[] = {
+    // Memory. The filter lets private anonymous mmap through, and munmap, mprotect, msync and madvise nearly always.
+    UNTRAPPED(brk), OWN(undoable, munmap), OWN(harmless, mprotect), OWN(harmless, mremap), STORES(mincore),
+    OWN(undoable, msync), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
+    UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), STORES(get_mempolicy),
+    UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), UNTRAPPED(pkey_mprotect),
+    OWN(undoable, mmap), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning),
+    OWN(undoable, memfd_create), REFUSED(userfaultfd),
+
+    // Reading and writing.
+    OWN(undoable, read), BY(undoable, pread64, sys_read), BY(undoable, readv, sys_read),
+    BY(undoable, preadv, sys_read), BY(undoable, preadv2, sys_read),
+    OWN(undoable, write), BY(undoable, pwrite64, sys_write), BY(undoable, writev, sys_write),
+    BY(undoable, pwritev, sys_write), BY(undoable, pwritev2, sys_write),
+    OWN(undoable, lseek), OWN(undoable, getdents64), OWN(undoable, sendfile),
+    OWN(undoable, copy_file_range), OWN(undoable, ftruncate), OWN(undoable, truncate),
+    OWN(undoable, fallocate), OWN(undoable, fsync), BY(undoable, fdatasync, sys_fsync),
+    BY(harmless, fadvise64, take_advice), BY(harmless, readahead, take_advice),
+    BY(harmless, sync_file_range, take_advice),
+    WAITS(splice, "f-f"), WAITS(tee, "ff"), WAITS(vmsplice, "f"), WAITS(syncfs, "f"),
+    WAITS(getdents, "f"), REFUSED(io_setup), REFUSED(io_uring_setup),
+
+    // Descriptors.
+    OWN(undoable, open), OWN(undoable, openat), OWN(undoable, creat), REFUSED(openat2),
+    OWN(undoable, close), OWN(undoable, close_range), OWN(undoable, dup), OWN(undoable, dup2),
+    OWN(undoable, dup3), OWN(undoable, fcntl), OWN(undoable, ioctl), OWN(undoable, flock),
+    OWN(undoable, pipe), OWN(undoable, pipe2),
+    OWN(undoable, poll), OWN(undoable, ppoll), OWN(undoable, select), OWN(undoable, pselect6),
+    UNTRAPPED(epoll_create), OWN(harmless, epoll_create1), OWN(undoable, epoll_ctl),
+    OWN(undoable, epoll_wait), OWN(undoable, epoll_pwait), OWN(undoable, epoll_pwait2),
+    UNTRAPPED(eventfd), OWN(undoable, eventfd2),
+    UNTRAPPED(timerfd_create), STORES(timerfd_gettime), UNTRAPPED(inotify_init),
+    UNTRAPPED(inotify_init1), WAITS(inotify_add_watch, "-p"), WAITS(fanotify_mark, "---dp"),
+
+    // Looking at files.
+    OWN(undoable, stat), OWN(undoable, lstat), OWN(undoable, fstat), OWN(undoable, newfstatat),
+    OWN(undoable, statx), OWN(undoable, access), OWN(undoable, faccessat), OWN(undoable, faccessat2),
+    OWN(undoable, readlink), OWN(undoable, readlinkat), OWN(undoable, getcwd), OWN(undoable, chdir),
+    OWN(undoable, fchdir), OWN(undoable, statfs), BY(undoable, fstatfs, sys_statfs),
+    BY(undoable, getxattr, sys_read_xattrs), BY(undoable, lgetxattr, sys_read_xattrs),
+    BY(undoable, fgetxattr, sys_read_xattrs), BY(undoable, listxattr, sys_read_xattrs),
+    BY(undoable, llistxattr, sys_read_xattrs), BY(undoable, flistxattr, sys_read_xattrs),
+    REFUSED(getxattrat), REFUSED(listxattrat), REFUSED(file_getattr), REFUSED(name_to_handle_at),
+
+    // Changing them.
+    OWN(undoable, mkdir), OWN(undoable, mkdirat), OWN(undoable, mknod), OWN(undoable, mknodat),
+    OWN(undoable, symlink), OWN(undoable, symlinkat), OWN(undoable, link), OWN(undoable, linkat),
+    OWN(undoable, unlink), OWN(undoable, unlinkat), OWN(undoable, rmdir), OWN(undoable, rename),
+    OWN(undoable, renameat), OWN(undoable, renameat2), OWN(undoable, chmod), OWN(undoable, fchmod),
+    OWN(undoable, fchmodat), OWN(undoable, fchmodat2), OWN(undoable, chown), OWN(undoable, lchown),
+    OWN(undoable, fchown), OWN(undoable, fchownat), OWN(undoable, utime), OWN(undoable, utimes),
+    OWN(undoable, futimesat), OWN(undoable, utimensat), OWN(harmless, umask),
+    BY(waits, setxattr, sys_change_xattr), BY(waits, lsetxattr, sys_change_xattr),
+    BY(waits, fsetxattr, sys_change_xattr), BY(waits, removexattr, sys_change_xattr),
+    BY(waits, lremovexattr, sys_change_xattr), BY(waits, fremovexattr, sys_change_xattr),
+   
+    REFUSED(setxattrat), REFUSED(removexattrat), REFUSED(file_setattr),
+
+    // Sockets.
+    HARMLESS(socket, ""), OWN(undoable, socketpair), OWN(waits, setsockopt),
+    BY(waits, shutdown, sys_use_socket), BY(waits, sendmmsg, sys_use_socket),
+    STORES(getsockname), STORES(getpeername), STORES(getsockopt),
+    BY(waits, bind, sys_use_address), BY(waits, connect, sys_use_address), OWN(undoable, sendto),
+    OWN(waits, sendmsg), BY(waits, accept, sys_receive), BY(waits, accept4, sys_receive),
+    BY(undoable, recvfrom, sys_receive), BY(waits, recvmsg, sys_receive), BY(waits, recvmmsg, sys_receive),
+
+    // Processes and threads. clone3 keeps its flags in memory; libc falls back to clone.
+    OWN(undoable, fork), OWN(undoable, vfork), OWN(undoable, clone), REFUSED(clone3),
+    OWN(undoable, execve), OWN(undoable, execveat), OWN(undoable, exit), OWN(undoable, exit_group),
+    OWN(undoable, wait4), OWN(undoable, waitid), OWN(harmless, getpid), OWN(harmless, gettid),
+    OWN(undoable, getppid), OWN(harmless, getpgid), OWN(harmless, getpgrp), HARMLESS(getsid, "i"),
+    OWN(waits, setpgid), OWN(waits, setsid), OWN(harmless, set_tid_address), OWN(harmless, prctl),
+    OWN(harmless, arch_prctl), OWN(harmless, getrusage), OWN(harmless, times),
+    OWN(harmless, futex), UNTRAPPED(set_robust_list), UNTRAPPED(sched_yield), STORES(getcpu),
+    OWN(harmless, getrlimit), OWN(harmless, setrlimit), OWN(harmless, prlimit64),
+    UNTRAPPED(personality), UNTRAPPED(getpriority), OWN(harmless, setpriority), UNTRAPPED(ioprio_get),
+    UNTRAPPED(sched_get_priority_max), UNTRAPPED(sched_get_priority_min),
+    HARMLESS(sched_getaffinity, "i"), HARMLESS(sched_getparam, "i"), HARMLESS(sched_getscheduler, "i"),
+    HARMLESS(sched_getattr, "i"), BY(harmless, sched_setaffinity, sys_set_own),
+    BY(harmless, sched_setparam, sys_set_own), BY(harmless, sched_setscheduler, sys_set_own),
+    WAITS(process_vm_readv, "i"), WAITS(process_vm_writev, "i"), OWN(refused, ptrace),
+    REFUSED(rseq), REFUSED(pidfd_open), REFUSED(seccomp), REFUSED(unshare), REFUSED(setns),
+    REFUSED(chroot), REFUSED(pivot_root), REFUSED(landlock_create_ruleset), REFUSED(futex_waitv),
+
+    // Users, and the machine.
+    UNTRAPPED(getuid), UNTRAPPED(geteuid), UNTRAPPED(getgid), UNTRAPPED(getegid), STORES(getresuid),
+    STORES(getresgid), STORES(getgroups), STORES(capget), OWN(harmless, setuid),
+    OWN(harmless, setreuid), OWN(harmless, setresuid), UNTRAPPED(setgid), UNTRAPPED(setregid),
+    UNTRAPPED(setresgid), UNTRAPPED(setgroups), STORES(uname), STORES(sysinfo), STORES(getrandom),
+
+    // Signals and time.
+    OWN(harmless, rt_sigaction), OWN(harmless, rt_sigprocmask), OWN(harmless, rt_sigpending),
+    OWN(harmless, sigaltstack), UNTRAPPED(rt_sigreturn), UNTRAPPED(restart_syscall),
+    OWN(undoable, rt_sigsuspend), OWN(undoable, pause), OWN(undoable, rt_sigtimedwait),
+    OWN(harmless, signalfd4),
+    OWN(waits, kill), OWN(waits, tgkill), OWN(waits, tkill), WAITS(rt_sigqueueinfo, "i"),
+    WAITS(rt_tgsigqueueinfo, "ii"), OWN(harmless, nanosleep), OWN(harmless, clock_nanosleep),
+    STORES(time), STORES(gettimeofday), OWN(harmless, clock_gettime), STORES(clock_getres),
+    STORES(getitimer), BY(harmless, alarm, sys_set_timer), BY(harmless, setitimer, sys_set_timer),
+    OWN(harmless, timer_create), OWN(harmless, timer_delete), STORES(timer_settime),
+    STORES(timer_gettime), UNTRAPPED(timer_getoverrun),
+};
+// clang-format on
+
+constexpr size_t kCallLimit = 512;
+
+// By number: 1 plus the index in kRules.
+constexpr auto kIndex = [] {
+  std::array<uint16_t, kCallLimit> index{};
+  for (size_t i = 0; i < std::size(kRules); i++) index[kRules[i].number] = i + 1;
+  return index;
+}();
+
+}  // namespace
+
+std::span<const Rule> all_rules() { return kRules; }
+
+const Rule* rule_for(long number) {
+  const size_t place = static_cast<size_t>(number) < kCallLimit ? kIndex[number] : 0;
+  return place ? &kRules[place - 1] : nullptr;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,203 @@
+#include "run/runtime/syscalls/signals.h"
+
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/guarded.h"
+#include "run/runtime/syscalls/groups.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/poll.h"
+
+namespace ahead::run {
+namespace {
+
+constexpr uint64_t kStops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
+
+// It concerns nobody else, and a rollback undoes it along with its sender.
+long signal_self(pid_t real_tid, int signal) {
+  if (signal < 0 || signal > 64 || (signal && bit_of(signal) & kReservedSignals)) return -EINVAL;
+  if (signal && bit_of(signal) & kStops)
+    AHEAD_PASS(recall_before_stopping(process().pid) ?: settle("stopping"));
+  if (signal) process().raised |= bit_of(signal);
+  const pid_t me = program().real_pid;
+  return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
+}
+
+// Under the job's lock, so that a rollback finds it either pending or logged.
+long take_pending(uint64_t wanted, siginfo_t& got) {
+  const timespec at_once{};
+  const Turn turn;
+  const long signal = sys(SYS_rt_sigtimedwait, &wanted, &got, &at_once, sizeof wanted);
+  if (signal > 0) log_arrival(got, Arrival::Met::by_waiting);
+  return signal;
+}
+
+// SIGCONT withdraws a stop that has not been waited for, before the reaper hears of it. A stopped
+// process that is rolled back stops a second time, which must not look like a new stop after `fg`.
+void withdraw_stop(Process& process) {
+  if (WIFSTOPPED(process.job_status)) job().processes.stop_or_continue(process, __W_CONTINUED);
+}
+
+// A signal is sent under the job's lock, so that no process dies or stops while holding it.
+long signal_other(pid_t pid, int signal) {
+  for (;;) {
+    if (signal != 0) AHEAD_PASS(settle("a signal"));
+    constexpr long kUnsettled = 1;
+    const long result = step([&]() -> long {
+      Process* target = job().processes.find(pid);
+      if (!target) return sys(SYS_kill, pid, signal);
+      if (!target->life.observe(actor())) return need_checkpoint();
+      if (signal != 0 && !is_settled()) return kUnsettled;
+      if (target->state == Process::State::reaped) return -ESRCH;
+      if (signal && bit_of(signal) & kReservedSignals) return -EINVAL;
+      if (signal != 0) await_wakeups();
+      if (signal == SIGCONT) withdraw_stop(*target);
+      // It may merge with one that the target has sent itself, and that a rollback takes back.
+      if (signal && signal < kFirstRealTimeSignal && target->checkpoint)
+        target->checkpoint->signals_due |= bit_of(signal) & target->raised;
+      return target->real_pid ? sys(SYS_kill, target->real_pid, signal) : 0;
+    });
+    if (result != kUnsettled) return result;
+  }
+}
+
+long signal_group(pid_t group, int signal) {
+  if (signal != 0) AHEAD_PASS(settle("a signal"));
+  group = real_group(group);
+  const auto own = static_cast<pid_t>(sys(SYS_getpgid, 0));
+  const bool includes_us = group == 0 || group == own;
+  if (includes_us && (signal == SIGKILL || signal == SIGSTOP))
+    return ask_supervisor({.kind = Note::Kind::signal_group, .group = own, .signal = signal},
+                          "a signal");
+  const Turn turn;
+  if (signal != 0) await_wakeups();
+  if (signal == SIGCONT) {
+    const pid_t known = job().processes.groups.known(group ?: own);
+    job().processes.for_each([&](Process& member) {
+      if (member.group == known) withdraw_stop(member);
+    });
+  }
+  return sys(SYS_kill, -group, signal);
+}
+
+}  // namespace
+
+long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* old, size_t size) {
+  if (size != 8) return -EINVAL;
+  if ((action && !readable(action)) || (old && !writable(old))) return -EFAULT;
+  return set_action(signal, action, old);
+}
+
+long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size) {
+  if (size != 8) return -EINVAL;
+  if ((set && !readable(set)) || (old && !writable(old))) return -EFAULT;
+  if (set && how != SIG_BLOCK && how != SIG_UNBLOCK && how != SIG_SETMASK) return -EINVAL;
+  uint64_t& mask = program_mask();
+  const uint64_t before = mask;
+  if (set)
+    mask = real_mask(how == SIG_BLOCK ? mask | *set : how == SIG_UNBLOCK ? mask & ~*set : *set);
+  note_signal_mask(thread(), mask);
+  if (thread().blocks_faults) unguard_anyhow();
+  if (old) *old = before & ~kReservedSignals;
+  return 0;
+}
+
+long sys_rt_sigpending(uint64_t* set) {
+  repay_arrivals(0);
+  AHEAD_PASS(sys(SYS_rt_sigpending, set, 8));
+  *set &= program_mask() & ~kReservedSignals;
+  return 0;
+}
+
+long sys_rt_sigsuspend(const uint64_t* mask) { return sys_ppoll(nullptr, 0, nullptr, mask); }
+
+long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout) {
+  if (!readable(set)) return -EFAULT;
+  const uint64_t wanted = *set & ~kReservedSignals;
+  repay_arrivals(wanted);
+  siginfo_t got;
+  long signal = take_pending(wanted, got);
+  if (signal == -EAGAIN)
+    signal = sleep_in(words(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8), &got);
+  AHEAD_PASS(signal);
+
+  if (!receive_signal(static_cast<int>(signal), got)) return kRestart;
+  return give_if_wanted(info, got) ?: signal;
+}
+
+long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags) {
+  if (!readable(set)) return -EFAULT;
+  const uint64_t wanted = *set & ~kReservedSignals;
+  const Words call = words(SYS_signalfd4, fd, &wanted, size, flags);
+  if (fd != -1) return pass(call, "", "signalfd");
+  OwnedFd made(call_now(call));
+  return install(made, {.cloexec = (flags & SFD_CLOEXEC) != 0, .reads_signals = true});
+}
+
+long read_signals(const Words& call) {
+  const long bytes = take_input(call, "signalfd");
+  AHEAD_PASS(bytes);
+  auto* records = reinterpret_cast<signalfd_siginfo*>(call.arguments[1]);
+  for (signalfd_siginfo& record : std::span(records, bytes / sizeof *records)) {
+    siginfo_t info{.si_signo = static_cast<int>(record.ssi_signo),
+                   .si_errno = std::exchange(record.ssi_errno, 0),
+                   .si_code = record.ssi_code};
+    info.si_pid = record.ssi_pid;
+    receive_signal(record.ssi_signo, info);
+    record.ssi_code = info.si_code;
+    record.ssi_pid = info.si_pid;
+    if (record.ssi_signo == SIGCHLD) record.ssi_status = info.si_status;
+  }
+  return bytes;
+}
+
+// Returning from the trap installs what the frame holds.
+long sys_sigaltstack(const stack_t* stack, stack_t* old) {
+  Frame& frame = *thread().frame;
+  stack_t before = frame.alternate_stack;
+  const bool in_use = static_cast<size_t>(frame[REG_RSP] - as_word(before.ss_sp)) < before.ss_size;
+  before.ss_flags = in_use ? SS_ONSTACK : before.ss_size ? 0 : SS_DISABLE;
+  if (stack) {
+    if (in_use) return -EPERM;
+    AHEAD_PASS(sys(SYS_sigaltstack, stack, 0));
+    sys(SYS_sigaltstack, 0, &frame.alternate_stack);
+    thread().alternate_stack = frame.alternate_stack.ss_sp;
+    thread().alternate_bytes = frame.alternate_stack.ss_size;
+  }
+  return give_if_wanted(old, before);
+}
+
+long sys_kill(pid_t pid, int signal) {
+  if (signal < 0 || signal > 64) return -EINVAL;
+  if (pid == process().pid) return signal_self(0, signal);
+  if (signal == SIGKILL) await_stores();
+  if (signal && bit_of(signal) & kStops) AHEAD_PASS(recall_before_stopping(pid));
+  return pid > 0 ? signal_other(pid, signal) : signal_group(-pid, signal);
+}
+
+long sys_tgkill(pid_t pid, pid_t tid, int signal) {
+  const Thread* ours = pid == process().pid ? find_thread(tid) : nullptr;
+  if (ours) return signal_self(ours->real_tid, signal);
+  if (pid == process().pid) return -ESRCH;
+  return pass(words(SYS_tgkill, pid, tid, signal), "ii", "a signal");
+}
+
+long translate_pid(long& id) {
+  const auto pid = static_cast<pid_t>(id);
+  if (pid <= 0) return 0;
+  if (const Thread* ours = find_thread(pid)) {
+    id = ours->real_tid;
+    return 0;
+  }
+  return step([&]() -> long {
+    Process* named = job().processes.find(pid);
+    if (!named) return 0;
+    if (!named->life.observe(actor())) return need_checkpoint();
+    id = named->real_pid;
+    return id ? 0 : -ESRCH;
+  });
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+
+long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* old, size_t size);
+long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size);
+long sys_rt_sigpending(uint64_t* set);
+long sys_rt_sigsuspend(const uint64_t* mask);
+long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout);
+long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags);
+// A read of a signalfd, whose records must name the job's own pids and children.
+long read_signals(const Words& call);
+long sys_sigaltstack(const stack_t* stack, stack_t* old);
+long sys_kill(pid_t pid, int signal);
+long sys_tgkill(pid_t pid, pid_t tid, int signal);
+
+// Turns the id of a process or thread of the job into the real one.
+long translate_pid(long& id);
+
+}  // namespace ahead::run

@@ -1,0 +1,212 @@
+#include "run/runtime/syscalls/sockets.h"
+
+#include <sys/mman.h>
+#include <sys/un.h>
+
+#include <array>
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/mapped_locks.h"
+#include "run/runtime/syscalls/epoll.h"
+#include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/vfs/cwd.h"
+#include "run/runtime/vfs/held.h"
+
+namespace ahead::run {
+namespace {
+
+// Readies the file system for a call that names a socket by its path.
+long prepare_address(long pointer, size_t length, bool must_exist) {
+  const auto* address = reinterpret_cast<const sockaddr_un*>(pointer);
+  constexpr size_t kPathAt = offsetof(sockaddr_un, sun_path);
+  if (length <= kPathAt || length > sizeof *address || !address ||
+      readable_bytes(address, length) < length)
+    return 0;
+  if (address->sun_family != AF_UNIX || address->sun_path[0] == '\0') return 0;
+  char path[sizeof address->sun_path + 1] = {};
+  memcpy(path, address->sun_path, length - kPathAt);
+  // Every look-up of a user first tries a daemon that is seldom there. That need not wait.
+  Target target;
+  if (must_exist) AHEAD_PASS(find(AT_FDCWD, path, 0, target));
+  AHEAD_PASS(settle_files("a socket"));
+  return path[0] == '/' ? 0 : enter_real_cwd();
+}
+
+// The receiver of a descriptor gets a real one, at the same offset but no longer sharing it.
+long make_passable(int& fd, std::span<int> to_close, size_t& closing) {
+  if (is_hidden(fd)) return -EBADF;
+  AHEAD_PASS(hand_over_epoll(fd));
+  if (descriptor(fd).kind == Descriptor::Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
+  const Descriptor& file = descriptor(fd);
+  if (!file.is_ours()) return 0;
+  if (owns_locks(file)) {
+    complain("a locked file of the share cannot be sent over a socket; use `ahead run --wait`");
+    return -EOPNOTSUPP;
+  }
+  AHEAD_PASS(await_verdict());
+  if (const Turn turn; file.kind == Descriptor::Kind::local) {
+    share_description(descriptor(fd));
+    file.shared->may_be_mapped = true;
+  }
+  AHEAD_PASS(recall_loans(file));
+  uint64_t offset;
+  AHEAD_PASS(current_offset(fd, offset));
+  AHEAD_PASS(settle_files("passing a descriptor"));
+  if (file.kind == Descriptor::Kind::share) {
+    Path path;
+    set_path_by_inode(path, file.ino);
+    const long opened = sys(SYS_open, path.c_str(), file.flags() | O_CLOEXEC);
+    AHEAD_PASS(opened);
+    to_close[closing++] = fd = static_cast<int>(opened);
+  }
+  sys(SYS_lseek, fd, offset, SEEK_SET);
+  return 0;
+}
+
+long make_all_passable(std::span<char> control, std::span<int> to_close, size_t& closing) {
+  for (size_t at = 0; at + sizeof(cmsghdr) <= control.size();) {
+    auto* header = reinterpret_cast<cmsghdr*>(&control[at]);
+    if (header->cmsg_len < sizeof *header || header->cmsg_len > control.size() - at) return -EINVAL;
+    at += CMSG_ALIGN(header->cmsg_len);
+    if (header->cmsg_level != SOL_SOCKET || header->cmsg_type != SCM_RIGHTS) continue;
+    for (int& fd : std::span(reinterpret_cast<int*>(header + 1),
+                             (header->cmsg_len - sizeof *header) / sizeof(int))) {
+      AHEAD_PASS(make_passable(fd, to_close, closing));
+    }
+  }
+  return 0;
+}
+
+bool is_paired(int fd) {
+  return descriptor(fd).kind == Descriptor::Kind::pipe && descriptor(fd).shared->pipe->partner;
+}
+
+// For a call that only the kernel can make.
+long require_socket(int fd) {
+  if (is_paired(fd)) AHEAD_PASS(make_pipe_real(fd));
+  return is_hidden(fd) ? -EBADF : descriptor(fd).is_ours() ? -ENOTSOCK : 0;
+}
+
+// Part of a step. Null if the supervisor can take no more descriptors just now.
+Outlet* open_inlet(int fd) {
+  struct stat status;
+  sys(SYS_fstat, fd, &status);
+  const int room = kSocketPairBytes;  // the supervisor must never block on it
+  sys(SYS_setsockopt, fd, SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
+  return job().outlets.open(fd, FileId::of(status), Outlet::Kind::stream);
+}
+
+}  // namespace
+
+long sys_socketpair(int domain, int type, int protocol, int* ends) {
+  AHEAD_PASS(sys(SYS_socketpair, domain, type, protocol, ends));
+  OwnedFd one(ends[0]), other(ends[1]);
+  Descriptor first, second;
+  AHEAD_PASS(step([&] {
+    if ((type & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) != SOCK_STREAM || job().outlets.is_half_full())
+      return 0;
+    Outlet* const inlets[] = {open_inlet(ends[0]), open_inlet(ends[1])};
+    if (!inlets[0] || !inlets[1]) return 0;
+    for (Descriptor* end : {&first, &second}) {
+      *end = {.kind = Descriptor::Kind::pipe,
+              .cloexec = (type & SOCK_CLOEXEC) != 0,
+              .shared = &Description::open(actor(), process(),
+                                           {.flags = O_RDWR | (type & SOCK_NONBLOCK)})};
+    }
+    Pipe::join(*first.shared, *second.shared);
+    second.shared->pipe->inlet = inlets[0], first.shared->pipe->inlet = inlets[1];
+    for (Outlet* inlet : inlets) inlet->last_use = UINT64_MAX;
+    return 0;
+  }));
+  program().touches_outside |= !first.is_ours();
+  AHEAD_PASS(install(one, first));
+  return std::min(0L, install(other, second));
+}
+
+// The size of a buffer is a hint, which a pair of the job's own does not need.
+long sys_setsockopt(const Words& call) {
+  const auto [fd, level, name] =
+      std::array{static_cast<int>(call.arguments[0]), static_cast<int>(call.arguments[1]),
+                 static_cast<int>(call.arguments[2])};
+  if (is_paired(fd) && level == SOL_SOCKET && (name == SO_SNDBUF || name == SO_RCVBUF)) return 0;
+  return sys_use_socket(call);
+}
+
+long sys_use_socket(const Words& call) {
+  AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
+  return pass(call, "", "a socket");
+}
+
+long sys_memfd_create(const char* name, unsigned flags) {
+  OwnedFd made(sys(SYS_memfd_create, name, flags));
+  AHEAD_PASS(made.get());
+  struct stat status;
+  AHEAD_PASS(sys(SYS_fstat, made.get(), &status));
+  return install(made, {.kind = Descriptor::Kind::local,
+                        .cloexec = (flags & MFD_CLOEXEC) != 0,
+                        .is_temporary = true,
+                        .own = {.flags = O_RDWR},
+                        .id = FileId::of(status)});
+}
+
+long sys_use_address(const Words& call) {
+  AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
+  AHEAD_PASS(prepare_address(call.arguments[1], static_cast<socklen_t>(call.arguments[2]),
+                             call.number == SYS_connect));
+  program().touches_outside = true;
+  return pass(call, "", "a socket");
+}
+
+long sys_sendto(const Words& call) {
+  const long* a = call.arguments;
+  const int fd = static_cast<int>(a[0]);
+  const bool as_write =
+      !a[4] && a[2] > 0 && !(static_cast<int>(a[3]) & ~(MSG_NOSIGNAL | MSG_DONTWAIT));
+  const std::span bytes(reinterpret_cast<const char*>(a[1]), static_cast<size_t>(a[2]));
+  if (as_write && is_paired(fd))
+    return readable(bytes.data(), bytes.size()) ? write_pipe(fd, bytes, static_cast<int>(a[3]))
+                                                : -EFAULT;
+  AHEAD_PASS(require_socket(fd));
+  AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5]), true));
+  if (as_write && !is_settled() && descriptor(fd).kind == Descriptor::Kind::outside) {
+    const long held = hold_stream_write(fd, descriptor(fd), bytes);
+    if (held != -EWOULDBLOCK) return held;
+  }
+  return pass(call, "", "a socket");
+}
+
+long sys_sendmsg(int fd, const msghdr* message, int flags) {
+  AHEAD_PASS(require_socket(fd));
+  if (!readable(message)) return -EFAULT;
+  AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen, true));
+  alignas(cmsghdr) char control[2048];  // more than the most descriptors that one message takes
+  int to_close[sizeof control / sizeof(int)];
+  size_t closing = 0;
+  msghdr copy = *message;
+  if (copy.msg_controllen > sizeof control) return -ENOBUFS;
+  if (readable_bytes(copy.msg_control, copy.msg_controllen) < copy.msg_controllen) return -EFAULT;
+  copy.msg_control = memcpy(control, copy.msg_control, copy.msg_controllen);
+  long result = make_all_passable({control, copy.msg_controllen}, to_close, closing);
+  if (result == 0) result = pass(words(SYS_sendmsg, fd, &copy, flags), "", "a socket");
+  for (const int real : std::span(to_close, closing)) sys(SYS_close, real);
+  return result;
+}
+
+long sys_receive(const Words& call) {
+  const long* a = call.arguments;
+  const int fd = static_cast<int>(a[0]);
+  if (call.number == SYS_recvfrom && !a[4] && !(static_cast<int>(a[3]) & ~MSG_DONTWAIT) &&
+      is_paired(fd))
+    return read_pipe(fd, {reinterpret_cast<char*>(a[1]), static_cast<size_t>(a[2])},
+                     static_cast<int>(a[3]));
+  AHEAD_PASS(require_socket(fd));
+  const bool accepts = call.number == SYS_accept || call.number == SYS_accept4;
+  const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];
+  if (flags & (MSG_OOB | MSG_ERRQUEUE)) return pass(call, "", "a socket");
+  return take_input(call, "a socket", flags & MSG_DONTWAIT);
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,277 @@
+#include "run/runtime/syscalls/status.h"
+
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+#include <unistd.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/copies.h"
+#include "run/runtime/vfs/cwd.h"
+#include "run/runtime/vfs/listing.h"
+#include "run/runtime/vfs/local.h"
+
+namespace ahead::run {
+namespace {
+
+// Leaves it in target.status.
+long get_status(Target& target) {
+  if (!target.in_share) {
+    AHEAD_PASS(add_held_writes(target));
+    Descriptor& file = descriptor(target.fd);
+    return file.kind == Descriptor::Kind::local && target.kernel_follows
+               ? steady_change_time(file, target)
+               : 0;
+  }
+  if (job().overlay.is_mapped(target.inode.ino)) {
+    AHEAD_PASS(settle_files("a mapped file"));
+    target.use_mount();
+    return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);
+  }
+  AHEAD_PASS(know(target.inode.ino, Aspect::attributes, target.inode));
+  target.status = to_stat(target.inode, job().settings.device);
+  if (target.fd < 0) return 0;
+  AHEAD_PASS(await_verdict());
+  descriptor(target.fd).vouched = {target.inode.content_version};
+  return 0;
+}
+
+struct statx to_statx(const struct stat& status) {
+  const auto stamp = [](timespec time) {
+    return statx_timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
+  };
+  const auto major = [](dev_t device) -> uint32_t { return device >> 8 & 0xfff; };
+  const auto minor = [](dev_t device) -> uint32_t {
+    return (device & 0xff) | (device >> 12 & 0xffffff00);
+  };
+  return {.stx_mask = STATX_BASIC_STATS,
+          .stx_blksize = static_cast<uint32_t>(status.st_blksize),
+          .stx_nlink = static_cast<uint32_t>(status.st_nlink),
+          .stx_uid = status.st_uid,
+          .stx_gid = status.st_gid,
+          .stx_mode = static_cast<uint16_t>(status.st_mode),
+          .stx_ino = status.st_ino,
+          .stx_size = static_cast<uint64_t>(status.st_size),
+          .stx_blocks = static_cast<uint64_t>(status.st_blocks),
+          .stx_atime = stamp(status.st_atim),
+          .stx_ctime = stamp(status.st_ctim),
+          .stx_mtime = stamp(status.st_mtim),
+          .stx_dev_major = major(status.st_dev),
+          .stx_dev_minor = minor(status.st_dev)};
+}
+
+long canonical_local_path(const char* path, Path& canonical) {
+  const OwnedFd opened(sys(SYS_open, path, O_PATH | O_CLOEXEC));
+  if (opened.get() < 0) {
+    canonical.assign(path);
+    return 0;
+  }
+  AHEAD_PASS(absolute_local_path(static_cast<int>(opened.get()), "", canonical));
+  canonical.cut_to(canonical.length - 1);
+  return 0;
+}
+
+long path_of(SharedFile file, Path& path) {
+  const long result = append_path_of(file, path);
+  if (result != -ENOENT && result != -EACCES) return result;
+  set_path_by_inode(path, file.ino);
+  return 0;
+}
+
+long read_own_link(const Target& link, Path& text) {
+  const Program& mine = program();
+  if (link.own_link == Target::OwnLink::self) {
+    text.assign(Decimal(process().pid));
+    return 0;
+  }
+  if (link.own_link == Target::OwnLink::cwd) return get_cwd(text);
+  if (link.own_link == Target::OwnLink::descriptor) {
+    const Descriptor& file = descriptor(link.fd);
+    if (file.kind == Descriptor::Kind::share) return path_of({file.ino, file.folder}, text);
+    const long length = sys(SYS_readlink, link.path, text.bytes, kMaxPath - 1);
+    AHEAD_PASS(length);
+    text.cut_to(length);
+    return restore_name(link.fd, text);
+  }
+  if (mine.executable.ino != Ino::none) return path_of(mine.executable, text);
+  return canonical_local_path(mine.executable_path.c_str(), text);
+}
+
+[[gnu::noinline]] long read_link(const Target& link, std::span<char> buffer) {
+  Path text;
+  AHEAD_PASS(link.in_share ? read_symlink(link.inode, text) : read_own_link(link, text));
+  const size_t size = std::min<size_t>(text.length, buffer.size());
+  return writable(buffer.data(), size) ? static_cast<long>(text.text().copy(buffer.data(), size))
+                                       : -EFAULT;
+}
+
+// For a call whose first argument is a path, or else a descriptor.
+long find_first_argument(const Words& call, bool by_descriptor, int at_flags, Target& target) {
+  return by_descriptor
+             ? find_descriptor(static_cast<int>(call.arguments[0]), target)
+             : find(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[0]), at_flags, target);
+}
+
+// The mode that an access list stands for, if it names nobody.
+std::optional<mode_t> mode_of_access_list(const void* value, size_t size) {
+  static constexpr uint16_t kTags[] = {ACL_USER_OBJ, ACL_GROUP_OBJ, ACL_OTHER};
+  struct {
+    posix_acl_xattr_header header;
+    posix_acl_xattr_entry entries[std::size(kTags)];
+  } list;
+  if (size != sizeof list || readable_bytes(value, size) != size) return std::nullopt;
+  memcpy(&list, value, size);
+  if (list.header.a_version != POSIX_ACL_XATTR_VERSION) return std::nullopt;
+  mode_t mode = 0;
+  for (size_t i = 0; i < std::size(kTags); i++) {
+    if (list.entries[i].e_tag != kTags[i] || list.entries[i].e_perm > S_IRWXO) return std::nullopt;
+    mode = mode << 3 | list.entries[i].e_perm;
+  }
+  return mode;
+}
+
+// `cp -p` sets a mode by such a list. On a local file that has no other, it is the same as chmod.
+long hold_access_list(const Words& call, Target& file) {
+  constexpr std::string_view kName = "system.posix_acl_access";
+  const long* arguments = call.arguments;
+  const auto mode = mode_of_access_list(reinterpret_cast<void*>(arguments[2]), arguments[3]);
+  if (!mode || readable_text(reinterpret_cast<char*>(arguments[1])) != kName || arguments[4] != 0 ||
+      sys(SYS_fgetxattr, file.fd, kName.data(), nullptr, 0) != -ENODATA)
+    return kUseMount;
+  const struct stat saved = file.status;
+  AHEAD_PASS(add_held_writes(file));
+  const mode_t special = std::exchange(file.status, saved).st_mode & (S_ISUID | S_ISGID | S_ISVTX);
+  return hold_attributes(file, {.mode = special | *mode});
+}
+
+}  // namespace
+
+long sys_fstat(int fd, struct stat* status) {
+  Target target;
+  AHEAD_PASS(find_descriptor(fd, target));
+  AHEAD_PASS(get_status(target));
+  return give(status, target.status);
+}
+
+long sys_newfstatat(int base, const char* path, struct stat* status, int flags) {
+  if (flags & ~(AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE))
+    return -EINVAL;
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  AHEAD_PASS(get_status(target));
+  return give(status, target.status);
+}
+
+long sys_statx(int base, const char* path, int flags, unsigned mask, struct statx* status) {
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  const FileId id = FileId::of(target.status);
+  if (!target.in_share && !target.held && !job().outlets.might_have(id) &&
+      !job().outlets.might_have_removal(id) && !job().outlets.might_have_names_in(id)) {
+    return sys(SYS_statx, target.base, target.path,
+               (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
+  }
+  AHEAD_PASS(get_status(target));
+  return give(status, to_statx(target.status));
+}
+
+long sys_faccessat2(int base, const char* path, int rights, int flags) {
+  if (rights & ~(R_OK | W_OK | X_OK)) return -EINVAL;
+  Target target;
+  AHEAD_PASS(find(base, path, flags, target));
+  if (rights == F_OK) return 0;
+  if (target.in_share) return require(rights, target);
+  return require_local(rights, target, flags & AT_EACCESS);
+}
+
+long sys_readlinkat(int base, const char* path, char* buffer, int size) {
+  if (size <= 0) return -EINVAL;
+  Target target;
+  AHEAD_PASS(
+      find(base, path, AT_SYMLINK_NOFOLLOW | (base == AT_FDCWD ? 0 : AT_EMPTY_PATH), target));
+  if (!S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode))
+    return *path ? -EINVAL : -ENOENT;
+  if (target.in_share) note_reading(target.inode.ino);
+  if (target.in_share || target.own_link != Target::OwnLink::none)
+    return read_link(target, {buffer, static_cast<size_t>(size)});
+  return *path ? sys(SYS_readlinkat, target.base, target.path, buffer, size)
+               : sys(SYS_readlinkat, base, path, buffer, size);
+}
+
+long sys_getcwd(char* buffer, size_t size) {
+  Path path;
+  AHEAD_PASS(get_cwd(path));
+  if (path.length >= size) return -ERANGE;
+  if (!writable(buffer, path.length + 1)) return -EFAULT;
+  memcpy(buffer, path.bytes, path.length + 1);
+  return path.length + 1;
+}
+
+long sys_chdir(const char* path) {
+  Target target;
+  AHEAD_PASS(find(AT_FDCWD, path, 0, target));
+  return enter_folder(target, path);
+}
+
+long sys_fchdir(int fd) {
+  Target target;
+  AHEAD_PASS(find_descriptor(fd, target));
+  return enter_folder(target, nullptr);
+}
+
+long sys_read_xattrs(const Words& call) {
+  const long n = call.number;
+  const bool by_descriptor = n == SYS_fgetxattr || n == SYS_flistxattr;
+  const bool follows = n == SYS_getxattr || n == SYS_listxattr;
+  const long none = n == SYS_getxattr || n == SYS_lgetxattr || n == SYS_fgetxattr ? -ENODATA : 0;
+  Target target;
+  AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
+  const char* roles = by_descriptor ? "f" : follows ? "p" : "l";
+  if (target.held) return none;
+  if (!target.in_share) return by_descriptor ? call_now(call) : pass_at_once(call, roles);
+  AHEAD_PASS(know(target.inode.ino, Aspect::access, target.inode));
+  return target.inode.has_xattrs ? pass(call, roles, "extended attributes") : none;
+}
+
+long sys_change_xattr(const Words& call) {
+  const long n = call.number;
+  const bool by_descriptor = n == SYS_fsetxattr || n == SYS_fremovexattr;
+  const bool follows = n == SYS_setxattr || n == SYS_removexattr;
+  const auto* name = reinterpret_cast<const char*>(call.arguments[1]);
+  Target target;
+  AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
+  // Tools that copy a file's mode try an access list first, which the share does not keep.
+  if (target.in_share && readable_text(name).value_or("").starts_with("system."))
+    return -EOPNOTSUPP;
+  if (n == SYS_fsetxattr && !target.in_share) {
+    if (const long held = hold_access_list(call, target); held != kUseMount) return held;
+  }
+  return pass(call, by_descriptor ? "f" : follows ? "p" : "l", "extended attributes");
+}
+
+long sys_statfs(const Words& call) {
+  Target target;
+  AHEAD_PASS(find_first_argument(call, call.number == SYS_fstatfs, 0, target));
+  if (target.held) return pass(call, "p", "statfs");
+  if (!target.in_share) return sys(SYS_statfs, target.path, call.arguments[1]);
+  // find and its like ask only for the type, but of every folder, by its descriptor. So the figures
+  // may be this old, and they get those that the daemon has at hand.
+  constexpr Time kFreshFor = 5 * kSecond;
+  auto& space = job().space;
+  auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
+  if (!writable(answer)) return -EFAULT;
+  if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor &&
+                       (call.number == SYS_fstatfs || !space.is_from_daemon)) {
+    *answer = space.answer;
+    return 0;
+  }
+  const Time start = read_clock();
+  AHEAD_PASS(sys(SYS_statfs, job().settings.mount.c_str(), answer));
+  const Turn turn;
+  space = {.asked = read_clock(), .answer = *answer};
+  job().statistics.waits["free space"].total += space.asked - start;
+  return 0;
+}
+
+}  // namespace ahead::run

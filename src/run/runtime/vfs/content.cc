@@ -1,0 +1,298 @@
+#include "run/runtime/vfs/content.h"
+
+#include <sys/mman.h>
+
+#include "fs/blocks.h"
+#include "run/runtime/kernel/pointers.h"
+
+namespace ahead::run {
+namespace {
+
+// Saved content.
+struct Tree {
+  Ino ino;
+  Hash root;
+  uint64_t size;
+};
+
+// Calls `use` with a descriptor for the segment. The last few stay open.
+long with_segment(uint32_t segment, auto use) {
+  const int slot = segment % (Program::kSegmentFds - (program().kept_file != FileId{}));
+  std::optional<uint32_t>& kept = program().segments[slot];
+  if (kept == segment) return use(kFirstSegmentFd + slot);
+  Path path;
+  path.assign(job().settings.segments.text());
+  path.append(Decimal(segment));
+  const auto open = [&] { return sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC); };
+  return with_descriptor(open, [&](long opened) {
+    if (sys(SYS_dup3, opened, kFirstSegmentFd + slot, 0) >= 0) kept = segment;
+    return use(opened);
+  });
+}
+
+// A chunk reads as zeros beyond its end. -ENOENT if the cache has lost it.
+long read_chunk(const ChunkPlace& place, uint64_t offset, std::span<char> bytes) {
+  const uint64_t stored =
+      std::min<uint64_t>(bytes.size(), place.length - std::min<uint64_t>(place.length, offset));
+  memset(bytes.data() + stored, 0, bytes.size() - stored);
+  if (stored == 0) return 0;
+  return with_segment(place.segment, [&](long fd) -> long {
+    const long got = sys(SYS_pread64, fd, bytes.data(), stored, place.offset + offset);
+    return got < 0 ? got : static_cast<uint64_t>(got) == stored ? 0 : -EIO;
+  });
+}
+
+// A hole has an empty place.
+long find_chunk(const Tree& tree, const Hash& hash, ChunkPlace& place) {
+  const std::optional<ChunkPlace> found =
+      hash.empty() ? ChunkPlace{} : program().cache.find_chunk(hash, tree.ino);
+  place = found.value_or(ChunkPlace{});
+  return found ? 0 : -ENOENT;
+}
+
+// Of the index chunk at `height`, from its child that leads to `offset` on.
+long read_hashes(const Tree& tree, Hash index, int height, uint64_t offset,
+                 std::span<Hash> hashes) {
+  ChunkPlace place;
+  AHEAD_PASS(find_chunk(tree, index, place));
+  return read_chunk(place, child_towards(offset, height) * sizeof(Hash),
+                    {reinterpret_cast<char*>(hashes.data()), hashes.size_bytes()});
+}
+
+long find_block(const Tree& tree, uint64_t offset, ChunkPlace& place) {
+  const int top = height_for(tree.size);
+  if (top == 0) return find_chunk(tree, tree.root, place);
+  auto& leaves = program().leaves;
+  const uint64_t start = offset - offset % (std::size(leaves.hashes) * kBlockBytes);
+  if (leaves.root != tree.root || leaves.height != top || leaves.start != start) {
+    Hash index = tree.root;
+    for (int height = top; height > 1; height--)
+      AHEAD_PASS(read_hashes(tree, index, height, offset, {&index, 1}));
+    leaves = {.root = tree.root, .start = start};
+    AHEAD_PASS(read_hashes(tree, index, 1, start, leaves.hashes));
+    leaves.height = top;
+  }
+  return find_chunk(tree, leaves.hashes[(offset - start) / kBlockBytes], place);
+}
+
+// How much of a read is in place. It is kept from one try to the next, since the cache may be too
+// small to hold it all at once.
+struct Progress {
+  Hash root;
+  uint64_t size = 0;  // of the tree
+  size_t bytes = 0;
+};
+
+long need_content(const Tree& tree, uint64_t offset, uint64_t length) {
+  return need_cached({.kind = Miss::Kind::content,
+                      .ino = tree.ino,
+                      .root = tree.root,
+                      .size = tree.size,
+                      .offset = offset,
+                      .length = length});
+}
+
+// Calls `visit(place, offset in the block, part of bytes)` for each block in turn that is not done.
+long for_each_block(const Tree& tree, std::span<char> bytes, uint64_t start, Progress& done,
+                    auto visit) {
+  if (done.root != tree.root || done.size != tree.size) done = {tree.root, tree.size};
+  while (done.bytes < bytes.size()) {
+    const uint64_t offset = start + done.bytes, left = bytes.size() - done.bytes;
+    const size_t size = std::min(left, kBlockBytes - offset % kBlockBytes);
+    ChunkPlace place;
+    long result = find_block(tree, offset, place);
+    if (result == 0) result = visit(place, offset % kBlockBytes, bytes.subspan(done.bytes, size));
+    if (result == -ENOENT) return need_content(tree, offset, left);
+    AHEAD_PASS(result);
+    done.bytes += size;
+  }
+  return 0;
+}
+
+uint64_t bytes_from(uint64_t offset, uint64_t file_size) {
+  return file_size - std::min(file_size, offset);
+}
+
+// Maps runs of neighbouring chunks in one piece.
+class Mapper {
+ public:
+  long add(const ChunkPlace& place, uint64_t offset, std::span<char> memory) {
+    if (place.length <= offset) return 0;
+    if (place.offset % kPage != 0) {
+      AHEAD_PASS(read_chunk(place, offset, memory));
+      return back_by_file(memory);
+    }
+    const uint64_t stored = std::min<uint64_t>(memory.size(), place.length - offset);
+    if (place.segment != segment_ || place.offset + offset != offset_ + length_ ||
+        memory.data() != memory_ + length_) {
+      AHEAD_PASS(flush());
+      segment_ = place.segment;
+      offset_ = place.offset + offset;
+      memory_ = memory.data();
+    }
+    length_ += (stored + kPage - 1) / kPage * kPage;
+    return 0;
+  }
+
+  long flush() {
+    if (length_ == 0) return 0;
+    AHEAD_PASS(with_segment(segment_, [&](long fd) {
+      return sys(SYS_mmap, memory_, length_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, fd,
+                 offset_);
+    }));
+    length_ = 0;
+    return 0;
+  }
+
+  // Where the run starts that could not be flushed.
+  const char* unflushed() const { return memory_; }
+
+ private:
+  uint32_t segment_ = 0;
+  uint64_t offset_ = 0;
+  uint64_t length_ = 0;
+  char* memory_ = nullptr;
+};
+
+long read_patched(Overlay::Node& node, Room& room, uint64_t offset, Progress& done) {
+  const long size = room.fit(bytes_from(offset, node.now.size));
+  AHEAD_PASS(size);
+  const std::span<char> bytes = room.first(size);
+  const uint64_t saved = node.body.showing_through(offset, bytes.size(), node.root_size);
+  AHEAD_PASS(for_each_block({node.now.ino, node.root, node.root_size}, bytes.first(saved), offset,
+                            done, read_chunk));
+  memset(bytes.data() + saved, 0, bytes.size() - saved);
+  node.body.lay_over(bytes, offset);
+  return bytes.size();
+}
+
+long read_saved(const Tree& tree, std::span<char> bytes, uint64_t offset, Progress& done) {
+  const long size = Room(bytes).fit(bytes_from(offset, tree.size));
+  AHEAD_PASS(size);
+  AHEAD_PASS(for_each_block(tree, bytes.first(size), offset, done, read_chunk));
+  return size;
+}
+
+// See Program::still. Having settled, we may count any change that the overlay has as later than
+// this look. kAgain if the bytes cannot be had this way.
+long read_still(Ino ino, std::span<char> bytes, uint64_t offset) {
+  auto& still = program().still;
+  if (still.ino != ino) {
+    Inode inode;
+    AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
+    if (!program().cache.find_inode(ino, inode)) return kAgain;
+    still = {ino, inode.content, inode.size};
+  }
+  const Tree tree{ino, still.root, still.size};
+  Progress done;
+  long got = read_saved(tree, bytes, offset, done);
+  if (got == kAgain && satisfy_need() == 0) got = read_saved(tree, bytes, offset, done);
+  if (got <= 0 || program().unclonable) still.ino = Ino::none;
+  return got;
+}
+
+// Calls `use_saved(tree, progress)` if the job has not changed the file, and otherwise reads it
+// into `bytes`.
+long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset,
+                  auto use_saved) {
+  // Each try after the first follows a fetch, which a cache too small or too sick keeps losing.
+  constexpr int kMaxTries = 1000;
+  uint64_t stuck_at = 0;
+  int tries = 0;
+  Progress done;
+  std::optional<Version> version = vouched.version;
+  bool in_overlay = vouched.in_overlay;
+  // Trying memory is cheap only until the job's lock is first taken, which is before we know the
+  // size.
+  Room room(bytes);
+  if (bytes.size() <= 2 * kPage && job().overlay.might_have(ino)) room.fit(bytes.size());
+  const long result = patiently([&]() -> long {
+    if (thread().need.miss.offset != stuck_at) {
+      tries = 0;
+      stuck_at = thread().need.miss.offset;
+    }
+    if (++tries > kMaxTries) return -EIO;
+    Inode inode;
+    AHEAD_PASS(peek(ino, inode));
+    if (version != inode.content_version) {
+      AHEAD_PASS(know(ino, Aspect::content, inode));
+      version = inode.content_version;
+      in_overlay = false;
+    }
+    if (job().overlay.might_have(ino)) {
+      room.fit(bytes_from(offset, inode.size));
+      const Turn turn;
+      if (Overlay::Node* node = job().overlay.find(ino)) {
+        if (!in_overlay || version != node->now.content_version)
+          AHEAD_PASS(know_in_turn(ino, Aspect::content, inode));
+        version = node->now.content_version;
+        in_overlay = true;
+        return read_patched(*node, room, offset, done);
+      }
+    }
+    // What we saw may have been the overlay's, which has no root; it has been confirmed since.
+    if (!program().cache.find_inode(ino, inode))
+      return need_cached({.kind = Miss::Kind::inode, .ino = ino});
+    if (version != inode.content_version) return need_nothing();
+    return use_saved(Tree{ino, inode.content, inode.size}, done);
+  });
+  AHEAD_PASS(result);
+  // A path of forty links must not take forty verdicts, of which any could start it over.
+  if (vouched != Vouched{version, in_overlay}) AHEAD_PASS(await_verdict());
+  vouched = {version, in_overlay};
+  return result;
+}
+
+}  // namespace
+
+long read_share(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset) {
+  const auto read = [&](const Tree& tree, Progress& done) {
+    return read_saved(tree, bytes, offset, done);
+  };
+  if (program().still.ino == ino || job().hot.has(key_of(ino, Aspect::content))) {
+    if (const long got = read_still(ino, bytes, offset); got != kAgain) return got;
+  }
+  return with_content(ino, vouched, bytes, offset, read);
+}
+
+long read_symlink(const Inode& link, Path& target) {
+  // A link's target never changes, so the guess that led here covers it.
+  Vouched vouched{link.content_version, true};
+  const long length = read_share(link.ino, vouched, {target.bytes, kMaxPath - 1}, 0);
+  AHEAD_PASS(length);
+  target.cut_to(length);
+  return 0;
+}
+
+long map_share(Ino ino, Vouched& vouched, std::span<char> memory, uint64_t offset) {
+  if (vouched.in_overlay) vouched = {};  // or our next write could leave the version as it is
+  std::optional<Hash> started_with;
+  const long copied =
+      with_content(ino, vouched, memory, offset, [&](const Tree& tree, Progress& done) -> long {
+        // Part of another version is in place, so the memory is no longer fresh.
+        if (std::exchange(started_with, tree.root).value_or(tree.root) != tree.root)
+          return kRestart;
+        Mapper mapper;
+        const size_t size = std::min(memory.size(), bytes_from(offset, tree.size));
+        const long visited = for_each_block(tree, memory.first(size), offset, done,
+                                            [&](auto... block) { return mapper.add(block...); });
+        const long flushed = mapper.flush();
+        if (flushed != -ENOENT) return flushed ?: visited;
+        done.bytes = mapper.unflushed() - memory.data();
+        return need_content(tree, offset + done.bytes, size - done.bytes);
+      });
+  return copied > 0 ? back_by_file(memory.first(copied)) : copied;
+}
+
+long back_by_file(std::span<char> memory) {
+  if (exceeds_size_limit(memory.size())) return 0;
+  const auto create = [] { return sys(SYS_memfd_create, "ahead-copy", MFD_CLOEXEC); };
+  return with_descriptor(create, [&](long file) -> long {
+    if (sys(SYS_write, file, memory.data(), memory.size()) != as_word(memory.size()))
+      return -ENOMEM;
+    return std::min(0L, sys(SYS_mmap, memory.data(), memory.size(), PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_FIXED, file, 0));
+  });
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,33 @@
+// The bytes of the share's files: chunks in the cache's segments, under the overlay's patches.
+#pragma once
+
+#include "run/runtime/vfs/facts.h"
+
+namespace ahead::run {
+
+// Guesses the content unless `vouched` already covers it. Returns how many bytes there were.
+long read_share(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset);
+long read_symlink(const Inode& link, Path& target);
+
+// Fills fresh, writable memory with a private copy of the file, mapping the cache where it can.
+long map_share(Ino ino, Vouched& vouched, std::span<char> memory, uint64_t offset);
+
+// Makes a copy in anonymous memory outlast MADV_DONTNEED, as a mapped file does.
+long back_by_file(std::span<char> memory);
+
+// Calls `use` with the descriptor that `make` opens. If the program has taken every number, that of
+// a segment is borrowed.
+long with_descriptor(auto make, auto use) {
+  if (const OwnedFd made(make()); made.get() != -EMFILE)
+    return made.get() < 0 ? made.get() : use(made.get());
+  const auto fill_place = [] { return sys(SYS_dup3, kPlaceholderFd, kFirstSegmentFd, 0); };
+  if (fill_place() < 0) return -EMFILE;  // it is above the limit
+  program().segments[0].reset();
+  sys(SYS_close, kFirstSegmentFd);
+  const long made = make();
+  const long result = made < 0 ? made : use(made);
+  fill_place();
+  return result;
+}
+
+}  // namespace ahead::run

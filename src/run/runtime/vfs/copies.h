@@ -1,0 +1,23 @@
+// A process's part in keeping one copy of everything: see run/state/copies.h.
+#pragma once
+
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+
+void note_reading(Ino file);
+// Before a write to a pipe or a temporary file. Every compiler writes one, so those count as copies
+// only of what their writers, or the writers of pipes, have read.
+void pass_on_readings();
+
+// Part of a step that has held a write to a local file.
+inline void note_local_copy(bool is_temporary) {
+  (is_temporary ? actor().copies.temporary : actor().copies.local) = actor().horizon;
+  if (is_temporary) program().temp_horizon = actor().horizon;
+}
+
+// Parts of a step, before the change is journaled. `empties` is for Change::empties.
+long put_behind_copies(const Mutation& mutation, const Plan& plan, std::optional<Version>& empties);
+long put_behind_copies(const Mutation& write);
+
+}  // namespace ahead::run

@@ -1,0 +1,83 @@
+#include "run/runtime/vfs/cwd.h"
+
+#include <unistd.h>
+
+#include "run/runtime/vfs/listing.h"
+
+namespace ahead::run {
+namespace {
+
+// Where `path` would lead if it met no symbolic link.
+void follow_by_text(Path& hint, std::string_view path) {
+  if (path.starts_with('/')) hint.cut_to(0);
+  for (std::string_view name; !(name = next_name(path)).empty();) {
+    if (name == "..") {
+      drop_last_name(hint);
+    } else if (name != "." && !(hint.append("/") && hint.append(name))) {
+      return hint.cut_to(0);
+    }
+  }
+}
+
+long leads_straight_to(std::string_view path, Ino folder) {
+  if (!strip_mount(path)) return false;
+  Ino at = Ino::root;
+  for (std::string_view name; at != Ino::none && !(name = next_name(path)).empty();) {
+    Inode inode;
+    AHEAD_PASS(peek(at, inode));
+    if (!inode.is_folder() || name.size() > kMaxName || !job().settings.user.may(X_OK, inode))
+      return false;
+    AHEAD_PASS(know_name(at, name, name, at));
+  }
+  return at == folder;
+}
+
+}  // namespace
+
+long enter_folder(Target& folder, const char* path) {
+  Program& mine = program();
+  if (!folder.present) return -ENOENT;
+  if (!folder.is_folder()) return -ENOTDIR;
+  if (!folder.in_share) {
+    AHEAD_PASS(await_verdict());
+    const OwnedFd opened(
+        sys(SYS_openat, folder.base, folder.path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+    AHEAD_PASS(opened.get());
+    AHEAD_PASS(sys(SYS_fchdir, opened.get()));
+    mine.cwd = Ino::none;
+    mine.local_cwd = 0;
+    return 0;
+  }
+
+  AHEAD_PASS(require(X_OK, folder));
+  AHEAD_PASS(await_verdict());
+  if (mine.cwd == Ino::none && path && *path != '/') get_cwd(mine.cwd_path);
+  if (path) follow_by_text(mine.cwd_path, path);
+  mine.cwd = folder.inode.ino;
+  return 0;
+}
+
+long get_cwd(Path& path) {
+  Program& mine = program();
+  if (mine.cwd == Ino::none) {
+    const long bytes = sys(SYS_getcwd, path.bytes, sizeof path.bytes);
+    path.cut_to(std::max(bytes - 1, 0L));
+    return std::min(bytes, 0L);
+  }
+  const long still_right = leads_straight_to(mine.cwd_path.text(), mine.cwd);
+  AHEAD_PASS(still_right);
+  path.assign(still_right ? mine.cwd_path.text() : "");
+  if (still_right) return 0;
+  AHEAD_PASS(append_path_of({mine.cwd}, path));
+  mine.cwd_path.assign(path.text());
+  return 0;
+}
+
+long enter_real_cwd() {
+  if (program().cwd == Ino::none) return 0;
+  Path path;
+  set_path_by_inode(path, program().cwd);
+  return sys(SYS_chdir, path.c_str());
+}
+
+}  // namespace ahead::run

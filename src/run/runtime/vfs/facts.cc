@@ -1,0 +1,155 @@
+#include "run/runtime/vfs/facts.h"
+
+#include "run/runtime/vfs/memo.h"
+
+namespace ahead::run {
+namespace {
+
+auto& hot_name_slot(Ino file) {
+  return program().hot_names[static_cast<uint64_t>(file) % std::size(program().hot_names)];
+}
+
+// A file that keeps being replaced is a new inode each time, whose own facts never get hot. They
+// would fail just as often, since its removal changes them.
+bool is_behind_hot_name(Ino file) {
+  const auto& slot = hot_name_slot(file);
+  return slot.file == file && job().hot.has(slot.name);
+}
+
+long need_inode(Ino ino) { return need_cached({.kind = Miss::Kind::inode, .ino = ino}); }
+
+// A change to one aspect does not tie those who rely on another to its maker.
+const Mark* mark_for(const Overlay::Node* node, Aspect aspect) {
+  const bool changed = node && (node->saved.ino == Ino::none ||
+                                version_of(node->now, aspect) != version_of(node->saved, aspect));
+  return changed ? &node->mark : nullptr;
+}
+
+std::optional<Ino> cached_name(Ino folder, std::string_view name) {
+  if (name != "..") return program().cache.find_name(folder, name);
+  Inode inode;
+  if (!program().cache.find_inode(folder, inode)) return std::nullopt;
+  return inode.parent;
+}
+
+bool overlay_might_have(Ino folder, std::string_view name, Key key) {
+  return name == ".." ? job().overlay.might_have(folder) : job().overlay.might_have_name(key);
+}
+
+}  // namespace
+
+// A process that sees an effect of ours at this very moment finds us speculative already, so the
+// worst that can come of that is its being rolled back with us.
+bool guess_quickly(const Guess& guess, Key key, Position after) {
+  GuessMemo memo(key, guess.value);
+  if (memo.seen()) return true;
+  GuessBuffer* guesses = own_guesses();
+  return guesses && actor().may_guess() && guesses->try_to_add(guess, after) && (memo.note(), true);
+}
+
+long guess_in_turn(const Guess& guess, const Mark* overlay_mark) {
+  Process& me = actor();
+  const Key key = key_of(guess);
+  if (!overlay_mark && GuessMemo(key, guess.value).seen()) return 0;
+  if (!me.may_guess()) return need_checkpoint();
+  me.guess(thread().number, guess, overlay_mark != nullptr);
+  if (overlay_mark) {
+    overlay_mark->seal(me);
+    me.copies.learn(overlay_mark->copies());
+  } else {
+    GuessMemo(key, guess.value).note();
+  }
+  return 0;
+}
+
+long peek_in_turn(Ino ino, Inode& inode) {
+  if (const Overlay::Node* node = job().overlay.find(ino)) {
+    inode = node->now;
+    return 0;
+  }
+  return program().cache.find_inode(ino, inode) ? 0 : need_inode(ino);
+}
+
+long know_in_turn(Ino ino, Aspect aspect, Inode& inode) {
+  AHEAD_PASS(peek_in_turn(ino, inode));
+  Overlay::Node* node = job().overlay.find(ino);
+  if (node && aspect != Aspect::access) node->version_seen = true;
+  return guess_in_turn({.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)},
+                       mark_for(node, aspect));
+}
+
+long know_name_in_turn(Ino folder, std::string_view name, std::string_view path, Ino& found) {
+  const Overlay::Node* node = job().overlay.find(folder);
+  const Mark* mark = nullptr;
+  if (node && name == "..") {
+    found = node->now.parent;
+    if (found != node->saved.parent) mark = &node->mark;
+  } else if (const Overlay::Name* changed = node ? job().overlay.find(folder, name) : nullptr) {
+    found = changed->leads_to;
+    mark = &changed->mark;
+  } else if (node && node->saved.ino == Ino::none) {
+    found = Ino::none;
+  } else if (const std::optional<Ino> cached = cached_name(folder, name)) {
+    found = *cached;
+  } else {
+    return name == ".." ? need_inode(folder)
+                        : need_cached({.kind = Miss::Kind::name, .ino = folder}, path);
+  }
+  return guess_in_turn({Aspect::name, folder, name, static_cast<uint64_t>(found)}, mark);
+}
+
+bool must_ask(Key key) {
+  if (actor().wary_for == 0) return job().hot.has(key);
+  actor().wary_for--;
+  return true;
+}
+
+long fetch_fresh(Miss miss, std::string_view path) {
+  AHEAD_PASS(settle("a file that keeps changing"));
+  miss.fresh = true;
+  need_cached(miss, path);
+  return satisfy_need();
+}
+
+long peek(Ino ino, Inode& inode) {
+  if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) return 0;
+  return step([&] { return peek_in_turn(ino, inode); });
+}
+
+bool peek_at_folder(Ino ino, Inode& inode) {
+  const bool keeps_rights = job().overlay.last_change_of_rights() <= job().journal.confirmed ||
+                            !job().overlay.might_have(ino);
+  return keeps_rights && program().cache.find_inode(ino, inode) && inode.is_folder();
+}
+
+long know(Ino ino, Aspect aspect, Inode& inode) {
+  const Key key = key_of(ino, aspect);
+  const bool hot = must_ask(key) || is_behind_hot_name(ino);
+  if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
+  // We have settled, so any change that the overlay still has can count as later than this look.
+  if (hot && aspect == Aspect::attributes && program().cache.find_inode(ino, inode)) return 0;
+  const Position after = job().journal.published();
+  if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) {
+    const Guess guess{.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)};
+    if (hot || guess_quickly(guess, key, after)) return 0;
+  }
+  return step([&] { return know_in_turn(ino, aspect, inode); });
+}
+
+long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found) {
+  const Key key = key_of(folder, name);
+  const bool hot = name != ".." && must_ask(key);
+  if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::name, .ino = folder}, name));
+  const Position after = job().journal.published();
+  if (!overlay_might_have(folder, name, key)) {
+    if (const std::optional<Ino> cached = cached_name(folder, name)) {
+      found = *cached;
+      if (hot) hot_name_slot(found) = {key, found};
+      const Guess guess{Aspect::name, folder, name, static_cast<uint64_t>(found)};
+      if (hot || guess_quickly(guess, key, after)) return 0;
+    }
+  }
+  return step([&] { return know_name_in_turn(folder, name, path, found); });
+}
+
+}  // namespace ahead::run

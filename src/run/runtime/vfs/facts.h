@@ -1,0 +1,32 @@
+// What the job knows of the share: the overlay, and under it the client's cache. Whatever is
+// answered from them is journaled as a guess.
+#pragma once
+
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+
+// For walking a path, where the guess about the next name covers the right to search.
+long peek(Ino ino, Inode& inode);
+// Without the job's lock, for a folder on the way: only its mode and owner are as the job has them.
+bool peek_at_folder(Ino ino, Inode& inode);
+long know(Ino ino, Aspect aspect, Inode& inode);
+// `path` starts with the name; the rest tells the daemon what else to fetch. The name may be "..".
+long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found);
+
+// Without the job's lock, if it can. `after` is from before the overlay was found not to have the
+// fact.
+bool guess_quickly(const Guess& guess, Key key, Position after);
+
+// The first three again, as parts of a step.
+long peek_in_turn(Ino ino, Inode& inode);
+long know_in_turn(Ino ino, Aspect aspect, Inode& inode);
+long know_name_in_turn(Ino folder, std::string_view name, std::string_view path, Ino& found);
+long guess_in_turn(const Guess& guess, const Mark* overlay_mark);
+
+// True if the fact is hot, or the process is wary.
+bool must_ask(Key key);
+// For a fact that keeps changing: waits, and then asks the server, so that it need not be guessed.
+long fetch_fresh(Miss miss, std::string_view path = {});
+
+}  // namespace ahead::run

@@ -1,0 +1,97 @@
+#include "run/runtime/vfs/glance.h"
+
+#include <unistd.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/watched.h"
+#include "run/runtime/vfs/memo.h"
+#include "run/runtime/vfs/path.h"
+
+namespace ahead::run {
+namespace {
+
+// See stop_glances().
+class Glancing {
+ public:
+  Glancing() { thread().glancing = true; }
+  ~Glancing() { thread().glancing.store(false, std::memory_order_release); }
+};
+
+Ino start_of(int base, std::string_view& path) {
+  if (path.starts_with('/')) return strip_mount(path) ? Ino::root : Ino::none;
+  if (base == AT_FDCWD) return program().cwd;
+  return base >= 0 && base < program().descriptor_end ? program().descriptors[base].ino : Ino::none;
+}
+
+// Where the name leads, if that could be guessed.
+std::optional<Ino> guess_name(Ino folder, std::string_view name, Position after) {
+  const Key key = key_of(folder, name);
+  if (job().hot.has(key) || job().overlay.might_have_name(key)) return std::nullopt;
+  const std::optional<Ino> found = program().cache.find_name(folder, name);
+  if (!found) return std::nullopt;
+  const Guess guess{Aspect::name, folder, name, static_cast<uint64_t>(*found)};
+  return guess_quickly(guess, key, after) ? found : std::nullopt;
+}
+
+bool may_search(Ino ino) {
+  Inode inode;
+  return peek_at_folder(ino, inode) && job().settings.user.may(X_OK, inode);
+}
+
+// Ino::none unless the path is of plain folders only.
+Ino walk_folders(Ino folder, std::string_view path, Position after) {
+  FolderMemo memo(folder, path);
+  if (const Ino recalled = memo.recall(); recalled != Ino::none) return recalled;
+  while (folder != Ino::none && may_search(folder)) {
+    const std::string_view name = next_name(path);
+    if (name.empty()) return memo.note(folder), folder;
+    if (plain_last_name(name).empty()) break;
+    folder = guess_name(folder, name, after).value_or(Ino::none);
+  }
+  return Ino::none;
+}
+
+// Leaves `inode` as it is if the name is absent.
+bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
+  const Glancing glancing;
+  const Program& mine = program();
+  if (mine.forbids_glances || mine.still.ino != Ino::none || actor().wary_for > 0) return false;
+  if (mine.had_shared_memory) return false;  // see dispatch()
+  const Position after = job().journal.published();
+  const Ino start = start_of(base, path);
+  const std::string_view name = plain_last_name(path);
+  if (start == Ino::none || name.empty()) return false;
+  const Ino folder = walk_folders(start, path.substr(0, path.size() - name.size()), after);
+  const std::optional<Ino> found =
+      folder == Ino::none ? std::nullopt : guess_name(folder, name, after);
+  if (!found) return false;
+  if (*found == Ino::none) return true;
+
+  const Key attributes = key_of(*found, Aspect::attributes);
+  if (job().hot.has(attributes) || job().overlay.might_have(*found) ||
+      job().overlay.is_mapped(*found) || !mine.cache.find_inode(*found, inode) ||
+      (follows && inode.is_symlink()))
+    return false;
+  return guess_quickly({.aspect = Aspect::attributes, .ino = *found, .value = inode.version},
+                       attributes, after);
+}
+
+}  // namespace
+
+std::optional<long> glance(const Words& call) {
+  const long* arguments = call.arguments;
+  const int flags = static_cast<int>(arguments[3]);
+  if (call.number != SYS_newfstatat || flags & ~AT_SYMLINK_NOFOLLOW || !program().is_threaded() ||
+      thread().number >= Process::kOwnBuffers)
+    return std::nullopt;
+  const auto path = readable_text(reinterpret_cast<const char*>(arguments[1]));
+  Inode inode;
+  if (!path || path->size() >= kMaxPath ||
+      !look_up(static_cast<int>(arguments[0]), *path, flags == 0, inode))
+    return std::nullopt;
+  if (has_writes_to_follow()) return std::nullopt;
+  if (inode.ino == Ino::none) return -ENOENT;
+  return give(reinterpret_cast<struct stat*>(arguments[2]), to_stat(inode, job().settings.device));
+}
+
+}  // namespace ahead::run

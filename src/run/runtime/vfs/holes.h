@@ -1,0 +1,10 @@
+#pragma once
+
+#include "run/runtime/kernel/turn.h"
+
+namespace ahead::run {
+
+// For SEEK_DATA or SEEK_HOLE: where the next of those begins. kUseMount if it is better to wait.
+long find_edge(int fd, uint64_t offset, int whence);
+
+}  // namespace ahead::run

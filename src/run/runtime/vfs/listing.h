@@ -1,0 +1,23 @@
+#pragma once
+
+#include "run/runtime/vfs/facts.h"
+
+namespace ahead::run {
+
+// Names are listed in the order of a hash, which serves as the offset. So an offset stays good
+// while names come and go, and needs no state behind it.
+struct FolderEntry {
+  uint64_t cookie;
+  const ListedName* listed;
+};
+
+inline constexpr uint64_t kLastCookie = INT64_MAX;
+
+// The folder's names, "." and ".." among them, valid until the next call. Unless `afresh`, they may
+// be those that the last call gave.
+long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries);
+
+// Appends the absolute path of a file, found by reading the folders above it.
+long append_path_of(SharedFile file, Path& path);
+
+}  // namespace ahead::run

@@ -1,0 +1,284 @@
+#include <linux/fs.h>
+#include <sys/uio.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/vfs/copies.h"
+#include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/local.h"
+
+namespace ahead::run {
+namespace {
+
+// Part of a step. Leaves `outlet` null if nothing is held for the file.
+long observe_file(FileId id, Outlet*& outlet) {
+  outlet = job().outlets.find(id);
+  if (!outlet) return 0;
+  if (outlet->kind != Outlet::Kind::file) return need_progress("reading the job's own output");
+  if (outlet->outdated) return need_progress("a file that is written in two ways");
+  return outlet->mark.observe(actor()) ? 0 : need_checkpoint();
+}
+
+// Part of a step. If an outsider has changed the file's size, only the kernel will know what comes
+// of that and the held writes.
+long notice_outsiders(Outlet& outlet, const Target& target) {
+  const bool is_private = target.held || outlet.loan || descriptor(target.fd).is_temporary;
+  if (is_private || outlet.outdated ||
+      static_cast<uint64_t>(target.status.st_size) == outlet.saved_size)
+    return 0;
+  Journal& journal = job().journal;
+  // Our own writes may be leaving just now.
+  if (journal.released != target.released) return kRestart;
+  if (journal.confirmed > journal.released) return need_progress("held output", journal.progress);
+  outlet.outdated = true;
+  return 0;
+}
+
+constexpr long kNothingHeld = -ENODATA;
+constexpr size_t kLargestHeldRead = 1 * kMiB;  // it is copied under the job's lock
+
+long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
+  Room room(bytes);
+  room.fit(64 * kKiB);
+  return step([&]() -> long {
+    Outlet* outlet;
+    AHEAD_PASS(observe_file(id, outlet));
+    if (!outlet) return kNothingHeld;
+    const uint64_t size = outlet->status.st_size;
+    const long fitting = room.fit(size - std::min(size, offset));
+    AHEAD_PASS(fitting);
+    const std::span<char> part = room.first(fitting);
+    const uint64_t saved = outlet->body.showing_through(offset, part.size(), outlet->saved_size);
+    const long got = saved ? sys(SYS_pread64, fd, part.data(), saved, offset) : 0;
+    AHEAD_PASS(got);
+    memset(part.data() + got, 0, part.size() - got);
+    outlet->body.lay_over(part, offset);
+    return part.size();
+  });
+}
+
+bool must_hold(const Descriptor& file) {
+  return !is_settled() || job().outlets.might_have(file.id);
+}
+
+// A folder's times show the held names that the process may know of. Every compiler looks at the
+// job's temporary folder, so there only its own count, or all would depend on each other.
+long add_held_names(Target& folder) {
+  const FileId id = FileId::of(folder.status);
+  if (!job().outlets.might_have_names_in(id)) return 0;
+  return step([&]() -> long {
+    LocalName* last = job().outlets.last_name_in(id, [&](const LocalName& name) {
+      const Process* maker = name.mark.maker();
+      if (!maker || maker->shares_fate_of(actor())) return true;
+      return id != job().settings.temp_folder_id && name.at <= actor().horizon;
+    });
+    if (!last) return 0;
+    if (!last->mark.observe(actor())) return need_checkpoint();
+    for (timespec* time : {&folder.status.st_mtim, &folder.status.st_ctim})
+      *time = to_span(std::max(to_time(*time), last->time));
+    return 0;
+  });
+}
+
+long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
+  AHEAD_PASS(settle("writing a local file"));
+  const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
+  const long written = sys(SYS_pwritev2, fd, &part, 1, -1, 0, RWF_APPEND);
+  note_direct_change(file.id);
+  AHEAD_PASS(written);
+  {
+    // Under the lock, so that of two who share the description the later has the last word.
+    const Turn turn;
+    file.shared->appended.end = sys(SYS_lseek, fd, 0, SEEK_CUR);
+  }
+  completely([&] { return set_offset(file, Description::kAtEnd); });
+  return written;
+}
+
+long write_now(int fd, Descriptor& file, std::span<const char> bytes,
+               std::optional<uint64_t> offset) {
+  const bool appends = file.flags() & O_APPEND;
+  if (appends && !offset) return append_now(fd, file, bytes);
+  uint64_t at = offset.value_or(0);
+  if (!offset) {
+    long claimed;
+    do {
+      AHEAD_PASS(get_offset(file, at));
+      if (!is_settled()) return kRestart;  // the offset itself depends on a guess
+      claimed = set_offset(file, at + bytes.size(), at);
+    } while (claimed == -EBUSY);
+    AHEAD_PASS(claimed);
+  }
+  AHEAD_PASS(settle("writing a local file"));
+  const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
+  const long written = sys(SYS_pwritev2, fd, &part, 1, at, 0, appends ? RWF_APPEND : 0);
+  note_direct_change(file.id);
+  if (!offset && static_cast<size_t>(written) != bytes.size()) {
+    completely([&] { return set_offset(file, at + std::max(written, 0L), at + bytes.size()); });
+  }
+  return written;
+}
+
+}  // namespace
+
+long add_held_writes(Target& target) {
+  struct stat& status = target.status;
+  const FileId id = FileId::of(status);
+  Outlets& outlets = job().outlets;
+  // They may have been carried out, and forgotten, since the kernel gave this status.
+  const auto still_true = [&] {
+    return outlets.files_dropped == target.files_dropped ? 0 : kRestart;
+  };
+  if (S_ISDIR(status.st_mode)) return add_held_names(target) ?: still_true();
+  if (!outlets.might_have(id) && !outlets.might_have_removal(id)) return still_true();
+  // Programs ask for the status of their standard output to choose a buffer, and must not wait.
+  const bool is_output = descriptor(target.fd).kind == Descriptor::Kind::inherited;
+  Position output_until = 0;
+  const long result = step([&]() -> long {
+    AHEAD_PASS(still_true());
+    Outlet* outlet = outlets.find(id);
+    if (outlet && outlet->kind == Outlet::Kind::file) {
+      AHEAD_PASS(notice_outsiders(*outlet, target));
+      AHEAD_PASS(observe_file(id, outlet));
+      status.st_size = outlet->status.st_size;
+      status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);
+      status.st_mtim = outlet->status.st_mtim;
+      const HeldAttributes& held = outlet->attributes;
+      if (held.mode_at > target.released) status.st_mode = S_IFREG | held.mode;
+      if (held.atime_at > target.released) status.st_atim = to_span(held.atime);
+      if (outlet->created_at > target.released) status.st_nlink = 1;
+    } else if (outlet && S_ISREG(status.st_mode) && !is_output) {
+      output_until = outlet->last_use;
+    } else if (outlet && S_ISREG(status.st_mode) && program().has_held_output) {
+      if (!outlet->mark.observe(actor())) return need_checkpoint();
+      status.st_size = std::max<off_t>(status.st_size, outlet->saved_size + outlet->held_bytes);
+    }
+    Removal* removal = outlets.find_removal(id);
+    if (!removal) return 0;
+    if (!removal->of_only_name) return need_progress("counting a local file's links");
+    status.st_nlink = 0;
+    return removal->mark.observe(actor()) ? 0 : need_checkpoint();
+  });
+  if (result < 0 || output_until == 0) return result;
+  // As in `ahead run script > log`: only the kernel knows where the job's own output lands.
+  AHEAD_PASS(settle("reading the job's own output", output_until));
+  return sys(SYS_newfstatat, target.base, target.path, &status, target.at_flags());
+}
+
+// tar compares a file's change time before and after reading it, and that moves when held writes
+// or names leave. A folder that is open is about to be listed, which waits for them anyway.
+long steady_change_time(Descriptor& file, Target& target) {
+  struct stat& status = target.status;
+  if (file.is_folder) {
+    AHEAD_PASS(await_held_names(file.id));
+    return job().journal.released == target.released ? 0 : sys(SYS_fstat, target.fd, &status);
+  }
+  const Time modified = to_time(status.st_mtim);
+  if (file.times_seen.changed && file.times_seen.modified == modified) {
+    status.st_ctim = to_span(file.times_seen.changed);
+  } else if (job().outlets.might_have(file.id)) {
+    file.times_seen = {modified, to_time(status.st_ctim)};
+  }
+  return 0;
+}
+
+long require_local(int rights, Target& target, int flags) {
+  if (!target.held && !job().outlets.might_have(FileId::of(target.status)))
+    return sys(SYS_faccessat2, target.base, target.path, rights, flags | target.at_flags());
+  AHEAD_PASS(add_held_writes(target));
+  const Inode file{.mode = target.status.st_mode, .uid = target.status.st_uid};
+  if (file.uid != sys(SYS_geteuid))
+    return sys(SYS_faccessat2, target.base, target.path, rights, flags | target.at_flags());
+  return Identity{.uid = file.uid}.may(rights, file) ? 0 : -EACCES;
+}
+
+// Opening a file goes by the kernel's mode, so a change to the owner's right to that is not held.
+long hold_attributes(Target& target, AttributeChange change) {
+  const struct stat& status = target.status;
+  const FileId id = FileId::of(status);
+  const mode_t mode = change.mode.value_or(status.st_mode);
+  const bool opens_alike = status.st_uid == 0 || !((mode ^ status.st_mode) & (S_IRUSR | S_IWUSR));
+  const Descriptor& file = descriptor(target.fd);
+  const bool writable = file.kind == Descriptor::Kind::local && file.may_write() && !is_settled();
+  if (!S_ISREG(status.st_mode) || !opens_alike || (mode | status.st_mode) & (S_ISUID | S_ISGID) ||
+      (!writable && !job().outlets.might_have(id)) || status.st_uid != sys(SYS_geteuid))
+    return kUseMount;
+  return step([&]() -> long {
+    Outlet* outlet = job().outlets.find(id);
+    if (!outlet && writable) AHEAD_PASS(find_outlet(target.fd, id, Outlet::Kind::file, outlet));
+    if (!outlet || outlet->kind != Outlet::Kind::file) return kUseMount;
+    const std::string_view bytes(reinterpret_cast<const char*>(&change), sizeof change);
+    job().outlets.apply(hold(Output::Action::set_attributes, outlet, bytes));
+    return 0;
+  });
+}
+
+long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset) {
+  size_t done = 0;
+  while (job().outlets.might_have(file.id)) {
+    const std::span<char> piece =
+        bytes.subspan(done, std::min(bytes.size() - done, kLargestHeldRead));
+    const long got = read_held(fd, file.id, piece, offset + done);
+    if (got == kNothingHeld) break;
+    if (got < 0) return got == -EFAULT && done > 0 ? static_cast<long>(done) : got;
+    done += got;
+    if (static_cast<size_t>(got) < kLargestHeldRead) return done;
+  }
+  const long got = sys(SYS_pread64, fd, bytes.data() + done, bytes.size() - done, offset + done);
+  return done > 0 ? static_cast<long>(done) + std::max(got, 0L) : got;
+}
+
+long write_local(int fd, Descriptor& file, std::span<const char> bytes,
+                 std::optional<uint64_t> offset) {
+  AHEAD_PASS(await_verdict());
+  // It may have the file mapped, where a held write would not show.
+  if (program().had_shared_memory && must_hold(file)) AHEAD_PASS(settle_files("shared memory"));
+  if (!must_hold(file)) return write_now(fd, file, bytes, offset);
+  const bool appends = file.flags() & O_APPEND;
+  Description* through = offset ? nullptr : file.shared;
+  const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
+  AHEAD_PASS(step([&]() -> long {
+    if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
+    Outlet* outlet;
+    AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
+    hold_write(*outlet, bytes, start, appends, through);
+    // The supervisor may have the file open through another, ordinary descriptor.
+    if (file.flags() & O_DSYNC) hold(Output::Action::sync, outlet);
+    note_local_copy(file.is_temporary);
+    return 0;
+  }));
+  if (!offset && !through) set_own_offset(file, start + bytes.size());
+  return bytes.size();
+}
+
+long resize_local(int fd, const Descriptor& file, uint64_t size) {
+  if (!must_hold(file)) {
+    AHEAD_PASS(settle("writing a local file"));
+    const long result = sys(SYS_ftruncate, fd, size);
+    note_direct_change(file.id);
+    return result;
+  }
+  return step([&]() -> long {
+    Outlet* outlet;
+    AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
+    Output& output = hold(Output::Action::patch, outlet);
+    output.patch = {.verb = Verb::resize, .offset = size};
+    job().outlets.apply(output);
+    return 0;
+  });
+}
+
+long sync_local(int fd, const Descriptor& file) {
+  if (!must_hold(file)) return sys(SYS_fsync, fd);
+  if (!file.may_write()) {
+    AHEAD_PASS(settle_files("fsync"));
+    return sys(SYS_fsync, fd);
+  }
+  return step([&]() -> long {
+    Outlet* outlet;
+    AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
+    hold(Output::Action::sync, outlet);
+    return 0;
+  });
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,146 @@
+#include "run/runtime/vfs/mutate.h"
+
+#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/vfs/copies.h"
+#include "run/state/merge.h"
+
+namespace ahead::run {
+namespace {
+
+// Guesses whatever the rules ask. Our own results pass through them as if they were errnos.
+class GuessingView final : public View {
+ public:
+  explicit GuessingView(bool insist) : insist_(insist) {}
+
+  int get(Ino ino, Aspect relied_on, Inode& inode) override {
+    return -(is_hot(key_of(ino, relied_on)) ? kUseMount : know_in_turn(ino, relied_on, inode));
+  }
+  int find(Ino folder, std::string_view name, Ino& found) override {
+    return -(is_hot(key_of(folder, name)) ? kUseMount
+                                          : know_name_in_turn(folder, name, name, found));
+  }
+  int parent_of(Ino folder, Ino& parent) override { return find(folder, "..", parent); }
+
+ private:
+  bool is_hot(Key key) const { return !insist_ && must_ask(key); }
+
+  bool insist_;
+};
+
+// A write guesses nothing, since open() has checked the right to make it. So a writer needs no new
+// checkpoint at every cut, and a write that the server refuses all the same ends the job.
+class TrustingView final : public View {
+ public:
+  int get(Ino ino, Aspect, Inode& inode) override { return -peek_in_turn(ino, inode); }
+  int find(Ino, std::string_view, Ino&) override { return EINVAL; }
+  int parent_of(Ino, Ino&) override { return EINVAL; }
+};
+
+long adopt_inodes(const Plan& plan) {
+  Inode saved[std::extent_v<decltype(plan.touches)>];
+  for (int i = 0; i < plan.touch_count; i++) {
+    const Touch& touch = plan.touches[i];
+    if (touch.role == Touch::Role::created || job().overlay.find(touch.ino)) continue;
+    AHEAD_PASS(peek_in_turn(touch.ino, saved[i]));
+  }
+  for (const Inode& inode : saved) {
+    if (inode.ino != Ino::none) job().overlay.adopt(inode);
+  }
+  return 0;
+}
+
+// The server's reason for the rollback that brought us back here. By now this may be another call,
+// or what came before it may be saved only after the obstacle has gone; so it asks again, and
+// waits.
+long take_refusal(const Mutation& mutation) {
+  auto& refusal = actor().refusal;
+  if (refusal.error == 0 || refusal.key != refusal_key(mutation)) return 0;
+  if (refusal.is_fresh) return -std::exchange(refusal, {}).error;
+  if (actor().speculative()) return need_progress("a change that was refused");
+  refusal = {};
+  thread().cautious = true;
+  actor().seal();
+  return 0;
+}
+
+}  // namespace
+
+Time share_time() { return read_clock(CLOCK_REALTIME) + job().settings.clock_offset; }
+
+long mutate(Mutation& mutation, bool insist) {
+  mutation.time = share_time();
+  return step([&]() -> long {
+    if (OwnLocks::Held* held =
+            mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
+      return held->mark.observe(actor()) ? -EAGAIN : need_checkpoint();
+    AHEAD_PASS(take_refusal(mutation));
+    if (mutation.changes_bytes()) AHEAD_PASS(recall_loans(mutation.ino, true));
+    if (mutation.changes_bytes()) note_own_write(mutation.ino);
+    if (mutation.verb == Verb::create) {
+      mutation.ino = job().inos.peek();
+      if (mutation.ino == Ino::none) return need_progress("inode numbers");
+    }
+    GuessingView view(insist);
+    Plan planned;
+    // open() has just asked the server for a right that keeps changing, and a guess of it would
+    // fail.
+    TrustingView trusting;
+    const bool just_asked = insist && mutation.verb == Verb::resize &&
+                            job().hot.has(key_of(mutation.ino, Aspect::access));
+    AHEAD_PASS(-plan(just_asked ? static_cast<View&>(trusting) : view, job().settings.user,
+                     mutation, planned));
+    if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;
+    std::optional<Version> empties;
+    AHEAD_PASS(put_behind_copies(mutation, planned, empties));
+    if (!actor().may_guess()) return need_checkpoint();
+    AHEAD_PASS(adopt_inodes(planned));
+    if (mutation.verb == Verb::create) job().inos.current.next++;
+    Change& change = record_change(actor(), mutation, planned);
+    change.is_guess = true;
+    change.empties = empties;
+    actor().depend_through(change.at);
+    return 0;
+  });
+}
+
+long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
+  const bool appends = file.flags() & O_APPEND || (!offset && file.follows_end());
+  Description* through = offset ? nullptr : file.shared;
+  Mutation write{.verb = Verb::write,
+                 .flags = appends ? Mutation::kAppend : 0u,
+                 .time = share_time(),
+                 .ino = file.ino};
+  const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
+  AHEAD_PASS(await_verdict());
+  AHEAD_PASS(step([&]() -> long {
+    if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
+    // Another process has changed its description since the call began.
+    if (through && (appends ? !(file.flags() & O_APPEND) && !file.follows_end()
+                            : through->state.offset == Description::kAtEnd))
+      return kRestart;
+    AHEAD_PASS(recall_loans(file.ino, true));
+    TrustingView view;
+    Plan planned;
+    write.offset = through && !appends ? through->state.offset : start;
+    write.data = {bytes.data(), bytes.size()};
+    AHEAD_PASS(-plan(view, job().settings.user, write, planned));
+    AHEAD_PASS(put_behind_copies(write));
+    actor().bytes_written += bytes.size();
+    if (merge_write(actor(), write, through)) return 0;
+    const bool comparable = file.vouched.in_overlay || !job().overlay.find(file.ino);
+    AHEAD_PASS(adopt_inodes(planned));
+    const Inode& inode = job().overlay.find(file.ino)->now;
+    const bool up_to_date = comparable && file.vouched.version == inode.content_version;
+    for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
+      write.offset = appends ? 0 : start + done;
+      write.data = {bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData)};
+      record_change(actor(), write, planned, through);
+    }
+    if (up_to_date && !thread().waits_at_end) file.vouched = {inode.content_version, true};
+    return 0;
+  }));
+  if (!offset && !through) set_own_offset(file, start + bytes.size());
+  return bytes.size();
+}
+
+}  // namespace ahead::run

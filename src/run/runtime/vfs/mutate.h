@@ -1,0 +1,18 @@
+// Changes to the share. Each is planned against what the job knows, journaled with the guess that
+// the server will allow it, and applied to the overlay.
+#pragma once
+
+#include "run/runtime/vfs/facts.h"
+
+namespace ahead::run {
+
+Time share_time();
+
+// Fills in the time, and a creation's inode number. kUseMount if it relies on a fact that keeps
+// changing, unless it must `insist`.
+long mutate(Mutation& mutation, bool insist = false);
+
+// At `offset`, or else where the descriptor is. Returns how many bytes were written.
+long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset);
+
+}  // namespace ahead::run

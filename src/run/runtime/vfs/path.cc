@@ -1,0 +1,143 @@
+#include "run/runtime/vfs/path.h"
+
+#include <unistd.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/walk.h"
+#include "wire/protocol/by_inode.h"
+
+namespace ahead::run {
+
+std::string_view next_name(std::string_view& path) {
+  size_t start = 0;
+  while (start < path.size() && path[start] == '/') start++;
+  size_t end = start;
+  while (end < path.size() && path[end] != '/') end++;
+  const std::string_view name(path.data() + start, end - start);
+  path.remove_prefix(end);
+  return name;
+}
+
+void drop_last_name(Path& path) {
+  const size_t slash = path.text().rfind('/');
+  path.cut_to(slash == std::string_view::npos ? 0 : slash);
+}
+
+std::string_view plain_last_name(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  const bool special =
+      name.starts_with('.') && (name == "." || name == ".." || name == kByInodeFolder);
+  return special || name.size() > kMaxName ? std::string_view() : name;
+}
+
+bool strip_mount(std::string_view& path) {
+  const std::string_view mount = job().settings.mount.text();
+  if (!path.starts_with(mount) || (path.size() > mount.size() && path[mount.size()] != '/'))
+    return false;
+  path.remove_prefix(mount.size());
+  return true;
+}
+
+void set_path_by_inode(Path& path, Ino ino) {
+  path.assign(job().settings.mount.text());
+  if (ino == Ino::root) return;
+  const Decimal number(static_cast<uint64_t>(ino));
+  for (const std::string_view part : {std::string_view("/"), {kByInodeFolder}, {"/"}, {number}})
+    path.append(part);
+}
+
+void set_path_by_descriptor(Path& path, int fd) {
+  path.assign("/proc/thread-self/fd/");
+  path.append(Decimal(fd));
+}
+
+long absolute_local_path(int base, std::string_view path, Path& absolute) {
+  absolute.cut_to(0);
+  if (!path.starts_with('/')) {
+    long length;
+    if (base == AT_FDCWD) {
+      length = sys(SYS_getcwd, absolute.bytes, kMaxPath) - 1;
+    } else {
+      Path link;
+      set_path_by_descriptor(link, base);
+      length = sys(SYS_readlink, link.c_str(), absolute.bytes, kMaxPath - 1);
+    }
+    if (length < 0) return -ENOENT;
+    absolute.cut_to(length);
+    if (absolute.text().ends_with(" (deleted)")) return -ENOENT;
+    if (length > 1) absolute.append("/");
+  }
+  return absolute.append(path) ? 0 : -ENAMETOOLONG;
+}
+
+void Target::use_mount() {
+  if (!in_share) return;
+  // The name may be in either buffer.
+  char last[kMaxName];
+  const std::string_view copy(last, has_plain_name() ? name.copy(last, sizeof last) : 0);
+  Path& through = buffers[0];
+  set_path_by_inode(through, copy.empty() ? inode.ino : folder);
+  if (!copy.empty()) {
+    through.append("/");
+    through.append(copy);
+  }
+  name = through.text().substr(through.length - copy.size());
+  base = AT_FDCWD;
+  path = through.c_str();
+}
+
+long resolve(int base, const char* path, Follow follow, Target& target, int at_flags) {
+  if (!path && at_flags & AT_EMPTY_PATH) path = "";
+  const std::optional<std::string_view> given = readable_text(path);
+  if (!given) return -EFAULT;
+  std::string_view text = *given;
+  if (text.size() >= kMaxPath) return -ENAMETOOLONG;
+  if (text.empty()) {
+    if (!(at_flags & AT_EMPTY_PATH)) return -ENOENT;
+    if (base != AT_FDCWD) return find_descriptor(base, target);
+    text = ".";
+  }
+  return Walk(target, follow).run(base, text);
+}
+
+long resolve_name(int base, const char* path, Target& target) {
+  const std::optional<std::string_view> given = readable_text(path);
+  if (!given) return -EFAULT;
+  const std::string_view text = *given, trimmed = text.substr(0, text.find_last_not_of('/') + 1);
+  const bool has_slash = !trimmed.empty() && trimmed.size() < text.size() && text.size() < kMaxPath;
+  if (has_slash) target.buffers[0].assign(trimmed);  // a walk uses the other one first
+  AHEAD_PASS(resolve(base, has_slash ? target.buffers[0].c_str() : path, Follow::no, target));
+  target.ends_in_slash = has_slash;
+  return target.in_share || target.present ? 0 : require_local_folder(target);
+}
+
+long find(int base, const char* path, int at_flags, Target& target) {
+  AHEAD_PASS(resolve(base, path, follow_unless(at_flags & AT_SYMLINK_NOFOLLOW), target, at_flags));
+  return target.present ? 0 : -ENOENT;
+}
+
+long find_descriptor(int fd, Target& target) {
+  const Descriptor& found = descriptor(fd);
+  target.present = true;
+  target.name = {};
+  target.fd = fd;
+  target.in_share = found.kind == Descriptor::Kind::share;
+  if (target.in_share) {
+    target.folder = found.folder;
+    return peek(found.ino, target.inode);
+  }
+  if (is_hidden(fd)) return -EBADF;
+  set_path_by_descriptor(target.buffers[0], fd);
+  target.base = AT_FDCWD;
+  target.path = target.buffers[0].c_str();
+  target.kernel_follows = true;
+  return sys(SYS_fstat, fd, &target.status);
+}
+
+long require(int rights, Target& target) {
+  AHEAD_PASS(know(target.inode.ino, Aspect::access, target.inode));
+  return job().settings.user.may(rights, target.inode) ? 0 : -EACCES;
+}
+
+}  // namespace ahead::run

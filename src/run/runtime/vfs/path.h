@@ -1,0 +1,77 @@
+// Finds what a path names. In the share the runtime walks it, name by name. On local disk the
+// kernel does, once we know that no link on the way leads into the share or to a part of /proc that
+// is ours.
+#pragma once
+
+#include "run/runtime/vfs/facts.h"
+
+namespace ahead::run {
+
+struct Target {
+  Target() {}  // leaves the buffers untouched
+
+  bool is_folder() const { return in_share ? inode.is_folder() : S_ISDIR(status.st_mode); }
+  bool has_plain_name() const { return !name.empty() && name != "." && name != ".."; }
+  // For a call on `base` and `path`: links have been followed as far as they should be.
+  int at_flags() const { return kernel_follows ? 0 : AT_SYMLINK_NOFOLLOW; }
+  // Sets `base` and `path` so that they reach a file of the share through the plain mount.
+  void use_mount();
+
+  bool in_share = false;
+  bool present = false;
+  bool ends_in_slash = false;
+  std::string_view name;  // the last; empty if it was not reached by one
+
+  // In the share. The inode has only been peeked at.
+  Ino folder{};
+  Inode inode;
+
+  // On local disk.
+  int base = AT_FDCWD;
+  const char* path = nullptr;
+  struct stat status;
+  bool held = false;                           // its creation or removal has not happened yet
+  Position released = job().journal.released;  // before we looked
+  uint64_t files_dropped = job().outlets.files_dropped;  // before we looked
+  uint64_t name_changes = job().local_names.changes;
+  uint64_t folders_generation = job().plain_folders_generation;
+  bool kernel_follows = false;  // it is in /proc, whose links are not text
+  int fd = -1;                  // it is this descriptor of ours
+
+  // A link in /proc whose text only the runtime knows.
+  enum class OwnLink : uint8_t { none, cwd, executable, descriptor, self } own_link{};
+
+  Path buffers[2];
+};
+
+// Of a link at the end of a path. `no` still follows one that a slash comes after.
+// `to_create` stops at a name that a slash comes after in a link, as open() does.
+enum class Follow : uint8_t { no, yes, to_create };
+inline Follow follow_unless(bool not_wanted) { return not_wanted ? Follow::no : Follow::yes; }
+
+// 0 even if the last name is absent. With AT_EMPTY_PATH in `at_flags`, an empty path means `base`.
+long resolve(int base, const char* path, Follow follow, Target& target, int at_flags = 0);
+// For calls that change a name. They take no notice of a link there, even if a slash follows, and
+// the folder that holds the name must exist.
+long resolve_name(int base, const char* path, Target& target);
+// As resolve(), but -ENOENT if it is absent, and with AT_SYMLINK_NOFOLLOW in `at_flags`.
+long find(int base, const char* path, int at_flags, Target& target);
+long find_descriptor(int fd, Target& target);
+
+// -EACCES unless the user has these rights to a file of the share.
+long require(int rights, Target& target);
+
+// For the kernel, whatever the working folder. There is none that starts in a removed folder.
+long absolute_local_path(int base, std::string_view path, Path& absolute);
+void set_path_by_inode(Path& path, Ino ino);
+void set_path_by_descriptor(Path& path, int fd);
+
+// Takes the first name off a path; empty at its end.
+std::string_view next_name(std::string_view& path);
+void drop_last_name(Path& path);
+// Empty unless it is one that any folder of the share could hold.
+std::string_view plain_last_name(std::string_view path);
+// True, and shortens it, if an absolute path starts at the mount.
+bool strip_mount(std::string_view& path);
+
+}  // namespace ahead::run

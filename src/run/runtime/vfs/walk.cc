@@ -1,0 +1,119 @@
+#include "run/runtime/vfs/walk.h"
+
+#include <unistd.h>
+
+#include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/memo.h"
+#include "wire/protocol/by_inode.h"
+
+namespace ahead::run {
+
+long Walk::start_at(int base) {
+  base_ = base;
+  folder_ = base == AT_FDCWD ? program().cwd : descriptor(base).ino;
+  return is_hidden(base) ? -EBADF : kGoOn;
+}
+
+long Walk::run(int base, std::string_view path) {
+  rest_ = path;
+  long result = path.starts_with('/') ? kGoOn : start_at(base);
+  bool slash = false;
+  while (result == kGoOn) {
+    if (const size_t end = rest_.find_last_not_of('/') + 1;
+        creates_ && end > 0 && end < rest_.size()) {
+      AHEAD_PASS(go_on({rest_.substr(0, end)}));
+      slash = true, follow_ = false;
+    }
+    if (rest_.starts_with('/')) folder_ = strip_mount(rest_) ? Ino::root : Ino::none;
+    if (folder_ != Ino::none) {
+      result = in_share();
+    } else {
+      result = rest_.starts_with("/proc/") ? in_proc() : on_disk();
+    }
+  }
+  if (result < 0 || !slash) return result;
+  target_.ends_in_slash = true;
+  return target_.in_share || target_.present ? 0 : require_local_folder(target_);
+}
+
+long Walk::go_on(std::initializer_list<std::string_view> parts) {
+  // Besides the kernel's 40 links, a walk may cross to and from the share.
+  if (++links_ > kMaxSymlinks + 2) return -ELOOP;
+  Path& next = target_.buffers[buffer_ ^= 1];
+  next.cut_to(0);
+  for (const std::string_view part : parts) {
+    if (!next.append(part)) return -ENAMETOOLONG;
+  }
+  rest_ = next.text();
+  return kGoOn;
+}
+
+[[gnu::noinline]] long Walk::follow_link(const Inode& link) {
+  Path text;
+  AHEAD_PASS(read_symlink(link, text));
+  return go_on({text.text(), rest_});
+}
+
+long Walk::require_search(Inode& folder) {
+  if (!folder.is_folder()) return -ENOTDIR;
+  if (job().settings.user.may(X_OK, folder)) return 0;
+  AHEAD_PASS(know(folder.ino, Aspect::access, folder));
+  return job().settings.user.may(X_OK, folder) ? 0 : -EACCES;
+}
+
+// Leaves the inode in the target, if the name is present.
+long Walk::look_up(Ino folder, std::string_view name) {
+  if (name.size() > kMaxName) return -ENAMETOOLONG;
+  Ino found = folder;
+  if (folder == Ino::root && name == kByInodeFolder) {
+    found = Ino{parse_decimal(next_name(rest_)).value_or(0)};
+    name = {};
+  } else if (name != ".") {
+    const std::string_view path(name.data(), rest_.data() + rest_.size());
+    AHEAD_PASS(know_name(folder, name, path, found));
+  }
+  target_.folder = folder;
+  target_.name = name;
+  target_.present = found != Ino::none;
+  return target_.present ? arrive_at(found) : 0;
+}
+
+long Walk::arrive_at(Ino ino) {
+  const bool goes_on = rest_.find_first_not_of('/') != std::string_view::npos;
+  return goes_on && peek_at_folder(ino, target_.inode) ? 0 : peek(ino, target_.inode);
+}
+
+long Walk::in_share() {
+  target_.in_share = target_.present = true;
+  target_.name = {};
+  const std::string_view last = plain_last_name(rest_);
+  FolderMemo memo(folder_, rest_.substr(0, rest_.size() - last.size()));
+  const bool guesses_all = job().hot.empty() && actor().wary_for == 0;
+  const Ino recalled = last.empty() ? Ino::none : memo.recall();
+  if (recalled == Ino::none) {
+    AHEAD_PASS(arrive_at(folder_));
+  } else {
+    target_.inode.ino = recalled;
+    rest_ = last;
+  }
+  for (std::string_view name; !(name = next_name(rest_)).empty();) {
+    if (!target_.present) return -ENOENT;
+    if (name == ".." && target_.inode.ino == Ino::root) {
+      const std::string_view mount = job().settings.mount.text();
+      return go_on({mount.substr(0, mount.rfind('/') + 1), ".", rest_});
+    }
+    if (recalled == Ino::none) AHEAD_PASS(require_search(target_.inode));
+    const Ino folder = target_.inode.ino;
+    AHEAD_PASS(look_up(folder, name));
+    if (name.data() == last.data() && guesses_all) memo.note(folder);
+    target_.ends_in_slash = !rest_.empty();
+    if (target_.present && target_.inode.is_symlink() && (follow_ || !rest_.empty())) {
+      folder_ = target_.folder;
+      return follow_link(target_.inode);
+    }
+  }
+  return target_.present && target_.ends_in_slash && !target_.inode.is_folder() ? -ENOTDIR : 0;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "run/runtime/vfs/path.h"
+
+namespace ahead::run {
+
+// One resolution of a path. Each part goes as far as it can, and returns 0 at the end, an error, or
+// kGoOn once it has said where to go on from. `rest_` always ends in a zero byte.
+class Walk {
+ public:
+  Walk(Target& target, Follow follow)
+      : target_(target), follow_(follow != Follow::no), creates_(follow == Follow::to_create) {}
+
+  long run(int base, std::string_view path);
+
+ private:
+  static constexpr long kGoOn = 1;
+
+  // walk.cc
+  long in_share();
+  long require_search(Inode& folder);
+  long look_up(Ino folder, std::string_view name);
+  long arrive_at(Ino ino);
+  long follow_link(const Inode& link);
+  // Goes on with these parts joined, which may lie in the current path.
+  long go_on(std::initializer_list<std::string_view> parts);
+  long start_at(int base);
+
+  // walk_local.cc
+  long on_disk();
+  long inspect_folders();
+  long examine(std::string_view folder);
+  long examine_held_folders(std::string_view folder);
+  long follow_local_link(std::string_view folder);
+
+  // walk_proc.cc
+  long in_proc();
+  long in_own_proc(std::string_view path);
+  long leave_to_kernel();
+
+  Target& target_;
+  bool follow_;
+  const bool creates_;
+  std::string_view rest_;
+  Ino folder_{};  // where a relative path starts: this folder of the share, or else `base_`
+  int base_ = AT_FDCWD;
+  int links_ = 0;
+  int buffer_ = 0;
+};
+
+}  // namespace ahead::run

@@ -1,0 +1,81 @@
+#include "run/runtime/vfs/walk.h"
+
+namespace ahead::run {
+
+long Walk::leave_to_kernel() {
+  target_.base = AT_FDCWD;
+  target_.path = rest_.data();
+  target_.kernel_follows = follow_;
+  const long result =
+      sys(SYS_newfstatat, AT_FDCWD, rest_.data(), &target_.status, target_.at_flags());
+  target_.present = result == 0;
+  return result;
+}
+
+// `path` follows /proc/self.
+long Walk::in_own_proc(std::string_view path) {
+  using OwnLink = Target::OwnLink;
+  const Program& mine = program();
+  const std::string_view name = next_name(path);
+  const int64_t number = name == "fd" ? parse_decimal(next_name(path)).value_or(-1) : -1;
+  const int fd = static_cast<int>(std::clamp<int64_t>(number, -1, kMaxDescriptors));
+  if (fd == kMaxDescriptors || is_hidden(fd)) return -ENOENT;
+
+  if (path.empty() && !follow_) {
+    if (name == "cwd") target_.own_link = OwnLink::cwd;
+    if (name == "exe") target_.own_link = OwnLink::executable;
+    if (is_file(fd)) {
+      target_.own_link = OwnLink::descriptor;
+      target_.fd = fd;
+    }
+  } else if (name == "task") {
+    // After a rollback a thread has another id than the one that it knows.
+    const Thread* named =
+        find_thread(static_cast<pid_t>(parse_decimal(next_name(path)).value_or(0)));
+    if (named) AHEAD_PASS(go_on({"/proc/self/task/", Decimal(named->real_tid), path}));
+  } else if (name == "root") {
+    return go_on({"/.", path});
+  } else if (name == "cwd" || (fd >= 0 && !path.empty())) {
+    start_at(fd >= 0 ? fd : AT_FDCWD);
+    return go_on({".", path});
+  } else if (name == "exe" && mine.executable.ino == Ino::none) {
+    return go_on({mine.executable_path.text(), path});
+  } else if (name == "exe") {
+    target_.in_share = target_.present = true;
+    target_.folder = mine.executable.folder;
+    return peek(mine.executable.ino, target_.inode);
+  } else if (descriptor(fd).kind == Descriptor::Kind::inherited &&
+             descriptor(fd).id.device ==
+                 job().settings.device) {  // inherited, and read through the mount
+    target_.in_share = target_.present = true;
+    return peek(Ino{descriptor(fd).id.inode}, target_.inode);
+  } else if (fd >= 0) {
+    const long result = find_descriptor(fd, target_);
+    return result == -EBADF ? -ENOENT : result;
+  }
+  return leave_to_kernel();
+}
+
+long Walk::in_proc() {
+  target_.in_share = false;
+  target_.name = {};
+  std::string_view path = rest_.substr(sizeof "/proc");
+  const std::string_view who = next_name(path);
+  if (who == "self" && path.empty() && !follow_) target_.own_link = Target::OwnLink::self;
+  if (who == "self" || who == "thread-self") return in_own_proc(path);
+
+  const std::optional<uint64_t> pid = parse_decimal(who);
+  if (!pid) return leave_to_kernel();
+  pid_t real_pid = static_cast<pid_t>(*pid);
+  AHEAD_PASS(step([&]() -> long {
+    Process* named = job().processes.find(static_cast<pid_t>(*pid));
+    if (!named) return 0;
+    real_pid = named->real_pid;
+    return named->life.observe(actor()) ? 0 : need_checkpoint();
+  }));
+  AHEAD_PASS(go_on({"/proc/", Decimal(real_pid), path}));
+  if (real_pid != program().real_pid) return leave_to_kernel();
+  return in_own_proc(rest_.substr(rest_.size() - path.size()));
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,1 @@
+ahead_part(state ahead_protocol)

@@ -1,0 +1,99 @@
+#include "run/state/description.h"
+
+#include <fcntl.h>
+
+#include "run/state/job.h"
+
+namespace ahead::run {
+namespace {
+
+template <class R>
+R& record_use(Description& description, Process& actor) {
+  R& record = job().journal.append<R>(&actor);
+  record.description = &description;
+  description.last_use = record.at;
+  actor.note_effect(record);
+  return record;
+}
+
+}  // namespace
+
+Description& Description::open(Process& actor, Process& holder, State state) {
+  Description& description = job().heap.make<Description>();
+  description.state = state;
+  record_use<Holding>(description, actor).holder = &holder;
+  description.opened_at = description.last_use;
+  description.add_holder(holder);
+  return description;
+}
+
+void Description::release(Process& actor, Process& holder) {
+  Release& record = record_use<Release>(*this, actor);
+  record.holder = &holder;
+  released.affect(record);
+  remove_holder(holder);
+  if (holders > 0) return;
+  for (const bool is_flock : {false, true}) {
+    if (!locks[is_flock].taken) continue;
+    locks[is_flock].unlock = &record_change(actor,
+                                            {.verb = Verb::lock,
+                                             .flags = is_flock ? Mutation::kFlock : 0u,
+                                             .ino = locked,
+                                             .mode = F_UNLCK,
+                                             .owner = opened_at},
+                                            {});
+  }
+}
+
+void Description::move(Process& actor, State to) {
+  Move& record = record_use<Move>(*this, actor);
+  record.before = state;
+  if (to.flags != state.flags || to.follows_end != state.follows_end) flagged.affect(record);
+  record.after = state = to;
+  moved.supersede(record);
+}
+
+void Description::add_holder(Process& holder) {
+  Hold& hold = job().heap.make<Hold>();
+  hold.description = this;
+  holder.holds.push(hold);
+  holders++;
+  // A release has been undone, so the description was not closed after all.
+  for (auto& [taken, unlock] : locks) {
+    if (unlock) unlock->undone = true;
+    unlock = nullptr;
+  }
+}
+
+void Description::remove_holder(Process& holder) {
+  for (Hold& hold : holder.holds) {
+    if (hold.description != this) continue;
+    holder.holds.remove(hold);
+    job().heap.destroy(hold);
+    break;
+  }
+  if (--holders > 0) return;
+  if (pipe) pipe->announce();
+  if (pipe && pipe->partner) pipe->partner->announce();
+  if (!listed) job().unheld.push(*this);
+  listed = true;
+}
+
+int jobs_appending_to(int fd) { return static_cast<int>(sys(SYS_fcntl, fd, F_GETSIG)); }
+
+void sweep_descriptions() {
+  for (Description& description : job().unheld) {
+    if (description.holders == 0 && description.last_use > job().journal.released) continue;
+    job().unheld.remove(description);
+    description.listed = false;
+    if (description.holders > 0) continue;
+    if (description.pipe && description.pipe->partner)
+      description.pipe->partner->forget(description);
+    if (description.pipe) description.pipe->forget(description);
+    if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
+    if (description.loan) job().loans.end(*description.loan);
+    job().heap.destroy(description);
+  }
+}
+
+}  // namespace ahead::run

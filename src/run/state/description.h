@@ -1,0 +1,79 @@
+#pragma once
+
+#include "run/state/mark.h"
+
+namespace ahead::run {
+
+struct Change;
+struct Loan;
+class Pipe;
+
+// An open file description that several descriptors share. The kernel's own would be shared with
+// checkpoints too, so the offset and flags are kept here, where they can be undone.
+// Everything here needs the job's lock.
+struct Description {
+  // The offset after an append, until somebody asks what it is. Finding out takes a guess, which
+  // one who only appends is spared.
+  static constexpr uint64_t kAtEnd = ~uint64_t{0};
+  // For `appended.end`: the verdict was lost with a connection.
+  static constexpr uint64_t kEndLost = kAtEnd - 1;
+
+  struct State {
+    uint64_t offset = 0;
+    int flags = 0;
+    bool follows_end = false;  // its writes append: see run/supervisor/start/common_logs.h
+
+    bool operator==(const State&) const = default;
+  };
+
+  // `actor` is the process whose rollback undoes the step: the holder, or its vfork parent.
+  static Description& open(Process& actor, Process& holder, State state);
+  void release(Process& actor, Process& holder);
+  // A read, a seek or a change of flags, by a process that has observed `moved` and `written`.
+  void move(Process& actor, State to);
+
+  // These leave no record.
+  void add_holder(Process& holder);
+  void remove_holder(Process& holder);
+
+  Link<Description> link;  // in Job::unheld
+  bool listed = false;
+  uint32_t holders = 0;
+  Position opened_at = 0;  // also names it as the owner of a lock
+  Position last_use = 0;
+  State state;
+  struct {
+    uint64_t end = kEndLost;  // of the last append that has been released
+    Version version = 0;      // of the share's file, that the last of all should have given it
+  } appended;
+  // See read_sequentially.
+  std::atomic<uint32_t> seeks = 0;  // how many have begun
+  std::atomic<uint32_t> spoiled_reads = 0;
+  Mark flagged;
+  Mark moved;
+  Mark written;  // writers do not learn the offset, so they do not depend on each other
+  Mark released;
+
+  // Some things that are not descriptors end as they do, and are kept the same way.
+  enum class Role : uint8_t { descriptor, shared_mapping, process_locks, loan } role{};
+  Loan* loan = nullptr;
+  Pipe* pipe = nullptr;
+  Ino mapped{};
+  Ino locked{};  // its locks on this file end with its last holder
+  // For fcntl locks, and for flocks.
+  struct {
+    bool taken = false;
+    Change* unlock = nullptr;
+  } locks[2];
+  bool may_be_mapped = false;  // of a local file: by another process, unknown to a lease
+  bool handed_over = false;    // an epoll set or the end of a pipe, which the kernel has whole
+};
+
+// How many jobs have given the kernel's description O_APPEND. The count is kept as its signal, for
+// which a file of the share has no other use.
+int jobs_appending_to(int fd);
+
+// Frees the descriptions that nobody holds and no record names.
+void sweep_descriptions();
+
+}  // namespace ahead::run

@@ -1,0 +1,259 @@
+#include "run/state/family.h"
+
+#include <algorithm>
+#include <csignal>
+#include <utility>
+
+#include "run/state/handoff.h"
+#include "run/state/job.h"
+#include "run/state/pipe.h"
+
+namespace ahead::run {
+namespace {
+
+using State = Process::State;
+
+// No real pid is this large.
+constexpr pid_t kPidLimit = 1 << 22;
+
+List<Process>& list_for(Process& parent, State state) {
+  if (state == State::running) return parent.children;
+  return state == State::exited ? parent.zombies : parent.former_children;
+}
+
+void tell_parent(const Process& child, int status) {
+  Process* parent = child.parent;
+  if (!parent) return;
+  parent->last_child = child.pid;
+  parent->last_child_status = status;
+  parent->child_bell.ring();
+  parent->owed_child_signal = true;
+  if (parent->real_pid) job().wakeups.signal_child_event(parent->real_pid);
+}
+
+void clear_job_status(Process& process) {
+  if (process.job_status && process.parent) process.parent->unreported_children--;
+  process.job_status = 0;
+}
+
+}  // namespace
+
+pid_t GroupNames::translate(pid_t id, pid_t Name::*from, pid_t Name::*to) const {
+  for (uint32_t age = 1; age <= std::min<size_t>(count_, std::size(names_)); age++) {
+    const Name& name = names_[(count_ - age) % std::size(names_)];
+    if (name.*from == id) return name.*to;
+  }
+  return id;
+}
+
+void Processes::note_group(Process& process) {
+  const auto real = static_cast<pid_t>(sys(SYS_getpgid, process.real_pid));
+  const bool renamed = groups.real(process.pid) != real || groups.known(real) != process.pid;
+  if (real == process.real_pid && renamed) groups.add(process.pid, real);
+  process.group = groups.known(real);
+}
+
+Process* Processes::find_real(pid_t real_pid) {
+  if (Process* process = by_real_pid_.find(real_pid)) return process;
+  for (const Newborn& newborn : newborns_) {
+    Process& process = *newborn.process;
+    if (process.real_pid != real_pid) continue;
+    name(process);
+    return &process;
+  }
+  return nullptr;
+}
+
+Birth& Processes::record_birth(Process* actor) {
+  Process& child = job().heap.make<Process>();
+  Newborn& newborn = job().heap.make<Newborn>();
+  newborn.process = &child;
+  newborns_.push(newborn);
+  count_++;
+  Birth& birth = job().journal.append<Birth>(actor);
+  birth.child = &child;
+  child.last_record = child.born_at = birth.at;
+  return birth;
+}
+
+Process& Processes::bear_first() { return *record_birth(nullptr).child; }
+
+Process& Processes::bear(Process& parent, Process& actor) {
+  Birth& birth = record_birth(&actor);
+  job().journal.charge(birth, kProcessCost);
+  actor.note_effect(birth);
+  Process& child = *birth.child;
+  parent.children.push(child);
+  child.parent = &parent;
+  child.group = parent.group;
+
+  child.horizon = actor.horizon;
+  child.copies = actor.copies;
+  child.reaps_automatically = parent.reaps_automatically;
+  for (const Hold& hold : parent.holds) {
+    const Pipe* pipe = hold.description->pipe;
+    child.has_real_pipes |= pipe && pipe->nature != Pipe::Nature::ours;
+    if (hold.description->role != Description::Role::process_locks && !hold.description->loan)
+      hold.description->add_holder(child);
+  }
+  return child;
+}
+
+void Processes::stillborn(Process& child) {
+  Process& parent = *child.parent;
+  parent.children.remove(child);
+  child.parent = nullptr;
+  exit(child, 0);
+}
+
+void Processes::drop_newborn(const Process& process) {
+  for (Newborn& newborn : newborns_) {
+    if (newborn.process != &process) continue;
+    newborns_.remove(newborn);
+    return job().heap.destroy(newborn);
+  }
+}
+
+void Processes::name(Process& newborn) {
+  if (newborn.pid) return;
+  drop_newborn(newborn);
+  // The kernel may have reused the pid of a process that lives on under another real one.
+  pid_t pid = newborn.real_pid ? newborn.real_pid : kPidLimit;
+  while (find(pid)) pid = pid < kPidLimit ? pid + kPidLimit : pid + 1;
+  newborn.pid = pid;
+  by_pid_.add(pid, newborn);
+  if (newborn.real_pid) by_real_pid_.add(newborn.real_pid, newborn);
+}
+
+void Processes::set_real_pid(Process& process, pid_t real_pid) {
+  name(process);
+  if (process.real_pid) by_real_pid_.remove(process);
+  process.real_pid = real_pid;
+  if (real_pid) by_real_pid_.add(real_pid, process);
+}
+
+void Processes::let_cuts_go(Process& child) {
+  if (!std::exchange(child.holds_up_cuts, false)) return;
+  if (--holding_up_cuts == 0 && cut_waits) job().wakeups.supervisor = true;
+}
+
+void Processes::wean(Process& child) {
+  if (!child.spawning) return;
+  child.spawning = false;
+  spawning--;
+  let_cuts_go(child);
+  Process& parent = *child.parent;
+  parent.seal(child, job().journal.tail());
+  child.horizon = std::max(child.horizon, parent.horizon);
+  child.copies = parent.copies;
+}
+
+void Processes::enter_state(Process& process, State state) {
+  if (process.parent) {
+    list_for(*process.parent, process.state).remove(process);
+    list_for(*process.parent, state).push(process);
+  }
+  process.state = state;
+}
+
+void Processes::exit(Process& process, int status) {
+  wean(process);
+  set_real_pid(process, 0);
+  for (const Hold& hold : process.holds) hold.description->release(process, process);
+  Exit& record = job().journal.append<Exit>(&process);
+  process.note_effect(record);
+  process.life.affect(record);
+  process.status = status;
+  process.rest_bell.ring();
+  clear_job_status(process);
+  Process* parent = process.parent;
+  enter_state(process, parent && parent->reaps_automatically ? State::reaped : State::exited);
+  if (parent) parent->child_exits.affect(record);
+  tell_parent(process, status);
+  // A large output, such as a linker's, takes a while to save, and the job's end may be near.
+  const bool wrote_much = process.bytes_written >= kLargeOutputBytes;
+  if (&process == job().first_process || (wrote_much && job().journal.scratch_file == Ino::none))
+    job().journal.ask_for_cut(Journal::Urgency::urgent);
+}
+
+void Processes::stop_or_continue(Process& process, int status) {
+  clear_job_status(process);
+  process.job_status = status;
+  if (process.parent) process.parent->unreported_children++;
+  tell_parent(process, status);
+}
+
+void Processes::reap(Process& parent, Process& child) {
+  Reap& record = job().journal.append<Reap>(&parent);
+  record.child = &child;
+  parent.note_effect(record);
+  child.life.supersede(record);
+  child.last_record = record.at;
+  child.was_waited_for = true;
+  enter_state(child, State::reaped);
+}
+
+Process* Processes::adopter_above(const Process& process) {
+  Process* above = process.parent;
+  while (above && !above->adopts_orphans) above = above->parent;
+  return above;
+}
+
+void Processes::leave_orphans(Process& process) {
+  process.adopts_orphans = false;
+  Process* adopter = adopter_above(process);
+  for (const State state : {State::running, State::exited}) {
+    List<Process>& orphans = list_for(process, state);
+    for (Process& orphan : orphans) {
+      if (orphan.death_signal) orphan.send(orphan.death_signal);
+      if (!adopter) continue;
+      clear_job_status(orphan);
+      orphans.remove(orphan);
+      list_for(*adopter, state).push(orphan);
+      orphan.parent = adopter;
+      orphan.has_own_dependencies = true;  // it does not share its new parent's fate
+      if (state == State::exited) tell_parent(orphan, orphan.status);
+    }
+  }
+}
+
+bool Processes::try_to_forget(Process& process) {
+  if (process.last_record > job().journal.released || process.checkpoint) return false;
+  for (const State state : {State::running, State::exited, State::reaped}) {
+    List<Process>& orphans = list_for(process, state);
+    for (Process& orphan : orphans) {
+      orphans.remove(orphan);
+      orphan.parent = nullptr;
+    }
+  }
+  if (process.parent && (process.state != State::reaped || process.being_born)) return false;
+  if (process.parent) process.parent->former_children.remove(process);
+  by_pid_.remove(process);
+  process.free_buffers();
+
+  for (QueuedSignal& queued : process.queued) job().heap.destroy(queued);
+  discard(process.handoff);
+  job().heap.destroy(process);
+  count_--;
+  return true;
+}
+
+void Processes::undo_birth(Process& child) {
+  spawning -= child.spawning;
+  let_cuts_go(child);
+  child.spawning = child.being_born = false;
+  child.rest_bell.ring();
+  set_real_pid(child, 0);
+  for (const Hold& hold : child.holds) hold.description->remove_holder(child);
+  clear_job_status(child);
+  enter_state(child, State::reaped);
+}
+
+void Processes::undo_exit(Process& process) { enter_state(process, State::running); }
+
+void Processes::undo_reap(Process& child) {
+  child.was_waited_for = false;
+  enter_state(child, State::exited);
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,97 @@
+// Births, deaths and waits. Everything here needs the job's lock.
+#pragma once
+
+#include "run/state/process.h"
+
+namespace ahead::run {
+
+struct Birth;
+
+// The kernel names a process group by its leader's real pid, and the program by the pid that it
+// knows. They differ for a leader that was rolled back before it made the group. The newest such
+// are kept.
+class GroupNames {
+ public:
+  void add(pid_t known, pid_t real) { names_[count_++ % std::size(names_)] = {known, real}; }
+  pid_t real(pid_t known) const { return translate(known, &Name::known, &Name::real); }
+  pid_t known(pid_t real) const { return translate(real, &Name::real, &Name::known); }
+
+ private:
+  struct Name {
+    pid_t known, real;
+  };
+
+  pid_t translate(pid_t id, pid_t Name::*from, pid_t Name::*to) const;
+
+  uint32_t count_;
+  Name names_[256];
+};
+
+class Processes {
+ public:
+  Process* find(pid_t pid) const { return by_pid_.find(pid); }
+  // Also finds a newborn whose parent has not returned from clone.
+  Process* find_real(pid_t real_pid);
+  // Needs no lock.
+  void touch_real(pid_t real_pid) const { by_real_pid_.touch(real_pid); }
+
+  Process& bear_first();
+  // Makes a child that holds what `parent` holds. `actor` is the parent, or its vfork parent.
+  Process& bear(Process& parent, Process& actor);
+  // The kernel would not make it.
+  void stillborn(Process& child);
+  // Gives a newborn its pid, once the kernel has written its real one. Parent and child both call
+  // it.
+  void name(Process& newborn);
+  void set_real_pid(Process& process, pid_t real_pid);
+  // A vfork child stops borrowing its parent's memory and place in the journal.
+  void wean(Process& child);
+  // It will guess no more before that.
+  void let_cuts_go(Process& child);
+
+  // After it has changed its real group.
+  void note_group(Process& process);
+  void exit(Process& process, int status);
+  void stop_or_continue(Process& process, int status);
+  void reap(Process& parent, Process& child);
+  // The nearest ancestor that takes orphans (PR_SET_CHILD_SUBREAPER), or null.
+  static Process* adopter_above(const Process& process);
+  // Its exit has been released.
+  void leave_orphans(Process& process);
+  // Frees a process that has ended, if nothing refers to it any more.
+  bool try_to_forget(Process& process);
+
+  void undo_birth(Process& child);
+  void undo_exit(Process& process);
+  void undo_reap(Process& child);
+
+  void for_each(auto visit) const { by_pid_.for_each(visit); }
+  uint32_t count() const { return count_; }
+
+  GroupNames groups;
+  Process* guessing;  // those with buffered guesses
+  uint32_t spawning;
+  // A vfork child cannot take a checkpoint, and would have to wait for the server if a cut ended
+  // the service of its parent's. So a cut lets those that are under way finish, and new ones wait
+  // for it.
+  uint32_t holding_up_cuts;
+  bool cut_waits;
+  Bell cut_done;
+
+ private:
+  struct Newborn {
+    Link<Newborn> link;
+    Process* process;
+  };
+
+  Birth& record_birth(Process* actor);
+  void enter_state(Process& process, Process::State state);
+  void drop_newborn(const Process& process);
+
+  List<Newborn> newborns_;
+  uint32_t count_;
+  Table<Process, &Process::by_pid> by_pid_;
+  Table<Process, &Process::by_real_pid> by_real_pid_;
+};
+
+}  // namespace ahead::run

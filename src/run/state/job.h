@@ -1,0 +1,188 @@
+// A job's shared memory. The supervisor and every process map it at the same address, and take
+// turns under one lock, which no process holds while it blocks or runs the program's code.
+// This folder is freestanding.
+#pragma once
+
+#include <sys/statfs.h>
+
+#include <algorithm>
+
+#include "run/state/family.h"
+#include "run/state/heap.h"
+#include "run/state/loans.h"
+#include "run/state/overlay.h"
+#include "run/state/own_locks.h"
+#include "run/state/records.h"
+#include "run/state/statistics.h"
+
+namespace ahead::run {
+
+// Where no program, loader or sanitizer puts anything.
+inline constexpr uintptr_t kJobAddress = 0x5500'0000'0000;
+inline constexpr size_t kJobBytes = 2 * kGiB;
+inline constexpr uintptr_t kIndexAddress = kJobAddress + kJobBytes;
+
+// Descriptors that every process has and the program cannot touch.
+inline constexpr int kFirstHiddenFd = 1014;
+inline constexpr int kJobFd = 1014, kIndexFd = 1015, kNotesFd = 1016, kRuntimeFd = 1017;
+inline constexpr int kOutletsFd = 1018;
+inline constexpr int kPlaceholderFd = 1019;  // duplicated for each open file of the share
+
+inline constexpr int kFirstSegmentFd = 1020, kHiddenFdEnd = 1024;
+
+// Signals that the program cannot have.
+inline constexpr int kPokeSignal = 63;    // ends a poll, or resumes a checkpoint
+inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint, or recalls a loan
+inline constexpr uint64_t kReservedSignals =
+    bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
+
+// A system call that only the runtime knows, and answers with 0.
+inline constexpr long kInsideJobCall = 0xa4ead;
+
+struct Path {
+  uint32_t length = 0;
+  char bytes[kMaxPath];
+
+  std::string_view text() const { return {bytes, length}; }
+  const char* c_str() const { return bytes; }
+  // False if the result would be too long.
+  bool append(std::string_view more) {
+    if (length + more.size() >= kMaxPath) return false;
+    std::copy(more.begin(), more.end(), bytes + length);
+    cut_to(length + more.size());
+    return true;
+  }
+  bool assign(std::string_view text) { return length = 0, append(text); }
+  void cut_to(size_t size) { bytes[length = size] = '\0'; }
+};
+
+// Fixed before the first process starts.
+struct Settings {
+  size_t job_size;  // tells the runtime that it was built with this supervisor
+  pid_t supervisor;
+  Identity user;
+  Time clock_offset;
+  uint64_t max_undo;  // but this follows the client's other jobs
+  bool patches_code;
+  uint64_t index_bytes;
+  uint64_t signal_mask;  // for the first program
+  dev_t device;          // of the mount
+  Path temp_folder;      // private to the job, with a final slash
+  FileId temp_folder_id;
+  Path mount;
+  Path segments;
+};
+
+// Facts that keep changing under the job's guesses, and are asked of the server instead.
+class HotFacts {
+ public:
+  bool has(Key key) const { return count_ > 0 && keys_[key % kSlots] == key; }
+  bool empty() const { return count_ == 0; }
+  void add(Key key) { count_ += keys_[key % kSlots].exchange(key) == 0; }
+  void remove(Key key) { count_ -= keys_[key % kSlots].compare_exchange_strong(key, 0); }
+
+ private:
+  static constexpr size_t kSlots = 1021;
+
+  std::atomic<int> count_;
+  std::atomic<Key> keys_[kSlots];
+};
+
+// Inode numbers that are the job's to use. The supervisor keeps a spare range coming.
+struct InoSupply {
+  struct Range {
+    uint64_t next, end;
+  };
+
+  Ino peek() {
+    if (current.next == current.end) std::swap(current, spare);
+    return current.next == current.end ? Ino::none : Ino{current.next};
+  }
+
+  Range current, spare;
+};
+
+// See run/runtime/loader/patch.h.
+struct PatchedCode {
+  std::atomic<Key> key;
+  std::atomic<uint64_t> offset;  // in the job's memory; 0 if there is no copy
+};
+
+struct Job {
+  uint64_t undo_bytes() const { return journal.bytes() + checkpoint_bytes; }
+  // Before it falls.
+  void note_undo_peak() {
+    statistics.peak_undo_bytes = std::max(statistics.peak_undo_bytes, undo_bytes());
+  }
+
+  Settings settings;
+  std::atomic<uint64_t> real_pipes;  // how many have turned real
+  alignas(64) Mutex lock;
+  alignas(64) std::atomic<int> waking;  // how many have left the lock with wake-ups to send
+  Wakeups wakeups;
+  std::atomic<int> child_signals[64];  // on their way, by the parent's real pid
+  Journal journal;
+  // A page fault under the lock holds everybody up. So what all processes use is kept close
+  // together, where each can map it beforehand, apart from the journal and the bytes in pipes.
+  Heap heap, bulk;
+  std::atomic<size_t> huge_bytes;  // at the start of the job's memory
+  Process* first_process;
+  uintptr_t signal_entry;  // where a thread of the runtime is as it gets a signal
+  List<Checkpoint> checkpoints;
+  bool has_idle_cradles;
+  std::atomic<bool> has_spare_cores;  // so a checkpoint that is taken early holds nobody up
+  uint64_t checkpoint_bytes;
+  uint64_t uncut_checkpoint_bytes;
+  uint64_t dearest_checkpoint;  // of those that the last cut has made necessary
+  List<Description> unheld;
+  List<Poller> pollers;
+  InoSupply inos;
+  std::atomic<uint64_t> questions;
+  std::atomic<uint64_t> oddities;        // see Lineage
+  std::atomic<uint64_t> calls_on_mount;  // any of which may have changed a file
+  Statistics statistics;
+  struct {
+    Time asked;
+    bool is_from_daemon;
+    struct statfs answer;
+  } space;  // of the share
+  // Local names that the kernel is changing for a process, by its real pid. They may not be held.
+  struct {
+    std::atomic<pid_t>& changer_of(std::string_view name) {
+      return changers[hash_text(name) % std::size(changers)];
+    }
+
+    alignas(64) std::atomic<uint64_t> changes;
+    std::atomic<pid_t> changers[256];
+  } local_names;
+  // A local folder that a process is waiting to rename or remove, below which no name may be held.
+  struct {
+    pid_t real_pid;
+    FileId id;
+  } moving_folder;
+  // Hashes of local folder paths that lead through no link into the share or /proc.
+  alignas(64) std::atomic<uint64_t> plain_folders_generation;
+  std::atomic<uint64_t> plain_folders[1024];
+  PatchedCode patched_code[256];
+  uint64_t patched_bytes;
+  // Files of the share that were open for writing when the job began. See run/supervisor/ending.h.
+  struct {
+    int fd;
+    uint64_t offset;
+    Ino ino;
+    Description* description;
+  } inherited_outputs[kMaxInheritedOutputs];
+  size_t inherited_output_count;
+  HotFacts hot;
+  Processes processes;
+  Table<Cradle> cradles;
+  Loans loans;
+  OwnLocks locks;
+  Overlay overlay;
+  Outlets outlets;
+  Readings readings;
+};
+
+inline Job& job() { return *reinterpret_cast<Job*>(kJobAddress); }
+
+}  // namespace ahead::run

@@ -1,0 +1,146 @@
+// Everything that a job has guessed or done and the world does not know yet, in causal order.
+//
+//   released <= confirmed <= last cut <= tail
+//
+// A cut closes a batch. Once the server has passed it, it is confirmed and can no longer be undone;
+// once its held output has left, it is released and its records are freed.
+#pragma once
+
+#include "run/state/containers.h"
+#include "run/state/copies.h"
+#include "run/state/lock.h"
+
+namespace ahead::run {
+
+struct Process;
+
+// The kinds are declared in run/state/records.h.
+struct Record {
+  enum class Kind : uint8_t {
+    cut,
+    guesses,
+    edge,
+    remark,
+    change,
+    output,
+    move,
+    hold,
+    release,
+    pipe_write,
+    pipe_read,
+    birth,
+    exit,
+    reap,
+  };
+
+  Record* next = nullptr;
+  Process* process = nullptr;  // whose rollback undoes it
+  Position at = 0;
+  Key affects[2] = {};
+  uint32_t cost = 0;  // towards the cap
+  Kind kind{};
+  bool undone = false;
+
+  template <class R>
+  R* as() {
+    return kind == R::kKind ? static_cast<R*>(this) : nullptr;
+  }
+};
+
+// Needs the job's lock, but for the atomics.
+class Journal {
+ public:
+  enum class Urgency : uint8_t { idle, due, urgent };
+
+  // The extra bytes follow the record.
+  template <class R>
+  R& append(Process* process, size_t extra_bytes = 0) {
+    R& record = *new (reserve(sizeof(R) + extra_bytes)) R();
+    record.kind = R::kKind;
+    record.process = process;
+    link(record, sizeof(R) + extra_bytes);
+    return record;
+  }
+  // Adds to a record whose bytes stop at `end`. False unless it is the newest, and there is room.
+  bool extend(Record& record, const char* end, size_t bytes);
+  void note_rewritten(uint64_t bytes) { rewritten_bytes_ += bytes; }
+  // Counts memory that is kept elsewhere until the record is released.
+  void charge(Record& record, uint32_t bytes);
+  // A position of its own for something that needs no record.
+  Position tick() { return ++tail_; }
+
+  // Moves every process's buffered guesses in, and closes the batch.
+  Record& cut();
+  // Frees what precedes this cut.
+  void release_through(Record& cut);
+
+  // Of the open batch. It must not wait for anything of its own.
+  void raise_gate(Gate gate, bool is_firm);
+  bool has_too_many_gates() const;
+  // Held output that came after this never reached an inherited stream's reader.
+  Position lost_after() const { return first_lost_ - 1; }
+  void note_lost(Position output) { first_lost_ = first_lost_ ? first_lost_.load() : output; }
+
+  // Asks the supervisor for a cut: in its own time, or now because somebody waits.
+  void ask_for_cut(Urgency urgency);
+  Urgency urgency() const { return urgency_; }
+
+  Position tail() const { return tail_; }
+  // Needs no lock.
+  void touch_tail() const { touch(__atomic_load_n(&newest_, __ATOMIC_RELAXED)); }
+  Position last_cut() const { return last_cut_; }
+  uint64_t bytes() const { return bytes_; }
+  bool batch_is_full() const;
+  bool batch_is_being_rewritten() const { return rewritten_bytes_ > uncut_bytes_ / 16; }
+  // Much of it may yet be replaced or die, and it holds nothing that the world is waiting for.
+  bool batch_may_linger() const {
+    return !is_awaited && (batch_is_being_rewritten() || scratch_file != Ino::none);
+  }
+
+  // For readers without the lock: every record up to here has had its whole effect.
+  Position published() const { return published_; }
+  void publish() {
+    if (published_.load(std::memory_order_relaxed) != tail_) published_ = tail_;
+  }
+
+  Position last_change = 0;  // of the share
+  Position last_local = 0;   // of a local file
+  Position last_sent = 0;    // of a stream that the job opened itself
+  Position last_at_risk =
+      0;  // of output to an inherited file, or to a stream that was full or broken
+  Position last_rollback = 0;
+  Position last_destruction = 0;  // of a file of the share that may have been the only copy
+  Copies announced;               // what those who have changed the share knew of
+  // These two concern the open batch, and only when it is cut.
+  Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept
+  bool is_awaited = false;  // it has held output, closes a stream or changes a lock
+  Bell progress;            // rings when either of the next two rises
+  alignas(64) std::atomic<Position> confirmed;
+  std::atomic<Position> released;
+
+ private:
+  struct Segment;
+
+  void* reserve(size_t bytes);
+  void link(Record& record, size_t bytes);
+
+  std::atomic<Position> published_;
+  alignas(64) Position tail_;
+  Position last_cut_;
+  std::atomic<Urgency> urgency_;
+  uint64_t bytes_;
+  uint64_t uncut_bytes_;
+  uint64_t uncut_guess_bytes_;
+  uint64_t rewritten_bytes_;  // since the last cut, over bytes that were not saved yet
+  Gates open_gates_;
+  Position last_awaited_;      // by any gate
+  Position gates_[kMaxGates];  // what the latest wait for
+  uint64_t gate_count_;
+  std::atomic<Position> first_lost_;  // 0 if none is
+  Record* oldest_;                    // the last cut to be released
+  Record* newest_;
+  Segment* first_segment_;
+  Segment* last_segment_;
+};
+
+}  // namespace ahead::run

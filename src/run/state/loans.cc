@@ -1,0 +1,77 @@
+#include "run/state/loans.h"
+
+#include "fs/claims.h"
+#include "run/state/job.h"
+
+namespace ahead::run {
+namespace {
+
+bool is_claimed(FileClaim claim, Ino ino) {
+  struct flock lock = lock_for(claim, ino, F_WRLCK);
+  return sys(SYS_fcntl, kIndexFd, F_OFD_GETLK, &lock) < 0 || lock.l_type != F_UNLCK;
+}
+
+}  // namespace
+
+Loan& Loans::add(Process& holder) {
+  Loan& loan = job().heap.make<Loan>();
+  loan.holder = &holder;
+  loan.description = &Description::open(holder, holder, {});
+  loan.description->role = Description::Role::loan;
+  loan.description->loan = &loan;
+  all_.push(loan);
+  count_++;
+  return loan;
+}
+
+Loan* Loans::borrow(Process& holder, Ino ino) {
+  struct flock claim = lock_for(FileClaim::borrowed, ino, F_RDLCK);
+  if (sys(SYS_fcntl, kIndexFd, F_OFD_SETLK, &claim) < 0) return nullptr;
+  if (is_claimed(FileClaim::borrowed, ino) || is_claimed(FileClaim::open_on_mount, ino)) {
+    drop_claim(ino);
+    return nullptr;
+  }
+  Loan& loan = add(holder);
+  loan.ino = ino;
+  return &loan;
+}
+
+Loan* Loans::borrow(Process& holder, Outlet& outlet, int fd) {
+  // The supervisor looks for itself, so the kernel's news goes where it does nothing.
+  sys(SYS_fcntl, fd, F_SETOWN, job().settings.supervisor);
+  sys(SYS_fcntl, fd, F_SETSIG, SIGURG);
+  const bool leased = sys(SYS_fcntl, fd, F_SETLEASE, F_WRLCK) == 0;
+  if (!leased) return outlet.outdated = true, nullptr;
+  Loan& loan = add(holder);
+  loan.outlet = &outlet;
+  return outlet.loan = &loan;
+}
+
+bool Loans::is_wanted_outside(const Loan& loan) const {
+  if (!loan.outlet) return is_claimed(FileClaim::open_on_mount, loan.ino);
+  return loan.outlet->fd >= 0 && sys(SYS_fcntl, loan.outlet->fd, F_GETLEASE) != F_WRLCK;
+}
+
+void Loans::drop_claim(Ino ino) {
+  for (const Loan& other : all_) {
+    if (other.ino == ino) return;
+  }
+  struct flock claim = lock_for(FileClaim::borrowed, ino, F_UNLCK);
+  sys(SYS_fcntl, kIndexFd, F_OFD_SETLK, &claim);
+}
+
+void Loans::end(Loan& loan) {
+  all_.remove(loan);
+  count_--;
+  if (Outlet* outlet = loan.outlet) {
+    sys(SYS_fcntl, outlet->fd, F_SETLEASE, F_UNLCK);
+    outlet->loan = nullptr;
+    outlet->outdated = true;
+    job().journal.ask_for_cut(Journal::Urgency::due);
+  } else {
+    drop_claim(loan.ino);
+  }
+  job().heap.destroy(loan);
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,47 @@
+// Stores to a shared mapping can be neither trapped nor undone. But while nobody else could share
+// its pages, a process may borrow the file: it maps a private copy, and its stores become ordinary
+// writes (run/runtime/mm/borrowed.h). Whoever wants the file meanwhile recalls the loan, and waits.
+// Outsiders are kept waiting by a claim (fs/claims.h), or on local disk by the kernel's lease.
+// Needs the job's lock, but for any().
+#pragma once
+
+#include "run/state/description.h"
+#include "run/state/outlets.h"
+
+namespace ahead::run {
+
+// It lasts until its end, and so every write made under it, has been released.
+struct Loan {
+  bool is_held() const { return description->holders > 0; }
+
+  Link<Loan> link;
+  Description* description = nullptr;
+  Process* holder = nullptr;
+  Ino ino{};
+  Outlet* outlet = nullptr;  // instead, on local disk
+  std::atomic<bool> recalled = false;
+  bool user_was_told = false;        // that its holder is stopped
+  std::atomic<bool> tended = false;  // since the supervisor last looked
+};
+
+class Loans {
+ public:
+  bool any() const { return count_ > 0; }
+  const List<Loan>& all() const { return all_; }
+
+  // Each gives null if an outsider has the file. `fd` is the one that the outlet was opened with.
+  Loan* borrow(Process& holder, Ino ino);
+  Loan* borrow(Process& holder, Outlet& outlet, int fd);
+  // For the supervisor.
+  bool is_wanted_outside(const Loan& loan) const;
+  void end(Loan& loan);
+
+ private:
+  Loan& add(Process& holder);
+  void drop_claim(Ino ino);
+
+  List<Loan> all_;
+  std::atomic<uint32_t> count_;
+};
+
+}  // namespace ahead::run

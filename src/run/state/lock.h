@@ -1,0 +1,85 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+
+#include "run/state/sys.h"
+
+namespace ahead::run {
+
+// A mutex that works across processes, and knows its holder.
+class Mutex {
+ public:
+  bool try_acquire(pid_t me) {
+    uint32_t free = 0;
+    return word_.compare_exchange_strong(free, me);
+  }
+  bool spin_to_acquire(pid_t me);
+  // False if it is still taken after `patience`.
+  bool acquire(pid_t me, Time patience);
+  void acquire(pid_t me) {
+    while (!acquire(me, kSecond)) {
+    }
+  }
+  void release();
+  // After a process has been killed, perhaps between releasing it and waking the sleepers.
+  void wake_everybody();
+  pid_t holder() const { return static_cast<pid_t>(word_ & ~kContended); }
+
+ private:
+  static constexpr uint32_t kContended = 1u << 31;
+
+  std::atomic<uint32_t> word_ = 0;
+};
+
+// Something to sleep on until it changes. Both calls need the job's lock.
+class Bell {
+ public:
+  struct Ticket {
+    const void* word;  // a futex
+    uint32_t value;
+  };
+
+  Ticket listen() {
+    heard_ = true;
+    return {&rings_, rings_};
+  }
+  void ring();
+  // Needs no lock, and may be out of date.
+  bool is_awaited() const { return __atomic_load_n(&heard_, __ATOMIC_RELAXED); }
+
+ private:
+  uint32_t rings_ = 0;
+  bool heard_ = false;
+};
+
+// Wake-ups that are put off until the job's lock is free, since the woken will want it.
+struct Wakeups {
+  struct Thread {
+    pid_t process, thread;
+  };
+  static constexpr int kMost = 48;
+
+  void wake(const void* futex);
+  void poke(Thread thread);
+  void signal_child_event(pid_t parent);
+  void send() const;
+
+  int futex_count;
+  int thread_count;
+  bool supervisor;
+  pid_t parent;  // to get SIGCHLD
+  const void* futexes[kMost];
+  Thread threads[kMost];
+};
+
+// Releases the job's lock, and sends the wake-ups.
+void unlock_job();
+// Before a parent that catches SIGCHLD learns of a child by waiting: the signal must not come
+// later.
+void await_child_signal(pid_t parent);
+// Before killing a process: it may still owe some. Needs the lock.
+void await_wakeups();
+
+}  // namespace ahead::run

@@ -1,0 +1,70 @@
+#include "run/state/mark.h"
+
+#include <algorithm>
+
+#include "run/state/job.h"
+
+namespace ahead::run {
+
+Process* Mark::maker() const { return at_ > job().journal.confirmed ? by_ : nullptr; }
+
+void Mark::seal(const Process& observer) const {
+  Process* process = maker();
+  if (process && process != &observer) process->seal(observer, at_);
+}
+
+void Mark::affect(Record& record) {
+  // Only the last maker is remembered, so the one before counts as seen from now on.
+  seal(*record.process);
+  const Process* before = maker();
+  const bool lost_track = at_ <= job().journal.last_rollback;
+  if (before && (lost_track || (before != record.process && before->speculative()))) {
+    const bool alone = others_at_ <= job().journal.confirmed || other_ == before;
+    other_ = alone && !lost_track ? before : nullptr;
+    others_at_ = at_;
+  }
+  by_ = record.process;
+  at_ = record.at;
+  copies_.learn(by_->copies);
+  record.affects[record.affects[0] != 0] = key();
+}
+
+void Mark::supersede(Record& record) {
+  affect(record);
+  others_at_ = 0;
+}
+
+bool Mark::observe(Process& observer) {
+  Journal& journal = job().journal;
+  const Position confirmed = journal.confirmed;
+  const Process* process = maker();
+  // After a rollback the last effect may be gone, and with it all we knew of those before.
+  const bool lost_track = process && at_ <= journal.last_rollback;
+  const Position known = knower_ == &observer && known_at_ > journal.last_rollback ? known_at_ : 0;
+  const bool others = others_at_ > std::max(confirmed, known);
+  bool depends = lost_track || (others && !other_);
+  bool needs_checkpoint = depends;
+  for (const Process* one : {process, others ? other_ : nullptr}) {
+    if (!one || !one->speculative() || one->shares_fate_of(observer)) continue;
+    depends = true;
+    needs_checkpoint |= observer.may_hear_from() != one;
+  }
+  if (needs_checkpoint && !observer.may_guess()) return false;
+  seal(observer);
+  if (depends) {
+    Edge& edge = journal.append<Edge>(&observer);
+    edge.key = key();
+    knower_ = &observer;
+    known_at_ = edge.at;
+    observer.depend_through(edge.at);
+  } else {
+    // Its output must still not overtake the maker's.
+    observer.horizon = std::max(observer.horizon, std::min(at_, confirmed));
+    if (process) observer.horizon = std::max(observer.horizon, process->horizon);
+    if (others) observer.horizon = std::max(observer.horizon, other_->horizon);
+  }
+  observer.copies.learn(copies_);
+  return true;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "run/state/journal.h"
+
+namespace ahead::run {
+
+// Who last affected an object. It is enough to tell whether a process that looks at the object
+// comes to depend on a guess; on which guess is worked out only if one fails.
+class Mark {
+ public:
+  // Needs the record to be an effect of its process.
+  void affect(Record& record);
+  // The same, by a process that has just observed the object and so stands for those before it.
+  void supersede(Record& record);
+
+  // `observer` learns the object's state. False if it must first take a checkpoint.
+  [[nodiscard]] bool observe(Process& observer);
+  // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
+  void seal(const Process& observer) const;
+
+  // The held output that its makers knew of.
+  const Copies& copies() const { return copies_; }
+  Position at() const { return at_; }
+  // Null once the effect is confirmed.
+  Process* maker() const;
+
+ private:
+  Key key() const { return reinterpret_cast<Key>(this); }
+
+  Process* by_ = nullptr;
+  Position at_ = 0;
+  // Earlier effects of other processes that could still be undone: the last, and who made them all.
+  Position others_at_ = 0;
+  const Process* other_ = nullptr;  // null if there are several
+  // Who last came to depend on the object, and when: it depends on all effects before that already.
+  const Process* knower_ = nullptr;
+  Position known_at_ = 0;
+  Copies copies_;
+};
+
+}  // namespace ahead::run

@@ -1,0 +1,164 @@
+// Where held output goes: terminals, sockets and local files. The supervisor keeps a descriptor for
+// each until its output has left. The job sees its own held writes to local files, and their names.
+// Needs the job's lock, but for the might_ calls.
+#pragma once
+
+#include <optional>
+#include "run/state/body.h"
+#include "run/state/mark.h"
+
+namespace ahead::run {
+
+struct Loan;
+struct Output;
+
+struct FileId {
+  uint64_t device = 0;
+  uint64_t inode = 0;
+
+  static FileId of(const struct stat& status) { return {status.st_dev, status.st_ino}; }
+  Key key() const { return mix(device, inode); }
+  bool operator==(const FileId&) const = default;
+};
+
+// A file's held mode and access time. Each counts while its position has not been released.
+struct HeldAttributes {
+  mode_t mode = 0;
+  Position mode_at = 0;
+  Time atime = 0;
+  Position atime_at = 0;
+};
+
+// What follows an Output that sets attributes.
+struct AttributeChange {
+  std::optional<mode_t> mode;
+  std::optional<Time> atime, mtime;
+  HeldAttributes before;
+};
+
+struct Outlet {
+  enum class Kind : uint8_t {
+    stream,  // written where the kernel's offset is, and not read back
+    file,    // written at offsets
+  };
+
+  Entry<Outlet> entry;
+  Link<Outlet> link;
+  FileId id;
+  Kind kind{};
+  // A process changed the file itself as another began to hold writes for it. Nobody uses what the
+  // job knows of it any more.
+  bool outdated = false;
+  bool is_inherited = false;
+  int fd = -1;  // the supervisor's, once it has arrived
+  // An outsider made a file of the same name first. Its descriptor gets every write as well.
+  int diverted_to = -1;
+  Loan* loan = nullptr;
+  Position last_use = 0;
+  Position created_at = 0;
+  uint64_t held_bytes = 0;
+  struct stat status {};  // as the job sees it
+  HeldAttributes attributes;
+  uint64_t saved_size = 0;  // of a stream, the kernel's offset
+  Body body;
+  Mark mark;
+};
+
+// A local name whose creation or removal is held. A created file is an O_TMPFILE until then.
+struct LocalName {
+  Entry<LocalName> entry;
+  Link<LocalName> link;
+  FileId folder;
+  Outlet* file = nullptr;  // null if removed
+  Position at = 0;
+  Time time = 0;
+  uint8_t length = 0;
+  Mark mark;
+
+  std::string_view text() const { return {reinterpret_cast<const char*>(this + 1), length}; }
+};
+
+// A held removal, as the file that loses the name sees it.
+struct Removal {
+  Entry<Removal> entry;
+  FileId file;
+  bool of_only_name = false;
+  Mark mark;
+};
+
+class Outlets {
+ public:
+  bool might_have(FileId id) const { return outlets_.might_have(id.key()); }
+  // By the name alone, so that most paths are ruled out without finding their folder.
+  bool might_have_name(std::string_view text) const { return names_.might_have(hash_text(text)); }
+  bool might_have_removal(FileId id) const { return removals_.might_have(id.key()); }
+  bool might_have_names_in(FileId folder) const { return folders_[slot_of(folder)] > 0; }
+  Outlet* find(FileId id) const;
+  Removal* find_removal(FileId id) const;
+  LocalName* find(FileId folder, std::string_view text) const;
+  // The last held creation or removal in a folder that is `wanted`, or null.
+  LocalName* last_name_in(FileId folder, auto wanted) const {
+    LocalName* last = nullptr;
+    for (LocalName& name : all_names_) {
+      if (name.folder == folder && (!last || name.at > last->at) && wanted(name)) last = &name;
+    }
+    return last;
+  }
+
+  uint64_t held_bytes() const;
+  bool is_half_full() const { return count_ >= kMaxOutlets / 2; }
+
+  // Sends `fd` to the supervisor. Null if there is no room just now.
+  Outlet* open(int fd, FileId id, Outlet::Kind kind);
+  void apply(Output& output);
+  void take_back(Output& output);
+  void name(Output& output, FileId folder, std::string_view text);
+  void note_removal(Output& output, const struct stat& file);
+  void undo_naming(const Output& output);
+
+  // The output has left.
+  void retire(Output& output);
+  // Frees what nothing is held for up to `released`, and calls `close` with each outlet.
+  void sweep(Position released, auto close) {
+    for (LocalName& name : all_names_) {
+      if (name.at <= released) drop(name);
+    }
+    for (Outlet& outlet : all_) {
+      outlet.outdated &= outlet.diverted_to < 0;  // such a one stays for good
+      if (outlet.last_use > released || outlet.fd < 0 || outlet.diverted_to >= 0 || outlet.loan)
+        continue;
+      close(outlet);
+      drop(outlet);
+    }
+  }
+
+  // A stream whose reader has gone is written directly, so that the writer finds out.
+  bool is_broken(FileId id) const;
+  void set_broken(FileId id) { broken_[broken_count_++ % kMaxBroken] = id; }
+
+  Bell arrivals;
+  // Rises just before a file or name is forgotten, after which only the kernel knows what was held.
+  std::atomic<uint64_t> files_dropped;
+
+ private:
+  static constexpr int kMaxBroken = 8;
+
+  static constexpr size_t kFolderSlots = 128;
+
+  static size_t slot_of(FileId folder) { return folder.key() % kFolderSlots; }
+  void drop(LocalName& name);
+  void drop(Outlet& outlet);
+  void drop(Removal& removal);
+
+  List<Outlet> all_;
+  List<LocalName> all_names_;
+  uint32_t count_;
+  uint32_t broken_count_;
+  FileId broken_[kMaxBroken];
+  std::atomic<uint32_t> folders_[kFolderSlots];  // how many names each has
+  Table<Outlet> outlets_;
+  Table<LocalName> names_;
+  Table<Removal> removals_;
+};
+
+}  // namespace ahead::run

@@ -1,0 +1,82 @@
+#include "run/state/own_locks.h"
+
+#include <fcntl.h>
+
+#include "run/state/job.h"
+
+namespace ahead::run {
+namespace {
+
+uint64_t end_of(const Mutation& lock) {
+  const bool endless = lock.length == 0 || lock.length > OwnLocks::kEndless - lock.offset;
+  return endless ? OwnLocks::kEndless : lock.offset + lock.length;
+}
+
+bool overlaps(const OwnLocks::Held& held, const Mutation& lock) {
+  return held.ino == lock.ino && held.is_flock == lock.has(Mutation::kFlock) &&
+         held.start < end_of(lock) && lock.offset < held.end;
+}
+
+}  // namespace
+
+OwnLocks::Held* OwnLocks::in_way_of(const Mutation& lock) const {
+  if (lock.mode == F_UNLCK) return nullptr;
+  for (Held& held : all_) {
+    if (held.owner != lock.owner && overlaps(held, lock) &&
+        (held.exclusive || lock.mode == F_WRLCK))
+      return &held;
+  }
+  return nullptr;
+}
+
+void OwnLocks::apply(Change& change) {
+  const Mutation& lock = change.mutation;
+  if (lock.has(Mutation::kOnlyTests)) return;
+  bool touches = false;
+  for (Held& held : all_) {
+    if (held.owner != lock.owner || held.start > end_of(lock) || held.end < lock.offset) continue;
+    const bool joins = lock.mode == (held.exclusive ? F_WRLCK : F_RDLCK);
+    const bool is_covered = lock.offset <= held.start && held.end <= end_of(lock);
+    touches |= joins && !is_covered;
+    held.is_whole &= !joins && !overlaps(held, lock);
+    if (!overlaps(held, lock)) continue;
+    if (held.start < lock.offset) {
+      has_forgotten(lock.owner) |= end_of(lock) < held.end;
+      held.end = lock.offset;
+    } else if (end_of(lock) < held.end) {
+      held.start = end_of(lock);
+    } else {
+      drop(held);
+    }
+  }
+  freed.ring();
+  if (lock.mode == F_UNLCK) return;
+  has_forgotten(lock.owner) |= count_ == kMaxOwnLocks;
+  if (count_ == kMaxOwnLocks) return;
+  Held& held = job().heap.make<Held>() = {.ino = lock.ino,
+                                          .owner = lock.owner,
+                                          .start = lock.offset,
+                                          .end = end_of(lock),
+                                          .is_flock = lock.has(Mutation::kFlock),
+                                          .exclusive = lock.mode == F_WRLCK,
+                                          .is_whole = !touches && !has_forgotten(lock.owner)};
+  held.mark.affect(change);
+  all_.push(held);
+  count_++;
+}
+
+void OwnLocks::forget_owner(uint64_t owner) {
+  has_forgotten(owner) = true;
+  for (Held& held : all_) {
+    if (held.owner == owner) drop(held);
+  }
+  freed.ring();
+}
+
+void OwnLocks::drop(Held& held) {
+  all_.remove(held);
+  count_--;
+  job().heap.destroy(held);
+}
+
+}  // namespace ahead::run

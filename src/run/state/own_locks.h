@@ -1,0 +1,45 @@
+// The locks that the job's processes hold on the share, so that one that meets another's need not
+// be refused by the server and rolled back. The server still decides every lock that is not in the
+// way of one of these, so it is always safe to forget some. Needs the job's lock.
+#pragma once
+
+#include "fs/mutation.h"
+#include "run/state/containers.h"
+#include "run/state/lock.h"
+#include "run/state/mark.h"
+
+namespace ahead::run {
+
+struct Change;
+
+class OwnLocks {
+ public:
+  struct Held {
+    Link<Held> link;
+    Ino ino{};
+    uint64_t owner = 0;
+    uint64_t start = 0, end = 0;
+    bool is_flock = false;
+    bool exclusive = false;
+    bool is_whole = false;  // it is just as the server has it, which joins those that touch
+    Mark mark;
+  };
+  static constexpr uint64_t kEndless = UINT64_MAX;
+
+  Held* in_way_of(const Mutation& lock) const;
+  void apply(Change& lock);
+  // One of its locks or unlocks has been undone.
+  void forget_owner(uint64_t owner);
+
+  Bell freed;
+
+ private:
+  void drop(Held& held);
+  bool& has_forgotten(uint64_t owner) { return forgotten_[owner % std::size(forgotten_)]; }
+
+  List<Held> all_;
+  uint32_t count_;
+  bool forgotten_[1021];  // by owner: it may have locks that are not here
+};
+
+}  // namespace ahead::run

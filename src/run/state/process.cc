@@ -1,0 +1,188 @@
+#include "run/state/process.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "run/state/handoff.h"
+#include "run/state/job.h"
+
+namespace ahead::run {
+
+bool Checkpoint::is_being_made() const {
+  return kind == Kind::clone && (cradle ? cradle->pid == 0 || !start->is_filled : pid == 0);
+}
+
+void Checkpoint::leave_cradle() {
+  if (cradle && --std::exchange(cradle, nullptr)->users == 0) job().has_idle_cradles = true;
+  discard(start);
+}
+
+void Checkpoint::set_cost(uint64_t bytes) {
+  if (bytes < cost) job().note_undo_peak();
+  const uint64_t change = bytes - std::exchange(cost, bytes);
+  job().checkpoint_bytes += change;
+  if (at > job().journal.last_cut()) job().uncut_checkpoint_bytes += change;
+}
+
+bool Process::speculative() const { return horizon > job().journal.confirmed; }
+
+bool Process::effect_was_cut() const {
+  return first_effect != 0 && first_effect <= job().journal.last_cut();
+}
+
+bool Process::may_guess() const {
+  return checkpoint && !checkpoint->awaits_fork() &&
+         std::max(seer_saw, others_saw) < checkpoint->at && !effect_was_cut();
+}
+
+const Process* Process::may_hear_from() const {
+  if (!checkpoint || checkpoint->kind != Checkpoint::Kind::clone || checkpoint->awaits_fork())
+    return nullptr;
+  // A child that is born again forgets why it went back, and could do the same for ever.
+  if (setbacks > 0) return nullptr;
+  const bool uncut = first_effect > job().journal.last_cut();
+  if (!uncut || others_saw >= checkpoint->at || seer_saw < checkpoint->at) return nullptr;
+  const bool newborn = seer->parent == this && seer->born_at > checkpoint->at;
+  const bool starts_over = seer->checkpoints_taken <= 1 && !seer->start_was_seen;
+  return newborn && starts_over ? seer : nullptr;
+}
+
+Position Process::merges_after() const {
+  return std::max(job().journal.last_cut(), checkpoint ? checkpoint->at : 0);
+}
+
+bool Process::shares_fate_of(const Process& other) const {
+  return this == &other || (parent == &other && (!has_own_dependencies || was_waited_for));
+}
+
+void Process::seal() {
+  others_saw = job().journal.tail();
+  start_was_seen = true;
+}
+
+void Process::seal(const Process& by, Position effect) {
+  start_was_seen |= &by != parent && (!checkpoint || effect < checkpoint->at);
+  if (seer != &by) others_saw = std::max(others_saw, std::min(effect, seer_saw));
+  if (effect >= seer_saw) {
+    seer = &by;
+    seer_saw = effect;
+  }
+}
+
+void Process::depend_through(Position position) {
+  horizon = std::max(horizon, position);
+  has_own_dependencies = true;
+  if (is_copy_of_parent && parent) parent->gifts_due = kGiftsInARow;
+  checkpoint->last_dependency = std::max(checkpoint->last_dependency, position);
+}
+
+void Process::note_effect(const Record& record) {
+  if (first_effect == 0) first_effect = record.at;
+}
+
+GuessBuffer* Process::guesses_of(uint32_t thread) {
+  if (thread == 0) return &first_buffer_;
+  return more_buffers_ ? &more_buffers_->each[std::min(thread, kOwnBuffers) - 1] : nullptr;
+}
+
+void Process::guess(uint32_t thread, const Guess& guess, bool from_overlay) {
+  Journal& journal = job().journal;
+  if (!guessing) {
+    next_guessing = job().processes.guessing;
+    job().processes.guessing = this;
+    guessing_since = last_record = journal.tick();
+    guessing = true;
+    journal.ask_for_cut(Journal::Urgency::due);
+  }
+  depend_through(std::max(guessing_since, checkpoint->at));
+  if (!guesses_of(thread)) more_buffers_ = &job().heap.make<MoreBuffers>();
+  guesses_of(thread)->add(*this, guess, from_overlay);
+}
+
+void Process::stop_guessing() {
+  guessing = false;
+  first_buffer_.close(*this);
+  if (!more_buffers_) return;
+  for (GuessBuffer& buffer : more_buffers_->each) buffer.close(*this);
+}
+
+void Process::give_up_buffer() {
+  first_buffer_.close(*this);
+  first_buffer_.free();
+}
+
+void Process::free_buffers() {
+  first_buffer_.free();
+  if (!more_buffers_) return;
+  for (GuessBuffer& buffer : more_buffers_->each) buffer.free();
+  job().heap.destroy(*more_buffers_);
+}
+
+void Process::drop_pollers() {
+  for (Poller& poller : job().pollers) {
+    if (poller.process != this) continue;
+    job().pollers.remove(poller);
+    job().heap.destroy(poller);
+  }
+}
+
+void Process::keep_queued(siginfo_t info) {
+  const int serial = std::exchange(info.si_errno, 0);
+  const bool logged =
+      serial != 0 && arrivals[static_cast<unsigned>(serial) % kMaxArrivals].serial == serial;
+  if (logged || info.si_signo == SIGSTOP || !from_outside(info, real_pid)) return;
+  QueuedSignal& kept = job().heap.make<QueuedSignal>();
+  kept.info = info;
+  queued.push(kept);
+}
+
+void Process::send(int signal) {
+  if (real_pid) {
+    await_wakeups();
+    sys(SYS_kill, real_pid, signal);
+  } else if (checkpoint) {
+    checkpoint->signals_due |= bit_of(signal);
+  }
+}
+
+Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
+  if (effect_was_cut()) job().dearest_checkpoint = std::max(job().dearest_checkpoint, cost);
+  Checkpoint& added = job().heap.make<Checkpoint>();
+  added = {.earlier = checkpoint,
+           .process = this,
+           .kind = kind,
+           .at = job().journal.tick(),
+           .follows_guesses = speculative()};
+  // Guesses that take no lock do not announce themselves.
+  if (guessing) added.last_dependency = added.at;
+  checkpoint = &added;
+  first_effect = 0;
+  checkpoints_taken++;
+  job().checkpoints.push(added);
+  added.set_cost(cost);
+  // None can go before its batch has passed, so a batch must not take much of the cap. But a cut on
+  // account of a few large ones would only make their processes take more.
+  const uint64_t uncut = job().uncut_checkpoint_bytes;
+  const bool many = uncut > job().settings.max_undo / 12 && uncut > 4 * cost;
+  job().journal.ask_for_cut(many ? Journal::Urgency::urgent : Journal::Urgency::due);
+  return added;
+}
+
+void Process::remove_checkpoint(Checkpoint& removed) {
+  // An older one must not serve again: its effects may have been seen.
+  if (checkpoint == &removed) seal();
+  Checkpoint** link = &checkpoint;
+  while (*link != &removed) link = &(*link)->earlier;
+  *link = removed.earlier;
+  if (Checkpoint* earlier = removed.earlier) {
+    earlier->signals_due |= removed.signals_due;
+    // It may have been charged less for the pages that the two shared.
+    if (earlier->faults) earlier->set_cost(std::max(earlier->cost, removed.cost));
+  }
+  removed.leave_cradle();
+  job().checkpoints.remove(removed);
+  removed.set_cost(0);
+  job().heap.destroy(removed);
+}
+
+}  // namespace ahead::run

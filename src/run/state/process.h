@@ -1,0 +1,197 @@
+// A process as the job sees it. It keeps its pid through rollbacks, while the real one changes.
+// All real processes are children of the supervisor, so the tree, and with it wait(), is ours.
+#pragma once
+
+#include <sys/resource.h>
+
+#include "run/state/cradle.h"
+#include "run/state/guess_buffer.h"
+#include "run/state/mark.h"
+#include "run/state/notes.h"
+#include "run/state/signals.h"
+#include "run/state/statistics.h"
+
+namespace ahead::run {
+
+struct Description;
+struct Handoff;
+class Pipe;
+
+// A place to go back to: a parked clone or, for a process that cannot be cloned, the start of the
+// system call that it is in. It then waits at the end of that call for the verdict.
+struct Checkpoint {
+  enum class Kind : uint8_t { clone, call };
+  static constexpr pid_t kDied = -1;
+
+  bool is_being_made() const;
+  bool awaits_fork() const { return kind == Kind::clone && !cradle && pid == 0; }
+  void leave_cradle();
+  void set_cost(uint64_t bytes);
+
+  Link<Checkpoint> link;  // in the job
+  Checkpoint* earlier = nullptr;
+  Process* process = nullptr;
+  Kind kind{};
+  pid_t pid = 0;  // of the clone; the kernel writes it
+  // With these, the clone is made only when it is `wanted`.
+  Cradle* cradle = nullptr;
+  Handoff* start = nullptr;
+  bool wanted = false;
+  Position at = 0;
+  Position last_dependency = 0;  // the last that could send the process back here
+  Time noticed = 0;              // by the supervisor
+  uint64_t cost = 0;
+  uint64_t faults = 0;           // that its process had taken
+  uint64_t signals_due = 0;      // from outside: they ended the process, or came after it had ended
+  bool follows_guesses = false;  // its process was speculative when it was taken
+  bool is_gift = false;          // its process's parent makes it
+  bool of_threads = false;       // each page that is copied for it then interrupts them all
+  bool holds_outside = false;    // others can tell when its descriptors close
+};
+
+struct Hold {
+  Link<Hold> link;
+  Description* description = nullptr;
+};
+
+struct Process {
+  enum class State : uint8_t { running, exited, reaped };
+  // Threads beyond these share one more, under their Program's lock.
+  static constexpr uint32_t kOwnBuffers = 64;
+
+  // True while something that it has learned or done may yet be undone.
+  bool speculative() const;
+  // A checkpoint serves until one of the effects made since is seen by another process or goes
+  // into a batch. Until then the effects can be undone along with a later guess, and nobody can
+  // tell.
+  bool may_guess() const;
+  // A checkpoint that only one child has come after still serves to hear from that child. If the
+  // news is wrong the child starts over anyway, and nobody can tell that it is also born again.
+  const Process* may_hear_from() const;
+  // What it has done since this position is sent, and undone, exactly when a new effect would be.
+  Position merges_after() const;
+  // True if it can be rolled back only when `other` is.
+  bool shares_fate_of(const Process& other) const;
+  // Its effects so far may have been seen by anybody; those up to `effect`, by `seer`.
+  void seal();
+  void seal(const Process& seer, Position effect);
+  void depend_through(Position position);
+  void note_effect(const Record& record);
+
+  // Needs may_guess().
+  void guess(uint32_t thread, const Guess& guess, bool from_overlay);
+  // Needs no lock. Null until the thread first guesses.
+  GuessBuffer* guesses_of(uint32_t thread);
+  void stop_guessing();
+  // When it exits and has no other thread, so that the next process gets memory that is still in
+  // the cache.
+  void give_up_buffer();
+  void free_buffers();
+  // Once its threads are dead, or about to be.
+  void drop_pollers();
+
+  // A signal that no rollback takes back. If it has ended, it gets that should it come back.
+  void send(int signal);
+  // Adds a pending signal to `queued`, unless a rollback sees to it in another way.
+  void keep_queued(siginfo_t info);
+
+  Checkpoint& add_checkpoint(Checkpoint::Kind kind, uint64_t cost);
+  void remove_checkpoint(Checkpoint& checkpoint);
+
+  // The tree.
+  Entry<Process> by_pid, by_real_pid;
+  Link<Process> link;  // in one of its parent's lists
+  Process* parent = nullptr;
+  List<Process> children;  // running
+  List<Process> zombies;
+  List<Process> former_children;  // reaped, which can still be undone
+  pid_t pid = 0;
+  pid_t real_pid = 0;  // 0 while no real process stands behind it
+  pid_t group = 0;
+  State state{};
+  int status = 0;      // as wait() gives it
+  int job_status = 0;  // a stop or continue that wait() has not reported
+  int unreported_children = 0;
+  bool was_waited_for = false;
+  bool reaps_automatically = false;
+  uint64_t raised = 0;  // the signals that it or its timers have sent it
+  std::atomic<int> arrived = 0;
+  Arrival arrivals[kMaxArrivals];
+  std::atomic<uint32_t> arrivals_owed = 0;  // since its last rollback; a bit for each
+  Time owed_since = 0;
+  List<QueuedSignal> queued;
+  uint64_t signals_in_checkpoint = 0;  // pending there when it was resumed
+  int death_signal = 0;                // it gets this when its parent ends
+  bool adopts_orphans = false;
+  rusage usage{};
+  rusage children_usage{};
+  Mark life;
+  Mark child_exits;
+  Bell child_bell;
+  pid_t last_child = 0;  // for SIGCHLD's siginfo
+  int last_child_status = 0;
+  bool owed_child_signal = false;
+  List<Hold> holds;
+  bool has_real_pipes = false;           // which its runtime may not have noticed yet
+  const Pipe* last_pipe_read = nullptr;  // only compared
+  Handoff* handoff = nullptr;
+  bool is_copy_of_parent = false;  // it was forked, and has not called execve
+  uint8_t gifts_due = 0;           // see run/runtime/checkpoint/gift.h
+  bool being_born = false;         // its parent has yet to return from clone
+  bool spawning = false;           // a vfork child that still borrows its parent's memory
+  bool holds_up_cuts = false;      // see Processes::holding_up_cuts
+
+  // Its place in the journal.
+  Position horizon = 0;  // it may affect the world once this is released
+  Copies copies;
+  Position last_record = 0;
+  Position first_effect = 0;  // since its checkpoint
+  // The last process to see an effect of its, which effect, and the last that any other has seen.
+  const Process* seer = nullptr;
+  Position seer_saw = 0;
+  Position others_saw = 0;
+  Position born_at = 0;
+  uint64_t bytes_written = 0;   // to the share
+  bool start_was_seen = false;  // what came before its checkpoint, by any but its parent
+  bool has_own_dependencies = false;
+  Checkpoint* checkpoint = nullptr;  // the newest
+  uint32_t checkpoints_taken = 0;
+  uint32_t setbacks = 0;  // rollbacks, less the checkpoints that it has got past since
+  // It guesses none of its next few facts. They may be new ones each time, and never get hot, as
+  // when a link keeps moving to a new folder.
+  uint32_t wary_for = 0;
+  std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
+  std::atomic<bool> asleep = false;
+  std::atomic<bool> reminded = false;  // of its loans, by a signal that it has yet to take
+  Bell rest_bell;                      // rings when it falls asleep or ends
+  std::atomic<const Waits::Reason*> waiting_for = nullptr;
+
+  std::atomic<bool> guessing = false;  // one of its buffers is open
+  Process* next_guessing = nullptr;
+  Position guessing_since = 0;
+
+  // From the supervisor.
+  struct {
+    uint64_t question = 0;
+    int error = 0;
+    LockRange conflict;
+    Bell bell;
+  } answer;
+  struct {
+    Key key = 0;
+    int error = 0;
+    bool is_fresh = false;  // the current call waited for it, and it rests on nothing unconfirmed
+  } refusal;                // of the mutation that it was rolled back for
+
+ private:
+  struct MoreBuffers {
+    GuessBuffer each[kOwnBuffers];
+  };
+
+  bool effect_was_cut() const;
+
+  GuessBuffer first_buffer_;
+  MoreBuffers* more_buffers_ = nullptr;
+};
+
+}  // namespace ahead::run

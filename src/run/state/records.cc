@@ -1,0 +1,67 @@
+#include "run/state/records.h"
+
+#include <algorithm>
+
+#include "run/state/job.h"
+
+namespace ahead::run {
+namespace {
+
+// Whoever gives a temporary file another name or mode means to keep it.
+bool is_kept(Ino file, const Change& change) {
+  if (change.mutation.changes_bytes() || change.mutation.verb == Verb::remove) return false;
+  const std::span touches(change.plan.touches, change.plan.touch_count);
+  return std::ranges::find(touches, file, &Touch::ino) != touches.end();
+}
+
+}  // namespace
+
+void Writing::write_through(Description& through) {
+  description = &through;
+  through.last_use = at;
+  through.written.affect(*this);
+}
+
+void Writing::begin() {
+  if (!description) return;
+  offset_before = description->state.offset;
+  if (!appends) patch.offset = offset_before;
+  description->state.offset = appends ? Description::kAtEnd : offset_before + patch.length;
+}
+
+Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan,
+                      Description* through) {
+  Journal& journal = job().journal;
+  const size_t strings = mutation.name.size() + mutation.to_name.size() + mutation.data.size();
+  Change& change = journal.append<Change>(&actor, strings);
+  change.mutation = mutation;
+  change.plan = plan;
+  char* copy = reinterpret_cast<char*>(&change + 1);
+  for (auto* text : {&change.mutation.name, &change.mutation.to_name, &change.mutation.data}) {
+    std::copy(text->begin(), text->end(), copy);
+    *text = {copy, text->size()};
+    copy += text->size();
+  }
+
+  const std::string_view data = change.mutation.data;
+  if (mutation.verb == Verb::write || (mutation.verb == Verb::create && !data.empty())) {
+    change.patch = {
+        .verb = Verb::write, .offset = mutation.offset, .length = data.size(), .data = data.data()};
+  } else if (mutation.changes_bytes()) {
+    change.patch = {.verb = mutation.verb, .offset = mutation.offset, .length = mutation.length};
+  }
+  change.patch.record = &change;
+  change.appends = mutation.is_append();
+  if (through) change.write_through(*through);
+
+  actor.note_effect(change);
+  actor.horizon = journal.last_change = change.at;
+  journal.announced.learn(actor.copies);
+  job().overlay.apply(change);
+  if (mutation.verb == Verb::lock) job().locks.apply(change);
+  journal.is_awaited |= mutation.verb == Verb::lock;
+  if (is_kept(journal.scratch_file, change)) journal.scratch_file = Ino::none;
+  return change;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,159 @@
+// The kinds of record in the journal.
+#pragma once
+
+#include "run/state/outlets.h"
+#include "run/state/pipe.h"
+#include "run/state/process.h"
+
+namespace ahead::run {
+
+template <Record::Kind which>
+struct RecordOf : Record {
+  static constexpr Kind kKind = which;
+};
+
+struct Cut : RecordOf<Record::Kind::cut> {
+  bool mid_spawn;  // some vfork child still borrows its parent's memory
+  Gates gates;
+};
+
+// BufferedGuesses follow it. They belong where they were made, which is earlier in the same batch.
+struct Guesses : RecordOf<Record::Kind::guesses> {
+  uint32_t bytes;
+
+  char* data() { return reinterpret_cast<char*>(this + 1); }
+  void for_each(auto visit) {
+    for (char* next = data(); next < data() + bytes;) {
+      auto& entry = *reinterpret_cast<BufferedGuess*>(next);
+      next += entry.bytes();
+      visit(entry);
+    }
+  }
+};
+
+// Its process depends on whatever has affected `key`.
+struct Edge : RecordOf<Record::Kind::edge> {
+  Key key;
+};
+
+// An effect that the checkpoint alone undoes, such as closing a socket that it keeps open.
+struct Remark : RecordOf<Record::Kind::remark> {
+  bool awaits_clones = false;  // it is released only once all spent checkpoints are dead
+};
+
+// What changes to the share and to local files have in common.
+struct Writing : Record {
+  Patch patch;
+  bool appends;
+  // If set, the write starts at its offset, which is worked out again after a rollback.
+  Description* description;
+  uint64_t offset_before;
+  uint64_t append_end;  // once it has really been made
+
+  bool has_patch() const { return patch.verb != Verb::create; }
+  void write_through(Description& through);
+  // Takes the patch's offset from the description, and moves that on.
+  void begin();
+};
+
+// A mutation of the share. Its strings follow it.
+struct Change : Writing {
+  static constexpr Kind kKind = Kind::change;
+
+  Mutation mutation;
+  Plan plan;
+  std::optional<Version> empties;  // this saved content, behind Gates::unless_rewritten
+  bool is_guess;  // its process has a checkpoint to go back to, should the server refuse it
+};
+
+// What a refusal of this mutation is remembered by. On its way back to the refused call a process
+// may repeat others on the same file, which must not get the error.
+inline Key refusal_key(const Mutation& mutation) {
+  const Key subject = mutation.verb <= Verb::rename ? key_of(mutation.folder, mutation.name)
+                                                    : static_cast<Key>(mutation.ino);
+  return mix(mix(subject, static_cast<uint64_t>(mutation.verb)),
+             mix(mutation.mode, mutation.offset));
+}
+
+// Held output. The patch's bytes, or the path, follow it.
+struct Output : Writing {
+  static constexpr Kind kKind = Kind::output;
+
+  // A rename is a `vacate`, for the name that it leaves, and then a `rename` with both paths.
+  enum class Action : uint8_t {
+    patch,
+    sync,
+    set_attributes,
+    create,
+    remove,
+    vacate,
+    rename,
+    append_from_now
+  };
+
+  Action action;
+  Outlet* outlet;  // null for a removal
+  Time time;
+  uint64_t size_before;
+  Time time_before;
+  int open_flags;  // of a creation
+  struct {
+    LocalName* name;
+    Outlet* file_before;
+    Position at_before;
+    Time time_before;
+    Removal* removal;
+  } naming;
+
+  char* data() { return reinterpret_cast<char*>(this + 1); }
+  AttributeChange& change() { return *reinterpret_cast<AttributeChange*>(this + 1); }
+};
+
+inline Writing* as_writing(Record& record) {
+  if (auto* change = record.as<Change>()) return change;
+  return record.as<Output>();
+}
+
+struct Move : RecordOf<Record::Kind::move> {
+  Description* description;
+  Description::State before, after;
+};
+
+struct Holding : RecordOf<Record::Kind::hold> {
+  Description* description;
+  Process* holder;
+};
+
+struct Release : RecordOf<Record::Kind::release> {
+  Description* description;
+  Process* holder;
+};
+
+struct PipeWrite : RecordOf<Record::Kind::pipe_write> {
+  Pipe* pipe;
+  Piece* piece;
+};
+
+struct PipeRead : RecordOf<Record::Kind::pipe_read> {
+  Pipe* pipe;
+  Pipe::Cursor from;
+  Piece* reached;
+  uint32_t bytes;
+};
+
+struct Birth : RecordOf<Record::Kind::birth> {
+  Process* child;
+};
+
+struct Exit : RecordOf<Record::Kind::exit> {};
+
+struct Reap : RecordOf<Record::Kind::reap> {
+  Process* child;
+};
+
+// Journals a planned mutation and applies it to the overlay, which must have its inodes.
+// A write may go through a shared description.
+Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan,
+                      Description* through = nullptr);
+
+}  // namespace ahead::run

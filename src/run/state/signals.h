@@ -1,0 +1,59 @@
+// Which signals a rollback takes back, and which it must deliver again. See also
+// run/runtime/checkpoint/arrivals.h.
+#pragma once
+
+#include <csignal>
+#include <cstdint>
+
+#include "run/state/containers.h"
+
+namespace ahead::run {
+
+constexpr uint64_t bit_of(int signal) { return uint64_t{1} << (signal - 1); }
+
+inline constexpr int kFirstRealTimeSignal = 32;  // those below do not queue
+inline constexpr uint64_t kMemoryFaults = bit_of(SIGSEGV) | bit_of(SIGBUS);
+inline constexpr uint64_t kFaults =
+    kMemoryFaults | bit_of(SIGFPE) | bit_of(SIGILL) | bit_of(SIGTRAP);
+inline constexpr uint64_t kTimerSignals = bit_of(SIGALRM) | bit_of(SIGVTALRM) | bit_of(SIGPROF);
+
+inline bool names_sender(const siginfo_t& info) {
+  return info.si_code <= 0 && info.si_code != SI_TIMER;
+}
+
+// What a process brings on itself it does again after a rollback, if it should, and its timers are
+// set back and ring again.
+inline bool from_outside(const siginfo_t& info, pid_t real_pid) {
+  const uint64_t bit = bit_of(info.si_signo);
+  if (info.si_signo == SIGCHLD || (bit & kFaults && info.si_code > 0)) return false;
+  if (info.si_code == SI_TIMER || (bit & kTimerSignals && info.si_code == SI_KERNEL)) return false;
+  return info.si_errno != 0 || info.si_code > 0 || info.si_pid != real_pid;
+}
+
+// One from outside that the kernel has handed over.
+struct Arrival {
+  siginfo_t describe() const {
+    siginfo_t info{.si_signo = signal, .si_errno = serial, .si_code = code};
+    info.si_pid = sender;
+    info.si_uid = user;
+    info.si_ptr = value;
+    return info;
+  }
+
+  int serial = 0;
+  uint8_t signal = 0;
+  // How the program met it. A rollback may go back to before it was ready to.
+  enum class Met : uint8_t { by_default, by_handler, by_waiting } met{};
+  int16_t code = 0;
+  pid_t sender = 0;
+  uid_t user = 0;
+  void* value = nullptr;
+};
+
+// One that the kernel still had when the process was rolled back.
+struct QueuedSignal {
+  Link<QueuedSignal> link;
+  siginfo_t info;
+};
+
+}  // namespace ahead::run

@@ -1,0 +1,1 @@
+ahead_part(supervisor ahead_state ahead_local)

@@ -1,0 +1,127 @@
+#include "run/supervisor/account.h"
+
+#include <fcntl.h>
+#include <pwd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/fd.h"
+#include "base/log.h"
+#include "base/units.h"
+
+namespace ahead::run {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kMostRollbacks = 1000, kMostFlights = 100'000;
+
+double seconds(Time time) { return static_cast<double>(time) / 1e9; }
+std::string spelled(Time time) { return format_duration(std::chrono::nanoseconds(time)); }
+
+std::string what_befell(const Account::Cause& cause) {
+  if (!cause.by) return cause.what;
+  const passwd* user = ::getpwuid(*cause.by);
+  const std::string uid = concat("uid ", *cause.by);
+  return concat(cause.what, " by ", user ? concat(user->pw_name, " (", uid, ")") : uid);
+}
+
+Json stats(const Account& account) {
+  Json waits = Json::object();
+  for (const auto& [reason, time] : account.waits) waits[reason] = seconds(time);
+  return {{"seconds", seconds(account.end - account.start)},
+          {"seconds_saving", seconds(account.end - account.command_end)},
+          {"guesses", account.guesses},
+          {"wrong_guesses", account.wrong_guesses},
+          {"checkpoints", account.checkpoints},
+          {"checkpoint_forks", account.checkpoint_forks},
+          {"processes", account.processes},
+          {"processes_rolled_back", account.processes_rolled_back},
+          {"rollbacks", account.rollback_count},
+          {"batches", account.batches},
+          {"peak_undo_bytes", account.peak_undo_bytes},
+          {"bytes_sent", account.bytes_sent},
+          {"bytes_received", account.bytes_received},
+          {"waits", waits}};
+}
+
+Json trace(const Account& account) {
+  Json events = Json::array();
+  events.push_back(
+      {{"name", "process_name"}, {"ph", "M"}, {"pid", 1}, {"args", {{"name", "ahead run"}}}});
+  // As asynchronous events, which may overlap.
+  const auto add = [&](const char* name, Time start, Time end, const Json& details) {
+    const size_t id = events.size();
+    for (const auto& [phase, time] : {std::pair("b", start), std::pair("e", end)}) {
+      events.push_back({{"name", name},
+                        {"cat", "job"},
+                        {"ph", phase},
+                        {"id", id},
+                        {"pid", 1},
+                        {"tid", 1},
+                        {"ts", (time - account.start) / 1000},
+                        {"args", details}});
+    }
+  };
+  add("command", account.start, account.command_end, stats(account));
+  add("saving", account.command_end, account.end, Json::object());
+  for (const Account::Flight& flight : account.flights) {
+    add(flight.passed ? "batch" : "failed batch", flight.sent, flight.answered,
+        {{"steps", flight.steps}, {"bytes", flight.bytes}});
+  }
+  for (const Account::Rollback& rollback : account.rollbacks) {
+    Json details{{"processes", rollback.processes}};
+    for (const Account::Cause& cause : rollback.causes) details[cause.file] = what_befell(cause);
+    add("rollback", rollback.start, rollback.end, details);
+  }
+  return {{"traceEvents", events}};
+}
+
+std::string explanation(const Account& account) {
+  std::string text =
+      concat("ahead: ", spelled(account.end - account.start), " in all, of which the last ",
+             spelled(account.end - account.command_end), " waited for the server to confirm\n",
+             "ahead: ", format_count(account.processes, "process"), " made ",
+             format_count(account.guesses, "guess"), ", ", account.wrong_guesses,
+             " of them wrong; ", format_size(account.bytes_sent), " sent, ",
+             format_size(account.bytes_received), " received\n");
+  std::multimap<Time, std::string, std::greater<>> longest;
+  for (const auto& [reason, time] : account.waits) longest.emplace(time, reason);
+  for (const auto& [time, reason] : longest)
+    text += concat("ahead: together they waited ", spelled(time), " for ", reason, "\n");
+  for (const Account::Rollback& rollback : account.rollbacks) {
+    text += concat("ahead: at ", spelled(rollback.start - account.start), ", ",
+                   format_count(rollback.processes, "process"), " went back:\n");
+    for (const Account::Cause& cause : rollback.causes)
+      text += concat("ahead:   ", cause.file, " ", what_befell(cause), "\n");
+  }
+  return text;
+}
+
+Status save(const std::string& path, const Json& json) {
+  auto file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC, 0666);
+  AHEAD_TRY(file);
+  return write_all(file->get(), json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n");
+}
+
+}  // namespace
+
+void Account::add(Rollback rollback) {
+  rollback_count++;
+  processes_rolled_back += rollback.processes;
+  if (rollbacks.size() < kMostRollbacks) rollbacks.push_back(std::move(rollback));
+}
+
+void Account::add(const Flight& flight) {
+  batches++;
+  if (flights.size() < kMostFlights) flights.push_back(flight);
+}
+
+Status Account::publish(const JobOptions& options) const {
+  if (options.explain) AHEAD_TRY(write_all(STDERR_FILENO, explanation(*this)));
+  if (!options.trace_file.empty()) AHEAD_TRY(save(options.trace_file, trace(*this)));
+  if (!options.stats_file.empty()) AHEAD_TRY(save(options.stats_file, stats(*this)));
+  return {};
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,57 @@
+// What a job has to say for itself: --stats, --explain and --trace.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "fs/inode.h"
+#include "run/supervisor/start/options.h"
+
+namespace ahead::run {
+
+struct Account {
+  struct Cause {
+    std::string file;
+    std::string what;
+    std::optional<uint32_t> by;  // a uid
+
+    bool operator==(const Cause&) const = default;
+  };
+  struct Rollback {
+    Time start = 0, end = 0;
+    size_t processes = 0;
+    std::vector<Cause> causes;
+  };
+  struct Flight {
+    Time sent = 0, answered = 0;
+    size_t steps = 0, bytes = 0;
+    bool passed = false;
+  };
+
+  // These keep the first few, so that a long job's account stays small.
+  void add(Rollback rollback);
+  void add(const Flight& flight);
+  // Writes what the options ask for.
+  Status publish(const JobOptions& options) const;
+
+  Time start = 0, end = 0;
+  Time command_end = 0;  // from here on it only waited for the server
+  uint64_t guesses = 0;
+  uint64_t wrong_guesses = 0;
+  uint64_t checkpoints = 0;
+  uint64_t checkpoint_forks = 0;
+  uint64_t processes = 0;
+  uint64_t processes_rolled_back = 0;
+  uint64_t rollback_count = 0;
+  uint64_t batches = 0;
+  uint64_t peak_undo_bytes = 0;
+  uint64_t bytes_sent = 0, bytes_received = 0;
+  std::map<std::string, Time> waits;  // summed over processes
+  std::vector<Rollback> rollbacks;
+  std::vector<Flight> flights;
+};
+
+}  // namespace ahead::run

@@ -1,0 +1,114 @@
+#include "run/supervisor/batches/blame.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+constexpr size_t kMostCauses = 8;
+
+// Puts a path together from the names that the job has looked up lately.
+class Namer {
+ public:
+  explicit Namer(const std::vector<Claim>& open) {
+    for (const Claim& claim : open) {
+      if (!claim.guess || claim.guess->aspect != Aspect::name) continue;
+      const Guess guess = claim.guess->guess();
+      if (guess.name != "..") names_.emplace(Ino{guess.value}, guess);
+    }
+  }
+
+  std::string path(Ino folder, std::string_view name, int depth = 0) const {
+    if (folder == Ino::root || !names_.contains(folder) || depth > 64) return std::string(name);
+    const Guess& above = names_.at(folder);
+    return path(above.ino, above.name, depth + 1) + "/" + std::string(name);
+  }
+  std::string path(Ino ino) const {
+    const auto known = names_.find(ino);
+    if (known != names_.end()) return path(known->second.ino, known->second.name);
+    return ino == Ino::root ? "/" : "inode " + std::to_string(static_cast<uint64_t>(ino));
+  }
+
+ private:
+  std::unordered_map<Ino, Guess> names_;
+};
+
+// With no wrong guess before it, the server's refusal is the true result of the call.
+void blame_refusal(const Claim& step, std::span<const Claim> earlier, int error, const Namer& namer,
+                   Blame& blame) {
+  const std::string reason = std::strerror(error);
+  if (!step.change) abandon_job("the server refuses this job's work: " + reason);
+  const Mutation& mutation = step.change->mutation;
+  const std::string file =
+      mutation.name.empty() ? namer.path(mutation.ino) : namer.path(mutation.folder, mutation.name);
+  if (!step.change->is_guess && mutation.verb != Verb::lock)
+    abandon_job("cannot save " + file + ": " + reason);
+  if (!step.change->is_guess) {  // a lock that is gone needs no releasing
+    step.change->undone = true;
+    return;
+  }
+  blame.wrong.push_back(step);
+  blame.causes.push_back(
+      {file, mutation.verb == Verb::lock ? "was locked" : "was refused: " + reason});
+  if (mutation.verb == Verb::lock) blame.stale_facts.push_back(key_of_locks(mutation.ino));
+  // The lock in its way may be one of this batch, which can still be undone.
+  const auto locks_it = [&](const Claim& other) {
+    return other.change && other.change->mutation.verb == Verb::lock &&
+           other.change->mutation.ino == mutation.ino;
+  };
+  step.process->refusal = {refusal_key(mutation), error, std::ranges::none_of(earlier, locks_it)};
+}
+
+}  // namespace
+
+Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
+                 const BufferedGuess* spoiled, const std::vector<Claim>& open) {
+  const Namer namer(open);
+  Blame blame;
+  std::unordered_multimap<Key, const BufferedGuess*> stale;
+  if (verdict.objections.empty()) abandon_job("the server failed a batch without saying why");
+  for (const Objection& objection : verdict.objections) {
+    if (objection.step >= steps.size())
+      abandon_job("the server objects to a step that was not sent");
+    const Claim& step = steps[objection.step];
+    if (objection.error != 0 || !step.guess) {
+      if (verdict.objections.size() == 1)
+        blame_refusal(step, std::span(steps).first(objection.step), objection.error ?: EIO, namer,
+                      blame);
+      continue;
+    }
+    const Guess guess = step.guess->guess();
+    if (step.guess == spoiled) {
+      blame.wrong.push_back(step);
+    } else {
+      if (!stale.contains(key_of(guess))) blame.stale_facts.push_back(key_of(guess));
+      stale.emplace(key_of(guess), step.guess);
+    }
+    if (blame.causes.size() == kMostCauses) continue;
+    const std::string file =
+        guess.aspect == Aspect::name ? namer.path(guess.ino, guess.name) : namer.path(guess.ino);
+    const Account::Cause cause = step.guess == spoiled
+                                     ? Account::Cause{file, "failed by --chaos"}
+                                     : Account::Cause{file, "was changed", objection.changed_by};
+    if (std::ranges::count(blame.causes, cause) == 0) blame.causes.push_back(cause);
+  }
+  for (const Claim& claim : open) {
+    if (!claim.guess) continue;
+    const auto [first, last] = stale.equal_range(key_of(claim.guess->guess()));
+    // A version that was counted on from a wrong one is wrong too.
+    const auto shares_error = [&](const auto& known) {
+      const BufferedGuess& wrong = *known.second;
+      const bool counted_on =
+          wrong.aspect != Aspect::name && wrong.from_overlay && claim.guess->from_overlay;
+      return claim.guess->value == wrong.value || (counted_on && claim.guess->value > wrong.value);
+    };
+    if (std::any_of(first, last, shares_error) && claim.at >= steps.front().at)
+      blame.wrong.push_back(claim);
+  }
+  return blame;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,21 @@
+// Reads a failed verdict: which claims were wrong, and why.
+#pragma once
+
+#include "run/supervisor/account.h"
+#include "run/supervisor/batches/draft.h"
+#include "wire/protocol/batch.h"
+
+namespace ahead::run {
+
+struct Blame {
+  std::vector<Claim> wrong;
+  std::vector<Key> stale_facts;
+  std::vector<Account::Cause> causes;
+};
+
+// `steps` are the failed batch's, and `open` every claim that is unconfirmed. All guesses of a
+// stale value fail at once, rather than one round trip after another. Needs the job's lock.
+Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
+                 const BufferedGuess* spoiled, const std::vector<Claim>& open);
+
+}  // namespace ahead::run

@@ -1,0 +1,94 @@
+#include "run/supervisor/batches/draft.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "run/supervisor/start/region.h"
+#include "wire/protocol/steps.h"
+
+namespace ahead::run {
+namespace {
+
+// A set of hashes that never grows.
+class Seen {
+ public:
+  explicit Seen(size_t most) : slots_(std::bit_ceil(2 * most + 1)) {}
+
+  // False if it was there already.
+  bool add(uint64_t hash) {
+    for (size_t i = hash;; i++) {
+      uint64_t& slot = slots_[i & (slots_.size() - 1)];
+      if (slot == 0) {
+        slot = hash;
+        return true;
+      }
+      if (slot == hash) return false;
+    }
+  }
+
+ private:
+  std::vector<uint64_t> slots_;
+};
+
+// Gives the file the same size and versions, which later guesses may have named.
+Mutation hollow(Mutation mutation) {
+  if (mutation.verb != Verb::write || mutation.is_append() || mutation.data.empty())
+    return mutation;
+  mutation.offset += mutation.data.size() - 1;
+  static constexpr char kZero = 0;
+  mutation.data = {&kZero, 1};
+  return mutation;
+}
+
+}  // namespace
+
+std::vector<Claim> claims_in(const Stretch& stretch) {
+  std::vector<Claim> claims;
+  for_each_record(*stretch.after, *stretch.cut, [&](Record& record) {
+    if (auto* change = record.as<Change>())
+      claims.push_back({record.at, record.process, nullptr, change});
+    if (auto* guesses = record.as<Guesses>()) {
+      guesses->for_each([&](BufferedGuess& guess) {
+        if (!guess.undone()) claims.push_back({guess.after, record.process, &guess});
+      });
+    }
+  });
+  // A guess is always filed later than the change that it was made after, so ties keep their order.
+  if (!std::ranges::is_sorted(claims, {}, &Claim::at))
+    std::ranges::stable_sort(claims, {}, &Claim::at);
+  return claims;
+}
+
+std::vector<Claim> steps_of(std::vector<Claim> claims, const BufferedGuess* spoiled) {
+  Seen seen(claims.size());
+  std::erase_if(claims, [&](const Claim& claim) {
+    if (!claim.guess || claim.guess == spoiled) return false;
+    // The same version before a change and after it is two guesses, of which one is wrong.
+    BufferedGuess& guess = *claim.guess;
+    return !seen.add(mix(mix(key_of(guess.guess()), guess.value), guess.from_overlay));
+  });
+  return claims;
+}
+
+std::string encode_steps(const std::vector<Claim>& steps, const BufferedGuess* spoiled,
+                         const std::unordered_set<Ino>& dead) {
+  constexpr size_t kUsualStepBytes = 32;
+  size_t bytes = 0;
+  for (const Claim& step : steps)
+    bytes += kUsualStepBytes + (step.change ? step.change->mutation.data.size() : 0);
+  StepWriter writer;
+  writer.reserve(bytes);
+  for (const Claim& step : steps) {
+    if (step.change) {
+      const Mutation& mutation = step.change->mutation;
+      writer.add(dead.contains(mutation.ino) ? hollow(mutation) : mutation);
+    } else {
+      Guess guess = step.guess->guess();
+      if (step.guess == spoiled) guess.value += uint64_t{1} << 55;
+      writer.add(guess);
+    }
+  }
+  return std::move(writer).finish();
+}
+
+}  // namespace ahead::run

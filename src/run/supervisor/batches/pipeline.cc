@@ -1,0 +1,150 @@
+#include "run/supervisor/batches/pipeline.h"
+
+#include "run/supervisor/batches/blame.h"
+#include "run/supervisor/batches/rewrites.h"
+#include "run/supervisor/batches/temporaries.h"
+#include "run/supervisor/start/region.h"
+#include "run/supervisor/undo/rollback.h"
+
+namespace ahead::run {
+
+void Pipeline::collect(Position cut) {
+  for (Record* record = last_cut_; record->at < cut;) {
+    record = record->next;
+    parts_.account.processes += record->kind == Record::Kind::birth;
+    if (record->as<Cut>())
+      pending_.push_back({.stretch = {std::exchange(last_cut_, record), record}});
+  }
+}
+
+void Pipeline::admit(Position cut) {
+  collect(cut);
+  send_ready();
+}
+
+void Pipeline::advance() {
+  send_ready();
+  confirm_passed();
+}
+
+void Pipeline::send_ready() {
+  for (; sent_ < pending_.size(); sent_++) {
+    Pending& batch = pending_[sent_];
+    if (!batch.gate) batch.gate = gate_of(batch.stretch, parts_.cache);
+    if (batch.gate->released > job().journal.released) return;
+    if (batch.gate->delivered > job().journal.lost_after())
+      abandon_job("the output's reader has gone, so files that it may have copied are being kept");
+    send(batch);
+  }
+}
+
+const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<Claim>& claims) {
+  if (parts_.chaos == 0) return nullptr;
+  std::unordered_set<const Process*> guessers;
+  std::vector<const BufferedGuess*> guesses;
+  for (const Claim& claim : claims) {
+    if (claim.guess) {
+      guessers.insert(claim.process);
+      guesses.push_back(claim.guess);
+    }
+  }
+  const double all_right = std::pow(1 - parts_.chaos, guessers.size());
+  return std::bernoulli_distribution(all_right)(random_) ? nullptr
+                                                         : guesses[random_() % guesses.size()];
+}
+
+void Pipeline::send(Pending& batch) {
+  std::vector<Claim> claims = claims_in(batch.stretch);
+  if (batch.guesses == 0) parts_.account.guesses += claims.size();
+  batch.guesses = claims.size();
+  batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(claims) : nullptr;
+  batch.passed = claims.empty();
+  batch.id = batch.passed ? 0 : ++last_id_;
+  if (batch.passed) return;
+  const std::unordered_set<Ino> dead = dead_temporaries(batch.stretch, claims);
+  const std::vector<Claim> steps = steps_of(std::move(claims), batch.spoiled);
+  Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id),
+                encode_steps(steps, batch.spoiled, dead)};
+  batch.flight = {.sent = read_clock(), .steps = steps.size(), .bytes = message.steps.size()};
+  parts_.send(std::move(message));
+}
+
+void Pipeline::judge(const Verdict& verdict, Time round_trip) {
+  // One that was sent before a rollback is no longer known.
+  const auto batch = std::ranges::find(pending_, verdict.id, &Pending::id);
+  if (batch == pending_.end()) return;
+  if (verdict.outcome == Verdict::Outcome::skipped)
+    abandon_job("the server skipped a batch for no reason");
+  batch->flight.answered = read_clock();
+  batch->flight.passed = batch->passed = verdict.outcome == Verdict::Outcome::passed;
+  parts_.account.add(batch->flight);
+  if (batch->passed) {
+    batch->verdict = verdict;
+    if (unanswered_id_ == verdict.id) unanswered_id_ = 0;
+    return;
+  }
+  confirm_passed();
+  fail(pending_.front(), verdict, round_trip);
+  unanswered_id_ = sent_ = 0;
+  for (Pending& survivor : pending_)
+    survivor = {.stretch = survivor.stretch, .may_be_spoiled = false, .guesses = survivor.guesses};
+  send_ready();
+}
+
+void Pipeline::confirm_passed() {
+  for (; !pending_.empty() && pending_.front().passed; pending_.pop_front(), sent_--)
+    confirm(pending_.front());
+}
+
+void Pipeline::confirm(const Pending& batch) {
+  std::vector<Record*> settled;
+  size_t appends = 0;
+  bool awaits_clones = false;
+  for_each_record(*batch.stretch.after, *batch.stretch.cut, [&](Record& record) {
+    if (auto* change = record.as<Change>(); change && change->mutation.is_append()) {
+      const std::vector<uint64_t>& ends = batch.verdict.append_ends;
+      change->append_end = appends < ends.size() ? ends[appends++] : Description::kEndLost;
+    }
+    if (record.as<Change>() || record.as<PipeRead>()) settled.push_back(&record);
+    if (auto* remark = record.as<Remark>()) awaits_clones |= remark->awaits_clones;
+  });
+  std::vector<pid_t> lingering;
+  {
+    const JobLock lock;
+    for (Record* record : settled) {
+      if (auto* change = record->as<Change>()) job().overlay.confirm(*change);
+      if (auto* read = record->as<PipeRead>()) read->pipe->retire_read(read->reached);
+    }
+    for (const Inode& inode : batch.verdict.inodes) job().overlay.confirm(inode);
+    job().journal.confirmed = batch.stretch.cut->at;
+    job().journal.progress.ring();
+    parts_.checkpoints.collect(read_clock());
+    lingering = parts_.checkpoints.take_lingering(awaits_clones);
+  }
+  parts_.releaser.release(batch.stretch, std::move(lingering));
+}
+
+void Pipeline::fail(const Pending& batch, const Verdict& verdict, Time round_trip) {
+  const Time start = read_clock();
+  const std::vector<Claim> steps = steps_of(claims_in(batch.stretch), batch.spoiled);
+  const JobLock lock;
+  collect(job().journal.cut().at);
+  const Stretch unconfirmed{batch.stretch.after, last_cut_};
+  Blame blame = find_blame(verdict, steps, batch.spoiled, claims_in(unconfirmed));
+  for (const Key fact : blame.stale_facts) heat_.note_failure(fact, start, round_trip);
+  for (const Claim& claim : blame.wrong) {
+    if (!blame.stale_facts.empty() && claim.guess && claim.process->setbacks >= kSetbacksUntilWary)
+      claim.process->wary_for = kWaryFacts;
+  }
+  parts_.account.wrong_guesses += blame.wrong.size();
+  const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints);
+  parts_.account.add({start, read_clock(), processes, std::move(blame.causes)});
+}
+
+uint64_t Pipeline::open_guesses() const {
+  uint64_t count = 0;
+  for (const Pending& batch : pending_) count += batch.guesses;
+  return count;
+}
+
+}  // namespace ahead::run

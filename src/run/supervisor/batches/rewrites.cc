@@ -1,0 +1,52 @@
+#include "run/supervisor/batches/rewrites.h"
+
+#include <unordered_map>
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+struct Rewrite {
+  Version replaces = 0;
+  std::string bytes;
+};
+
+bool changes_nothing(Ino ino, const Rewrite& rewrite, const CacheView& cache) {
+  Inode inode;
+  return cache.find_inode(ino, inode) && inode.content_version == rewrite.replaces &&
+         inode.size == rewrite.bytes.size() && read_cached(cache, inode.content) == rewrite.bytes;
+}
+
+bool rewrites_change_nothing(const Stretch& stretch, const CacheView& cache) {
+  std::unordered_map<Ino, Rewrite> rewrites;
+  bool are_plain = true;
+  for_each_record(*stretch.after, *stretch.cut, [&](Record& record) {
+    const Change* change = record.as<Change>();
+    if (!change || !change->mutation.changes_bytes()) return;
+    const Mutation& mutation = change->mutation;
+    if (const auto known = rewrites.find(mutation.ino); known != rewrites.end()) {
+      std::string& bytes = known->second.bytes;
+      are_plain &=
+          mutation.verb == Verb::write && !change->appends && mutation.offset == bytes.size();
+      if (are_plain) bytes += mutation.data;
+    } else if (change->empties) {
+      rewrites[mutation.ino].replaces = *change->empties;
+    }
+  });
+  return are_plain && std::ranges::all_of(rewrites, [&](const auto& one) {
+           return changes_nothing(one.first, one.second, cache);
+         });
+}
+
+}  // namespace
+
+Gate gate_of(const Stretch& stretch, const CacheView& cache) {
+  const Cut& cut = *stretch.cut->as<Cut>();
+  Gate gate = cut.gates.firm;
+  if (cut.gates.unless_rewritten.released && !rewrites_change_nothing(stretch, cache))
+    gate.raise(cut.gates.unless_rewritten);
+  return gate;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,65 @@
+#include "run/supervisor/batches/temporaries.h"
+
+#include <unordered_map>
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+std::unordered_set<Ino> made_and_removed(const std::vector<Claim>& claims) {
+  std::unordered_map<Ino, int> links;
+  for (const Claim& claim : claims) {
+    if (!claim.change) continue;
+    const Mutation& mutation = claim.change->mutation;
+    if (mutation.verb == Verb::create) {
+      if (S_ISREG(mutation.mode)) links[mutation.ino] = !mutation.name.empty();
+      continue;
+    }
+    const Plan& plan = claim.change->plan;
+    for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
+      if (const auto made = links.find(touch.ino); made != links.end()) made->second += touch.links;
+    }
+  }
+  std::unordered_set<Ino> files;
+  for (const auto& [file, count] : links) {
+    if (count == 0) files.insert(file);
+  }
+  return files;
+}
+
+// Those that have ended, as have all that they begot in the stretch.
+std::unordered_set<const Process*> extinct_lines(const Stretch& stretch) {
+  std::unordered_set<const Process*> extinct;
+  std::vector<const Birth*> births;
+  for_each_record(*stretch.after, *stretch.cut, [&](Record& record) {
+    if (record.as<Exit>()) extinct.insert(record.process);
+    if (const Birth* birth = record.as<Birth>()) births.push_back(birth);
+  });
+  for (auto birth = births.rbegin(); birth != births.rend(); ++birth) {
+    if (!extinct.contains((*birth)->child)) extinct.erase((*birth)->process);
+  }
+  return extinct;
+}
+
+}  // namespace
+
+std::unordered_set<Ino> dead_temporaries(const Stretch& stretch, const std::vector<Claim>& claims) {
+  // A vfork child's claims pass for its parent's, and its birth would not be in the stretch.
+  if (stretch.after->as<Cut>()->mid_spawn) return {};
+  std::unordered_set<Ino> files = made_and_removed(claims);
+  if (files.empty()) return files;
+  const std::unordered_set<const Process*> extinct = extinct_lines(stretch);
+  for (const Claim& claim : claims) {
+    if (extinct.contains(claim.process)) continue;
+    if (claim.change) {
+      files.erase(claim.change->mutation.ino);
+    } else {
+      const Guess guess = claim.guess->guess();
+      files.erase(guess.aspect == Aspect::name ? Ino{guess.value} : guess.ino);
+    }
+  }
+  return files;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,70 @@
+#include "run/supervisor/output/releaser.h"
+
+#include "run/supervisor/output/outputs.h"
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+
+void Releaser::release(Stretch stretch, std::vector<pid_t> lingering) {
+  worker_.post([this, stretch, lingering = std::move(lingering)] {
+    for (const pid_t pid : lingering) await_death(pid);
+    let_out(stretch);
+    retire(stretch);
+  });
+}
+
+void Releaser::let_out(const Stretch& stretch) {
+  std::vector<Output*> outputs;
+  for_each_record(*stretch.after, *stretch.cut, [&](Record& record) {
+    if (auto* output = record.as<Output>()) outputs.push_back(output);
+  });
+  if (const Status written = carry_out(outputs); !written) abandon_job(written.error().message);
+}
+
+void Releaser::retire(const Stretch& stretch) {
+  std::vector<Output*> outputs;
+  std::vector<Writing*> appends;
+  std::vector<Process*> exited;
+  std::optional<int> status;
+  for (Record* record = stretch.after; record != stretch.cut;) {
+    record = record->next;
+    if (auto* birth = record->as<Birth>(); birth && birth->undone) ended_.push_back(birth->child);
+    if (record->undone) continue;
+    if (auto* output = record->as<Output>()) outputs.push_back(output);
+    if (auto* write = as_writing(*record); write && write->appends && write->description)
+      appends.push_back(write);
+    if (!record->as<Exit>()) continue;
+    ended_.push_back(record->process);
+    exited.push_back(record->process);
+    if (record->process == job().first_process) status = record->process->status;
+  }
+
+  std::vector<Fd> closing;
+  bool all_ended;
+  {
+    const JobLock lock;
+    for (Output* output : outputs) job().outlets.retire(*output);
+    for (Writing* append : appends) append->description->appended.end = append->append_end;
+    job().outlets.sweep(stretch.cut->at, [&](const Outlet& outlet) {
+      closing.emplace_back(outlet.fd);
+      // Its peer must see it closed by the time that this counts as released.
+      if (S_ISSOCK(outlet.status.st_mode) || S_ISFIFO(outlet.status.st_mode)) closing.pop_back();
+    });
+    for (Process* process : exited) job().processes.leave_orphans(*process);
+    job().journal.release_through(*stretch.cut);
+    sweep_descriptions();
+    if (status) job().first_process = nullptr;
+    // Forgetting a parent frees its zombies, which ended before it.
+    for (size_t before = 0; before != ended_.size();) {
+      before = ended_.size();
+      std::erase_if(ended_,
+                    [](Process* process) { return job().processes.try_to_forget(*process); });
+    }
+    all_ended = job().processes.count() == 0;
+  }
+  closing.clear();
+  if (status) events_.command_ended(*status);
+  if (all_ended) events_.job_ended();
+}
+
+}  // namespace ahead::run

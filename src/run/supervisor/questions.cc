@@ -1,0 +1,106 @@
+#include "run/supervisor/questions.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+int signal_group(const Note& note) {
+  const JobLock lock;
+  await_wakeups();
+  return ::kill(-note.group, note.signal) < 0 ? errno : 0;
+}
+
+int set_group(const Note& note) {
+  const JobLock lock;
+  Process* child = job().processes.find(note.child);
+  if (!child || !child->parent || child->parent->pid != note.asker) return ESRCH;
+  if (!child->real_pid) return 0;
+  // We cannot reach into a session that the job has made. Shells have the child move itself too.
+  if (::getsid(child->real_pid) != ::getsid(0)) return 0;
+  if (::setpgid(child->real_pid, note.group) < 0) return errno;
+  for (Checkpoint* kept = child->checkpoint; kept; kept = kept->earlier) {
+    if (kept->pid > 0) ::setpgid(kept->pid, note.group ?: child->real_pid);
+  }
+  job().processes.note_group(*child);
+  return 0;
+}
+
+AskLock to_ask_lock(const Note& note) {
+  const LockRange& lock = note.lock;
+  return {note.question,
+          {lock.ino,
+           {.owner = lock.owner,
+            .exclusive = lock.type == F_WRLCK,
+            .offset = lock.offset,
+            .length = lock.length}}};
+}
+
+LockRange to_range(const std::optional<Lock>& lock) {
+  if (!lock) return {.type = F_UNLCK};
+  return {.type = static_cast<uint32_t>(lock->exclusive ? F_WRLCK : F_RDLCK),
+          .offset = lock->offset,
+          .length = lock->length};
+}
+
+Want to_want(const Note& note) {
+  const Miss& miss = note.miss;
+  const std::string_view path(miss.path, miss.path_length);
+  const size_t slash = std::min(path.find('/'), path.size());
+  static_assert(static_cast<int>(Miss::Kind::content) == static_cast<int>(Want::Kind::content));
+  return {note.question,
+          static_cast<Want::Kind>(miss.kind),
+          miss.fresh,
+          miss.ino,
+          std::string(path.substr(0, slash)),
+          miss.version,
+          miss.root,
+          miss.size,
+          miss.offset,
+          miss.length,
+          std::string(path.substr(std::min(slash + 1, path.size())))};
+}
+
+void answer(pid_t asker, uint64_t question, int error, const LockRange& conflict = {}) {
+  const JobLock lock;
+  Process* process = job().processes.find(asker);
+  // A process that has been rolled back may have asked something newer.
+  if (!process || process->answer.question > question) return;
+  process->answer.question = question;
+  process->answer.error = error;
+  process->answer.conflict = conflict;
+  process->answer.bell.ring();
+}
+
+}  // namespace
+
+void Questions::hear() {
+  for (Note note; ::recv(notes_.get(), &note, sizeof note, MSG_DONTWAIT) == sizeof note;) {
+    if (note.kind == Note::Kind::miss) {
+      askers_[note.question] = note.asker;
+      send_(to_want(note));
+    } else if (note.kind == Note::Kind::test_lock) {
+      askers_[note.question] = note.asker;
+      send_(to_ask_lock(note));
+    } else if (note.kind == Note::Kind::signal_group) {
+      answer(note.asker, note.question, signal_group(note));
+    } else if (note.kind == Note::Kind::set_group) {
+      answer(note.asker, note.question, set_group(note));
+    }
+  }
+}
+
+void Questions::pass_back(const Supplied& supplied) {
+  if (const auto asker = askers_.extract(supplied.id))
+    answer(asker.mapped(), supplied.id, supplied.error);
+}
+
+void Questions::pass_back(const LockReport& report) {
+  if (const auto asker = askers_.extract(report.id))
+    answer(asker.mapped(), report.id, report.error, to_range(report.conflict));
+}
+
+}  // namespace ahead::run

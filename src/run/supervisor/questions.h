@@ -1,0 +1,33 @@
+// Answers what the job's processes ask in their notes, or has the daemon do so.
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+
+#include "base/fd.h"
+#include "run/state/notes.h"
+#include "wire/protocol/local.h"
+
+namespace ahead::run {
+
+class Questions {
+ public:
+  Questions(Fd notes, std::function<void(ToDaemon)> send)
+      : notes_(std::move(notes)), send_(std::move(send)) {}
+
+  int fd() const { return notes_.get(); }
+  // How many the daemon has yet to answer.
+  size_t open() const { return askers_.size(); }
+
+  // Takes every note that has come.
+  void hear();
+  void pass_back(const Supplied& supplied);
+  void pass_back(const LockReport& report);
+
+ private:
+  Fd notes_;
+  std::function<void(ToDaemon)> send_;
+  std::unordered_map<uint64_t, pid_t> askers_;  // by question
+};
+
+}  // namespace ahead::run

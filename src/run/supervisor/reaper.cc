@@ -1,0 +1,68 @@
+#include "run/supervisor/reaper.h"
+
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+// What a process brings on itself may have come of a wrong guess. Any other signal stands.
+bool is_own_doing(const Process& process, int signal) {
+  return bit_of(signal) & (process.raised | kFaults | bit_of(SIGSYS));
+}
+
+void record(Process& process, int status, const rusage& usage) {
+  if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
+    return job().processes.stop_or_continue(process, status);
+  }
+  if (WIFSIGNALED(status) && !is_own_doing(process, WTERMSIG(status)) && process.checkpoint) {
+    process.checkpoint->signals_due |= bit_of(WTERMSIG(status));
+  }
+  process.usage = usage;
+  process.drop_pollers();
+  job().processes.exit(process, status);
+}
+
+void reap(pid_t pid, Checkpoints& checkpoints) {
+  // The pid must not be freed for reuse while the job's tables still have it.
+  const JobLock lock;
+  Process* process = job().processes.find_real(pid);
+  int status = 0;
+  rusage usage{};
+  if (::wait4(pid, &status, WNOHANG | WUNTRACED | WCONTINUED, &usage) != pid) return;
+  if (process) {
+    record(*process, status, usage);
+    if (WIFSIGNALED(status)) job().lock.wake_everybody();
+  } else if (WIFEXITED(status) || WIFSIGNALED(status)) {
+    checkpoints.note_death(pid, WIFSIGNALED(status));
+  }
+}
+
+// Most children have said goodbye or been dismissed, and are reaped without keeping the lock.
+bool is_forgotten(const siginfo_t& death, Checkpoints& checkpoints) {
+  if (death.si_code != CLD_EXITED && death.si_code != CLD_KILLED) return false;
+  const JobLock lock;
+  if (job().processes.find_real(death.si_pid)) return false;
+  checkpoints.note_death(death.si_pid, death.si_code == CLD_KILLED);
+  return true;
+}
+
+}  // namespace
+
+void start_reaper(Checkpoints& checkpoints) {
+  std::thread([&checkpoints] {
+    siginfo_t info;
+    while (::waitid(P_ALL, 0, &info, WEXITED | WSTOPPED | WCONTINUED | WNOWAIT) == 0) {
+      if (is_forgotten(info, checkpoints)) {
+        ::waitpid(info.si_pid, nullptr, 0);
+      } else {
+        reap(info.si_pid, checkpoints);
+      }
+    }
+  }).detach();
+}
+
+}  // namespace ahead::run

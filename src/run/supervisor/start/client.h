@@ -1,0 +1,18 @@
+#pragma once
+
+#include "run/supervisor/start/options.h"
+#include "wire/local/daemon_socket.h"
+#include "wire/local/mount_table.h"
+
+namespace ahead::run {
+
+// A job's connection to the daemon whose mount holds the current folder.
+struct JobClient {
+  static Result<JobClient> connect(const JobOptions& options);
+
+  MountEntry mount;
+  DaemonSocket socket;
+  JobWelcome welcome;
+};
+
+}  // namespace ahead::run

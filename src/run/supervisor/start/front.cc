@@ -1,0 +1,233 @@
+#include "run/supervisor/start/front.h"
+
+#include <fcntl.h>
+#include <malloc.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+
+#include <sys/wait.h>
+
+#include "run/supervisor/ending.h"
+#include "run/supervisor/start/common_logs.h"
+#include "run/supervisor/start/region.h"
+#include "run/supervisor/supervisor.h"
+
+namespace ahead::run {
+namespace {
+
+// A folder in which only the job makes names, so that its exclusive creates need not wait.
+class TempFolder {
+ public:
+  explicit TempFolder(const MountEntry& mount) {
+    const char* chosen = std::getenv("TMPDIR");
+    const std::string parent = chosen && *chosen == '/' ? chosen : "/tmp";
+    std::string path = parent + (parent.ends_with('/') ? "" : "/") + "ahead-XXXXXX";
+    if (is_within(parent, mount.point) || !::mkdtemp(path.data())) return;
+    ::setenv("TMPDIR", path.c_str(), 1);
+    path_ = path;
+  }
+
+  const std::string& path() const { return path_; }
+  // It stays if the job has left something in it.
+  void remove() const { ::rmdir(path_.c_str()); }
+
+ private:
+  std::string path_;
+};
+
+// Signals that are meant for the command.
+class Signals {
+ public:
+  Signals() {
+    sigset_t set;
+    sigemptyset(&set);
+    for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGCHLD})
+      sigaddset(&set, signal);
+    ::sigprocmask(SIG_BLOCK, &set, &original_);
+    fd_ = Fd(::signalfd(-1, &set, SFD_CLOEXEC));
+  }
+
+  const sigset_t& original_mask() const { return original_; }
+  int fd() const { return fd_.get(); }
+  signalfd_siginfo next() const {
+    signalfd_siginfo info{};
+    std::ignore = read_exactly(fd(), {reinterpret_cast<char*>(&info), sizeof info});
+    return info;
+  }
+
+ private:
+  sigset_t original_;
+  Fd fd_;
+};
+
+// The terminal sends its signals to the whole group, the command included.
+bool needs_passing_on(const signalfd_siginfo& info) {
+  return info.ssi_signo != SIGCHLD && info.ssi_code != SI_KERNEL;
+}
+
+int end_like(int status) {
+  if (!WIFSIGNALED(status)) return WEXITSTATUS(status);
+  const rlimit no_core{};
+  ::setrlimit(RLIMIT_CORE, &no_core);
+  sigset_t fatal;
+  sigemptyset(&fatal);
+  sigaddset(&fatal, WTERMSIG(status));
+  ::signal(WTERMSIG(status), SIG_DFL);
+  ::raise(WTERMSIG(status));
+  ::sigprocmask(SIG_UNBLOCK, &fatal, nullptr);
+  return 128 + WTERMSIG(status);
+}
+
+Result<LinkReport> ask_link(DaemonSocket& daemon) {
+  AHEAD_TRY(daemon.send(AskLink{}));
+  for (;;) {
+    const auto message = daemon.receive();
+    AHEAD_TRY(message);
+    if (const auto* link = std::get_if<LinkReport>(&*message)) return *link;
+  }
+}
+
+// Meanwhile it passes signals on, and says why if the servers do not answer.
+int await_child(pid_t child, DaemonSocket& daemon, const Signals& signals) {
+  pollfd sources[] = {{signals.fd(), POLLIN}, {daemon.fd(), POLLIN}};
+  int status = 0;
+  while (::waitpid(child, &status, WNOHANG) == 0) {
+    if (::poll(sources, std::size(sources), -1) < 0) continue;
+    if (sources[0].revents) {
+      const signalfd_siginfo info = signals.next();
+      if (needs_passing_on(info)) ::kill(child, static_cast<int>(info.ssi_signo));
+    }
+    if (!sources[1].revents) continue;
+    const auto message = daemon.receive();
+    if (!message) sources[1].fd = -1;  // the command hears of it from the mount
+    const auto* link = message ? std::get_if<LinkReport>(&*message) : nullptr;
+    if (link && !link->trouble.empty()) tell_user("waiting: " + link->trouble);
+  }
+  return status;
+}
+
+Result<int> run_waiting(const JobOptions& options, JobClient& client, const Signals& signals) {
+  Account account{.start = read_clock(), .processes = 1};
+  const pid_t child = ::fork();
+  if (child < 0) return system_error("fork");
+  if (child == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    ::sigprocmask(SIG_SETMASK, &signals.original_mask(), nullptr);
+    execute(options.command);
+  }
+  const int status = await_child(child, client.socket, signals);
+  account.command_end = account.end = read_clock();
+  account.waits["--wait"] = account.end - account.start;
+  const auto link = ask_link(client.socket);
+  AHEAD_TRY(link);
+  account.bytes_sent = link->bytes_sent;
+  account.bytes_received = link->bytes_received;
+  AHEAD_TRY(account.publish(options));
+  return status;
+}
+
+[[noreturn]] void supervise(const JobOptions& options, JobClient client, const TempFolder& temp,
+                            const sigset_t& mask, Fd front, CommonLogs logs, Time start) {
+  sigset_t all;
+  sigfillset(&all);
+  ::sigprocmask(SIG_BLOCK, &all, nullptr);
+  ::prctl(PR_SET_NAME, "ahead-job");
+  // Or each batch would be put together in fresh pages.
+  const int spare = static_cast<int>(std::min(8 * kMaxUncutBytes, options.max_undo / 16));
+  ::mallopt(M_MMAP_THRESHOLD, spare / 4);
+  ::mallopt(M_TRIM_THRESHOLD, spare);
+  std::vector<int> keep = logs.descriptors();
+  keep.insert(keep.end(), {client.socket.fd(), front.get()});
+  auto launched = launch(options, client, temp.path(), mask, keep);
+  if (!launched) abandon_job(launched.error().message);
+  Supervisor(options, std::move(client), std::move(*launched), std::move(front), std::move(logs),
+             start)
+      .run();
+}
+
+// Empty if the supervisor ended without a status.
+std::optional<int> await_status(const Fd& supervisor, const Signals& signals, CommonLogs& logs) {
+  // When no server answers, the command's end cannot be confirmed either.
+  constexpr int kInterruptsToGiveUp = 3;
+  Time last_interrupt = 0;
+  for (int interrupts = 0;;) {
+    pollfd sources[] = {{supervisor.get(), POLLIN}, {signals.fd(), POLLIN}};
+    ::poll(sources, std::size(sources), -1);
+    if (sources[0].revents) {
+      Ending ending;
+      if (::read(supervisor.get(), &ending, sizeof ending) != sizeof ending) return std::nullopt;
+      ending.hand_back_offsets();
+      if (!ending.goes_on_writing) logs.leave();
+      return ending.status;
+    }
+    if (!sources[1].revents) continue;
+    const signalfd_siginfo info = signals.next();
+    const int signal = static_cast<int>(info.ssi_signo);
+    if (needs_passing_on(info)) ::send(supervisor.get(), &signal, sizeof signal, MSG_NOSIGNAL);
+    if (signal != SIGINT && signal != SIGTERM) continue;
+    const Time now = read_clock();
+    interrupts = now - std::exchange(last_interrupt, now) < kSecond ? interrupts + 1 : 1;
+    if (interrupts == kInterruptsToGiveUp) {
+      tell_user("giving up on the job; what it had not shown may not be saved");
+      return signal;
+    }
+  }
+}
+
+// Or one of our own descriptors would get such a number. The command still finds them closed.
+void fill_standard_descriptors() {
+  for (Fd null;
+       (null = Fd(::open("/dev/null", O_RDWR | O_CLOEXEC))) && null.get() <= STDERR_FILENO;)
+    null.release();
+}
+
+Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals& signals,
+                      Time start) {
+  const TempFolder temp(client.mount);
+  CommonLogs logs(client);
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
+    return system_error("socketpair");
+  Fd ours(ends[0]), theirs(ends[1]);
+  const pid_t supervisor = ::fork();
+  if (supervisor < 0) return system_error("fork");
+  if (supervisor == 0)
+    supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs),
+              std::move(logs), start);
+  theirs = Fd();
+
+  if (const std::optional<int> status = await_status(ours, signals, logs)) return *status;
+  logs.seek_to_end();
+  logs.leave();
+  temp.remove();
+  int ending = 0;
+  ::waitpid(supervisor, &ending, 0);
+  if (WIFEXITED(ending)) return ending;  // it has said why
+  return Error{EIO, std::string("the job's supervisor died (") + ::strsignal(WTERMSIG(ending)) +
+                        "); what the job had not shown may not be saved"};
+}
+
+}  // namespace
+
+Result<int> run_job(const JobOptions& options) {
+  if (sys(kInsideJobCall) == 0) {
+    if (options.wait) return Error{EINVAL, "--wait cannot be used inside a job that runs ahead"};
+    execute(options.command);
+  }
+  const Time start = read_clock();
+  fill_standard_descriptors();
+  auto client = JobClient::connect(options);
+  AHEAD_TRY(client);
+  for (const std::string& file : {options.stats_file, options.trace_file}) {
+    if (!file.empty()) AHEAD_TRY(open_file(file, O_WRONLY | O_CREAT, 0666));
+  }
+  ::signal(SIGCHLD, SIG_DFL);
+  const Signals signals;
+  const Result<int> status = options.wait ? run_waiting(options, *client, signals)
+                                          : run_ahead(options, std::move(*client), signals, start);
+  AHEAD_TRY(status);
+  return end_like(*status);
+}
+
+}  // namespace ahead::run

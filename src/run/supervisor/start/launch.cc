@@ -1,0 +1,167 @@
+#include "run/supervisor/start/launch.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/statvfs.h>
+
+#include <set>
+
+#include "base/program.h"
+#include "run/supervisor/start/region.h"
+#include "wire/protocol/space.h"
+
+namespace ahead::run {
+namespace {
+
+Status hide(Result<Fd> fd, int as) {
+  AHEAD_TRY(fd);
+  if (::fcntl(as, F_GETFD) >= 0)
+    return Error{EBUSY, "descriptor " + std::to_string(as) + " is open, and `ahead run` needs it"};
+  return ::dup2(fd->get(), as) < 0 ? system_error("`ahead run` needs a limit of 1024 open files")
+                                   : Status();
+}
+
+Result<CacheView> map_cache() {
+  struct stat status;
+  ::fstat(kIndexFd, &status);
+  job().settings.index_bytes = status.st_size;
+  const void* index = ::mmap(reinterpret_cast<void*>(kIndexAddress), status.st_size, PROT_READ,
+                             MAP_SHARED | MAP_FIXED_NOREPLACE, kIndexFd, 0);
+  if (index == MAP_FAILED) return system_error("cannot map the client's cache (see `ulimit -v`)");
+  return CacheView(index);
+}
+
+// Returns our end.
+Result<Fd> open_socket(int theirs) {
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
+    return system_error("socketpair");
+  Fd ours(ends[0]);
+  const int room = 4 * kMiB;
+  ::setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
+  AHEAD_TRY(hide(Fd(ends[1]), theirs));
+  return ours;
+}
+
+void fill_settings(const JobOptions& options, const JobClient& client,
+                   const std::string& temp_folder, const sigset_t& mask) {
+  Settings& settings = job().settings;
+  settings.job_size = sizeof(Job);
+  settings.supervisor = ::getpid();
+  settings.user = client.welcome.user;
+  settings.clock_offset = client.welcome.clock_offset;
+  settings.max_undo = options.max_undo;
+  settings.patches_code = !std::getenv("AHEAD_NO_FAST_PATH");
+  settings.device = client.mount.device;
+  std::memcpy(&settings.signal_mask, &mask, sizeof settings.signal_mask);
+  settings.temp_folder.assign(temp_folder.empty() ? "\n" : temp_folder + "/");
+  if (struct stat folder; ::stat(temp_folder.c_str(), &folder) == 0)
+    settings.temp_folder_id = FileId::of(folder);
+  settings.mount.assign(client.mount.point);
+  settings.segments.assign(client.welcome.segments_folder + "/");
+  if (client.welcome.space) note_space(*client.welcome.space);
+}
+
+void close_all_but(std::set<int> keep) {
+  unsigned next = 0;
+  for (const int fd : keep) {
+    if (static_cast<unsigned>(fd) > next) ::close_range(next, fd - 1, 0);
+    next = fd + 1;
+  }
+  ::close_range(next, ~0u, 0);
+  // So that nothing else is given their numbers.
+  for (int fd; (fd = ::open("/dev/null", O_RDWR)) >= 0;) {
+    if (fd > STDERR_FILENO) {
+      ::close(fd);
+      return;
+    }
+  }
+}
+
+// The supervisor needs more than a command may be meant to have.
+class RaisedLimit {
+ public:
+  explicit RaisedLimit(int resource) : resource_(resource) {
+    ::getrlimit(resource, &original_);
+    const rlimit most{original_.rlim_max, original_.rlim_max};
+    ::setrlimit(resource, &most);
+  }
+  void restore() const { ::setrlimit(resource_, &original_); }
+
+ private:
+  int resource_;
+  rlimit original_;
+};
+
+[[noreturn]] void become_runtime(std::vector<std::string> command,
+                                 std::span<const RaisedLimit> limits) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  for (const RaisedLimit& limit : limits) limit.restore();
+  command.insert(command.begin(), "ahead-runtime");
+  ::fexecve(kRuntimeFd, pointers_to(command).data(), environ);
+  tell_user(system_error("cannot start ahead-runtime").message);
+  ::_exit(126);
+}
+
+}  // namespace
+
+void note_space(const Space& space) {
+  constexpr int kFlagsAreValid = 0x20;
+  job().space = {.asked = read_clock(),
+                 .is_from_daemon = true,
+                 .answer = {.f_type = FUSE_SUPER_MAGIC,
+                            .f_namelen = kMaxName,
+                            .f_flags = kFlagsAreValid | ST_NOSUID | ST_NODEV | ST_NOATIME}};
+  describe_space(space, job().space.answer);
+}
+
+Result<Launched> launch(const JobOptions& options, const JobClient& client,
+                        const std::string& temp_folder, const sigset_t& mask,
+                        const std::vector<int>& keep) {
+  const RaisedLimit limits[] = {RaisedLimit(RLIMIT_NOFILE), RaisedLimit(RLIMIT_FSIZE)};
+  AHEAD_TRY(hide(create_job_memory(), kJobFd));
+  AHEAD_TRY(hide(open_file(client.welcome.index_path, O_RDONLY), kIndexFd));
+  AHEAD_TRY(hide(open_file(sibling_program("ahead-runtime"), O_PATH), kRuntimeFd));
+
+  auto notes = open_socket(kNotesFd), outlets = open_socket(kOutletsFd);
+  AHEAD_TRY(notes);
+  AHEAD_TRY(outlets);
+  // A socket's path, so that whoever opens a placeholder through /proc gets an error. The segments'
+  // numbers too are taken from the start, so that the program never gets them.
+  const std::string unopenable = "/proc/self/fd/" + std::to_string(kNotesFd);
+  for (int fd = kPlaceholderFd; fd < kHiddenFdEnd; fd++)
+    AHEAD_TRY(hide(open_file(unopenable, O_PATH), fd));
+  auto cache = map_cache();
+  AHEAD_TRY(cache);
+  fill_settings(options, client, temp_folder, mask);
+
+  // The new process needs the lock first thing, and so finds itself named.
+  const JobLock lock;
+  Record& first_cut = job().journal.cut();
+  Process& first = *(job().first_process = &job().processes.bear_first());
+  first.group = ::getpgrp();
+  const pid_t pid = ::fork();
+  if (pid == 0) become_runtime(options.command, limits);
+  if (pid < 0) return system_error("fork");
+  first.real_pid = pid;
+  job().processes.name(first);
+
+  std::set<int> kept(keep.begin(), keep.end());
+  kept.insert({STDERR_FILENO, kNotesFd, kIndexFd, notes->get(), outlets->get()});
+  close_all_but(std::move(kept));
+  ::setpgid(0, 0);
+  if (::chdir("/") < 0) return system_error("/");
+  return Launched{&first_cut, *cache, std::move(*notes), std::move(*outlets)};
+}
+
+void execute(std::vector<std::string> command) {
+  ::execvp(command[0].c_str(), pointers_to(command).data());
+  const Error error = system_error(command[0]);
+  tell_user(error.code == ENOENT ? command[0] + ": command not found" : error.message);
+  ::_exit(error.code == ENOENT ? 127 : 126);
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <csignal>
+
+#include "run/state/job.h"
+#include "run/supervisor/start/client.h"
+#include "wire/local/cache_view.h"
+
+namespace ahead::run {
+
+struct Launched {
+  Record* first_cut;
+  CacheView cache;
+  Fd notes;
+  Fd outlets;
+};
+
+// Sets up the job's memory, and starts its first process with the caller's descriptors and this
+// signal mask. The supervisor must have no other thread yet. Afterwards it has none of those
+// descriptors but standard error and `keep`, and its own process group.
+Result<Launched> launch(const JobOptions& options, const JobClient& client,
+                        const std::string& temp_folder, const sigset_t& mask,
+                        const std::vector<int>& keep);
+
+// Replaces this process with the command, or ends it as a shell would.
+[[noreturn]] void execute(std::vector<std::string> command);
+
+// Gives the job the share's free space, as the kernel would for the mount. Needs the job's lock.
+void note_space(const Space& space);
+
+}  // namespace ahead::run

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/limits.h"
+
+namespace ahead::run {
+
+// What `ahead run` was asked to do.
+struct JobOptions {
+  std::vector<std::string> command;
+  bool wait = false;
+  bool explain = false;
+  uint64_t max_undo = kDefaultMaxUndo;
+  double chaos = 0;  // the chance that a process's guesses in one batch include a wrong one
+  std::string stats_file;
+  std::string trace_file;
+};
+
+}  // namespace ahead::run

@@ -1,0 +1,88 @@
+#include "run/supervisor/start/region.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+namespace ahead::run {
+
+namespace {
+
+bool is_stopped(pid_t child) {
+  siginfo_t info{};
+  return ::waitid(P_PID, child, &info, WSTOPPED | WNOWAIT | WNOHANG) == 0 && info.si_pid != 0;
+}
+
+}  // namespace
+
+static bool has_job_memory = false;
+
+Result<Fd> create_job_memory() {
+  Fd memory(::memfd_create("ahead-job", MFD_CLOEXEC));
+  if (!memory || ::ftruncate(memory.get(), kJobBytes) < 0 ||
+      ::mmap(&job(), kJobBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED_NOREPLACE,
+             memory.get(), 0) == MAP_FAILED) {
+    return system_error(
+        "cannot make the job's 2 GiB of shared memory (see `ulimit -f` and `ulimit -v`)");
+  }
+  // A page that exists is mapped along with its neighbours, which saves every process many faults.
+  std::memset(static_cast<void*>(&job()), 0, sizeof(Job));
+  has_job_memory = true;
+  return memory;
+}
+
+JobLock::JobLock() {
+  Mutex& lock = job().lock;
+  const pid_t me = job().settings.supervisor;
+  if (lock.spin_to_acquire(me)) return;
+  pid_t woken = 0;
+  while (!lock.acquire(me, 100 * kMillisecond)) {
+    const pid_t holder = lock.holder();
+    // Ctrl-Z or SIGSTOP caught it with the lock, so it goes on until it has let go.
+    if (holder != 0 && holder != me && !woken && is_stopped(holder))
+      ::kill(woken = holder, SIGCONT);
+    if (holder != 0 && holder != me && is_dead(holder) && lock.holder() == holder) {
+      abandon_job("process " + std::to_string(holder) +
+                  " was killed while it was changing the job's records");
+    }
+  }
+  if (woken) ::kill(woken, SIGSTOP);
+}
+
+void await_death(pid_t child) {
+  siginfo_t info;
+  ::waitid(P_PID, child, &info, WEXITED | WNOWAIT);
+}
+
+bool is_dead(pid_t child) {
+  siginfo_t info{};
+  return ::waitid(P_PID, child, &info, WEXITED | WNOWAIT | WNOHANG) < 0 || info.si_pid != 0;
+}
+
+std::optional<std::string> read_cached(const CacheView& cache, const Hash& chunk) {
+  const std::optional<ChunkPlace> place = cache.find_chunk(chunk);
+  if (!place) return std::nullopt;
+  const std::string segments(job().settings.segments.text());
+  const auto segment = open_file(segments + std::to_string(place->segment), O_RDONLY);
+  std::string bytes(place->length, '\0');
+  if (!segment || ::pread(segment->get(), bytes.data(), bytes.size(),
+                          static_cast<off_t>(place->offset)) != place->length)
+    return std::nullopt;
+  return bytes;
+}
+
+void tell_user(const std::string& line) {
+  std::ignore = write_all(STDERR_FILENO, "ahead: " + line + "\n");
+}
+
+void end_supervisor(int status) {
+  if (has_job_memory) ::rmdir(job().settings.temp_folder.c_str());
+  ::_exit(status);
+}
+
+void abandon_job(const std::string& why) {
+  tell_user(why + ". The job has been ended; what it had not shown may not be saved.");
+  end_supervisor(125);
+}
+
+}  // namespace ahead::run

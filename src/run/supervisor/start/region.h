@@ -1,0 +1,45 @@
+// The supervisor's side of the job's shared memory.
+#pragma once
+
+#include <string>
+
+#include "base/fd.h"
+#include "run/state/job.h"
+#include "wire/local/cache_view.h"
+
+namespace ahead::run {
+
+// Makes and maps it, as job(). Returns its descriptor.
+Result<Fd> create_job_memory();
+
+// Holds the job's lock.
+class JobLock {
+ public:
+  JobLock();
+  JobLock(const JobLock&) = delete;
+  ~JobLock() { unlock_job(); }
+};
+
+// Returns once a child has died, and leaves it to be reaped.
+void await_death(pid_t child);
+bool is_dead(pid_t child);
+
+// Empty if the client's cache lacks it.
+std::optional<std::string> read_cached(const CacheView& cache, const Hash& chunk);
+
+// Removes the job's temporary folder, if it is empty, and exits.
+[[noreturn]] void end_supervisor(int status);
+// Ends the job at once. Every process dies with the supervisor, and held output is dropped.
+[[noreturn]] void abandon_job(const std::string& why);
+// Tells the user something, ahead of any held output.
+void tell_user(const std::string& line);
+
+// Calls `visit` with each record after the cut `after`, up to and including `last`, that stands.
+void for_each_record(Record& after, const Record& last, auto visit) {
+  for (Record* record = &after; record != &last;) {
+    record = record->next;
+    if (!record->undone) visit(*record);
+  }
+}
+
+}  // namespace ahead::run

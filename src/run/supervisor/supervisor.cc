@@ -1,0 +1,311 @@
+#include "run/supervisor/supervisor.h"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include "run/supervisor/ending.h"
+#include "run/supervisor/loans.h"
+#include "run/supervisor/reaper.h"
+#include "run/supervisor/start/region.h"
+#include "run/supervisor/undo/rescue.h"
+
+namespace ahead::run {
+namespace {
+
+using Urgency = Journal::Urgency;
+
+constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
+constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
+constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
+constexpr Time kLongestLinger = kSecond, kLingerStep = 10 * kMillisecond;
+constexpr Time kCalmAfterRollback = 5 * kSecond;
+
+// Of the whole machine, whatever else runs there.
+bool has_spare_cores() {
+  static const unsigned cores = std::thread::hardware_concurrency();
+  const auto load = read_file("/proc/loadavg");
+  unsigned running;
+  return load && std::sscanf(load->c_str(), "%*f %*f %*f %u", &running) == 1 &&
+         running <= cores / 2 + 1;
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front,
+                       CommonLogs logs, Time start)
+    : options_(options),
+      client_(std::move(client)),
+      questions_(std::move(launched.notes), [this](ToDaemon message) { send(std::move(message)); }),
+      outlets_(std::move(launched.outlets)),
+      front_(std::move(front)),
+      logs_(std::move(logs)),
+      wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      account_{.start = start},
+      releaser_({.command_ended =
+                     [this](int status) { status_ = status, ::eventfd_write(wake_.get(), 1); },
+                 .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); }}),
+      pipeline_({client_.welcome.stream, options.chaos, launched.cache, checkpoints_, releaser_,
+                 account_, [this](Batch batch) { send(std::move(batch)); }},
+                *launched.first_cut),
+      round_trip_(client_.welcome.round_trip),
+      next_housekeeping_(start + kHousekeeping) {
+  start_reaper(checkpoints_);
+}
+
+void Supervisor::run() {
+  for (;;) {
+    const Time deadline =
+        job().loans.any() ? std::min(next_deadline(), next_reminder_) : next_deadline();
+    const timespec timeout = to_span(std::max<Time>(deadline - read_clock(), 0));
+    pollfd sources[] = {{client_.socket.fd(), POLLIN},
+                        {front_.get(), POLLIN},
+                        {wake_.get(), POLLIN},
+                        {questions_.fd(), POLLIN}};
+    ::ppoll(sources, std::size(sources), &timeout, nullptr);
+    if (sources[0].revents) hear_daemon();
+    if (sources[1].revents) hear_front();
+    if (sources[3].revents) questions_.hear();
+    eventfd_t count;
+    if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
+    const Time now = read_clock();
+    cut_if_due(now);
+    send_full_batches();
+    // After the cut, so that every descriptor that its output needs has arrived.
+    receive_outlets();
+    pipeline_.advance();
+    if (job().loans.any() && now >= std::min(next_reminder_, next_housekeeping_)) {
+      remind_holders(now >= next_housekeeping_);
+      next_reminder_ = now + kLoanWatch;
+    }
+    if (now >= next_housekeeping_) keep_house(now);
+    if (auto spent = checkpoints_.take_dismissed(); !spent.empty()) {
+      killer_.post([spent = std::move(spent)] {
+        for (const pid_t pid : spent) ::kill(pid, SIGKILL);
+      });
+    }
+    if (status_ != kRunning && !std::exchange(asked_for_totals_, true)) send(AskLink{});
+    const bool ended = ended_;
+    if (!front_ && !logs_.empty() && (JobLock(), !writes_inherited_files())) leave_logs();
+    if (ended && !front_) end_supervisor(0);
+  }
+}
+
+// Every cut costs each process that writes and then guesses a new checkpoint, and the servers a
+// commit. So unless somebody waits, cuts are as far apart as is small beside the round trip, or
+// beside the time for which the job has been spawning without a break; and further if that keeps a
+// large process from spending more than a twentieth of its time on them.
+Time Supervisor::lazy_gap() const {
+  constexpr Time kCheckpointTimePerMiB = 100 * kMicrosecond;
+  const Time for_link = std::clamp(round_trip_ / 3, 5 * kMillisecond, 20 * kMillisecond);
+  const Time for_stride = (last_cut_ - stride_since_) / 4;
+  const Time for_large = 20 * kCheckpointTimePerMiB * static_cast<Time>(dearest_checkpoint_ / kMiB);
+  return std::max(for_link, std::min(std::max(for_stride, for_large), kLongestGap));
+}
+
+// What is rewritten or removed meanwhile need not be sent. Even with output held, a batch that is
+// being rewritten waits for the one before. But guesses that have been failing are checked soon.
+bool Supervisor::lingers(Time now) const {
+  const Journal& journal = job().journal;
+  if (now >= due_since_ + kLongestLinger) return false;
+  if (journal.batch_is_being_rewritten() && journal.confirmed < journal.last_cut()) return true;
+  return journal.batch_may_linger() && now >= rolled_back_at_ + kCalmAfterRollback;
+}
+
+Time Supervisor::next_deadline() const {
+  const Urgency urgency = job().journal.urgency();
+  if (urgency == Urgency::idle) return next_housekeeping_;
+  if (put_off_since_) return put_off_since_ + kLongestPutOff;
+  return std::min(cut_due(urgency), next_housekeeping_);
+}
+
+Time Supervisor::cut_due(Urgency urgency) const {
+  if (urgency == Urgency::urgent) return last_cut_ + kUrgentGap;
+  return std::max(due_since_ + lazy_gap(), lingers_until_);
+}
+
+void Supervisor::cut_if_due(Time now) {
+  const Urgency urgency = job().journal.urgency();
+  if (urgency == Urgency::idle) {
+    due_since_ = put_off_since_ = 0;
+    return;
+  }
+  if (due_since_ == 0) due_since_ = now;
+  lingers_until_ = lingers(now) ? now + kLingerStep : 0;
+  if (!put_off_since_ && now < cut_due(urgency)) return;
+  Position cut;
+  bool short_of_room;
+  {
+    const JobLock lock;
+    if (put_off_since_ == 0) put_off_since_ = now;
+    job().processes.cut_waits =
+        job().processes.holding_up_cuts > 0 && now < put_off_since_ + kLongestPutOff;
+    if (job().processes.cut_waits) return;
+    cut = job().journal.cut().at;
+    dearest_checkpoint_ =
+        std::max(std::exchange(job().dearest_checkpoint, 0), dearest_checkpoint_ / 2);
+    checkpoints_.collect(now);
+    short_of_room = job().undo_bytes() > job().settings.max_undo / 2;
+    const Process* first = job().first_process;
+    if (first && first->state == Process::State::running) account_.command_end = 0;
+    if (first && first->state != Process::State::running && !account_.command_end)
+      account_.command_end = now;
+    const InoSupply::Range& spare = job().inos.spare;
+    if (spare.next == spare.end && job().journal.last_change &&
+        !std::exchange(asked_for_inos_, true))
+      send(MoreInos{});
+  }
+  const uint64_t born_before = account_.processes;
+  pipeline_.admit(cut);
+  job().has_spare_cores = options_.chaos > 0 ? cut % 2 : has_spare_cores();
+  const bool spawns_fast =
+      account_.processes - born_before >= static_cast<uint64_t>(now - last_cut_) / kSpawnGap;
+  if (!spawns_fast || rolled_back_at_ > last_cut_ || short_of_room) stride_since_ = now;
+  last_cut_ = now;
+  due_since_ = put_off_since_ = 0;
+  huge_pages_.keep_up(account_.processes);
+}
+
+// A process that fills a batch closes it itself.
+void Supervisor::send_full_batches() {
+  if (job().journal.last_cut() == pipeline_.last_cut()) return;
+  pipeline_.admit([] {
+    const JobLock lock;
+    return job().journal.last_cut();
+  }());
+}
+
+void Supervisor::keep_house(Time now) {
+  next_housekeeping_ = now + kHousekeeping;
+  pipeline_.cool(now);
+  if (trouble_since_ && now - trouble_since_ > kTroubleWorthTelling &&
+      pipeline_.open_guesses() + questions_.open() > 0) {
+    tell_user("waiting: " + trouble_);
+    trouble_since_ = 0;
+  }
+  if (status_ == kRunning) send(AskLink{});
+  send([&] {
+    const JobLock lock;
+    checkpoints_.collect(now);
+    send_overdue_signals(now);
+    return report();
+  }());
+}
+
+JobReport Supervisor::report() const {
+  JobReport report{.guesses = account_.guesses,
+                   .open_guesses = pipeline_.open_guesses(),
+                   .wrong_guesses = account_.wrong_guesses,
+                   .processes_rolled_back = account_.processes_rolled_back,
+                   .held_output_bytes = job().outlets.held_bytes(),
+                   .undo_bytes = job().undo_bytes(),
+                   .max_undo_bytes = job().settings.max_undo};
+  std::map<std::string, uint32_t> waiting;
+  job().processes.for_each([&](const Process& process) {
+    if (process.state != Process::State::running) return;
+    report.processes++;
+    if (const Waits::Reason* reason = process.waiting_for) waiting[reason->name]++;
+  });
+  for (const auto& [reason, count] : waiting) report.waiting.push_back({reason, count});
+  return report;
+}
+
+void Supervisor::send(ToDaemon message) {
+  // If the daemon has gone, reading from it says so.
+  sender_.post(
+      [this, message = std::move(message)] { std::ignore = client_.socket.send(message); });
+}
+
+void Supervisor::hear_daemon() {
+  const auto message = client_.socket.receive();
+  if (!message) abandon_job(message.error().message);
+  if (const auto* verdict = std::get_if<Verdict>(&*message)) {
+    if (verdict->outcome != Verdict::Outcome::passed) rolled_back_at_ = read_clock();
+    pipeline_.judge(*verdict, round_trip_);
+  } else if (const auto* supplied = std::get_if<Supplied>(&*message)) {
+    questions_.pass_back(*supplied);
+  } else if (const auto* report = std::get_if<LockReport>(&*message)) {
+    questions_.pass_back(*report);
+  } else if (const auto* share = std::get_if<UndoShare>(&*message)) {
+    const JobLock lock;
+    job().settings.max_undo = std::clamp(share->bytes, kLeastMaxUndo, options_.max_undo);
+    job().journal.progress.ring();
+  } else if (const auto* range = std::get_if<InoRange>(&*message)) {
+    const JobLock lock;
+    job().inos.spare = {range->first, range->first + range->count};
+    job().journal.progress.ring();
+    asked_for_inos_ = false;
+  } else if (const auto* link = std::get_if<LinkReport>(&*message)) {
+    round_trip_ = link->round_trip;
+    if (link->trouble != trouble_) trouble_since_ = link->trouble.empty() ? 0 : read_clock();
+    trouble_ = link->trouble;
+    if (link->space) {
+      const JobLock lock;
+      note_space(*link->space);
+    }
+    if (asked_for_totals_ && front_) finish_command(*link);
+  }
+}
+
+void Supervisor::receive_outlets() {
+  for (;;) {
+    Outlet* outlet;
+    iovec bytes{&outlet, sizeof outlet};
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
+    msghdr message{.msg_iov = &bytes,
+                   .msg_iovlen = 1,
+                   .msg_control = control,
+                   .msg_controllen = sizeof control};
+    if (::recvmsg(outlets_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) != sizeof outlet)
+      return;
+    const cmsghdr* rights = CMSG_FIRSTHDR(&message);
+    if (!rights) abandon_job("the supervisor has too many files open");
+    const JobLock lock;
+    std::memcpy(&outlet->fd, CMSG_DATA(rights), sizeof outlet->fd);
+    job().outlets.arrivals.ring();
+  }
+}
+
+void Supervisor::hear_front() {
+  int signal;
+  if (::read(front_.get(), &signal, sizeof signal) != sizeof signal) {
+    leave_logs();
+    end_supervisor(125);
+  }
+  const JobLock lock;
+  if (Process* first = job().first_process) first->send(signal);
+}
+
+void Supervisor::leave_logs() {
+  logs_.seek_to_end();
+  logs_.leave();
+}
+
+void Supervisor::finish_command(const LinkReport& link) {
+  account_.end = read_clock();
+  if (!account_.command_end) account_.command_end = account_.end;
+  account_.bytes_sent = link.bytes_sent;
+  account_.bytes_received = link.bytes_received;
+  account_.checkpoints = job().statistics.checkpoints;
+  account_.checkpoint_forks = account_.checkpoints - job().statistics.forks_spared;
+  account_.peak_undo_bytes = job().statistics.peak_undo_bytes;
+  for (const Waits::Reason& reason : job().statistics.waits.reasons) {
+    if (reason.total) account_.waits[reason.name] = reason.total;
+  }
+  int status = status_;
+  if (const Status published = account_.publish(options_); !published) {
+    tell_user(published.error().message);
+    status = W_EXITCODE(125, 0);
+  }
+  ::dup2(STDIN_FILENO, STDERR_FILENO);  // both are /dev/null now
+  const Ending ending = [&] {
+    const JobLock lock;
+    return Ending::of_job(status);
+  }();
+  if (!ending.goes_on_writing) logs_.forget();
+  std::ignore = write_all(front_.get(), {reinterpret_cast<const char*>(&ending), sizeof ending});
+  front_ = Fd();
+}
+
+}  // namespace ahead::run

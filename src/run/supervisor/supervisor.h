@@ -1,0 +1,77 @@
+// The real parent of every process of a job. It cuts the journal into batches, hears the verdicts,
+// and rolls back or releases. It outlives `ahead run` for as long as background processes do.
+#pragma once
+
+#include <poll.h>
+
+#include "run/supervisor/batches/pipeline.h"
+#include "run/supervisor/questions.h"
+#include "run/supervisor/start/common_logs.h"
+#include "run/supervisor/start/huge_pages.h"
+#include "run/supervisor/start/launch.h"
+
+namespace ahead::run {
+
+class Supervisor {
+ public:
+  // `front` is a socket to `ahead run`, which sends signals to pass on, and gets the command's
+  // status.
+  Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front,
+             CommonLogs logs, Time start);
+
+  [[noreturn]] void run();
+
+ private:
+  Time lazy_gap() const;
+  bool lingers(Time now) const;
+  Time cut_due(Journal::Urgency urgency) const;
+  Time next_deadline() const;
+  void cut_if_due(Time now);
+  void send_full_batches();
+  void keep_house(Time now);
+
+  void hear_daemon();
+  void hear_front();
+  void leave_logs();
+  void receive_outlets();
+  void send(ToDaemon message);
+
+  JobReport report() const;
+  void finish_command(const LinkReport& link);
+
+  const JobOptions options_;
+  JobClient client_;
+  Questions questions_;
+  Fd outlets_;
+  Fd front_;
+  CommonLogs logs_;
+  Fd wake_;  // an eventfd for the releaser's news
+  Account account_;
+  Checkpoints checkpoints_;
+  Worker sender_;
+  Worker killer_;
+  HugePages huge_pages_{Fd(kIndexFd)};
+  Releaser releaser_;
+  Pipeline pipeline_;
+
+  Time round_trip_;
+  Time last_cut_ = 0;
+  Time stride_since_ = 0;  // the last lull in spawning, rollback or want of room
+  Time rolled_back_at_ = 0;
+  Time lingers_until_ = 0;  // when it is looked at again
+  uint64_t dearest_checkpoint_ = 0;
+  Time due_since_ = 0;      // 0 if nothing awaits a cut
+  Time put_off_since_ = 0;  // for the sake of vfork children
+  Time next_housekeeping_;
+  Time next_reminder_ = 0;
+  bool asked_for_inos_ = true;
+  std::string trouble_;
+  Time trouble_since_ = 0;  // 0 once the user has been told
+
+  static constexpr int kRunning = -1;
+  std::atomic<int> status_ = kRunning;
+  std::atomic<bool> ended_ = false;
+  bool asked_for_totals_ = false;
+};
+
+}  // namespace ahead::run

@@ -1,0 +1,106 @@
+#include "run/supervisor/undo/checkpoints.h"
+
+#include <bit>
+#include <csignal>
+
+#include "run/supervisor/start/region.h"
+#include "run/supervisor/undo/rescue.h"
+
+namespace ahead::run {
+namespace {
+
+// Going back further than this would redo too much, and the clone's pages diverge meanwhile.
+constexpr Time kLongestService = 2 * kSecond, kServiceWhenShortOfRoom = 20 * kMillisecond;
+
+}  // namespace
+
+void Checkpoints::collect(Time now) {
+  const bool short_of_room = job().undo_bytes() > job().settings.max_undo / 2;
+  const Time service = short_of_room ? kServiceWhenShortOfRoom : kLongestService;
+  const uint64_t bytes_before = job().checkpoint_bytes;
+  for (Checkpoint& checkpoint : job().checkpoints) {
+    Process& process = *checkpoint.process;
+    const Process* maker = checkpoint.is_gift ? process.parent : &process;
+    if (checkpoint.is_being_made() && maker && maker->real_pid) continue;
+    if (checkpoint.noticed == 0) checkpoint.noticed = now;
+    if (&checkpoint == process.checkpoint) {
+      if (process.guessing) continue;
+      // One that keeps going back keeps its progress in ever smaller steps.
+      if (now - checkpoint.noticed >= service >> 4 * process.setbacks ||
+          process.state != Process::State::running)
+        process.seal();
+      if (process.may_guess() || process.may_hear_from()) continue;
+    }
+    if (checkpoint.last_dependency > job().journal.confirmed) continue;
+    if (process.setbacks > 0) process.setbacks--;
+    discard(checkpoint);
+  }
+  if (std::exchange(job().has_idle_cradles, false)) end_idle_cradles();
+  if (short_of_room && job().checkpoint_bytes < bytes_before) job().journal.progress.ring();
+}
+
+void Checkpoints::end_idle_cradles() {
+  std::vector<Cradle*> idle;
+  job().cradles.for_each([&](Cradle& cradle) {
+    if (cradle.users == 0) idle.push_back(&cradle);
+  });
+  for (Cradle* cradle : idle) {
+    job().cradles.remove(*cradle);
+    job().checkpoint_bytes -= cradle->cost;
+    if (cradle->pid > 0) {
+      dismiss(cradle->pid);
+      dying_cradles_[cradle->pid] = cradle;
+    } else {
+      job().heap.destroy(*cradle);
+    }
+  }
+}
+
+void Checkpoints::discard(Checkpoint& checkpoint) {
+  if (checkpoint.pid > 0) dismiss(checkpoint.pid);
+  if (checkpoint.pid > 0 && checkpoint.holds_outside) lingering_.push_back(checkpoint.pid);
+  checkpoint.process->remove_checkpoint(checkpoint);
+}
+
+void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
+  Process& process = *checkpoint.process;
+  const pid_t pid = checkpoint.pid;
+  process.handoff = std::exchange(checkpoint.start, nullptr);
+  process.remove_checkpoint(checkpoint);
+  // Whoever killed the clone meant to kill the process.
+  if (pid == Checkpoint::kDied) return job().processes.exit(process, SIGKILL);
+  job().processes.set_real_pid(process, pid);
+  process.arrivals_owed = 0;
+  job().processes.note_group(process);
+
+  if (process.arrived || !process.queued.empty())
+    process.signals_in_checkpoint = pending_signals(pid);
+  if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);
+  for (; signals; signals &= signals - 1) ::kill(pid, std::countr_zero(signals) + 1);
+  job().wakeups.poke({pid, pid});
+}
+
+void Checkpoints::dismiss(pid_t pid) {
+  dismissed_.insert(pid);
+  doomed_.push_back(pid);
+}
+
+std::vector<pid_t> Checkpoints::take_lingering(bool all) {
+  if (all) lingering_.assign(dismissed_.begin(), dismissed_.end());
+  return std::exchange(lingering_, {});
+}
+
+void Checkpoints::note_death(pid_t pid, bool by_signal) {
+  if (const auto dead = dying_cradles_.extract(pid)) job().heap.destroy(*dead.mapped());
+  if (dismissed_.erase(pid) || !by_signal) return;
+  job().cradles.for_each([&](Cradle& cradle) {
+    if (cradle.pid == pid) cradle.pid = Checkpoint::kDied;
+  });
+  for (Checkpoint& checkpoint : job().checkpoints) {
+    const bool orphaned = checkpoint.cradle && checkpoint.cradle->pid == Checkpoint::kDied;
+    if (checkpoint.pid == pid || (orphaned && checkpoint.pid == 0))
+      checkpoint.pid = Checkpoint::kDied;
+  }
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "run/state/process.h"
+
+namespace ahead::run {
+
+// Kills a process that is to be rolled back, and keeps its signals from outside. They are read as
+// its tracer once it has begun to exit, when no more can come. Needs the job's lock.
+class Rescue {
+ public:
+  explicit Rescue(Process& process);
+  // Leaves them in Process::queued, and returns those to be sent plainly instead: SIGSTOP too if it
+  // was stopped, since the reaper's news of that may be behind.
+  uint64_t finish();
+
+ private:
+  void trace(pid_t tid);
+  void keep(const siginfo_t& info);
+  void keep_queue(pid_t tid, uint32_t which);
+  void keep_in_hand(pid_t tid);
+
+  Process& process_;
+  std::vector<pid_t> traced_;  // none, where the system forbids it
+  uint64_t plain_ = 0;
+};
+
+// Those that wait for a real process as a whole.
+uint64_t pending_signals(pid_t pid);
+// Sends what processes have long been owed, and are still not ready for. Needs the job's lock.
+void send_overdue_signals(Time now);
+
+}  // namespace ahead::run

@@ -1,0 +1,20 @@
+// Undoes exactly what depends on some wrong claims. It all happens under the job's lock:
+//
+//   1. Work out the dependents from the unconfirmed records.
+//   2. Kill their real processes.
+//   3. Take back every unconfirmed effect, newest first, and make the survivors' again.
+//   4. Resume the checkpoints.
+#pragma once
+
+#include "run/state/dependents.h"
+#include "run/supervisor/batches/draft.h"
+#include "run/supervisor/undo/checkpoints.h"
+#include "wire/local/cache_view.h"
+
+namespace ahead::run {
+
+// `unconfirmed` must end at the journal's tail. Returns how many processes were rolled back.
+size_t roll_back(const Stretch& unconfirmed, const std::vector<Claim>& wrong,
+                 const CacheView& cache, Checkpoints& checkpoints);
+
+}  // namespace ahead::run

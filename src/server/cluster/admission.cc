@@ -1,0 +1,94 @@
+#include "server/cluster/admission.h"
+
+#include "base/log.h"
+
+namespace ahead::server::cluster {
+namespace {
+
+using enum Admission::Verdict;
+
+const Report* accuser(const PeerView& view) {
+  const auto peer = std::ranges::find_if(
+      view.heard, [&](const Report& peer) { return peer.mark_of(view.self.id) > view.self.mark; });
+  return peer == view.heard.end() ? nullptr : &*peer;
+}
+
+// Every server answers, but one may have forgotten its last moments without anyone knowing. So only
+// a bare majority resumes, the longest log first: whoever they elect needs that one's vote. The
+// rest come in once these work.
+Admission take_turn(const PeerView& view) {
+  const auto merit = [](const Report& r) { return std::tuple(r.tip_term, r.tip_index, r.id); };
+  size_t admitted = 0;
+  for (const Report& peer : view.heard) {
+    if (!peer.trusted || !view.roster().votes(peer.id)) continue;
+    admitted += peer.admitted;
+    if (!peer.admitted && merit(peer) > merit(view.self)) {
+      return {wait, concat("server ", peer.id, " may have more of the log, and goes first")};
+    }
+  }
+  if (view.roster().votes(view.self.id) && admitted <= view.roster().seats.size() / 2) {
+    return {resume};
+  }
+  return {wait, "the others must first work without it"};
+}
+
+}  // namespace
+
+bool others_work(const PeerView& view) {
+  return view.majority([&](const Report& voter) { return voter.votes && &voter != &view.self; });
+}
+
+std::string why_no_majority(const PeerView& view) {
+  if (!view.hears_majority()) return "no majority: no answer from server " + view.silent_servers();
+  if (view.majority(&Report::votes)) return {};
+  const auto blame = [](const Report& r) { return r.trouble.empty() ? 0 : r.admitted ? 1 : 2; };
+  const Report* culprit = &view.self;
+  for (const Report& peer : view.heard) {
+    if (blame(peer) > blame(*culprit)) culprit = &peer;
+  }
+  if (culprit->trouble.empty()) return {};
+  return concat("no majority: server ", culprit->id, ": ", culprit->trouble);
+}
+
+Admission judge_return(const PeerView& view, bool wait_for_all) {
+  if (const Report* peer = accuser(view)) {
+    return {rejoin, concat("its disk is older than server ", peer->id, " has seen it")};
+  }
+  if (!view.settled) return {wait, "it is asking the other servers about its disk"};
+  if (others_work(view)) return {resume};
+
+  size_t seats = 0, witnesses = 0;
+  for (const Seat& seat : view.roster().seats) {
+    if (!seat.votes && seat.id != view.self.id) continue;
+    seats++;
+    witnesses += view.find(seat.id) && view.find(seat.id)->trusted;
+  }
+  const std::string silent = view.silent_servers();
+  if (witnesses <= seats / 2) {
+    return {wait, silent.empty() ? "too few servers have the disk that they had"
+                                 : "no answer from server " + silent};
+  }
+  if (!wait_for_all) return {resume};
+  if (silent.empty()) return take_turn(view);
+  return {wait, concat("it needs server ", silent,
+                       " to tell that its disk is not old; if you know that the disk was not "
+                       "rolled back, create the file '",
+                       kVouchFile, "' in server ", view.self.id, "'s data folder")};
+}
+
+Admission judge_founding(const PeerView& view, bool runs_member) {
+  if (accuser(view) || !view.roster().votes(view.self.id)) {
+    return {rejoin, "its disk is empty, and the cluster exists already"};
+  }
+  const bool all_here = std::ranges::all_of(view.roster().seats, [&](const Seat& seat) {
+    return view.find(seat.id) && view.find(seat.id)->store_open;
+  });
+  // New members that start together each wait a second for every other, so they take turns.
+  const bool my_turn = !runs_member || std::ranges::all_of(view.heard, [&](const Report& peer) {
+    return peer.id > view.self.id || peer.member_made;
+  });
+  if (all_here && my_turn) return {resume};
+  return {wait, "every server must be up to found the cluster"};
+}
+
+}  // namespace ahead::server::cluster

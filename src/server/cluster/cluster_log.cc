@@ -1,0 +1,281 @@
+#include "server/cluster/cluster_log.h"
+
+#include <future>
+
+#include "base/log.h"
+#include "server/cluster/admission.h"
+
+namespace ahead::server::cluster {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// Readers share a round, each of which costs the sequencer a message and etcd a read.
+constexpr auto kLeastRound = 8ms;
+// A server that is further behind than this many entries has its clients read elsewhere.
+constexpr Position kMostLag = 2000;
+
+}  // namespace
+
+void ClusterLog::start(Position applied, LogListener& listener) {
+  listener_ = &listener;
+  applied_ = applied;
+  readers_.reached(applied);
+  context_.peers.publish([&](Report& self) {
+    self.store_open = true;
+    self.applied = self.released = applied;
+  });
+  asker_ = std::jthread([this](std::stop_token stop) {
+    pthread_setname_np(pthread_self(), "asker");
+    ask_for_readers(stop);
+  });
+  thread_ = std::jthread([this](std::stop_token stop) {
+    pthread_setname_np(pthread_self(), "log");
+    if (const Status ran = run(stop); !ran) listener_->failed(ran.error());
+  });
+}
+
+void ClusterLog::stop() {
+  thread_.request_stop();
+  asker_ = {};
+  if (thread_.joinable()) thread_.join();
+  context_.peers.publish([](Report& self) { self.store_open = self.leading = false; });
+}
+
+void ClusterLog::append(Epoch epoch, std::string entry) {
+  std::lock_guard lock(mutex_);
+  if (term_ && term_->epoch() == epoch) term_->append(std::move(entry));
+}
+
+void ClusterLog::confirm(Epoch epoch, std::function<void()> done) {
+  std::lock_guard lock(mutex_);
+  if (term_ && term_->epoch() == epoch) term_->confirm(std::move(done));
+}
+
+void ClusterLog::catch_up(std::function<void(bool)> done) {
+  std::unique_lock lock(mutex_);
+  if (!term_) {
+    lock.unlock();
+    return readers_.enlist(std::move(done));
+  }
+  // A follower may have applied, and shown, what has committed and is yet to be applied here.
+  term_->confirm([this, done = std::move(done)]() mutable {
+    readers_.await(context_.peers.head(), std::move(done));
+  });
+}
+
+Result<Position> ClusterLog::confirmed_head() {
+  const auto confirmed = std::make_shared<std::promise<void>>();
+  const std::future<void> outcome = confirmed->get_future();
+  {
+    std::lock_guard lock(mutex_);
+    if (!term_) return Error{EAGAIN, "it is not the sequencer"};
+    term_->confirm([confirmed] { confirmed->set_value(); });
+  }
+  if (outcome.wait_for(context_.config.failure_timeout) != std::future_status::ready) {
+    return Error{ETIMEDOUT, "it cannot confirm that it is the sequencer"};
+  }
+  return context_.peers.head();
+}
+
+bool ClusterLog::has_room() const {
+  const PeerView view = context_.peers.view();
+  return view.majority_has_room() || !view.hears_majority();
+}
+
+void ClusterLog::release(Position position) {
+  context_.peers.publish([&](Report& self) { self.released = position; });
+}
+
+Status ClusterLog::run(std::stop_token stop) {
+  do {
+    guide();
+    const auto level = apply_up_to(context_.peers.head(), stop);
+    AHEAD_TRY(level);
+    if (!*level) continue;
+    if (const auto won = try_claim()) AHEAD_TRY(lead(*won, stop));
+  } while (readers_.rest(stop, vacant_since_ ? 10ms : context_.config.failure_timeout / 12));
+  return {};
+}
+
+void ClusterLog::ask_for_readers(std::stop_token stop) {
+  while (!stop.stop_requested()) {
+    const auto readers = readers_.take_enlisted(stop);
+    if (readers.empty()) continue;
+    const Clock::time_point began = Clock::now();
+    const ServerId sequencer = context_.peers.view().self.sequencer;
+    const auto head = context_.peers.ask(sequencer, AskHead{}, context_.config.failure_timeout);
+    if (head) context_.peers.learn_head(*head);
+    for (const auto& done : readers) {
+      if (head) {
+        readers_.await(*head, done);
+      } else {
+        done(false);
+      }
+    }
+    std::this_thread::sleep_until(began + kLeastRound);
+  }
+}
+
+Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
+  const auto wait_for = [this](const Error& why) -> Result<bool> {
+    if (why.code == ESTALE || why.code == EPROTO) return why;
+    obstacle_ = why.message;
+    return false;
+  };
+  while (applied_ < goal) {
+    readers_.turn_away(goal - applied_ > kMostLag);
+    const auto pieces = context_.ledger.read(applied_, 2 * context_.config.failure_timeout);
+    if (!pieces) return wait_for(pieces.error());
+    for (const Piece& piece : *pieces) {
+      if (stop.stop_requested()) return false;
+      // Seen first: a peer that had applied the piece, and then lacks it, will never have it.
+      const bool in_a_store =
+          !piece.parcels.empty() &&
+          std::ranges::any_of(context_.peers.view().heard, [&](const Report& peer) {
+            return peer.store_open && peer.released >= piece.end.position;
+          });
+      auto entries = unpack(piece);
+      if (!entries) {
+        const Error& why = entries.error();
+        if (why.code == ENOENT && in_a_store) return Error{ESTALE, why.message};
+        return why.code == ENOENT || why.code == EAGAIN ? wait_for(why) : why;
+      }
+      entries->erase(entries->begin(), entries->begin() + (applied_ + 1 - piece.first));
+      deliver(std::move(*entries));
+    }
+  }
+  obstacle_.clear();
+  readers_.turn_away(false);
+  return true;
+}
+
+Result<std::vector<std::string>> ClusterLog::unpack(const Piece& piece) {
+  std::string body = piece.body;
+  for (const ParcelName& name : piece.parcels) {
+    const auto bytes = context_.parcels.obtain(name);
+    AHEAD_TRY(bytes);
+    body += *bytes;
+  }
+  auto entries = decode<std::vector<std::string>>(body);
+  AHEAD_CHECK(entries && piece.first + entries->size() == piece.end.position + 1);
+  return std::move(*entries);
+}
+
+void ClusterLog::deliver(std::vector<std::string> entries) {
+  const Position first = applied_ + 1;
+  applied_ += entries.size();
+  context_.peers.learn_head(applied_);  // before a client can be shown them: see catch_up()
+  listener_->committed(first, std::move(entries));
+  readers_.reached(applied_);
+  context_.peers.publish([this](Report& self) { self.applied = applied_; });
+}
+
+// Nothing here is needed for safety, which rests on the claim's transaction alone. It only keeps
+// a working sequencer from being deposed.
+bool ClusterLog::should_claim(const PeerView& view) {
+  const auto now = Clock::now();
+  const auto patience = context_.config.failure_timeout;
+  const bool vacant =
+      view.self.sequencer == 0 && view.roster().votes(view.self.id) &&
+      view.majority([](const Report& voter) { return voter.admitted && voter.sequencer == 0; });
+  if (!vacant || std::exchange(watched_epoch_, view.self.epoch) != view.self.epoch) {
+    vacant_since_.reset();
+  }
+  if (!vacant) return false;
+  if (!vacant_since_) vacant_since_ = now;
+  if (now < no_claim_before_ || (view.self.full && view.majority_has_room())) return false;
+  if (context_.parcels.is_writing_own()) return false;  // its disk may be why it resigned
+  if (!context_.config.runs_member()) return true;
+
+  // Commits are quickest beside etcd's leader, so its server has the first chance.
+  if (view.self.member == 0) return false;
+  if (now - *vacant_since_ > 3 * patience) return true;
+  const auto status = context_.own_member().status(patience);
+  return status && status->leader() == view.self.member;
+}
+
+std::optional<Control> ClusterLog::try_claim() {
+  const PeerView view = context_.peers.view();
+  if (!should_claim(view)) return std::nullopt;
+  const auto patience = context_.config.failure_timeout;
+  const auto waited = duration_cast<etcd::Timeout>(Clock::now() - *vacant_since_);
+  const auto claim = context_.ledger.claim(view.self.epoch, view.self.id,
+                                           std::clamp(waited / 2, patience, 10 * patience));
+  if (!claim) {
+    obstacle_ = claim.error().message;
+    return std::nullopt;
+  }
+  const Control& control = claim->control;
+  context_.peers.learn(control.roster);
+  context_.peers.publish([&](Report& self) {
+    if (control.epoch >= self.epoch) {
+      self.epoch = control.epoch;
+      self.leading = claim->won;
+    }
+    self.head = std::max(self.head, control.head.position);
+  });
+  if (claim->won) return control;
+  // The holder may have won just now, and not yet have been heard.
+  if (control.holder != 0 && control.holder != view.self.id) {
+    no_claim_before_ = Clock::now() + patience;
+  }
+  return std::nullopt;
+}
+
+Status ClusterLog::lead(const Control& control, std::stop_token stop) {
+  vacant_since_.reset();
+  Term term(context_, control.epoch, control.head, [this](Position end) { listener_->saved(end); });
+  const auto level = apply_up_to(control.head.position, stop);
+  AHEAD_TRY(level);
+  if (!*level) return {};
+  if (applied_ > control.head.position) {
+    if (context_.peers.view().self.epoch != control.epoch) return {};
+    const auto current = context_.ledger.epoch(10 * context_.config.failure_timeout);
+    if (!current || *current != control.epoch) return {};
+    return Error{EPROTO, concat("the store has ", applied_, " entries but the log only ",
+                                control.head.position, ": they are not of one cluster")};
+  }
+
+  log_info("leading, in epoch ", static_cast<uint64_t>(control.epoch));
+  const std::stop_callback on_stop(stop, [&] { term.end({ECANCELED, "the server is stopping"}); });
+  set_term(&term);
+  guidance_.reset();
+  listener_->lead(control.epoch, applied_);
+  auto entries = term.next_committed();
+  for (; entries; entries = term.next_committed()) deliver(std::move(*entries));
+  set_term(nullptr);
+
+  log_warning("no longer leading: ", entries.error().message);
+  guide();
+  return entries.error().code == ECANCELED ? Status{} : entries.error();
+}
+
+void ClusterLog::set_term(Term* term) {
+  const std::lock_guard lock(mutex_);
+  term_ = term;
+}
+
+void ClusterLog::guide() {
+  const PeerView view = context_.peers.view();
+  Guidance guidance;
+  for (const Seat& seat : view.roster().seats) {
+    const Report* server = view.find(seat.id);
+    if (!server) continue;
+    guidance.servers.push_back(server->client_address);
+    if (seat.id == view.self.sequencer && server != &view.self) {
+      guidance.sequencer = server->client_address;
+    }
+  }
+  // Said even if some server still calls itself the sequencer, since that one can save nothing.
+  guidance.trouble = why_no_majority(view);
+  if (guidance.trouble.empty() && guidance.sequencer.empty()) {
+    guidance.trouble = !view.self.trouble.empty() ? view.self.trouble
+                       : !obstacle_.empty()       ? obstacle_
+                                                  : "the servers are choosing a sequencer";
+  }
+  if (std::exchange(guidance_, guidance) != guidance) listener_->follow(guidance);
+}
+
+}  // namespace ahead::server::cluster

@@ -1,0 +1,65 @@
+// The log of a cluster. One thread follows what has committed, claims the sequencer's office when
+// it falls vacant, and makes every call to the listener.
+//
+// It fails with ESTALE when the log no longer reaches back to this server's store.
+#pragma once
+
+#include "base/clock.h"
+#include "server/cluster/readers.h"
+#include "server/cluster/term.h"
+
+namespace ahead::server::cluster {
+
+class ClusterLog final : public Log {
+ public:
+  ClusterLog(const Context& context, std::function<void()> on_destroyed)
+      : context_(context), on_destroyed_(std::move(on_destroyed)) {}
+  ~ClusterLog() override {
+    stop();
+    on_destroyed_();
+  }
+
+  void start(Position applied, LogListener& listener) override;
+  void stop() override;
+  void append(Epoch epoch, std::string entry) override;
+  void confirm(Epoch epoch, std::function<void()> done) override;
+  void catch_up(std::function<void(bool)> done) override;
+  bool has_room() const override;
+  void release(Position position) override;
+
+  // For a follower's AskHead. It waits.
+  Result<Position> confirmed_head();
+
+ private:
+  Status run(std::stop_token stop);
+  // Finds out how far the log reaches, for the readers who enlist.
+  void ask_for_readers(std::stop_token stop);
+  // False if it must wait for something before it can get to `goal`.
+  Result<bool> apply_up_to(Position goal, std::stop_token stop);
+  Result<std::vector<std::string>> unpack(const Piece& piece);
+  void deliver(std::vector<std::string> entries);
+
+  std::optional<Control> try_claim();
+  bool should_claim(const PeerView& view);
+  Status lead(const Control& control, std::stop_token stop);
+  void set_term(Term* term);
+  // Tells the listener where to send clients, or why there is nowhere.
+  void guide();
+
+  const Context context_;
+  const std::function<void()> on_destroyed_;
+  LogListener* listener_ = nullptr;
+  Position applied_ = 0;
+  std::string obstacle_;  // why it is behind
+  std::optional<Guidance> guidance_;
+  Epoch watched_epoch_{};
+  std::optional<Clock::time_point> vacant_since_;
+  Clock::time_point no_claim_before_;
+
+  Readers readers_;
+  std::mutex mutex_;
+  Term* term_ = nullptr;
+  std::jthread thread_, asker_;
+};
+
+}  // namespace ahead::server::cluster

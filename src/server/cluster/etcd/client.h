@@ -1,0 +1,92 @@
+// Blocking calls to etcd over gRPC and TLS, from any thread.
+#pragma once
+
+#include <cerrno>
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "server/cluster/etcd/api.pb.h"
+#include "wire/trust/credentials.h"
+
+namespace ahead::server::etcd {
+
+namespace api = etcdserverpb;
+using Timeout = std::chrono::milliseconds;
+
+// One member. A call fails with ECONNREFUSED if it cannot serve now, and with ETIMEDOUT if it is
+// silent. In both cases a change may still have been made.
+class Endpoint {
+ public:
+  Endpoint(const std::string& address, const Credentials& credentials);
+
+  const std::string& address() const { return address_; }
+
+  Result<api::TxnResponse> txn(const api::TxnRequest& request, Timeout timeout);
+  Status compact(int64_t revision, Timeout timeout);
+
+  Result<api::MemberListResponse> members(Timeout timeout);
+  Result<api::MemberAddResponse> add_learner(const std::string& peer_url, Timeout timeout);
+  Status remove(uint64_t member, Timeout timeout);
+  Status promote(uint64_t member, Timeout timeout);
+
+  Result<api::StatusResponse> status(Timeout timeout);
+  Status defragment(Timeout timeout);
+  // Only the leader takes this.
+  Status move_leader(uint64_t member, Timeout timeout);
+
+ private:
+  struct Stubs;
+
+  std::string address_;
+  std::shared_ptr<Stubs> stubs_;
+};
+
+// The whole of an etcd cluster.
+class Client {
+ public:
+  // The members that are worth trying now, as "host:port", best first.
+  using Candidates = std::function<std::vector<std::string>()>;
+
+  // Call this before the process starts any thread.
+  static void prepare();
+
+  Client(Credentials credentials, Candidates candidates)
+      : credentials_(std::move(credentials)), candidates_(std::move(candidates)) {}
+
+  Endpoint& at(const std::string& address);
+  // With those that lately timed out last.
+  std::vector<std::string> addresses();
+
+  // Makes the call on the best member, and on the next while it fails, so it must be safe to
+  // repeat. After a timeout, it is for the caller to decide whether to try again.
+  template <std::invocable<Endpoint&> Call>
+  std::invoke_result_t<Call, Endpoint&> any(const Call& call) {
+    Error why{ECONNREFUSED, "etcd: no member is up"};
+    for (const std::string& address : addresses()) {
+      auto outcome = call(at(address));
+      if (outcome) return outcome;
+      why = outcome.error();
+      if (why.code != ETIMEDOUT) continue;
+      avoid(address);
+      break;
+    }
+    return why;
+  }
+
+ private:
+  void avoid(const std::string& address);
+
+  const Credentials credentials_;
+  const Candidates candidates_;
+
+  std::mutex mutex_;
+  std::map<std::string, Endpoint> endpoints_;
+  std::map<std::string, Clock::time_point> avoided_until_;
+};
+
+}  // namespace ahead::server::etcd

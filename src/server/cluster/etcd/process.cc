@@ -1,0 +1,148 @@
+#include "server/cluster/etcd/process.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <ranges>
+#include <thread>
+#include <vector>
+
+#include "base/durable.h"
+#include "base/limits.h"
+#include "base/log.h"
+#include "base/program.h"
+#include "wire/trust/credentials.h"
+
+namespace ahead::server::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Whenever a Go program wakes, its monitor thread naps for 20 us at a time, which was two fifths of
+// all etcd's wake-ups. Nothing that a commit waits for is timed.
+constexpr unsigned long kTimerSlackNanoseconds = 1'000'000;
+
+Result<std::string> find_program(const std::string& name) {
+  const char* path = name.find('/') == name.npos ? ::getenv("PATH") : nullptr;
+  for (const auto folder : std::views::split(std::string_view(path ?: ""), ':')) {
+    const std::string file = std::string(folder.begin(), folder.end()) + "/" + name;
+    if (::access(file.c_str(), X_OK) == 0) return file;
+  }
+  if (!path && ::access(name.c_str(), X_OK) == 0) return name;
+  return Error{ENOENT,
+               "cannot find '" + name + "': install etcd-server, or set cluster.etcd_program"};
+}
+
+std::vector<std::string> arguments_for(const Process::Options& o) {
+  std::vector<std::string> words{
+      o.program,
+      "--name=" + o.name,
+      "--data-dir=" + o.folder,
+      "--initial-advertise-peer-urls=" + o.peer_url,
+      "--listen-peer-urls=" + o.peer_listen_url,
+      "--advertise-client-urls=" + o.client_url,
+      "--listen-client-urls=" + o.client_listen_url,
+      "--initial-cluster=" + o.initial_members,
+      concat("--initial-cluster-state=", o.founding ? "new" : "existing"),
+      concat("--election-timeout=", o.election_timeout.count()),
+      // etcd waits between one and two timeouts, in whole ticks; many ticks make ties rare.
+      concat("--heartbeat-interval=", o.election_timeout.count() / 12),
+      "--pre-vote",
+      "--snapshot-count=1000",
+      "--max-snapshots=2",
+      "--max-wals=2",
+      concat("--quota-backend-bytes=", kEtcdQuotaBytes),
+      // It would refuse a change for 5 s after any start. We count the voters ourselves.
+      "--strict-reconfig-check=false",
+      // The authority's signature is what admits a peer, whichever address it calls from.
+      "--experimental-peer-skip-client-san-verification",
+      "--client-crl-file=" + o.revoked,
+      "--peer-crl-file=" + o.revoked,
+      "--enable-grpc-gateway=false",
+      "--logger=zap",
+      "--log-level=error",
+      "--log-outputs=stderr",
+  };
+  for (const std::string side : {"--", "--peer-"}) {
+    words.push_back(side + "client-cert-auth");
+    words.push_back(concat(side, "cert-file=", o.credentials, "/", Credentials::kCertificateFile));
+    words.push_back(concat(side, "key-file=", o.credentials, "/", Credentials::kKeyFile));
+    words.push_back(
+        concat(side, "trusted-ca-file=", o.credentials, "/", Credentials::kServersAuthorityFile));
+  }
+  return words;
+}
+
+// Ours is not passed on, since etcd takes settings and proxies from it. With one transaction in
+// flight it has little use for more processors, and Go wakes all that it has.
+std::vector<std::string> environment() {
+  std::vector<std::string> settings{"GOMAXPROCS=2"};
+  if (const char* libraries = ::getenv("LD_LIBRARY_PATH")) {
+    settings.push_back(concat("LD_LIBRARY_PATH=", libraries));
+  }
+  return settings;
+}
+
+bool has_file(const std::string& folder, std::string_view ending) {
+  const auto names = list_folder(folder);
+  return names && std::ranges::any_of(*names, [&](auto& name) { return name.ends_with(ending); });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Process>> Process::start(const Options& options) {
+  const auto program = find_program(options.program);
+  AHEAD_TRY(program);
+  std::vector<std::string> words = arguments_for(options), settings = environment();
+  const std::vector<char*> argv = pointers_to(words), envp = pointers_to(settings);
+  sigset_t none;
+  sigemptyset(&none);
+  const pid_t parent = ::getpid();
+  const pid_t pid = ::_Fork();  // without gRPC's handlers, which the child has no use for
+  if (pid < 0) return system_error("starting etcd");
+  if (pid == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    ::prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
+    ::sigprocmask(SIG_SETMASK, &none, nullptr);
+    ::close_range(3, ~0u, 0);
+    if (::getppid() == parent) ::execve(program->c_str(), argv.data(), envp.data());
+    ::_exit(127);
+  }
+  return std::unique_ptr<Process>(new Process(pid));
+}
+
+Process::~Process() {
+  if (ending()) return;
+  ::kill(pid_, SIGTERM);
+  for (int turn = 0; turn < 50; turn++) {
+    std::this_thread::sleep_for(10ms);
+    if (ending()) return;
+  }
+  ::kill(pid_, SIGKILL);
+  ::waitpid(pid_, nullptr, 0);
+}
+
+std::optional<std::string> Process::ending() {
+  int status = 0;
+  if (!ending_ && ::waitpid(pid_, &status, WNOHANG) == pid_) {
+    ending_ = WIFEXITED(status) ? concat("exited with status ", WEXITSTATUS(status))
+                                : concat("was ended by SIG", ::sigabbrev_np(WTERMSIG(status)));
+  }
+  return ending_;
+}
+
+bool Process::has_state(const std::string& folder) {
+  return has_file(folder + "/member/wal", ".wal");
+}
+
+// The database arrives first, and is renamed last.
+bool Process::has_snapshot(const std::string& folder) {
+  return has_file(folder + "/member/snap", ".snap") &&
+         !has_file(folder + "/member/snap", ".snap.db");
+}
+
+}  // namespace ahead::server::etcd

@@ -1,0 +1,51 @@
+// An etcd member, run as a child of this process.
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+namespace ahead::server::etcd {
+
+class Process {
+ public:
+  struct Options {
+    std::string program;
+    std::string name;
+    std::string folder;
+    std::string credentials;  // a folder
+    std::string revoked;      // a list of certificates, which it reads for each new connection
+    std::string peer_url, peer_listen_url;
+    std::string client_url, client_listen_url;
+    std::chrono::milliseconds election_timeout{};
+    // These two matter only while `folder` is empty.
+    std::string initial_members;  // "name=url,..."
+    bool founding = false;
+  };
+
+  // The member is killed when the calling thread ends, however that happens.
+  static Result<std::unique_ptr<Process>> start(const Options& options);
+  // Gives the member a moment to hand over its leadership.
+  ~Process();
+
+  // How it ended, for a person; empty while it runs.
+  std::optional<std::string> ending();
+
+  // Whether a member has ever started in `folder`.
+  static bool has_state(const std::string& folder);
+  // Whether it has one, and is not in the middle of putting another in place.
+  static bool has_snapshot(const std::string& folder);
+
+ private:
+  explicit Process(pid_t pid) : pid_(pid) {}
+
+  const pid_t pid_;
+  std::optional<std::string> ending_;
+};
+
+}  // namespace ahead::server::etcd

@@ -1,0 +1,109 @@
+// What the cluster keeps in etcd, and the transactions on it. See docs/cluster.md.
+//
+//   sequencer    the server that last claimed the office; the key's revision is its epoch
+//   head         where the log ends
+//   trimmed      the log holds only what comes after this position
+//   roster       the servers
+//   log/<last>   a piece: consecutive entries, up to position <last>
+#pragma once
+
+#include <atomic>
+#include <span>
+
+#include "server/cluster/etcd/client.h"
+#include "server/cluster/peers/messages.h"
+
+namespace ahead::server::cluster {
+
+struct Head {
+  Position position = 0;
+  uint64_t offset = 0;  // how many bytes the log has ever held
+
+  bool operator==(const Head&) const = default;
+  AHEAD_FIELDS(position, offset)
+};
+
+struct Piece {
+  Position first = 0;
+  Head end;
+  // The encoded entries are either here, or cut up into parcels.
+  std::string body;
+  std::vector<ParcelName> parcels;
+
+  AHEAD_FIELDS(first, end, body, parcels)
+};
+
+struct Control {
+  Epoch epoch{};
+  ServerId holder = 0;
+  Head head;
+  Position trimmed = 0;
+  Roster roster;
+};
+
+class Ledger {
+ public:
+  using Timeout = etcd::Timeout;
+
+  // `home` is the address of this server's own member, if it has one.
+  Ledger(etcd::Client& client, std::string prefix, std::string home)
+      : client_(client), prefix_(std::move(prefix)), home_(std::move(home)) {}
+
+  // Makes the keys, with a log that starts after `start`, unless they exist.
+  Status found(const Roster& roster, Position start);
+
+  // These two are linearizable.
+  Result<Control> control(Timeout timeout);
+  Result<Epoch> epoch(Timeout timeout);
+
+  struct Claim {
+    bool won = false;
+    Control control;
+  };
+  // Starts a new epoch, unless `known` is already over.
+  Result<Claim> claim(Epoch known, ServerId claimant, Timeout timeout);
+
+  // False if `epoch` is over. Safe to repeat after an error, which leaves the outcome unknown.
+  Result<bool> append(Epoch epoch, Head head, std::span<const Piece> pieces, Timeout timeout);
+
+  // One or more pieces, of which the first holds the entry after `applied`. ESTALE if that has
+  // been trimmed, EAGAIN if no member has it yet.
+  Result<std::vector<Piece>> read(Position applied, Timeout timeout);
+
+  // The bytes between the first piece that is kept and the head.
+  Result<uint64_t> retained_bytes(const Control& control);
+  // Takes one short step from `trimmed` towards `goal`, and returns where it got to. At the goal it
+  // also drops etcd's history, if the members are our own.
+  Result<Position> trim(Epoch epoch, Position trimmed, Position goal);
+
+  // Commits a write that changes nothing.
+  Status barrier();
+
+  // Calls `change` on the true roster, again if somebody else gets in first.
+  Result<Roster> change_roster(const std::function<Status(Roster&)>& change);
+
+  // Whether this server's own member has returned damaged data since the last call.
+  bool take_home_damage() { return home_damaged_.exchange(false); }
+
+ private:
+  template <class T>
+  using Parse = std::function<Result<T>(const etcd::api::TxnResponse&)>;
+
+  // A member whose answer does not parse is passed over for the next.
+  template <class T>
+  Result<T> run(const etcd::api::TxnRequest& request, Timeout timeout, const Parse<T>& parse);
+  Status run(const etcd::api::TxnRequest& request);
+
+  std::string key(std::string_view name) const { return prefix_ + std::string(name); }
+  std::string piece_key(Position last) const;
+  void require_epoch(etcd::api::TxnRequest& request, Epoch epoch) const;
+  void get_control(google::protobuf::RepeatedPtrField<etcd::api::Operation>* operations) const;
+  void get_pieces(etcd::api::TxnRequest& request, Position after, int limit) const;
+
+  etcd::Client& client_;
+  const std::string prefix_;
+  const std::string home_;
+  std::atomic<bool> home_damaged_ = false;
+};
+
+}  // namespace ahead::server::cluster

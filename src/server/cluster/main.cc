@@ -1,0 +1,74 @@
+// `ahead-server --config FILE`, which `ahead server` runs.
+#include <signal.h>
+
+#include "base/log.h"
+#include "base/program.h"
+#include "server/cluster/node.h"
+#include "server/cluster/serve.h"
+
+// For jemalloc. Freed memory is soon wanted again, and taking it back from the kernel is slow.
+extern "C" const char* malloc_conf;
+const char* malloc_conf = "background_thread:true,dirty_decay_ms:30000,oversize_threshold:0";
+
+namespace ahead::server {
+namespace {
+
+sigset_t ending_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT}) sigaddset(&signals, number);
+  return signals;
+}
+
+// The signals are blocked in every thread, and this one waits for them.
+std::stop_token stop_at_signal() {
+  std::stop_source source;
+  std::thread([source] {
+    const sigset_t signals = ending_signals();
+    int number = 0;
+    sigwait(&signals, &number);
+    source.request_stop();
+  }).detach();
+  return source.get_token();
+}
+
+Status serve(const std::string& path) {
+  auto file = ConfigFile::open(path);
+  AHEAD_TRY(file);
+  ServerConfig config;
+  config.read(*file);
+  std::optional<cluster::ClusterConfig> peers;
+  if (file->has("cluster")) peers.emplace().read(*file);
+  AHEAD_TRY(file->finish());
+  auto tls = Tls::load(config.credentials);
+  AHEAD_TRY(tls);
+  if (!(*tls)->self().is_server()) {
+    return Error{EINVAL, config.credentials + " holds a user's credentials, not a server's"};
+  }
+  // The rest may wait for the other servers, which an administrator has yet to start.
+  announce_ready();
+  if (!peers) return cluster::serve_alone(config, *tls, stop_at_signal());
+  cluster::Node::prepare();
+  return cluster::serve_in_cluster(config, *peers, *tls, stop_at_signal());
+}
+
+}  // namespace
+}  // namespace ahead::server
+
+int main(int argc, char** argv) {
+  using namespace ahead;
+  using namespace ahead::server;
+  if (argc != 3 || argv[1] != std::string_view("--config")) {
+    std::fputs("usage: ahead server --config FILE\n", stderr);
+    return 2;
+  }
+  const sigset_t signals = ending_signals();
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  ::signal(SIGPIPE, SIG_IGN);
+  ::signal(SIGXFSZ, SIG_IGN);
+  allow_many_descriptors();
+
+  const Status served = serve(argv[2]);
+  if (!served) log_error(served.error().message);
+  return served ? 0 : 1;
+}

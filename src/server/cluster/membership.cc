@@ -1,0 +1,290 @@
+#include "server/cluster/membership.h"
+
+#include <unistd.h>
+
+#include "base/clock.h"
+#include "base/durable.h"
+#include "base/log.h"
+#include "server/cluster/seats.h"
+
+namespace ahead::server::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kCallTimeout = 1s;
+constexpr auto kSteadyWatch = 300ms;
+constexpr auto kSteadyAfter = 10s;  // a member that ran this long did not fail for its disk
+constexpr int kFailuresToRebuild = 2;
+constexpr int kSilencesToRestart = 20;
+constexpr int64_t kDefragmentAbove = 256 * kMiB;
+
+bool exists(const std::string& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+std::string name_of(ServerId id) { return concat("server-", id); }
+
+}  // namespace
+
+Status Membership::run(std::stop_token stop) {
+  AHEAD_TRY(admit(stop));
+  if (context_.config.runs_member()) return keep_member(stop);
+  context_.peers.publish([](Report& self) { self.admitted = true; });
+  while (rest(stop, context_.peers.view().self.votes ? 500ms : 20ms)) {
+    const auto control = context_.ledger.control(kCallTimeout);
+    if (control) context_.peers.learn(control->roster);
+    AHEAD_TRY(take_seat(0, bool(control)));
+    if (!control && !founding_) say(control.error().message);
+  }
+  return {};
+}
+
+Status Membership::admit(std::stop_token stop) {
+  const std::string found = in_data(kFoundFile), vouch = in_data(kVouchFile);
+  set_founding(exists(found) && context_.peers.view().self.mark == 0);
+  if (!founding_) {
+    AHEAD_TRY(remove_tree(found));
+    // Without a member of its own, a server has promised etcd nothing.
+    if (!context_.config.runs_member()) return memory_.trust();
+    if (!etcd::Process::has_state(places_.member)) {
+      if (doubt_.empty()) doubt_ = "its etcd member's files are gone";
+    } else if (exists(vouch)) {
+      log_warning("taking the operator's word that this disk is the latest");
+      doubt_.clear();
+      AHEAD_TRY(memory_.trust());
+      return remove_tree(vouch);
+    }
+    AHEAD_TRY(remove_tree(vouch));
+    if (!doubt_.empty()) return memory_.distrust();
+  }
+  return consult_peers(stop);
+}
+
+Status Membership::consult_peers(std::stop_token stop) {
+  do {
+    const PeerView view = context_.peers.view();
+    const bool wait_for_all = context_.config.wait_for_all && !exists(in_data(kVouchFile));
+    const Admission admission = founding_ ? judge_founding(view, context_.config.runs_member())
+                                          : judge_return(view, wait_for_all);
+    if (admission.verdict == Admission::Verdict::rejoin) {
+      set_founding(false);
+      doubt_ = admission.reason;
+      AHEAD_TRY(remove_tree(in_data(kFoundFile)));
+      return memory_.distrust();
+    }
+    if (admission.verdict == Admission::Verdict::wait) {
+      if (view.settled) say(admission.reason);
+      continue;
+    }
+    doubt_.clear();
+    if (founding_) {
+      // A founder may bring a store, from a backup or a single server. The others will copy it.
+      founding_start_ = view.self.applied;
+      for (const Report& peer : view.heard)
+        founding_start_ = std::max(founding_start_, peer.applied);
+      return {};
+    }
+    // Once the others have committed alone, nothing rests on what this member ever acknowledged.
+    if (!others_work(view) || context_.ledger.barrier()) return memory_.trust();
+  } while (rest(stop, 10ms));
+  return {};
+}
+
+Status Membership::keep_member(std::stop_token stop) {
+  while (!stop.stop_requested()) {
+    std::string members;
+    for (const Seat& seat : context_.config.roster().seats) {
+      members += concat(members.empty() ? "" : ",", name_of(seat.id), "=", etcd_peer_url(seat));
+    }
+    if (!doubt_.empty() || (failures_ >= kFailuresToRebuild && !founding_)) {
+      if (auto joined = rejoin()) {
+        members = *joined;
+        AHEAD_TRY(remove_tree(places_.member));
+      } else if (!doubt_.empty()) {
+        if (context_.peers.view().settled) {
+          say(doubt_ +
+              ", so it stays out until the others can take it in: " + joined.error().message);
+        }
+        rest(stop, 20ms);
+        continue;
+      }
+    }
+    say("its etcd member is starting, or has no majority");
+    context_.peers.publish([&](Report& self) {
+      self.admitted = failures_ < kFailuresToRebuild;
+      self.tip_term = self.tip_index = 0;  // so that nobody waits for a member that keeps failing
+    });
+    const auto began = Clock::now();
+    auto process = start_member(member_options(members), stop);
+    AHEAD_TRY(process);
+    const Status watched = watch(**process, stop);
+    context_.peers.publish([](Report& self) { self.member = 0, self.votes = false; });
+    AHEAD_TRY(watched);
+    failures_ = Clock::now() - began > kSteadyAfter ? 1 : failures_ + 1;
+    process->reset();
+    rest(stop, std::min(failures_ * failures_ * 20ms, 3000ms));
+  }
+  return {};
+}
+
+Result<std::string> Membership::rejoin() {
+  const PeerView view = context_.peers.view();
+  if (!others_work(view)) {
+    const std::string silent = view.silent_servers();
+    return Error{EAGAIN,
+                 silent.empty() ? "they have no majority" : "no answer from server " + silent};
+  }
+  AHEAD_TRY(set_votes(context_, false));
+  if (doubt_.empty()) doubt_ = "its etcd member keeps failing, or is damaged";
+  AHEAD_TRY(memory_.distrust());
+
+  const std::string url = etcd_peer_url({.address = context_.config.address()});
+  AHEAD_TRY(remove_members(context_, [&](const std::string& other) { return other == url; }));
+  const auto added =
+      context_.etcd.any([&](auto& member) { return member.add_learner(url, kCallTimeout); });
+  AHEAD_TRY(added);
+  log_warning(doubt_, ", so it joins as a new member");
+  std::string members;
+  for (const etcd::api::Member& member : added->members()) {
+    const std::string& other = member.peer_urls(0);
+    const std::string name = other == url ? name_of(view.self.id) : concat("other-", member.id());
+    members += concat(members.empty() ? "" : ",", name, "=", other);
+  }
+  failures_ = 0;
+  goal_.reset();
+  return members;
+}
+
+etcd::Process::Options Membership::member_options(std::string members) const {
+  const ClusterConfig& config = context_.config;
+  const Address peer = etcd_peer_address(config.address());
+  const Address client = etcd_client_address(config.address());
+  return {.program = config.etcd_program,
+          .name = name_of(config.id),
+          .folder = places_.member,
+          .credentials = places_.credentials,
+          .revoked = places_.revoked,
+          .peer_url = "https://" + peer.text(),
+          .peer_listen_url = "https://" + listening(config.local(peer)).text(),
+          .client_url = "https://" + client.text(),
+          .client_listen_url = "https://" + listening(config.local(client)).text(),
+          .election_timeout = config.failure_timeout,
+          .initial_members = std::move(members),
+          .founding = founding_};
+}
+
+// A member proposes its own address, and serves nobody until it has applied that entry. A new one
+// may get the entry inside a snapshot instead, and would then wait over 5 s to propose it again.
+Result<std::unique_ptr<etcd::Process>> Membership::start_member(
+    const etcd::Process::Options& options, std::stop_token stop) {
+  if (founding_ || etcd::Process::has_state(places_.member)) return etcd::Process::start(options);
+  auto process = etcd::Process::start(options);
+  AHEAD_TRY(process);
+  while (rest(stop, 10ms) && !(*process)->ending() && !context_.own_member().status(200ms)) {
+    if (!etcd::Process::has_snapshot(places_.member)) continue;
+    process->reset();
+    return etcd::Process::start(options);
+  }
+  return process;
+}
+
+Status Membership::watch(etcd::Process& process, std::stop_token stop) {
+  // A member says nothing until it has found a majority, so silence counts only after that.
+  std::optional<int> silences;
+  while (rest(stop, context_.peers.view().self.votes ? kSteadyWatch : 10ms)) {
+    if (const auto ending = process.ending()) {
+      log_error("its etcd member ", *ending);
+      return {};
+    }
+    // The operator's word must not linger until some later start.
+    AHEAD_TRY(remove_tree(in_data(kVouchFile)));
+    if (founding_ && !etcd::Process::has_state(places_.member)) continue;
+    context_.peers.publish([](Report& self) { self.member_made = true; });
+    if (context_.ledger.take_home_damage() && others_work(context_.peers.view())) {
+      doubt_ = "its etcd member is damaged";
+      return memory_.distrust();
+    }
+    const auto status = context_.own_member().status(silences ? kCallTimeout : 200ms);
+    if (!status) {
+      context_.peers.publish([](Report& self) { self.member = 0, self.votes = false; });
+      if (!silences || status.error().code != ETIMEDOUT || ++*silences < kSilencesToRestart)
+        continue;
+      log_error("its etcd member has hung");
+      return {};
+    }
+    silences = 0;
+    if (!std::exchange(doubt_, {}).empty()) AHEAD_TRY(memory_.trust());
+    const uint64_t id = status->header().member_id();
+    context_.peers.publish([&](Report& self) {
+      self.admitted = true;
+      self.member = status->is_learner() ? 0 : id;
+    });
+    AHEAD_TRY(take_seat(status->is_learner() ? id : 0, status->leader() != 0));
+    tend(*status);
+  }
+  return {};
+}
+
+void Membership::tend(const etcd::api::StatusResponse& status) {
+  const PeerView view = context_.peers.view();
+  const Report* sequencer = view.find(view.self.sequencer);
+  if (!sequencer || sequencer == &view.self || !sequencer->votes) return;
+  if (status.leader() == view.self.member) {
+    log_info("handing etcd's leadership to server ", sequencer->id, ", the sequencer");
+    std::ignore = context_.own_member().move_leader(sequencer->member, kCallTimeout);
+  }
+  // etcd's file never shrinks by itself. This stops the member for a moment, so each takes its
+  // turn.
+  const auto turn = wall_time() / 5s;
+  if (status.db_size() > kDefragmentAbove && status.db_size_in_use() < status.db_size() / 8 &&
+      turn % view.roster().next_id == view.self.id && others_work(view)) {
+    log_info("defragmenting its etcd member");
+    std::ignore = context_.own_member().defragment(30s);
+  }
+}
+
+Status Membership::take_seat(uint64_t learner, bool etcd_works) {
+  const PeerView view = context_.peers.view();
+  if (founding_) {
+    if (const Status made = context_.ledger.found(context_.config.roster(), founding_start_);
+        !made) {
+      say(made.error().message);
+      return {};
+    }
+    AHEAD_TRY(memory_.trust());
+    set_founding(false);
+    return remove_tree(in_data(kFoundFile));
+  }
+
+  const bool seated = !learner && view.roster().votes(view.self.id);
+  context_.peers.publish([&](Report& self) { self.votes = seated && etcd_works; });
+  say(!seated ? "it is catching up" : etcd_works ? "" : "etcd has no leader");
+  if (seated) return {};
+  if (!goal_) {
+    const auto control = context_.ledger.control(kCallTimeout);
+    if (!control) return {};
+    goal_ = control->head.position;
+    context_.peers.publish([&](Report& self) { self.head = std::max(self.head, *goal_); });
+  }
+  if (!view.self.store_open || view.self.applied < *goal_) return {};
+  // A roll call relies on some earlier voter knowing of each later one.
+  if (!view.majority([&](const Report& voter) { return voter.roster.find(view.self.id); }))
+    return {};
+  // Whatever fails here is tried again at the next turn.
+  const auto promote = [&](auto& member) { return member.promote(learner, kCallTimeout); };
+  if (learner) std::ignore = context_.etcd.any(promote);
+  if (!learner && set_votes(context_, true)) log_info("it has caught up, and votes");
+  return {};
+}
+
+void Membership::set_founding(bool founding) {
+  founding_ = founding;
+  context_.peers.publish([&](Report& self) { self.founding = founding; });
+}
+
+void Membership::say(const std::string& trouble) {
+  if (std::exchange(said_, trouble) == trouble) return;
+  log_info(trouble.empty() ? "it is in the cluster" : trouble);
+  context_.peers.publish([&](Report& self) { self.trouble = trouble; });
+}
+
+}  // namespace ahead::server::cluster

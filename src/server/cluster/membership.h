@@ -1,0 +1,58 @@
+// Gets this server its vote and keeps it: founds the cluster, resumes or rejoins; runs and watches
+// the etcd member; and takes the vote only once the server has caught up.
+#pragma once
+
+#include "server/cluster/admission.h"
+#include "server/cluster/context.h"
+#include "server/cluster/etcd/process.h"
+#include "server/cluster/memory.h"
+
+namespace ahead::server::cluster {
+
+class Membership {
+ public:
+  struct Places {
+    std::string data;  // where the operator leaves kFoundFile or kVouchFile
+    std::string member;
+    std::string credentials;
+    std::string revoked;
+  };
+
+  // `doubt` is why the disk is not trusted, if it is not.
+  Membership(const Context& context, Memory& memory, Places places, std::string doubt)
+      : context_(context), memory_(memory), places_(std::move(places)), doubt_(std::move(doubt)) {}
+
+  // Returns when asked to stop, or when the server cannot go on.
+  Status run(std::stop_token stop);
+
+ private:
+  // Decides whether this disk is to be trusted: by its own signs, or else by what the peers know.
+  Status admit(std::stop_token stop);
+  Status consult_peers(std::stop_token stop);
+  Status keep_member(std::stop_token stop);
+  // Swaps this server's member for a learner. Returns etcd's members, as "name=url,...".
+  Result<std::string> rejoin();
+  etcd::Process::Options member_options(std::string members) const;
+  Result<std::unique_ptr<etcd::Process>> start_member(const etcd::Process::Options& options,
+                                                      std::stop_token stop);
+  // Returns once the member must be started again.
+  Status watch(etcd::Process& process, std::stop_token stop);
+  void tend(const etcd::api::StatusResponse& status);
+  // `learner` is the member's id if it is one.
+  Status take_seat(uint64_t learner, bool etcd_works);
+  void set_founding(bool founding);
+  void say(const std::string& trouble);
+  std::string in_data(const char* name) const { return places_.data + "/" + name; }
+
+  const Context context_;
+  Memory& memory_;
+  const Places places_;
+  std::string doubt_;
+  bool founding_ = false;
+  Position founding_start_ = 0;
+  int failures_ = 0;  // of the member, in a row
+  std::optional<Position> goal_;
+  std::string said_;
+};
+
+}  // namespace ahead::server::cluster

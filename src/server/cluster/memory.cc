@@ -1,0 +1,107 @@
+#include "server/cluster/memory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/durable.h"
+#include "base/fd.h"
+#include "server/cluster/seal.h"
+
+namespace ahead::server::cluster {
+namespace {
+
+struct Birth {
+  uint64_t inode = 0;
+  Time time = 0;
+
+  bool operator==(const Birth&) const = default;
+  AHEAD_FIELDS(inode, time)
+};
+
+struct Remembered {
+  ServerId id = 0;
+  bool trusted = false;
+  uint64_t mark = 0;
+  std::vector<Sighting> sightings;
+  Roster roster;
+  Birth birth;
+
+  AHEAD_FIELDS(id, trusted, mark, sightings, roster, birth)
+};
+
+Result<Birth> birth_of(const std::string& path) {
+  struct statx facts {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0) {
+    return system_error(path);
+  }
+  const Time time = facts.stx_btime.tv_sec * kSecond + facts.stx_btime.tv_nsec;
+  return Birth{.inode = facts.stx_ino, .time = facts.stx_mask & STATX_BTIME ? time : 0};
+}
+
+}  // namespace
+
+Result<std::string> Memory::recall(const std::string& path, Report& self) {
+  const auto bytes = read_file(path);
+  if (!bytes && bytes.error().code == ENOENT) return std::string("its disk is empty");
+  AHEAD_TRY(bytes);
+  const auto remembered = unseal<Remembered>(*bytes, path);
+  if (!remembered && remembered.error().code == EIO) return remembered.error().message;
+  AHEAD_TRY(remembered);
+  if (remembered->id != self.id) {
+    return Error{EINVAL, concat(path, " is server ", remembered->id, "'s, not ", self.id, "'s")};
+  }
+  self.mark = remembered->mark;
+  self.sightings = remembered->sightings;
+  if (remembered->roster.version > 0) self.roster = remembered->roster;
+
+  const auto birth = birth_of(path);
+  AHEAD_TRY(birth);
+  if (*birth != remembered->birth) return std::string("its disk is a copy");
+  if (!remembered->trusted) return std::string("its disk was empty or old");
+  self.trusted = true;
+  return std::string();
+}
+
+Status Memory::trust() {
+  std::lock_guard lock(mutex_);
+  rising_ = true;
+  return save(true, true);
+}
+
+Status Memory::distrust() {
+  std::lock_guard lock(mutex_);
+  rising_ = false;
+  return save(false, false);
+}
+
+Status Memory::refresh() {
+  std::lock_guard lock(mutex_);
+  const Report self = peers_.view().self;
+  const bool grown = std::exchange(marked_head_, self.head) != self.head;
+  return save(self.trusted, rising_ && grown);
+}
+
+Status Memory::save(bool trusted, bool raise) {
+  const PeerView view = peers_.view();
+  Remembered now{view.self.id, trusted, view.self.mark, view.self.sightings, view.roster()};
+  if (raise) {
+    for (const Report& peer : view.heard) now.mark = std::max(now.mark, peer.mark_of(now.id));
+    now.mark++;
+  }
+  const std::string contents = encode(now);
+  if (contents == saved_) return {};
+
+  const std::string draft = path_ + ".new";  // which replace_file will fill
+  ::unlink(draft.c_str());
+  AHEAD_TRY(open_file(draft, O_WRONLY | O_CREAT));
+  const auto birth = birth_of(draft);
+  AHEAD_TRY(birth);
+  now.birth = *birth;
+  AHEAD_TRY(replace_file(path_, seal(now)));
+  saved_ = contents;
+  // Only now, or a crash would look like a rollback.
+  peers_.publish([&](Report& self) { self.trusted = trusted, self.mark = now.mark; });
+  return {};
+}
+
+}  // namespace ahead::server::cluster

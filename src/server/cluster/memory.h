@@ -1,0 +1,39 @@
+// What a server remembers about itself and its peers, so as to notice a disk that has gone back in
+// time. There are two signs of that:
+//
+// - The file names its own inode and birth time, which no copy or restore of files keeps.
+// - It holds a mark, which rises at each start and as the log grows. Peers remember it, and so
+//   notice even a rollback of the whole device.
+#pragma once
+
+#include "server/cluster/peers.h"
+
+namespace ahead::server::cluster {
+
+class Memory {
+ public:
+  // Fills in `self`'s trusted, mark, sightings and roster. Returns the reason if it is not trusted.
+  static Result<std::string> recall(const std::string& path, Report& self);
+
+  Memory(std::string path, Peers& peers) : path_(std::move(path)), peers_(peers) {}
+
+  // This disk is the server's latest. Its mark rises from now on.
+  Status trust();
+  // Holds across restarts, until trust().
+  Status distrust();
+  // Saves whatever has changed.
+  Status refresh();
+
+ private:
+  Status save(bool trusted, bool raise);
+
+  const std::string path_;
+  Peers& peers_;
+
+  std::mutex mutex_;
+  bool rising_ = false;
+  Position marked_head_ = 0;
+  std::string saved_;
+};
+
+}  // namespace ahead::server::cluster

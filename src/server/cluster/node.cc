@@ -1,0 +1,229 @@
+#include "server/cluster/node.h"
+
+#include <shared_mutex>
+
+#include "base/durable.h"
+#include "base/log.h"
+#include "server/cluster/cluster_log.h"
+#include "server/cluster/etcd/tip.h"
+#include "server/cluster/membership.h"
+#include "server/cluster/seats.h"
+#include "server/cluster/snapshots.h"
+#include "server/cluster/trimming.h"
+
+namespace ahead::server::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kUpkeepInterval = 500ms;
+
+// The members of servers that say theirs is up, this server's own first.
+std::vector<std::string> live_members(const ClusterConfig& config, const PeerView& view) {
+  if (!config.runs_member()) return config.etcd;
+  std::vector<std::string> members;
+  if (view.self.member) members.push_back(config.own_member());
+  for (const Report& peer : view.heard) {
+    if (!peer.member) continue;
+    members.push_back(etcd_client_address(view.roster().find(peer.id)->address).text());
+  }
+  return members;
+}
+
+// As clients on other machines can use it.
+std::string public_address(const Node::Options& options) {
+  auto address = Address::parse(options.client_address);
+  if (!address) return options.client_address;
+  if (address->host == "0.0.0.0" || address->host == "::") {
+    address->host = Address::parse(options.config.address())->host;
+  }
+  return address->text();
+}
+
+template <class T>
+Result<std::string> encoded(const Result<T>& answer) {
+  AHEAD_TRY(answer);
+  return encode(*answer);
+}
+
+}  // namespace
+
+struct Node::Parts {
+  Options options;
+  Report recalled;
+  std::string doubt;
+  Credentials credentials, etcd_credentials;
+  // Unlike the one for clients, it lets a removed server connect, to be told so.
+  std::shared_ptr<Tls> peer_tls;
+
+  const ClusterConfig& config = options.config;
+  const std::string folder = options.data + "/cluster";
+  Peers peers{config, peer_tls, recalled};
+  etcd::Client etcd{etcd_credentials, [this] { return live_members(config, peers.view()); }};
+  Ledger ledger{etcd, config.etcd_prefix, config.runs_member() ? config.own_member() : ""};
+  Parcels parcels{folder + "/parcels", peers};
+  Context context{config, peers, etcd, ledger, parcels};
+  Memory memory{folder + "/memory", peers};
+  Lender lender{folder + "/passing"};
+  ServerId last_source = 0;
+  std::optional<std::vector<ServerId>> revoked;
+  std::shared_mutex log_mutex;
+  ClusterLog* log = nullptr;
+  std::vector<std::jthread> threads;
+
+  void set_log(ClusterLog* open) {
+    const std::lock_guard lock(log_mutex);
+    log = open;
+  }
+
+  Result<std::string> serve(const AskReport&) { return encode(peers.view().self); }
+  Result<std::string> serve(const AskHead&) {
+    const std::shared_lock lock(log_mutex);
+    if (!log) return Error{EAGAIN, "its store is closed"};
+    return encoded(log->confirmed_head());
+  }
+  Result<std::string> serve(const PutParcel& put) {
+    AHEAD_TRY(parcels.receive(put.name, put.bytes));
+    return encode(Nothing{});
+  }
+  Result<std::string> serve(const GetParcel& get) { return encoded(parcels.get(get.name)); }
+  Result<std::string> serve(const GetChunk& get) { return encoded(lender.chunk(get.hash)); }
+  Result<std::string> serve(const LendSnapshot& ask) { return encoded(lender.lend(ask.borrower)); }
+  Result<std::string> serve(const ReadSnapshot& read) { return encoded(lender.read(read)); }
+  Result<std::string> serve(const ReturnSnapshot& done) {
+    lender.take_back(done.borrower);
+    return encode(Nothing{});
+  }
+  Result<std::string> serve(const AddServer& add) {
+    return encoded(add_server(context, add.address));
+  }
+  Result<std::string> serve(const RemoveServer& remove) {
+    return encoded(remove_server(context, remove.id));
+  }
+
+  Status revoke_removed_servers() {
+    const std::vector<ServerId> removed = peers.view().roster().removed();
+    if (std::exchange(revoked, removed) == removed) return {};
+    std::vector<Serial> serials;
+    for (const ServerId id : removed) options.tls->revoke(serials.emplace_back(Serial{id}));
+    const auto list = credentials.revocation_list(serials);
+    AHEAD_TRY(list);
+    return replace_file(folder + "/revoked", *list);
+  }
+
+  Status keep_membership(std::stop_token stop) {
+    const Membership::Places places{options.data, folder + "/etcd", options.credentials,
+                                    folder + "/revoked"};
+    return Membership(context, memory, places, doubt).run(stop);
+  }
+
+  Status keep_memory(std::stop_token stop) {
+    while (rest(stop, kUpkeepInterval)) {
+      const bool full = is_nearly_full(options.data);
+      peers.publish([&](Report& self) { self.full = full; });
+      AHEAD_TRY(memory.refresh());
+      if (peers.view().roster().was_removed(config.id)) {
+        return Error{ENOENT, concat("server ", config.id, " has been removed from the cluster")};
+      }
+      AHEAD_TRY(revoke_removed_servers());
+    }
+    return {};
+  }
+
+  Status keep_tidy(std::stop_token stop) {
+    Trimmer trimmer(context);
+    while (rest(stop, kUpkeepInterval)) {
+      std::ignore = trimmer.turn(stop);  // it fails while etcd does, which others report
+      lender.take_back_abandoned();
+    }
+    return {};
+  }
+};
+
+void Node::prepare() { etcd::Client::prepare(); }
+
+Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+Node::~Node() {
+  for (std::jthread& thread : parts_->threads) thread.request_stop();
+  parts_->threads.clear();
+  parts_->peers.stop();
+}
+
+Result<std::unique_ptr<Node>> Node::start(Options options) {
+  const ClusterConfig& config = options.config;
+  const std::string folder = options.data + "/cluster";
+  AHEAD_TRY(make_folder(folder + "/parcels"));
+  Report self{
+      .id = config.id, .client_address = public_address(options), .roster = config.roster()};
+  const auto doubt = Memory::recall(folder + "/memory", self);
+  AHEAD_TRY(doubt);
+  std::tie(self.tip_term, self.tip_index) = etcd::read_tip(folder + "/etcd");
+  if (self.tip_index > 0)
+    log_info("its etcd member's log ends at ", self.tip_index, ", in term ", self.tip_term);
+  const auto credentials = Credentials::load(options.credentials);
+  AHEAD_TRY(credentials);
+  const auto for_etcd =
+      config.etcd_credentials.empty() ? credentials : Credentials::load(config.etcd_credentials);
+  AHEAD_TRY(for_etcd);
+  const auto peer_tls = Tls::create(*credentials);
+  AHEAD_TRY(peer_tls);
+
+  Parts* const parts =
+      new Parts{std::move(options), self, *doubt, *credentials, *for_etcd, *peer_tls};
+  std::unique_ptr<Node> node(new Node(std::unique_ptr<Parts>(parts)));
+  AHEAD_TRY(parts->peers.start([parts](const PeerRequest& request) {
+    return std::visit([parts](const auto& asked) { return parts->serve(asked); }, request);
+  }));
+  // Holding the peer port shows that no other process is this server.
+  AHEAD_TRY(remove_tree(folder + "/passing"));
+  AHEAD_TRY(make_folder(folder + "/passing"));
+  AHEAD_TRY(parts->revoke_removed_servers());
+  for (const auto duty : {&Parts::keep_membership, &Parts::keep_memory, &Parts::keep_tidy}) {
+    parts->threads.emplace_back([parts, duty](std::stop_token stop) {
+      if (const Status done = (parts->*duty)(stop); !done) parts->options.failed(done.error());
+    });
+  }
+  return node;
+}
+
+std::unique_ptr<Log> Node::open_log(Store& store) {
+  parts_->lender.set_store(&store);
+  store.mend_from([this](const Hash& hash) { return borrow_chunk(parts_->peers, hash); });
+  auto log = std::make_unique<ClusterLog>(parts_->context, [this] {
+    parts_->set_log(nullptr);
+    parts_->lender.set_store(nullptr);
+  });
+  parts_->set_log(log.get());
+  return log;
+}
+
+Status Node::replace_store(const std::string& folder, std::stop_token stop) {
+  // Not the same one twice running, in case its store is the damaged one; and not the sequencer,
+  // which has enough to do, if another is as far along.
+  const PeerView view = parts_->peers.view();
+  Position released = 0;
+  for (const Report& peer : view.heard) released = std::max(released, peer.released);
+  const auto merit = [&](const Report& peer) {
+    return std::tuple(peer.store_open && peer.applied >= std::max<Position>(released, 1),
+                      peer.id != parts_->last_source, !peer.leading);
+  };
+  const auto source = std::ranges::max_element(view.heard, {}, merit);
+  if (source == view.heard.end() || !std::get<0>(merit(*source))) {
+    return Error{EAGAIN, "no other server has a store to copy"};
+  }
+  parts_->last_source = source->id;
+  log_info("copying the store of server ", source->id);
+
+  const std::string incoming = parts_->folder + "/passing/new",
+                    old = parts_->folder + "/passing/old";
+  if (const Status borrowed = borrow_store(parts_->peers, source->id, incoming, stop); !borrowed) {
+    AHEAD_TRY(remove_tree(incoming));
+    return borrowed;
+  }
+  AHEAD_TRY(rename_path(folder, old));
+  AHEAD_TRY(rename_path(incoming, folder));
+  return remove_tree(old);
+}
+
+}  // namespace ahead::server::cluster

@@ -1,0 +1,52 @@
+// All that a server does as part of a cluster, beside serving clients. It outlives the store, which
+// may have to be replaced with a copy of a peer's.
+//
+//   <data>/cluster/memory     see memory.h
+//                  etcd/      its member's files
+//                  revoked    the removed servers' certificates, for its member
+//                  parcels/   see parcels.h
+//                  passing/   stores on their way in or out; emptied at each start
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+
+#include "server/cluster/peers/config.h"
+#include "server/log/log.h"
+#include "server/store/store.h"
+#include "wire/net/tls.h"
+
+namespace ahead::server::cluster {
+
+class Node {
+ public:
+  struct Options {
+    ClusterConfig config;
+    std::string data;
+    std::string credentials;
+    std::string client_address;
+    std::shared_ptr<Tls> tls;
+    // The server must end: it was removed from the cluster, or its disk has failed. On any thread.
+    std::function<void(Error)> failed;
+  };
+
+  // Call this before the process starts any thread.
+  static void prepare();
+  static Result<std::unique_ptr<Node>> start(Options options);
+  ~Node();
+
+  // The log to feed `store`, which peers may copy until that log is destroyed.
+  std::unique_ptr<Log> open_log(Store& store);
+
+  // Replaces the closed store in `folder` with a copy of a peer's. The old one stays if it fails.
+  Status replace_store(const std::string& folder, std::stop_token stop);
+
+ private:
+  struct Parts;
+  explicit Node(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace ahead::server::cluster

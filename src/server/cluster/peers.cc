@@ -1,0 +1,248 @@
+#include "server/cluster/peers.h"
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
+#include <thread>
+
+#include "base/log.h"
+#include "base/program.h"
+
+namespace ahead::server::cluster {
+namespace {
+
+constexpr int kTicksToFail = 8;
+// After a partition TCP would back off for minutes, where a new connection works at once.
+constexpr int kTicksToRedial = 8 * kTicksToFail;
+constexpr size_t kServiceThreads = 12;
+
+PeerReply reply_with(uint64_t id, Result<std::string> answer) {
+  if (answer) return {.id = id, .body = std::move(*answer)};
+  return {.id = id, .error = answer.error().code ?: EIO, .body = answer.error().message};
+}
+
+}  // namespace
+
+const Report* PeerView::find(ServerId id) const {
+  if (id == self.id) return &self;
+  const auto report = std::ranges::find(heard, id, &Report::id);
+  return report == heard.end() ? nullptr : &*report;
+}
+
+bool PeerView::majority(const std::function<bool(const Report&)>& agrees) const {
+  const size_t count = std::ranges::count_if(roster().seats, [&](const Seat& seat) {
+    return seat.votes && find(seat.id) && agrees(*find(seat.id));
+  });
+  return count >= roster().majority();
+}
+
+bool PeerView::hears_majority() const {
+  return majority([](const Report&) { return true; });
+}
+
+bool PeerView::majority_has_room() const {
+  return majority([](const Report& voter) { return !voter.full; });
+}
+
+std::string PeerView::silent_servers() const {
+  std::string text;
+  for (const Seat& seat : roster().seats) {
+    if (!find(seat.id)) text += concat(text.empty() ? "" : " and ", seat.id);
+  }
+  return text;
+}
+
+struct Peers::Threads {
+  asio::io_context io;
+  asio::steady_timer timer{io};
+  std::unique_ptr<Listener> listener;
+  asio::thread_pool workers{kServiceThreads};
+  std::thread poller;
+};
+
+Peers::Peers(const ClusterConfig& config, std::shared_ptr<Tls> tls, Report self)
+    : config_(config),
+      tls_(std::move(tls)),
+      threads_(std::make_shared<Threads>()),
+      self_(std::move(self)) {
+  adopt(Roster(self_.roster));
+}
+
+Status Peers::start(Service service) {
+  service_ = std::move(service);
+  const auto on_accept = [this](std::shared_ptr<Connection> connection) {
+    if (!connection->peer().is_server()) {
+      connection->close();
+      return Connection::Handlers{};
+    }
+    return Connection::Handlers{
+        .on_message = [=, this](std::string message) { on_call(connection, std::move(message)); },
+        .on_drained = [] {},
+        .on_close = [](Error) {}};
+  };
+  const std::string address = listening(config_.local(*Address::parse(config_.address()))).text();
+  auto listener =
+      Listener::open(threads_->io, tls_,
+                     {.address = address,
+                      .on_accept = on_accept,
+                      .most_connections = std::min(kMaxPeerConnections, most_descriptors() / 8)});
+  AHEAD_TRY(listener);
+  threads_->listener = std::move(*listener);
+  asio::post(threads_->io, [this] { tick(); });
+  threads_->poller = std::thread([this] {
+    pthread_setname_np(pthread_self(), "peers");
+    threads_->io.run();
+  });
+  return {};
+}
+
+void Peers::stop() {
+  threads_->io.stop();
+  if (threads_->poller.joinable()) threads_->poller.join();
+  threads_->workers.stop();
+  threads_->workers.join();
+}
+
+PeerView Peers::view() const {
+  std::lock_guard lock(mutex_);
+  PeerView view{.self = self_, .settled = true};
+  for (const auto& [id, peer] : peers_) {
+    if (peer.report) view.heard.push_back(*peer.report);
+    view.settled &= peer.tried;
+  }
+  return view;
+}
+
+void Peers::publish(const std::function<void(Report&)>& change) {
+  std::lock_guard lock(mutex_);
+  change(self_);
+  find_sequencer();
+}
+
+void Peers::learn(const Roster& roster) {
+  std::lock_guard lock(mutex_);
+  if (roster.version > self_.roster.version) adopt(roster);
+}
+
+void Peers::learn(Epoch epoch) {
+  publish([&](Report& self) {
+    if (epoch > self.epoch) {
+      self.epoch = epoch;
+      self.leading = false;
+    }
+  });
+}
+
+void Peers::learn_head(Position committed) {
+  std::lock_guard lock(mutex_);
+  self_.head = std::max(self_.head, committed);
+}
+
+Position Peers::head() const {
+  std::lock_guard lock(mutex_);
+  return self_.head;
+}
+
+std::shared_ptr<PeerLink> Peers::link(ServerId id) const {
+  std::lock_guard lock(mutex_);
+  return peers_.contains(id) ? peers_.at(id).link : nullptr;
+}
+
+void Peers::tick() {
+  std::lock_guard lock(mutex_);
+  for (auto& [id, peer] : peers_) {
+    if (!std::exchange(peer.asked, true)) {
+      peer.link->call(Question(AskReport{}), [this, id](auto body) { on_report(id, body); });
+    } else if (++peer.silent_ticks % kTicksToRedial == 0) {
+      peer.link->hang_up();
+    } else if (peer.silent_ticks >= kTicksToFail) {
+      if (peer.report) log_warning("server ", id, " has fallen silent");
+      peer.report.reset();
+      peer.tried = true;
+    }
+  }
+  find_sequencer();
+  threads_->timer.expires_after(config_.failure_timeout / kTicksToFail);
+  threads_->timer.async_wait([this](std::error_code) { tick(); });
+}
+
+void Peers::on_report(ServerId id, const Result<std::string>& body) {
+  std::lock_guard lock(mutex_);
+  if (!peers_.contains(id)) return;
+  Peer& peer = peers_[id];
+  auto report = body ? decode<Report>(*body) : std::nullopt;
+  if (report && report->id != id) report.reset();
+  if (peer.report && !body) log_warning("lost server ", id, ": ", body.error().message);
+  peer = {.link = peer.link, .report = report, .tried = true};
+  if (report) {
+    auto seen = std::ranges::find(self_.sightings, id, &Sighting::id);
+    if (seen == self_.sightings.end()) seen = self_.sightings.insert(seen, {.id = id});
+    seen->mark = std::max(seen->mark, report->mark);
+    self_.head = std::max(self_.head, report->head);
+    if (report->epoch > self_.epoch) {
+      self_.epoch = report->epoch;
+      self_.leading = false;
+    }
+    if (report->roster.version > self_.roster.version) adopt(report->roster);
+  }
+  find_sequencer();
+}
+
+void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string message) {
+  // The call borrows from these bytes.
+  const auto bytes = std::make_shared<const std::string>(std::move(message));
+  const auto call = decode<PeerCall>(*bytes);
+  if (!call) return connection->close();
+  if (call->version != kPeerProtocolVersion) {
+    const Error mismatch{EPROTO, concat("server ", config_.id, " speaks peer protocol ",
+                                        kPeerProtocolVersion, ", not ", call->version)};
+    return connection->send(encode(reply_with(call->id, mismatch)));
+  }
+  const bool wants_report = std::holds_alternative<AskReport>(call->request);
+  std::unique_lock lock(mutex_);
+  const auto serial = static_cast<uint64_t>(connection->peer().serial);
+  if (serial < self_.roster.next_id && self_.roster.was_removed(serial)) {
+    // The roster is all that it gets, so that it stops by itself.
+    const Error refusal{EINVAL, concat("server ", serial, "'s credentials have been revoked")};
+    const Report bare{.id = self_.id, .roster = self_.roster, .trouble = refusal.message};
+    return connection->send(
+        encode(wants_report ? reply_with(call->id, encode(bare)) : reply_with(call->id, refusal)));
+  }
+  if (wants_report) return connection->send(encode(reply_with(call->id, encode(self_))));
+  lock.unlock();
+  asio::post(threads_->workers, [=, this, borrowed = bytes] {
+    const PeerReply reply = reply_with(call->id, service_(call->request));
+    connection->send(encode(reply), reply.body.size() > kKiB ? Lane::bulk : Lane::urgent);
+  });
+}
+
+void Peers::adopt(const Roster& roster) {
+  self_.roster = roster;
+  std::erase_if(peers_, [&](const auto& entry) {
+    if (!roster.find(entry.first)) entry.second.link->hang_up();
+    return !roster.find(entry.first);
+  });
+  for (const Seat& seat : roster.seats) {
+    if (seat.id == self_.id || peers_.contains(seat.id)) continue;
+    peers_[seat.id].link = std::make_shared<PeerLink>(threads_->io, tls_, seat.address);
+  }
+}
+
+void Peers::find_sequencer() {
+  self_.sequencer = self_.leading ? self_.id : 0;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.report && peer.report->leading && peer.report->epoch == self_.epoch) {
+      self_.sequencer = id;
+    }
+  }
+}
+
+bool rest(std::stop_token stop, std::chrono::milliseconds time) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, time, [] { return false; });
+  return !stop.stop_requested();
+}
+
+}  // namespace ahead::server::cluster

@@ -1,0 +1,105 @@
+// This server's view of the others, and theirs of it. One thread, which never touches a disk, polls
+// every peer's Report and answers their polls. The methods may be called from any thread.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <stop_token>
+
+#include "server/cluster/peers/config.h"
+#include "server/cluster/peers/link.h"
+
+namespace ahead::server::cluster {
+
+// One moment's knowledge.
+struct PeerView {
+  Report self;
+  std::vector<Report> heard;  // from the other seats, within the failure timeout
+  bool settled = false;       // each of the others has answered, refused or timed out at least once
+
+  const Roster& roster() const { return self.roster; }
+  const Report* find(ServerId id) const;
+  // Whether this server, if it votes, and the voters that it hears, make a majority of which
+  // `agrees` holds.
+  bool majority(const std::function<bool(const Report&)>& agrees) const;
+  bool hears_majority() const;
+  bool majority_has_room() const;
+  // "2 and 3", for messages.
+  std::string silent_servers() const;
+};
+
+class Peers {
+ public:
+  // Answers every request but AskReport, on a pool of threads.
+  using Service = std::function<Result<std::string>(const PeerRequest&)>;
+
+  Peers(const ClusterConfig& config, std::shared_ptr<Tls> tls, Report self);
+  ~Peers() { stop(); }
+
+  Status start(Service service);
+  // Waits for the service's calls.
+  void stop();
+
+  PeerView view() const;
+  // Changes what this server says of itself. `change` runs under a lock.
+  void publish(const std::function<void(Report&)>& change);
+  // Ignored unless it is newer than what is known.
+  void learn(const Roster& roster);
+  void learn(Epoch epoch);
+  void learn_head(Position committed);
+  Position head() const;
+
+  // Null if there is no such seat.
+  std::shared_ptr<PeerLink> link(ServerId id) const;
+
+  // Waits for the answer for as long as the server is heard, up to `timeout`.
+  template <class R>
+  Result<typename R::Answer> await(ServerId id, Pending<R>& pending,
+                                   std::chrono::milliseconds timeout) const {
+    const auto step = config_.failure_timeout / 4;
+    while (!pending.ready_within(step) && view().find(id) && (timeout -= step).count() > 0)
+      continue;
+    return pending.wait({});
+  }
+  template <class R>
+  Result<typename R::Answer> ask(ServerId id, const R& request,
+                                 std::chrono::milliseconds timeout) const {
+    const auto peer = link(id);
+    if (!peer) return Error{EHOSTDOWN, "the server has been removed"};
+    Pending<R> pending = peer->ask(request);
+    return await(id, pending, timeout);
+  }
+
+ private:
+  struct Threads;
+  struct Peer {
+    std::shared_ptr<PeerLink> link;
+    std::optional<Report> report;  // dropped when it falls silent
+    bool asked = false;
+    bool tried = false;
+    // Silence is counted in this server's own ticks, so that its own pause is not the peer's.
+    int silent_ticks = 0;
+  };
+
+  void tick();
+  void on_report(ServerId id, const Result<std::string>& body);
+  void on_call(const std::shared_ptr<Connection>& connection, std::string message);
+  void adopt(const Roster& roster);
+  void find_sequencer();
+
+  const ClusterConfig& config_;
+  const std::shared_ptr<Tls> tls_;
+  const std::shared_ptr<Threads> threads_;
+  Service service_;
+
+  mutable std::mutex mutex_;
+  Report self_;
+  std::map<ServerId, Peer> peers_;
+};
+
+// Sleeps, unless asked to stop. Returns whether to go on.
+bool rest(std::stop_token stop, std::chrono::milliseconds time);
+
+}  // namespace ahead::server::cluster

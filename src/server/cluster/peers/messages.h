@@ -1,0 +1,190 @@
+// What servers, and an administrator's commands, ask of a server on its peer port.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "server/cluster/peers/roster.h"
+#include "server/log/log.h"
+
+namespace ahead::server::cluster {
+
+inline constexpr uint32_t kPeerProtocolVersion = 3;
+
+// A server's disk carries a mark that only ever rises. Its peers remember the highest they saw.
+struct Sighting {
+  ServerId id = 0;
+  uint64_t mark = 0;
+
+  bool operator==(const Sighting&) const = default;
+  AHEAD_FIELDS(id, mark)
+};
+
+// How a server is doing. Peers ask many times a second, which is also how they know it is alive.
+struct Report {
+  ServerId id = 0;
+  std::string client_address;
+  Roster roster;
+
+  bool trusted = false;  // nothing suggests that its disk is empty or old
+  bool founding = false;
+  uint64_t mark = 0;
+  std::vector<Sighting> sightings;
+
+  uint64_t tip_term = 0;  // where its etcd member's log ended when the server started
+  uint64_t tip_index = 0;
+  bool admitted = false;  // its member may run, and does not keep failing
+
+  bool member_made = false;
+  uint64_t member = 0;  // its etcd member's id, while that runs and is not a learner
+  bool votes = false;   // it has caught up, and is part of a working majority
+
+  bool informed = false;   // it has read the epoch and the roster from etcd since it started
+  Epoch epoch{};           // the newest that it knows of
+  bool leading = false;    // it is the sequencer of that epoch
+  ServerId sequencer = 0;  // whom it hears leading
+
+  bool full = false;  // its disk, nearly
+  bool store_open = false;
+  Position head = 0;  // committed, as far as it knows
+  Position applied = 0;
+  Position released = 0;
+
+  std::string trouble;  // what it waits for, if anything
+
+  uint64_t mark_of(ServerId server) const {
+    const auto seen = std::ranges::find(sightings, server, &Sighting::id);
+    return seen == sightings.end() ? 0 : seen->mark;
+  }
+
+  AHEAD_FIELDS(id, client_address, roster, trusted, founding, mark, sightings, tip_term, tip_index,
+               admitted, member_made, member, votes, informed, epoch, leading, sequencer, full,
+               store_open, head, applied, released, trouble)
+};
+
+struct Nothing {
+  AHEAD_FIELDS()
+};
+
+struct AskReport {
+  using Answer = Report;
+
+  AHEAD_FIELDS()
+};
+
+// Only the sequencer answers, once it has confirmed that it is one: no server had applied more than
+// this when the question arrived.
+struct AskHead {
+  using Answer = Position;
+
+  AHEAD_FIELDS()
+};
+
+// A parcel is part of the log that is too large for etcd. See server/cluster/parcels.h.
+struct ParcelName {
+  Position last = 0;  // it is needed until the log is trimmed this far
+  std::array<uint64_t, 2> hash{};
+
+  bool operator==(const ParcelName&) const = default;
+  AHEAD_FIELDS(last, hash)
+};
+
+// Answered once the parcel is durable.
+struct PutParcel {
+  using Answer = Nothing;
+  ParcelName name;
+  std::string_view bytes;
+
+  AHEAD_FIELDS(name, bytes)
+};
+
+struct GetParcel {
+  using Answer = std::string;
+  ParcelName name;
+
+  AHEAD_FIELDS(name)
+};
+
+// To mend a damaged one.
+struct GetChunk {
+  using Answer = std::string;
+  Hash hash;
+
+  AHEAD_FIELDS(hash)
+};
+
+struct SnapshotFile {
+  std::string path;  // within the store's folder
+  uint64_t size = 0;
+
+  bool operator==(const SnapshotFile&) const = default;
+  AHEAD_FIELDS(path, size)
+};
+
+struct Snapshot {
+  uint64_t lineage = 0;  // within one, tables of the same name are the same
+  std::vector<SnapshotFile> files;
+
+  AHEAD_FIELDS(lineage, files)
+};
+
+// Freezes the store's state for one borrower, in place of any that it had.
+struct LendSnapshot {
+  using Answer = Snapshot;
+  ServerId borrower = 0;
+
+  AHEAD_FIELDS(borrower)
+};
+
+struct ReadSnapshot {
+  using Answer = std::string;
+  ServerId borrower = 0;
+  std::string path;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+
+  AHEAD_FIELDS(borrower, path, offset, length)
+};
+
+struct ReturnSnapshot {
+  using Answer = Nothing;
+  ServerId borrower = 0;
+
+  AHEAD_FIELDS(borrower)
+};
+
+// Both of these are safe to repeat.
+struct AddServer {
+  using Answer = Roster;
+  std::string address;
+
+  AHEAD_FIELDS(address)
+};
+
+struct RemoveServer {
+  using Answer = Roster;
+  ServerId id = 0;
+
+  AHEAD_FIELDS(id)
+};
+
+using PeerRequest = std::variant<AskReport, PutParcel, GetParcel, GetChunk, LendSnapshot,
+                                 ReadSnapshot, ReturnSnapshot, AddServer, RemoveServer, AskHead>;
+
+struct PeerCall {
+  uint32_t version = kPeerProtocolVersion;
+  uint64_t id = 0;
+  PeerRequest request;
+
+  AHEAD_FIELDS(version, id, request)
+};
+
+struct PeerReply {
+  uint64_t id = 0;
+  int32_t error = 0;
+  std::string body;  // the encoded Answer, or the error's message
+
+  AHEAD_FIELDS(id, error, body)
+};
+
+}  // namespace ahead::server::cluster

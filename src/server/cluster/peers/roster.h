@@ -1,0 +1,47 @@
+// The servers of a cluster. etcd holds the true roster; each server remembers the newest it saw.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "wire/protocol/codec.h"
+
+namespace ahead::server::cluster {
+
+// Counts from 1, and is never used twice. 0 is nobody.
+using ServerId = uint32_t;
+
+struct Seat {
+  ServerId id = 0;
+  std::string address;  // "host:port", for peers
+  bool votes = false;   // false until a new or returning server has caught up
+
+  AHEAD_FIELDS(id, address, votes)
+};
+
+struct Roster {
+  uint64_t version = 0;  // 0: only a server's configuration says so
+  ServerId next_id = 1;
+  std::vector<Seat> seats;
+
+  const Seat* find(ServerId id) const {
+    const auto seat = std::ranges::find(seats, id, &Seat::id);
+    return seat == seats.end() ? nullptr : &*seat;
+  }
+  bool votes(ServerId id) const { return find(id) && find(id)->votes; }
+  bool was_removed(ServerId id) const { return id < next_id && !find(id); }
+  std::vector<ServerId> removed() const {
+    std::vector<ServerId> ids;
+    for (ServerId id = 1; id < next_id; id++) {
+      if (!find(id)) ids.push_back(id);
+    }
+    return ids;
+  }
+  size_t voters() const { return std::ranges::count(seats, true, &Seat::votes); }
+  size_t majority() const { return voters() / 2 + 1; }
+
+  AHEAD_FIELDS(version, next_id, seats)
+};
+
+}  // namespace ahead::server::cluster

@@ -1,0 +1,164 @@
+#include "server/cluster/snapshots.h"
+
+#include <fcntl.h>
+
+#include <deque>
+#include <filesystem>
+#include <random>
+#include <set>
+
+#include "base/clock.h"
+#include "base/durable.h"
+#include "base/fd.h"
+#include "base/log.h"
+
+namespace ahead::server::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kSliceBytes = 1 * kMiB;
+constexpr size_t kSlicesInFlight = 8;
+constexpr auto kPatience = 60s;
+// A round that took longer is followed by another, for what was written meanwhile.
+constexpr auto kShortRound = 5s;
+constexpr int kMaxRounds = 8;
+
+// The files that need not be fetched again.
+std::set<std::string> shared_tables(const Snapshot& held, const Snapshot& lent) {
+  std::set<std::string> tables, shared;
+  if (held.lineage != lent.lineage) return {};
+  for (const SnapshotFile& file : held.files) {
+    if (file.path.ends_with(".sst") || file.path.ends_with(".blob")) tables.insert(file.path);
+  }
+  for (const SnapshotFile& file : lent.files) {
+    if (tables.contains(file.path)) shared.insert(file.path);
+  }
+  return shared;
+}
+
+Status fetch_file(Peers& peers, ServerId source, const SnapshotFile& file,
+                  const std::string& folder, std::stop_token stop) {
+  const auto link = peers.link(source);
+  if (!link) return Error{EHOSTDOWN, "the server has been removed"};
+  if (file.path.find('/') != file.path.npos) return Error{EPROTO, "a malformed snapshot"};
+  const auto out = open_file(folder + "/" + file.path, O_WRONLY | O_CREAT | O_TRUNC);
+  AHEAD_TRY(out);
+  const ServerId self = peers.view().self.id;
+  std::deque<Pending<ReadSnapshot>> slices;
+  for (uint64_t asked = 0; asked < file.size || !slices.empty(); slices.pop_front()) {
+    if (stop.stop_requested()) return Error{ECANCELED, "the server is stopping"};
+    for (; asked < file.size && slices.size() < kSlicesInFlight; asked += kSliceBytes) {
+      const auto length = static_cast<uint32_t>(std::min(kSliceBytes, file.size - asked));
+      slices.push_back(link->ask(ReadSnapshot{self, file.path, asked, length}));
+    }
+    const auto bytes = peers.await(source, slices.front(), kPatience);
+    AHEAD_TRY(bytes);
+    AHEAD_TRY(write_all(out->get(), *bytes));
+    // Dirty pages must not pile up in front of etcd's fsyncs.
+    if (::sync_file_range(out->get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0)
+      return system_error(folder);
+  }
+  if (::fdatasync(out->get()) != 0) return system_error(folder);
+  return {};
+}
+
+}  // namespace
+
+void Lender::set_store(Store* store) {
+  std::lock_guard lock(store_mutex_);
+  store_ = store;
+  std::random_device random;
+  lineage_ = uint64_t{random()} << 32 | random();
+}
+
+Result<std::string> Lender::chunk(const Hash& hash) {
+  std::lock_guard lock(store_mutex_);
+  if (auto chunk = store_ ? store_->sound_chunk(hash) : std::nullopt)
+    return std::move(chunk->bytes);
+  return Error{ENOENT, "it has no sound copy of the chunk"};
+}
+
+Result<Snapshot> Lender::lend(ServerId borrower) {
+  std::lock_guard store_lock(store_mutex_);
+  if (!store_ || !store_->latest().sound()) return Error{EAGAIN, "its own store is not sound"};
+  take_back(borrower);
+  const std::string folder = folder_of(borrower);
+  AHEAD_TRY(store_->checkpoint(folder));
+  const auto names = list_folder(folder);
+  AHEAD_TRY(names);
+  Snapshot snapshot{.lineage = lineage_};
+  for (const std::string& name : *names) {
+    std::error_code why;
+    snapshot.files.push_back({name, std::filesystem::file_size(folder + "/" + name, why)});
+    if (why) return system_error(name, why);
+  }
+  std::lock_guard lock(mutex_);
+  loans_[borrower] = Clock::now();
+  return snapshot;
+}
+
+Result<std::string> Lender::read(const ReadSnapshot& request) {
+  if (request.length > kSliceBytes || request.path.find('/') != request.path.npos) {
+    return Error{EINVAL, "a malformed request"};
+  }
+  std::unique_lock lock(mutex_);
+  if (!loans_.contains(request.borrower)) return Error{ESTALE, "nothing is lent"};
+  loans_[request.borrower] = Clock::now();
+  const auto file = open_file(folder_of(request.borrower) + "/" + request.path, O_RDONLY);
+  lock.unlock();
+  AHEAD_TRY(file);
+  std::string bytes(request.length, '\0');
+  if (::pread(file->get(), bytes.data(), bytes.size(), request.offset) != request.length) {
+    return Error{EIO, "cannot read " + request.path};
+  }
+  return bytes;
+}
+
+void Lender::take_back(ServerId borrower) {
+  std::lock_guard lock(mutex_);
+  loans_.erase(borrower);
+  std::ignore = remove_tree(folder_of(borrower));
+}
+
+void Lender::take_back_abandoned() {
+  std::lock_guard lock(mutex_);
+  std::erase_if(loans_, [this](const auto& loan) {
+    return Clock::now() - loan.second > kPatience && remove_tree(folder_of(loan.first));
+  });
+}
+
+std::string Lender::folder_of(ServerId borrower) const { return concat(folder_, "/", borrower); }
+
+std::optional<std::string> borrow_chunk(Peers& peers, const Hash& hash) {
+  for (const Report& peer : peers.view().heard) {
+    if (auto bytes = peers.ask(peer.id, GetChunk{hash}, 5s)) return std::move(*bytes);
+  }
+  return std::nullopt;
+}
+
+Status borrow_store(Peers& peers, ServerId source, const std::string& folder,
+                    std::stop_token stop) {
+  AHEAD_TRY(remove_tree(folder));
+  AHEAD_TRY(make_folder(folder));
+  const ServerId self = peers.view().self.id;
+  Snapshot held;
+  for (int round = 0; round < kMaxRounds; round++) {
+    const auto began = Clock::now();
+    const auto lent = peers.ask(source, LendSnapshot{self}, kPatience);
+    AHEAD_TRY(lent);
+    const std::set<std::string> kept = shared_tables(held, *lent);
+    for (const SnapshotFile& file : held.files) {
+      if (!kept.contains(file.path)) AHEAD_TRY(remove_tree(folder + "/" + file.path));
+    }
+    for (const SnapshotFile& file : lent->files) {
+      if (!kept.contains(file.path)) AHEAD_TRY(fetch_file(peers, source, file, folder, stop));
+    }
+    held = *lent;
+    if (Clock::now() - began < kShortRound) break;
+  }
+  std::ignore = peers.ask(source, ReturnSnapshot{self}, 1s);
+  return sync_path(folder);
+}
+
+}  // namespace ahead::server::cluster

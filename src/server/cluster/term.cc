@@ -1,0 +1,273 @@
+#include "server/cluster/term.h"
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "server/cluster/roll_call.h"
+#include "server/log/stages.h"
+
+namespace ahead::server::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kGroupsInFlight = 6;
+constexpr uint64_t kPieceOverheadBytes = 1 * kKiB;  // about what a key costs etcd
+constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
+// This much travels as a parcel while a transaction is in flight. Transactions then stay small.
+constexpr size_t kEarlyParcelBytes = 32 * kKiB;
+constexpr size_t kCrowd = 6;
+constexpr auto kLeastCrowdedRound = 2ms;
+// After this many failure timeouts with no progress where another server has made some, that one
+// had better lead. Verdicts do not wait for the store at first, so it gets longer.
+constexpr int kHungDisk = 10, kHungStore = 16;
+constexpr const char* kAlone = "too many servers are silent, or stay out";
+
+// An idle sequencer confirms nothing to anybody, so it troubles etcd only when it may have to
+// resign.
+bool looks_secure(const PeerView& view, Epoch epoch) {
+  return view.self.epoch == epoch && view.majority(&Report::votes);
+}
+
+}  // namespace
+
+void Term::Shared::stir() {
+  std::lock_guard lock(mutex);
+  stirred = true;
+  to_commit.notify_one();
+}
+
+Term::Term(const Context& context, Epoch epoch, Head head, std::function<void(Position)> on_saved)
+    : context_(context),
+      epoch_(epoch),
+      on_saved_(std::move(on_saved)),
+      head_(head),
+      packed_(head),
+      committer_([this] { commit_loop(); }),
+      packer_([this] { pack_loop(); }),
+      confirmer_([this] { confirm_loop(); }) {}
+
+void Term::append(std::string entry) {
+  AHEAD_CHECK(entry.size() <= kMaxEntryBytes);
+  std::lock_guard lock(shared_->mutex);
+  if (queue_.empty()) queued_ = Clock::now();
+  queued_bytes_ += entry.size();
+  queue_.push_back(std::move(entry));
+  if (!committing_) return shared_->to_commit.notify_one();
+  parcel_due_ = queued_bytes_ > kEarlyParcelBytes;
+  if (parcel_due_) to_pack_.notify_one();
+}
+
+void Term::confirm(std::function<void()> done) {
+  std::lock_guard lock(shared_->mutex);
+  unconfirmed_.push_back(std::move(done));
+  to_confirm_.notify_one();
+}
+
+Result<std::vector<std::string>> Term::next_committed() {
+  std::unique_lock lock(shared_->mutex);
+  undelivered_for_.reset();
+  to_deliver_.wait(lock, [&] { return over_ || !committed_.empty(); });
+  if (committed_.empty()) return *over_;
+  undelivered_for_ = 0ms;
+  return std::exchange(committed_, {});
+}
+
+void Term::end(Error why) {
+  context_.peers.publish([&](Report& self) { self.leading &= self.epoch != epoch_; });
+  std::lock_guard lock(shared_->mutex);
+  if (!over_) over_ = std::move(why);
+  shared_->to_commit.notify_one();
+  to_pack_.notify_one();
+  to_confirm_.notify_one();
+  to_deliver_.notify_one();
+}
+
+void Term::commit_loop() {
+  pthread_setname_np(pthread_self(), "committer");
+  for (;;) {
+    auto ready = take_ready();
+    if (!ready) return end(ready.error());
+    const bool committed = ready->empty() || commit(std::move(*ready));
+
+    std::unique_lock lock(shared_->mutex);
+    if (!std::exchange(committing_, false)) {
+      shared_->to_commit.wait_for(lock, groups_in_flight_ == 0 ? 1h : 50ms,
+                                  [&] { return over_ || shared_->stirred || can_pack(); });
+    }
+    if (over_ || !committed) return;
+    shared_->stirred = false;
+  }
+}
+
+bool Term::commit(std::vector<Group> groups) {
+  std::vector<Piece> pieces;
+  for (Group& group : groups) pieces.push_back(std::move(group.piece));
+  const Clock::time_point began = Clock::now();
+  note_stage(Stage::ship, groups.front().packed, began);
+  if (!persist(
+          [&](auto timeout) { return context_.ledger.append(epoch_, head_, pieces, timeout); }))
+    return false;
+  note_stage(Stage::order, began);
+  head_ = pieces.back().end;
+  context_.peers.learn_head(head_.position);  // first, so that any read will wait for them
+  on_saved_(head_.position);
+
+  std::lock_guard lock(shared_->mutex);
+  for (Group& group : groups) std::ranges::move(group.entries, std::back_inserter(committed_));
+  to_deliver_.notify_one();
+  return true;
+}
+
+void Term::pack_loop() {
+  pthread_setname_np(pthread_self(), "packer");
+  for (;;) {
+    {
+      std::unique_lock lock(shared_->mutex);
+      to_pack_.wait(lock, [&] { return over_ || std::exchange(parcel_due_, false); });
+      if (over_) return;
+    }
+    std::lock_guard lock(packing_);
+    if (const auto ready = pack_and_ship(kEarlyParcelBytes); !ready) return end(ready.error());
+    shared_->stir();  // the transaction may have ended long since
+  }
+}
+
+Result<std::vector<Term::Group>> Term::take_ready() {
+  std::lock_guard packing(packing_);
+  const auto count = pack_and_ship(kInlinePieceBytes);
+  AHEAD_TRY(count);
+  std::vector<Group> ready;
+  for (; ready.size() < *count; groups_.pop_front()) ready.push_back(std::move(groups_.front()));
+  std::lock_guard lock(shared_->mutex);
+  groups_in_flight_ = groups_.size();
+  committing_ = !ready.empty();
+  return ready;
+}
+
+bool Term::can_pack() const { return !queue_.empty() && groups_in_flight_ < kGroupsInFlight; }
+
+Term::Entries Term::take_entries() {
+  std::lock_guard lock(shared_->mutex);
+  if (!can_pack()) return {};
+  note_stage(Stage::pack, queued_);
+  groups_in_flight_++;
+  parcel_due_ = false;
+  Entries entries;
+  uint64_t bytes = 0;
+  while (!queue_.empty() && entries.size() < kMaxPieceEntries && bytes < kGroupTargetBytes) {
+    bytes += entries.emplace_back(std::move(queue_.front())).size();
+    queue_.pop_front();
+  }
+  queued_bytes_ -= bytes;
+  return entries;
+}
+
+Term::Group Term::pack(Entries entries, Head after, size_t most_inline) {
+  std::string body = encode(entries);
+  const Head end{after.position + entries.size(), after.offset + body.size() + kPieceOverheadBytes};
+  Group group{.entries = std::move(entries), .piece = {.first = after.position + 1, .end = end}};
+  if (body.size() <= most_inline) {
+    group.piece.body = std::move(body);
+    return group;
+  }
+  const auto stir = [shared = shared_] { shared->stir(); };
+  for (size_t at = 0; at < body.size(); at += kParcelBytes) {
+    const auto shipment =
+        std::make_shared<Shipment>(end.position, body.substr(at, kParcelBytes), stir);
+    group.piece.parcels.push_back(shipment->name());
+    group.shipments.push_back(shipment);
+  }
+  return group;
+}
+
+Result<size_t> Term::pack_and_ship(size_t most_inline) {
+  if (Entries entries = take_entries(); !entries.empty()) {
+    packed_ = groups_.emplace_back(pack(std::move(entries), packed_, most_inline)).piece.end;
+  }
+  std::optional<PeerView> view;
+  size_t ready = groups_.size();
+  for (size_t i = 0; i < groups_.size(); i++) {
+    for (const auto& shipment : groups_[i].shipments) {
+      if (!view) view = context_.peers.view();
+      const auto arrived = shipment->arrived(*view);
+      AHEAD_TRY(arrived);
+      if (*arrived) continue;
+      if (shipment->is_stuck_here(view->self.id, kHungDisk * context_.config.failure_timeout)) {
+        return Error{ECANCELED, "its disk has hung"};
+      }
+      context_.parcels.ship(shipment, *view);
+      ready = std::min(ready, i);
+    }
+  }
+  return ready;
+}
+
+void Term::confirm_loop() {
+  pthread_setname_np(pthread_self(), "confirmer");
+  const auto interval = context_.config.failure_timeout / 2;
+  const auto check = [this](auto timeout) -> Result<bool> {
+    const auto current = context_.ledger.control(timeout);
+    AHEAD_TRY(current);
+    context_.peers.learn_head(current->head.position);
+    if (current->epoch != epoch_) context_.peers.learn(current->epoch);
+    return current->epoch == epoch_;
+  };
+  RollCall roll_call(context_.peers);
+  for (auto next_review = Clock::now() + interval;;) {
+    std::unique_lock lock(shared_->mutex);
+    to_confirm_.wait_until(lock, next_review, [&] { return over_ || !unconfirmed_.empty(); });
+    if (over_) return;
+    const auto waiting = std::exchange(unconfirmed_, {});
+    lock.unlock();
+    const Clock::time_point began = Clock::now();
+    const bool review = began >= next_review;
+    const bool uncontested = waiting.empty() ? looks_secure(context_.peers.view(), epoch_)
+                                             : roll_call.finds_no_successor(epoch_);
+    if (!uncontested && !persist(check)) return;
+    for (const auto& done : waiting) done();
+    // Each round costs a message to every server, so a crowd shares fewer of them.
+    if (waiting.size() >= kCrowd) std::this_thread::sleep_until(began + kLeastCrowdedRound);
+    if (!review) continue;
+    next_review = Clock::now() + interval;
+    if (const char* why = reason_to_resign(interval)) return end({ECANCELED, why});
+  }
+}
+
+const char* Term::reason_to_resign(std::chrono::milliseconds elapsed) {
+  const PeerView view = context_.peers.view();
+  // An etcd that is not the cluster's own can keep its majority when the servers have lost theirs.
+  alone_for_ = view.majority(&Report::admitted) ? 0ms : alone_for_ + elapsed;
+  if (alone_for_ > 4 * context_.config.failure_timeout) return kAlone;
+  if (view.self.full && view.majority_has_room()) return "its disk is nearly full";
+  const bool behind = std::ranges::any_of(
+      view.heard, [&](const Report& peer) { return peer.applied > view.self.applied; });
+  std::lock_guard lock(shared_->mutex);
+  if (!undelivered_for_ || !behind) return nullptr;
+  *undelivered_for_ += elapsed;
+  return *undelivered_for_ > kHungStore * context_.config.failure_timeout ? "its store has hung"
+                                                                          : nullptr;
+}
+
+bool Term::persist(const std::function<Result<bool>(etcd::Timeout)>& attempt) {
+  const auto patience = context_.config.failure_timeout;
+  for (etcd::Timeout spent = 0ms;;) {
+    // etcd drops requests in an election without a word, so the first tries are short.
+    const etcd::Timeout timeout = std::max(patience * 2 / 3, spent / 2);
+    const auto began = Clock::now();
+    const Result<bool> current = attempt(timeout);
+    if (current && !*current) end({ECANCELED, "another server has taken over"});
+    if (current) return *current;
+
+    std::this_thread::sleep_for(5ms);
+    // Capped, so that a pause of this process is not held against etcd.
+    spent += std::min(timeout, duration_cast<etcd::Timeout>(Clock::now() - began));
+    if (spent > patience && !context_.peers.view().majority(&Report::admitted)) {
+      end({ECANCELED, kAlone});
+    }
+    if (spent > 20 * patience) end({ECANCELED, current.error().message});
+    std::lock_guard lock(shared_->mutex);
+    if (over_) return false;
+  }
+}
+
+}  // namespace ahead::server::cluster

@@ -1,0 +1,86 @@
+// One epoch as sequencer. One thread packs entries into pieces and commits them, with a single
+// transaction in flight. While it waits for etcd, a second sends off whatever has grown to a
+// parcel. A third confirms the epoch, on request and when idle.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <thread>
+
+#include "base/clock.h"
+#include "server/cluster/context.h"
+
+namespace ahead::server::cluster {
+
+class Term {
+ public:
+  // `on_saved` hears where the log ends as soon as that has committed.
+  Term(const Context& context, Epoch epoch, Head head, std::function<void(Position)> on_saved);
+  ~Term() { end({ECANCELED, "the server is stopping"}); }
+
+  Epoch epoch() const { return epoch_; }
+  void append(std::string entry);
+  void confirm(std::function<void()> done);
+
+  // Waits for the next entries to commit. After the last of them it says why the term is over:
+  // ECANCELED, unless this server cannot go on.
+  Result<std::vector<std::string>> next_committed();
+  void end(Error why);
+
+ private:
+  using Entries = std::vector<std::string>;
+  struct Group {
+    Entries entries;
+    Piece piece;
+    Clock::time_point packed = Clock::now();
+    std::vector<std::shared_ptr<Shipment>> shipments;
+  };
+  // Shipments may outlive the term.
+  struct Shared {
+    void stir();  // has the committing thread look at the groups again
+
+    std::mutex mutex;
+    std::condition_variable to_commit;
+    bool stirred = false;
+  };
+
+  void commit_loop();
+  bool commit(std::vector<Group> groups);
+  void pack_loop();
+  Result<std::vector<Group>> take_ready();
+  // Under `packing_`. Returns how many of the first groups are ready to commit.
+  Result<size_t> pack_and_ship(size_t most_inline);
+  bool can_pack() const;
+  Entries take_entries();
+  Group pack(Entries entries, Head after, size_t most_inline);
+  void confirm_loop();
+  const char* reason_to_resign(std::chrono::milliseconds elapsed);
+  // Tries until etcd says whether the epoch is current, or for too long. False ends the term.
+  bool persist(const std::function<Result<bool>(etcd::Timeout)>& attempt);
+
+  const Context context_;
+  const Epoch epoch_;
+  const std::function<void(Position)> on_saved_;
+  Head head_;                              // the committing thread's
+  std::chrono::milliseconds alone_for_{};  // the confirming thread's
+
+  std::mutex packing_;  // taken before the shared one
+  std::deque<Group> groups_;
+  Head packed_;
+
+  const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+  std::condition_variable to_pack_, to_confirm_, to_deliver_;
+  std::deque<std::string> queue_;
+  Clock::time_point queued_;  // its first
+  size_t queued_bytes_ = 0;
+  size_t groups_in_flight_ = 0;
+  bool committing_ = false, parcel_due_ = false;
+  std::vector<std::function<void()>> unconfirmed_;
+  Entries committed_;
+  std::optional<std::chrono::milliseconds> undelivered_for_;
+  std::optional<Error> over_;
+
+  std::jthread committer_, packer_, confirmer_;
+};
+
+}  // namespace ahead::server::cluster

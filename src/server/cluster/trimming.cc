@@ -1,0 +1,50 @@
+#include "server/cluster/trimming.h"
+
+namespace ahead::server::cluster {
+
+using namespace std::chrono_literals;
+
+Position trim_point(const PeerView& view, const std::map<ServerId, Position>& last_released,
+                    uint64_t retained, uint64_t limit) {
+  std::vector<Position> held;
+  Position wanted = UINT64_MAX;
+  for (const Seat& seat : view.roster().seats) {
+    const Report* server = view.find(seat.id);
+    if (server && server->store_open && seat.votes) held.push_back(server->released);
+    if (server && retained <= 4 * limit) wanted = std::min(wanted, server->released);
+    if (!server && retained <= limit) {
+      wanted = std::min(wanted, last_released.contains(seat.id) ? last_released.at(seat.id) : 0);
+    }
+  }
+  if (held.size() < view.roster().majority()) return 0;
+  std::ranges::sort(held, std::greater());
+  return std::min(wanted, held[view.roster().majority() - 1]);
+}
+
+Status Trimmer::turn(std::stop_token stop) {
+  const PeerView view = context_.peers.view();
+  for (const Report& peer : view.heard) last_released_[peer.id] = peer.released;
+  const auto control = context_.ledger.control(500ms);
+  AHEAD_TRY(control);
+  context_.peers.learn(control->roster);
+  context_.peers.learn(control->epoch);
+  context_.peers.publish([](Report& self) { self.informed = true; });
+
+  // Until its own store holds them, this server may need the parcels for a peer's sake.
+  const Position sweepable = std::min(control->trimmed, view.self.released);
+  context_.parcels.sweep(sweepable);  // at every turn, since a parcel may arrive after its trimming
+
+  if (!view.self.leading || control->trimmed == control->head.position) return {};
+  const auto retained = context_.ledger.retained_bytes(*control);
+  AHEAD_TRY(retained);
+  const Position point =
+      trim_point(view, last_released_, *retained, context_.config.retained_bytes);
+  for (Position trimmed = control->trimmed; trimmed < point && rest(stop, 5ms);) {
+    const auto reached = context_.ledger.trim(view.self.epoch, trimmed, point);
+    AHEAD_TRY(reached);
+    trimmed = *reached;
+  }
+  return {};
+}
+
+}  // namespace ahead::server::cluster

@@ -1,0 +1,26 @@
+// Keeps the log short.
+#pragma once
+
+#include "server/cluster/context.h"
+
+namespace ahead::server::cluster {
+
+// How far the log may be trimmed. A majority's stores always hold what goes. It is kept longer for
+// the others, to spare them a copy of the store: up to `limit` bytes for a server that is away, and
+// four times that for one that is catching up.
+Position trim_point(const PeerView& view, const std::map<ServerId, Position>& last_released,
+                    uint64_t retained, uint64_t limit);
+
+class Trimmer {
+ public:
+  explicit Trimmer(const Context& context) : context_(context) {}
+
+  // Every server hears etcd's news and drops its old parcels, and the sequencer trims etcd.
+  Status turn(std::stop_token stop);
+
+ private:
+  const Context context_;
+  std::map<ServerId, Position> last_released_;
+};
+
+}  // namespace ahead::server::cluster

@@ -1,0 +1,255 @@
+#include "server/frontend/attendant.h"
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+
+#include "base/log.h"
+#include "server/log/stages.h"
+#include "server/sequencer/truth.h"
+#include "wire/content/abridge.h"
+
+namespace ahead::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMessageOverheadBytes = 2 * kKiB;
+// Bulk answers stop at kSendBacklogBytes, so only a client that does not read gets this far.
+constexpr size_t kNotReadingBytes = 8 * kSendBacklogBytes;
+
+std::string why_not(const Guidance& guidance) {
+  return guidance.trouble.empty() ? "it is not the sequencer" : guidance.trouble;
+}
+
+bool is_a_batch(uint32_t kind) {
+  return kind == ToServer(Batch{}).index() || kind == ToServer(AbridgedBatch{}).index();
+}
+
+size_t bytes_beside_steps(std::string_view message) {
+  Decoder decode(message);
+  uint32_t kind = 0;
+  Batch head;
+  std::string_view steps;
+  decode(kind);
+  if (is_a_batch(kind)) decode(head.stream, head.id, head.after, steps);
+  return message.size() - steps.size();
+}
+
+}  // namespace
+
+Attendant::Attendant(Services& services, std::shared_ptr<Connection> connection)
+    : services_(services), connection_(std::move(connection)) {
+  caller_->user = connection_->peer().user;
+  caller_->is_server = connection_->peer().is_server();
+  services_.counters.connections++;
+}
+
+Attendant::~Attendant() {
+  services_.counters.connections--;
+  services_.counters.unanswered_bytes -= unanswered_bytes_;
+}
+
+Connection::Handlers Attendant::handlers(std::function<void()> on_close) {
+  const auto self = shared_from_this();
+  return {.on_message = [self](std::string bytes) { self->receive(std::move(bytes)); },
+          .on_drained =
+              [self] {
+                self->regulate();
+                self->run_fetches();
+              },
+          .on_close =
+              [self, on_close](const Error&) {
+                self->closed();
+                on_close();
+              }};
+}
+
+void Attendant::later(const std::weak_ptr<Attendant>& weak, std::function<void(Attendant&)> call) {
+  auto self = weak.lock();
+  if (!self) return;
+  asio::io_context& io = self->connection_->io();
+  asio::post(io, [self = std::move(self), call = std::move(call)] {
+    if (!self->closed_) call(*self);
+  });
+}
+
+void Attendant::receive(std::string bytes) {
+  // A Hello of another version may not decode, so its version is looked at first.
+  uint32_t kind = 0, version = 0;
+  Decoder{bytes}(kind, version);
+  if (kind == 0 && version != kProtocolVersion) {
+    return refuse(
+        concat("the client speaks protocol ", version, " and the server ", kProtocolVersion), true);
+  }
+  // Decoded, a list of tiny items is many times larger.
+  if (bytes.size() > kMaxRequestBytes && bytes_beside_steps(bytes) > kMaxRequestBytes) {
+    return refuse("a message is too large");
+  }
+  auto message = decode<ToServer>(bytes);
+  if (!message) return refuse("a message is malformed");
+  dispatch(std::move(*message), issue_ticket(bytes.size()));
+}
+
+void Attendant::dispatch(ToServer message, Ticket ticket) {
+  if (const auto* ping = std::get_if<Ping>(&message)) {
+    pong(*ping);
+  } else if (const auto* hello = std::get_if<Hello>(&message)) {
+    return greet(*hello, std::move(ticket));
+  } else if (auto* asked = std::get_if<Request>(&message);
+             asked && !term_ && any_server_answers(asked->question)) {
+    return queue_fetch(std::move(*asked), std::move(ticket));
+  } else if (const auto* wish = std::get_if<Subscribe>(&message)) {
+    subscribe(*wish, std::move(ticket));
+  } else if (std::holds_alternative<Unsubscribe>(message)) {
+    end_stream();
+  } else if (const auto* watched = std::get_if<Watch>(&message)) {
+    watch(watched->folders);
+  } else if (!welcomed_) {
+    return refuse("a message came before the welcome");
+  } else if (const auto* abridged = std::get_if<AbridgedBatch>(&message)) {
+    Batch whole = unabridge(*abridged, [this](const Hash& hash) -> Result<std::string> {
+      if (auto chunk = services_.store.latest().read(chunk_key(hash))) return std::move(*chunk);
+      return Error{ENOENT};
+    });
+    return pass_on(std::move(whole), std::move(ticket));
+  } else if (auto* batch = std::get_if<Batch>(&message)) {
+    return pass_on(std::move(*batch), std::move(ticket));
+  } else if (auto* request = std::get_if<Request>(&message);
+             request && !Sequencer::answers(*request)) {
+    queue_fetch(std::move(*request), std::move(ticket));
+  } else {
+    return to_sequencer(std::move(message), std::move(ticket));
+  }
+  // The sequencer sees none of those, but must know that the session lives.
+  if (const auto now = connection_->last_heard(); welcomed_ && now > vouched_ + 250ms) {
+    vouched_ = now;
+    term_->submit({caller_, Ping{}});
+  }
+}
+
+void Attendant::greet(const Hello& hello, Ticket ticket) {
+  if (term_) return refuse("a second hello");
+  const Standing standing = services_.standing();
+  term_ = standing.term;
+  if (!term_) return refuse(why_not(standing.guidance));
+  session_ = hello.session;
+  to_sequencer(hello, std::move(ticket));
+}
+
+void Attendant::pong(const Ping& ping) {
+  const Standing standing = services_.standing();
+  Pong pong{.sent = ping.sent, .now = wall_time().count()};
+  if (standing.term) {
+    pong.epoch = static_cast<uint64_t>(standing.term->epoch());
+  } else {
+    pong.sequencer = standing.guidance.sequencer;
+    pong.reason = standing.guidance.trouble;
+  }
+  connection_->send(encode(ToClient{pong}));
+}
+
+void Attendant::pass_on(Batch batch, Ticket ticket) {
+  if (turnstile_.lets_by(batch)) return to_sequencer(std::move(batch), std::move(ticket));
+  const StreamId stream = batch.stream;
+  const size_t id = batch.id, bytes = batch.steps.size();
+  const auto waiting = std::make_shared<Batch>(std::move(batch));
+  ticket = issue_ticket(bytes);  // it may have been abridged
+  turnstile_.enter(stream, id, bytes,
+                   [this, waiting, ticket] { to_sequencer(std::move(*waiting), ticket); });
+}
+
+void Attendant::to_sequencer(ToServer message, Ticket ticket) {
+  if (std::holds_alternative<Hello>(message)) ticket.reset();  // its Respond is kept for good
+  const Clock::time_point arrived = Clock::now();
+  Work work{caller_, std::move(message)};
+  if (work.batch()) {
+    work.wants = Wants::of(*work.batch());
+    ticket = issue_ticket(work.batch()->steps.size() + work.wants.bytes());
+  }
+  work.respond = [self = weak_from_this(), ticket, arrived](ToClient answer) {
+    later(self, [answer = std::move(answer), ticket, arrived,
+                 given = Clock::now()](Attendant& attendant) mutable {
+      note_stage(Stage::answer, given);
+      note_stage(Stage::whole, arrived);
+      attendant.deliver(std::move(answer));
+    });
+  };
+  services_.log.confirm(term_->epoch(), [term = term_, work = std::move(work), arrived]() mutable {
+    note_stage(Stage::confirm, arrived);
+    term->submit(std::move(work));
+  });
+}
+
+void Attendant::deliver(ToClient message) {
+  if (const auto* refusal = std::get_if<Refusal>(&message)) return refuse(refusal->reason);
+  if (auto* welcome = std::get_if<Welcome>(&message)) {
+    welcome->now = wall_time().count();
+    const uint32_t crowd = services_.counters.connections;
+    if (crowd > services_.config.spread_above) welcome->crowd = crowd;
+    welcomed_ = true;
+    begin_stream(session_);
+  }
+  if (auto* judgement = std::get_if<Judgement>(&message)) {
+    turnstile_.leave(judgement->verdict.stream, judgement->verdict.id);
+    add_small_contents(services_.store.latest(), judgement->facts);
+    if (subscribed_) watch(folders_told(*judgement));
+  }
+  std::string bytes = encode(message);
+  if (bytes.size() > kMaxMessageBytes) return refuse("a batch was too large to answer");
+  connection_->send(std::move(bytes));
+}
+
+void Attendant::refuse(const std::string& reason, bool final) {
+  const Guidance guidance = services_.standing().guidance;
+  if (final) log_warning("refused ", connection_->peer_address(), ": ", reason);
+  connection_->send(encode(ToClient{Refusal{final, reason, guidance.sequencer, guidance.servers}}));
+  connection_->finish();
+}
+
+void Attendant::end_term(const Term* term) {
+  later(weak_from_this(), [term](Attendant& self) {
+    if (self.term_.get() == term) self.refuse(why_not(self.services_.standing().guidance));
+  });
+}
+
+void Attendant::closed() {
+  closed_ = true;
+  turnstile_ = {};
+  end_stream();
+  if (!term_) return;
+  // This goes the way of its messages, so as to come after them.
+  services_.log.confirm(term_->epoch(),
+                        [term = term_, caller = caller_] { term->submit({caller}); });
+}
+
+Attendant::Ticket Attendant::issue_ticket(size_t bytes) {
+  bytes += kMessageOverheadBytes;
+  unanswered_bytes_ += bytes;
+  services_.counters.unanswered_bytes += bytes;
+  regulate();
+  return {nullptr, [weak = weak_from_this(), bytes](void*) {
+            const auto self = weak.lock();
+            if (!self) return;
+            self->unanswered_bytes_ -= bytes;
+            self->services_.counters.unanswered_bytes -= bytes;
+            if (self->paused_) later(weak, &Attendant::regulate);
+          }};
+}
+
+void Attendant::regulate() {
+  // When the server as a whole is full, each client may still have one message in hand.
+  const auto must_wait = [this] {
+    const bool crowded = services_.counters.unanswered_bytes > kMaxUnansweredBytesInAll;
+    const bool roomy = services_.counters.unanswered_bytes < kMaxUnansweredBytesInAll / 2;
+    const size_t extra = roomy ? std::min(turnstile_.bytes(), kBulkWindowBytes) : 0;
+    return unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes + extra) ||
+           connection_->queued_bytes() > kNotReadingBytes;
+  };
+  if (!paused_ && !must_wait()) return;
+  paused_ = true;  // before looking again, so that no ticket's end goes unnoticed
+  if (must_wait()) return connection_->pause_reading();
+  paused_ = false;
+  connection_->resume_reading();
+}
+
+}  // namespace ahead::server

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <list>
+
+#include "base/clock.h"
+#include "server/frontend/reading/answer.h"
+#include "server/frontend/services.h"
+#include "server/sequencer/thread/turnstile.h"
+#include "wire/protocol/watching.h"
+
+namespace ahead::server {
+
+// Serves one client's connection, on that connection's thread. It passes batches to the sequencer
+// and fetches to the readers, and stops reading while too much is unanswered.
+class Attendant : public std::enable_shared_from_this<Attendant> {
+ public:
+  Attendant(Services& services, std::shared_ptr<Connection> connection);
+  ~Attendant();
+
+  Connection::Handlers handlers(std::function<void()> on_close);
+
+  // Safe on any thread.
+  void end_term(const Term* term);
+  Serial serial() const { return connection_->peer().serial; }
+  void close() { connection_->close(); }
+
+ private:
+  // A message counts as unanswered for as long as its ticket lives.
+  using Ticket = std::shared_ptr<void>;
+
+  struct Job {
+    Request request;
+    Ticket ticket;
+    Answer answer;
+    bool ready = false;  // the store is new enough, and no reader has it
+  };
+  struct Jobs {
+    std::list<Job> all;  // oldest first
+    size_t running = 0;
+  };
+  using JobRef = std::list<Job>::iterator;
+
+  void receive(std::string bytes);
+  void dispatch(ToServer message, Ticket ticket);
+  void greet(const Hello& hello, Ticket ticket);
+  void pong(const Ping& ping);
+  void pass_on(Batch batch, Ticket ticket);
+  void to_sequencer(ToServer message, Ticket ticket);
+  void deliver(ToClient message);
+  void refuse(const std::string& reason, bool final = false);
+  void closed();
+
+  // Runs `call` once the store shows all that has been saved, or that anybody has been shown.
+  void once_current(std::function<void(Attendant&)> call);
+  void queue_fetch(Request request, Ticket ticket);
+  void run_fetches();
+  void read_reply(JobRef job);
+  void subscribe(const Subscribe& wish, Ticket ticket);
+  void begin_stream(SessionId session);
+  void end_stream();
+  void watch(const std::vector<Ino>& folders);
+
+  Ticket issue_ticket(size_t bytes);
+  void regulate();
+  // Runs `call` on the connection's thread, unless the connection has closed.
+  static void later(const std::weak_ptr<Attendant>& self, std::function<void(Attendant&)> call);
+
+  Services& services_;
+  const std::shared_ptr<Connection> connection_;
+  const std::shared_ptr<Caller> caller_ = std::make_shared<Caller>();
+  std::shared_ptr<Term> term_;  // from the Hello on
+  SessionId session_{};
+  bool welcomed_ = false;
+  bool closed_ = false;
+  Clock::time_point vouched_;  // when the sequencer last heard from it
+
+  Turnstile turnstile_;
+
+  Jobs jobs_[2];  // by whether they are bulk
+  bool subscribed_ = false;
+  std::shared_ptr<ChangeStream::Watcher> watcher_;  // once the stream has begun
+  absl::flat_hash_set<Ino> watched_;
+  std::atomic<size_t> unanswered_bytes_ = 0;
+  std::atomic<bool> paused_ = false;
+};
+
+}  // namespace ahead::server

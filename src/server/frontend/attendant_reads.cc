@@ -1,0 +1,105 @@
+// What any server does for a client, the sequencer or not: fetches, and the change stream.
+#include <asio/post.hpp>
+
+#include "server/frontend/attendant.h"
+
+namespace ahead::server {
+
+void Attendant::once_current(std::function<void(Attendant&)> call) {
+  services_.log.catch_up([self = weak_from_this(), call = std::move(call)](bool current) mutable {
+    if (!current) call = [](Attendant& attendant) { attendant.refuse("this server is behind"); };
+    later(self, std::move(call));
+  });
+}
+
+void Attendant::queue_fetch(Request request, Ticket ticket) {
+  services_.counters.requests++;
+  std::list<Job>& jobs = jobs_[request.bulk].all;
+  const JobRef job = jobs.insert(jobs.end(), {std::move(request), std::move(ticket)});
+  once_current([job](Attendant& self) {
+    job->ready = true;
+    self.run_fetches();
+  });
+}
+
+void Attendant::run_fetches() {
+  for (const bool bulk : {false, true}) {
+    Jobs& jobs = jobs_[bulk];
+    if (connection_->queued_bytes() >= (bulk ? 1 : 4) * kSendBacklogBytes) return;
+    for (JobRef job = jobs.all.begin(); job != jobs.all.end(); ++job) {
+      if (jobs.running == kMaxFetchesAtOnce) break;
+      if (!std::exchange(job->ready, false)) continue;
+      jobs.running++;
+      asio::post(services_.readers, [self = shared_from_this(), job] { self->read_reply(job); });
+    }
+  }
+}
+
+// On a reader's thread.
+void Attendant::read_reply(JobRef job) {
+  const Request& request = job->request;
+  if (!job->answer) job->answer = begin_answer(services_.store, caller_->user, request.question);
+  Reply reply = job->answer();
+  if (!services_.store.latest().sound()) return close();
+  reply.id = request.id;
+  const bool more = reply.more, bulk = request.bulk;
+  std::vector<Ino> folders = folders_told(reply);
+  std::string bytes = encode(ToClient{std::move(reply)});
+  services_.counters.reply_bytes += bytes.size();
+  connection_->send(std::move(bytes), bulk ? Lane::bulk : Lane::urgent);
+
+  later(weak_from_this(), [=, folders = std::move(folders)](Attendant& self) {
+    self.watch(folders);
+    self.jobs_[bulk].running--;
+    if (more) {
+      job->ready = true;
+    } else {
+      self.jobs_[bulk].all.erase(job);
+    }
+    self.run_fetches();
+  });
+}
+
+void Attendant::subscribe(const Subscribe& wish, Ticket ticket) {
+  subscribed_ = true;
+  once_current([wish, ticket](Attendant& self) {
+    const auto share = self.services_.store.latest().get(share_key());
+    if (!share || share->cluster != wish.cluster) return self.refuse("this is another share");
+    if (!self.subscribed_) return;
+    self.begin_stream(wish.session);
+    self.connection_->send(encode(ToClient{Changes{}}));
+  });
+}
+
+void Attendant::begin_stream(SessionId session) {
+  if (watcher_) return;
+  subscribed_ = true;
+  watcher_.reset(new ChangeStream::Watcher{connection_, session});
+  watched_.insert(Ino::root);
+  services_.changes.watch(watcher_, {watched_.begin(), watched_.end()});
+}
+
+void Attendant::end_stream() {
+  if (watcher_) services_.changes.forget(std::exchange(watcher_, {}));
+  subscribed_ = false;
+  watched_ = {};
+}
+
+void Attendant::watch(const std::vector<Ino>& folders) {
+  if (!subscribed_) return;
+  std::vector<Ino> added;
+  for (const Ino folder : folders) {
+    if (watched_.contains(folder)) continue;
+    // At the limit it starts afresh, and the folders in use are soon watched again.
+    if (watched_.size() >= kMaxWatches) {
+      if (watcher_) services_.changes.forget(watcher_);
+      watched_.clear();
+      added.clear();
+    }
+    watched_.insert(folder);
+    added.push_back(folder);
+  }
+  if (watcher_ && !added.empty()) services_.changes.watch(watcher_, std::move(added));
+}
+
+}  // namespace ahead::server

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+#include <thread>
+
+#include "base/config/config.h"
+#include "base/limits.h"
+
+namespace ahead::server {
+
+// See docs/server.md.
+struct ServerConfig {
+  std::string listen;
+  std::string data;
+  std::string credentials;
+  std::string metrics;  // "host:port"; empty for none
+  uint64_t cache_size = 1 * kGiB;
+  unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1u, 8u);
+  unsigned spread_above = 64;  // connections
+  unsigned max_connections_per_user = 1024;
+  std::chrono::nanoseconds lock_lease = std::chrono::seconds(60);
+  std::chrono::nanoseconds orphan_grace = std::chrono::minutes(10);
+  std::chrono::nanoseconds sweep_every = std::chrono::minutes(10);
+  uint32_t root_owner = ::geteuid();
+  uint32_t root_group = ::getegid();
+
+  // Leaves finish() to the caller, who may read more.
+  void read(ConfigFile& file);
+
+  // The cache is shared by the store's blocks and the sequencer's rows.
+  uint64_t store_cache_bytes() const { return cache_size / 4; }
+  uint64_t row_cache_bytes() const { return cache_size - store_cache_bytes(); }
+};
+
+}  // namespace ahead::server

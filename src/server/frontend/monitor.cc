@@ -1,0 +1,115 @@
+#include "server/frontend/monitor.h"
+
+#include <asio/read_until.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/write.hpp>
+
+#include "base/log.h"
+#include "server/log/stages.h"
+#include "wire/net/acceptor.h"
+
+namespace ahead::server {
+namespace {
+
+using asio::ip::tcp;
+using namespace std::chrono_literals;
+
+std::string http(std::string_view status, const std::string& body) {
+  return concat("HTTP/1.1 ", status, "\r\nContent-Type: text/plain; version=0.0.4\r\n",
+                "Content-Length: ", body.size(), "\r\nConnection: close\r\n\r\n", body);
+}
+
+}  // namespace
+
+struct Monitor::Exchange {
+  explicit Exchange(const asio::any_io_executor& io) : socket(io), timer(io) {}
+
+  tcp::socket socket;
+  asio::steady_timer timer;
+  std::string bytes;
+};
+
+Result<std::unique_ptr<Monitor>> Monitor::open(asio::io_context& io, const std::string& address,
+                                               Services& services) {
+  auto acceptor = listen_on(io.get_executor(), address);
+  AHEAD_TRY(acceptor);
+  std::unique_ptr<Monitor> monitor(new Monitor(std::move(*acceptor), services));
+  monitor->accept();
+  return monitor;
+}
+
+void Monitor::accept() {
+  const auto exchange = std::make_shared<Exchange>(acceptor_.get_executor());
+  acceptor_.async_accept(exchange->socket, [this, exchange](std::error_code error) {
+    if (!error) {
+      serve(exchange);
+      return accept();
+    }
+    exchange->timer.expires_after(100ms);
+    exchange->timer.async_wait([this, exchange](std::error_code) { accept(); });
+  });
+}
+
+void Monitor::serve(const std::shared_ptr<Exchange>& exchange) {
+  exchange->timer.expires_after(5s);
+  exchange->timer.async_wait([exchange](std::error_code error) { exchange->socket.close(error); });
+  asio::async_read_until(exchange->socket, asio::dynamic_buffer(exchange->bytes, 8 * kKiB),
+                         "\r\n\r\n", [this, exchange](std::error_code error, size_t) {
+                           if (error) {
+                             exchange->timer.cancel();
+                             return;
+                           }
+                           exchange->bytes = respond(exchange->bytes);
+                           asio::async_write(
+                               exchange->socket, asio::buffer(exchange->bytes),
+                               [exchange](std::error_code, size_t) { exchange->timer.cancel(); });
+                         });
+}
+
+std::string Monitor::respond(std::string_view request) const {
+  if (request.starts_with("GET /metrics ")) return http("200 OK", metrics());
+  if (!request.starts_with("GET /health ")) return http("404 Not Found", "/metrics, /health\n");
+  constexpr std::string_view kUnwell = "503 Service Unavailable";
+  const auto [term, guidance] = services_.standing();
+  if (!services_.store.latest().sound()) return http(kUnwell, "the store is damaged\n");
+  if (term) return http("200 OK", "sequencer\n");
+  if (guidance.sequencer.empty()) return http(kUnwell, guidance.trouble + "\n");
+  return http("200 OK", "following " + guidance.sequencer + "\n");
+}
+
+std::string Monitor::metrics() const {
+  std::string text;
+  const auto add = [&](std::string_view name, auto value, std::string_view help) {
+    text += concat("# HELP ahead_", name, " ", help, "\n# TYPE ahead_", name,
+                   name.ends_with("_total") ? " counter" : " gauge", "\nahead_", name, " ",
+                   std::to_string(value), "\n");
+  };
+  const Counters& count = services_.counters;
+  const Store& store = services_.store;
+  const Space space = store.space();
+  add("sequencer", services_.standing().term ? 1 : 0, "Whether this server is the sequencer.");
+  add("connections", +count.connections, "Open connections from clients.");
+  add("unanswered_bytes", +count.unanswered_bytes, "Messages received and not yet answered.");
+  add("batches_passed_total", +count.batches_passed, "Batches that passed.");
+  add("batches_failed_total", +count.batches_failed, "Batches with an objection.");
+  add("batches_skipped_total", +count.batches_skipped, "Batches behind one that failed.");
+  add("batches_repeated_total", +count.batches_repeated, "Batches that had been applied before.");
+  add("guesses_confirmed_total", +count.guesses_confirmed, "Guesses in batches that passed.");
+  add("mutations_confirmed_total", +count.mutations_confirmed, "Mutations in batches that passed.");
+  add("objections_total", +count.objections, "Wrong guesses and refused mutations.");
+  add("fetches_total", +count.requests, "Requests to read.");
+  add("fetched_bytes_total", +count.reply_bytes, "Their answers, before compression.");
+  add("changes_sent_total", +count.changes_sent, "Messages of the change stream.");
+  add("changes_dropped_total", +count.changes_dropped, "Those dropped for want of room.");
+  add("sequencer_busy_seconds_total", count.sequencer_busy_nanoseconds / 1e9,
+      "Time that the sequencer's one thread spent working.");
+  add("apply_seconds_total", count.apply_nanoseconds / 1e9, "Time spent writing to the store.");
+  add("log_position", store.applied(), "The last entry in the store.");
+  add("applied_bytes_total", store.bytes_applied(), "Entries written to the store.");
+  add("chunk_bytes", store.chunk_bytes(), "Content on disk, garbage included.");
+  add("disk_free_bytes", space.free_bytes, "Room on the store's disk.");
+  add("inodes", space.inodes, "An estimate of the number of files and folders.");
+  return text + describe_stages();
+}
+
+}  // namespace ahead::server

@@ -1,0 +1,286 @@
+#include "server/frontend/reading/fetch.h"
+
+#include <dirent.h>
+#include <unistd.h>
+
+#include "fs/blocks.h"
+#include "wire/content/bundle.h"
+
+namespace ahead::server {
+namespace {
+
+constexpr size_t kPageNames = 64;
+constexpr size_t kInodeBytes = 90;  // about, when encoded
+constexpr size_t kMostRemembered = 64 * 1024;
+
+}  // namespace
+
+Fetch::Fetch(const State& state, const Identity& user, const Request::Question& question)
+    : state_(state), user_(user), reach_(user_, [this](Ino ino) { return folder_row(ino); }) {
+  std::visit([this](const auto& asked) { begin(asked); }, question);
+}
+
+void Fetch::begin(const FetchInodes& question) {
+  content_up_to_ = question.content_up_to;
+  inos_.assign(question.inos.begin(), question.inos.end());
+}
+
+void Fetch::begin(const FetchPath& question) {
+  content_up_to_ = question.content_up_to;
+  if (question.names.size() > kMaxPath) return refuse(EINVAL);
+  auto at = open(question.folder);
+  if (at && !at->inode.is_folder()) reply_.error = ENOTDIR;
+  for (const std::string& name : question.names) {
+    if (!at || !at->inode.is_folder()) return;
+    if (!user_.may(X_OK, at->inode)) return refuse(EACCES);
+    if (name.size() > kMaxName) return refuse(ENAMETOOLONG);
+    const NameRow found = state_.get(name_key(at->inode.ino, name)).value_or(NameRow{});
+    reply_.facts.names.push_back({.folder = at->inode.ino,
+                                  .kind = Names::Kind::some,
+                                  .version = at->inode.content_version,
+                                  .names = {{name, found.ino, found.type}}});
+    at = found.ino == Ino::none ? std::nullopt : state_.get(inode_key(found.ino));
+    if (!at) return;
+    if (&name == &question.names.back()) return tell_with_content(at->inode);
+    tell(at->inode);
+  }
+}
+
+void Fetch::begin(const FetchListing& question) {
+  content_up_to_ = question.content_up_to;
+  const auto row = open(question.folder);
+  if (!row) return;
+  if (!row->inode.is_folder()) return refuse(ENOTDIR);
+  if (!user_.may(R_OK, row->inode)) return refuse(EACCES);
+  list(row->inode);
+}
+
+void Fetch::begin(const FetchTree& question) {
+  content_up_to_ = question.content_up_to;
+  budget_ = question.budget;
+  descends_ = true;
+  unvisited_.assign(question.folders.begin(), question.folders.end());
+  digests_ = question.digests;
+}
+
+void Fetch::begin(const FetchContent& question) {
+  const auto row = open(question.ino);
+  if (!row) return;
+  const Inode& inode = row->inode;
+  if (!may_read_content(user_, inode)) return refuse(EACCES);
+  if (question.ranges.size() > kMaxRanges) return refuse(EINVAL);
+  // The client cannot have the index of a root that is new to it.
+  const bool needs_index =
+      inode.content != question.root && question.parts == FetchContent::Parts::leaves;
+  for (const ByteRange& range : question.ranges) {
+    walks_.push_back({TreeWalk(inode.content, inode.size, range.offset, range.length),
+                      needs_index ? FetchContent::Parts::all : question.parts});
+  }
+}
+
+void Fetch::begin(const FetchXattrs& question) {
+  const auto row = open(question.ino);
+  if (!row) return;
+  const bool allowed = user_.owns(row->inode) || user_.may(R_OK, row->inode);
+  if (!allowed) return refuse(EACCES);
+  if (auto xattrs = state_.get(xattrs_key(question.ino))) reply_.xattrs = std::move(xattrs->bytes);
+}
+
+void Fetch::begin(const FetchBackup&) {
+  if (!user_.is_root()) return refuse(EACCES);
+  begin(FetchTree{{Ino::root}, UINT64_MAX, UINT64_MAX});
+  everything_ = true;
+}
+
+Reply Fetch::next() {
+  bool more = true;
+  // Only a listing that is whole within one Reply can become a Digest.
+  const auto target = [&] { return (digests_ && listing_ ? 8 : 1) * kReplyTargetBytes; };
+  while (more && reply_bytes_ < target()) more = state_.sound() && step();
+  read_wanted_chunks();
+  if (digests_) reply_.digests = take_digests(reply_.facts);
+  reply_.more = more;
+  if (!more) {
+    reply_.unvisited.assign(unvisited_.begin(), unvisited_.end());
+    if (refusal_ && !found_any_) reply_.error = refusal_;
+  }
+  if (sent_.size() > kMostRemembered) sent_.clear();
+  folders_.clear();
+  reply_bytes_ = 0;
+  return std::exchange(reply_, {});
+}
+
+bool Fetch::step() {
+  if (!walks_.empty()) {
+    step_walk();
+    return true;
+  }
+  if (listing_) {
+    step_listing();
+    return true;
+  }
+  if (!inos_.empty()) {
+    step_inodes();
+    return true;
+  }
+  return step_tree();
+}
+
+void Fetch::step_walk() {
+  using Parts = FetchContent::Parts;
+  Walk& walk = walks_.front();
+  const auto node = walk.tree.next();
+  if (!node) return walks_.pop_front();
+  const bool wanted = walk.parts != (node->height > 0 ? Parts::leaves : Parts::index) &&
+                      sent_.insert(node->hash).second;
+  reply_bytes_++;  // so that a step which sends nothing still ends its Reply some day
+  if (!wanted && node->height == 0) return;
+  auto bytes = state_.chunk(node->hash);
+  if (!bytes) return;
+  if (node->height > 0) walk.tree.enter(*node, *bytes);
+  if (!wanted) return;
+  count(bytes->size());
+  reply_.facts.chunks.push_back({node->kind, std::move(*bytes)});
+}
+
+void Fetch::step_listing() {
+  const Listing listing = *std::exchange(listing_, {});
+  std::vector<Name> names;
+  std::vector<Ino> children;
+  state_.scan(name_key(listing.folder, ""), listing.from, [&](auto key, auto value) {
+    if (names.size() == kPageNames) {
+      listing_.emplace(listing).from = key;
+      return false;
+    }
+    const NameRow row = state_.parse<NameRow>(value).value_or(NameRow{});
+    names.push_back({std::string(rest_of(key)), row.ino, row.type});
+    return true;
+  });
+  for (const Name& name : names) {
+    count(name.name.size() + 6);
+    if (!listing.searchable) continue;
+    children.push_back(name.ino);
+    if (descends_ && name.type == DT_DIR && (everything_ || unvisited_.size() < kMaxUnvisited)) {
+      unvisited_.push_back(name.ino);
+    }
+  }
+
+  std::vector<Names>& pages = reply_.facts.names;
+  if (pages.empty() || pages.back().last_page) {
+    pages.push_back({.folder = listing.folder,
+                     .kind = Names::Kind::listing,
+                     .version = listing.version,
+                     .first_page = listing.from.empty()});
+  }
+  std::ranges::move(names, std::back_inserter(pages.back().names));
+  pages.back().last_page = !listing_;
+  for (const auto& row : load(children)) {
+    if (row) tell_with_content(row->inode);
+  }
+}
+
+void Fetch::step_inodes() {
+  const auto end = inos_.begin() + std::min(inos_.size(), kPageNames);
+  const std::vector<Ino> inos(inos_.begin(), end);
+  inos_.erase(inos_.begin(), end);
+  const auto rows = load(inos);
+  for (size_t i = 0; i < inos.size(); i++) {
+    if (rows[i] && reach_.reaches(*rows[i])) {
+      found_any_ = true;
+      tell_with_content(rows[i]->inode);
+    } else {
+      refusal_ = rows[i] ? EACCES : ESTALE;
+      reply_.facts.gone.push_back(inos[i]);
+      count(sizeof(Ino));
+    }
+  }
+}
+
+bool Fetch::step_tree() {
+  if (unvisited_.empty() || (found_any_ && spent_ >= budget_)) return false;
+  const Ino ino = unvisited_.front();
+  const InodeRow* const row = folder_row(ino);
+  const bool reached = row && reach_.reaches(*row);
+  const bool readable = reached && row->inode.is_folder() && user_.may(R_OK, row->inode);
+  // A listing is sent whole, so a huge folder waits until it is asked for by itself.
+  if (readable && found_any_ &&
+      row->inode.size * kInodeBytes > std::max(budget_ - spent_, kReplyTargetBytes)) {
+    return false;
+  }
+  unvisited_.pop_front();
+  reply_bytes_ += sizeof ino;
+  if (!reached) reply_.facts.gone.push_back(ino);
+  if (reached) tell(row->inode);
+  if (readable) list(row->inode);
+  return true;
+}
+
+void Fetch::list(const Inode& folder) {
+  found_any_ = true;
+  listing_ = {folder.ino, folder.content_version, user_.may(X_OK, folder)};
+}
+
+const InodeRow* Fetch::folder_row(Ino ino) {
+  const auto [at, added] = folders_.try_emplace(ino);
+  if (added) at->second = state_.get(inode_key(ino));
+  return at->second ? &*at->second : nullptr;
+}
+
+std::vector<std::optional<InodeRow>> Fetch::load(const std::vector<Ino>& inos) const {
+  std::vector<std::string> keys;
+  for (const Ino ino : inos) keys.emplace_back(inode_key(ino));
+  std::vector<std::optional<InodeRow>> rows;
+  for (const auto& value : state_.read_many(keys)) {
+    rows.push_back(value ? state_.parse<InodeRow>(*value) : std::nullopt);
+  }
+  return rows;
+}
+
+std::optional<InodeRow> Fetch::open(Ino ino) {
+  auto row = state_.get(inode_key(ino));
+  if (row && reach_.reaches(*row)) {
+    tell(row->inode);
+    return row;
+  }
+  reply_.error = row ? EACCES : ESTALE;
+  reply_.facts.gone.push_back(ino);
+  return std::nullopt;
+}
+
+void Fetch::tell(const Inode& inode) {
+  reply_.facts.inodes.push_back(shown_to(user_, inode));
+  count(kInodeBytes);
+  if (inode.is_symlink()) want_chunk(inode);
+  if (!everything_ || !inode.has_xattrs) return;
+  if (auto row = state_.get(xattrs_key(inode.ino))) {
+    count(row->bytes.size());
+    reply_.all_xattrs.push_back({inode.ino, std::move(row->bytes)});
+  }
+}
+
+void Fetch::tell_with_content(const Inode& inode) {
+  tell(inode);
+  if (!inode.is_file() || inode.size > content_up_to_ || !may_read_content(user_, inode)) return;
+  if (spent_ >= budget_) return;
+  if (inode.size <= kBlockBytes) return want_chunk(inode);
+  walks_.push_back({TreeWalk(inode.content, inode.size)});
+}
+
+void Fetch::want_chunk(const Inode& inode) {
+  if (inode.content.empty() || !sent_.insert(inode.content).second) return;
+  wanted_chunks_.push_back(inode.content);
+  count(inode.size);
+}
+
+void Fetch::read_wanted_chunks() {
+  std::vector<std::string> keys;
+  for (const Hash& hash : wanted_chunks_) keys.push_back(chunk_key(hash));
+  auto values = state_.read_many(keys);
+  for (size_t i = 0; i < keys.size(); i++) {
+    auto bytes = values[i] ? std::move(*values[i]) : state_.chunk(wanted_chunks_[i]);
+    if (bytes) reply_.facts.chunks.push_back({ChunkKind::whole, std::move(*bytes)});
+  }
+  wanted_chunks_.clear();
+}
+
+}  // namespace ahead::server

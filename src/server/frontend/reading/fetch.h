@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <memory>
+
+#include "fs/content/walk.h"
+#include "server/store/access.h"
+#include "server/store/state.h"
+
+namespace ahead::server {
+
+// Answers one request from a snapshot, a Reply at a time, so that a long answer takes little memory
+// and can wait for a slow client. Send a Reply only if the state is still sound.
+class Fetch {
+ public:
+  Fetch(const State& state, const Identity& user, const Request::Question& question);
+
+  Reply next();
+
+ private:
+  struct Listing {
+    Ino folder{};
+    Version version = 0;
+    bool searchable = false;
+    std::string from;  // the key at which the next page starts; empty for the first
+  };
+  struct Walk {
+    TreeWalk tree;
+    FetchContent::Parts parts{};
+  };
+
+  void begin(const FetchInodes& question);
+  void begin(const FetchPath& question);
+  void begin(const FetchListing& question);
+  void begin(const FetchTree& question);
+  void begin(const FetchContent& question);
+  void begin(const FetchXattrs& question);
+  void begin(const FetchBackup& question);
+  void begin(const auto&) { refuse(EINVAL); }
+  void refuse(int error) { reply_.error = error; }
+
+  // Each does a bounded piece of what is left.
+  bool step();
+  void step_walk();
+  void step_listing();
+  void step_inodes();
+  bool step_tree();
+
+  const InodeRow* folder_row(Ino ino);
+  std::vector<std::optional<InodeRow>> load(const std::vector<Ino>& inos) const;
+  // Tells the client about it. Empty, with the error set, if it is missing or out of reach.
+  std::optional<InodeRow> open(Ino ino);
+  void tell(const Inode& inode);
+  void tell_with_content(const Inode& inode);
+  void want_chunk(const Inode& inode);  // of one block
+  void read_wanted_chunks();
+  void list(const Inode& folder);
+  void count(size_t bytes) { reply_bytes_ += bytes, spent_ += bytes; }
+
+  const State& state_;
+  const Identity user_;
+  absl::node_hash_map<Ino, std::optional<InodeRow>> folders_;  // those that `reach_` has asked for
+  Reach reach_;
+
+  uint64_t content_up_to_ = 0;
+  uint64_t budget_ = UINT64_MAX;
+  uint64_t spent_ = 0;
+  bool descends_ = false;
+  bool everything_ = false;
+  bool digests_ = false;
+
+  // What is left, in the order in which it is done.
+  std::vector<Hash> wanted_chunks_;
+  std::deque<Walk> walks_;
+  std::optional<Listing> listing_;
+  std::deque<Ino> inos_;
+  std::deque<Ino> unvisited_;
+
+  absl::flat_hash_set<Hash, std::hash<Hash>> sent_;
+  int refusal_ = 0;  // why inodes were not found
+  bool found_any_ = false;
+  Reply reply_;
+  size_t reply_bytes_ = 0;
+};
+
+}  // namespace ahead::server

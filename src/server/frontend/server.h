@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "server/frontend/config.h"
+#include "server/log/log.h"
+#include "server/store/store.h"
+#include "wire/net/tls.h"
+
+namespace ahead::server {
+
+// Feeds the store from the log, and serves clients whenever the log makes it the sequencer.
+// It starts the log, and stops it when destroyed; the store and the log must outlive it.
+class Server {
+ public:
+  // Why the server cannot go on. It then answers nobody, and should be destroyed, though not from
+  // within these calls, which may come on any thread.
+  struct Alarms {
+    std::function<void(Error)> store_damaged;
+    std::function<void(Error)> log_failed;
+  };
+
+  static Result<std::unique_ptr<Server>> start(const ServerConfig& config, std::shared_ptr<Tls> tls,
+                                               Store& store, Log& log, Alarms alarms);
+  virtual ~Server() = default;
+
+  virtual uint16_t port() const = 0;
+};
+
+}  // namespace ahead::server

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <asio/thread_pool.hpp>
+
+#include "base/clock.h"
+#include "server/frontend/config.h"
+#include "server/frontend/reading/change_stream.h"
+#include "server/sequencer/thread/term.h"
+
+namespace ahead::server {
+
+// Whether this server is the sequencer.
+struct Standing {
+  std::shared_ptr<Term> term;  // null if it is not
+  Guidance guidance;
+};
+
+// What a server's connections share.
+struct Services {
+  const ServerConfig& config;
+  Store& store;
+  Log& log;
+  Counters& counters;
+  ChangeStream& changes;
+  asio::thread_pool& readers;
+  std::function<Standing()> standing;
+};
+
+}  // namespace ahead::server

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "base/clock.h"
+#include "server/store/store.h"
+
+namespace ahead::server {
+
+struct SweepSigns {
+  bool call_for_a_sweep() const;
+
+  int64_t periods = 0;   // since the last sweep
+  uint64_t written = 0;  // likewise
+  uint64_t held = 0;
+  uint64_t free = 0;
+};
+
+// What every server does in the background to keep its disk from growing: it flushes the store so
+// that the log can be trimmed, and sweeps dead chunks.
+class Upkeep {
+ public:
+  Upkeep(Store& store, Log& log, std::chrono::nanoseconds sweep_every);
+  ~Upkeep();
+
+ private:
+  void keep_flushing(Store& store, Log& log);
+  void keep_sweeping(Store& store, std::chrono::nanoseconds every);
+  // False once it is time to stop.
+  bool rest(std::chrono::nanoseconds time);
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::atomic<bool> stopping_ = false;
+  std::jthread flusher_;
+  std::jthread sweeper_;
+};
+
+}  // namespace ahead::server

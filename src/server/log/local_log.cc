@@ -1,0 +1,161 @@
+#include "server/log/local_log.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/limits.h"
+#include "server/log/segment.h"
+
+namespace ahead::server {
+namespace {
+
+constexpr Epoch kOnlyEpoch{1};
+
+}  // namespace
+
+Result<std::unique_ptr<LocalLog>> LocalLog::open(const std::string& folder) {
+  AHEAD_TRY(make_folder(folder));
+  auto names = list_folder(folder);
+  AHEAD_TRY(names);
+  std::deque<Position> segments;
+  for (const std::string& name : *names) {
+    Position first = 0;
+    const char* rest = std::from_chars(name.data(), name.data() + name.size(), first).ptr;
+    if (rest == std::string_view(".log")) segments.push_back(first);
+  }
+  std::ranges::sort(segments);
+  auto saved = SavedMark::open(folder + "/saved");
+  AHEAD_TRY(saved);
+  return std::unique_ptr<LocalLog>(new LocalLog(folder, std::move(segments), std::move(*saved)));
+}
+
+void LocalLog::start(Position applied, LogListener& listener) {
+  writer_ = std::thread([this, applied, &listener] {
+    if (const Status ran = run(applied, listener); !ran) listener.failed(ran.error());
+  });
+}
+
+void LocalLog::stop() {
+  {
+    std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_one();
+  if (writer_.joinable()) writer_.join();
+}
+
+void LocalLog::append(Epoch epoch, std::string entry) {
+  AHEAD_CHECK(epoch == kOnlyEpoch && entry.size() <= kMaxEntryBytes);
+  std::lock_guard lock(mutex_);
+  queue_.push_back(std::move(entry));
+  changed_.notify_one();
+}
+
+void LocalLog::release(Position position) {
+  std::lock_guard lock(mutex_);
+  released_ = position;
+  changed_.notify_one();
+}
+
+Status LocalLog::run(Position applied, LogListener& listener) {
+  AHEAD_TRY(replay(applied, listener));
+  AHEAD_TRY(begin_segment());
+  replayed_ = true;
+  listener.lead(kOnlyEpoch, last_);
+  for (Position released = 0;;) {
+    std::vector<std::string> entries;
+    {
+      std::unique_lock lock(mutex_);
+      changed_.wait(lock, [&] { return stopping_ || !queue_.empty() || released_ != released; });
+      if (stopping_) return {};
+      entries.swap(queue_);
+      released = released_;
+    }
+    if (!entries.empty()) {
+      const Position first = last_ + 1;
+      AHEAD_TRY(write(entries));
+      listener.committed(first, std::move(entries));
+    }
+    if (tail_bytes_ >= kLogSegmentBytes) AHEAD_TRY(begin_segment());
+    drop_segments(released);
+  }
+}
+
+Status LocalLog::replay(Position applied, LogListener& listener) {
+  last_ = applied;
+  drop_segments(applied);
+  for (const Position first : segments_) {
+    const std::string path = segment_path(first);
+    if (first > last_ + 1) {
+      return Error{EIO, path + ": entry " + std::to_string(last_ + 1) + " is damaged or missing"};
+    }
+    const auto bytes = read_file(path);
+    AHEAD_TRY(bytes);
+    auto contents = parse_segment(*bytes, first);
+    if (!contents) return Error{contents.error().code, path + ": " + contents.error().message};
+
+    // After a kill or a failed fsync the file may read well without being on the disk.
+    if (first == segments_.back()) {
+      AHEAD_TRY(check_reaches_mark(std::max(last_, first - 1 + contents->entries.size())));
+      AHEAD_TRY(replace_file(path, std::string_view(*bytes).substr(0, contents->sound_bytes)));
+    }
+    auto& entries = contents->entries;
+    entries.erase(entries.begin(), entries.begin() + std::min(last_ + 1 - first, entries.size()));
+    if (entries.empty()) continue;
+    const Position next = last_ + 1;
+    last_ += entries.size();
+    listener.committed(next, std::move(entries));
+  }
+  AHEAD_TRY(check_reaches_mark(last_));
+  // Clients that send these again will now be told that they are saved.
+  return saved_.raise(last_);
+}
+
+Status LocalLog::check_reaches_mark(Position end) const {
+  if (end >= saved_.position()) return {};
+  return Error{EIO, folder_ + ": entry " + std::to_string(end + 1) +
+                        " is damaged or missing, and had been saved: see docs/log-format.md"};
+}
+
+Status LocalLog::write(const std::vector<std::string>& entries) {
+  const Position synced = last_;
+  std::string pending;  // small records share a system call
+  for (const std::string& entry : entries) {
+    const std::string header = record_header(++last_, synced, entry);
+    tail_bytes_ += header.size() + entry.size();
+    pending += header;
+    if (entry.size() < 64 * kKiB) {
+      pending += entry;
+    } else {
+      AHEAD_TRY(write_all(tail_.get(), std::exchange(pending, {})));
+      AHEAD_TRY(write_all(tail_.get(), entry));
+    }
+  }
+  AHEAD_TRY(write_all(tail_.get(), pending));
+  if (::fdatasync(tail_.get()) != 0) return system_error("fsync in " + folder_);
+  return saved_.raise(last_);
+}
+
+Status LocalLog::begin_segment() {
+  auto file = open_file(segment_path(last_ + 1), O_WRONLY | O_CREAT | O_TRUNC);
+  AHEAD_TRY(file);
+  tail_ = std::move(*file);
+  tail_bytes_ = 0;
+  if (segments_.empty() || segments_.back() != last_ + 1) segments_.push_back(last_ + 1);
+  return sync_path(folder_);
+}
+
+void LocalLog::drop_segments(Position released) {
+  while (segments_.size() > 1 && segments_[1] <= released + 1) {
+    ::unlink(segment_path(segments_.front()).c_str());
+    segments_.pop_front();
+  }
+}
+
+std::string LocalLog::segment_path(Position first) const {
+  return folder_ + "/" + std::to_string(first) + ".log";
+}
+
+}  // namespace ahead::server

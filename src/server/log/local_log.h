@@ -1,0 +1,62 @@
+// The log of a single server, on its own disk. That server is always the sequencer.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/durable.h"
+#include "base/fd.h"
+#include "server/log/log.h"
+#include "server/log/saved_mark.h"
+
+namespace ahead::server {
+
+class LocalLog final : public Log {
+ public:
+  // Creates `folder` if it is missing.
+  static Result<std::unique_ptr<LocalLog>> open(const std::string& folder);
+  ~LocalLog() override { stop(); }
+
+  void start(Position applied, LogListener& listener) override;
+  void stop() override;
+  void append(Epoch epoch, std::string entry) override;
+  void confirm(Epoch, std::function<void()> done) override { done(); }
+  void catch_up(std::function<void(bool)> done) override { done(replayed_); }
+  bool has_room() const override { return !is_nearly_full(folder_); }
+  void release(Position position) override;
+
+ private:
+  LocalLog(std::string folder, std::deque<Position> segments, SavedMark saved)
+      : folder_(std::move(folder)), segments_(std::move(segments)), saved_(std::move(saved)) {}
+
+  Status run(Position applied, LogListener& listener);
+  Status replay(Position applied, LogListener& listener);
+  Status check_reaches_mark(Position end) const;
+  Status write(const std::vector<std::string>& entries);
+  Status begin_segment();
+  void drop_segments(Position released);
+  std::string segment_path(Position first) const;
+
+  const std::string folder_;
+  std::atomic<bool> replayed_ = false;
+
+  // The writer thread's.
+  std::deque<Position> segments_;  // the first position of each
+  SavedMark saved_;
+  Fd tail_;
+  uint64_t tail_bytes_ = 0;
+  Position last_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<std::string> queue_;
+  Position released_ = 0;
+  bool stopping_ = false;
+  std::thread writer_;
+};
+
+}  // namespace ahead::server

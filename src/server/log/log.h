@@ -1,0 +1,86 @@
+// The ordered log that feeds every server's store. One server at a time, the sequencer, appends to
+// it. Nothing here names a thread, clock or socket, so a simulator can stand on either side.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace ahead::server {
+
+// Entries are numbered from 1, without gaps. 0 is the place before the first.
+using Position = uint64_t;
+
+// One sequencer's term of office. A later term has a higher number.
+enum class Epoch : uint64_t { none = 0 };
+
+// What a server that is not the sequencer can tell a client.
+struct Guidance {
+  std::string sequencer;             // its address for clients; empty if none is known
+  std::vector<std::string> servers;  // every server's
+  std::string trouble;               // why there is no sequencer, for a person
+
+  bool operator==(const Guidance&) const = default;
+};
+
+// Hears from a log. Calls come one at a time and in order, on a thread of the log's. They may call
+// the log, and `committed` may block to slow it down.
+class LogListener {
+ public:
+  virtual ~LogListener() = default;
+
+  // These entries, numbered from `first`, are durable for good. Every server, the sequencer too,
+  // hears of each entry exactly once.
+  virtual void committed(Position first, std::vector<std::string> entries) = 0;
+
+  // Optional, on any thread, and only on the sequencer: its entries up to here are durable for
+  // good, and catch_up() on any server waits for them, though committed() may be yet to come.
+  virtual void saved(Position) {}
+
+  // This server is now the sequencer, and has heard of every entry there is, up to `last`.
+  virtual void lead(Epoch epoch, Position last) = 0;
+
+  // This server is not, or is no longer, the sequencer. Entries that it appended and has not heard
+  // of may or may not commit later.
+  virtual void follow(const Guidance& guidance) = 0;
+
+  // The last call: the log cannot go on, as after a failed fsync.
+  virtual void failed(const Error& error) = 0;
+};
+
+// Safe to call from any thread. Once it is stopped or destroyed, its listener hears nothing more.
+class Log {
+ public:
+  virtual ~Log() = default;
+
+  // Starts delivering the entries after `applied`.
+  virtual void start(Position applied, LogListener& listener) = 0;
+  // Waits for the listener's current call, so the listener may not call it.
+  virtual void stop() = 0;
+
+  // Queues an entry of at most kMaxEntryBytes, and never blocks: the caller bounds what it has
+  // outstanding. An epoch's entries take the positions after lead()'s `last`, in the order of these
+  // calls, and those queued together share an fsync. Ignored once `epoch` is over.
+  virtual void append(Epoch epoch, std::string entry) = 0;
+
+  // Calls `done` once it is certain that no later sequencer had begun to lead when this call
+  // began; never, if one had. Calls share the work and finish in order, on any thread, perhaps
+  // before this returns. Whatever arrived before the call may then be checked and answered.
+  virtual void confirm(Epoch epoch, std::function<void()> done) = 0;
+
+  // For reading, on any server. Calls `done(true)` once the listener has heard of every entry that
+  // any server's had when this call began, or `done(false)` if that would take long. On any thread,
+  // perhaps before this returns; perhaps never, if this server is deposed meanwhile.
+  virtual void catch_up(std::function<void(bool current)> done) = 0;
+
+  // False while so many disks are nearly full that nothing but removals should be appended.
+  virtual bool has_room() const = 0;
+
+  // The store holds the entries up to `position` durably, so this server will not need them again.
+  virtual void release(Position position) = 0;
+};
+
+}  // namespace ahead::server

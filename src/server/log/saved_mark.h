@@ -1,0 +1,30 @@
+// How far the local log had been reported saved. It is kept apart from the log, and written only
+// once the log is durable, so that damage to the last write is not taken for a torn one.
+#pragma once
+
+#include <string>
+
+#include "base/fd.h"
+#include "server/log/log.h"
+
+namespace ahead::server {
+
+class SavedMark {
+ public:
+  // Creates it at 0 if it is missing.
+  static Result<SavedMark> open(const std::string& path);
+
+  Position position() const { return position_; }
+  // Durable once it returns.
+  Status raise(Position position);
+
+ private:
+  SavedMark() = default;
+
+  std::string path_;
+  Fd file_;
+  Position position_ = 0;
+  size_t next_slot_ = 0;  // they take turns, so a crash tears only the one that is not yet needed
+};
+
+}  // namespace ahead::server

@@ -1,0 +1,23 @@
+// One file of the local log: a run of checksummed records. See docs/log-format.md.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "server/log/log.h"
+
+namespace ahead::server {
+
+// What goes before `entry` in the file. Everything up to `synced` is already durable.
+std::string record_header(Position position, Position synced, std::string_view entry);
+
+struct SegmentContents {
+  std::vector<std::string> entries;
+  size_t sound_bytes = 0;  // anything after these is the torn remains of the last write
+};
+
+// Fails if a record is damaged that is known to have been durable.
+Result<SegmentContents> parse_segment(std::string_view bytes, Position first);
+
+}  // namespace ahead::server

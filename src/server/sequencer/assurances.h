@@ -1,0 +1,40 @@
+// The sequencer's side of Assure (wire/protocol/requests.h): who has been promised what, and until
+// when.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include "base/clock.h"
+#include "server/sequencer/sessions.h"
+
+namespace ahead::server {
+
+class Assurances {
+ public:
+  explicit Assurances(Ledger& ledger) : ledger_(ledger) {}
+
+  // `now` is no earlier than the question's arrival.
+  Assured renew(const Caller& caller, const Assure& question, Clock::time_point now);
+  // Holds back the open entry until no promise about the inode is in force.
+  void changed(Ino ino);
+  // Forgets callers that have long stopped asking.
+  void expire(Clock::time_point now);
+  void disconnect(const Caller& caller);
+
+ private:
+  struct Holder {
+    Clock::time_point until;
+    absl::flat_hash_set<Ino> inos;
+    std::vector<Ino> broken;  // since its last question
+  };
+
+  void release(Holder& holder);
+
+  Ledger& ledger_;
+  absl::node_hash_map<const Caller*, Holder> holders_;
+  absl::btree_set<std::pair<Ino, Holder*>> promises_;
+};
+
+}  // namespace ahead::server

@@ -1,0 +1,80 @@
+#include "server/sequencer/locks.h"
+
+#include <fcntl.h>
+
+namespace ahead::server {
+namespace {
+
+uint64_t end_of(const Lock& lock) {
+  const bool endless = lock.length == 0 || lock.length > UINT64_MAX - lock.offset;
+  return endless ? UINT64_MAX : lock.offset + lock.length;
+}
+
+Lock between(Lock lock, uint64_t start, uint64_t end) {
+  lock.offset = start;
+  lock.length = end == UINT64_MAX ? 0 : end - start;
+  return lock;
+}
+
+bool same_owner(const Lock& a, const Lock& b) {
+  return a.stream == b.stream && a.owner == b.owner && a.flock == b.flock;
+}
+
+bool overlap(const Lock& a, const Lock& b) { return a.offset < end_of(b) && b.offset < end_of(a); }
+
+// Mappings are saved in whole pages, and agree only on one machine. So their users cannot share a
+// file between machines by locking parts of it, as SQLite's WAL mode does.
+bool mapped_apart(const Lock& a, const Lock& b) {
+  return a.mapped_on != SessionId{} && b.mapped_on != SessionId{} && a.mapped_on != b.mapped_on;
+}
+
+}  // namespace
+
+Lock lock_of(SessionId session, StreamId stream, const Mutation& mutation) {
+  return {.stream = stream,
+          .owner = mutation.owner,
+          .flock = mutation.has(Mutation::kFlock),
+          .exclusive = mutation.mode == F_WRLCK,
+          .offset = mutation.offset,
+          .length = mutation.length,
+          .mapped_on = mutation.has(Mutation::kMapped) ? session : SessionId{}};
+}
+
+std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& wanted) {
+  for (const Lock& held : locks) {
+    if (mapped_apart(held, wanted)) return held;
+    if (held.flock == wanted.flock && !same_owner(held, wanted) && overlap(held, wanted) &&
+        (held.exclusive || wanted.exclusive)) {
+      return held;
+    }
+  }
+  return std::nullopt;
+}
+
+void unlock(std::vector<Lock>& locks, const Lock& range) {
+  std::vector<Lock> left;
+  for (const Lock& held : locks) {
+    if (!same_owner(held, range) || !overlap(held, range)) {
+      left.push_back(held);
+      continue;
+    }
+    if (held.offset < range.offset) left.push_back(between(held, held.offset, range.offset));
+    if (end_of(range) < end_of(held)) left.push_back(between(held, end_of(range), end_of(held)));
+  }
+  locks = std::move(left);
+}
+
+void add_lock(std::vector<Lock>& locks, Lock lock) {
+  for (Lock& held : locks) {
+    if (same_owner(held, lock)) held.mapped_on = lock.mapped_on;
+    if (same_owner(held, lock) && held.exclusive == lock.exclusive && held.offset <= end_of(lock) &&
+        lock.offset <= end_of(held)) {
+      lock =
+          between(lock, std::min(held.offset, lock.offset), std::max(end_of(held), end_of(lock)));
+    }
+  }
+  unlock(locks, lock);
+  locks.push_back(lock);
+}
+
+}  // namespace ahead::server

@@ -1,0 +1,22 @@
+// The locks on one file, with the rules of flock(2) and fcntl(2).
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "fs/mutation.h"
+#include "wire/protocol/messages.h"
+
+namespace ahead::server {
+
+Lock lock_of(SessionId session, StreamId stream, const Mutation& mutation);
+
+std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& wanted);
+
+// Takes `range` out of its owner's locks, which may split one.
+void unlock(std::vector<Lock>& locks, const Lock& range);
+
+// Replaces what its owner held there, and joins it to its like on either side.
+void add_lock(std::vector<Lock>& locks, Lock lock);
+
+}  // namespace ahead::server

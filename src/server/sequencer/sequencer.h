@@ -1,0 +1,110 @@
+#pragma once
+
+#include <map>
+
+#include "server/sequencer/assurances.h"
+#include "server/sequencer/counters.h"
+#include "server/sequencer/orphans.h"
+#include "server/sequencer/sessions.h"
+#include "server/sequencer/trial.h"
+
+namespace ahead::server {
+
+// One term of office: judges batches in one order, and appends what passes to the log. It has no
+// thread, socket or clock. Its driver must have the log confirm the epoch after a message arrived
+// and before handle(); no answer then leaves until the entries that it depends on have committed.
+class Sequencer {
+ public:
+  struct Answer {
+    Respond respond;
+    ToClient message;
+  };
+
+  struct Options {
+    Epoch epoch{};
+    Position last = 0;  // the store has every entry up to here
+    uint64_t cache_bytes = 64 * kMiB;
+    Time lock_lease = 0;
+    Time orphan_grace = 0;
+    // For a share that is new.
+    ClusterId cluster{};
+    Inode root;
+    // Every answer goes through this, in order.
+    std::function<void(Answer&&)> post = [](Answer&& answer) {
+      answer.respond(std::move(answer.message));
+    };
+  };
+
+  Sequencer(const Options& options, const State& store, Log& log, Counters& counters);
+
+  // Takes Hello, Batch, EndStream, KeepOpen, a Request for which answers(), and Ping as a sign of
+  // life. `respond` is called at most once, except that a Hello's may be given a Refusal later.
+  // A Welcome's `now` is left to it.
+  void handle(const std::shared_ptr<Caller>& caller, const ToServer& message, Respond respond);
+  // Optional, and needs no confirmation: makes it quicker to handle these batches later. It returns
+  // the keys of missing rows. The driver reads them from the store, at any time and on any thread,
+  // and gives them to land(), which may return more. Meanwhile it may handle anything.
+  std::vector<std::string> prepare(std::span<const Wants* const> batches);
+  std::vector<std::string> land(std::span<const std::string> keys,
+                                std::span<const std::optional<std::string>> values);
+  // Shortly before it handles the batch.
+  void warm(const Wants& wants, size_t step) { ledger_.warm(wants, step); }
+  // Whether the batch follows one that did not pass, so that handling it costs next to nothing.
+  static bool is_doomed(const Caller& caller, const Batch& batch);
+  static bool answers(const Request& request);
+  void disconnect(Caller& caller) {
+    sessions_.disconnect(caller);
+    assurances_.disconnect(caller);
+  }
+
+  // Only a driver that passes on Assure needs these. It gives the time after each arrival and
+  // before handle(), and again by next_due().
+  void take_office(Clock::time_point now);
+  void set_clock(Clock::time_point now) { ledger_.set_clock(clock_ = now); }
+  Clock::time_point next_due() const { return ledger_.next_due(); }
+
+  // Whether many callers wait for their turn, which verdicts then say.
+  void set_busy(bool busy) { busy_ = busy; }
+
+  // Sends what has been handled to the log. The fewer the calls, the larger the groups.
+  void seal() { ledger_.seal(); }
+  Position last_sealed() const { return ledger_.open_position() - 1; }
+  // The log is behind: handle nothing more for now.
+  bool congested() const { return ledger_.uncommitted_bytes() >= kMaxUncommittedBytes; }
+  // Optional: the log has the entries up to `position` for good, so answers need not wait for the
+  // store.
+  void saved(Position position);
+  // The store has the entries up to `position`.
+  void committed(Position position);
+  // `elapsed` should leave out any time for which the server itself was paused.
+  void tick(Time elapsed, bool disk_full);
+
+ private:
+  void found_share();
+  ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
+  ToClient judge(Caller& caller, const Batch& batch);
+  bool lost_a_guard(const Caller& caller, const Batch& batch);
+  Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement);
+  void record(const Caller& caller, const Batch& batch, const Trial& trial);
+  Reply reply_to(const Caller& caller, const Request& request);
+  Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
+  Reply lease(const Caller& caller, uint64_t id);
+  Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
+  void answer(Caller& caller, Respond respond, ToClient&& message);
+
+  const Options options_;
+  Counters& counters_;
+  Ledger ledger_;
+  Sessions sessions_;
+  Orphans orphans_;
+  Assurances assurances_{ledger_};
+  Clock::time_point clock_;
+  Time now_ = 0;  // since this term began
+  bool disk_full_ = false;
+  bool busy_ = false;
+  Position saved_ = options_.last;  // no answer waits for these entries any more
+  Position last_revocation_ = 0;
+  std::map<Position, std::deque<Answer>> held_;
+};
+
+}  // namespace ahead::server

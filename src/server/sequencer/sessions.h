@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "server/sequencer/state/ledger.h"
+
+namespace ahead::server {
+
+using Respond = std::function<void(ToClient)>;
+
+// One connection, as the sequencer knows it. Its owner sets the first two, and touches nothing
+// else.
+struct Caller {
+  // The ids of a stream's last batches on this connection to pass, and not to.
+  struct Latest {
+    uint64_t passed = 0, refused = 0;
+    Position waits_for = 0;  // the entry that its latest verdict depends on
+  };
+
+  Identity user;
+  bool is_server = false;
+  SessionId session{};
+  uint64_t connection = 0;
+  bool current = false;  // it has been welcomed, and has been neither replaced nor refused
+  Time heard = 0;
+  Respond dismiss;
+  absl::flat_hash_map<StreamId, Latest> streams;
+  Position waits_for = 0;  // the entry that all its later answers wait for
+};
+
+// Which connection speaks for each session, and what becomes of a silent session's streams.
+class Sessions {
+ public:
+  Sessions(Ledger& ledger, Time lock_lease);
+
+  // False if the session has a later connection.
+  bool connect(const std::shared_ptr<Caller>& caller, Time now);
+  void disconnect(Caller& caller);
+
+  // Notes that the stream has a row.
+  void add_stream(const Caller& caller, StreamId stream);
+  void end_stream(const Caller& caller, StreamId stream);
+  void expire(Time now);
+
+ private:
+  using Id = std::pair<uint32_t, SessionId>;  // with the uid, so that nobody can take another's
+
+  struct Session {
+    void note(Time time) { lapsed &= std::exchange(heard, time) == time; }
+
+    std::shared_ptr<Caller> caller;
+    Time heard = 0;  // lags behind its caller's
+    bool lapsed = false;
+    std::set<StreamId> streams;
+  };
+
+  static Id id_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
+  void release_locks(StreamId stream, StreamRow& row);
+  void fence(StreamId stream);
+  void erase(StreamId stream);
+
+  Ledger& ledger_;
+  const Time lock_lease_;
+  Time next_expiry_ = 0;
+  std::map<Id, Session> sessions_;
+};
+
+}  // namespace ahead::server

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <tuple>
+
+#include "base/clock.h"
+#include "server/sequencer/state/row_cache.h"
+
+namespace ahead::server {
+
+// The state as the sequencer sees it: the store, then the entries that have yet to commit, then
+// changes that are still tentative. Pointers to rows hold until seal().
+class Ledger {
+ public:
+  Ledger(const State& store, Log& log, Epoch epoch, Position last, uint64_t cache_bytes);
+
+  template <class Row>
+  const Row* find(const Key<Row>& key) {
+    const auto& slot = cache<Row>().find(key, store_);
+    seen_ = std::max(seen_, slot.written);
+    return slot.row ? &*slot.row : nullptr;
+  }
+  const InodeRow* find(Ino ino) { return find(inode_key(ino)); }
+  Result<std::string> chunk(const Hash& hash) const;
+
+  // Only for speed: rows that are about to be used are read together, and elsewhere. Each key that
+  // these add to `missing` must be landed, once.
+  void expect(const Wants& wants, std::vector<std::string>& missing);
+  void land(std::string_view key, const std::optional<std::string>& value,
+            std::vector<std::string>& missing);
+  // Brings them into the processor's cache: a step at a time, from 0, with other work in between.
+  static constexpr size_t kWarmingSteps = 5;
+  void warm(const Wants& wants, size_t step);
+
+  // Tentative changes.
+  template <class Row>
+  std::optional<Row>& change(const Key<Row>& key) {
+    auto& slot = cache<Row>().change(key, store_);
+    seen_ = std::max(seen_, slot.written);
+    return slot.row;
+  }
+  void add_chunk(const Hash& hash, std::string bytes, const Hash& origin);
+
+  // Puts the tentative changes in the open entry. If they are too many, undoes them instead.
+  bool keep();
+  void undo();
+  // After keep(): puts a note for the change stream in the log.
+  void announce(std::string_view change);
+
+  // Appends the open entry to the log, if it holds anything, and trims the caches.
+  void seal();
+  // The open entry, and so all later ones, go to the log no sooner than this.
+  void hold_until(Clock::time_point time) { hold_until_ = std::max(hold_until_, time); }
+  // Appends the entries that have been held for long enough.
+  void set_clock(Clock::time_point now);
+  Clock::time_point next_due() const {
+    return held_.empty() ? Clock::time_point::max() : held_.front().first;
+  }
+  // The store has the entries up to `position`.
+  void committed(Position position);
+
+  Position open_position() const { return sealed_ + 1; }
+  size_t open_bytes() const { return open_.size(); }
+  size_t uncommitted_bytes() const { return uncommitted_bytes_; }
+  Position last_committed() const { return committed_; }
+  // The last entry that anything found or kept since the previous call depends on.
+  Position take_seen() { return std::exchange(seen_, 0); }
+  const State& store() const { return store_; }
+
+ private:
+  struct TentativeChunk {
+    Hash hash;
+    std::string bytes;
+    Hash origin;
+  };
+  struct PendingChunk {
+    std::string bytes;
+    Position written = 0;
+  };
+
+  template <class Row>
+  RowCache<Row>& cache() {
+    return std::get<RowCache<Row>>(caches_);
+  }
+  void each_cache(const auto& visit) {
+    std::apply([&](auto&... cache) { (visit(cache), ...); }, caches_);
+  }
+  void with_cache(Table table, const auto& visit);
+  void make_room(size_t bytes);
+  void append(bool continued);
+
+  const State& store_;
+  Log& log_;
+  const Epoch epoch_;
+  const size_t rows_per_cache_;
+  Position sealed_;
+  Position committed_;
+  Position seen_ = 0;
+  EntryWriter open_, rows_;
+  Clock::time_point now_, hold_until_;
+  std::deque<std::pair<Clock::time_point, std::string>> held_;
+  std::deque<size_t> uncommitted_;  // the size of each entry after `committed_`
+  size_t uncommitted_bytes_ = 0;
+
+  std::tuple<RowCache<InodeRow>, RowCache<NameRow>, RowCache<XattrsRow>, RowCache<LocksRow>,
+             RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>,
+             RowCache<RevokedRow>>
+      caches_;
+  std::vector<TentativeChunk> tentative_chunks_;
+  size_t tentative_bytes_ = 0;
+  absl::flat_hash_map<Hash, PendingChunk, std::hash<Hash>> pending_chunks_;
+  std::deque<std::pair<Position, Hash>> pending_order_;
+};
+
+}  // namespace ahead::server

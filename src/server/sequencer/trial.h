@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "fs/content/draft.h"
+#include "fs/rules.h"
+#include "server/sequencer/change.h"
+#include "server/sequencer/state/ledger.h"
+#include "server/store/access.h"
+
+namespace ahead::server {
+
+// Goes through one batch in order, checking each guess and making each mutation tentatively.
+class Trial final : private View {
+ public:
+  // With `disk_full`, mutations that need more room are refused.
+  Trial(Ledger& ledger, const Identity& user, SessionId session, const Batch& batch,
+        bool disk_full);
+
+  // False if the batch is malformed. The caller then keeps or undoes the ledger's changes.
+  bool run();
+  // Once there is no objection: works out the new contents. Only a damaged store makes it fail.
+  Status finish();
+
+  std::vector<Objection>& objections() { return objections_; }
+  uint32_t guesses() const { return guesses_; }
+  uint32_t mutations() const { return mutations_; }
+  uint32_t last_mutation() const { return last_mutation_; }  // its index among the steps
+  // Whether the stream now holds a lock on each file that the batch locked or unlocked.
+  const absl::btree_map<Ino, bool>& locked() const { return locked_; }
+
+  // After finish(): tells what the batch did. The verdict gets its inodes.
+  Change describe(Verdict& verdict);
+
+ private:
+  struct Touched {
+    Version content_version = 0;  // before the batch
+    bool only_its_names = true;
+  };
+
+  int get(Ino ino, Aspect relied_on, Inode& inode) override;
+  int find(Ino folder, std::string_view name, Ino& found) override;
+  int parent_of(Ino folder, Ino& parent) override;
+
+  bool holds(const Guess& guess);
+  int make(const Mutation& mutation);
+  int check_new_ino(Ino ino);
+  int lock(const Mutation& mutation);
+  void touch(const Touch& touch, const Mutation& mutation);
+  void add_home(Ino ino, Ino folder);
+  void set_name(Ino folder, std::string_view name, Ino ino);
+
+  Ledger& ledger_;
+  const Identity& user_;
+  const SessionId session_;
+  const Batch& batch_;
+  const bool disk_full_;
+  Reach reach_;
+  const InodeRow* searched_ = nullptr;  // for the last name, if nothing has changed since
+
+  std::vector<Objection> objections_;
+  uint32_t guesses_ = 0;
+  uint32_t mutations_ = 0;
+  uint32_t last_mutation_ = 0;
+  absl::btree_map<Ino, Touched> touched_;
+  std::vector<uint64_t> append_ends_;
+  absl::flat_hash_map<Ino, Draft> drafts_;
+  absl::btree_map<std::pair<Ino, std::string_view>, NameRow> names_;
+  absl::btree_map<Ino, bool> locked_;
+};
+
+// Starts a removed inode's grace period afresh.
+void begin_grace(Ledger& ledger, InodeRow& row);
+
+}  // namespace ahead::server

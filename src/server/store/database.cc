@@ -1,0 +1,211 @@
+#include "server/store/database.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+#include "base/log.h"
+#include "fs/content/chunk.h"
+
+namespace ahead::server {
+namespace {
+
+rocksdb::ColumnFamilyOptions row_options(std::shared_ptr<rocksdb::Cache> cache) {
+  // Indexes and filters are paged through the cache, so memory does not grow with the data.
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = std::move(cache);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.cache_index_and_filter_blocks = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
+
+  rocksdb::ColumnFamilyOptions options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.compression = rocksdb::kNoCompression;  // an audit can then search the disk for a name
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_write_buffer_number = 4;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.memtable_whole_key_filtering = true;
+  return options;
+}
+
+// Chunks are written once, to blob files; compaction moves only their keys.
+rocksdb::ColumnFamilyOptions chunk_options(std::shared_ptr<rocksdb::Cache> cache) {
+  rocksdb::ColumnFamilyOptions options = row_options(std::move(cache));
+  options.enable_blob_files = true;
+  options.min_blob_size = 256;
+  options.blob_file_size = 64 * kMiB;
+  return options;
+}
+
+// RocksDB's own log is a file, and it aborts the process once a write to that has failed.
+class ErrorLog final : public rocksdb::Logger {
+ public:
+  ErrorLog() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  void LogHeader(const char*, va_list) override {}
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    char line[512];
+    std::vsnprintf(line, sizeof line, format, arguments);
+    log_warning("RocksDB: ", line);
+  }
+};
+
+// The first string after all those that start with `prefix`.
+std::string end_of(std::string prefix) {
+  while (prefix.back() == '\xff') prefix.pop_back();
+  prefix.back()++;
+  return prefix;
+}
+
+class DatabaseState final : public State {
+ public:
+  DatabaseState(Database& database, bool frozen) : database_(database) {
+    if (frozen) options_.snapshot = database.db().GetSnapshot();
+  }
+  ~DatabaseState() override {
+    if (options_.snapshot) database_.db().ReleaseSnapshot(options_.snapshot);
+  }
+
+  std::optional<std::string> read(std::string_view key) const override {
+    std::string value;
+    const auto status = database_.db().Get(options_, database_.family_of(key), key, &value);
+    return status.ok() ? std::move(value) : instead(key, status);
+  }
+
+  std::vector<std::optional<std::string>> read_many(
+      std::span<const std::string> keys) const override {
+    std::vector<std::optional<std::string>> values(keys.size());
+    if (keys.empty()) return values;
+    const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
+    std::vector<rocksdb::PinnableSlice> pinned(keys.size());
+    std::vector<rocksdb::Status> statuses(keys.size());
+    database_.db().MultiGet(options_, database_.family_of(keys[0]), keys.size(), slices.data(),
+                            pinned.data(), statuses.data());
+    for (size_t i = 0; i < keys.size(); i++) {
+      values[i] = statuses[i].ok() ? pinned[i].ToString() : instead(keys[i], statuses[i]);
+    }
+    return values;
+  }
+
+  void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const override {
+    const std::string end = end_of(std::string(prefix));
+    const rocksdb::Slice bound(end);
+    rocksdb::ReadOptions options = options_;
+    options.iterate_upper_bound = &bound;
+    options.fill_cache = prefix.size() > 1;  // a whole table would push out everything else
+    options.verify_checksums = !holds_content(table_of(prefix));
+    const std::unique_ptr<rocksdb::Iterator> at(
+        database_.db().NewIterator(options, database_.family_of(prefix)));
+    at->Seek(std::max(prefix, from));
+    while (at->Valid() && visit(at->key().ToStringView(), at->value().ToStringView())) at->Next();
+    std::ignore = database_.check(at->status());
+  }
+
+  bool sound() const override { return database_.sound(); }
+  void report_damage(const Error& error) const override { database_.report_damage(error); }
+
+ private:
+  std::optional<std::string> instead(std::string_view key, const rocksdb::Status& status) const {
+    if (table_of(key) != Table::chunks) {
+      if (!status.IsNotFound()) std::ignore = database_.check(status);
+      return std::nullopt;
+    }
+    Result<Assembled> chunk = database_.assemble(hash_of(key), options_);
+    if (chunk) return std::move(chunk->bytes);
+    if (chunk.error().code == ENOENT) return std::nullopt;
+    return database_.mend(hash_of(key), chunk.error().message);
+  }
+
+  Database& database_;
+  rocksdb::ReadOptions options_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint64_t cache_bytes) {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  options.atomic_flush = true;  // rows never reach the disk without their chunks
+  options.max_background_jobs = 4;
+  options.max_open_files = 4096;
+  options.bytes_per_sync = kMiB;  // a flush must not hold up the log's fsync
+  options.max_bgerror_resume_count = 0;
+  options.info_log = std::make_shared<ErrorLog>();
+  options.max_manifest_file_size = 16 * kMiB;
+
+  const auto cache = rocksdb::NewLRUCache(cache_bytes);
+  auto database = std::make_unique<Database>();
+  rocksdb::DB* db = nullptr;
+  const rocksdb::Status opened = rocksdb::DB::Open(
+      options, folder,
+      {{rocksdb::kDefaultColumnFamilyName, row_options(cache)}, {"chunks", chunk_options(cache)}},
+      &database->families_, &db);
+  if (!opened.ok()) {
+    const bool in_use = opened.ToString().find("/LOCK") != std::string::npos;
+    return Error{in_use               ? EBUSY
+                 : opened.IsNoSpace() ? ENOSPC
+                                      : EIO,
+                 "opening " + folder + ": " + opened.ToString()};
+  }
+  database->db_.reset(db);
+  return database;
+}
+
+Database::~Database() {
+  if (!db_) return;
+  for (auto* family : families_) db_->DestroyColumnFamilyHandle(family);
+}
+
+std::unique_ptr<State> Database::state(bool frozen) {
+  return std::make_unique<DatabaseState>(*this, frozen);
+}
+
+Result<Assembled> Database::assemble(const Hash& hash, const rocksdb::ReadOptions& options) const {
+  return server::assemble(hash, [&](std::string_view key) -> Result<std::string> {
+    std::string value;
+    const rocksdb::Status status = db_->Get(options, chunks(), key, &value);
+    if (status.ok()) return value;
+    return status.IsNotFound() ? Error{ENOENT} : Error{EIO, status.ToString()};
+  });
+}
+
+Status Database::write(rocksdb::WriteBatch& batch) {
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  return check(db_->Write(options, &batch));
+}
+
+uint64_t Database::property(rocksdb::ColumnFamilyHandle* family, const std::string& name) const {
+  uint64_t value = 0;
+  db_->GetIntProperty(family, name, &value);
+  return value;
+}
+
+Status Database::check(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  const Error error{status.IsNoSpace() ? ENOSPC : EIO, "the store: " + status.ToString()};
+  report_damage(error);
+  return error;
+}
+
+std::optional<std::string> Database::mend(const Hash& hash, const std::string& why) {
+  const auto bytes = find_copy && sound_ ? find_copy(hash) : std::nullopt;
+  if (!bytes || hash_chunk(*bytes) != hash) {
+    report_damage({EIO, "the store: chunk " + to_hex(hash) + ": " + why});
+    return std::nullopt;
+  }
+  log_warning("mended chunk ", to_hex(hash), " from another server: ", why);
+  rocksdb::WriteBatch batch;
+  batch.Put(chunks(), std::string_view(chunk_key(hash)), *bytes);
+  return write(batch) ? bytes : std::nullopt;
+}
+
+void Database::report_damage(const Error& error) {
+  if (sound_.exchange(false) && on_damage) on_damage(error);
+}
+
+}  // namespace ahead::server

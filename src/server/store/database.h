@@ -1,0 +1,48 @@
+// The one door to RocksDB. For this folder only.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <memory>
+
+#include "server/store/patch.h"
+#include "server/store/state.h"
+
+namespace ahead::server {
+
+class Database {
+ public:
+  static Result<std::unique_ptr<Database>> open(const std::string& folder, uint64_t cache_bytes);
+  ~Database();
+
+  rocksdb::DB& db() const { return *db_; }
+  rocksdb::ColumnFamilyHandle* rows() const { return families_[0]; }
+  rocksdb::ColumnFamilyHandle* chunks() const { return families_[1]; }
+  rocksdb::ColumnFamilyHandle* family_of(std::string_view key) const {
+    return holds_content(table_of(key)) ? chunks() : rows();
+  }
+
+  std::unique_ptr<State> state(bool frozen);
+  // Reports no damage, and mends none.
+  Result<Assembled> assemble(const Hash& hash, const rocksdb::ReadOptions& options = {}) const;
+  Status write(rocksdb::WriteBatch& batch);
+  uint64_t property(rocksdb::ColumnFamilyHandle* family, const std::string& name) const;
+
+  // Anything but success is damage.
+  Status check(const rocksdb::Status& status);
+  void report_damage(const Error& error);
+  // Overwrites a damaged chunk with a sound copy, and returns it; or else reports the damage.
+  std::optional<std::string> mend(const Hash& hash, const std::string& why);
+  bool sound() const { return sound_; }
+
+  std::function<void(Error)> on_damage;
+  std::function<std::optional<std::string>(const Hash&)> find_copy;
+
+ private:
+  std::unique_ptr<rocksdb::DB> db_;
+  std::vector<rocksdb::ColumnFamilyHandle*> families_;
+  std::atomic<bool> sound_ = true;
+};
+
+}  // namespace ahead::server

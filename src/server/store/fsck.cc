@@ -1,0 +1,118 @@
+#include "server/store/fsck.h"
+
+#include <dirent.h>
+
+#include <set>
+
+#include "base/log.h"
+#include "fs/content/walk.h"
+
+namespace ahead::server {
+namespace {
+
+constexpr size_t kRowsAtOnce = 1000;
+constexpr uint64_t kBytesAtOnce = 16 * kMiB;
+
+}  // namespace
+
+Findings Fsck::next() {
+  const std::string from = std::exchange(cursor_, {});
+  size_t rows = 0;
+  state_.scan(prefix_of(table_), from, [&](std::string_view key, std::string_view value) {
+    if (rows++ == kRowsAtOnce || findings_.content_bytes > kBytesAtOnce) {
+      cursor_ = key;
+      return false;
+    }
+    if (table_ == Table::names) {
+      check_name(Ino{number_of(key)}, state_.parse<NameRow>(value).value_or(NameRow{}));
+    } else if (const auto row = state_.parse<InodeRow>(value)) {
+      expect(row->inode.ino == Ino{number_of(key)}, row->inode.ino, "is under another's number");
+      check_inode(*row);
+    }
+    return true;
+  });
+  if (cursor_.empty() && std::exchange(table_, Table::names) == Table::names) {
+    done_ = true;
+    expect(state_.get(inode_key(Ino::root)).has_value(), Ino::root, "is missing");
+    if (unmatched_homes_ != 0) findings_.problems.push_back("names and links differ in number");
+  }
+  return std::exchange(findings_, {});
+}
+
+void Fsck::check_inode(const InodeRow& row) {
+  const Inode& inode = row.inode;
+  findings_.inodes++;
+  expect(inode.has_xattrs == state_.get(xattrs_key(inode.ino)).has_value(), inode.ino,
+         "is wrong about having extended attributes");
+  if (inode.links == 0) {
+    expect(state_.get(orphan_key(row.kept_since, inode.ino)).has_value(), inode.ino,
+           "is removed, but would never be collected");
+  } else if (inode.ino != Ino::root) {
+    check_homes(row);
+  }
+  if (inode.is_folder()) return check_folder(inode);
+  check_content(inode);
+}
+
+void Fsck::check_homes(const InodeRow& row) {
+  const Inode& inode = row.inode;
+  uint64_t names = 0;
+  for (const Home& home : row.homes) names += home.names;
+  unmatched_homes_ += names;
+  if (!inode.is_folder()) {
+    return expect(names == inode.links, inode.ino, "has the wrong number of links");
+  }
+  expect(names == 1 && row.lives_in(inode.parent), inode.ino, "has the wrong parent");
+  std::set<Ino> passed;
+  for (Ino at = inode.parent; at != Ino::root;) {
+    const auto above = state_.get(inode_key(at));
+    if (!above || above->inode.links == 0 || !passed.insert(at).second) {
+      return expect(false, inode.ino, "cannot be reached from the root");
+    }
+    at = above->inode.parent;
+  }
+}
+
+void Fsck::check_folder(const Inode& folder) {
+  uint64_t names = 0, folders = 0;
+  state_.scan(name_key(folder.ino, ""), {}, [&](std::string_view, std::string_view value) {
+    names++;
+    folders += state_.parse<NameRow>(value).value_or(NameRow{}).type == DT_DIR;
+    return true;
+  });
+  expect(names == folder.size, folder.ino, "holds the wrong number of names");
+  expect(folder.links == 0 ? names == 0 : folder.links == 2 + folders, folder.ino,
+         "has the wrong number of links");
+}
+
+void Fsck::check_content(const Inode& inode) {
+  TreeWalk walk(inode.content, inode.size);
+  while (const auto node = walk.next()) {
+    const auto bytes = state_.read(chunk_key(node->hash));
+    if (!bytes || hash_chunk(*bytes) != node->hash) {
+      return expect(false, inode.ino, concat("has lost its content at byte ", node->offset));
+    }
+    findings_.content_bytes += bytes->size();
+    if (node->height > 0) {
+      walk.enter(*node, *bytes);
+    } else {
+      expect(node->offset + bytes->size() <= inode.size, inode.ino, "has content past its end");
+    }
+  }
+}
+
+void Fsck::check_name(Ino folder, const NameRow& name) {
+  unmatched_homes_--;
+  const auto holder = state_.get(inode_key(folder));
+  expect(holder && holder->inode.is_folder(), folder, "holds a name, but is no folder");
+  const auto row = state_.get(inode_key(name.ino));
+  if (!row || row->inode.links == 0) return expect(false, name.ino, "has a name, but is gone");
+  expect(IFTODT(row->inode.mode) == name.type, name.ino, "has a name of another type");
+  expect(row->lives_in(folder), name.ino, "has a name that it does not know");
+}
+
+void Fsck::expect(bool holds, Ino ino, std::string_view otherwise) {
+  if (!holds) findings_.problems.push_back(concat("inode ", uint64_t(ino), " ", otherwise));
+}
+
+}  // namespace ahead::server

@@ -1,0 +1,195 @@
+// The rows that make up a server's state. See docs/server.md.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <string_view>
+#include <vector>
+
+#include "fs/content/chunk.h"
+#include "server/log/log.h"
+#include "wire/protocol/messages.h"
+
+namespace ahead::server {
+
+inline constexpr uint8_t kStoreFormat = 2;
+
+// A key's first byte.
+enum class Table : char {
+  changes = 'a',  // only in entries
+  origins = 'b',  // only in entries
+  chunks = 'c',
+  patches = 'd',
+  inodes = 'i',
+  locks = 'l',
+  share = 'm',
+  names = 'n',
+  orphans = 'o',
+  progress = 'p',
+  leases = 'r',
+  streams = 's',
+  revoked = 'v',
+  xattrs = 'x',
+};
+
+struct ShareRow {
+  ClusterId cluster{};
+  uint64_t leases = 0;  // how many have been given
+
+  AHEAD_FIELDS(cluster, leases)
+};
+
+// A folder that holds names of an inode.
+struct Home {
+  Ino folder{};
+  uint32_t names = 0;
+
+  AHEAD_FIELDS(folder, names)
+};
+
+// Nearly always just one, which is then not another wait for memory.
+using Homes = absl::InlinedVector<Home, 1>;
+
+inline void fields_of(const Homes& homes, Encoder& encode) {
+  encode(homes.size());
+  for (const Home& home : homes) encode(home);
+}
+inline void fields_of(Homes& homes, Decoder& decode) {
+  uint32_t left = 0;
+  decode(left);
+  for (homes.clear(); left > 0 && decode.ok(); left--) decode(homes.emplace_back());
+}
+
+struct InodeRow {
+  bool lives_in(Ino folder) const { return std::ranges::count(homes, folder, &Home::folder) > 0; }
+
+  Inode inode;
+  uint32_t changed_by = 0;
+  Homes homes;              // once removed, its last, with no names
+  Position kept_since = 0;  // once removed, when its grace period began
+
+  AHEAD_FIELDS(inode, changed_by, homes, kept_since)
+};
+
+struct NameRow {
+  Ino ino{};
+  uint8_t type = 0;
+
+  AHEAD_FIELDS(ino, type)
+};
+
+struct XattrsRow {
+  std::string bytes;
+
+  AHEAD_FIELDS(bytes)
+};
+
+struct LocksRow {
+  std::vector<Lock> locks;
+
+  AHEAD_FIELDS(locks)
+};
+
+// These form a queue, in the order in which grace periods began.
+struct OrphanRow {
+  Ino ino{};
+
+  AHEAD_FIELDS(ino)
+};
+
+struct LeaseRow {
+  uint32_t uid = 0;
+
+  AHEAD_FIELDS(uid)
+};
+
+// Its key has the certificate's serial number.
+struct RevokedRow {
+  AHEAD_FIELDS()
+};
+
+struct StreamRow {
+  uint32_t uid = 0;
+  SessionId session{};
+  uint64_t applied = 0;  // the id of its last batch that changed anything
+  bool fenced = false;
+  std::vector<Ino> locked;
+
+  AHEAD_FIELDS(uid, session, applied, fenced, locked)
+};
+
+// The store's own row, which no entry holds.
+struct ProgressRow {
+  uint8_t format = kStoreFormat;
+  Position applied = 0;
+  bool continued = false;  // see Entry
+
+  AHEAD_FIELDS(format, applied, continued)
+};
+
+// A table's byte, a big-endian number, then perhaps more. Making one allocates nothing.
+class KeyBytes {
+ public:
+  static constexpr size_t kHeadBytes = 9;
+
+  KeyBytes(Table table, uint64_t number, std::string_view rest = {})
+      : size_(kHeadBytes + rest.size()) {
+    AHEAD_CHECK(rest.size() <= kMaxName);
+    bytes_[0] = static_cast<char>(table);
+    number = __builtin_bswap64(number);
+    std::memcpy(bytes_ + 1, &number, sizeof number);
+    rest.copy(bytes_ + kHeadBytes, rest.size());
+  }
+
+  operator std::string_view() const { return {bytes_, size_}; }
+
+ private:
+  size_t size_;
+  char bytes_[kHeadBytes + kMaxName];
+};
+
+template <class Row>
+struct Key : KeyBytes {
+  using KeyBytes::KeyBytes;
+};
+
+inline Table table_of(std::string_view key) { return Table{key.front()}; }
+inline std::string prefix_of(Table table) { return {static_cast<char>(table)}; }
+inline std::string_view rest_of(std::string_view key) { return key.substr(KeyBytes::kHeadBytes); }
+inline uint64_t number_of(std::string_view key) {
+  uint64_t number = 0;
+  if (key.size() >= KeyBytes::kHeadBytes) std::memcpy(&number, key.data() + 1, sizeof number);
+  return __builtin_bswap64(number);
+}
+
+inline KeyBytes change_key() { return {Table::changes, 0}; }
+inline Key<ShareRow> share_key() { return {Table::share, 0}; }
+inline Key<ProgressRow> progress_key() { return {Table::progress, 0}; }
+inline Key<InodeRow> inode_key(Ino ino) { return {Table::inodes, uint64_t(ino)}; }
+inline Key<XattrsRow> xattrs_key(Ino ino) { return {Table::xattrs, uint64_t(ino)}; }
+inline Key<LocksRow> locks_key(Ino ino) { return {Table::locks, uint64_t(ino)}; }
+inline Key<StreamRow> stream_key(StreamId id) { return {Table::streams, uint64_t(id)}; }
+inline Key<RevokedRow> revoked_key(uint64_t serial) { return {Table::revoked, serial}; }
+// Of the lease that holds this inode or stream number.
+inline Key<LeaseRow> lease_key(uint64_t number) { return {Table::leases, number / kLeaseInos}; }
+inline Key<NameRow> name_key(Ino folder, std::string_view name) {
+  return {Table::names, uint64_t(folder), name};
+}
+inline Key<OrphanRow> orphan_key(Position since, Ino ino) {
+  return {Table::orphans, since, encode(ino)};
+}
+inline std::string chunk_key(const Hash& hash) {
+  return prefix_of(Table::chunks).append(bytes_of(hash));
+}
+inline std::string patch_key(const Hash& hash) {
+  return prefix_of(Table::patches).append(bytes_of(hash));
+}
+// Its value is the hash of the chunk that this one was made from.
+inline std::string origin_key(const Hash& hash) {
+  return prefix_of(Table::origins).append(bytes_of(hash));
+}
+inline bool holds_content(Table table) { return table == Table::chunks || table == Table::patches; }
+inline Hash hash_of(std::string_view chunk_key) { return child_of(chunk_key.substr(1), 0); }
+
+}  // namespace ahead::server

@@ -1,0 +1,212 @@
+#include "server/store/store.h"
+
+#include <rocksdb/utilities/checkpoint.h>
+#include <sys/statvfs.h>
+
+#include "base/durable.h"
+#include "base/log.h"
+#include "fs/content/chunk.h"
+#include "server/store/database.h"
+
+namespace ahead::server {
+namespace {
+
+using Property = rocksdb::DB::Properties;
+
+// In order, each row's place is found near the last one's; and only a row's last value counts.
+// So the further the store is behind, the less a row costs.
+void add_in_order(std::vector<Row>& rows, const Database& database, rocksdb::WriteBatch& batch) {
+  std::ranges::stable_sort(rows, {}, &Row::key);
+  for (auto row = rows.begin(); row != rows.end(); ++row) {
+    if (row + 1 != rows.end() && row[1].key == row->key) continue;
+    auto* const family = database.family_of(row->key);
+    if (row->value) {
+      batch.Put(family, row->key, *row->value);
+    } else {
+      batch.Delete(family, row->key);
+    }
+  }
+}
+
+}  // namespace
+
+Store::Store(std::unique_ptr<Database> database)
+    : database_(std::move(database)), latest_(database_->state(false)) {}
+
+Store::~Store() = default;
+
+Result<std::unique_ptr<Store>> Store::open(const std::string& folder, uint64_t cache_bytes) {
+  AHEAD_TRY(make_folder(folder));
+  auto database = Database::open(folder, cache_bytes);
+  AHEAD_TRY(database);
+  std::unique_ptr<Store> store(new Store(std::move(*database)));
+  const std::string value = store->latest().read(progress_key()).value_or(encode(ProgressRow{}));
+  if (!value.starts_with(kStoreFormat)) {
+    return Error{EPROTO, concat(folder, " has format ", +value[0], ", and this program reads only ",
+                                +kStoreFormat)};
+  }
+  const auto progress = store->latest().parse<ProgressRow>(value);
+  if (!store->latest().sound()) return Error{EIO, folder + " is damaged"};
+  store->applied_ = progress->applied;
+  store->continued_ = progress->continued;
+  return store;
+}
+
+void Store::on_damage(std::function<void(Error)> hook) { database_->on_damage = std::move(hook); }
+
+void Store::mend_from(std::function<std::optional<std::string>(const Hash&)> find_copy) {
+  database_->find_copy = std::move(find_copy);
+}
+
+std::optional<Assembled> Store::sound_chunk(const Hash& hash) const {
+  Result<Assembled> chunk = database_->assemble(hash);
+  if (!chunk || hash_chunk(chunk->bytes) != hash) return std::nullopt;
+  return std::move(*chunk);
+}
+
+void Store::mend(const Hash& hash) {
+  database_->mend(hash, "it does not match its hash");
+  drop_snapshot();
+}
+
+Status Store::apply(Position first, std::span<const std::string> entries,
+                    const std::function<void(const Entry&)>& preview) {
+  std::lock_guard lock(writing_);
+  if (!database_->sound()) return Error{EIO, "the store is damaged"};
+  AHEAD_CHECK(first == applied_ + 1);
+  size_t bytes = 0;
+  for (const std::string& entry : entries) bytes += entry.size();
+
+  rocksdb::WriteBatch batch(bytes + bytes / 8 + kKiB);
+  std::vector<Row> rows;
+  ProgressRow progress{.applied = applied_ + entries.size(), .continued = continued_};
+  for (const std::string& encoded : entries) {
+    const auto entry = Entry::parse(encoded);
+    if (!entry) database_->report_damage(entry.error());
+    AHEAD_TRY(entry);
+    if (preview) preview(*entry);
+    progress.continued = entry->continued;
+    for (const Row& row : entry->rows) {
+      if (const auto patch = patch_for(row, *entry)) {
+        batch.Put(database_->chunks(), patch_key(hash_of(row.key)), *patch);
+      } else {
+        rows.push_back(row);
+      }
+      if (spared_ && table_of(row.key) == Table::chunks) spared_->insert(hash_of(row.key));
+    }
+  }
+  add_in_order(rows, *database_, batch);
+  batch.Put(database_->rows(), std::string_view(progress_key()), encode(progress));
+  AHEAD_TRY(database_->write(batch));
+  drop_snapshot();
+  applied_ = progress.applied;
+  continued_ = progress.continued;
+  bytes_ += bytes;
+  stored_ += batch.GetDataSize();
+  return {};
+}
+
+std::optional<std::string> Store::patch_for(const Row& chunk, const Entry& entry) {
+  if (entry.origins.empty() || table_of(chunk.key) != Table::chunks || !chunk.value) return {};
+  const auto origin = entry.origins.find(hash_of(chunk.key));
+  if (origin == entry.origins.end()) return {};
+  const auto& [hash, base_hash] = *origin;
+  // One that is here already may be among its origin's bases, as when a write is taken back.
+  for (const std::string& key : {chunk_key(hash), patch_key(hash)}) {
+    rocksdb::PinnableSlice value;
+    if (!database_->db().Get({}, database_->chunks(), key, &value).IsNotFound()) return {};
+  }
+  const Result<Assembled> base = database_->assemble(base_hash);
+  if (!base) return {};
+  if (spared_) {
+    spared_->insert(base_hash);
+    spared_->insert(base->bases.begin(), base->bases.end());
+  }
+  return make_patch(*chunk.value, base_hash, *base);
+}
+
+Result<Position> Store::flush() {
+  const Position position = applied_;
+  rocksdb::FlushOptions options;
+  options.allow_write_stall = true;
+  AHEAD_TRY(
+      database_->check(database_->db().Flush(options, {database_->rows(), database_->chunks()})));
+  return position;
+}
+
+Status Store::checkpoint(const std::string& folder) {
+  rocksdb::Checkpoint* made = nullptr;
+  rocksdb::Status status = rocksdb::Checkpoint::Create(&database_->db(), &made);
+  const std::unique_ptr<rocksdb::Checkpoint> checkpoint(made);
+  if (status.ok()) status = checkpoint->CreateCheckpoint(folder);
+  if (!status.ok()) return Error{EIO, "making " + folder + ": " + status.ToString()};
+  return {};
+}
+
+std::shared_ptr<const State> Store::snapshot() const {
+  std::lock_guard lock(sharing_);
+  if (!snapshot_) snapshot_ = database_->state(true);
+  return snapshot_;
+}
+
+void Store::drop_snapshot() {
+  std::shared_ptr<const State> dropped;
+  std::lock_guard lock(sharing_);
+  dropped.swap(snapshot_);
+}
+
+Space Store::space() const {
+  struct statvfs disk {};
+  ::statvfs(database_->db().GetName().c_str(), &disk);
+  // A file is two rows: its inode and its name.
+  return {.total_bytes = disk.f_blocks * disk.f_frsize,
+          .free_bytes = disk.f_bavail * disk.f_frsize,
+          .inodes = database_->property(database_->rows(), Property::kEstimateNumKeys) / 2};
+}
+
+uint64_t Store::chunk_bytes() const {
+  return database_->property(database_->chunks(), Property::kTotalBlobFileSize) +
+         database_->property(database_->chunks(), Property::kLiveSstFilesSize);
+}
+
+std::unique_ptr<State> Store::begin_sweep() {
+  std::lock_guard lock(writing_);
+  if (continued_) return nullptr;
+  spared_.emplace();
+  return database_->state(true);
+}
+
+Status Store::erase_chunks(std::span<const Hash> hashes) {
+  std::lock_guard lock(writing_);
+  rocksdb::WriteBatch batch;
+  for (const Hash& hash : hashes) {
+    if (spared_->contains(hash)) continue;
+    batch.Delete(database_->chunks(), chunk_key(hash));
+    batch.Delete(database_->chunks(), patch_key(hash));
+  }
+  return database_->write(batch);
+}
+
+void Store::end_sweep() {
+  drop_snapshot();  // it would keep the dead chunks
+  std::lock_guard lock(writing_);
+  spared_.reset();
+}
+
+void Store::reclaim(std::atomic<bool>& stop) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
+  options.canceled = &stop;
+  // A pass copies what is live in the oldest files before it removes them, and must fit the disk.
+  for (double left = 1; left > 0 && !stop && database_->sound();) {
+    const double room = space().free_bytes / 4.0 / (chunk_bytes() + 1);
+    options.blob_garbage_collection_age_cutoff = std::min(room, left);
+    const auto done = database_->db().CompactRange(options, database_->chunks(), nullptr, nullptr);
+    if (!done.IsIncomplete()) std::ignore = database_->check(done);
+    left -= std::max(room, 1.0 / 64);
+  }
+}
+
+}  // namespace ahead::server

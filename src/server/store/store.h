@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <span>
+
+#include "server/store/entry.h"
+#include "server/store/patch.h"
+#include "server/store/state.h"
+
+namespace ahead::server {
+
+class Database;
+
+// The committed state, in RocksDB. It keeps no write-ahead log of its own: after a crash it holds
+// the entries up to some position, and the log supplies the rest. Safe on any thread.
+class Store {
+ public:
+  // Creates `folder` if it is missing. `cache_bytes` is for blocks read from disk.
+  static Result<std::unique_ptr<Store>> open(const std::string& folder,
+                                             uint64_t cache_bytes = 64 * kMiB);
+  ~Store();
+
+  // `hook` is called once, on any thread, when something cannot be read or written. Set it first.
+  void on_damage(std::function<void(Error)> hook);
+  // Where to get a copy of a damaged chunk. If that works the store stays sound. Set it first.
+  void mend_from(std::function<std::optional<std::string>(const Hash&)> find_copy);
+  // Empty if it is missing or damaged, which it neither mends nor reports.
+  std::optional<Assembled> sound_chunk(const Hash& hash) const;
+  // Mends a chunk that does not match its hash, or reports the damage.
+  void mend(const Hash& hash);
+
+  // All of them or none. `first` follows applied(). `preview` sees each before any reader can.
+  Status apply(Position first, std::span<const std::string> entries,
+               const std::function<void(const Entry&)>& preview = {});
+  Position applied() const { return applied_; }
+  // Returns the position up to which it is now durable.
+  Result<Position> flush();
+  // Makes `folder`, mostly of hard links, which opens as a store with the present state.
+  Status checkpoint(const std::string& folder);
+
+  const State& latest() const { return *latest_; }
+  std::shared_ptr<const State> snapshot() const;
+
+  Space space() const;
+  uint64_t chunk_bytes() const;                      // on disk, garbage included
+  uint64_t bytes_applied() const { return bytes_; }  // since it was opened
+  uint64_t bytes_stored() const { return stored_; }  // for those
+
+  // For server/store/sweep.h. Until end_sweep(), erase_chunks() spares every chunk that has been
+  // written since this snapshot. Null while there are chunks whose inode is yet to come.
+  std::unique_ptr<State> begin_sweep();
+  Status erase_chunks(std::span<const Hash> hashes);
+  void end_sweep();
+  // Gives the room of erased chunks back to the disk. Gives up once `stop` is set.
+  void reclaim(std::atomic<bool>& stop);
+
+ private:
+  explicit Store(std::unique_ptr<Database> database);
+
+  // Nothing if the chunk is better kept whole.
+  std::optional<std::string> patch_for(const Row& chunk, const Entry& entry);
+  void drop_snapshot();
+
+  std::unique_ptr<Database> database_;
+  std::unique_ptr<State> latest_;
+  std::atomic<Position> applied_ = 0;
+  std::atomic<uint64_t> bytes_ = 0, stored_ = 0;
+
+  // Making one takes the database's lock, so readers share it until the next write.
+  mutable std::mutex sharing_;
+  mutable std::shared_ptr<const State> snapshot_;
+
+  std::mutex writing_;
+  bool continued_ = false;
+  std::optional<absl::flat_hash_set<Hash, std::hash<Hash>>> spared_;
+};
+
+}  // namespace ahead::server

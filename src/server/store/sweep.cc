@@ -1,0 +1,92 @@
+#include "server/store/sweep.h"
+
+#include <algorithm>
+
+#include "fs/content/walk.h"
+
+namespace ahead::server {
+namespace {
+
+// The start of each live chunk's hash, sorted. A collision only keeps a dead chunk.
+using Marks = std::vector<size_t>;
+
+Marks mark(const State& state, const std::atomic<bool>& stop) {
+  Marks marks;
+  state.scan(prefix_of(Table::inodes), {}, [&](std::string_view, std::string_view value) {
+    const auto row = state.parse<InodeRow>(value);
+    if (!row) return false;
+    TreeWalk walk(row->inode.content, row->inode.size);
+    while (const auto node = walk.next()) {
+      marks.push_back(std::hash<Hash>{}(node->hash));
+      if (node->height == 0) continue;
+      if (const auto index = state.chunk(node->hash)) walk.enter(*node, *index);
+    }
+    return !stop;
+  });
+  std::ranges::sort(marks);
+  return marks;
+}
+
+bool is_marked(const Marks& marks, const Hash& hash) {
+  return std::ranges::binary_search(marks, std::hash<Hash>{}(hash));
+}
+
+// Also checks the live chunks that are kept as patches.
+Marks mark_bases(Store& store, const State& state, const Marks& live,
+                 const std::atomic<bool>& stop) {
+  Marks marks;
+  state.scan(prefix_of(Table::patches), {}, [&](std::string_view key, std::string_view) {
+    if (!is_marked(live, hash_of(key))) return !stop;
+    const auto chunk = store.sound_chunk(hash_of(key));
+    if (!chunk) store.mend(hash_of(key));
+    if (chunk) std::ranges::transform(chunk->bases, std::back_inserter(marks), std::hash<Hash>{});
+    return !stop && state.sound();
+  });
+  std::ranges::sort(marks);
+  return marks;
+}
+
+Result<Swept> erase_unmarked(Store& store, const State& state, const std::atomic<bool>& stop) {
+  constexpr size_t kErasedAtOnce = 1024;
+  const Marks live = mark(state, stop), bases = mark_bases(store, state, live, stop);
+  Swept swept;
+  std::vector<Hash> dead;
+  const auto visit = [&](std::string_view key, std::string_view bytes) {
+    if (stop || !state.sound()) return false;  // the marks may be incomplete
+    const Hash hash = hash_of(key);
+    const bool is_live = is_marked(live, hash);
+    if (is_live && table_of(key) == Table::chunks && hash_chunk(bytes) != hash) store.mend(hash);
+    if (is_live || is_marked(bases, hash)) {
+      swept.live_bytes += bytes.size();
+      return true;
+    }
+    swept.dead_bytes += bytes.size();
+    dead.push_back(hash);
+    return dead.size() < kErasedAtOnce || store.erase_chunks(std::exchange(dead, {}));
+  };
+  for (const Table table : {Table::patches, Table::chunks}) state.scan(prefix_of(table), {}, visit);
+  if (!state.sound()) return Error{EIO, "the store is damaged"};
+  if (stop) return Error{ECANCELED, "stopped"};
+  AHEAD_TRY(store.erase_chunks(dead));
+  return swept;
+}
+
+}  // namespace
+
+Result<Swept> sweep(Store& store, std::atomic<bool>& stop) {
+  auto snapshot = store.begin_sweep();
+  if (!snapshot) return Error{EAGAIN, "a large write is under way"};
+  const auto swept = erase_unmarked(store, *snapshot, stop);
+  store.end_sweep();
+  snapshot.reset();
+  AHEAD_TRY(swept);
+  // Reclaiming copies every live chunk, so it waits until garbage is a good part of the
+  // store, or of the room that is left.
+  AHEAD_TRY(store.flush());
+  const uint64_t tolerated =
+      std::clamp(store.space().free_bytes / 2, swept->live_bytes / 32, swept->live_bytes / 2);
+  if (store.chunk_bytes() > swept->live_bytes + tolerated) store.reclaim(stop);
+  return swept;
+}
+
+}  // namespace ahead::server

@@ -1,3 +1,0 @@
-pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
-find_package(absl REQUIRED)
-ahead_part(store ahead_content PkgConfig::rocksdb absl::flat_hash_set absl::inlined_vector)

@@ -1,0 +1,180 @@
+// `ahead cluster ...`. They work on the folder that `init` makes:
+//
+//   authority/   the keys that issue credentials; no server needs them
+//   addresses/N  where clients reach each server, for `ahead user`
+//   server-N/    server.toml, credentials/ and data/, to be copied to that server's machine
+#include <iomanip>
+#include <iostream>
+
+#include "base/durable.h"
+#include "base/log.h"
+#include "server/cluster/peers/config.h"
+#include "tools/admin/cluster_folder.h"
+#include "tools/admin/commands.h"
+#include "tools/admin/survey.h"
+#include "wire/trust/authority.h"
+
+namespace ahead::tools {
+namespace {
+
+using namespace cluster;
+
+constexpr uint16_t kDefaultClientPort = 7440;
+constexpr std::string_view kHowToStart =
+    "There, run `chown -R aheadfs: /var/lib/aheadfs` and `systemctl enable --now ahead-server`.\n"
+    "Or keep the folder anywhere, and run `ahead server --config server.toml` in it.\n";
+
+// From "host" or "host:port", with the port for clients. The one for peers comes next.
+Result<std::string> peer_address_for(const std::string& word) {
+  const bool has_port = word.find(':') != word.npos && !word.ends_with(']');
+  auto address = Address::parse(has_port ? word : concat(word, ":", kDefaultClientPort));
+  if (address && address->port++ && is_peer_address(address->text()) &&
+      word.find_first_of("'\"/, \n") == word.npos) {
+    return address->text();
+  }
+  return Error{EINVAL, "'" + word + "' is not HOST or HOST:PORT"};
+}
+
+// With one address, the server stands alone and has no use for etcd.
+Status write_server(const std::string& cluster, const Authority& authority, ServerId id,
+                    const std::vector<std::string>& addresses) {
+  const std::string folder = concat(cluster, "/server-", id);
+  Address address = *Address::parse(addresses[id - 1]);
+  const auto credentials = authority.issue_server(id, {address.host});
+  AHEAD_TRY(credentials);
+  AHEAD_TRY(make_folder(folder + "/data"));
+  AHEAD_TRY(credentials->save(folder + "/credentials"));
+
+  address.port--;
+  AHEAD_TRY(make_folder(cluster + "/addresses"));
+  AHEAD_TRY(replace_file(concat(cluster, "/addresses/", id), address.text()));
+  std::string text = concat("listen = '", listening(address).text(), "'\n", "data = 'data'\n",
+                            "credentials = 'credentials'\nroot_owner = 0\nroot_group = 0\n");
+  if (addresses.size() > 1) {
+    text += concat("\n[cluster]\nid = ", id, "\nservers = [\n");
+    for (const std::string& server : addresses) text += "  '" + server + "',\n";
+    text += "]\n";
+  }
+  AHEAD_TRY(replace_file(folder + "/server.toml", text));
+  std::cout << "Copy what is in " << folder << " to " << address.host << ":/var/lib/aheadfs.\n";
+  return {};
+}
+
+Status init(const Arguments& arguments) {
+  const std::string folder = arguments.text("DIR");
+  std::vector<std::string> addresses;
+  for (const std::string& word : arguments.list("HOST")) {
+    const auto address = peer_address_for(word);
+    AHEAD_TRY(address);
+    if (std::ranges::count(addresses, *address)) return Error{EINVAL, word + " is given twice"};
+    addresses.push_back(*address);
+  }
+  AHEAD_TRY(make_folder(folder));
+  if (const auto names = list_folder(folder); !names || !names->empty()) {
+    return Error{EEXIST, folder + " is not empty"};
+  }
+  const Authority authority = Authority::create();
+  AHEAD_TRY(authority.save(folder + "/authority"));
+  for (ServerId id = 1; id <= addresses.size(); id++) {
+    AHEAD_TRY(write_server(folder, authority, id, addresses));
+    if (addresses.size() == 1) break;
+    AHEAD_TRY(replace_file(concat(folder, "/server-", id, "/data/", kFoundFile), ""));
+  }
+  std::cout << kHowToStart << "Keep " << folder << "/authority safe: it issues every credential.\n";
+  return {};
+}
+
+std::string state_of(const Report* report) {
+  if (!report) return "down";
+  if (!report->trouble.empty()) return "waiting: " + report->trouble;
+  if (!report->store_open) return "copying a store";
+  if (!report->votes) return "waiting: it does not vote yet";
+  return concat(report->leading ? "sequencer" : "follower",
+                report->full ? "; disk nearly full" : "");
+}
+
+Status status(const Arguments& arguments) {
+  const auto survey = Survey::take(arguments.text("DIR"));
+  AHEAD_TRY(survey);
+  const auto row = [](const auto& id, const auto& address, const auto& applied, const auto& state) {
+    std::cout << std::left << std::setw(7) << id << ' ' << std::setw(24) << address << ' '
+              << std::setw(12) << applied << ' ' << state << '\n';
+  };
+  row("server", "address", "applied", "state");
+  size_t voting = 0;
+  bool led = false;
+  for (const Seat& seat : survey->roster().seats) {
+    const Report* report = survey->find(seat.id);
+    Address address = *Address::parse(seat.address);
+    address.port--;
+    row(seat.id, report ? report->client_address : address.text(),
+        report ? concat(report->applied) : "-", state_of(report));
+    voting += report && report->votes;
+    led |= report && report->leading;
+  }
+  const size_t needed = survey->roster().majority();
+  if (voting < needed) {
+    return Error{
+        EAGAIN, concat("no majority: it has ", voting, " of the ", needed, " votes that it needs")};
+  }
+  if (!led) return Error{EAGAIN, "there is no sequencer"};
+  std::cout << "Serving; " << voting - needed << " more may fail.\n";
+  return {};
+}
+
+Status add(const Arguments& arguments) {
+  const std::string folder = arguments.text("DIR");
+  const auto address = peer_address_for(arguments.text("HOST"));
+  AHEAD_TRY(address);
+  const auto authority = Authority::load(folder + "/authority");
+  AHEAD_TRY(authority);
+  auto survey = Survey::take(folder);
+  AHEAD_TRY(survey);
+  const auto roster = survey->add(*address);
+  AHEAD_TRY(roster);
+  std::vector<std::string> addresses(roster->next_id - 1);
+  for (const Seat& seat : roster->seats) addresses[seat.id - 1] = seat.address;
+  const ServerId id = std::ranges::find(roster->seats, *address, &Seat::address)->id;
+  AHEAD_TRY(write_server(folder, *authority, id, addresses));
+  std::cout << kHowToStart
+            << "It votes once it has caught up. Add it to the clients' list of servers.\n";
+  return {};
+}
+
+Status remove(const Arguments& arguments) {
+  const auto number = arguments.number("SERVER", 1, UINT32_MAX);
+  AHEAD_TRY(number);
+  const auto id = static_cast<ServerId>(*number);
+  auto survey = Survey::take(arguments.text("DIR"));
+  AHEAD_TRY(survey);
+  if (survey->roster().voters() == 1 && survey->roster().votes(id)) {
+    return Error{EINVAL, concat("server ", id, " is the last one")};
+  }
+  AHEAD_TRY(survey->remove(id));
+  AHEAD_TRY(remove_tree(concat(arguments.text("DIR"), "/addresses/", id)));
+  std::cout << "Server " << id
+            << " is out of the cluster, and stops by itself. Its certificate is revoked.\n";
+  return {};
+}
+
+}  // namespace
+
+std::vector<Command> cluster_commands() {
+  const Parameter folder{"DIR", "The folder that init made, or one server's"};
+  const std::string host = "A server's name or address, and if not 7440, its first of four ports";
+  return {
+      {"cluster", "Set up the servers and change them"},
+      {"cluster init",
+       "Make the authority, and a folder for each server",
+       {{"DIR", "A new folder"}, {"HOST...", host}},
+       init},
+      {"cluster status", "Show how each server is doing", {folder}, status},
+      {"cluster add",
+       "Give a further server a seat and a folder",
+       {{"DIR", "The folder that init made"}, {"HOST", host}},
+       add},
+      {"cluster remove", "Take a server out for good", {folder, {"SERVER", "Its number"}}, remove},
+  };
+}
+
+}  // namespace ahead::tools

@@ -1,0 +1,16 @@
+// For commands whose DIR is the folder that `ahead cluster init` made.
+#pragma once
+
+#include "base/config/command_line.h"
+#include "client/link/direct_link.h"
+
+namespace ahead::tools {
+
+std::string authority_of(const Arguments& arguments);
+Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_folder);
+Result<std::vector<std::string>> client_addresses(const Arguments& arguments);
+
+// With a server's credentials, and so as root. The command must have --patience.
+Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Arguments& arguments);
+
+}  // namespace ahead::tools

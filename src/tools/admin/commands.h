@@ -1,0 +1,17 @@
+// Each family of commands, from the file of the same name.
+#pragma once
+
+#include "base/config/command_line.h"
+
+namespace ahead::tools {
+
+std::vector<Command> client_commands();
+std::vector<Command> cluster_commands();
+std::vector<Command> delegated_commands();
+std::vector<Command> transfer_commands();
+std::vector<Command> office_commands();
+std::vector<Command> doctor_commands();
+std::vector<Command> share_commands();
+std::vector<Command> user_commands();
+
+}  // namespace ahead::tools

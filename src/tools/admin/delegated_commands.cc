@@ -1,0 +1,29 @@
+// `ahead` never hands these to ahead-admin. They are listed for the help, manual and completion.
+#include "base/units.h"
+#include "client/daemon/config.h"
+#include "tools/admin/commands.h"
+
+namespace ahead::tools {
+
+std::vector<Command> delegated_commands() {
+  const std::vector<Parameter> job = {
+      {"--wait", "Turn speculation off: every call waits for the server"},
+      {"--max-undo SIZE", "Cap the job's unconfirmed state", format_size(kDefaultMaxUndo)},
+      {"--stats FILE", "Write the job's figures as JSON when it ends"},
+      {"--explain", "End by saying where the time went, and what caused each rollback"},
+      {"--trace FILE", "Write a timeline that Perfetto opens"},
+      {"--chaos PERCENT", "For tests: fail this share of guesses on purpose"},
+  };
+  std::vector<Parameter> run = job;
+  run.push_back({"COMMAND...", "The program and its arguments, after --"});
+  return {
+      {"run", "Run a command ahead of the server, from a folder on the share", run},
+      {"shell", "Start your shell, and all that it runs, ahead of the server", job},
+      {"client",
+       "Run your client daemon, and mount the share",
+       {{"--config FILE", "Its TOML file", client::ClientConfig::kUsualFile}}},
+      {"server", "Run a server", {{"--config FILE", "Its TOML file"}}},
+  };
+}
+
+}  // namespace ahead::tools

@@ -1,0 +1,238 @@
+// `ahead doctor`: everything that a client needs, in the order in which it needs it.
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/utsname.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+#include <future>
+#include <iomanip>
+#include <iostream>
+
+#include "base/clock.h"
+#include "base/fd.h"
+#include "base/log.h"
+#include "base/units.h"
+#include "client/daemon/config.h"
+#include "tools/admin/commands.h"
+#include "tools/admin/probe.h"
+#include "wire/local/daemon_socket.h"
+#include "wire/trust/identity.h"
+
+namespace ahead::tools {
+namespace {
+
+namespace stdfs = std::filesystem;
+using namespace std::chrono_literals;
+using std::chrono::nanoseconds;
+
+constexpr std::pair kOldestKernel{6, 1};
+
+class Findings {
+ public:
+  void fine(const std::string& what, const std::string& found) { print("ok", what, found, ""); }
+  void doubt(const std::string& what, const std::string& found, const std::string& remedy) {
+    print("warning", what, found, remedy);
+  }
+  void fault(const std::string& what, const std::string& found, const std::string& remedy) {
+    faults_++;
+    print("FAULT", what, found, remedy);
+  }
+
+  Status verdict() const {
+    if (faults_ == 0) return {};
+    return Error{EINVAL, format_count(faults_, "fault") + " to mend"};
+  }
+
+ private:
+  static void print(const char* grade, const std::string& what, const std::string& found,
+                    const std::string& remedy) {
+    std::cout << std::left << std::setw(9) << grade << std::setw(13) << what << found << std::endl;
+    if (!remedy.empty()) std::cout << std::setw(22) << "" << remedy << std::endl;
+  }
+
+  int faults_ = 0;
+};
+
+bool can_filter_system_calls() {
+  const pid_t child = ::fork();
+  if (child == 0) {
+    sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+    const sock_fprog filter{.len = 1, .filter = &allow};
+    ::_exit(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) ||
+            ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+  }
+  int status = 0;
+  return child > 0 && ::waitpid(child, &status, 0) == child && status == 0;
+}
+
+void check_kernel(Findings& findings) {
+  utsname kernel{};
+  ::uname(&kernel);
+  std::pair version{0, 0};
+  char dot = 0;
+  std::istringstream(kernel.release) >> version.first >> dot >> version.second;
+  const std::string found = concat("Linux ", kernel.release);
+  if (!can_filter_system_calls()) {
+    findings.fault(
+        "kernel", found + " refuses seccomp filters, which `ahead run` needs",
+        "Use a kernel with CONFIG_SECCOMP_FILTER, outside any sandbox that forbids them.");
+  } else if (version < kOldestKernel) {
+    findings.doubt("kernel", found + " is older than Debian 12's", "Upgrade to 6.1 or later.");
+  } else {
+    findings.fine("kernel", found + ", with seccomp filters");
+  }
+}
+
+void check_fuse(Findings& findings) {
+  if (const auto device = open_file("/dev/fuse", O_RDWR); !device) {
+    findings.fault("FUSE", device.error().message,
+                   device.error().code == EACCES
+                       ? "Ask an administrator to give it Debian's usual mode, 0666."
+                       : "As root, run `modprobe fuse`; a container must be given the device.");
+  } else if (::geteuid() != 0 && ::access("/usr/bin/fusermount3", X_OK) != 0) {
+    findings.fault("FUSE", "fusermount3 is missing", "Install the package fuse3.");
+  } else {
+    findings.fine("FUSE", "/dev/fuse opens");
+  }
+}
+
+std::shared_ptr<Tls> check_credentials(Findings& findings, const std::string& folder) {
+  const std::string renew = "Ask an administrator for new ones, from `ahead user add`.";
+  const auto tls = Tls::load(folder);
+  if (!tls) {
+    findings.fault("credentials", tls.error().message, "Check this machine's date. " + renew);
+    return nullptr;
+  }
+  const Principal& self = (*tls)->self();
+  const std::string found =
+      concat(self.name, " (", format_identity(self.user), "), until ", format_date(self.expires));
+  std::error_code error;
+  const std::string key = folder + "/" + Credentials::kKeyFile;
+  const stdfs::perms shared = stdfs::perms::group_all | stdfs::perms::others_all;
+  if ((stdfs::status(key, error).permissions() & shared) != stdfs::perms::none) {
+    findings.fault("credentials", "the key is open to other users", "Run: chmod 600 " + key);
+  } else if (nanoseconds(self.expires) - wall_time() < std::chrono::days(30)) {
+    findings.doubt("credentials", found, "They expire soon. " + renew);
+  } else if (self.user.uid != ::geteuid()) {
+    findings.doubt("credentials", concat(found, ", but you are ", ::geteuid(), " here"),
+                   "Your files will seem to be another's, which git and ssh refuse. " + renew);
+  } else {
+    findings.fine("credentials", found);
+  }
+  return *tls;
+}
+
+void check_clock(Findings& findings, const Probe& probe) {
+  if (abs(probe.skew) < probe.round_trip + 1s)
+    return findings.fine("clock", "agrees with the sequencer's");
+  findings.doubt("clock",
+                 concat(format_duration(abs(probe.skew)), probe.skew > 0s ? " behind" : " ahead of",
+                        " the sequencer's"),
+                 "Programs that compare file times with it will be misled. Run NTP on both.");
+}
+
+// A buffer holds a round trip's bytes, and about as much again for the kernel's records and losses.
+void check_window(Findings& findings, const Probe& probe) {
+  constexpr uint64_t kGigabitBytes = 125'000'000;
+  const uint64_t needed = 2 * kGigabitBytes * (probe.round_trip / 1ms) / 1000;
+  for (const char* limit : {"tcp_wmem", "tcp_rmem"}) {
+    const auto sizes = read_file(concat("/proc/sys/net/ipv4/", limit));
+    uint64_t least = 0, first = 0, most = 0;
+    if (!sizes || !(std::istringstream(*sizes) >> least >> first >> most) || most >= needed)
+      continue;
+    findings.doubt(
+        "network",
+        concat(limit, " allows ", format_size(most), ", too little to fill a gigabit link"),
+        "As root, here and on the servers: sysctl -p /usr/lib/sysctl.d/30-aheadfs.conf");
+  }
+}
+
+void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
+                   const std::vector<std::string>& servers) {
+  std::vector<std::future<Result<Probe>>> probes;
+  for (const std::string& server : servers) {
+    probes.push_back(std::async(std::launch::async, probe_server, tls, server));
+  }
+  std::optional<Probe> sequencer;
+  for (size_t i = 0; i < servers.size(); i++) {
+    const Result<Probe> found = probes[i].get();
+    if (!found && found.error().code == EACCES) {
+      return findings.fault("server", found.error().message,
+                            "Ask an administrator for new credentials for this cluster.");
+    }
+    if (!found && found.error().code == EPROTO) {
+      findings.fault("server", found.error().message,
+                     "Install the same version of AheadFS on both.");
+      continue;
+    }
+    if (!found) {
+      findings.doubt("server", found.error().message,
+                     "Check the address, that the server runs, and any firewall on the way.");
+      continue;
+    }
+    if (found->pong.epoch != 0) sequencer = *found;
+    const std::string& trouble = found->pong.reason;
+    findings.fine("server",
+                  concat(servers[i], " is ", format_duration(found->round_trip), " away; ",
+                         found->pong.epoch ? "it is the sequencer"
+                         : trouble.empty() ? "it is a follower"
+                                           : trouble));
+  }
+  if (sequencer) {
+    check_window(findings, *sequencer);
+    return check_clock(findings, *sequencer);
+  }
+  findings.fault("cluster", "none of the servers that you can use is the sequencer",
+                 "Most servers must be up. An administrator can run `ahead cluster status`.");
+}
+
+void check_daemon(Findings& findings, const client::ClientConfig& config) {
+  if (!DaemonSocket::connect(config.folder)) {
+    return findings.doubt("client", "its daemon is not running",
+                          "Run `systemctl --user enable --now ahead-client`, or `ahead client`.");
+  }
+  findings.fine("client", "its daemon is running, for " + config.mount);
+
+  std::error_code error;
+  if (const auto room = stdfs::space(config.folder, error).available; room < kGiB) {
+    findings.doubt("cache", concat("only ", format_size(room), " is free in ", config.folder),
+                   "Free some space, or set `folder` to another disk.");
+  }
+}
+
+std::string remedy_for_settings(const Error& error) {
+  if (error.code == EACCES)
+    return "Its folder must belong to you: ask an administrator to chown it.";
+  if (error.code == EINVAL) return "Mend that line. `man ahead.toml` lists the keys.";
+  return "An administrator's `ahead user add` makes the folder for ~/.config/ahead.";
+}
+
+Status doctor(const Arguments& arguments) {
+  Findings findings;
+  check_kernel(findings);
+  check_fuse(findings);
+  const auto config = client::ClientConfig::load(arguments.text("--config"));
+  if (!config) {
+    findings.fault("settings", config.error().message, remedy_for_settings(config.error()));
+    return findings.verdict();
+  }
+  if (const auto tls = check_credentials(findings, config->credentials)) {
+    check_servers(findings, tls, config->servers);
+  }
+  check_daemon(findings, *config);
+  return findings.verdict();
+}
+
+}  // namespace
+
+std::vector<Command> doctor_commands() {
+  return {{"doctor",
+           "Check the kernel, FUSE, credentials, servers and clock, and say how to mend each",
+           {{"--config FILE", "The client's TOML file", client::ClientConfig::kUsualFile}},
+           doctor}};
+}
+
+}  // namespace ahead::tools

@@ -1,0 +1,79 @@
+#include "tools/admin/status_text.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/units.h"
+
+namespace ahead::tools {
+namespace {
+
+std::string format_time(Time time) { return format_duration(std::chrono::nanoseconds(time)); }
+
+std::string on_one_line(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return c < ' '; }, ' ');
+  return text.size() > 200 ? text.substr(0, 200) + "..." : text;
+}
+
+void describe(const JobStatus& job, std::vector<std::string>& lines) {
+  const JobReport& report = job.report;
+  std::string waiting;
+  for (const auto& [reason, count] : report.waiting) {
+    waiting += concat(waiting.empty() ? "" : ", ", count, " for ", reason);
+  }
+  lines.insert(
+      lines.end(),
+      {"",
+       concat("job ", job.pid, " in /", on_one_line(job.folder), ": ", on_one_line(job.command)),
+       concat("  running  for ", format_time(job.age), ", ",
+              format_count(report.processes, "process"), ", ",
+              format_count(job.misses, "cache miss")),
+       concat("  guesses  ", report.open_guesses, " open in ",
+              format_count(job.open_batches, "batch"), ", ", report.guesses, " made, ",
+              report.wrong_guesses, " wrong, ",
+              format_count(report.processes_rolled_back, "process"), " rolled back"),
+       concat("  undo     ", format_size(report.undo_bytes), " of ",
+              format_size(report.max_undo_bytes), ", with ", format_size(report.held_output_bytes),
+              " of held output"),
+       concat("  waiting  ", waiting.empty() ? "nobody" : waiting)});
+}
+
+}  // namespace
+
+std::vector<std::string> describe(const std::string& mount_point, const ClientStatus& status,
+                                  const std::optional<EarlierStatus>& earlier) {
+  const auto traffic = [&](uint64_t ClientStatus::*bytes) {
+    const std::string total = format_size(status.*bytes);
+    if (!earlier || earlier->status.*bytes > status.*bytes) return total;
+    const double rate = (status.*bytes - earlier->status.*bytes) / earlier->ago.count();
+    return concat(total, " (", format_size(rate), "/s)");
+  };
+  std::string link = concat(status.sequencer, ", round trip ", format_time(status.round_trip));
+  if (status.sequencer.empty()) link = "looking for the sequencer";
+  if (!status.trouble.empty()) link = status.trouble;
+
+  std::vector<std::string> lines = {
+      concat("mount    ", mount_point, ", as uid ", status.uid), concat("link     ", link),
+      concat("traffic  sent ", traffic(&ClientStatus::bytes_sent), ", received ",
+             traffic(&ClientStatus::bytes_received)),
+      concat("open     ", format_count(status.open_batches, "batch"), ", ",
+             format_count(status.open_requests, "request"), ", ",
+             format_count(status.open_misses, "cache miss")),
+      concat("cache    ", format_size(status.content_bytes), " of ",
+             format_size(status.content_capacity), " on disk; ",
+             format_count(status.cached_inodes, "inode"), " in ", format_size(status.index_bytes),
+             " of memory; ", format_count(status.misses, "miss"))};
+  if (!status.office_cache.empty()) {
+    lines.push_back(concat("office   ", status.office_cache, ", received ",
+                           traffic(&ClientStatus::office_bytes)));
+  }
+  if (status.clock_offset != 0) {
+    lines.push_back(concat("clock    ", format_time(std::abs(status.clock_offset)),
+                           status.clock_offset > 0 ? " behind" : " ahead of", " the servers'"));
+  }
+  for (const JobStatus& job : status.jobs) describe(job, lines);
+  return lines;
+}
+
+}  // namespace ahead::tools

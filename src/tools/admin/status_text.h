@@ -1,0 +1,18 @@
+#pragma once
+
+#include <chrono>
+
+#include "wire/protocol/status.h"
+
+namespace ahead::tools {
+
+struct EarlierStatus {
+  ClientStatus status;
+  std::chrono::duration<double> ago{};
+};
+
+// Lines for a person. With an earlier status, they show rates too.
+std::vector<std::string> describe(const std::string& mount_point, const ClientStatus& status,
+                                  const std::optional<EarlierStatus>& earlier);
+
+}  // namespace ahead::tools

@@ -1,0 +1,79 @@
+#include "tools/admin/survey.h"
+
+#include <thread>
+
+#include "base/clock.h"
+#include "base/durable.h"
+#include "server/cluster/peers/config.h"
+#include "tools/admin/cluster_folder.h"
+
+namespace ahead::tools::cluster {
+
+using namespace std::chrono_literals;
+
+Result<Survey> Survey::take(const std::string& folder) {
+  auto names = list_folder(folder);
+  AHEAD_TRY(names);
+  names->push_back(".");
+  Survey survey;
+  std::string credentials;
+  for (const std::string& name : *names) {
+    auto file = ConfigFile::open(folder + "/" + name + "/server.toml");
+    if (!file || !file->has("cluster")) continue;
+    ClusterConfig config;
+    config.read(*file);
+    file->read_path("credentials", credentials);
+    for (const Seat& seat : config.roster().seats) survey.addresses_.insert(seat.address);
+  }
+  if (credentials.empty()) {
+    return Error{ENOENT, folder + " describes no cluster; for one server, use `ahead doctor`"};
+  }
+  // A server's credentials are the second choice, since it may have been removed.
+  auto tls = administrator_tls(folder + "/authority");
+  if (!tls) tls = Tls::load(credentials);
+  AHEAD_TRY(tls);
+  survey.caller_ = std::make_unique<Caller>(*tls);
+  AHEAD_TRY(survey.refresh());
+  return survey;
+}
+
+template <class R>
+Result<Roster> Survey::change(const R& request, ServerId shunned) {
+  Error why{EAGAIN, "the cluster has no majority"};
+  for (const auto end = Clock::now() + 10s; Clock::now() < end;
+       std::this_thread::sleep_for(200ms)) {
+    AHEAD_TRY(refresh());
+    const auto seat = std::ranges::find_if(roster_.seats, [&](const Seat& seat) {
+      return seat.id != shunned && find(seat.id) && find(seat.id)->votes;
+    });
+    if (seat == roster_.seats.end()) continue;
+    auto changed = caller_->ask(seat->address, request).wait(10s);
+    if (changed || changed.error().code == EINVAL) return changed;
+    why = changed.error();
+  }
+  return why;
+}
+
+Result<Roster> Survey::add(const std::string& peer_address) {
+  return change(AddServer{peer_address}, 0);
+}
+
+Result<Roster> Survey::remove(ServerId id) { return change(RemoveServer{id}, id); }
+
+Status Survey::refresh() {
+  const std::vector<std::string> asked(addresses_.begin(), addresses_.end());
+  std::string errors;
+  reports_.clear();
+  for (const auto& report : caller_->reports(asked, 2s)) {
+    if (!report) errors += "\n  " + report.error().message;
+    if (!report) continue;
+    if (report->roster.version >= roster_.version) roster_ = report->roster;
+    reports_[report->id] = *report;
+  }
+  if (reports_.empty()) return Error{EHOSTDOWN, "no server answers:" + errors};
+  addresses_.clear();
+  for (const Seat& seat : roster_.seats) addresses_.insert(seat.address);
+  return std::ranges::includes(asked, addresses_) ? Status{} : refresh();
+}
+
+}  // namespace ahead::tools::cluster

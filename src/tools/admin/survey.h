@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "server/cluster/peers/caller.h"
+
+namespace ahead::tools::cluster {
+using namespace server::cluster;
+
+// The running cluster, as reached with the server.toml files in a folder or its subfolders.
+class Survey {
+ public:
+  static Result<Survey> take(const std::string& folder);
+
+  const Roster& roster() const { return roster_; }
+  // Null if that server did not answer.
+  const Report* find(ServerId id) const {
+    return reports_.contains(id) ? &reports_.at(id) : nullptr;
+  }
+
+  // These return the new roster. They keep trying for a while, since an election may be on.
+  Result<Roster> add(const std::string& peer_address);
+  Result<Roster> remove(ServerId id);
+
+ private:
+  // Asks any server that votes, but for `shunned`.
+  template <class R>
+  Result<Roster> change(const R& request, ServerId shunned);
+  Status refresh();
+
+  std::unique_ptr<Caller> caller_;
+  std::set<std::string> addresses_;
+  Roster roster_;
+  std::map<ServerId, Report> reports_;
+};
+
+}  // namespace ahead::tools::cluster

@@ -1,0 +1,78 @@
+#include <filesystem>
+#include <iostream>
+
+#include "base/units.h"
+#include "tools/admin/commands.h"
+#include "tools/transfer/local_tree.h"
+#include "tools/transfer/share_tree.h"
+#include "tools/transfer/transfer.h"
+
+namespace ahead::tools {
+namespace {
+
+namespace stdfs = std::filesystem;
+
+enum class Direction { into_share, out_of_share };
+
+Result<std::string> resolved(const std::string& path) {
+  std::error_code error;
+  const stdfs::path real = stdfs::weakly_canonical(stdfs::absolute(path, error), error);
+  if (error) return system_error(path, error);
+  return (real.has_filename() ? real : real.parent_path()).string();
+}
+
+Status copy_tree(const Arguments& arguments, Direction direction) {
+  const TransferOptions options = {.overwrite = arguments.has("--overwrite"),
+                                   .verify_only = arguments.has("--verify-only")};
+  const Result<std::string> from = resolved(arguments.text("FROM"));
+  const Result<std::string> to = resolved(arguments.text("TO"));
+  AHEAD_TRY(from);
+  AHEAD_TRY(to);
+  std::error_code error;
+  if (!stdfs::is_directory(*from, error)) return Error{ENOTDIR, *from + " is not a folder"};
+  if (is_within(*from, *to) || is_within(*to, *from)) {
+    return Error{EINVAL, "one of the two folders holds the other"};
+  }
+
+  const bool inward = direction == Direction::into_share;
+  const auto share =
+      ShareTree::open(inward ? *to : *from, inward ? "ahead import" : "ahead export");
+  AHEAD_TRY(share);
+  LocalTree local(inward ? *from : *to);
+  if (!options.verify_only) stdfs::create_directories(*to, error);
+  if (error) return system_error(*to, error);
+
+  const Result<TransferReport> report =
+      inward ? transfer(local, **share, options) : transfer(**share, local, options);
+  AHEAD_TRY(report);
+  std::cout << "Verified " << report->total.entries << " entries, "
+            << format_size(report->total.bytes) << "; copied " << format_size(report->bytes_copied)
+            << ".\n";
+  if (report->owners_changed > 0) {
+    std::cout << report->owners_changed << " are now yours: only root can keep other owners.\n";
+  }
+  return {};
+}
+
+Command command(std::string name, std::string summary, Direction direction) {
+  const std::string local = "A local folder", shared = "A folder on the mount";
+  const bool inward = direction == Direction::into_share;
+  return {std::move(name),
+          std::move(summary),
+          {{"FROM", inward ? local : shared},
+           {"TO", (inward ? shared : local) + ", made if need be, to hold what FROM holds"},
+           {"--overwrite", "Replace files that exist and differ"},
+           {"--verify-only", "Only compare"}},
+          [direction](const Arguments& arguments) { return copy_tree(arguments, direction); }};
+}
+
+}  // namespace
+
+std::vector<Command> transfer_commands() {
+  return {command("import", "Copy a tree into the share and verify it; run it again to resume",
+                  Direction::into_share),
+          command("export", "Copy a tree out of the share and verify it; run it again to resume",
+                  Direction::out_of_share)};
+}
+
+}  // namespace ahead::tools

@@ -1,0 +1,79 @@
+#include "tools/cli/run.h"
+
+#include <charconv>
+#include <cstdio>
+#include <filesystem>
+
+#include "base/units.h"
+#include "run/supervisor/start/front.h"
+
+namespace ahead::tools {
+using namespace run;
+namespace {
+
+Status set_option(std::string_view name, std::string_view value, JobOptions& options) {
+  if (name == "--stats" || name == "--trace") {
+    std::error_code ignored;
+    (name == "--stats" ? options.stats_file : options.trace_file) =
+        std::filesystem::absolute(value, ignored);
+  } else if (name == "--max-undo") {
+    const auto size = parse_size(value);
+    if (!size) return Error{EINVAL, "--max-undo: " + size.error().message};
+    if (*size < kLeastMaxUndo)
+      return Error{EINVAL, "--max-undo must be at least " + format_size(kLeastMaxUndo)};
+    options.max_undo = *size;
+  } else {
+    double percent = -1;
+    const auto [end, error] = std::from_chars(value.begin(), value.end(), percent);
+    if (end != value.end() || !(percent >= 0 && percent < 100))
+      return Error{EINVAL, "--chaos takes a percentage below 100"};
+    options.chaos = percent / 100;
+  }
+  return {};
+}
+
+Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
+  JobOptions options;
+  while (!words.empty() && words[0][0] == '-') {
+    const std::string_view word = words[0], name = word.substr(0, word.find('='));
+    words = words.subspan(1);
+    if (word == "--") break;
+    if (word == "--wait" || word == "--explain") {
+      (word == "--wait" ? options.wait : options.explain) = true;
+      continue;
+    }
+    if (name != "--stats" && name != "--trace" && name != "--max-undo" && name != "--chaos") {
+      return Error{EINVAL, "unknown option " + std::string(word)};
+    }
+    const bool joined = name != word;
+    const std::string_view value = joined          ? word.substr(name.size() + 1)
+                                   : words.empty() ? ""
+                                                   : words[0];
+    if (value.empty()) return Error{EINVAL, std::string(name) + " needs a value"};
+    AHEAD_TRY(set_option(name, value, options));
+    if (!joined) words = words.subspan(1);
+  }
+  options.command.assign(words.begin(), words.end());
+  if (command == "shell") {
+    const char* shell = std::getenv("SHELL");
+    options.command.insert(options.command.begin(), shell && *shell ? shell : "/bin/sh");
+  }
+  if (options.command.empty()) return Error{EINVAL, "no command given"};
+  return options;
+}
+
+}  // namespace
+
+int run_command(std::string_view command, std::span<char*> words) {
+  const auto options = parse(command, words);
+  if (!options) {
+    std::fprintf(stderr, "ahead: %s; see `ahead %s --help`\n", options.error().message.c_str(),
+                 command.data());
+    return 2;
+  }
+  const auto status = run_job(*options);
+  if (!status) std::fprintf(stderr, "ahead: %s\n", status.error().message.c_str());
+  return status ? *status : 125;
+}
+
+}  // namespace ahead::tools

@@ -1,0 +1,101 @@
+#include "tools/lab/clients.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "base/durable.h"
+#include "base/log.h"
+#include "base/program.h"
+#include "wire/local/mount_table.h"
+#include "wire/trust/register.h"
+
+namespace ahead::tools::lab {
+namespace {
+
+bool is_mounted(const std::string& path) {
+  const auto mounts = list_mounts();
+  return mounts && std::ranges::count(*mounts, path, &MountEntry::point) > 0;
+}
+
+Status unmount(const std::string& path) {
+  while (is_mounted(path)) {
+    if (const Status detached = detach_mount(path); !detached && is_mounted(path)) return detached;
+  }
+  return {};
+}
+
+Status check_new_name(const Lab& lab, const std::string& name) {
+  auto plain = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '_'; };
+  if (name.empty() || !std::ranges::all_of(name, plain)) {
+    return Error{EINVAL, "a client's name has only letters, digits, - and _"};
+  }
+  if (::access(lab.path(name).c_str(), F_OK) == 0) return Error{EEXIST, lab.path(name) + " exists"};
+  return {};
+}
+
+Status save_environment(const std::string& folder, std::chrono::seconds skew) {
+  if (skew.count() == 0) return {};
+  return replace_file(folder + "/environment",
+                      concat("LD_PRELOAD=", sibling_program("ahead-skewed-clock.so"),
+                             "\nAHEAD_SKEW=", skew.count(), "\n"));
+}
+
+Status start(const Lab& lab, const std::string& name) {
+  const Part part = lab.client(name);
+  if (part.is_running()) return {};
+  const auto link = change_link(lab, {.name = name});
+  AHEAD_TRY(link);
+  const std::string folder = lab.path(name), mount = folder + "/mnt";
+  AHEAD_TRY(unmount(mount));
+
+  AHEAD_TRY(part.start({"ahead-client", "--config", folder + "/client.toml"}));
+  const auto patience = std::chrono::seconds(40) + 6 * std::chrono::nanoseconds(link->round_trip);
+  return part.await("connect and mount", patience, [&] { return is_mounted(mount); });
+}
+
+}  // namespace
+
+Status add_client(const Lab& lab, const NewClient& client) {
+  const std::string &name = client.link.name, folder = lab.path(name);
+  AHEAD_TRY(check_new_name(lab, name));
+  const auto link = change_link(lab, client.link);
+  AHEAD_TRY(link);
+  const auto credentials =
+      issue_and_register(lab.path("authority"), name, client.user, std::chrono::days(365));
+  AHEAD_TRY(credentials);
+  AHEAD_TRY(credentials->save(folder + "/credentials"));
+  AHEAD_TRY(make_folder(folder + "/mnt"));
+  AHEAD_TRY(save_environment(folder, client.skew));
+
+  std::vector<std::string> lines = {
+      "servers = " + toml_list(link->entrances),
+      "discover_servers = false",
+      "credentials = 'credentials'",
+      "folder = 'state'",
+      "mount = 'mnt'",
+  };
+  lines.insert(lines.end(), client.settings.begin(), client.settings.end());
+  AHEAD_TRY(write_toml(folder + "/client.toml", lines));
+  return start(lab, name);
+}
+
+Status act_on_client(const Lab& lab, const std::string& name, const std::string& action) {
+  AHEAD_TRY(check_client_exists(lab, name));
+  return action == "start" ? start(lab, name) : lab.client(name).act(action);
+}
+
+Status check_client_exists(const Lab& lab, const std::string& name) {
+  if (std::ranges::count(lab.clients(), name) > 0) return {};
+  return Error{ENOENT, "the lab has no client named " + name};
+}
+
+Status kill_clients(const Lab& lab) {
+  Status outcome;
+  for (const std::string& name : lab.clients()) {
+    lab.client(name).kill();
+    if (Status unmounted = unmount(lab.path(name + "/mnt")); !unmounted) outcome = unmounted;
+  }
+  return outcome;
+}
+
+}  // namespace ahead::tools::lab

@@ -1,0 +1,60 @@
+#include "tools/lab/lab.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/config/config.h"
+#include "base/durable.h"
+#include "base/log.h"
+
+namespace ahead::tools::lab {
+
+Result<Lab> Lab::open(const std::string& folder) {
+  std::error_code missing;
+  const auto path = std::filesystem::canonical(folder + "/lab.toml", missing);
+  if (missing) return Error{ENOENT, folder + " is not a lab: make one with `ahead-lab up`"};
+  auto file = ConfigFile::open(path);
+  AHEAD_TRY(file);
+  Lab lab{.folder = path.parent_path()};
+  file->require("network", lab.network);
+  file->require("servers", lab.servers);
+  file->require("peers_relayed", lab.peers_relayed);
+  AHEAD_TRY(file->finish());
+  return lab;
+}
+
+Status Lab::save() const {
+  return write_toml(path("lab.toml"),
+                    {concat("network = '", network, "'"), concat("servers = ", servers),
+                     concat("peers_relayed = ", std::boolalpha, peers_relayed)});
+}
+
+std::vector<std::string> Lab::clients() const {
+  auto names = list_folder(folder);
+  if (!names) return {};
+  std::erase_if(*names, [this](const std::string& name) {
+    return ::access(path(name + "/client.toml").c_str(), F_OK) != 0;
+  });
+  return *names;
+}
+
+std::string toml_list(const std::vector<std::string>& items) {
+  std::string text;
+  for (const std::string& item : items) text += concat(text.empty() ? "'" : ", '", item, "'");
+  return "[" + text + "]";
+}
+
+Status write_toml(const std::string& path, const std::vector<std::string>& lines) {
+  std::string text;
+  const auto key_of = [](const std::string& line) {
+    return line.substr(0, line.find_first_of(" ="));
+  };
+  for (auto line = lines.begin(); line != lines.end(); ++line) {
+    if (std::ranges::count(line + 1, lines.end(), key_of(*line), key_of) == 0) text += *line + "\n";
+  }
+  return replace_file(path, text);
+}
+
+}  // namespace ahead::tools::lab

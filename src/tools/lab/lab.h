@@ -1,0 +1,50 @@
+// A lab on disk:
+//
+//   lab.toml                         what `up` decided
+//   authority/  addresses/           as from `ahead cluster init`, so `ahead user` works too
+//   keeper/                          the process that emulates the links
+//   server-N/  server.toml credentials/ data/ log pid
+//   NAME/      client.toml credentials/ state/ mnt/ log pid
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "tools/lab/part.h"
+#include "wire/net/address.h"
+
+namespace ahead::tools::lab {
+
+inline constexpr int kMaxServers = 99;
+
+// Each lab has loopback addresses of its own, so the ports are the same in all.
+inline constexpr uint16_t kClientPort = 17440, kMetricsPort = 17439;
+inline constexpr uint16_t kPeerPort = 17441, kPeerPortCount = 3;  // the later ones are etcd's
+
+struct Lab {
+  std::string folder;   // absolute
+  std::string network;  // "127.x.y"
+  int servers = 0;
+  bool peers_relayed = false;  // the servers reach each other through the keeper
+
+  static Result<Lab> open(const std::string& folder);
+  Status save() const;
+
+  std::string path(const std::string& name) const { return folder + "/" + name; }
+  std::string server_folder(int server) const { return path("server-" + std::to_string(server)); }
+
+  // Where a server listens, and where the other servers reach it.
+  std::string host(int server) const { return network + "." + std::to_string(server); }
+  std::string peer_host(int server) const { return host(peers_relayed ? server + 100 : server); }
+
+  Part keeper() const { return Part(path("keeper")); }
+  Part server(int server) const { return Part(server_folder(server)); }
+  Part client(const std::string& name) const { return Part(path(name)); }
+  std::vector<std::string> clients() const;
+};
+
+// For the TOML files that a lab writes. Of two lines with one key, the later counts.
+std::string toml_list(const std::vector<std::string>& items);
+Status write_toml(const std::string& path, const std::vector<std::string>& lines);
+
+}  // namespace ahead::tools::lab

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <list>
+#include <thread>
+
+#include "tools/lab/load/builder.h"
+
+namespace ahead::tools::lab {
+
+// One thread's share of the simulated clients, with their emulated links.
+class Crew {
+ public:
+  // The first crew also has the header's writer, and the streamer if there is one.
+  Crew(const LoadPlan& plan, const Sources& sources, Tally& tally, uint64_t number,
+       const std::vector<std::shared_ptr<Line>>& offices);
+  ~Crew();
+
+  // Open loop: batches fall due at random moments, however the servers are doing.
+  void start(Clock::time_point start);
+  void verify();
+  // How many batches each of its builders has had confirmed.
+  std::vector<uint64_t> progress();
+
+ private:
+  // A local port that leads to a server over an emulated link.
+  struct Door {
+    asio::ip::tcp::acceptor acceptor;
+    Link& link;
+    Address server;
+  };
+
+  std::vector<std::string> addresses_over(const std::shared_ptr<Line>& line);
+  void accept(Door& door);
+  void offer_due();
+
+  asio::io_context io_{1};
+  Floor floor_;
+  std::list<Link> links_;
+  std::list<Door> doors_;
+  std::deque<Builder> builders_;
+  std::optional<HeaderWriter> header_writer_;
+  std::optional<Streamer> streamer_;
+  asio::steady_timer timer_{io_};
+  Clock::time_point next_batch_, next_fetch_, next_header_, end_;
+  std::thread thread_;
+};
+
+}  // namespace ahead::tools::lab

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "wire/net/tls.h"
+
+namespace ahead::tools::lab {
+
+// What `ahead-lab load` is asked to do. docs/scale.md describes the work.
+struct LoadPlan {
+  std::vector<std::string> servers;
+  std::shared_ptr<Tls> owner;  // of the sources
+  // Of the clients: not the owner, so permissions are checked in full.
+  std::vector<std::shared_ptr<Tls>> users;
+  uint64_t clients = 0;
+  uint64_t offices = 0;
+  uint64_t threads = 0;
+  uint64_t rate = 0;                  // operations a second, in all
+  uint64_t operations_per_fetch = 0;  // 0: no fetches
+  uint64_t batch_operations = 0;
+  uint64_t write_bytes = 0;
+  uint64_t files = 0;
+  uint64_t stale_percent = 0;
+  uint64_t stream_bytes = 0;
+  bool one_folder = false;
+  std::chrono::nanoseconds time{};
+  std::chrono::nanoseconds round_trip{};  // to emulate; 0 connects directly
+  std::chrono::nanoseconds report_every{};
+};
+
+}  // namespace ahead::tools::lab

@@ -1,0 +1,130 @@
+#include "tools/lab/load/run.h"
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "tools/lab/load/crew.h"
+
+namespace ahead::tools::lab {
+namespace {
+
+using namespace std::chrono_literals;
+using Json = nlohmann::ordered_json;
+
+constexpr uint64_t kOfficeMbit = 1000;
+
+double seconds(Clock::duration time) { return std::round(time.count() / 1e6) / 1e3; }
+
+Json describe(const Tally::Period& period, Clock::duration length) {
+  return {{"confirmed_per_s", std::llround(period.all.count() / seconds(length))},
+          {"direct_p50_ms", period.direct.percentile(50)},
+          {"direct_p99_ms", period.direct.percentile(99)},
+          {"all_p99_ms", period.all.percentile(99)},
+          {"fetch_p50_ms", period.fetch.percentile(50)},
+          {"fetch_p99_ms", period.fetch.percentile(99)},
+          {"header_p50_ms", period.header.percentile(50)},
+          {"stall_s", seconds(period.longest_stall)}};
+}
+
+class Run {
+ public:
+  Run(const LoadPlan& plan, const Sources& sources) : plan_(plan) {
+    std::vector<std::shared_ptr<Line>> offices;
+    for (uint64_t i = 0; i < plan.offices; i++) {
+      offices.emplace_back(std::make_shared<Line>())->set_mbit(kOfficeMbit);
+    }
+    for (uint64_t i = 0; i < plan.threads; i++) {
+      crews_.emplace_back(plan, sources, tally_, i, offices);
+    }
+  }
+
+  Result<Json> measure() {
+    const Clock::time_point dialled = Clock::now();
+    const uint64_t desks = plan_.clients + 1 + (plan_.stream_bytes > 0);
+    AHEAD_TRY(wait_until([&] { return tally_.ready == desks; }));
+    const Clock::time_point start = Clock::now();
+    for (Crew& crew : crews_) crew.start(start);
+    start_ = period_start_ = start;
+
+    AHEAD_TRY(wait_until([&] { return tally_.crews_done == crews_.size(); }));
+    const Clock::time_point end = Clock::now();
+    const uint64_t in_time = tally_.confirmed, streamed = tally_.streamed_bytes;
+    std::vector<uint64_t> progress;
+    for (Crew& crew : crews_) std::ranges::copy(crew.progress(), std::back_inserter(progress));
+    AHEAD_TRY(wait_until([&] {
+      return tally_.confirmed == tally_.offered && tally_.fetches_answered == tally_.fetches_asked;
+    }));
+    const Clock::duration drained = Clock::now() - end;
+    start_.reset();
+    for (Crew& crew : crews_) crew.verify();
+    AHEAD_TRY(wait_until([&] { return tally_.finished == plan_.clients; }));
+
+    // No operation is merged or answered locally: a server confirmed each one that is counted.
+    Json whole = describe(tally_.total(), end - start);
+    whole["confirmed_per_s"] = std::llround(in_time / seconds(end - start));
+    whole.update({{"confirmed", +tally_.confirmed},
+                  {"fetches", +tally_.fetches_answered},
+                  {"wrong_guesses", +tally_.wrong_guesses},
+                  {"files_made", +tally_.files_made},
+                  {"header_changes_heard", +tally_.header_changes_heard},
+                  {"streamed_bytes", streamed},
+                  {"least_batches_of_a_client", std::ranges::min(progress)},
+                  {"most_batches_of_a_client", std::ranges::max(progress)},
+                  {"connect_s", seconds(start - dialled)},
+                  {"drain_s", seconds(drained)}});
+    return whole;
+  }
+
+ private:
+  Status wait_until(const std::function<bool()>& done) {
+    for (bool ended = false; !ended; std::this_thread::sleep_for(2ms)) {
+      ended = done();
+      if (const auto mistake = tally_.first_mistake(); !mistake.empty()) return Error{EIO, mistake};
+      if (start_ && Clock::now() >= period_start_ + plan_.report_every) report();
+    }
+    return {};
+  }
+
+  void report() {
+    period_start_ += plan_.report_every;
+    Json line = {{"at_s", seconds(period_start_ - *start_)}};
+    line.update(describe(tally_.take_period(), plan_.report_every));
+    const uint64_t confirmed = tally_.confirmed;
+    line["backlog"] = tally_.offered - confirmed;
+    if (plan_.stream_bytes > 0) line["streamed_bytes"] = +tally_.streamed_bytes;
+    std::cout << line << std::endl;
+  }
+
+  const LoadPlan& plan_;
+  Tally tally_;
+  std::deque<Crew> crews_;
+  std::optional<Clock::time_point> start_;  // while there is something to report
+  Clock::time_point period_start_;
+};
+
+}  // namespace
+
+Status run_load(const LoadPlan& plan) {
+  auto link = client::DirectLink::connect(plan.owner, plan.servers, 1min);
+  AHEAD_TRY(link);
+  const Clock::time_point start = Clock::now();
+  const auto sources = Sources::create(**link, plan);
+  AHEAD_TRY(sources);
+  const double setup = seconds(Clock::now() - start);
+
+  auto whole = Run(plan, *sources).measure();
+  AHEAD_TRY(whole);
+  if (plan.one_folder) {
+    const auto reply = (*link)->ask(FetchInodes{{sources->outputs()}});
+    AHEAD_TRY(reply);
+    const uint64_t made = whole->at("files_made");
+    if (reply->facts.inodes.at(0).size != plan.files + made + (plan.stream_bytes > 0)) {
+      return Error{EIO, "the folder does not hold the files that were saved"};
+    }
+  }
+  (*whole)["setup_s"] = setup;
+  std::cout << *whole << std::endl;
+  return {};
+}
+
+}  // namespace ahead::tools::lab

@@ -1,0 +1,75 @@
+#include "tools/lab/load/sources.h"
+
+#include <cmath>
+
+namespace ahead::tools::lab {
+
+Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan) {
+  Sources made;
+  made.files_ = plan.files;
+  made.one_folder_ = plan.one_folder;
+  while (made.leases_.size() * kLeaseInos < 4 + 2 * made.folders() + plan.files) {
+    const auto lease = link.lease();
+    AHEAD_TRY(lease);
+    made.leases_.push_back(*lease);
+  }
+  const auto create = [&](Ino folder, const std::string& name, Ino ino, uint32_t mode) {
+    return link.make(
+        {.verb = Verb::create, .ino = ino, .folder = folder, .name = name, .mode = mode});
+  };
+  const Ino top = made.ino(0);
+  const std::string run = "load-" + std::to_string(static_cast<uint64_t>(top) / kLeaseInos);
+  AHEAD_TRY(create(Ino::root, run, top, S_IFDIR | 0755));
+  AHEAD_TRY(create(top, "outputs", made.outputs(), S_IFDIR | 0777));
+  AHEAD_TRY(create(top, "includes", made.includes(), S_IFDIR | 0755));
+  AHEAD_TRY(create(made.includes(), "common.h", made.header(), S_IFREG | 0666));
+  for (uint64_t i = 0; i < made.folders(); i++) {
+    const Ino group = made.group(i / kFanOut);
+    if (i % kFanOut == 0) AHEAD_TRY(create(top, std::to_string(i), group, S_IFDIR | 0755));
+    AHEAD_TRY(create(group, "block" + std::to_string(i), made.folder(i), S_IFDIR | 0755));
+  }
+  for (uint64_t i = 0; i < plan.files; i++) {
+    const File file = made.file(i);
+    AHEAD_TRY(create(file.folder, file.name, file.ino, S_IFREG | 0644));
+    AHEAD_TRY(link.make({.verb = Verb::write, .ino = file.ino, .data = content(file)}));
+  }
+  AHEAD_TRY(link.save());
+  return made;
+}
+
+Ino Sources::ino(uint64_t number) const {
+  return Ino{static_cast<uint64_t>(leases_[number / kLeaseInos]) + number % kLeaseInos};
+}
+
+Sources::File Sources::file(uint64_t number) const {
+  return {one_folder_ ? outputs() : folder(number / kFanOut),
+          "cell" + std::to_string(number) + ".v", ino(4 + 2 * folders() + number)};
+}
+
+std::string Sources::content(const File& file) {
+  std::string text =
+      "module " + file.name + "; // " + std::to_string(static_cast<uint64_t>(file.ino));
+  text.resize(100, ' ');
+  return text;
+}
+
+Sources::File Sources::pick(std::mt19937_64& random) const {
+  constexpr uint64_t kPrime = 2'654'435'761;  // scatters the popular ones over the folders
+  const uint64_t rank = std::pow(files_ + 1.0, std::uniform_real_distribution()(random));
+  return file(rank * kPrime % files_);
+}
+
+std::string make_text(std::mt19937_64& random, size_t size) {
+  constexpr std::string_view kWords[] = {"wire ",   "assign ", "module ", "input ",
+                                         "output ", "begin\n", "end\n",   "always "};
+  std::string text;
+  while (text.size() < size) {
+    const uint64_t bits = random();
+    text.append(kWords[bits & 7]).append(kWords[bits >> 3 & 7]);
+    text.append(std::to_string(bits >> 44)).push_back(';');
+  }
+  text.resize(size);
+  return text;
+}
+
+}  // namespace ahead::tools::lab

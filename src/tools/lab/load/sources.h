@@ -1,0 +1,48 @@
+#pragma once
+
+#include <random>
+
+#include "client/link/direct_link.h"
+#include "tools/lab/load/plan.h"
+
+namespace ahead::tools::lab {
+
+// The files that simulated builds look at, new for each run. Everything about one follows from its
+// number, so a client knows the right answers without holding them.
+class Sources {
+ public:
+  static constexpr Version kContentVersion = 1;
+
+  struct File {
+    Ino folder{};
+    std::string name;
+    Ino ino{};
+  };
+
+  static Result<Sources> create(client::DirectLink& link, const LoadPlan& plan);
+
+  static std::string content(const File& file);
+  // By Zipf's law.
+  File pick(std::mt19937_64& random) const;
+  Ino outputs() const { return ino(1); }  // anyone may write here
+  Ino includes() const { return ino(2); }
+  Ino header() const { return ino(3); }  // in includes()
+
+ private:
+  static constexpr uint64_t kFanOut = 100;  // files in a folder, and folders in a group
+
+  Ino ino(uint64_t number) const;
+  uint64_t folders() const { return one_folder_ ? 0 : (files_ + kFanOut - 1) / kFanOut; }
+  Ino group(uint64_t number) const { return ino(4 + number); }
+  Ino folder(uint64_t number) const { return ino(4 + folders() + number); }
+  File file(uint64_t number) const;
+
+  uint64_t files_ = 0;
+  bool one_folder_ = false;
+  std::vector<Ino> leases_;
+};
+
+// Text that compresses about as well as source code does.
+std::string make_text(std::mt19937_64& random, size_t size);
+
+}  // namespace ahead::tools::lab

@@ -1,0 +1,73 @@
+#include "tools/lab/load/tally.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ahead::tools::lab {
+namespace {
+
+constexpr double kLeastMilliseconds = 0.01, kStep = 1.02;
+
+}  // namespace
+
+void Latencies::add(Clock::duration time, uint64_t count) {
+  const double milliseconds = std::max(time.count() / 1e6, kLeastMilliseconds);
+  const size_t bucket = std::ceil(std::log(milliseconds / kLeastMilliseconds) / std::log(kStep));
+  buckets_[std::min(bucket, buckets_.size() - 1)] += count;
+  count_ += count;
+}
+
+double Latencies::percentile(double percent) const {
+  uint64_t below = 0;
+  for (size_t bucket = 0; bucket < buckets_.size() && count_ > 0; bucket++) {
+    below += buckets_[bucket];
+    if (below * 100.0 < count_ * percent) continue;
+    return std::ceil(10 * kLeastMilliseconds * std::pow(kStep, bucket)) / 10;
+  }
+  return 0;
+}
+
+void Tally::confirm(uint64_t operations, Clock::time_point due, bool retried) {
+  std::lock_guard lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  const Clock::duration stall = now - std::max(due, std::exchange(last_confirmed_, now));
+  for (Period* period : {&period_, &total_}) {
+    period->all.add(now - due, operations);
+    if (!retried) period->direct.add(now - due, operations);
+    period->longest_stall = std::max(period->longest_stall, stall);
+  }
+  confirmed += operations;
+}
+
+void Tally::note_header(Clock::duration time) {
+  std::lock_guard lock(mutex_);
+  for (Period* period : {&period_, &total_}) period->header.add(time);
+}
+
+void Tally::note_fetch(Clock::duration time) {
+  std::lock_guard lock(mutex_);
+  for (Period* period : {&period_, &total_}) period->fetch.add(time);
+  fetches_answered++;
+}
+
+void Tally::note_mistake(const std::string& what) {
+  std::lock_guard lock(mutex_);
+  if (first_mistake_.empty()) first_mistake_ = what;
+}
+
+Tally::Period Tally::take_period() {
+  std::lock_guard lock(mutex_);
+  return std::exchange(period_, {});
+}
+
+Tally::Period Tally::total() {
+  std::lock_guard lock(mutex_);
+  return total_;
+}
+
+std::string Tally::first_mistake() {
+  std::lock_guard lock(mutex_);
+  return first_mistake_;
+}
+
+}  // namespace ahead::tools::lab

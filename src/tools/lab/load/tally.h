@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <string>
+
+#include "tools/lab/link.h"
+
+namespace ahead::tools::lab {
+
+// Times, to within 2%.
+class Latencies {
+ public:
+  void add(Clock::duration time, uint64_t count = 1);
+  uint64_t count() const { return count_; }
+  // In milliseconds, rounded up.
+  double percentile(double percent) const;
+
+ private:
+  std::array<uint64_t, 1000> buckets_{};
+  uint64_t count_ = 0;
+};
+
+// What the clients have seen. Safe on any thread.
+class Tally {
+ public:
+  struct Period {
+    Latencies all;     // of operations, from when they were due until they were confirmed
+    Latencies direct;  // those not behind a wrong guess
+    Latencies header;  // of rewriting the header that every client watches
+    Latencies fetch;
+    Clock::duration longest_stall{};  // in which nobody had anything confirmed
+  };
+
+  void confirm(uint64_t operations, Clock::time_point due, bool retried);
+  void note_header(Clock::duration time);
+  void note_fetch(Clock::duration time);
+  void note_mistake(const std::string& what);
+
+  Period take_period();
+  Period total();
+  std::string first_mistake();
+
+  std::atomic<uint64_t> ready = 0, offered = 0, confirmed = 0, files_made = 0;
+  std::atomic<uint64_t> fetches_asked = 0, fetches_answered = 0;
+  std::atomic<uint64_t> header_version = 0;  // the latest that is saved
+  std::atomic<uint64_t> crews_done = 0, finished = 0;
+  std::atomic<uint64_t> wrong_guesses = 0, header_changes_heard = 0, streamed_bytes = 0;
+
+ private:
+  std::mutex mutex_;
+  Period period_, total_;
+  Clock::time_point last_confirmed_;
+  std::string first_mistake_;
+};
+
+}  // namespace ahead::tools::lab

@@ -1,0 +1,185 @@
+#include "tools/lab/servers.h"
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "base/durable.h"
+#include "base/log.h"
+#include "server/cluster/peers/caller.h"
+#include "server/cluster/peers/config.h"
+
+namespace ahead::tools::lab {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kStartPatience = 100s, kElectionPatience = 10s;
+
+Status create_server(const Lab& lab, int server, const Authority& authority,
+                     const std::vector<std::string>& settings) {
+  const std::string folder = lab.server_folder(server);
+  const auto credentials =
+      authority.issue_server(server, {lab.host(server), lab.peer_host(server)});
+  AHEAD_TRY(credentials);
+  AHEAD_TRY(credentials->save(folder + "/credentials"));
+  AHEAD_TRY(make_folder(folder + "/data"));
+  const std::string address = concat(lab.host(server), ":", kClientPort);
+  AHEAD_TRY(make_folder(lab.path("addresses")));
+  AHEAD_TRY(replace_file(lab.path(concat("addresses/", server)), address));
+
+  std::vector<std::string> lines = {
+      concat("listen = '", address, "'"),
+      concat("metrics = '", lab.host(server), ":", kMetricsPort, "'"),
+      "data = 'data'",
+      "credentials = 'credentials'",
+  };
+  lines.insert(lines.end(), settings.begin(), settings.end());
+  if (lab.servers > 1) {
+    std::vector<std::string> peers;
+    for (int peer = 1; peer <= lab.servers; peer++) {
+      peers.push_back(concat(lab.peer_host(peer), ":", kPeerPort));
+    }
+    lines.push_back(concat("cluster.id = ", server));
+    lines.push_back("cluster.servers = " + toml_list(peers));
+    if (lab.peers_relayed) lines.push_back("cluster.bind = '" + lab.host(server) + "'");
+    AHEAD_TRY(replace_file(folder + "/data/" + server::cluster::kFoundFile, ""));
+  }
+  return write_toml(folder + "/server.toml", lines);
+}
+
+// What each server says of itself. Those that are down or paused are not asked.
+Result<std::vector<server::cluster::Report>> survey(const Lab& lab,
+                                                    server::cluster::Caller& caller) {
+  std::vector<std::string> addresses;
+  for (int server = 1; server <= lab.servers; server++) {
+    if (lab.server(server).is_running() && !lab.server(server).is_paused()) {
+      addresses.push_back(concat(lab.host(server), ":", kPeerPort));
+    }
+  }
+  std::vector<server::cluster::Report> reports;
+  for (const auto& report : caller.reports(addresses, 1s)) {
+    AHEAD_TRY(report);
+    reports.push_back(*report);
+  }
+  return reports;
+}
+
+Result<std::shared_ptr<Tls>> peer_tls(const Lab& lab) {
+  const auto authority = Authority::load(lab.path("authority"));
+  AHEAD_TRY(authority);
+  const auto credentials = authority->issue_administrator();
+  AHEAD_TRY(credentials);
+  return Tls::create(*credentials);
+}
+
+bool is_settled(const std::vector<server::cluster::Report>& reports,
+                server::cluster::ServerId server, bool late) {
+  const auto own = std::ranges::find(reports, server, &server::cluster::Report::id);
+  if (own == reports.end()) return false;
+  if (own->votes && own->store_open && own->sequencer) return true;
+  const bool needs_operator = own->trouble.find(server::cluster::kVouchFile) != std::string::npos;
+  if (needs_operator && reports.size() < own->roster.seats.size()) return true;
+  // A server whose disk is in doubt can only be taken in by a majority of the others.
+  const size_t able = std::ranges::count_if(reports, [&](const server::cluster::Report& report) {
+    return (report.trusted || report.founding) && own->roster.votes(report.id);
+  });
+  const bool stuck = late && std::ranges::none_of(reports, &server::cluster::Report::votes);
+  return (able < own->roster.majority() || stuck) && !own->trouble.empty();
+}
+
+// After `late`, a cluster in which nobody votes is taken to be waiting for some other server.
+Status await_ready(const Lab& lab, int server, Clock::time_point late) {
+  const Part part = lab.server(server);
+  if (lab.servers == 1) {
+    return part.await("become ready", kStartPatience,
+                      [&] { return part.log_since_start().find("ready: ") != std::string::npos; });
+  }
+  const auto tls = peer_tls(lab);
+  AHEAD_TRY(tls);
+  server::cluster::Caller caller(*tls);
+  return part.await("get its vote", kStartPatience, [&] {
+    const auto reports = survey(lab, caller);
+    return reports && is_settled(*reports, server, Clock::now() > late);
+  });
+}
+
+Result<int> find_leader(const Lab& lab) {
+  if (lab.servers == 1) return 1;
+  const auto tls = peer_tls(lab);
+  AHEAD_TRY(tls);
+  server::cluster::Caller caller(*tls);
+  const auto deadline = Clock::now() + kElectionPatience;
+  for (; Clock::now() < deadline; std::this_thread::sleep_for(20ms)) {
+    const auto reports = survey(lab, caller);
+    if (!reports) continue;
+    const auto newest =
+        std::ranges::max_element(*reports, {}, [](const server::cluster::Report& report) {
+          return std::pair(report.epoch, report.leading);
+        });
+    if (newest != reports->end() && newest->leading) return static_cast<int>(newest->id);
+  }
+  return Error{EAGAIN, "no server leads"};
+}
+
+Status start(const Lab& lab, const std::vector<int>& servers) {
+  for (const int server : servers) {
+    if (lab.server(server).is_running()) continue;
+    const std::string config = lab.server_folder(server) + "/server.toml";
+    AHEAD_TRY(lab.server(server).start({"ahead-server", "--config", config}));
+  }
+  const auto late = Clock::now() + kElectionPatience;
+  for (const int server : servers) {
+    if (!lab.server(server).is_paused()) AHEAD_TRY(await_ready(lab, server, late));
+  }
+  return {};
+}
+
+Status wipe(const Lab& lab, int server) {
+  lab.server(server).kill();
+  const std::string data = lab.server_folder(server) + "/data/";
+  const auto names = list_folder(data);  // the folder itself may be a test's mount point
+  AHEAD_TRY(names);
+  for (const std::string& name : *names) AHEAD_TRY(remove_tree(data + name));
+  return {};
+}
+
+}  // namespace
+
+Status create_servers(const Lab& lab, const Authority& authority,
+                      const std::vector<std::string>& settings) {
+  for (int server = 1; server <= lab.servers; server++) {
+    AHEAD_TRY(create_server(lab, server, authority, settings));
+  }
+  return {};
+}
+
+Result<std::vector<int>> choose_servers(const Lab& lab, const std::string& which) {
+  if (which == "leader") {
+    const auto leader = find_leader(lab);
+    AHEAD_TRY(leader);
+    return std::vector{*leader};
+  }
+  std::vector<int> chosen;
+  ptrdiff_t named = 0;
+  for (int server = 1; server <= lab.servers; server++) {
+    const bool listed = ("," + which + ",").find(concat(",", server, ",")) != std::string::npos;
+    named += listed;
+    if (listed || which == "all") chosen.push_back(server);
+  }
+  if (which == "all" || named == 1 + std::ranges::count(which, ',')) return chosen;
+  return Error{EINVAL, concat("'", which, "' is not all, leader, or from 1 to ", lab.servers)};
+}
+
+Status act_on_servers(const Lab& lab, const std::vector<int>& servers, const std::string& action) {
+  if (action == "start") return start(lab, servers);
+  for (const int server : servers) {
+    AHEAD_TRY(action == "wipe" ? wipe(lab, server) : lab.server(server).act(action));
+  }
+  return {};
+}
+
+void kill_servers(const Lab& lab) {
+  for (int server = 1; server <= lab.servers; server++) lab.server(server).kill();
+}
+
+}  // namespace ahead::tools::lab

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "tools/lab/lab.h"
+#include "wire/trust/authority.h"
+
+namespace ahead::tools::lab {
+
+// Gives each server its folder. `settings` are further lines for its TOML file.
+Status create_servers(const Lab& lab, const Authority& authority,
+                      const std::vector<std::string>& settings);
+
+// `which` is "all", "leader", or numbers such as "2" or "1,3".
+Result<std::vector<int>> choose_servers(const Lab& lab, const std::string& which);
+
+// `action` is kill, stop, pause, resume, wipe or start.
+Status act_on_servers(const Lab& lab, const std::vector<int>& servers, const std::string& action);
+
+void kill_servers(const Lab& lab);
+
+}  // namespace ahead::tools::lab

@@ -1,0 +1,1 @@
+ahead_part(transfer ahead_local ahead_content ahead_trust)

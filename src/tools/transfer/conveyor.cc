@@ -1,0 +1,118 @@
+#include "tools/transfer/conveyor.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <chrono>
+
+#include "base/clock.h"
+#include "tools/transfer/tree.h"
+#include "wire/local/cache_layout.h"
+
+namespace ahead::tools {
+
+Result<std::unique_ptr<Conveyor>> Conveyor::open(const std::string& client_folder, JobHello hello) {
+  Result<DaemonSocket> socket = DaemonSocket::connect(client_folder);
+  AHEAD_TRY(socket);
+  std::unique_ptr<Conveyor> conveyor(new Conveyor(std::move(*socket)));
+  conveyor->send(std::move(hello));
+  AHEAD_TRY(conveyor->receive_until([&] { return conveyor->inos_.count > 0; }));
+  const Result<Fd> index = open_file(conveyor->welcome_.index_path, O_RDONLY);
+  AHEAD_TRY(index);
+  void* mapped = mmap(nullptr, kIndexBytes, PROT_READ, MAP_SHARED, index->get(), 0);
+  if (mapped == MAP_FAILED) return system_error("cannot map the client's cache");
+  conveyor->index_ = mapped;
+  return conveyor;
+}
+
+Conveyor::~Conveyor() {
+  if (index_) munmap(index_, kIndexBytes);
+}
+
+std::optional<std::string> Conveyor::chunk(const Hash& hash) {
+  const std::optional<ChunkPlace> place = cache().find_chunk(hash, Ino::none);
+  if (!place) return std::nullopt;
+  const Result<Fd> segment =
+      open_file(welcome_.segments_folder + "/" + std::to_string(place->segment), O_RDONLY);
+  std::string bytes(place->length, '\0');
+  if (!segment ||
+      pread(segment->get(), bytes.data(), bytes.size(), place->offset) != place->length) {
+    return std::nullopt;
+  }
+  return bytes;
+}
+
+uint64_t Conveyor::ask(Want want) {
+  want.id = ++last_ticket_;
+  tickets_[want.id];
+  send(std::move(want));
+  return last_ticket_;
+}
+
+Status Conveyor::await(uint64_t ticket) {
+  AHEAD_TRY(receive_until([&] { return tickets_.at(ticket).has_value(); }));
+  const int error = *tickets_.extract(ticket).mapped();
+  return error == 0 ? Status() : Error{error, strerror(error)};
+}
+
+Result<Ino> Conveyor::new_ino() {
+  if (inos_.count == 0) send(MoreInos{});
+  AHEAD_TRY(receive_until([&] { return inos_.count > 0; }));
+  inos_.count--;
+  return Ino{inos_.first++};
+}
+
+Status Conveyor::add(Mutation mutation, const std::string& path) {
+  mutation.time = wall_time().count() + welcome_.clock_offset;
+  steps_.add(mutation);
+  paths_.push_back(path);
+  if (steps_.size() >= kBatchTargetBytes) send_batch();
+  return receive_until([&] { return sent_bytes_ < kTransferWindowBytes; });
+}
+
+Status Conveyor::save() {
+  if (steps_.count() > 0) send_batch();
+  return receive_until([&] { return sent_.empty(); });
+}
+
+void Conveyor::send(const ToDaemon& message) {
+  if (broken_) broken_ = socket_.send(message);
+}
+
+void Conveyor::send_batch() {
+  const uint64_t after = sent_.empty() ? 0 : last_batch_;
+  sent_bytes_ += steps_.size();
+  sent_.push_back({steps_.size(), std::exchange(paths_, {})});
+  send(Batch{welcome_.stream, ++last_batch_, after, std::exchange(steps_, {}).finish()});
+}
+
+void Conveyor::on_verdict(const Verdict& verdict) {
+  for (const Objection& objection : verdict.objections) {
+    broken_ = Error{kTransferBroken,
+                    sent_.front().paths.at(objection.step) + ": " + strerror(objection.error)};
+  }
+  if (broken_ && verdict.outcome != Verdict::Outcome::passed) {
+    broken_ = Error{kTransferBroken, "the server refused a batch"};
+  }
+  sent_bytes_ -= sent_.front().bytes;
+  sent_.pop_front();
+}
+
+Status Conveyor::receive_until(const std::function<bool()>& done) {
+  while (broken_ && !done()) {
+    const Result<ToJob> message = socket_.receive();
+    if (!message) return broken_ = message.error();
+    if (const auto* welcome = std::get_if<JobWelcome>(&*message)) welcome_ = *welcome;
+    if (const auto* inos = std::get_if<InoRange>(&*message)) inos_ = *inos;
+    if (const auto* verdict = std::get_if<Verdict>(&*message)) on_verdict(*verdict);
+    if (const auto* supplied = std::get_if<Supplied>(&*message)) {
+      if (tickets_.contains(supplied->id)) tickets_[supplied->id] = supplied->error;
+    }
+    if (const auto* link = std::get_if<LinkReport>(&*message); link && !link->trouble.empty()) {
+      fprintf(stderr, "\nwaiting for the servers: %s\n", link->trouble.c_str());
+    }
+  }
+  return broken_;
+}
+
+}  // namespace ahead::tools

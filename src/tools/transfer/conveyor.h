@@ -1,0 +1,64 @@
+// A job that never guesses: it keeps many wants and batches on their way to the client's daemon.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "wire/local/cache_view.h"
+#include "wire/local/daemon_socket.h"
+#include "wire/protocol/steps.h"
+
+namespace ahead::tools {
+
+class Conveyor {
+ public:
+  static Result<std::unique_ptr<Conveyor>> open(const std::string& client_folder, JobHello hello);
+  ~Conveyor();
+
+  const JobWelcome& welcome() const { return welcome_; }
+  CacheView cache() const { return CacheView(index_); }
+  // Empty if it is not cached.
+  std::optional<std::string> chunk(const Hash& hash);
+
+  // Returns a ticket, for await() or dismiss().
+  uint64_t ask(Want want);
+  Status await(uint64_t ticket);
+  void dismiss(uint64_t ticket) { tickets_.erase(ticket); }
+
+  Result<Ino> new_ino();
+  // Waits only if much is unsaved. A refusal, which names `path`, shows in some later call.
+  Status add(Mutation mutation, const std::string& path);
+  Status save();
+
+ private:
+  struct SentBatch {
+    size_t bytes = 0;
+    std::vector<std::string> paths;  // one for each step
+  };
+
+  explicit Conveyor(DaemonSocket socket) : socket_(std::move(socket)) {}
+
+  void send(const ToDaemon& message);
+  void send_batch();
+  void on_verdict(const Verdict& verdict);
+  Status receive_until(const std::function<bool()>& done);
+
+  DaemonSocket socket_;
+  Status broken_;
+  JobWelcome welcome_;
+  void* index_ = nullptr;
+  InoRange inos_;
+
+  uint64_t last_ticket_ = 0;
+  std::map<uint64_t, std::optional<int>> tickets_;  // each with its errno, once it is answered
+
+  StepWriter steps_;
+  std::vector<std::string> paths_;
+  uint64_t last_batch_ = 0;
+  std::deque<SentBatch> sent_;
+  size_t sent_bytes_ = 0;
+};
+
+}  // namespace ahead::tools

@@ -1,0 +1,217 @@
+#include "tools/transfer/share_tree.h"
+
+#include <algorithm>
+
+#include "fs/blocks.h"
+#include "fs/content/draft.h"
+#include "fs/content/walk.h"
+
+namespace ahead::tools {
+namespace {
+
+constexpr uint64_t kPieceBytes = kMiB;     // of one Want: the daemon asks for no more at once
+constexpr uint64_t kLeastCost = 8 * kKiB;  // so that small files, too, fill the window
+
+Error about(const std::string& path, const Error& error) {
+  return error.code == kTransferBroken ? error : Error{error.code, path + ": " + error.message};
+}
+
+Want content_of(const Inode& file, uint64_t offset, uint64_t length) {
+  return {.kind = Want::Kind::content,
+          .ino = file.ino,
+          .root = file.content,
+          .size = file.size,
+          .offset = offset,
+          .length = std::min(length, file.size - offset)};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ShareTree>> ShareTree::open(const std::string& path, std::string command) {
+  const Result<MountEntry> mount = find_mount(path);
+  AHEAD_TRY(mount);
+  const std::string folder = path.substr(std::min(path.size(), mount->point.size() + 1));
+  auto conveyor =
+      Conveyor::open(mount->client_folder, {.folder = folder, .command = std::move(command)});
+  AHEAD_TRY(conveyor);
+  return std::unique_ptr<ShareTree>(new ShareTree(path, mount->point, std::move(*conveyor)));
+}
+
+Status ShareTree::fetch(Want want, const std::string& path) {
+  const Status supplied = conveyor_->await(conveyor_->ask(std::move(want)));
+  return supplied ? supplied : about(path, supplied.error());
+}
+
+Result<TreeEntry> ShareTree::entry_of(Ino ino, std::string path) {
+  Inode inode;
+  while (!conveyor_->cache().find_inode(ino, inode)) {
+    AHEAD_TRY(fetch({.kind = Want::Kind::inode, .ino = ino}, path));
+  }
+  return TreeEntry{std::move(path), inode};
+}
+
+Result<TreeEntry> ShareTree::top() {
+  struct stat status;
+  if (stat(path_.c_str(), &status) != 0) return system_error(path_);
+  return entry_of(Ino{status.st_ino}, path_);
+}
+
+std::vector<Result<TreeEntries>> ShareTree::list(std::span<const TreeEntry> folders) {
+  std::vector<uint64_t> tickets;
+  for (const TreeEntry& folder : folders) {
+    tickets.push_back(
+        conveyor_->ask({.kind = Want::Kind::listing, .fresh = true, .ino = folder.inode.ino}));
+  }
+  std::vector<Result<TreeEntries>> listings;
+  for (const TreeEntry& folder : folders) {
+    const Status supplied = conveyor_->await(tickets[listings.size()]);
+    listings.push_back(supplied ? cached_listing(folder) : about(folder.path, supplied.error()));
+  }
+  return listings;
+}
+
+Result<TreeEntries> ShareTree::cached_listing(const TreeEntry& folder) {
+  std::vector<char> names;
+  for (bool fitted = false; !fitted;) {
+    if (const std::optional<Listing> listing = conveyor_->cache().list(folder.inode.ino, names)) {
+      fitted = listing->bytes <= names.size();
+      names.resize(listing->bytes);
+    } else {
+      AHEAD_TRY(fetch({.kind = Want::Kind::listing, .ino = folder.inode.ino}, folder.path));
+    }
+  }
+  TreeEntries entries;
+  for (size_t at = 0; at < names.size();) {
+    const auto& listed = *reinterpret_cast<const ListedName*>(&names[at]);
+    Result<TreeEntry> entry = entry_of(listed.ino, folder.path_of(listed.name()));
+    AHEAD_TRY(entry);
+    entries.push_back(std::move(*entry));
+    at += listed.bytes();
+  }
+  return entries;
+}
+
+Result<std::string> ShareTree::chunk(const TreeEntry& file, const Hash& hash, uint64_t offset) {
+  for (int attempt = 0; attempt < 3; attempt++) {
+    if (std::optional<std::string> bytes = conveyor_->chunk(hash)) return std::move(*bytes);
+    AHEAD_TRY(fetch(content_of(file.inode, offset, kPieceBytes), file.path));
+  }
+  return Error{ESTALE, file.path + ": it changed while it was read"};
+}
+
+Result<Hash> ShareTree::root_of(const TreeEntry& file, uint64_t length) {
+  if (file.inode.content == kHiddenContent) return about(file.path, {EACCES, strerror(EACCES)});
+  if (length == file.inode.size) return file.inode.content;
+  Draft start(file.inode.content, file.inode.size);
+  start.resize(length);
+  return start.finish([&](const Hash& hash) { return chunk(file, hash, length - 1); },
+                      [](auto&&...) {});
+}
+
+void ShareTree::expect(const TreeEntry& file, uint64_t from) {
+  if (from < file.inode.size) expected_.push_back({file.inode, from});
+}
+
+// Keeps the window of wants full, and waits for the one that brings `offset`.
+Status ShareTree::catch_up(Ino ino, uint64_t offset) {
+  for (;;) {
+    while (!expected_.empty() && asked_cost_ < kTransferWindowBytes) {
+      auto& [file, from] = expected_.front();
+      const Want want = content_of(file, from, kPieceBytes);
+      from += want.length;
+      asked_.push_back({conveyor_->ask(want), file.ino, from, std::max(want.length, kLeastCost)});
+      asked_cost_ += asked_.back().cost;
+      if (from == file.size) expected_.pop_front();
+    }
+    if (asked_.empty()) return {};
+    Asked& next = asked_.front();
+    if (next.ino == ino && offset < next.end) {
+      return next.ticket ? conveyor_->await(std::exchange(next.ticket, 0)) : Status();
+    }
+    conveyor_->dismiss(next.ticket);
+    asked_cost_ -= next.cost;
+    asked_.pop_front();
+  }
+}
+
+Status ShareTree::read(const TreeEntry& file, uint64_t from, const ByteSink& sink) {
+  TreeWalk walk(file.inode.content, file.inode.size, from);
+  while (const std::optional<TreeNode> node = walk.next()) {
+    const uint64_t offset = std::max(from, node->offset);
+    const Status arrived = catch_up(file.inode.ino, offset);
+    if (!arrived) return about(file.path, arrived.error());
+    const Result<std::string> bytes = chunk(file, node->hash, offset);
+    AHEAD_TRY(bytes);
+    if (node->height > 0) {
+      walk.enter(*node, *bytes);
+    } else if (offset - node->offset < bytes->size()) {
+      AHEAD_TRY(sink(offset, std::string_view(*bytes).substr(offset - node->offset)));
+    }
+  }
+  return {};
+}
+
+Result<std::string> ShareTree::target_of(const TreeEntry& symlink) {
+  return chunk(symlink, symlink.inode.content, 0);
+}
+
+std::string ShareTree::reach(const TreeEntry& entry) const {
+  return mount_point_ + "/" + kByInodeFolder + "/" + std::to_string(uint64_t(entry.inode.ino));
+}
+
+Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view name, uint32_t mode,
+                                    std::string_view target) {
+  const Result<Ino> ino = conveyor_->new_ino();
+  AHEAD_TRY(ino);
+  const TreeEntry entry = {folder.path_of(name),
+                           {.ino = *ino, .mode = mode, .uid = user().uid, .gid = user().gid}};
+  AHEAD_TRY(conveyor_->add({.verb = Verb::create,
+                            .ino = *ino,
+                            .folder = folder.inode.ino,
+                            .name = name,
+                            .mode = mode,
+                            .data = target},
+                           entry.path));
+  return entry;
+}
+
+Status ShareTree::link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) {
+  return conveyor_->add(
+      {.verb = Verb::link, .ino = file.inode.ino, .folder = folder.inode.ino, .name = name},
+      folder.path_of(name));
+}
+
+Status ShareTree::remove(const TreeEntry& folder, const TreeEntry& file) {
+  return conveyor_->add({.verb = Verb::remove, .folder = folder.inode.ino, .name = file.name()},
+                        file.path);
+}
+
+Status ShareTree::write(const TreeEntry& file, uint64_t offset, std::string_view bytes) {
+  return conveyor_->add(
+      {.verb = Verb::write, .ino = file.inode.ino, .offset = offset, .data = bytes}, file.path);
+}
+
+Status ShareTree::resize(const TreeEntry& file, uint64_t size) {
+  return conveyor_->add({.verb = Verb::resize, .ino = file.inode.ino, .offset = size}, file.path);
+}
+
+Status ShareTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
+  const std::string bytes = encode_xattrs(xattrs);
+  if (bytes.size() > kMaxXattrBytes) return Error{ENOSPC, entry.path + ": too many xattrs"};
+  return conveyor_->add({.verb = Verb::set_xattrs, .ino = entry.inode.ino, .data = bytes},
+                        entry.path);
+}
+
+Status ShareTree::set_attributes(const TreeEntry& entry, const Inode& like) {
+  return conveyor_->add({.verb = Verb::set_attributes,
+                         .flags = Mutation::kSetAll,
+                         .ino = entry.inode.ino,
+                         .mode = like.mode,
+                         .uid = like.uid,
+                         .gid = like.gid,
+                         .atime = like.atime,
+                         .mtime = like.mtime},
+                        entry.path);
+}
+
+}  // namespace ahead::tools

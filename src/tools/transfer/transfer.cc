@@ -1,0 +1,258 @@
+#include "tools/transfer/transfer.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "base/log.h"
+#include "base/units.h"
+
+namespace ahead::tools {
+namespace {
+
+bool is_device(const Inode& inode) { return S_ISCHR(inode.mode) || S_ISBLK(inode.mode); }
+uint64_t bytes_in(const Inode& inode) { return inode.is_file() ? inode.size : 0; }
+
+template <class T>
+std::vector<T> take_group(std::deque<T>& queue) {
+  const auto end = queue.begin() + std::min(queue.size(), kTransferFoldersAtOnce);
+  std::vector<T> group(queue.begin(), end);
+  queue.erase(queue.begin(), end);
+  return group;
+}
+
+// Leaves errors to the pass that follows.
+Result<Amount> measure(Tree& tree, Progress& progress) {
+  const Result<TreeEntry> top = tree.top();
+  AHEAD_TRY(top);
+  progress.begin("counting", {});
+  for (std::deque folders = {*top}; !folders.empty();) {
+    for (const Result<TreeEntries>& listing : tree.list(take_group(folders))) {
+      if (!listing) continue;
+      for (const TreeEntry& entry : *listing) {
+        if (entry.inode.is_folder()) folders.push_back(entry);
+        progress.advance({1, bytes_in(entry.inode)});
+      }
+    }
+  }
+  return progress.end();
+}
+
+// Goes through both trees once, breadth first, and mends or reports each difference.
+class Pass {
+ public:
+  Pass(Tree& from, Tree& to, TransferOptions options, Progress& progress)
+      : from_(from), to_(to), user_(to.user()), options_(options), progress_(progress) {}
+
+  Result<TransferReport> run() {
+    const Result<TreeEntry> source = from_.top(), copy = to_.top();
+    AHEAD_TRY(source);
+    AHEAD_TRY(copy);
+    // A folder that was made for us by somebody else keeps its own attributes.
+    folders_.push_back({*source, *copy});
+    if (user_.owns(copy->inode)) unfinished_folders_.push_back(folders_.back());
+    while (!folders_.empty()) AHEAD_TRY(visit_folders(take_group(folders_)));
+    // Last, and deepest first: filling a folder changes its time, and its mode may forbid it.
+    for (auto folder = unfinished_folders_.rbegin(); folder != unfinished_folders_.rend();
+         ++folder) {
+      AHEAD_TRY(progress_.absorb(match_attributes(*folder)));
+    }
+    AHEAD_TRY(to_.save());
+    return report_;
+  }
+
+ private:
+  struct Pair {
+    TreeEntry source;
+    TreeEntry copy;
+    bool is_new = false;  // this pass made the copy
+  };
+
+  Status visit_folders(const std::vector<Pair>& group) {
+    TreeEntries sources, copies;
+    for (const Pair& folder : group) {
+      sources.push_back(folder.source);
+      if (!folder.is_new) copies.push_back(folder.copy);
+    }
+    const auto wanted = from_.list(sources), present = to_.list(copies);
+    const Result<TreeEntries> nothing = TreeEntries{};
+    for (size_t i = 0, listed = 0; i < group.size(); i++) {
+      const Result<TreeEntries>& there = group[i].is_new ? nothing : present[listed++];
+      AHEAD_TRY(progress_.absorb(visit_folder(group[i].copy, wanted[i], there)));
+    }
+    for (const Pair& file : std::exchange(unfilled_, {})) AHEAD_TRY(progress_.absorb(fill(file)));
+    return {};
+  }
+
+  Status visit_folder(const TreeEntry& folder, const Result<TreeEntries>& wanted,
+                      const Result<TreeEntries>& present) {
+    AHEAD_TRY(wanted);
+    AHEAD_TRY(present);
+    std::map<std::string_view, const TreeEntry*> copies;
+    for (const TreeEntry& copy : *present) copies[copy.name()] = &copy;
+    for (const TreeEntry& source : *wanted) {
+      AHEAD_TRY(progress_.absorb(visit(source, folder, copies[source.name()])));
+    }
+    return {};
+  }
+
+  Status visit(const TreeEntry& source, const TreeEntry& folder, const TreeEntry* present) {
+    if (is_device(source.inode)) {
+      if (!options_.verify_only) progress_.warn(source.path + ": a device, left out");
+      return {};
+    }
+    const auto linked = first_links_.find({source.device, source.inode.ino});
+    const TreeEntry* first_link = linked == first_links_.end() ? nullptr : &linked->second;
+    if (present) {
+      const Result<bool> fits =
+          first_link ? present->inode.ino == first_link->inode.ino : is_start_of(*present, source);
+      AHEAD_TRY(fits);
+      if (!*fits) AHEAD_TRY(make_way(folder, *std::exchange(present, nullptr)));
+    } else if (options_.verify_only) {
+      return Error{ENOENT, source.path + ": it has no copy"};
+    }
+    if (first_link) {
+      progress_.advance({1, bytes_in(source.inode)});
+      return present ? Status() : to_.link(folder, source.name(), *first_link);
+    }
+
+    const Result<TreeEntry> copy = present ? *present : create_like(source, folder);
+    AHEAD_TRY(copy);
+    const Pair pair = {source, *copy, !present};
+    if (source.inode.links > 1 && !source.inode.is_folder()) {
+      first_links_[{source.device, source.inode.ino}] = *copy;
+    }
+    if (bytes_in(copy->inode) < bytes_in(source.inode)) {
+      from_.expect(source, copy->inode.size);
+      unfilled_.push_back(pair);
+      return {};
+    }
+    progress_.advance({1, bytes_in(source.inode)});
+    if (!source.inode.is_folder()) return match_attributes(pair);
+    folders_.push_back(pair);
+    unfinished_folders_.push_back(pair);
+    return {};
+  }
+
+  // An interrupted transfer leaves such files, and adding to one loses nothing.
+  Result<bool> is_start_of(const TreeEntry& copy, const TreeEntry& source) {
+    const Inode &part = copy.inode, &whole = source.inode;
+    if ((part.mode ^ whole.mode) & S_IFMT) return false;
+    if (!whole.is_file() && !whole.is_symlink()) return true;
+    const bool may_grow = whole.is_file() && !options_.verify_only;
+    if (may_grow ? part.size > whole.size : part.size != whole.size) return false;
+    const Result<Hash> has = to_.root_of(copy, part.size), needs = from_.root_of(source, part.size);
+    AHEAD_TRY(has);
+    AHEAD_TRY(needs);
+    return *has == *needs;
+  }
+
+  Status make_way(const TreeEntry& folder, const TreeEntry& copy) {
+    if (options_.verify_only) return Error{EIO, copy.path + ": it differs from its source"};
+    if (copy.inode.is_folder()) return Error{EISDIR, copy.path + ": a folder is in the way"};
+    if (options_.overwrite) return to_.remove(folder, copy);
+    return Error{EEXIST, copy.path + ": it exists and differs; --overwrite would replace it"};
+  }
+
+  // Closed to others until it is complete.
+  Result<TreeEntry> create_like(const TreeEntry& source, const TreeEntry& folder) {
+    const Inode& model = source.inode;
+    const Result<std::string> target = model.is_symlink() ? from_.target_of(source) : std::string();
+    AHEAD_TRY(target);
+    const uint32_t rights = model.is_symlink() ? 0777 : model.is_folder() ? 0700 : 0600;
+    return to_.create(folder, source.name(), (model.mode & S_IFMT) | rights, *target);
+  }
+
+  Status fill(Pair file) {
+    const uint64_t size = file.source.inode.size;
+    uint64_t end = file.copy.inode.size;
+    progress_.advance({0, end});
+    AHEAD_TRY(from_.read(file.source, end, [&](uint64_t offset, std::string_view bytes) {
+      progress_.advance({0, offset + bytes.size() - end});
+      report_.bytes_copied += bytes.size();
+      end = offset + bytes.size();
+      return to_.write(file.copy, offset, bytes);
+    }));
+    if (end < size) AHEAD_TRY(to_.resize(file.copy, size));
+    progress_.advance({1, size - end});
+    return match_attributes(file, true);
+  }
+
+  static Result<Xattrs> xattrs_of(const Tree& tree, const TreeEntry& entry) {
+    return entry.inode.has_xattrs ? read_xattrs(tree.reach(entry)) : Xattrs{};
+  }
+
+  // Without its owner or group, a file must not keep the privilege of either. Without its access
+  // list, its group must not gain the rights of those whom the list named.
+  Inode attainable(const TreeEntry& source, const Inode& copy) {
+    Inode wanted = source.inode;
+    if (source.group_rights) {
+      wanted.mode &= ~S_IRWXG | *source.group_rights << 3;
+      if (!options_.verify_only) progress_.warn(source.path + ": its access list is left out");
+    }
+    const bool loses_uid = !user_.is_root() && wanted.uid != copy.uid;
+    const bool loses_gid = !user_.is_root() && !user_.in_group(wanted.gid);
+    if (loses_uid) {
+      wanted.uid = copy.uid;
+      wanted.mode &= ~S_ISUID;
+    }
+    if (loses_gid) {
+      wanted.gid = user_.gid;
+      wanted.mode &= ~S_ISGID;
+    }
+    report_.owners_changed += loses_uid || loses_gid;
+    return wanted;
+  }
+
+  Status match_attributes(const Pair& pair, bool written = false) {
+    const Inode &has = pair.copy.inode, wanted = attainable(pair.source, has);
+    const Result<Xattrs> xattrs = xattrs_of(from_, pair.source), old = xattrs_of(to_, pair.copy);
+    AHEAD_TRY(xattrs);
+    AHEAD_TRY(old);
+    const bool same_xattrs = encode(*xattrs) == encode(*old);
+    const bool same = same_xattrs && has.mode == wanted.mode && has.uid == wanted.uid &&
+                      has.gid == wanted.gid && has.mtime == wanted.mtime;
+    if (options_.verify_only) {
+      return same ? Status() : Error{EIO, pair.copy.path + ": its attributes differ"};
+    }
+    if (same && !pair.is_new && !written && !has.is_folder()) return {};
+    if (!user_.owns(has)) return Error{EPERM, pair.copy.path + ": it belongs to another user"};
+    if (!same_xattrs) AHEAD_TRY(to_.set_xattrs(pair.copy, *xattrs));
+    return to_.set_attributes(pair.copy, wanted);
+  }
+
+  Tree& from_;
+  Tree& to_;
+  const Identity user_;
+  const TransferOptions options_;
+  Progress& progress_;
+  TransferReport report_;
+  std::deque<Pair> folders_;
+  std::vector<Pair> unfinished_folders_;
+  std::vector<Pair> unfilled_;
+  std::map<std::pair<dev_t, Ino>, TreeEntry> first_links_;
+};
+
+}  // namespace
+
+Result<TransferReport> transfer(Tree& from, Tree& to, TransferOptions options) {
+  Progress progress;
+  const Result<Amount> total = measure(from, progress);
+  AHEAD_TRY(total);
+  const auto run = [&](const char* phase, TransferOptions how) -> Result<TransferReport> {
+    progress.begin(phase, *total);
+    Result<TransferReport> report = Pass(from, to, how, progress).run();
+    progress.end();
+    if (!report || progress.problems() == 0) return report;
+    return Error{EIO, concat(phase, " met ", format_count(progress.problems(), "problem"),
+                             ", listed above")};
+  };
+  Result<TransferReport> report = TransferReport{};
+  if (!options.verify_only) report = run("copying", options);
+  AHEAD_TRY(report);
+  AHEAD_TRY(run("verifying", {.verify_only = true}));
+  report->total = *total;
+  return report;
+}
+
+}  // namespace ahead::tools

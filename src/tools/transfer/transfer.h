@@ -1,0 +1,24 @@
+// Makes one tree hold what another holds. Content is compared by its root hash, which the share
+// already knows, so neither resuming nor verifying moves a file's bytes over the link.
+#pragma once
+
+#include "tools/transfer/progress.h"
+#include "tools/transfer/tree.h"
+
+namespace ahead::tools {
+
+struct TransferOptions {
+  bool overwrite = false;    // replace a file that differs, which is otherwise a problem
+  bool verify_only = false;  // change nothing
+};
+
+struct TransferReport {
+  Amount total;
+  uint64_t bytes_copied = 0;
+  uint64_t owners_changed = 0;  // entries whose owner or group the user may not give them
+};
+
+// Fails unless everything was copied and then found equal. It never removes what only `to` has.
+Result<TransferReport> transfer(Tree& from, Tree& to, TransferOptions options);
+
+}  // namespace ahead::tools

@@ -1,0 +1,69 @@
+// One side of an import or export: a local folder, or one on the share.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "fs/inode.h"
+#include "wire/protocol/xattrs.h"
+
+namespace ahead::tools {
+
+struct TreeEntry {
+  std::string path;  // absolute
+  Inode inode;       // on local disk, only what stat shows, and `has_xattrs`
+  dev_t device = 0;
+  // If it has an access list: the group's own rights. The mode then shows the list's mask instead.
+  std::optional<uint32_t> group_rights;
+
+  std::string_view name() const { return std::string_view(path).substr(path.rfind('/') + 1); }
+  std::string path_of(std::string_view child) const { return std::filesystem::path(path) / child; }
+};
+
+using TreeEntries = std::vector<TreeEntry>;
+
+// An error with this code ends the transfer. Any other concerns one entry.
+inline constexpr int kTransferBroken = ECONNABORTED;
+
+class Tree {
+ public:
+  using ByteSink = std::function<Status(uint64_t offset, std::string_view bytes)>;
+
+  virtual ~Tree() = default;
+
+  virtual Identity user() const = 0;
+  virtual Result<TreeEntry> top() = 0;
+  // Many at once, since on the share they cost one round trip together.
+  virtual std::vector<Result<TreeEntries>> list(std::span<const TreeEntry> folders) = 0;
+
+  // The root (fs/blocks.h) that the first `length` bytes of a file or symlink would have.
+  virtual Result<Hash> root_of(const TreeEntry& file, uint64_t length) = 0;
+  // Announces a read(). They should then come in the same order.
+  virtual void expect(const TreeEntry&, uint64_t /*from*/) {}
+  // May leave out zeros.
+  virtual Status read(const TreeEntry& file, uint64_t from, const ByteSink& sink) = 0;
+  virtual Result<std::string> target_of(const TreeEntry& symlink) = 0;
+  // A path by which the system's calls reach the entry.
+  virtual std::string reach(const TreeEntry& entry) const { return entry.path; }
+
+  virtual Result<TreeEntry> create(const TreeEntry& folder, std::string_view name, uint32_t mode,
+                                   std::string_view target) = 0;
+  virtual Status link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) = 0;
+  virtual Status remove(const TreeEntry& folder, const TreeEntry& file) = 0;
+  virtual Status write(const TreeEntry& file, uint64_t offset, std::string_view bytes) = 0;
+  virtual Status resize(const TreeEntry& file, uint64_t size) = 0;
+  virtual Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) = 0;
+  // Owner, mode and times.
+  virtual Status set_attributes(const TreeEntry& entry, const Inode& like) = 0;
+  // Returns once every change is durable.
+  virtual Status save() = 0;
+};
+
+// Those that the share can hold, by name.
+Result<Xattrs> read_xattrs(const std::string& path);
+
+}  // namespace ahead::tools

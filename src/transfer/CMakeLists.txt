@@ -1,1 +1,0 @@
-ahead_part(transfer ahead_local ahead_cache ahead_content ahead_trust)

@@ -1,2 +1,0 @@
-find_package(OpenSSL 3 REQUIRED)
-ahead_part(trust ahead_base ahead_files OpenSSL::Crypto)

@@ -1,0 +1,1 @@
+ahead_part(wire_content ahead_content ahead_protocol)

@@ -1,0 +1,57 @@
+#include "wire/local/daemon_socket.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+namespace ahead::inline wire {
+namespace {
+
+Error daemon_gone() { return {ECONNABORTED, "the client daemon has stopped"}; }
+
+}  // namespace
+
+Result<DaemonSocket> DaemonSocket::connect(const std::string& client_folder) {
+  // The folder's own path may be too long for a socket's address.
+  const Result<Fd> folder = open_file(client_folder, O_PATH | O_DIRECTORY);
+  AHEAD_TRY(folder);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  snprintf(address.sun_path, sizeof address.sun_path, "/proc/self/fd/%d/%s", folder->get(),
+           kSocketName);
+  Fd socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
+    return system_error("cannot reach the client daemon in " + client_folder);
+  }
+  return DaemonSocket(std::move(socket));
+}
+
+Status DaemonSocket::send(const ToDaemon& message) {
+  std::string frame(sizeof(uint32_t), '\0');
+  if (const auto* batch = std::get_if<Batch>(&message)) frame.reserve(batch->steps.size() + kKiB);
+  Encoder{frame}(message);
+  const uint32_t length = frame.size() - sizeof length;
+  memcpy(frame.data(), &length, sizeof length);
+  for (std::string_view rest = frame; !rest.empty();) {
+    const ssize_t sent = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (sent < 0 && errno != EINTR) return daemon_gone();
+    rest.remove_prefix(std::max<ssize_t>(sent, 0));
+  }
+  return {};
+}
+
+Result<ToJob> DaemonSocket::receive() {
+  uint32_t length = 0;
+  if (!read_exactly(socket_.get(), {reinterpret_cast<char*>(&length), sizeof length})) {
+    return daemon_gone();
+  }
+  std::string bytes(length, '\0');
+  if (!read_exactly(socket_.get(), bytes)) return daemon_gone();
+  std::optional<ToJob> message = decode<ToJob>(bytes);
+  if (!message) return Error{ECONNABORTED, "the client daemon is of another version: restart it"};
+  if (const auto* refused = std::get_if<JobRefused>(&*message)) {
+    return Error{ECONNABORTED, refused->reason};
+  }
+  return std::move(*message);
+}
+
+}  // namespace ahead::inline wire

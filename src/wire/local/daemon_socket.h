@@ -1,0 +1,24 @@
+// A blocking connection to a client's daemon: wire/protocol/local.h from the job's side.
+#pragma once
+
+#include "base/fd.h"
+#include "wire/protocol/local.h"
+
+namespace ahead::inline wire {
+
+class DaemonSocket {
+ public:
+  static Result<DaemonSocket> connect(const std::string& client_folder);
+
+  Status send(const ToDaemon& message);
+  // A JobRefused comes as an error.
+  Result<ToJob> receive();
+  int fd() const { return socket_.get(); }
+
+ private:
+  explicit DaemonSocket(Fd socket) : socket_(std::move(socket)) {}
+
+  Fd socket_;
+};
+
+}  // namespace ahead::inline wire

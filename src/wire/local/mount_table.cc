@@ -1,0 +1,79 @@
+#include "wire/local/mount_table.h"
+
+#include <spawn.h>
+#include <sys/sysmacros.h>
+#include <sys/wait.h>
+
+#include <cstdio>
+
+#include "base/fd.h"
+#include "wire/protocol/local.h"
+
+namespace ahead::inline wire {
+namespace {
+
+std::string_view take_until(std::string_view& text, std::string_view separator) {
+  const std::string_view taken = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), taken.size() + separator.size()));
+  return taken;
+}
+
+// The kernel writes spaces and the like as \040.
+std::string unescaped(std::string_view field) {
+  std::string text;
+  for (size_t at = 0; at < field.size(); at++) {
+    const bool escape = field[at] == '\\' && at + 3 < field.size();
+    text += escape ? char(std::stoi(std::string(field.substr(at + 1, 3)), nullptr, 8)) : field[at];
+    if (escape) at += 3;
+  }
+  return text;
+}
+
+}  // namespace
+
+Result<std::vector<MountEntry>> list_mounts() {
+  const Result<std::string> table = read_file("/proc/self/mountinfo");
+  AHEAD_TRY(table);
+  const std::string ours = ",user_id=" + std::to_string(::getuid()) + ",";
+  std::vector<MountEntry> mounts;
+  for (std::string_view lines = *table; !lines.empty();) {
+    // id parent major:minor root point options... - type source options
+    std::string_view after = take_until(lines, "\n"), before = take_until(after, " - ");
+    if (take_until(after, " ") != kMountType) continue;
+    std::string_view fields[5];
+    for (std::string_view& field : fields) field = take_until(before, " ");
+    unsigned major = 0, minor = 0;
+    if (fields[3] != "/" || sscanf(fields[2].data(), "%u:%u", &major, &minor) != 2) continue;
+    const std::string_view source = take_until(after, " ");
+    mounts.push_back({unescaped(fields[4]), unescaped(source), makedev(major, minor),
+                      after.find(ours) != after.npos});
+  }
+  return mounts;
+}
+
+Result<MountEntry> find_mount(const std::string& path) {
+  const auto mounts = list_mounts();
+  AHEAD_TRY(mounts);
+  for (auto mount = mounts->rbegin(); mount != mounts->rend(); ++mount) {
+    if (is_within(path, mount->point)) return *mount;
+  }
+  return Error{ENOENT, path + " is not on an AheadFS mount"};
+}
+
+Status detach_mount(const std::string& point) {
+  const char* words[] = {"fusermount3", "-uzq", "--", point.c_str(), nullptr};
+  pid_t child = 0;
+  int status = -1;
+  if (::posix_spawnp(&child, words[0], nullptr, nullptr, const_cast<char**>(words), environ) == 0) {
+    ::waitpid(child, &status, 0);
+  }
+  if (status == 0) return {};
+  return Error{EBUSY, "cannot unmount " + point + ": try `fusermount3 -uz` on it"};
+}
+
+bool is_within(std::string_view path, std::string_view folder) {
+  if (folder.ends_with('/')) folder.remove_suffix(1);
+  return path.starts_with(folder) && (path.size() == folder.size() || path[folder.size()] == '/');
+}
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,33 @@
+// Finds mounts without touching them, so that it costs no round trip and cannot hang.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace ahead::inline wire {
+
+struct MountEntry {
+  std::string point;
+  std::string client_folder;
+  dev_t device = 0;
+  bool is_ours = false;  // of this process's user; nobody else can use it
+};
+
+// Every AheadFS mount that this process sees, oldest first.
+Result<std::vector<MountEntry>> list_mounts();
+
+// `path` is absolute and has no symlinks.
+Result<MountEntry> find_mount(const std::string& path);
+
+// Unmounts at once, even if it is busy or its daemon is dead. Needs no privilege.
+Status detach_mount(const std::string& point);
+
+// Whether `path` is `folder` or lies below it, going by their text alone.
+bool is_within(std::string_view path, std::string_view folder);
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,30 @@
+#include "wire/net/address.h"
+
+#include <cerrno>
+#include <charconv>
+
+#include "base/log.h"
+
+namespace ahead::inline wire {
+
+Result<Address> Address::parse(std::string_view text) {
+  const Error malformed{EINVAL, concat("'", text, "' is not an address such as host:7440")};
+  const size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos) return malformed;
+  std::string_view host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  if (host.empty() || host.find_first_of("[]") != std::string_view::npos) return malformed;
+
+  Address address{.host = std::string(host)};
+  const char* end = text.data() + text.size();
+  const auto [rest, error] = std::from_chars(text.data() + colon + 1, end, address.port);
+  if (error != std::errc{} || rest != end) return malformed;
+  return address;
+}
+
+std::string Address::text() const {
+  return host.find(':') == std::string::npos ? concat(host, ":", port)
+                                             : concat("[", host, "]:", port);
+}
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,65 @@
+#include "wire/net/frames.h"
+
+#include <cerrno>
+#include <utility>
+
+namespace ahead::inline wire {
+
+void FrameWriter::push(Message message, Lane lane) {
+  queued_bytes_ += kFrameHeaderBytes + message.payload().size();
+  lanes_[static_cast<size_t>(lane)].messages.push_back(std::move(message));
+}
+
+void FrameWriter::fill(std::string& out) {
+  while (queued_bytes_ > 0 && out.size() + kFrameHeaderBytes < kRecordBytes) {
+    const bool bulk = lanes_[static_cast<size_t>(Lane::urgent)].messages.empty();
+    Queue& queue = lanes_[bulk];
+    const Message& message = queue.messages.front();
+    const std::string_view rest = std::string_view(message.payload()).substr(queue.sent);
+    const std::string_view body = rest.substr(0, kRecordBytes - kFrameHeaderBytes - out.size());
+    const bool last = body.size() == rest.size();
+
+    out += static_cast<char>(body.size() & 0xff);
+    out += static_cast<char>(body.size() >> 8);
+    out += static_cast<char>((bulk ? FrameFlags::kBulk : 0) | (last ? FrameFlags::kLast : 0) |
+                             (message.compressed() ? FrameFlags::kCompressed : 0));
+    out += body;
+
+    queued_bytes_ -= body.size() + (last ? kFrameHeaderBytes : 0);
+    queue.sent = last ? 0 : queue.sent + body.size();
+    if (last) queue.messages.pop_front();
+  }
+}
+
+Result<std::optional<std::string>> FrameReader::take(std::string_view& input) {
+  while (true) {
+    for (; header_filled_ < header_.size() && !input.empty(); input.remove_prefix(1)) {
+      header_[header_filled_++] = input.front();
+    }
+    if (header_filled_ < header_.size()) break;
+
+    const size_t length = header_[0] | header_[1] << 8;
+    const uint8_t flags = header_[2];
+    if (flags > FrameFlags::kAll) return Error{EPROTO, "a frame is malformed"};
+    std::string& payload = partial_[flags & FrameFlags::kBulk];
+    const std::string_view piece = input.substr(0, length - body_filled_);
+    if (payload.size() + piece.size() > kMaxMessageBytes) {
+      return Error{EPROTO, "a message is too large"};
+    }
+    payload += piece;
+    input.remove_prefix(piece.size());
+    body_filled_ += piece.size();
+    if (body_filled_ < length) break;
+
+    header_filled_ = body_filled_ = 0;
+    if (!(flags & FrameFlags::kLast)) continue;
+    std::string whole = std::exchange(payload, {});
+    if (!(flags & FrameFlags::kCompressed)) return std::optional(std::move(whole));
+    auto bytes = decompress_payload(whole);
+    AHEAD_TRY(bytes);
+    return std::optional(std::move(*bytes));
+  }
+  return std::optional<std::string>();
+}
+
+}  // namespace ahead::inline wire

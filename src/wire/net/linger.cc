@@ -1,0 +1,33 @@
+#include "wire/net/linger.h"
+
+#include <asio/steady_timer.hpp>
+
+namespace ahead::inline wire {
+namespace {
+
+constexpr std::chrono::seconds kPatience(15);
+
+struct Lingering {
+  asio::ip::tcp::socket socket;
+  asio::steady_timer deadline{socket.get_executor(), kPatience};
+  std::array<char, 1024> discarded{};
+};
+
+void discard_input(const std::shared_ptr<Lingering>& state) {
+  state->socket.async_read_some(asio::buffer(state->discarded), [state](auto error, size_t) {
+    if (!error) return discard_input(state);
+    state->deadline.cancel();
+  });
+}
+
+}  // namespace
+
+void close_gently(asio::ip::tcp::socket socket) {
+  std::error_code ignored;
+  socket.shutdown(asio::socket_base::shutdown_send, ignored);
+  const std::shared_ptr<Lingering> state(new Lingering{std::move(socket)});
+  state->deadline.async_wait([state](std::error_code error) { state->socket.close(error); });
+  discard_input(state);
+}
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+
+namespace ahead::inline wire {
+
+// Messages keep their order within a lane. An urgent one overtakes bulk ones, even one that is
+// half sent.
+enum class Lane : uint8_t { urgent, bulk };
+
+// A message ready for the wire. Making one compresses it, on the calling thread, where that pays.
+// Copies are cheap, so one can go to many connections.
+class Message {
+ public:
+  // At most kMaxMessageBytes.
+  Message(std::string bytes);
+
+  const std::string& payload() const { return *payload_; }
+  bool compressed() const { return compressed_; }
+
+ private:
+  std::shared_ptr<const std::string> payload_;
+  bool compressed_ = false;
+};
+
+// The bytes of a compressed payload, which may come from anybody.
+Result<std::string> decompress_payload(std::string_view payload);
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,39 @@
+// Messages on a socket without TLS: each is a 32-bit little-endian length, then that many bytes.
+#pragma once
+
+#include <asio/generic/stream_protocol.hpp>
+#include <functional>
+
+namespace ahead::inline wire {
+
+// Lives on its socket's thread, and stays alive until it is closed.
+class PlainSocket : public std::enable_shared_from_this<PlainSocket> {
+ public:
+  using Socket = asio::generic::stream_protocol::socket;
+
+  struct Handlers {
+    std::function<bool(std::string_view)> on_message;  // false closes the socket
+    std::function<void()> on_close;  // once, after every whole message that arrived
+    std::function<void()> on_sent;   // some of what was unsent has left
+  };
+
+  explicit PlainSocket(Socket socket) : socket_(std::move(socket)) {}
+
+  void start(Handlers handlers);
+  void send(std::string_view message);
+  size_t unsent_bytes() const { return out_.size() + writing_.size(); }
+  void close();
+
+ private:
+  void deliver();
+  void finish();
+  void write();
+
+  Socket socket_;
+  Handlers handlers_;
+  std::string in_;
+  size_t taken_ = 0, filled_ = 0;
+  std::string out_, writing_;
+};
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <set>
+
+#include "wire/trust/credentials.h"
+
+struct ssl_ctx_st;
+
+namespace ahead::inline wire {
+
+// TLS 1.3 with mutual authentication. One serves all of a process's connections, on any thread.
+class Tls {
+ public:
+  static Result<std::shared_ptr<Tls>> create(const Credentials& credentials);
+  static Result<std::shared_ptr<Tls>> load(const std::string& credentials_folder);
+  ~Tls();
+
+  const Principal& self() const { return self_; }
+
+  // From now on the holder cannot connect, and a connection that it has delivers nothing more.
+  void revoke(Serial serial);
+  bool is_revoked(Serial serial) const;
+
+  ssl_ctx_st* context() const { return context_; }
+
+ private:
+  Tls() = default;
+
+  ssl_ctx_st* context_ = nullptr;
+  Principal self_;
+  mutable std::mutex mutex_;
+  std::set<Serial> revoked_;
+};
+
+}  // namespace ahead::inline wire

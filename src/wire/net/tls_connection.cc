@@ -1,0 +1,276 @@
+#include "wire/net/tls_connection.h"
+
+#include <netinet/tcp.h>
+
+#include <asio/connect.hpp>
+#include <asio/post.hpp>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "wire/net/address.h"
+#include "wire/net/linger.h"
+
+namespace ahead::inline wire {
+namespace {
+
+using asio::ip::tcp;
+
+constexpr std::chrono::seconds kPatience(kHandshakeSeconds);  // to open, or to finish
+constexpr size_t kSendBytes = 4 * kRecordBytes;               // for one system call
+constexpr int kRecordsPerTurn = 16;  // before the thread's other connections have one
+
+Error to_error(const std::error_code& error) {
+  const bool is_errno = error.category() == asio::error::get_system_category();
+  return {is_errno ? error.value() : EHOSTUNREACH, error.message()};
+}
+
+}  // namespace
+
+std::shared_ptr<Connection> dial(asio::io_context& io, std::shared_ptr<Tls> tls,
+                                 const std::string& address, Connection::Handlers handlers) {
+  auto connection = std::make_shared<TlsConnection>(io, std::move(tls), TlsSession::Side::dialing);
+  asio::post(io, [connection, address, handlers = std::move(handlers)]() mutable {
+    connection->dial(address, std::move(handlers));
+  });
+  return connection;
+}
+
+TlsConnection::TlsConnection(asio::io_context& io, std::shared_ptr<Tls> tls, TlsSession::Side side)
+    : io_(io),
+      tls_(std::move(tls)),
+      socket_(io),
+      deadline_(io),
+      session_(*tls_, side),
+      last_heard_(Clock::now()) {}
+
+void TlsConnection::dial(const std::string& address, Handlers handlers) {
+  handlers_ = std::move(handlers);
+  peer_address_ = address;
+  const auto parsed = Address::parse(address);
+  if (!parsed) return fail(parsed.error());
+  close_at(Clock::now() + kPatience);
+
+  std::error_code is_a_name;
+  const auto ip = asio::ip::make_address(parsed->host, is_a_name);
+  if (!is_a_name) return connect({tcp::endpoint(ip, parsed->port)});
+  auto resolver = std::make_shared<tcp::resolver>(io_);
+  resolver->async_resolve(parsed->host, std::to_string(parsed->port),
+                          [self = shared_from_this(), resolver](auto error, const auto& found) {
+                            if (error) return self->fail(to_error(error));
+                            self->connect({found.begin(), found.end()});
+                          });
+}
+
+void TlsConnection::accept(Socket socket, Acceptor on_accept, Offload offload) {
+  offload_ = std::move(offload);
+  socket_ = std::move(socket);
+  on_accept_ = std::move(on_accept);
+  std::error_code ignored;
+  const tcp::endpoint remote = socket_.remote_endpoint(ignored);
+  peer_address_ = Address{remote.address().to_string(), remote.port()}.text();
+  close_at(Clock::now() + kPatience);
+  start_handshake();
+}
+
+// One such wait is pending until the connection closes, which keeps it alive even while paused.
+void TlsConnection::close_at(Clock::time_point deadline) {
+  // An io_context that is destroyed drops the wait. The handlers may hold the connection, so they
+  // must go with it.
+  const auto abandon = [self = shared_from_this()](TlsConnection*) { self->handlers_ = {}; };
+  std::unique_ptr<TlsConnection, decltype(abandon)> anchor(this, abandon);
+  deadline_.expires_at(deadline);
+  deadline_.async_wait([anchor = std::move(anchor)](std::error_code) mutable {
+    TlsConnection& self = *anchor.release();
+    if (self.deadline_.expiry() <= Clock::now()) self.fail({ETIMEDOUT, "no answer"});
+  });
+}
+
+void TlsConnection::connect(const std::vector<tcp::endpoint>& endpoints) {
+  if (stage_ == Stage::closed) return;
+  asio::async_connect(socket_, endpoints, [self = shared_from_this()](auto error, const auto&) {
+    if (error) return self->fail(to_error(error));
+    if (self->stage_ != Stage::closed) self->start_handshake();
+  });
+}
+
+void TlsConnection::start_handshake() {
+  const int fd = socket_.native_handle(), on = 1;
+  ::fcntl(fd, F_SETFD, FD_CLOEXEC);
+  ::setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  ::setsockopt(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentSocketBytes, sizeof kUnsentSocketBytes);
+  ::setsockopt(fd, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+  session_.attach(fd);
+  handshake();
+}
+
+void TlsConnection::handshake() {
+  if (!offload_) return after_handshake_step(session_.handshake());
+  offloaded_ = true;
+  offload_([self = shared_from_this()]() mutable {
+    auto peer = self->session_.handshake();
+    asio::io_context& io = self->io_;
+    asio::post(io, [self = std::move(self), peer = std::move(peer)] {
+      self->offloaded_ = false;
+      if (self->stage_ != Stage::closed) self->after_handshake_step(peer);
+    });
+  });
+}
+
+void TlsConnection::after_handshake_step(Result<std::optional<Principal>> peer) {
+  const Status flushed = session_.flush();
+  if (!peer) {
+    close_gently(std::move(socket_));  // so that the alert arrives
+    return fail(peer.error());
+  }
+  if (!flushed) return fail(flushed.error());
+  if (*peer) return opened(std::move(**peer));
+  when_ready(session_.unflushed() ? Socket::wait_write : Socket::wait_read,
+             &TlsConnection::handshake);
+}
+
+void TlsConnection::opened(Principal peer) {
+  peer_ = std::move(peer);
+  offload_ = {};
+  stage_ = Stage::open;
+  last_heard_ = Clock::now();
+  close_at(Clock::time_point::max());
+
+  if (on_accept_) {
+    handlers_ = std::exchange(on_accept_, {})(shared_from_this());
+  } else if (handlers_.on_open) {
+    handlers_.on_open();
+  }
+  soon(&TlsConnection::write);
+  soon(&TlsConnection::read);
+}
+
+void TlsConnection::read() {
+  if (tls_->is_revoked(peer_.serial)) return fail({EACCES, "its credentials have been revoked"});
+  if (auto delivered = deliver(std::exchange(unread_, {})); !delivered) {
+    return fail(delivered.error());
+  }
+  char record[kRecordBytes];
+  for (int turn = 0; turn < kRecordsPerTurn; turn++) {
+    stalled_ = !wants_input() || !unread_.empty();
+    if (stalled_) return;
+    const uint64_t before = session_.bytes_received;
+    const auto got = session_.read(record);
+    if (!got) return fail(got.error());
+    if (session_.bytes_received != before) last_heard_ = Clock::now();
+    if (*got == 0) return when_ready(Socket::wait_read, &TlsConnection::read);
+    if (auto delivered = deliver({record, *got}); !delivered) return fail(delivered.error());
+  }
+  soon(&TlsConnection::read);
+}
+
+Status TlsConnection::deliver(std::string_view input) {
+  while (!input.empty() && wants_input()) {
+    auto message = reader_.take(input);
+    AHEAD_TRY(message);
+    if (*message && handlers_.on_message) handlers_.on_message(std::move(**message));
+  }
+  unread_ = input;
+  return {};
+}
+
+void TlsConnection::resume_reading() {
+  if (!paused_.exchange(false)) return;
+  asio::post(io_, [self = shared_from_this()] {
+    if (self->stage_ == Stage::open && std::exchange(self->stalled_, false)) self->read();
+  });
+}
+
+void TlsConnection::send(Message message, Lane lane) {
+  const std::lock_guard lock(mutex_);
+  if (refusing_) return;
+  writer_.push(std::move(message), lane);
+  was_backlogged_ |= writer_.queued_bytes() >= kSendBacklogBytes;
+  if (!std::exchange(writing_, true)) soon(&TlsConnection::write);
+}
+
+size_t TlsConnection::queued_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return writer_.queued_bytes();
+}
+
+void TlsConnection::write() {
+  if (tls_->is_revoked(peer_.serial)) return fail({EACCES, "its credentials have been revoked"});
+  std::string record;
+  while (session_.unflushed() < kSendBytes && take_record(record)) session_.write(record);
+  if (auto flushed = session_.flush(); !flushed) {
+    read();  // what has arrived may say why the peer has gone
+    return fail(flushed.error());
+  }
+
+  std::unique_lock lock(mutex_);
+  const bool drained = was_backlogged_ && writer_.queued_bytes() <= kSendBacklogBytes / 2;
+  if (drained) was_backlogged_ = false;
+  const bool more = writing_ = session_.unflushed() > 0 || writer_.queued_bytes() > 0;
+  const bool finished = refusing_ && !more;
+  lock.unlock();
+
+  if (finished) {
+    close_gently(std::move(socket_));
+    return fail({ECANCELED, "closed"});
+  }
+  if (session_.unflushed() > 0) {
+    when_ready(Socket::wait_write, &TlsConnection::write);
+  } else if (more) {
+    soon(&TlsConnection::write);
+  }
+  if (drained && handlers_.on_drained) handlers_.on_drained();
+}
+
+bool TlsConnection::take_record(std::string& record) {
+  record.clear();
+  const std::lock_guard lock(mutex_);
+  writer_.fill(record);
+  return !record.empty();
+}
+
+void TlsConnection::close() {
+  ending_ = true;
+  asio::post(io_, [self = shared_from_this()] { self->fail({ECANCELED, "closed"}); });
+}
+
+void TlsConnection::finish() {
+  ending_ = true;
+  asio::post(io_, [self = shared_from_this()] {
+    if (self->stage_ == Stage::open) self->close_at(Clock::now() + kPatience);
+  });
+  const std::lock_guard lock(mutex_);
+  refusing_ = true;
+  if (!std::exchange(writing_, true)) soon(&TlsConnection::write);
+}
+
+void TlsConnection::soon(Step step) {
+  asio::post(io_, [self = shared_from_this(), step] {
+    if (self->stage_ != Stage::closed) (*self.*step)();
+  });
+}
+
+void TlsConnection::when_ready(Socket::wait_type readiness, Step step) {
+  socket_.async_wait(readiness, [self = shared_from_this(), step](std::error_code error) {
+    if (error) return self->fail(to_error(error));
+    if (self->stage_ != Stage::closed) (*self.*step)();
+  });
+}
+
+void TlsConnection::fail(Error why) {
+  if (std::exchange(stage_, Stage::closed) == Stage::closed) return;
+  std::error_code ignored;
+  if (!offloaded_) socket_.close(ignored);  // else it closes when that step has ended
+  deadline_.cancel();
+  {
+    const std::lock_guard lock(mutex_);
+    refusing_ = true;
+    writer_ = {};
+  }
+  if (on_accept_ && why.code == EACCES) log_warning("refused ", peer_address_, ": ", why.message);
+  why.message = peer_address_ + ": " + why.message;
+  if (const Handlers handlers = std::exchange(handlers_, {}); handlers.on_close) {
+    handlers.on_close(std::move(why));
+  }
+}
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,122 @@
+#include "wire/net/tls_session.h"
+
+#include <openssl/err.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "base/log.h"
+
+namespace ahead::inline wire {
+namespace {
+
+// What the peer's alert says about our credentials, if that is what it is about.
+const char* refusal(unsigned long error) {
+  switch (ERR_GET_REASON(error)) {
+    case SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED:
+      return "have been revoked";
+    case SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED:
+      return "have expired";
+    case SSL_R_TLSV1_ALERT_UNKNOWN_CA:
+      return "were not issued by this cluster";
+    case SSL_R_SSLV3_ALERT_BAD_CERTIFICATE:
+    case SSL_R_SSLV3_ALERT_UNSUPPORTED_CERTIFICATE:
+      return "were refused";
+    default:
+      return nullptr;
+  }
+}
+
+}  // namespace
+
+BIO_METHOD* TlsSession::transport() {
+  static BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "ahead");
+    BIO_meth_set_ctrl(made,
+                      [](BIO*, int what, long, void*) { return long{what == BIO_CTRL_FLUSH}; });
+    BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int size) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->outgoing_.append(bytes, size);
+      return size;
+    });
+    BIO_meth_set_read(made, [](BIO* bio, char* bytes, int size) {
+      auto& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+      BIO_clear_retry_flags(bio);
+      const ssize_t got = ::recv(session.socket_, bytes, size, MSG_DONTWAIT);
+      if (got > 0) {
+        session.bytes_received += got;
+      } else if (got == 0) {
+        session.socket_error_ = Error{ECONNRESET, "the other side closed the connection"};
+      } else if (errno == EAGAIN) {
+        BIO_set_retry_read(bio);
+      } else {
+        session.socket_error_ = system_error("receive");
+      }
+      return static_cast<int>(got);
+    });
+    return made;
+  }();
+  return method;
+}
+
+TlsSession::TlsSession(const Tls& tls, Side side) : ssl_(SSL_new(tls.context())) {
+  BIO* bio = BIO_new(transport());
+  BIO_set_data(bio, this);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  if (side == Side::dialing) {
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
+}
+
+Result<std::optional<Principal>> TlsSession::handshake() {
+  ERR_clear_error();
+  if (const int outcome = SSL_do_handshake(ssl_.get()); outcome != 1) {
+    AHEAD_TRY(diagnose(outcome));
+    return std::optional<Principal>();
+  }
+  auto peer = principal_of(SSL_get0_peer_certificate(ssl_.get()));
+  AHEAD_TRY(peer);
+  if (!SSL_is_server(ssl_.get()) && !peer->is_server()) return Error{EACCES, "it is not a server"};
+  return std::optional(std::move(*peer));
+}
+
+Result<size_t> TlsSession::read(std::span<char> bytes) {
+  ERR_clear_error();
+  size_t got = 0;
+  if (!SSL_read_ex(ssl_.get(), bytes.data(), bytes.size(), &got)) AHEAD_TRY(diagnose(0));
+  return got;
+}
+
+void TlsSession::write(std::string_view bytes) {
+  if (size_t written = 0; !SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &written)) {
+    socket_error_ = openssl_error(EPROTO, "TLS");
+  }
+}
+
+Status TlsSession::flush() {
+  if (socket_error_) return *socket_error_;
+  if (outgoing_.empty()) return {};
+  const ssize_t sent =
+      ::send(socket_, outgoing_.data(), outgoing_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (sent < 0) return errno == EAGAIN ? Status() : system_error("send");
+  bytes_sent += sent;
+  outgoing_.erase(0, sent);
+  if (outgoing_.empty()) outgoing_.shrink_to_fit();
+  return {};
+}
+
+Status TlsSession::diagnose(int outcome) {
+  if (SSL_get_error(ssl_.get(), outcome) == SSL_ERROR_WANT_READ) return {};
+  if (socket_error_) return *socket_error_;
+  if (const char* why = refusal(ERR_peek_error())) {
+    return Error{EACCES, concat("our credentials ", why)};
+  }
+  if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
+    return Error{EACCES, concat("its credentials are not accepted by this cluster: ",
+                                X509_verify_cert_error_string(verdict))};
+  }
+  return openssl_error(EPROTO, "TLS");
+}
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <atomic>
+#include <span>
+
+#include "wire/net/tls.h"
+#include "wire/trust/x509.h"
+
+namespace ahead::inline wire {
+
+// TLS over a socket, without ever blocking. Asio's own ssl::stream is not used because it keeps
+// four 17 KB buffers for each connection, busy or not.
+class TlsSession {
+ public:
+  enum class Side : uint8_t { dialing, accepting };
+
+  TlsSession(const Tls& tls, Side side);
+  TlsSession(const TlsSession&) = delete;
+
+  void attach(int socket) { socket_ = socket; }
+
+  // The peer once it is authenticated; nothing while more must be read.
+  Result<std::optional<Principal>> handshake();
+  // 0 when nothing has arrived.
+  Result<size_t> read(std::span<char> bytes);
+  // Encrypts; flush() sends.
+  void write(std::string_view bytes);
+  // Sends as much as the socket takes.
+  Status flush();
+  size_t unflushed() const { return outgoing_.size(); }
+
+  // These may be read from any thread.
+  std::atomic<uint64_t> bytes_sent = 0;
+  std::atomic<uint64_t> bytes_received = 0;
+
+ private:
+  static BIO_METHOD* transport();
+  // Passes if the call that returned `outcome` only lacked input.
+  Status diagnose(int outcome);
+
+  Owned<SSL, SSL_free> ssl_;
+  int socket_ = -1;
+  std::optional<Error> socket_error_;
+  std::string outgoing_;
+};
+
+}  // namespace ahead::inline wire

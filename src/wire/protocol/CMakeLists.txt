@@ -1,0 +1,1 @@
+ahead_part(protocol ahead_base ahead_fs)

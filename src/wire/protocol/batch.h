@@ -1,0 +1,56 @@
+// A stream is one ordered journal: a job's, or one caller's on the mount. Its batches are
+// pipelined, and each passes whole or not at all, with no other stream's steps in between.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "wire/protocol/codec.h"
+
+namespace ahead::inline wire {
+
+// Random, and new each time a client starts.
+enum class SessionId : uint64_t {};
+
+// Taken from the client's leased range, like an inode number.
+enum class StreamId : uint64_t {};
+
+struct Batch {
+  StreamId stream{};
+  // Rises within the stream. Sent again after a reconnect, a batch keeps its id and applies once.
+  uint64_t id = 0;
+  // The batch is skipped unless this one passed. 0: the client knows that its predecessor did.
+  uint64_t after = 0;
+  std::string steps;  // see wire/protocol/steps.h
+  // Other streams whose locks it counts on. If one has been fenced or has ended, it is fenced too.
+  std::vector<StreamId> guards;
+
+  AHEAD_FIELDS(stream, id, after, steps, guards)
+};
+
+// A step that the server would not accept.
+struct Objection {
+  uint32_t step = 0;  // its index in the batch
+  int32_t error = 0;  // a mutation's errno (EAGAIN for a lock that is taken); 0 for a wrong guess
+  uint32_t changed_by = 0;  // for a wrong guess, the uid that last changed the inode, if known
+
+  AHEAD_FIELDS(step, error, changed_by)
+};
+
+struct Verdict {
+  enum class Outcome : uint8_t { passed, failed, skipped };
+
+  StreamId stream{};
+  uint64_t id = 0;
+  Outcome outcome{};
+  // Failed: every wrong guess, up to and including the first refused mutation if there is one.
+  std::vector<Objection> objections;
+  // Passed: each inode that the batch touched, as it left them or newer.
+  std::vector<Inode> inodes;
+  // Passed: where each append ended, in order. Empty if the batch had been judged before.
+  std::vector<uint64_t> append_ends;
+
+  AHEAD_FIELDS(stream, id, outcome, objections, inodes, append_ends)
+};
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,10 @@
+// Freestanding.
+#pragma once
+
+namespace ahead::inline wire {
+
+// On the mount, "<this>/<decimal inode number>" reaches that inode, removed or not, as far as its
+// own mode allows. The name is in no listing. A job uses it for calls that it cannot run ahead of.
+inline constexpr char kByInodeFolder[] = ".ahead-inodes";
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,142 @@
+// What a job's supervisor and the client daemon say to each other, over the Unix socket in the
+// client's folder. Each message is a 32-bit little-endian length, then an encoded ToDaemon or
+// ToJob.
+//
+// The mount's line in /proc/self/mountinfo has the type kMountType, and the client's folder as its
+// source, so that a job finds its daemon without a round trip.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "wire/protocol/batch.h"
+#include "wire/protocol/by_inode.h"
+#include "wire/protocol/messages.h"
+#include "wire/protocol/status.h"
+
+namespace ahead::inline wire {
+
+inline constexpr char kMountType[] = "fuse.aheadfs";
+inline constexpr char kSocketName[] = "socket";
+// These messages carry the servers' batches and verdicts, so their version is part of this one.
+inline constexpr uint32_t kLocalProtocolVersion = 101 * kProtocolVersion + 2;
+
+// The first message. Answered at once, from what the daemon knows.
+struct JobHello {
+  uint32_t version = kLocalProtocolVersion;
+  std::string folder;   // where the job starts, relative to the mount
+  std::string command;  // for `ahead status`, and as a key for what to prefetch
+
+  AHEAD_FIELDS(version, folder, command)
+};
+
+// Inode numbers for the job alone. One follows the welcome, and one answers each MoreInos.
+struct InoRange {
+  uint64_t first = 0;
+  uint64_t count = 0;
+
+  AHEAD_FIELDS(first, count)
+};
+
+struct MoreInos {
+  AHEAD_FIELDS()
+};
+
+struct JobWelcome {
+  StreamId stream{};  // its locks are released when the job's socket closes
+  Identity user;
+  std::string index_path;       // the file to map for a CacheView
+  std::string segments_folder;  // holds each ChunkPlace's segment, named by its decimal number
+  Time clock_offset = 0;        // add to this machine's clock; 0 unless the skew is certain
+  Time round_trip = 0;
+  std::optional<Space> space;  // as of an earlier job
+
+  AHEAD_FIELDS(stream, user, index_path, segments_folder, clock_offset, round_trip, space)
+};
+
+// A process found nothing in the cache, and waits until Supplied says that it is there.
+struct Want {
+  enum class Kind : uint8_t {
+    inode,
+    name,     // `name` in the folder `ino`, with the inode that it leads to
+    listing,  // every name in the folder `ino`, at `version` or later
+    content,  // the chunks on the way to these bytes of the file whose root is `root`; if the file
+              // has changed and those are gone, its new inode instead
+  };
+
+  uint64_t id = 0;
+  Kind kind{};
+  bool fresh = false;  // ask the server after this arrives, whatever is cached
+  Ino ino{};
+  std::string name;
+  Version version = 0;
+  Hash root;
+  uint64_t size = 0;  // of the file with that root
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  std::string rest;  // what follows `name` in the path, as "b/c", to be fetched in the same trip
+
+  AHEAD_FIELDS(id, kind, fresh, ino, name, version, root, size, offset, length, rest)
+};
+
+struct Supplied {
+  uint64_t id = 0;
+  int32_t error = 0;  // ESTALE for no such inode, EACCES, or ENOSPC for a full cache disk
+
+  AHEAD_FIELDS(id, error)
+};
+
+// F_GETLK, for an owner within the job's stream.
+struct AskLock {
+  uint64_t id = 0;
+  TestLock test;
+
+  AHEAD_FIELDS(id, test)
+};
+
+struct LockReport {
+  uint64_t id = 0;
+  int32_t error = 0;
+  std::optional<Lock> conflict;
+
+  AHEAD_FIELDS(id, error, conflict)
+};
+
+// The job's share of the client's cap on unconfirmed state. It changes as jobs come and go.
+struct UndoShare {
+  uint64_t bytes = 0;
+
+  AHEAD_FIELDS(bytes)
+};
+
+// Asks for a LinkReport, which the daemon also sends whenever `trouble` changes.
+struct AskLink {
+  AHEAD_FIELDS()
+};
+
+struct LinkReport {
+  Time round_trip = 0;
+  uint64_t bytes_sent = 0;  // on the wire, by the whole client, since the job's hello
+  uint64_t bytes_received = 0;
+  std::string trouble;         // why the servers do not answer; empty while they do
+  std::optional<Space> space;  // if the servers have told of it since the last report
+
+  AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble, space)
+};
+
+// The job cannot go on, as when no server has answered for too long.
+struct JobRefused {
+  std::string reason;
+
+  AHEAD_FIELDS(reason)
+};
+
+// Every Batch gets one Verdict, in order, across reconnects and failovers. By the time the job has
+// it, the cache shows a passed batch's names, inodes and bytes, and no longer shows the facts that
+// a failed batch was wrong about.
+using ToDaemon =
+    std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm, AskLock>;
+using ToJob = std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused,
+                           ClientStatus, WarmProgress, LockReport, UndoShare>;
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,161 @@
+// What a client and a server say to each other: each frame is one encoded ToServer or ToClient.
+// docs/protocol.md explains the rules.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "wire/protocol/batch.h"
+#include "wire/protocol/facts.h"
+#include "wire/protocol/requests.h"
+
+namespace ahead::inline wire {
+
+inline constexpr uint32_t kProtocolVersion = 5;
+
+// Random, and new for each cluster, a restored one too. Drop a cache that came from another.
+enum class ClusterId : uint64_t {};
+
+// The first message but for Pings, which any server answers. Send no others until the Welcome.
+struct Hello {
+  uint32_t version = kProtocolVersion;
+  SessionId session{};
+  // Rises with each attempt. It closes the earlier ones, whose late batches so never apply.
+  uint64_t connection = 0;
+
+  AHEAD_FIELDS(version, session, connection)
+};
+
+// Only the sequencer welcomes, and it closes its connections when it ceases to be one. What a
+// session was watching is forgotten when its connection closes.
+struct Welcome {
+  ClusterId cluster{};
+  uint64_t epoch = 0;  // a later sequencer has a higher one
+  Identity user;
+  Time now = 0;
+  Inode root;
+  Time lock_lease = 0;    // a session that is silent for this long loses its locks
+  Time orphan_grace = 0;  // a removed inode lasts this long after the latest KeepOpen
+  // If not 0, it has this many connections: please take fetches and the change stream elsewhere.
+  uint32_t crowd = 0;
+
+  AHEAD_FIELDS(cluster, epoch, user, now, root, lock_lease, orphan_grace, crowd)
+};
+
+// The last message of a connection, in place of a Welcome or later.
+struct Refusal {
+  bool final = false;                // trying again will not help, as with another protocol version
+  std::string reason;                // for a person
+  std::string sequencer;             // "host:port" as the servers know it; empty if there is none
+  std::vector<std::string> servers;  // every server's
+
+  AHEAD_FIELDS(final, reason, sequencer, servers)
+};
+
+// Answered at once, ahead of what waits for the log. Send one every few seconds.
+struct Ping {
+  Time sent = 0;
+
+  AHEAD_FIELDS(sent)
+};
+
+struct Pong {
+  Time sent = 0;  // the Ping's
+  Time now = 0;
+  // Clients find the sequencer by pinging every server, and say Hello only to one that claims it.
+  uint64_t epoch = 0;     // as in its Welcome, which is never 0; 0 if it is not the sequencer
+  std::string sequencer;  // otherwise, as in a Refusal
+  std::string reason;     // why the cluster does not work, if this server knows
+
+  AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
+};
+
+// Each Batch gets one Judgement, in its stream's order. Whenever it sends a batch, for the first
+// time or again, the client must
+//  - set `after` to 0 if it has heard that that batch passed (a pass without mutations is
+//    remembered only by the connection), and
+//  - not send it at all if it has heard that that batch failed or was skipped.
+// Only one batch of a stream with `after` 0 may be awaiting a verdict that could be a pass.
+struct Judgement {
+  Verdict verdict;
+  // Failed: the truth about each objection, small contents included.
+  // Passed: the Names::Kind::changes of each folder; Kind::some if it had been applied before.
+  Facts facts;
+  // The stream lost its locks while it was cut off. This batch and all later ones fail, ENOLCK.
+  bool fenced = false;
+  // Clients are queueing for the sequencer. A stream that fails should send little ahead.
+  bool busy = false;
+
+  AHEAD_FIELDS(verdict, facts, fenced, busy)
+};
+
+// Bytes that were cut out of a batch's steps: see wire/content/abridge.h.
+struct Omission {
+  uint64_t position = 0;  // in what is left
+  Hash chunk;
+  Hash proof;
+
+  AHEAD_FIELDS(position, chunk, proof)
+};
+
+// Counts as the whole batch if the server can restore it. If not it is skipped, and must be sent
+// whole.
+struct AbridgedBatch {
+  Batch batch;
+  std::vector<Omission> omissions;
+
+  AHEAD_FIELDS(batch, omissions)
+};
+
+// Frees the stream's locks and its exactly-once record. None of its batches may be sent after it.
+// Unanswered; a later Judgement shows that it has taken effect.
+struct EndStream {
+  StreamId stream{};
+
+  AHEAD_FIELDS(stream)
+};
+
+// Inodes that the client has open, in case they have been removed. Unanswered.
+struct KeepOpen {
+  std::vector<Ino> inos;
+
+  AHEAD_FIELDS(inos)
+};
+
+// Watches folders that the client has cached from earlier. Unanswered.
+struct Watch {
+  std::vector<Ino> folders;
+
+  AHEAD_FIELDS(folders)
+};
+
+// Starts the change stream on this connection, to any server and with no need of a Hello. Answered
+// with an empty Changes. A Hello starts it too.
+struct Subscribe {
+  ClusterId cluster{};
+  SessionId session{};  // which does not hear of its own changes
+
+  AHEAD_FIELDS(cluster, session)
+};
+
+// Ends it, and forgets what was watched. Unanswered.
+struct Unsubscribe {
+  AHEAD_FIELDS()
+};
+
+// What other sessions did to the watched folders and to the files in them, small contents
+// included. Only a hint: no writer waits for it.
+struct Changes {
+  Facts facts;
+  bool missed = false;  // the client was too slow, and some before this were dropped
+
+  AHEAD_FIELDS(facts, missed)
+};
+
+// Hello and Refusal keep their places and first fields in every version.
+using ToServer = std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch,
+                              AbridgedBatch, Subscribe, Unsubscribe>;
+using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes>;
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,225 @@
+// What a client can ask a server, and the answers. wire/protocol/messages.h has the other messages.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "wire/protocol/batch.h"
+#include "wire/protocol/facts.h"
+
+namespace ahead::inline wire {
+
+// Below, `content_up_to` asks for the whole content of each readable file that is no larger.
+// A symlink's target always comes with its inode.
+
+// Those that are missing or out of reach come back as `gone`. If that is all of them, the Reply
+// has the error ESTALE or EACCES.
+struct FetchInodes {
+  std::vector<Ino> inos;
+  uint64_t content_up_to = 0;
+
+  AHEAD_FIELDS(inos, content_up_to)
+};
+
+// Follows `names` (not "." or "..") from `folder`, and tells each name and inode on the way. It
+// stops without an error after an absent name or something that is no folder, and with EACCES at a
+// folder that may not be searched.
+struct FetchPath {
+  Ino folder{};
+  std::vector<std::string> names;
+  uint64_t content_up_to = 0;  // for where it ends
+
+  AHEAD_FIELDS(folder, names, content_up_to)
+};
+
+// The folder's inode, all its names and, if it may be searched, their inodes.
+struct FetchListing {
+  Ino folder{};
+  uint64_t content_up_to = 0;
+
+  AHEAD_FIELDS(folder, content_up_to)
+};
+
+// As FetchListing for `folders` and all below them, breadth first, passing over what the user may
+// not read. No folder is begun once `budget` is spent, and no content sent: the last Reply has the
+// folders that are left, with which to resume.
+struct FetchTree {
+  std::vector<Ino> folders;
+  uint64_t content_up_to = 0;
+  uint64_t budget = 0;   // bytes before compression
+  bool digests = false;  // most listings, with their files' inodes, come only as a Digest
+
+  AHEAD_FIELDS(folders, content_up_to, budget, digests)
+};
+
+struct Digest {
+  Ino folder{};
+  Hash hash;  // of its bundle: see wire/content/bundle.h
+
+  AHEAD_FIELDS(folder, hash)
+};
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+
+  AHEAD_FIELDS(offset, length)
+};
+
+// The chunks on the way to these bytes, parents first. Knowing a root grants nothing: if it is no
+// longer the file's, the answer is the new inode and the same ranges of its new content.
+struct FetchContent {
+  enum class Parts : uint8_t { all, index, leaves };
+
+  Ino ino{};
+  Hash root;
+  std::vector<ByteRange> ranges;
+  Parts parts{};  // the index tells which leaves the client already has
+
+  AHEAD_FIELDS(ino, root, ranges, parts)
+};
+
+// Answered with the inode and Reply::xattrs.
+struct FetchXattrs {
+  Ino ino{};
+
+  AHEAD_FIELDS(ino)
+};
+
+struct Lock {
+  StreamId stream{};
+  uint64_t owner = 0;
+  bool flock = false;
+  bool exclusive = false;
+  uint64_t offset = 0;
+  uint64_t length = 0;  // 0: to the end
+  // The client on which its owner has the file mapped for writing, if it has.
+  SessionId mapped_on{};
+
+  AHEAD_FIELDS(stream, owner, flock, exclusive, offset, length, mapped_on)
+};
+
+// Answered with Reply::conflict, if a lock stands in the way of `wanted`.
+struct TestLock {
+  Ino ino{};
+  Lock wanted;
+
+  AHEAD_FIELDS(ino, wanted)
+};
+
+// Answered with Reply::space.
+struct FetchSpace {
+  AHEAD_FIELDS()
+};
+
+struct Space {
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t inodes = 0;  // an estimate
+
+  AHEAD_FIELDS(total_bytes, free_bytes, inodes)
+};
+
+// Answered with Reply::lease: kLeaseInos numbers for inodes and streams, this user's for ever.
+struct LeaseInos {
+  AHEAD_FIELDS()
+};
+
+// Only with a server's credentials, or else EACCES. Once answered it is in the log, from which
+// every server learns to refuse the certificate with this serial number, for good.
+struct Revoke {
+  uint64_t serial = 0;
+
+  AHEAD_FIELDS(serial)
+};
+
+// Only for root. As a FetchTree of the whole share at one moment, with Reply::all_xattrs.
+struct FetchBackup {
+  AHEAD_FIELDS()
+};
+
+struct XattrsOf {
+  Ino ino{};
+  std::string bytes;
+
+  AHEAD_FIELDS(ino, bytes)
+};
+
+// Only for root. Each Reply has the findings for a further part of the share, all at one moment.
+struct CheckShare {
+  AHEAD_FIELDS()
+};
+
+struct Findings {
+  uint64_t inodes = 0;
+  uint64_t content_bytes = 0;
+  std::vector<std::string> problems;
+
+  AHEAD_FIELDS(inodes, content_bytes, problems)
+};
+
+struct InodeAt {
+  Ino ino{};
+  Version version = 0;
+
+  AHEAD_FIELDS(ino, version)
+};
+
+// Asks for a promise that no change to these inodes, nor to those of this connection's earlier
+// questions, is logged within kAssuranceNanoseconds. Answered at once, with Reply::assured.
+struct Assure {
+  std::vector<InodeAt> inodes;
+
+  AHEAD_FIELDS(inodes)
+};
+
+struct Assured {
+  bool afresh = false;      // the earlier questions have been forgotten
+  std::vector<Ino> broken;  // not promised, now or later, unless asked about again
+
+  AHEAD_FIELDS(afresh, broken)
+};
+
+// The answer shows everything that was saved before the request arrived. Requests are answered in
+// any order, and may see batches that were sent after them. The session then watches what it was
+// told about.
+struct Request {
+  using Question =
+      std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent, FetchXattrs,
+                   TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, Assure>;
+
+  uint64_t id = 0;
+  Question question;
+  bool bulk = false;  // verdicts and other answers may overtake this one, even when it is half sent
+
+  AHEAD_FIELDS(id, question, bulk)
+};
+
+// Such a request needs no Hello, and a follower answers it as the sequencer would.
+inline bool any_server_answers(const Request::Question& question) {
+  return question.index() <= Request::Question(FetchXattrs{}).index();
+}
+
+// A long answer comes as several, each of about kReplyTargetBytes.
+struct Reply {
+  uint64_t id = 0;
+  bool more = false;  // another Reply to this request follows
+  int32_t error = 0;  // ESTALE, EACCES, ENOTDIR, EINVAL or EIO; the facts hold all the same
+  Facts facts;
+  std::vector<Ino> unvisited;
+  std::string xattrs;
+  std::optional<Lock> conflict;
+  std::optional<Space> space;
+  std::optional<Ino> lease;  // its first number
+  std::vector<XattrsOf> all_xattrs;
+  std::optional<Findings> findings;
+  std::vector<Digest> digests;
+  std::optional<Assured> assured;
+
+  AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
+               findings, digests, assured)
+};
+
+}  // namespace ahead::inline wire

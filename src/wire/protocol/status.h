@@ -1,0 +1,96 @@
+// What `ahead status`, `top` and `warm` exchange with the client daemon, on the socket of
+// wire/protocol/local.h. They send no JobHello.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "wire/protocol/codec.h"
+
+namespace ahead::inline wire {
+
+struct WaitingProcesses {
+  std::string reason;  // as in `waits` of --stats
+  uint32_t count = 0;
+
+  AHEAD_FIELDS(reason, count)
+};
+
+// A job sends one about twice a second. Unanswered.
+struct JobReport {
+  uint32_t processes = 0;
+  uint64_t guesses = 0;
+  uint64_t open_guesses = 0;
+  uint64_t wrong_guesses = 0;
+  uint64_t processes_rolled_back = 0;
+  uint64_t held_output_bytes = 0;
+  uint64_t undo_bytes = 0;
+  uint64_t max_undo_bytes = 0;
+  std::vector<WaitingProcesses> waiting;  // now
+
+  AHEAD_FIELDS(processes, guesses, open_guesses, wrong_guesses, processes_rolled_back,
+               held_output_bytes, undo_bytes, max_undo_bytes, waiting)
+};
+
+struct JobStatus {
+  uint32_t pid = 0;
+  std::string folder;
+  std::string command;
+  Time age = 0;
+  uint64_t open_batches = 0;
+  uint64_t misses = 0;
+  JobReport report;
+
+  AHEAD_FIELDS(pid, folder, command, age, open_batches, misses, report)
+};
+
+struct AskStatus {
+  AHEAD_FIELDS()
+};
+
+// The counts are since the client started.
+struct ClientStatus {
+  uint32_t uid = 0;
+  std::string sequencer;  // empty if there is no connection
+  std::string trouble;
+  Time round_trip = 0;
+  Time clock_offset = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  std::string office_cache;  // empty unless one is in use
+  uint64_t office_bytes = 0;
+  uint64_t open_batches = 0;
+  uint64_t open_requests = 0;
+  uint64_t cached_inodes = 0;
+  uint64_t index_bytes = 0;
+  uint64_t content_bytes = 0;
+  uint64_t content_capacity = 0;
+  uint64_t misses = 0;
+  uint64_t open_misses = 0;
+  std::vector<JobStatus> jobs;
+
+  AHEAD_FIELDS(uid, sequencer, trouble, round_trip, clock_offset, bytes_sent, bytes_received,
+               office_cache, office_bytes, open_batches, open_requests, cached_inodes, index_bytes,
+               content_bytes, content_capacity, misses, open_misses, jobs)
+};
+
+// Caches a file, or all below a folder. Closing the socket stops it.
+struct Warm {
+  Ino ino{};
+
+  AHEAD_FIELDS(ino)
+};
+
+struct WarmProgress {
+  enum class Stage : uint8_t { names, content, done, failed };
+
+  Stage stage{};
+  uint64_t files = 0;  // found so far
+  uint64_t bytes = 0;
+  uint64_t missing_bytes = 0;  // of those, still to be fetched
+  std::string failure;
+
+  AHEAD_FIELDS(stage, files, bytes, missing_bytes, failure)
+};
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,184 @@
+#include "wire/trust/authority.h"
+
+#include <arpa/inet.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <cerrno>
+
+#include "base/durable.h"
+#include "base/fd.h"
+#include "base/log.h"
+#include "wire/trust/identity.h"
+#include "wire/trust/x509.h"
+
+namespace ahead::inline wire {
+namespace {
+
+using std::chrono::days;
+using Signer = Authority::Signer;
+
+constexpr days kAuthorityLifetime(20 * 365), kServerLifetime(10 * 365);
+constexpr int kBackdatedDays = 1;  // for machines whose clocks are slow
+
+uint64_t random_serial() {
+  uint64_t bits = 0;
+  AHEAD_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&bits), sizeof bits) == 1);
+  return bits >> 2 | uint64_t{1} << 62;
+}
+
+struct Extension {
+  int id;
+  std::string value;
+};
+
+struct Request {
+  std::string name;
+  std::string description;
+  days lifetime;
+  std::vector<Extension> extensions;
+  uint64_t serial = random_serial();
+};
+
+bool add_field(X509_NAME* subject, int id, const std::string& text) {
+  const auto* bytes = reinterpret_cast<const unsigned char*>(text.c_str());
+  return X509_NAME_add_entry_by_NID(subject, id, MBSTRING_UTF8, bytes, -1, -1, 0) == 1;
+}
+
+Result<Certificate> draft(const Request& request, const PrivateKey& key) {
+  Certificate certificate(X509_new());
+  X509* x = certificate.get();
+  X509_set_version(x, X509_VERSION_3);
+  X509_set_pubkey(x, key.get());
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(x), request.serial);
+  X509_time_adj_ex(X509_getm_notBefore(x), -kBackdatedDays, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(x), static_cast<int>(request.lifetime.count()), 0, nullptr);
+  if (!add_field(X509_get_subject_name(x), NID_commonName, request.name) ||
+      !add_field(X509_get_subject_name(x), NID_description, request.description)) {
+    return openssl_error(EINVAL, "the name '" + request.name + "' cannot be used");
+  }
+  for (const auto& [id, value] : request.extensions) {
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, nullptr, id, value.c_str()));
+    if (!extension) return openssl_error(EINVAL, value);
+    X509_add_ext(x, extension.get(), -1);
+  }
+  return certificate;
+}
+
+PrivateKey new_key() { return PrivateKey(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
+
+void sign(const Certificate& certificate, const Certificate& issuer, const PrivateKey& issuer_key) {
+  X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer.get()));
+  AHEAD_CHECK(X509_sign(certificate.get(), issuer_key.get(), EVP_sha256()) > 0);
+}
+
+Signer self_signed(const std::string& name, const std::string& cluster) {
+  const PrivateKey key = new_key();
+  auto certificate = draft({.name = name,
+                            .description = cluster,
+                            .lifetime = kAuthorityLifetime,
+                            .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                           {NID_key_usage, "critical,keyCertSign"}}},
+                           key);
+  sign(*certificate, *certificate, key);
+  return {.certificate = to_pem(*certificate), .key = to_pem(key)};
+}
+
+// Completes `credentials` with a new key, and a certificate for it from `signer`.
+Result<Credentials> issue(Credentials credentials, const Signer& signer, Request request) {
+  auto issuer = parse_certificate(signer.certificate);
+  AHEAD_TRY(issuer);
+  auto issuer_key = parse_key(signer.key);
+  AHEAD_TRY(issuer_key);
+  request.extensions.push_back({NID_basic_constraints, "critical,CA:FALSE"});
+  request.extensions.push_back({NID_key_usage, "critical,digitalSignature"});
+  const PrivateKey key = new_key();
+  auto certificate = draft(request, key);
+  AHEAD_TRY(certificate);
+  sign(*certificate, *issuer, *issuer_key);
+  credentials.certificate = to_pem(*certificate);
+  credentials.key = to_pem(key);
+  return credentials;
+}
+
+bool is_ip_address(const std::string& host) {
+  in6_addr parsed{};
+  return ::inet_pton(AF_INET, host.c_str(), &parsed) ||
+         ::inet_pton(AF_INET6, host.c_str(), &parsed);
+}
+
+Result<Signer> load_signer(const std::string& stem) {
+  auto certificate = read_file(stem + ".pem");
+  AHEAD_TRY(certificate);
+  auto key = read_file(stem + ".key");
+  AHEAD_TRY(key);
+  return Signer{.certificate = *certificate, .key = *key};
+}
+
+Status save_signer(const Signer& signer, const std::string& stem) {
+  if (::access((stem + ".key").c_str(), F_OK) == 0) {
+    return Error{EEXIST, stem + ".key exists: a second authority would lock everybody out"};
+  }
+  AHEAD_TRY(replace_file(stem + ".pem", signer.certificate));
+  return replace_file(stem + ".key", signer.key);
+}
+
+}  // namespace
+
+Authority Authority::create() {
+  const std::string cluster = concat("cluster ", std::hex, random_serial());
+  Authority authority;
+  authority.servers_ = self_signed(kServersAuthorityName, cluster);
+  authority.users_ = self_signed(kUsersAuthorityName, cluster);
+  return authority;
+}
+
+Result<Authority> Authority::load(const std::string& folder) {
+  auto servers = load_signer(folder + "/servers-ca");
+  AHEAD_TRY(servers);
+  auto users = load_signer(folder + "/users-ca");
+  AHEAD_TRY(users);
+  Authority authority;
+  authority.servers_ = *servers;
+  authority.users_ = *users;
+  return authority;
+}
+
+Status Authority::save(const std::string& folder) const {
+  AHEAD_TRY(make_folder(folder));
+  AHEAD_TRY(save_signer(servers_, folder + "/servers-ca"));
+  return save_signer(users_, folder + "/users-ca");
+}
+
+Result<Credentials> Authority::issue_server(uint32_t number,
+                                            const std::vector<std::string>& hosts) const {
+  std::string names = "DNS:localhost,IP:127.0.0.1";
+  for (const std::string& host : hosts) names += (is_ip_address(host) ? ",IP:" : ",DNS:") + host;
+  return issue(
+      {servers_.certificate, users_.certificate}, servers_,
+      {.name = concat("server-", number),
+       .description = "server",
+       .lifetime = kServerLifetime,
+       .extensions = {{NID_ext_key_usage, "serverAuth,clientAuth"}, {NID_subject_alt_name, names}},
+       .serial = number});
+}
+
+Result<Credentials> Authority::issue_administrator() const {
+  return issue({servers_.certificate, users_.certificate}, servers_,
+               {.name = "administrator",
+                .description = "server",
+                .lifetime = kServerLifetime,
+                .extensions = {{NID_ext_key_usage, "clientAuth"}}});
+}
+
+Result<Credentials> Authority::issue_user(const std::string& name, const Identity& user,
+                                          days lifetime) const {
+  return issue({servers_.certificate, users_.certificate}, users_,
+               {.name = name,
+                .description = format_identity(user),
+                .lifetime = lifetime,
+                .extensions = {{NID_ext_key_usage, "clientAuth"}}});
+}
+
+}  // namespace ahead::inline wire

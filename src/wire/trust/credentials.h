@@ -1,0 +1,54 @@
+// Who is at the other end. A cluster has two authorities, one for its servers and one for its
+// users, so that etcd, which trusts only the first, admits no user.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "fs/inode.h"
+
+namespace ahead::inline wire {
+
+// Names a certificate, for revocation. That of a cluster's server is the server's number, so that
+// the roster says which are revoked. Every other is random, and larger.
+enum class Serial : uint64_t {};
+
+// What a verified certificate says of its holder.
+struct Principal {
+  enum class Role : uint8_t { user, server };
+
+  Role role{};
+  std::string name;
+  Identity user;  // a server is root
+  Serial serial{};
+  Time expires = 0;
+
+  bool is_server() const { return role == Role::server; }
+};
+
+// What one user or server needs to connect, as PEM. On disk it is a folder with these four files.
+struct Credentials {
+  static constexpr char kServersAuthorityFile[] = "servers-ca.pem";  // etcd's trusted CA
+  static constexpr char kUsersAuthorityFile[] = "users-ca.pem";
+  static constexpr char kCertificateFile[] = "cert.pem";
+  static constexpr char kKeyFile[] = "key.pem";
+
+  std::string servers_authority;
+  std::string users_authority;
+  std::string certificate;
+  std::string key;
+
+  static Result<Credentials> load(const std::string& folder);
+  // Creates `folder`, closed to other users.
+  Status save(const std::string& folder) const;
+
+  // Fails unless one of the authorities signed the certificate and it is valid now.
+  Result<Principal> holder() const;
+
+  // As etcd reads one. It checks no signature, so the holder's serves in place of the authority's.
+  Result<std::string> revocation_list(const std::vector<Serial>& revoked) const;
+};
+
+}  // namespace ahead::inline wire

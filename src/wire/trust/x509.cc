@@ -1,0 +1,103 @@
+#include "wire/trust/x509.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+
+#include <cerrno>
+
+#include "base/log.h"
+#include "wire/trust/identity.h"
+
+namespace ahead::inline wire {
+namespace {
+
+using Bio = Owned<BIO, BIO_free>;
+
+Bio reading(const std::string& text) {
+  return Bio(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
+
+std::string written(auto write) {
+  const Bio out(BIO_new(BIO_s_mem()));
+  AHEAD_CHECK(write(out.get()) == 1);
+  char* text = nullptr;
+  const size_t size = BIO_get_mem_data(out.get(), &text);
+  return {text, size};
+}
+
+std::string field(const X509_NAME* name, int id) {
+  const int index = X509_NAME_get_index_by_NID(name, id, -1);
+  if (index < 0) return "";
+  const ASN1_STRING* text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(name, index));
+  return {reinterpret_cast<const char*>(text->data), static_cast<size_t>(text->length)};
+}
+
+}  // namespace
+
+Result<Certificate> parse_certificate(const std::string& pem) {
+  Certificate certificate(PEM_read_bio_X509(reading(pem).get(), nullptr, nullptr, nullptr));
+  if (!certificate) return openssl_error(EINVAL, "not a certificate");
+  return certificate;
+}
+
+Result<PrivateKey> parse_key(const std::string& pem) {
+  char no_passphrase[] = "";
+  PrivateKey key(PEM_read_bio_PrivateKey(reading(pem).get(), nullptr, nullptr, no_passphrase));
+  if (!key) return openssl_error(EINVAL, "not a private key");
+  return key;
+}
+
+std::string to_pem(const Certificate& certificate) {
+  return written([&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); });
+}
+
+std::string to_pem(const PrivateKey& key) {
+  return written([&](BIO* out) {
+    return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+std::string to_pem(const RevocationList& list) {
+  return written([&](BIO* out) { return PEM_write_bio_X509_CRL(out, list.get()); });
+}
+
+Result<TrustStore> trust_store(const Credentials& credentials) {
+  TrustStore store(X509_STORE_new());
+  for (const std::string* pem : {&credentials.servers_authority, &credentials.users_authority}) {
+    auto authority = parse_certificate(*pem);
+    AHEAD_TRY(authority);
+    X509_STORE_add_cert(store.get(), authority->get());
+  }
+  X509_STORE_set_depth(store.get(), 0);  // no intermediates, so the issuer's name gives the role
+  return store;
+}
+
+Result<Principal> principal_of(const X509* certificate) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const std::string issuer = field(X509_get_issuer_name(certificate), NID_commonName);
+  uint64_t serial = 0;
+  ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate));
+  tm expires{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expires);
+  Principal principal{.name = field(subject, NID_commonName),
+                      .serial = Serial{serial},
+                      .expires = ::timegm(&expires) * kSecond};
+
+  if (issuer == kServersAuthorityName) {
+    principal.role = Principal::Role::server;
+    return principal;
+  }
+  const auto user = parse_identity(field(subject, NID_description));
+  if (issuer != kUsersAuthorityName || !user) return Error{EACCES, "the certificate names no user"};
+  principal.role = Principal::Role::user;
+  principal.user = *user;
+  return principal;
+}
+
+Error openssl_error(int code, std::string_view what) {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return {code, concat(what, ": ", reason ? reason : "unknown reason")};
+}
+
+}  // namespace ahead::inline wire

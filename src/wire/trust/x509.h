@@ -1,0 +1,44 @@
+// OpenSSL's certificates and keys, owned; and how a certificate describes its holder.
+#pragma once
+
+#include <openssl/x509.h>
+
+#include <memory>
+#include <string>
+
+#include "wire/trust/credentials.h"
+
+namespace ahead::inline wire {
+
+template <class T, auto release>
+struct Freer {
+  void operator()(T* object) const { release(object); }
+};
+template <class T, auto release>
+using Owned = std::unique_ptr<T, Freer<T, release>>;
+
+using Certificate = Owned<X509, X509_free>;
+using PrivateKey = Owned<EVP_PKEY, EVP_PKEY_free>;
+using RevocationList = Owned<X509_CRL, X509_CRL_free>;
+using TrustStore = Owned<X509_STORE, X509_STORE_free>;
+
+Result<Certificate> parse_certificate(const std::string& pem);
+Result<PrivateKey> parse_key(const std::string& pem);
+std::string to_pem(const Certificate& certificate);
+std::string to_pem(const PrivateKey& key);
+std::string to_pem(const RevocationList& list);
+
+// Trusts the two authorities and nobody else.
+Result<TrustStore> trust_store(const Credentials& credentials);
+
+// The common names of the authorities. Each certificate is signed directly by one of them.
+inline constexpr char kServersAuthorityName[] = "AheadFS servers";
+inline constexpr char kUsersAuthorityName[] = "AheadFS users";
+
+// `certificate` has been verified. A user's has their identity as its subject's description.
+Result<Principal> principal_of(const X509* certificate);
+
+// The oldest of this thread's OpenSSL errors, as "`what`: reason". Clears them all.
+Error openssl_error(int code, std::string_view what);
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,125 @@
+"""Shows that the audit can fail: plants each bug in a scratch copy of the source, builds that, and audits it.
+
+    PYTHONPATH=tests python3 -m audit.plant [BUG...]
+"""
+import os
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from harness import ROOT
+
+COPY = ROOT / "build-planted"
+
+
+@dataclass
+class Bug:
+    edits: list  # (file under src, text, what replaces it)
+    shows_as: tuple  # the kinds of finding that count as catching it
+    options: str = "--only cut_link_down --gap 0.2"  # caches go stale
+
+
+BUGS = {
+    "output-released-early": Bug([
+        ("run/supervisor/output/releaser.h", " private:", " public:\n  static inline thread_local bool early = false;"),
+        ("run/supervisor/output/releaser.cc", "record.as<Output>()) outputs.push_back(output);",
+         "record.as<Output>(); output && early == (output->outlet && output->outlet->kind == Outlet::Kind::stream))"
+         "  outputs.push_back(output);"),
+        ("run/supervisor/batches/pipeline.cc", "  batch.guesses = claims.size();\n",
+         """  if (std::exchange(batch.guesses, claims.size()) == 0) parts_.releaser.worker_.post([&releaser = parts_.releaser, stretch = batch.stretch] {
+              Releaser::early = true, releaser.let_out(stretch), Releaser::early = false;
+            });\n""")],
+        ("leak", "output", "order")),
+    "pipe-dependency-dropped": Bug([
+        ("run/state/pipe.cc", "return !pending || pending->mark.observe(observer);", "return true;"),
+        ("run/state/pipe.cc", "  unread_ -= piece.size;\n",  # or the bug is a plain crash
+         "  unread_ -= std::min<uint64_t>(unread_, piece.size);\n  if (cursor_.piece == &piece) cursor_.offset = 0;\n")],
+        ("leak", "order")),
+    "exit-status-dependency-dropped": Bug([
+        ("run/runtime/syscalls/wait.cc", "if (!child->life.observe(actor())) return need_checkpoint();", "")],
+        ("leak", "order")),
+    "local-file-dependency-dropped": Bug([
+        ("run/runtime/vfs/local_content.cc", "return outlet->mark.observe(actor()) ? 0 : need_checkpoint();", "return 0;")],
+        ("leak", "order")),
+    "bystander-rolled-back": Bug([
+        ("run/state/dependents.cc", "  std::vector<Moment> wrong{{process, at}};\n",
+         """  std::vector<Moment> wrong{{process, at}};
+            for (const auto& [other, history] : histories_)
+              for (const Position later : history.checkpoints)
+                if (later > at) wrong.push_back({other, later});\n""")],
+        ("bystander",)),
+    "failed-look-up-not-validated": Bug([
+        ("server/sequencer/trial.cc", "return found == Ino{guess.value};", "return guess.value == 0 || found == Ino{guess.value};")],
+        ("order",)),
+    "acknowledged-before-fsync": Bug([
+        ("server/log/local_log.cc", "  if (::fdatasync(tail_.get()) != 0)",  # its mark too, or the server notices by itself
+         "  if (last_ % 64 != 0) return {};\n  if (::fdatasync(tail_.get()) != 0)")],
+        ("lost", "order"), "--servers 1 --only lose_power"),
+    "retry-applied-twice": Bug([
+        ("server/sequencer/sequencer.cc", "if (batch.id <= applied)", "if (batch.id < applied)")],
+        ("twice", "order", "leak"), "--only kill_server kill_all_servers"),
+    "deposed-sequencer-answers": Bug([
+        ("server/cluster/term.cc", "void Term::confirm(std::function<void()> done) {\n",
+         "void Term::confirm(std::function<void()> done) {\n  return done();\n")],
+        ("order",), "--only depose_unawares --gap 1"),
+    "follower-answers-while-behind": Bug([
+        ("server/cluster/cluster_log.cc", "readers_.enlist(std::move(done));", "done(true);")],
+        ("order",), "--crowded --only partition_deaf"),
+    "sequencer-reads-before-it-has-applied": Bug([
+        ("server/cluster/cluster_log.cc", "readers_.await(context_.peers.head(), std::move(done));", "done(true);"),
+        ("server/frontend/server.cc", "    std::vector<std::string> changes;\n",  # on a slow disk
+         "    std::vector<std::string> changes;\n    std::this_thread::sleep_for(std::chrono::milliseconds(50));\n")],
+        ("order", "stale"), "--only"),
+    "semaphore-posted-under-a-guess": Bug([
+        ("run/runtime/mm/guarded.cc", '  AHEAD_PASS(settle("storing in shared memory"));\n', "")],
+        ("twin",), "twins --gap 99 --only board pool nap"),
+    "stores-to-a-mapping-kept-back": Bug([
+        ("run/runtime/mm/borrowed.cc", "if (!heed_recalls() && !only_looks(call)) write_stores();", "heed_recalls();")],
+        ("twin",), "twins --gap 99 --only window"),
+    "large-write-repeats-its-start": Bug([
+        ("run/runtime/vfs/mutate.cc", "write.data = {bytes.data() + done,", "write.data = {bytes.data() + done % (8 * kMaxRecordData),")],
+        ("lost", "twin"), "--servers 1 --rooms 0 --estates 6 --only"),
+    "assurance-not-kept": Bug([
+        ("server/sequencer/assurances.cc", "    ledger_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
+        ("stale",), "--servers 1 --rooms 0 --only"),
+    "restart-takes-other-limits": Bug([
+        ("run/runtime/checkpoint/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],
+        ("twin",), "twins --gap 99 --only settings shell execute"),
+    "failed-batch-written-to-disk": Bug([
+        ("server/sequencer/sequencer.cc", "namespace ahead::server {", "#include <filesystem>\n#include <fstream>\nnamespace ahead::server {"),
+        ("server/sequencer/sequencer.cc", "  add_alone(counters_.batches_failed, 1);\n",  # a lab keeps the data beside the log
+         """  std::ofstream(std::filesystem::read_symlink("/proc/self/fd/2").parent_path() / "data/failed", std::ios::app)
+                << batch.steps;\n""")],
+        ("leak",), "--only"),
+}
+
+
+def build(name, bug):
+    """Returns the folder of its programs."""
+    subprocess.run(["rsync", "-rc", "--delete", "CMakeLists.txt", "cmake", "dev", "src", "tests", "tools", COPY],
+                   cwd=ROOT, check=True)
+    for file, text, replacement in bug.edits:
+        source = (COPY / "src" / file).read_text()
+        assert source.count(text) == 1, f"{file} has changed: update this bug"
+        (COPY / "src" / file).write_text(source.replace(text, replacement))
+    subprocess.run(["bash", COPY / "dev", "build"], check=True, stdout=subprocess.DEVNULL)
+    shutil.rmtree(COPY / name, ignore_errors=True)
+    return shutil.copytree(COPY / "build/bin", COPY / name / "bin")
+
+
+def is_caught(name, bug, programs):
+    options = ["--seconds", "60", "--rooms", "6", "--estates", "0", "--record", COPY / name / "record", *bug.options.split()]
+    done = subprocess.run([sys.executable, "-m", "audit", *options],
+                          env={**os.environ, "AHEAD_BIN": str(programs)}, capture_output=True, text=True)
+    lines = done.stdout.splitlines()
+    proof = [line for line in lines if line.partition(":")[0].lower() in bug.shows_as]
+    print(f"{name}: {'caught' if proof else 'MISSED'}; {lines[-1]}", *proof[:1], done.stderr, sep="\n    ", flush=True)
+    return bool(proof)
+
+
+if __name__ == "__main__":
+    with ThreadPoolExecutor(3) as pool:
+        audits = [pool.submit(is_caught, name, BUGS[name], build(name, BUGS[name])) for name in sys.argv[1:] or BUGS]
+    sys.exit(not all(audit.result() for audit in audits))

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+
+#include "server/sequencer/sequencer.h"
+#include "sim/servers/history.h"
+#include "sim/servers/wire.h"
+
+namespace ahead::sim {
+using namespace server;
+
+// Drives a real Sequencer as server/frontend/attendant.cc and server/sequencer/thread/term.cc do,
+// but without threads.
+class Server final : private LogListener {
+ public:
+  Server(Log& log, History& history);
+
+  void accept(Wire& wire);
+  // Loses all but its last flush, and comes back later.
+  void crash();
+  void pause(Time time) { paused_until_ = now() + time; }
+
+  bool leads() const { return sequencer_.has_value(); }
+  const MemoryStore& store() const { return store_; }
+  const Counters& counters() const { return counters_; }
+
+ private:
+  struct Guest {
+    Wire& wire;
+    std::shared_ptr<Caller> caller;
+    Epoch epoch{};  // in which it said hello
+    bool closed = false;
+  };
+  struct Work {
+    Guest* guest;
+    std::optional<ToServer> message;  // empty: it has gone
+  };
+
+  struct Load {
+    std::vector<std::string> keys;
+    std::vector<std::optional<std::string>> values;
+  };
+
+  void committed(Position first, std::vector<std::string> entries) override;
+  void lead(Epoch epoch, Position last) override;
+  void follow(const Guidance&) override;
+  void failed(const Error&) override {}
+
+  void receive(Guest& guest, ToServer message);
+  void pass_on(Guest& guest, std::optional<ToServer> message);
+  void reply(Guest& guest, const ToClient& message);
+  void wake();
+  void load(const std::vector<std::string>& keys);
+  void land_some();
+  void work();
+  void keep_ticking();
+
+  Log& log_;
+  History& history_;
+  bool running_ = true;
+  Time paused_until_ = 0;
+  MemoryStore store_, flushed_;
+  Counters counters_;
+  std::deque<Guest> guests_;
+
+  Epoch epoch_{};
+  std::optional<Sequencer> sequencer_;
+  std::deque<Work> inbox_;
+  std::vector<Load> loads_;
+  const int busy_percent_ = one_of({0, 0, 50, 100});
+  const int landing_percent_ = one_of({5, 50, 100});
+  const int applying_percent_ = one_of({20, 100});  // how often it hears what the store has
+  bool tick_due_ = false;
+  bool waking_ = false;
+};
+
+}  // namespace ahead::sim

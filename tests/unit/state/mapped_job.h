@@ -1,0 +1,21 @@
+#pragma once
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include "run/state/job.h"
+
+namespace ahead::run {
+
+// Gives a test the memory of an empty job.
+class MappedJob : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(mmap(&job(), kJobBytes, PROT_READ | PROT_WRITE,
+                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0),
+              &job());
+  }
+  void TearDown() override { munmap(&job(), kJobBytes); }
+};
+
+}  // namespace ahead::run
