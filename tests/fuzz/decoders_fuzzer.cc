@@ -2,7 +2,7 @@
 #include "client/office/messages.h"
 #include "server/cluster/peers/messages.h"
 #include "server/store/entry.h"
-#include "wire/content/abridge.h"
+#include "wire/content/deduplicate.h"
 #include "wire/net/address.h"
 #include "wire/protocol/local.h"
 #include "wire/protocol/messages.h"
@@ -35,9 +35,10 @@ void steps(std::string_view bytes) {
   AHEAD_CHECK(rewritten(once) == once);
 }
 
-void abridged_batch(std::string_view bytes) {
-  const auto abridged = decode<AbridgedBatch>(bytes);
-  if (abridged) unabridge(*abridged, [](const Hash&) { return Result(std::string(100, 'x')); });
+void deduplicated_batch(std::string_view bytes) {
+  const auto deduplicated = decode<DeduplicatedBatch>(bytes);
+  if (deduplicated)
+    restore_duplicates(*deduplicated, [](const Hash&) { return Result(std::string(100, 'x')); });
 }
 
 void log_entry(std::string_view bytes) { std::ignore = Entry::parse(bytes); }
@@ -60,7 +61,7 @@ constexpr void (*kDecoders[])(std::string_view) = {
     message<Facts>,
     message<client::office::ToOffice>,
     message<client::office::Got>,
-    abridged_batch,
+    deduplicated_batch,
     message<cluster::PeerCall>,
     message<cluster::PeerReply>,
     message<cluster::Report>,

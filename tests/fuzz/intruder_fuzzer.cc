@@ -8,8 +8,8 @@
 #include "fs/blocks.h"
 #include "inventor.h"
 #include "server/frontend/reading/fetch.h"
+#include "server/sequencer/corrections.h"
 #include "server/sequencer/sequencer.h"
-#include "server/sequencer/truth.h"
 #include "server/store/entry.h"
 #include "server/store/fsck.h"
 
@@ -156,7 +156,7 @@ class Siege {
   }
 
   ToClient send(const User& user, const ToServer& message) {
-    // As the attendant does, which passes on only what is the sequencer's to answer.
+    // As the connection handler does, which passes on only what is the sequencer's to answer.
     const auto* request = std::get_if<Request>(&message);
     const bool second_hello = user.caller->current && std::holds_alternative<Hello>(message);
     if (second_hello || (request && !Sequencer::answers(*request))) return {};

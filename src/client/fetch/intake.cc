@@ -135,7 +135,7 @@ void Intake::keep_written(const Batch& batch, BlockHashes& hashes) {
   std::ignore = cache_.segments().store(chunks);
 }
 
-// The truth that comes with the verdict then fills these in again.
+// The corrections that come with the verdict then fill these in again.
 void Intake::forget(const Guess& wrong) {
   if (wrong.aspect == Aspect::name && wrong.name != "..") {
     if (cache_.view().find_name(wrong.ino, wrong.name) == Ino{wrong.value}) {

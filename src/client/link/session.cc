@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/content/abridge.h"
+#include "wire/content/deduplicate.h"
 
 namespace ahead::client {
 namespace {
@@ -23,8 +23,8 @@ std::string to_server(const T& message) {
 std::string Session::Content::message(uint64_t after, const ServerHas& server_has) {
   BlockHashes own;
   if (auto shorter =
-          server_has ? abridge(batch, hashes ? *hashes : own, server_has) : std::nullopt) {
-    abridged = true;
+          server_has ? deduplicate(batch, hashes ? *hashes : own, server_has) : std::nullopt) {
+    deduplicated = true;
     shorter->batch.after = after;
     return to_server(*shorter);
   }
@@ -103,14 +103,14 @@ size_t Session::bulk_bytes() const {
 
 void Session::send_batch(Stream& stream, OpenBatch& open) {
   const Batch& batch = open.content->batch;
-  const bool abridges = open.sendings++ == 0 && stream.abridges;
+  const bool deduplicates = open.sendings++ == 0 && stream.deduplicates;
   const bool bulk = open.is_large() || stream.last_bulk != 0;
   if (bulk) stream.last_bulk = batch.id;
   for (auto it = endings_.rbegin(); it != endings_.rend() && !it->witness; ++it) {
     it->witness = {batch.stream, batch.id};
   }
   auto make = [content = open.content, after = open.after,
-               server_has = abridges ? server_has_ : ServerHas()] {
+               server_has = deduplicates ? server_has_ : ServerHas()] {
     return content->message(after, server_has);
   };
   if (bulk && send_bulk_) return send_bulk_(std::move(make));
@@ -142,9 +142,9 @@ void Session::receive(Judgement judgement) {
   if (judgement.fenced) {
     stream.broken = Error{ENOLCK, "its locks were lost while the servers could not be reached"};
   } else if (judgement.verdict.outcome == Verdict::Outcome::skipped &&
-             stream.open.front().sendings == 1 && stream.open.front().content->abridged) {
+             stream.open.front().sendings == 1 && stream.open.front().content->deduplicated) {
     stream.obsolete = std::exchange(stream.sent, 0) - 1;
-    stream.abridges = false;
+    stream.deduplicates = false;
   } else {
     if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;
     finish_first(stream, std::move(judgement));

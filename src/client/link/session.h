@@ -62,7 +62,7 @@ class Session {
 
     const Batch batch;
     const std::shared_ptr<BlockHashes> hashes;
-    std::atomic<bool> abridged = false;  // when it was first sent
+    std::atomic<bool> deduplicated = false;  // when it was first sent
   };
 
   struct OpenBatch {
@@ -84,7 +84,7 @@ class Session {
     size_t window = SIZE_MAX;  // the most to have sent at once
     std::optional<Error> broken;
     bool ended = false;
-    bool abridges = true;  // until the server has lacked a chunk, as it then will others
+    bool deduplicates = true;  // until the server has lacked a chunk, as it then will others
   };
 
   struct OpenRequest {

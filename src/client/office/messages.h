@@ -1,5 +1,6 @@
 // What a client and an office cache say to each other, on a PlainSocket. The cache sees only the
-// labels and sealed blobs of client/office/seal.h. docs/office-cache.md explains the design.
+// labels and encrypted blobs of client/office/encryption.h. docs/office-cache.md explains the
+// design.
 #pragma once
 
 #include <variant>
@@ -22,16 +23,16 @@ struct Get {
 
 struct Put {
   Hash label;
-  std::string sealed;  // empty: I was to fetch it, but cannot
+  std::string encrypted;  // empty: I was to fetch it, but cannot
 
-  AHEAD_FIELDS(label, sealed)
+  AHEAD_FIELDS(label, encrypted)
 };
 
 struct Found {
-  uint32_t index = 0;  // in the Get's labels
-  std::string sealed;  // empty: fetch it yourself and Put it, since others may be waiting
+  uint32_t index = 0;     // in the Get's labels
+  std::string encrypted;  // empty: fetch it yourself and Put it, since others may be waiting
 
-  AHEAD_FIELDS(index, sealed)
+  AHEAD_FIELDS(index, encrypted)
 };
 
 // Each label is answered once. One that another client is fetching is answered when that is done.

@@ -66,14 +66,14 @@ bool OfficeCache::handle(const PeerPtr& peer, const Get& get) {
 bool OfficeCache::handle(const PeerPtr&, const std::vector<Put>& puts) {
   std::vector<ChunkBytes> blobs;
   for (const Put& put : puts) {
-    if (put.sealed.size() > kMaxBlobBytes) return false;
+    if (put.encrypted.size() > kMaxBlobBytes) return false;
     if (const auto claim = claims_.extract(put.label)) {
       claim.mapped().holder->open_labels--;
       for (const Asker& asker : claim.mapped().waiting) answer(asker);
     }
-    if (put.sealed.empty()) continue;
+    if (put.encrypted.empty()) continue;
     cache_.index().forget_chunk(put.label);
-    blobs.push_back({put.label, put.sealed});
+    blobs.push_back({put.label, put.encrypted});
   }
   std::ignore = cache_.segments().store(blobs);  // what has no room is fetched again
   return true;
@@ -102,9 +102,9 @@ void OfficeCache::send_ready(Peer& peer) {
     size_t bytes = 0;
     for (; !peer.ready.empty() && peer.ready.front().id == got.id && bytes < kUnsentBytes;
          peer.ready.pop_front()) {
-      auto sealed = cache_.read_chunk(peer.ready.front().label);
-      got.found.push_back({peer.ready.front().index, sealed ? std::move(*sealed) : ""});
-      bytes += got.found.back().sealed.size();
+      auto encrypted = cache_.read_chunk(peer.ready.front().label);
+      got.found.push_back({peer.ready.front().index, encrypted ? std::move(*encrypted) : ""});
+      bytes += got.found.back().encrypted.size();
       peer.open_labels--;
     }
     peer.socket->send(encode(got));

@@ -1,5 +1,5 @@
-// `ahead office-cache`: keeps sealed blobs for the clients of one office, and sees to it that only
-// one of them at a time fetches each. It holds no credentials and never talks to a server.
+// `ahead office-cache`: keeps encrypted blobs for the clients of one office, and sees to it that
+// only one of them at a time fetches each. It holds no credentials and never talks to a server.
 #pragma once
 
 #include <asio/ip/tcp.hpp>

@@ -4,7 +4,7 @@
 #include <asio/post.hpp>
 
 #include "base/log.h"
-#include "client/office/seal.h"
+#include "client/office/encryption.h"
 #include "wire/net/address.h"
 
 namespace ahead::client::office {
@@ -66,8 +66,8 @@ void OfficeLink::get(std::span<const Hash> hashes, OnAnswers on_answers) {
 void OfficeLink::put(const Hash& hash, std::string_view blob) {
   if (puts_.empty()) asio::post(io_, [this] { flush_puts(); });
   const bool fits = !blob.empty() && blob.size() < kMaxBlobBytes - kKiB;
-  puts_.push_back({label_of(cluster_, hash), fits ? seal(cluster_, hash, blob) : ""});
-  put_bytes_ += puts_.back().sealed.size();
+  puts_.push_back({label_of(cluster_, hash), fits ? encrypt(cluster_, hash, blob) : ""});
+  put_bytes_ += puts_.back().encrypted.size();
   if (put_bytes_ > kMiB) flush_puts();
 }
 
@@ -87,8 +87,8 @@ bool OfficeLink::receive(std::string_view bytes) {
   std::vector<Answer> answers;
   for (const Found& found : got->found) {
     if (const auto asked = open->second.unanswered.extract(found.index)) {
-      answers.push_back(
-          {open->second.first_index + found.index, unseal(cluster_, asked.mapped(), found.sealed)});
+      answers.push_back({open->second.first_index + found.index,
+                         decrypt(cluster_, asked.mapped(), found.encrypted)});
     }
   }
   const OnAnswers on_answers = open->second.on_answers;

@@ -1,5 +1,5 @@
 // A client's connection to its office cache. Whatever the cache does or fails to do, every hash is
-// answered before long, and a blob that comes was sealed by somebody who knew its hash.
+// answered before long, and a blob that comes was encrypted by somebody who knew its hash.
 #pragma once
 
 #include <asio/ip/tcp.hpp>

@@ -7,7 +7,7 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "base/program.h"
-#include "server/frontend/attendant.h"
+#include "server/frontend/connection_handler.h"
 #include "server/frontend/monitor.h"
 #include "server/frontend/upkeep.h"
 #include "server/log/stages.h"
@@ -69,7 +69,7 @@ class RunningServer final : public Server, private LogListener {
     {
       std::lock_guard lock(mutex_);
       stopping_ = true;
-      for (const auto& attendant : attendants_) attendant->close();
+      for (const auto& handler : handlers_) handler->close();
     }
     for (Loop& loop : loops_) asio::post(loop.io, [&loop] { loop.io.stop(); });
     for (Loop& loop : loops_) loop.thread.join();
@@ -77,7 +77,7 @@ class RunningServer final : public Server, private LogListener {
     greeters_.join();
     readers_.join();
     changes_.stop();
-    attendants_.clear();
+    handlers_.clear();
     // A pending handler in one loop may own a socket of another.
     for (Loop& loop : loops_) loop.io.shutdown();
     store_.on_damage({});
@@ -128,12 +128,12 @@ class RunningServer final : public Server, private LogListener {
       return Connection::Handlers{};
     }
     connections_of_[uid]++;
-    const auto attendant = std::make_shared<Attendant>(services_, std::move(connection));
-    attendants_.insert(attendant);
-    return attendant->handlers([this, attendant, uid] {
+    const auto handler = std::make_shared<ConnectionHandler>(services_, std::move(connection));
+    handlers_.insert(handler);
+    return handler->handlers([this, handler, uid] {
       std::lock_guard lock(mutex_);
       connections_of_[uid]--;
-      attendants_.erase(attendant);
+      handlers_.erase(handler);
     });
   }
 
@@ -148,7 +148,7 @@ class RunningServer final : public Server, private LogListener {
       std::lock_guard lock(mutex_);
       ended = std::exchange(standing_, {.guidance = std::move(guidance)}).term;
       if (!ended) return;
-      for (const auto& attendant : attendants_) attendant->end_term(ended.get());
+      for (const auto& handler : handlers_) handler->end_term(ended.get());
     }
     ended->stop();
   }
@@ -156,8 +156,8 @@ class RunningServer final : public Server, private LogListener {
   void shut_out(Serial revoked) {
     tls_->revoke(revoked);
     std::lock_guard lock(mutex_);
-    for (const auto& attendant : attendants_) {
-      if (attendant->serial() == revoked) attendant->close();
+    for (const auto& handler : handlers_) {
+      if (handler->serial() == revoked) handler->close();
     }
   }
 
@@ -217,7 +217,7 @@ class RunningServer final : public Server, private LogListener {
 
   std::mutex mutex_;
   Standing standing_{.guidance = {.trouble = "the server is starting"}};
-  absl::flat_hash_set<std::shared_ptr<Attendant>> attendants_;
+  absl::flat_hash_set<std::shared_ptr<ConnectionHandler>> handlers_;
   absl::flat_hash_map<uint32_t, unsigned> connections_of_;  // by uid
   bool stopping_ = false;
 

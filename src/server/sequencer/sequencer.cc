@@ -1,8 +1,8 @@
 #include "server/sequencer/sequencer.h"
 
+#include "server/sequencer/corrections.h"
 #include "server/sequencer/locks.h"
 #include "server/sequencer/trial.h"
-#include "server/sequencer/truth.h"
 
 namespace ahead::server {
 

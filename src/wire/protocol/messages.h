@@ -79,7 +79,7 @@ struct Pong {
 // Only one batch of a stream with `after` 0 may be awaiting a verdict that could be a pass.
 struct Judgement {
   Verdict verdict;
-  // Failed: the truth about each objection, small contents included.
+  // Failed: a correction for each objection, small contents included.
   // Passed: the Names::Kind::changes of each folder; Kind::some if it had been applied before.
   Facts facts;
   // The stream lost its locks while it was cut off. This batch and all later ones fail, ENOLCK.
@@ -90,7 +90,7 @@ struct Judgement {
   AHEAD_FIELDS(verdict, facts, fenced, busy)
 };
 
-// Bytes that were cut out of a batch's steps: see wire/content/abridge.h.
+// Bytes that were cut out of a batch's steps: see wire/content/deduplicate.h.
 struct Omission {
   uint64_t position = 0;  // in what is left
   Hash chunk;
@@ -101,7 +101,7 @@ struct Omission {
 
 // Counts as the whole batch if the server can restore it. If not it is skipped, and must be sent
 // whole.
-struct AbridgedBatch {
+struct DeduplicatedBatch {
   Batch batch;
   std::vector<Omission> omissions;
 
@@ -155,7 +155,7 @@ struct Changes {
 
 // Hello and Refusal keep their places and first fields in every version.
 using ToServer = std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch,
-                              AbridgedBatch, Subscribe, Unsubscribe>;
+                              DeduplicatedBatch, Subscribe, Unsubscribe>;
 using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes>;
 
 }  // namespace ahead::inline wire

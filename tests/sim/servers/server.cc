@@ -1,7 +1,7 @@
 #include "sim/servers/server.h"
 
-#include "server/sequencer/truth.h"
-#include "wire/content/abridge.h"
+#include "server/sequencer/corrections.h"
+#include "wire/content/deduplicate.h"
 
 namespace ahead::sim {
 namespace {
@@ -83,9 +83,9 @@ void Server::receive(Guest& guest, ToServer message) {
     if (now() >= paused_until_) reply(guest, Pong{});
     inbox_.push_back({&guest, std::move(message)});
     return wake();
-  } else if (const auto* abridged = std::get_if<AbridgedBatch>(&message)) {
-    count("batches abridged");
-    message = unabridge(*abridged, [this](const Hash& hash) -> Result<std::string> {
+  } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
+    count("batches deduplicated");
+    message = restore_duplicates(*deduplicated, [this](const Hash& hash) -> Result<std::string> {
       if (auto chunk = store_.read(chunk_key(hash))) return std::move(*chunk);
       return Error{ENOENT};
     });

@@ -9,8 +9,8 @@
 namespace ahead::sim {
 using namespace server;
 
-// Drives a real Sequencer as server/frontend/attendant.cc and server/sequencer/thread/term.cc do,
-// but without threads.
+// Drives a real Sequencer as server/frontend/connection_handler.cc and
+// server/sequencer/thread/term.cc do, but without threads.
 class Server final : private LogListener {
  public:
   Server(Log& log, History& history);

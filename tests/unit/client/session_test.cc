@@ -43,7 +43,7 @@ class SessionTest : public testing::Test {
                     if (const auto* batch = std::get_if<Batch>(&message)) {
                       text = std::to_string(batch->id) + " after " + std::to_string(batch->after);
                     }
-                    if (std::holds_alternative<AbridgedBatch>(message)) text = "abridged";
+                    if (std::holds_alternative<DeduplicatedBatch>(message)) text = "deduplicated";
                     sent.push_back(lane == Lane::bulk ? text + " bulk" : text);
                   },
                   [this](const Hash&) { return server_has_all; }};
@@ -112,7 +112,7 @@ TEST_F(SessionTest, OnlyOtherStreamsOvertakeALargeBatch) {
 TEST_F(SessionTest, SendsWholeWhatTheServerCouldNotRestore) {
   server_has_all = true;
   submit(1, 0), submit(2, 1, 5000), submit(3, 2, 5000);
-  EXPECT_THAT(take_sent(), ElementsAre("1 after 0", "abridged", "abridged"));
+  EXPECT_THAT(take_sent(), ElementsAre("1 after 0", "deduplicated", "deduplicated"));
   judge(1, passed), judge(2, skipped);
   EXPECT_THAT(take_sent(), ElementsAre("2 after 0", "3 after 2"));
   judge(3, skipped), judge(2, passed), judge(3, passed);

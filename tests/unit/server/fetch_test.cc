@@ -1,7 +1,7 @@
 #include <unistd.h>
 
 #include "fs/blocks.h"
-#include "server/frontend/reading/bulletin.h"
+#include "server/frontend/reading/notification.h"
 #include "server/rig.h"
 
 namespace ahead::server {
@@ -25,8 +25,8 @@ struct FetchTest : Rig {
              FetchTree{{kRoot, sub}, 99, kMiB}, FetchContent{file, hash, {{0, 99}}}}) {
       told += encode(fetch(bob, question));
     }
-    Bulletin bulletin(store->latest(), sub, {}, {{file, true}}, kMiB);
-    if (const Message* message = bulletin.for_user(bob.identity)) told += message->payload();
+    Notification notification(store->latest(), sub, {}, {{file, true}}, kMiB);
+    if (const Message* message = notification.for_user(bob.identity)) told += message->payload();
     return told.find("secret") != told.npos || told.find(bytes_of(hash)) != told.npos;
   }
 

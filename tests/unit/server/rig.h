@@ -6,8 +6,8 @@
 #include "base/durable.h"
 #include "content/read_range.h"
 #include "server/frontend/reading/fetch.h"
+#include "server/sequencer/corrections.h"
 #include "server/sequencer/sequencer.h"
-#include "server/sequencer/truth.h"
 #include "server/store/store.h"
 #include "wire/protocol/steps.h"
 

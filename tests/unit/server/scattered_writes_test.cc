@@ -85,7 +85,7 @@ TEST_F(ScatteredWrites, APatchThatOutlivedItsBaseIsNotDamage) {
   write(0, "base");
   ASSERT_EQ(store->sound_chunk(base)->bases.size(), 15u);
 
-  // As for an abridged batch, which may name any chunk.
+  // As for a deduplicated batch, which may name any chunk.
   EXPECT_FALSE(store->latest().read(chunk_key(leftover)));
   EXPECT_TRUE(store->latest().sound());
   write(kPage, "leftover");

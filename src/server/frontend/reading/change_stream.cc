@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "server/frontend/reading/bulletin.h"
+#include "server/frontend/reading/notification.h"
 
 namespace ahead::server {
 namespace {
@@ -180,11 +180,11 @@ uint64_t ChangeStream::announce(const State& state, Ino folder, News& news) {
     // Resting as long as if it had been sent keeps a folder that is this hot from sending scraps.
     return std::min(least * audience.size(), kFolderChangeBytesPerSecond);
   }
-  Bulletin bulletin(state, folder, std::move(news.names), news.inodes,
-                    std::min<uint64_t>(allowed - least, kReplyTargetBytes));
+  Notification notification(state, folder, std::move(news.names), news.inodes,
+                            std::min<uint64_t>(allowed - least, kReplyTargetBytes));
   uint64_t cost = 0;
   for (Watcher* const watcher : audience) {
-    const Message* const message = bulletin.for_user(watcher->connection->peer().user);
+    const Message* const message = notification.for_user(watcher->connection->peer().user);
     if (!message) continue;
     if (watcher->connection->queued_bytes() >= 2 * kSendBacklogBytes) {
       note_missed(watcher);

@@ -37,9 +37,9 @@ Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counter
     : epoch_(options.epoch), committed_(options.last) {
   thread_ = std::thread([=, this, &store, &log, &counters]() mutable {
     pthread_setname_np(pthread_self(), "sequencer");
-    courier_.emplace();
+    dispatcher_.emplace();
     options.post = [this](Sequencer::Answer&& answer) {
-      courier_->parcel().answers.push_back(std::move(answer));
+      dispatcher_->parcel().answers.push_back(std::move(answer));
     };
     loader_.emplace(store.latest(), [this] { note_loaded(); });
     Sequencer sequencer(options, store.latest(), log, counters);
@@ -47,7 +47,7 @@ Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counter
     loader_.reset();
     groups_.clear();
     queues_.clear();
-    courier_.reset();
+    dispatcher_.reset();
   });
 }
 
@@ -124,7 +124,7 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     sequencer.set_clock(start);
     sequencer.committed(committed);
     sequencer.saved(saved);
-    courier_->dispatch();
+    dispatcher_->dispatch();
     enqueue(arrived);
     // Ticks that were missed are not made up: a server that was paused takes nobody's locks.
     if (start >= next_tick) {
@@ -140,7 +140,7 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     land_loaded(sequencer);
     if (can_handle()) handle_first(sequencer);
     sequencer.seal();
-    courier_->dispatch();
+    dispatcher_->dispatch();
     const Clock::duration worked = Clock::now() - start;
     worked_since_tick_ += worked;
     counters.sequencer_busy_nanoseconds += worked.count();
@@ -239,7 +239,7 @@ void Term::handle_first(Sequencer& sequencer) {
       sequencer.disconnect(*work.caller);
     }
   }
-  std::list<Work>& spent = courier_->parcel().spent;
+  std::list<Work>& spent = dispatcher_->parcel().spent;
   spent.splice(spent.end(), group);
   sequencer.seal();
   for (Caller* caller : groups_.front().heavy)

@@ -8,7 +8,7 @@
 
 #include "base/clock.h"
 #include "server/sequencer/sequencer.h"
-#include "server/sequencer/thread/courier.h"
+#include "server/sequencer/thread/reply_dispatcher.h"
 #include "server/sequencer/thread/work.h"
 #include "server/store/loader.h"
 #include "server/store/store.h"
@@ -58,7 +58,7 @@ class Term {
   bool stopping_ = false;
 
   // The thread's.
-  std::optional<Courier> courier_;
+  std::optional<ReplyDispatcher> dispatcher_;
   std::optional<Loader> loader_;
   std::deque<Group> groups_;
   absl::flat_hash_map<Caller*, std::list<Work>> queues_;

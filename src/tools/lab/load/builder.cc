@@ -104,7 +104,7 @@ void Builder::check_failure(Work& work, const Judgement& judgement) {
     const auto told = std::ranges::find(judgement.facts.inodes, look.file.ino, &Inode::ino);
     expect(
         told != judgement.facts.inodes.end() && told->content_version == Sources::kContentVersion,
-        "a wrong guess came back without the truth");
+        "a wrong guess came back without a correction");
   }
   expect(stale == objected, "the objections were not exactly the stale guesses");
   floor_.tally.wrong_guesses += stale.size();

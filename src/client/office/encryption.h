@@ -12,8 +12,8 @@ namespace ahead::client::office {
 
 // The cluster's id, which only its users know, keeps the cache from trying out likely contents.
 Hash label_of(ClusterId cluster, const Hash& hash);
-std::string seal(ClusterId cluster, const Hash& hash, std::string_view blob);
-// Empty unless it was sealed with that hash, and is unchanged.
-std::optional<std::string> unseal(ClusterId cluster, const Hash& hash, std::string_view sealed);
+std::string encrypt(ClusterId cluster, const Hash& hash, std::string_view blob);
+// Empty unless it was encrypted with that hash, and is unchanged.
+std::optional<std::string> decrypt(ClusterId cluster, const Hash& hash, std::string_view encrypted);
 
 }  // namespace ahead::client::office

@@ -1,4 +1,4 @@
-// Tells a client the present truth about steps of its batch, so that it need not ask.
+// Tells a client the present facts about steps of its batch, so that it need not ask.
 #pragma once
 
 #include "server/sequencer/state/ledger.h"

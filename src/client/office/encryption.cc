@@ -1,4 +1,4 @@
-#include "client/office/seal.h"
+#include "client/office/encryption.h"
 
 #include <openssl/evp.h>
 #include <openssl/rand.h>
@@ -10,15 +10,16 @@
 namespace ahead::client::office {
 namespace {
 
-// A sealed blob is the nonce, the tag, and the blob under AES-256-GCM.
+// An encrypted blob is the nonce, the tag, and the blob under AES-256-GCM.
 constexpr size_t kNonceBytes = 12, kTagBytes = 16, kHeadBytes = kNonceBytes + kTagBytes;
 
 Hash derive(ClusterId cluster, const Hash& hash, std::string_view purpose) {
   return hash_chunk(encode(cluster).append(bytes_of(hash)).append(purpose));
 }
 
-// Runs the cipher over `text` in place. Sealing writes the tag in `head`, and unsealing checks it.
-bool run_cipher(bool sealing, const Hash& key, char* head, char* text, int size) {
+// Runs the cipher over `text` in place. Encrypting writes the tag in `head`, and decrypting checks
+// it.
+bool run_cipher(bool encrypting, const Hash& key, char* head, char* text, int size) {
   static EVP_CIPHER* const cipher = EVP_CIPHER_fetch(nullptr, "AES-256-GCM", nullptr);
   thread_local const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> owner(
       EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
@@ -28,27 +29,28 @@ bool run_cipher(bool sealing, const Hash& key, char* head, char* text, int size)
   const auto tag = [&](int action) {
     return EVP_CIPHER_CTX_ctrl(context, action, kTagBytes, nonce + kNonceBytes) > 0;
   };
-  return EVP_CipherInit_ex2(context, cipher, key.bytes.data(), nonce, sealing, nullptr) &&
+  return EVP_CipherInit_ex2(context, cipher, key.bytes.data(), nonce, encrypting, nullptr) &&
          EVP_CipherUpdate(context, bytes, &size, bytes, size) &&
-         (sealing || tag(EVP_CTRL_AEAD_SET_TAG)) && EVP_CipherFinal_ex(context, bytes, &size) &&
-         (!sealing || tag(EVP_CTRL_AEAD_GET_TAG));
+         (encrypting || tag(EVP_CTRL_AEAD_SET_TAG)) && EVP_CipherFinal_ex(context, bytes, &size) &&
+         (!encrypting || tag(EVP_CTRL_AEAD_GET_TAG));
 }
 
 }  // namespace
 
 Hash label_of(ClusterId cluster, const Hash& hash) { return derive(cluster, hash, "label"); }
 
-std::string seal(ClusterId cluster, const Hash& hash, std::string_view blob) {
-  std::string sealed = std::string(kHeadBytes, '\0').append(blob);
-  AHEAD_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(sealed.data()), kNonceBytes) == 1);
-  AHEAD_CHECK(run_cipher(true, derive(cluster, hash, "key"), sealed.data(),
-                         sealed.data() + kHeadBytes, blob.size()));
-  return sealed;
+std::string encrypt(ClusterId cluster, const Hash& hash, std::string_view blob) {
+  std::string encrypted = std::string(kHeadBytes, '\0').append(blob);
+  AHEAD_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(encrypted.data()), kNonceBytes) == 1);
+  AHEAD_CHECK(run_cipher(true, derive(cluster, hash, "key"), encrypted.data(),
+                         encrypted.data() + kHeadBytes, blob.size()));
+  return encrypted;
 }
 
-std::optional<std::string> unseal(ClusterId cluster, const Hash& hash, std::string_view sealed) {
-  if (sealed.size() < kHeadBytes) return std::nullopt;
-  std::string head(sealed.substr(0, kHeadBytes)), blob(sealed.substr(kHeadBytes));
+std::optional<std::string> decrypt(ClusterId cluster, const Hash& hash,
+                                   std::string_view encrypted) {
+  if (encrypted.size() < kHeadBytes) return std::nullopt;
+  std::string head(encrypted.substr(0, kHeadBytes)), blob(encrypted.substr(kHeadBytes));
   if (!run_cipher(false, derive(cluster, hash, "key"), head.data(), blob.data(), blob.size())) {
     return std::nullopt;
   }

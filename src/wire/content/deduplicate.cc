@@ -1,4 +1,4 @@
-#include "wire/content/abridge.h"
+#include "wire/content/deduplicate.h"
 
 #include "fs/blocks.h"
 #include "wire/protocol/steps.h"
@@ -16,10 +16,10 @@ Hash proof_of(std::string_view chunk) {
 
 }  // namespace
 
-std::optional<AbridgedBatch> abridge(const Batch& batch, BlockHashes& hashes,
-                                     const std::function<bool(const Hash&)>& server_has) {
+std::optional<DeduplicatedBatch> deduplicate(const Batch& batch, BlockHashes& hashes,
+                                             const std::function<bool(const Hash&)>& server_has) {
   if (batch.steps.size() < kLeastOmitted) return std::nullopt;
-  AbridgedBatch abridged{{batch.stream, batch.id, batch.after, {}, batch.guards}};
+  DeduplicatedBatch deduplicated{{batch.stream, batch.id, batch.after, {}, batch.guards}};
   const char* kept_from = batch.steps.data();
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
@@ -30,22 +30,22 @@ std::optional<AbridgedBatch> abridge(const Batch& batch, BlockHashes& hashes,
       if (chunk.size() < kLeastOmitted) continue;
       const Hash hash = hashes.of(chunk);
       if (!server_has(hash)) continue;
-      abridged.batch.steps.append(kept_from, chunk.data());
-      abridged.omissions.push_back({abridged.batch.steps.size(), hash, proof_of(chunk)});
+      deduplicated.batch.steps.append(kept_from, chunk.data());
+      deduplicated.omissions.push_back({deduplicated.batch.steps.size(), hash, proof_of(chunk)});
       kept_from = chunk.data() + chunk.size();
     }
   }
-  if (abridged.omissions.empty()) return std::nullopt;
-  abridged.batch.steps.append(kept_from, batch.steps.data() + batch.steps.size());
-  return abridged;
+  if (deduplicated.omissions.empty()) return std::nullopt;
+  deduplicated.batch.steps.append(kept_from, batch.steps.data() + batch.steps.size());
+  return deduplicated;
 }
 
-Batch unabridge(const AbridgedBatch& abridged, const ChunkSource& source) {
-  const Batch& given = abridged.batch;
+Batch restore_duplicates(const DeduplicatedBatch& deduplicated, const ChunkSource& source) {
+  const Batch& given = deduplicated.batch;
   const Batch skipped{given.stream, given.id, given.id};
   Batch whole{given.stream, given.id, given.after, {}, given.guards};
   uint64_t copied = 0;
-  for (const Omission& omission : abridged.omissions) {
+  for (const Omission& omission : deduplicated.omissions) {
     if (omission.position < copied || omission.position > given.steps.size()) return skipped;
     if (omission.chunk.empty() || whole.steps.size() > kMaxMessageBytes) return skipped;
     const auto chunk = source(omission.chunk);

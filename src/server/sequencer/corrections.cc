@@ -1,4 +1,4 @@
-#include "server/sequencer/truth.h"
+#include "server/sequencer/corrections.h"
 
 #include <absl/container/flat_hash_set.h>
 
@@ -8,9 +8,9 @@
 namespace ahead::server {
 namespace {
 
-class Truth {
+class Corrections {
  public:
-  Truth(Ledger& ledger, const Identity& user, Facts& facts)
+  Corrections(Ledger& ledger, const Identity& user, Facts& facts)
       : ledger_(ledger),
         user_(user),
         facts_(facts),
@@ -69,23 +69,23 @@ class Truth {
 
 void explain_objections(Ledger& ledger, const Identity& user, const Batch& batch,
                         Judgement& judgement) {
-  Truth truth(ledger, user, judgement.facts);
+  Corrections corrections(ledger, user, judgement.facts);
   StepReader reader(batch.steps);
   uint32_t index = 0;
   for (Objection& objection : judgement.verdict.objections) {
     for (; index < objection.step; index++) reader.next();
     index++;
     objection.changed_by =
-        std::visit([&](const auto& step) { return truth.tell(step); }, *reader.next());
+        std::visit([&](const auto& step) { return corrections.tell(step); }, *reader.next());
   }
 }
 
 void explain_repeat(Ledger& ledger, const Identity& user, const Batch& batch,
                     Judgement& judgement) {
-  Truth truth(ledger, user, judgement.facts);
+  Corrections corrections(ledger, user, judgement.facts);
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
-    if (const auto* mutation = std::get_if<Mutation>(&*step)) truth.tell(*mutation);
+    if (const auto* mutation = std::get_if<Mutation>(&*step)) corrections.tell(*mutation);
   }
   judgement.verdict.inodes = std::exchange(judgement.facts.inodes, {});
 }

@@ -11,14 +11,14 @@ namespace ahead::server {
 
 // Takes a busy sequencer's output off its hands: waking the connections' threads and freeing
 // messages cost it about as much as judging them. The order is kept.
-class Courier {
+class ReplyDispatcher {
  public:
   struct Parcel {
     std::vector<Sequencer::Answer> answers;
     std::list<Work> spent;
   };
 
-  Courier() : thread_([this](std::stop_token stop) { run(stop); }) {}
+  ReplyDispatcher() : thread_([this](std::stop_token stop) { run(stop); }) {}
 
   // For one thread only. What it adds to parcel() goes at the next dispatch().
   Parcel& parcel() { return open_; }

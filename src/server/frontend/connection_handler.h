@@ -5,17 +5,17 @@
 #include "base/clock.h"
 #include "server/frontend/reading/answer.h"
 #include "server/frontend/services.h"
-#include "server/sequencer/thread/turnstile.h"
+#include "server/sequencer/thread/admission_control.h"
 #include "wire/protocol/watching.h"
 
 namespace ahead::server {
 
 // Serves one client's connection, on that connection's thread. It passes batches to the sequencer
 // and fetches to the readers, and stops reading while too much is unanswered.
-class Attendant : public std::enable_shared_from_this<Attendant> {
+class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler> {
  public:
-  Attendant(Services& services, std::shared_ptr<Connection> connection);
-  ~Attendant();
+  ConnectionHandler(Services& services, std::shared_ptr<Connection> connection);
+  ~ConnectionHandler();
 
   Connection::Handlers handlers(std::function<void()> on_close);
 
@@ -51,7 +51,7 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   void closed();
 
   // Runs `call` once the store shows all that has been saved, or that anybody has been shown.
-  void once_current(std::function<void(Attendant&)> call);
+  void once_current(std::function<void(ConnectionHandler&)> call);
   void queue_fetch(Request request, Ticket ticket);
   void run_fetches();
   void read_reply(JobRef job);
@@ -63,7 +63,8 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   Ticket issue_ticket(size_t bytes);
   void regulate();
   // Runs `call` on the connection's thread, unless the connection has closed.
-  static void later(const std::weak_ptr<Attendant>& self, std::function<void(Attendant&)> call);
+  static void later(const std::weak_ptr<ConnectionHandler>& self,
+                    std::function<void(ConnectionHandler&)> call);
 
   Services& services_;
   const std::shared_ptr<Connection> connection_;
@@ -74,7 +75,7 @@ class Attendant : public std::enable_shared_from_this<Attendant> {
   bool closed_ = false;
   Clock::time_point vouched_;  // when the sequencer last heard from it
 
-  Turnstile turnstile_;
+  AdmissionControl admission_;
 
   Jobs jobs_[2];  // by whether they are bulk
   bool subscribed_ = false;

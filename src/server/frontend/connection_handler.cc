@@ -1,12 +1,12 @@
-#include "server/frontend/attendant.h"
+#include "server/frontend/connection_handler.h"
 
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 
 #include "base/log.h"
 #include "server/log/stages.h"
-#include "server/sequencer/truth.h"
-#include "wire/content/abridge.h"
+#include "server/sequencer/corrections.h"
+#include "wire/content/deduplicate.h"
 
 namespace ahead::server {
 namespace {
@@ -22,7 +22,7 @@ std::string why_not(const Guidance& guidance) {
 }
 
 bool is_a_batch(uint32_t kind) {
-  return kind == ToServer(Batch{}).index() || kind == ToServer(AbridgedBatch{}).index();
+  return kind == ToServer(Batch{}).index() || kind == ToServer(DeduplicatedBatch{}).index();
 }
 
 size_t bytes_beside_steps(std::string_view message) {
@@ -37,19 +37,19 @@ size_t bytes_beside_steps(std::string_view message) {
 
 }  // namespace
 
-Attendant::Attendant(Services& services, std::shared_ptr<Connection> connection)
+ConnectionHandler::ConnectionHandler(Services& services, std::shared_ptr<Connection> connection)
     : services_(services), connection_(std::move(connection)) {
   caller_->user = connection_->peer().user;
   caller_->is_server = connection_->peer().is_server();
   services_.counters.connections++;
 }
 
-Attendant::~Attendant() {
+ConnectionHandler::~ConnectionHandler() {
   services_.counters.connections--;
   services_.counters.unanswered_bytes -= unanswered_bytes_;
 }
 
-Connection::Handlers Attendant::handlers(std::function<void()> on_close) {
+Connection::Handlers ConnectionHandler::handlers(std::function<void()> on_close) {
   const auto self = shared_from_this();
   return {.on_message = [self](std::string bytes) { self->receive(std::move(bytes)); },
           .on_drained =
@@ -64,7 +64,8 @@ Connection::Handlers Attendant::handlers(std::function<void()> on_close) {
               }};
 }
 
-void Attendant::later(const std::weak_ptr<Attendant>& weak, std::function<void(Attendant&)> call) {
+void ConnectionHandler::later(const std::weak_ptr<ConnectionHandler>& weak,
+                              std::function<void(ConnectionHandler&)> call) {
   auto self = weak.lock();
   if (!self) return;
   asio::io_context& io = self->connection_->io();
@@ -73,7 +74,7 @@ void Attendant::later(const std::weak_ptr<Attendant>& weak, std::function<void(A
   });
 }
 
-void Attendant::receive(std::string bytes) {
+void ConnectionHandler::receive(std::string bytes) {
   // A Hello of another version may not decode, so its version is looked at first.
   uint32_t kind = 0, version = 0;
   Decoder{bytes}(kind, version);
@@ -90,7 +91,7 @@ void Attendant::receive(std::string bytes) {
   dispatch(std::move(*message), issue_ticket(bytes.size()));
 }
 
-void Attendant::dispatch(ToServer message, Ticket ticket) {
+void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   if (const auto* ping = std::get_if<Ping>(&message)) {
     pong(*ping);
   } else if (const auto* hello = std::get_if<Hello>(&message)) {
@@ -106,11 +107,12 @@ void Attendant::dispatch(ToServer message, Ticket ticket) {
     watch(watched->folders);
   } else if (!welcomed_) {
     return refuse("a message came before the welcome");
-  } else if (const auto* abridged = std::get_if<AbridgedBatch>(&message)) {
-    Batch whole = unabridge(*abridged, [this](const Hash& hash) -> Result<std::string> {
-      if (auto chunk = services_.store.latest().read(chunk_key(hash))) return std::move(*chunk);
-      return Error{ENOENT};
-    });
+  } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
+    Batch whole =
+        restore_duplicates(*deduplicated, [this](const Hash& hash) -> Result<std::string> {
+          if (auto chunk = services_.store.latest().read(chunk_key(hash))) return std::move(*chunk);
+          return Error{ENOENT};
+        });
     return pass_on(std::move(whole), std::move(ticket));
   } else if (auto* batch = std::get_if<Batch>(&message)) {
     return pass_on(std::move(*batch), std::move(ticket));
@@ -127,7 +129,7 @@ void Attendant::dispatch(ToServer message, Ticket ticket) {
   }
 }
 
-void Attendant::greet(const Hello& hello, Ticket ticket) {
+void ConnectionHandler::greet(const Hello& hello, Ticket ticket) {
   if (term_) return refuse("a second hello");
   const Standing standing = services_.standing();
   term_ = standing.term;
@@ -136,7 +138,7 @@ void Attendant::greet(const Hello& hello, Ticket ticket) {
   to_sequencer(hello, std::move(ticket));
 }
 
-void Attendant::pong(const Ping& ping) {
+void ConnectionHandler::pong(const Ping& ping) {
   const Standing standing = services_.standing();
   Pong pong{.sent = ping.sent, .now = wall_time().count()};
   if (standing.term) {
@@ -148,17 +150,17 @@ void Attendant::pong(const Ping& ping) {
   connection_->send(encode(ToClient{pong}));
 }
 
-void Attendant::pass_on(Batch batch, Ticket ticket) {
-  if (turnstile_.lets_by(batch)) return to_sequencer(std::move(batch), std::move(ticket));
+void ConnectionHandler::pass_on(Batch batch, Ticket ticket) {
+  if (admission_.lets_by(batch)) return to_sequencer(std::move(batch), std::move(ticket));
   const StreamId stream = batch.stream;
   const size_t id = batch.id, bytes = batch.steps.size();
   const auto waiting = std::make_shared<Batch>(std::move(batch));
-  ticket = issue_ticket(bytes);  // it may have been abridged
-  turnstile_.enter(stream, id, bytes,
+  ticket = issue_ticket(bytes);  // it may have been deduplicated
+  admission_.enter(stream, id, bytes,
                    [this, waiting, ticket] { to_sequencer(std::move(*waiting), ticket); });
 }
 
-void Attendant::to_sequencer(ToServer message, Ticket ticket) {
+void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
   if (std::holds_alternative<Hello>(message)) ticket.reset();  // its Respond is kept for good
   const Clock::time_point arrived = Clock::now();
   Work work{caller_, std::move(message)};
@@ -168,10 +170,10 @@ void Attendant::to_sequencer(ToServer message, Ticket ticket) {
   }
   work.respond = [self = weak_from_this(), ticket, arrived](ToClient answer) {
     later(self, [answer = std::move(answer), ticket, arrived,
-                 given = Clock::now()](Attendant& attendant) mutable {
+                 given = Clock::now()](ConnectionHandler& handler) mutable {
       note_stage(Stage::answer, given);
       note_stage(Stage::whole, arrived);
-      attendant.deliver(std::move(answer));
+      handler.deliver(std::move(answer));
     });
   };
   services_.log.confirm(term_->epoch(), [term = term_, work = std::move(work), arrived]() mutable {
@@ -180,7 +182,7 @@ void Attendant::to_sequencer(ToServer message, Ticket ticket) {
   });
 }
 
-void Attendant::deliver(ToClient message) {
+void ConnectionHandler::deliver(ToClient message) {
   if (const auto* refusal = std::get_if<Refusal>(&message)) return refuse(refusal->reason);
   if (auto* welcome = std::get_if<Welcome>(&message)) {
     welcome->now = wall_time().count();
@@ -190,7 +192,7 @@ void Attendant::deliver(ToClient message) {
     begin_stream(session_);
   }
   if (auto* judgement = std::get_if<Judgement>(&message)) {
-    turnstile_.leave(judgement->verdict.stream, judgement->verdict.id);
+    admission_.leave(judgement->verdict.stream, judgement->verdict.id);
     add_small_contents(services_.store.latest(), judgement->facts);
     if (subscribed_) watch(folders_told(*judgement));
   }
@@ -199,22 +201,22 @@ void Attendant::deliver(ToClient message) {
   connection_->send(std::move(bytes));
 }
 
-void Attendant::refuse(const std::string& reason, bool final) {
+void ConnectionHandler::refuse(const std::string& reason, bool final) {
   const Guidance guidance = services_.standing().guidance;
   if (final) log_warning("refused ", connection_->peer_address(), ": ", reason);
   connection_->send(encode(ToClient{Refusal{final, reason, guidance.sequencer, guidance.servers}}));
   connection_->finish();
 }
 
-void Attendant::end_term(const Term* term) {
-  later(weak_from_this(), [term](Attendant& self) {
+void ConnectionHandler::end_term(const Term* term) {
+  later(weak_from_this(), [term](ConnectionHandler& self) {
     if (self.term_.get() == term) self.refuse(why_not(self.services_.standing().guidance));
   });
 }
 
-void Attendant::closed() {
+void ConnectionHandler::closed() {
   closed_ = true;
-  turnstile_ = {};
+  admission_ = {};
   end_stream();
   if (!term_) return;
   // This goes the way of its messages, so as to come after them.
@@ -222,7 +224,7 @@ void Attendant::closed() {
                         [term = term_, caller = caller_] { term->submit({caller}); });
 }
 
-Attendant::Ticket Attendant::issue_ticket(size_t bytes) {
+ConnectionHandler::Ticket ConnectionHandler::issue_ticket(size_t bytes) {
   bytes += kMessageOverheadBytes;
   unanswered_bytes_ += bytes;
   services_.counters.unanswered_bytes += bytes;
@@ -232,16 +234,16 @@ Attendant::Ticket Attendant::issue_ticket(size_t bytes) {
             if (!self) return;
             self->unanswered_bytes_ -= bytes;
             self->services_.counters.unanswered_bytes -= bytes;
-            if (self->paused_) later(weak, &Attendant::regulate);
+            if (self->paused_) later(weak, &ConnectionHandler::regulate);
           }};
 }
 
-void Attendant::regulate() {
+void ConnectionHandler::regulate() {
   // When the server as a whole is full, each client may still have one message in hand.
   const auto must_wait = [this] {
     const bool crowded = services_.counters.unanswered_bytes > kMaxUnansweredBytesInAll;
     const bool roomy = services_.counters.unanswered_bytes < kMaxUnansweredBytesInAll / 2;
-    const size_t extra = roomy ? std::min(turnstile_.bytes(), kBulkWindowBytes) : 0;
+    const size_t extra = roomy ? std::min(admission_.bytes(), kBulkWindowBytes) : 0;
     return unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes + extra) ||
            connection_->queued_bytes() > kNotReadingBytes;
   };

@@ -10,11 +10,11 @@
 namespace ahead::server {
 
 // One folder's changes, as the Changes message that each user may see.
-class Bulletin {
+class Notification {
  public:
   // `inodes` says whether the content of each changed. Sends at most `content_budget` of those.
-  Bulletin(const State& state, Ino folder, Names names, const absl::btree_map<Ino, bool>& inodes,
-           uint64_t content_budget);
+  Notification(const State& state, Ino folder, Names names,
+               const absl::btree_map<Ino, bool>& inodes, uint64_t content_budget);
 
   // Null if the user could not list the folder.
   const Message* for_user(const Identity& user);

@@ -10,7 +10,7 @@ namespace ahead::server {
 
 // Lets one client's large batches through to the sequencer a few at a time, since everybody's
 // commits wait behind them. The rest wait here, where its other streams' small ones can pass them.
-class Turnstile {
+class AdmissionControl {
  public:
   using Go = std::function<void()>;
 

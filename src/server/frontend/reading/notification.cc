@@ -1,4 +1,4 @@
-#include "server/frontend/reading/bulletin.h"
+#include "server/frontend/reading/notification.h"
 
 #include <unistd.h>
 
@@ -8,8 +8,8 @@
 
 namespace ahead::server {
 
-Bulletin::Bulletin(const State& state, Ino folder, Names names,
-                   const absl::btree_map<Ino, bool>& inodes, uint64_t content_budget)
+Notification::Notification(const State& state, Ino folder, Names names,
+                           const absl::btree_map<Ino, bool>& inodes, uint64_t content_budget)
     : state_(state), names_(std::move(names)) {
   for (auto row = state.get(inode_key(folder)); row;
        row = state.get(inode_key(row->inode.parent))) {
@@ -35,7 +35,7 @@ Bulletin::Bulletin(const State& state, Ino folder, Names names,
   }
 }
 
-const Message* Bulletin::for_user(const Identity& user) {
+const Message* Notification::for_user(const Identity& user) {
   if (path_.empty() || !user.may(R_OK, path_[0]) || !state_.sound()) return nullptr;
   for (const Inode& above : path_) {
     if (!user.may(X_OK, above)) return nullptr;

@@ -8,10 +8,10 @@
 namespace ahead::inline wire {
 
 // Empty if nothing can be left out.
-std::optional<AbridgedBatch> abridge(const Batch& batch, BlockHashes& hashes,
-                                     const std::function<bool(const Hash&)>& server_has);
+std::optional<DeduplicatedBatch> deduplicate(const Batch& batch, BlockHashes& hashes,
+                                             const std::function<bool(const Hash&)>& server_has);
 
 // If a chunk is missing or a proof is wrong, the result is a batch that will be skipped.
-Batch unabridge(const AbridgedBatch& abridged, const ChunkSource& source);
+Batch restore_duplicates(const DeduplicatedBatch& deduplicated, const ChunkSource& source);
 
 }  // namespace ahead::inline wire

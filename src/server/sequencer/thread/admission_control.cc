@@ -1,19 +1,19 @@
-#include "server/sequencer/thread/turnstile.h"
+#include "server/sequencer/thread/admission_control.h"
 
 namespace ahead::server {
 
-bool Turnstile::lets_by(const Batch& batch) const {
+bool AdmissionControl::lets_by(const Batch& batch) const {
   return batch.steps.size() <= kUrgentBatchBytes && !waiting_of_.contains(batch.stream);
 }
 
-void Turnstile::enter(StreamId stream, uint64_t id, size_t bytes, Go go) {
+void AdmissionControl::enter(StreamId stream, uint64_t id, size_t bytes, Go go) {
   waiting_.push_back({stream, id, bytes, std::move(go)});
   waiting_of_[stream]++;
   bytes_ += bytes;
   let_through();
 }
 
-void Turnstile::leave(StreamId stream, uint64_t id) {
+void AdmissionControl::leave(StreamId stream, uint64_t id) {
   const auto gone = through_.extract({stream, id});
   if (!gone) return;
   bytes_ -= gone.mapped();
@@ -21,7 +21,7 @@ void Turnstile::leave(StreamId stream, uint64_t id) {
   let_through();
 }
 
-void Turnstile::let_through() {
+void AdmissionControl::let_through() {
   while (!waiting_.empty() && bytes_through_ < kMaxUnansweredBytes) {
     const Waiting next = std::move(waiting_.front());
     waiting_.pop_front();

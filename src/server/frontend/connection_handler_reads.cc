@@ -1,28 +1,29 @@
 // What any server does for a client, the sequencer or not: fetches, and the change stream.
 #include <asio/post.hpp>
 
-#include "server/frontend/attendant.h"
+#include "server/frontend/connection_handler.h"
 
 namespace ahead::server {
 
-void Attendant::once_current(std::function<void(Attendant&)> call) {
+void ConnectionHandler::once_current(std::function<void(ConnectionHandler&)> call) {
   services_.log.catch_up([self = weak_from_this(), call = std::move(call)](bool current) mutable {
-    if (!current) call = [](Attendant& attendant) { attendant.refuse("this server is behind"); };
+    if (!current)
+      call = [](ConnectionHandler& handler) { handler.refuse("this server is behind"); };
     later(self, std::move(call));
   });
 }
 
-void Attendant::queue_fetch(Request request, Ticket ticket) {
+void ConnectionHandler::queue_fetch(Request request, Ticket ticket) {
   services_.counters.requests++;
   std::list<Job>& jobs = jobs_[request.bulk].all;
   const JobRef job = jobs.insert(jobs.end(), {std::move(request), std::move(ticket)});
-  once_current([job](Attendant& self) {
+  once_current([job](ConnectionHandler& self) {
     job->ready = true;
     self.run_fetches();
   });
 }
 
-void Attendant::run_fetches() {
+void ConnectionHandler::run_fetches() {
   for (const bool bulk : {false, true}) {
     Jobs& jobs = jobs_[bulk];
     if (connection_->queued_bytes() >= (bulk ? 1 : 4) * kSendBacklogBytes) return;
@@ -36,7 +37,7 @@ void Attendant::run_fetches() {
 }
 
 // On a reader's thread.
-void Attendant::read_reply(JobRef job) {
+void ConnectionHandler::read_reply(JobRef job) {
   const Request& request = job->request;
   if (!job->answer) job->answer = begin_answer(services_.store, caller_->user, request.question);
   Reply reply = job->answer();
@@ -48,7 +49,7 @@ void Attendant::read_reply(JobRef job) {
   services_.counters.reply_bytes += bytes.size();
   connection_->send(std::move(bytes), bulk ? Lane::bulk : Lane::urgent);
 
-  later(weak_from_this(), [=, folders = std::move(folders)](Attendant& self) {
+  later(weak_from_this(), [=, folders = std::move(folders)](ConnectionHandler& self) {
     self.watch(folders);
     self.jobs_[bulk].running--;
     if (more) {
@@ -60,9 +61,9 @@ void Attendant::read_reply(JobRef job) {
   });
 }
 
-void Attendant::subscribe(const Subscribe& wish, Ticket ticket) {
+void ConnectionHandler::subscribe(const Subscribe& wish, Ticket ticket) {
   subscribed_ = true;
-  once_current([wish, ticket](Attendant& self) {
+  once_current([wish, ticket](ConnectionHandler& self) {
     const auto share = self.services_.store.latest().get(share_key());
     if (!share || share->cluster != wish.cluster) return self.refuse("this is another share");
     if (!self.subscribed_) return;
@@ -71,7 +72,7 @@ void Attendant::subscribe(const Subscribe& wish, Ticket ticket) {
   });
 }
 
-void Attendant::begin_stream(SessionId session) {
+void ConnectionHandler::begin_stream(SessionId session) {
   if (watcher_) return;
   subscribed_ = true;
   watcher_.reset(new ChangeStream::Watcher{connection_, session});
@@ -79,13 +80,13 @@ void Attendant::begin_stream(SessionId session) {
   services_.changes.watch(watcher_, {watched_.begin(), watched_.end()});
 }
 
-void Attendant::end_stream() {
+void ConnectionHandler::end_stream() {
   if (watcher_) services_.changes.forget(std::exchange(watcher_, {}));
   subscribed_ = false;
   watched_ = {};
 }
 
-void Attendant::watch(const std::vector<Ino>& folders) {
+void ConnectionHandler::watch(const std::vector<Ino>& folders) {
   if (!subscribed_) return;
   std::vector<Ino> added;
   for (const Ino folder : folders) {

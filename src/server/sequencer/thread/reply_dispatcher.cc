@@ -1,10 +1,10 @@
-#include "server/sequencer/thread/courier.h"
+#include "server/sequencer/thread/reply_dispatcher.h"
 
 #include "base/program.h"
 
 namespace ahead::server {
 
-void Courier::dispatch() {
+void ReplyDispatcher::dispatch() {
   // A few answers are not worth the delay of waking the thread.
   constexpr size_t kFew = 4;
   if (open_.answers.empty() && open_.spent.empty()) return;
@@ -19,12 +19,12 @@ void Courier::dispatch() {
   changed_.notify_one();
 }
 
-void Courier::deliver(Parcel parcel) {
+void ReplyDispatcher::deliver(Parcel parcel) {
   for (auto& [respond, answer] : parcel.answers) respond(std::move(answer));
 }
 
-void Courier::run(std::stop_token stop) {
-  run_in_background("courier");
+void ReplyDispatcher::run(std::stop_token stop) {
+  run_in_background("replies");
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return !queue_.empty(); })) {
     std::list<Parcel> parcels = std::exchange(queue_, {});
