@@ -33,7 +33,7 @@ BUGS = {
             });\n""")],
         ("leak", "output", "order")),
     "pipe-dependency-dropped": Bug([
-        ("run/state/pipe.cc", "return !pending || pending->mark.observe(observer);", "return true;"),
+        ("run/state/pipe.cc", "return !pending || pending->stamp.observe(observer);", "return true;"),
         ("run/state/pipe.cc", "  unread_ -= piece.size;\n",  # or the bug is a plain crash
          "  unread_ -= std::min<uint64_t>(unread_, piece.size);\n  if (cursor_.piece == &piece) cursor_.offset = 0;\n")],
         ("leak", "order")),
@@ -41,7 +41,7 @@ BUGS = {
         ("run/runtime/syscalls/wait.cc", "if (!child->life.observe(actor())) return need_checkpoint();", "")],
         ("leak", "order")),
     "local-file-dependency-dropped": Bug([
-        ("run/runtime/vfs/local_content.cc", "return outlet->mark.observe(actor()) ? 0 : need_checkpoint();", "return 0;")],
+        ("run/runtime/vfs/local_content.cc", "return outlet->stamp.observe(actor()) ? 0 : need_checkpoint();", "return 0;")],
         ("leak", "order")),
     "bystander-rolled-back": Bug([
         ("run/state/dependents.cc", "  std::vector<Moment> wrong{{process, at}};\n",
@@ -73,7 +73,7 @@ BUGS = {
          "    std::vector<std::string> changes;\n    std::this_thread::sleep_for(std::chrono::milliseconds(50));\n")],
         ("order", "stale"), "--only"),
     "semaphore-posted-under-a-guess": Bug([
-        ("run/runtime/mm/guarded.cc", '  AHEAD_PASS(settle("storing in shared memory"));\n', "")],
+        ("run/runtime/mm/guarded.cc", '  AHEAD_PASS(wait_until_committed("storing in shared memory"));\n', "")],
         ("twin",), "twins --gap 99 --only board pool nap"),
     "stores-to-a-mapping-kept-back": Bug([
         ("run/runtime/mm/borrowed.cc", "if (!heed_recalls() && !only_looks(call)) write_stores();", "heed_recalls();")],

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "run/state/mark.h"
+#include "run/state/writer_stamp.h"
 
 namespace ahead::run {
 
@@ -49,10 +49,10 @@ struct Description {
   // See read_sequentially.
   std::atomic<uint32_t> seeks = 0;  // how many have begun
   std::atomic<uint32_t> spoiled_reads = 0;
-  Mark flagged;
-  Mark moved;
-  Mark written;  // writers do not learn the offset, so they do not depend on each other
-  Mark released;
+  WriterStamp flagged;
+  WriterStamp moved;
+  WriterStamp written;  // writers do not learn the offset, so they do not depend on each other
+  WriterStamp released;
 
   // Some things that are not descriptors end as they do, and are kept the same way.
   enum class Role : uint8_t { descriptor, shared_mapping, process_locks, loan } role{};

@@ -26,7 +26,7 @@ void tell_parent(const Process& child, int status) {
   if (!parent) return;
   parent->last_child = child.pid;
   parent->last_child_status = status;
-  parent->child_bell.ring();
+  parent->child_events.notify();
   parent->owed_child_signal = true;
   if (parent->real_pid) job().wakeups.signal_child_event(parent->real_pid);
 }
@@ -143,7 +143,7 @@ void Processes::wean(Process& child) {
   spawning--;
   let_cuts_go(child);
   Process& parent = *child.parent;
-  parent.seal(child, job().journal.tail());
+  parent.expire_checkpoint(child, job().journal.tail());
   child.horizon = std::max(child.horizon, parent.horizon);
   child.copies = parent.copies;
 }
@@ -164,7 +164,7 @@ void Processes::exit(Process& process, int status) {
   process.note_effect(record);
   process.life.affect(record);
   process.status = status;
-  process.rest_bell.ring();
+  process.came_to_rest.notify();
   clear_job_status(process);
   Process* parent = process.parent;
   enter_state(process, parent && parent->reaps_automatically ? State::reaped : State::exited);
@@ -242,7 +242,7 @@ void Processes::undo_birth(Process& child) {
   spawning -= child.spawning;
   let_cuts_go(child);
   child.spawning = child.being_born = false;
-  child.rest_bell.ring();
+  child.came_to_rest.notify();
   set_real_pid(child, 0);
   for (const Hold& hold : child.holds) hold.description->remove_holder(child);
   clear_job_status(child);

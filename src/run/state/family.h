@@ -76,7 +76,7 @@ class Processes {
   // for it.
   uint32_t holding_up_cuts;
   bool cut_waits;
-  Bell cut_done;
+  EventCount cut_done;
 
  private:
   struct Newborn {

@@ -1,5 +1,5 @@
-// A job's shared memory. The supervisor and every process map it at the same address, and take
-// turns under one lock, which no process holds while it blocks or runs the program's code.
+// A job's shared memory. The supervisor and every process map it at the same address, and share
+// one lock, which no process holds while it blocks or runs the program's code.
 // This folder is freestanding.
 #pragma once
 
@@ -31,10 +31,10 @@ inline constexpr int kPlaceholderFd = 1019;  // duplicated for each open file of
 inline constexpr int kFirstSegmentFd = 1020, kHiddenFdEnd = 1024;
 
 // Signals that the program cannot have.
-inline constexpr int kPokeSignal = 63;    // ends a poll, or resumes a checkpoint
+inline constexpr int kWakeSignal = 63;    // ends a poll, or resumes a checkpoint
 inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint, or recalls a loan
 inline constexpr uint64_t kReservedSignals =
-    bit_of(SIGSYS) | bit_of(kPokeSignal) | bit_of(kFreezeSignal);
+    bit_of(SIGSYS) | bit_of(kWakeSignal) | bit_of(kFreezeSignal);
 
 // A system call that only the runtime knows, and answers with 0.
 inline constexpr long kInsideJobCall = 0xa4ead;

@@ -82,7 +82,7 @@ Record& Journal::cut() {
   urgency_ = Urgency::idle;
   job().uncut_checkpoint_bytes = 0;
   job().processes.cut_waits = false;
-  job().processes.cut_done.ring();
+  job().processes.cut_done.notify();
   return record;
 }
 
@@ -96,7 +96,7 @@ void Journal::release_through(Record& cut) {
   }
   if (last_awaited_ > released) job().wakeups.supervisor = true;
   released = cut.at;
-  progress.ring();
+  progress.notify();
 }
 
 void Journal::raise_gate(Gate gate, bool is_firm) {

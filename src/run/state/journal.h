@@ -114,7 +114,7 @@ class Journal {
   // These two concern the open batch, and only when it is cut.
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept
   bool is_awaited = false;  // it has held output, closes a stream or changes a lock
-  Bell progress;            // rings when either of the next two rises
+  EventCount progress;      // notified when either of the next two rises
   alignas(64) std::atomic<Position> confirmed;
   std::atomic<Position> released;
 

@@ -39,7 +39,7 @@ void await_zero(std::atomic<int>& senders) {
   }
 }
 
-void send_poke(Wakeups::Thread to) { sys(SYS_tgkill, to.process, to.thread, kPokeSignal); }
+void send_wake_signal(Wakeups::Thread to) { sys(SYS_tgkill, to.process, to.thread, kWakeSignal); }
 
 }  // namespace
 
@@ -73,11 +73,11 @@ void Mutex::release() {
 
 void Mutex::wake_everybody() { wake_all(&word_); }
 
-void Bell::ring() {
-  if (!heard_) return;
-  heard_ = false;
-  rings_++;
-  job().wakeups.wake(&rings_);
+void EventCount::notify() {
+  if (!has_waiters_) return;
+  has_waiters_ = false;
+  count_++;
+  job().wakeups.wake(&count_);
 }
 
 void Wakeups::wake(const void* futex) {
@@ -85,8 +85,8 @@ void Wakeups::wake(const void* futex) {
   futexes[futex_count++] = futex;
 }
 
-void Wakeups::poke(Thread thread) {
-  if (thread_count == kMost) return send_poke(thread);
+void Wakeups::wake_thread(Thread thread) {
+  if (thread_count == kMost) return send_wake_signal(thread);
   threads[thread_count++] = thread;
 }
 
@@ -98,7 +98,7 @@ void Wakeups::signal_child_event(pid_t to) {
 void Wakeups::send() const {
   if (parent) send_child_signal(parent);
   std::for_each_n(futexes, futex_count, wake_all);
-  std::for_each_n(threads, thread_count, send_poke);
+  std::for_each_n(threads, thread_count, send_wake_signal);
   // If the socket is full, the supervisor is about to wake anyway.
   if (supervisor) send_note({.kind = Note::Kind::wake});
 }

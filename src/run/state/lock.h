@@ -33,25 +33,26 @@ class Mutex {
   std::atomic<uint32_t> word_ = 0;
 };
 
-// Something to sleep on until it changes. Both calls need the job's lock.
-class Bell {
+// An event count: something to sleep on until it changes, without losing a wake-up. Both calls need
+// the job's lock.
+class EventCount {
  public:
   struct Ticket {
     const void* word;  // a futex
     uint32_t value;
   };
 
-  Ticket listen() {
-    heard_ = true;
-    return {&rings_, rings_};
+  Ticket prepare_wait() {
+    has_waiters_ = true;
+    return {&count_, count_};
   }
-  void ring();
+  void notify();
   // Needs no lock, and may be out of date.
-  bool is_awaited() const { return __atomic_load_n(&heard_, __ATOMIC_RELAXED); }
+  bool is_awaited() const { return __atomic_load_n(&has_waiters_, __ATOMIC_RELAXED); }
 
  private:
-  uint32_t rings_ = 0;
-  bool heard_ = false;
+  uint32_t count_ = 0;
+  bool has_waiters_ = false;
 };
 
 // Wake-ups that are put off until the job's lock is free, since the woken will want it.
@@ -62,7 +63,7 @@ struct Wakeups {
   static constexpr int kMost = 48;
 
   void wake(const void* futex);
-  void poke(Thread thread);
+  void wake_thread(Thread thread);
   void signal_child_event(pid_t parent);
   void send() const;
 

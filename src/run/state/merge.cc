@@ -49,7 +49,7 @@ bool merge_write(Process& actor, const Mutation& write, Description* through) {
   Overlay::Node* node = job().overlay.find(write.ino);
   if (!node || node->version_seen) return false;
   Change* last = companion(node->body.newest(), actor);
-  if (!last || last->at != node->mark.at()) return false;
+  if (!last || last->at != node->stamp.at()) return false;
   if (!extend(*last, *node, write, through) && (through || !replace(actor, *node, write)))
     return false;
   node->now.mtime = node->now.ctime = last->mutation.time = write.time;

@@ -136,14 +136,14 @@ void Outlets::name(Output& output, FileId folder, std::string_view text) {
   name->time = output.time;
   name->file = output.outlet;
   name->at = output.at;
-  name->mark.supersede(output);
+  name->stamp.supersede(output);
 }
 
 void Outlets::note_removal(Output& output, const struct stat& file) {
   Removal& removal = *(output.naming.removal = &job().heap.make<Removal>());
   removal.file = FileId::of(file);
   removal.of_only_name = file.st_nlink == 1;
-  removal.mark.affect(output);
+  removal.stamp.affect(output);
   removals_.add(removal.file.key(), removal);
 }
 

@@ -5,7 +5,7 @@
 
 #include <optional>
 #include "run/state/body.h"
-#include "run/state/mark.h"
+#include "run/state/writer_stamp.h"
 
 namespace ahead::run {
 
@@ -61,7 +61,7 @@ struct Outlet {
   HeldAttributes attributes;
   uint64_t saved_size = 0;  // of a stream, the kernel's offset
   Body body;
-  Mark mark;
+  WriterStamp stamp;
 };
 
 // A local name whose creation or removal is held. A created file is an O_TMPFILE until then.
@@ -73,7 +73,7 @@ struct LocalName {
   Position at = 0;
   Time time = 0;
   uint8_t length = 0;
-  Mark mark;
+  WriterStamp stamp;
 
   std::string_view text() const { return {reinterpret_cast<const char*>(this + 1), length}; }
 };
@@ -83,7 +83,7 @@ struct Removal {
   Entry<Removal> entry;
   FileId file;
   bool of_only_name = false;
-  Mark mark;
+  WriterStamp stamp;
 };
 
 class Outlets {
@@ -136,7 +136,7 @@ class Outlets {
   bool is_broken(FileId id) const;
   void set_broken(FileId id) { broken_[broken_count_++ % kMaxBroken] = id; }
 
-  Bell arrivals;
+  EventCount arrivals;
   // Rises just before a file or name is forgotten, after which only the kernel knows what was held.
   std::atomic<uint64_t> files_dropped;
 

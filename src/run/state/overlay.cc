@@ -8,9 +8,9 @@ namespace ahead::run {
 namespace {
 
 // The journal finds a change's dependents by the facts that it changes, so it needs no key.
-void stamp(Mark& mark, Change& change) {
+void note_writer(WriterStamp& stamp, Change& change) {
   Record keyless = change;
-  mark.affect(keyless);
+  stamp.affect(keyless);
 }
 
 }  // namespace
@@ -40,7 +40,7 @@ void Overlay::reset(Node& node) {
   node.root = node.saved.content;
   node.root_size = node.saved.size;
   node.body.clear();
-  node.mark = {};
+  node.stamp = {};
 }
 
 void Overlay::set_name(Change& change, Ino folder, std::string_view text, Ino leads_to) {
@@ -54,7 +54,7 @@ void Overlay::set_name(Change& change, Ino folder, std::string_view text, Ino le
     find(folder)->names.push(*name);
   }
   name->leads_to = leads_to;
-  stamp(name->mark, change);
+  note_writer(name->stamp, change);
 }
 
 void Overlay::apply(Change& change) {
@@ -76,7 +76,7 @@ void Overlay::apply(Change& change) {
     if (node->now.is_folder() && mutation.verb == Verb::set_attributes && touch.changes_access)
       last_change_of_rights_ = change.at;
     edit(node->now, touch, mutation);
-    stamp(node->mark, change);
+    note_writer(node->stamp, change);
     node->version_seen = false;
     if (change.appends && change.description)
       change.description->appended.version = node->now.content_version;
@@ -89,7 +89,7 @@ void Overlay::apply(Change& change) {
 
 void Overlay::confirm_name(const Change& change, Ino folder, std::string_view text) {
   Name& name = *find(folder, text);
-  if (name.mark.at() == change.at) drop(*find(folder), name);
+  if (name.stamp.at() == change.at) drop(*find(folder), name);
 }
 
 void Overlay::confirm(Change& change) {
@@ -101,7 +101,7 @@ void Overlay::confirm(Change& change) {
     Node& node = *find(plan.touches[i].ino);
     if (plan.touches[i].ino == mutation.ino && change.has_patch()) node.body.remove(change.patch);
     edit(node.saved, plan.touches[i], mutation);
-    if (node.mark.at() == change.at) drop(node);
+    if (node.stamp.at() == change.at) drop(node);
   }
 }
 
@@ -128,7 +128,7 @@ void Overlay::drop(Node& node) {
 
 void Overlay::drop_unchanged() {
   for (Node& node : all_) {
-    if (node.mark.at() == 0) drop(node);
+    if (node.stamp.at() == 0) drop(node);
   }
 }
 

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "run/state/body.h"
-#include "run/state/mark.h"
+#include "run/state/writer_stamp.h"
 
 namespace ahead::run {
 
@@ -18,7 +18,7 @@ class Overlay {
     Ino folder{};
     Ino leads_to{};
     uint8_t length = 0;
-    Mark mark;
+    WriterStamp stamp;
 
     std::string_view text() const { return {reinterpret_cast<const char*>(this + 1), length}; }
   };
@@ -33,7 +33,7 @@ class Overlay {
     uint64_t root_size = 0;
     Body body;
     List<Name> names;
-    Mark mark;
+    WriterStamp stamp;
     Position created_at = 0;    // if the job made it
     bool version_seen = false;  // since its last change
   };

@@ -49,7 +49,7 @@ void OwnLocks::apply(Change& change) {
       drop(held);
     }
   }
-  freed.ring();
+  freed.notify();
   if (lock.mode == F_UNLCK) return;
   has_forgotten(lock.owner) |= count_ == kMaxOwnLocks;
   if (count_ == kMaxOwnLocks) return;
@@ -60,7 +60,7 @@ void OwnLocks::apply(Change& change) {
                                           .is_flock = lock.has(Mutation::kFlock),
                                           .exclusive = lock.mode == F_WRLCK,
                                           .is_whole = !touches && !has_forgotten(lock.owner)};
-  held.mark.affect(change);
+  held.stamp.affect(change);
   all_.push(held);
   count_++;
 }
@@ -70,7 +70,7 @@ void OwnLocks::forget_owner(uint64_t owner) {
   for (Held& held : all_) {
     if (held.owner == owner) drop(held);
   }
-  freed.ring();
+  freed.notify();
 }
 
 void OwnLocks::drop(Held& held) {

@@ -6,7 +6,7 @@
 #include "fs/mutation.h"
 #include "run/state/containers.h"
 #include "run/state/lock.h"
-#include "run/state/mark.h"
+#include "run/state/writer_stamp.h"
 
 namespace ahead::run {
 
@@ -22,7 +22,7 @@ class OwnLocks {
     bool is_flock = false;
     bool exclusive = false;
     bool is_whole = false;  // it is just as the server has it, which joins those that touch
-    Mark mark;
+    WriterStamp stamp;
   };
   static constexpr uint64_t kEndless = UINT64_MAX;
 
@@ -31,7 +31,7 @@ class OwnLocks {
   // One of its locks or unlocks has been undone.
   void forget_owner(uint64_t owner);
 
-  Bell freed;
+  EventCount freed;
 
  private:
   void drop(Held& held);

@@ -42,11 +42,11 @@ uint64_t Pipe::room() const {
   return capacity - std::min(capacity, unread_);
 }
 
-const Mark* Pipe::next_write() const {
+const WriterStamp* Pipe::next_write() const {
   if (unread_ == 0) return nullptr;
   const Piece* piece = cursor_.offset < cursor_.piece->size ? cursor_.piece : cursor_.piece->next;
   while (piece->size == 0) piece = piece->next;
-  return piece->mark.maker() ? &piece->mark : nullptr;
+  return piece->stamp.maker() ? &piece->stamp : nullptr;
 }
 
 bool Pipe::observe_contents(Process& observer, uint64_t bytes) {
@@ -63,11 +63,11 @@ bool Pipe::observe_writes(Process& observer, uint64_t bytes) {
   for (Piece* piece = cursor_.piece; piece && bytes > 0; piece = piece->next, skipped = 0) {
     if (piece->size == skipped) continue;
     bytes -= std::min<uint64_t>(bytes, piece->size - skipped);
-    const bool run_ends = pending && pending->mark.maker() != piece->mark.maker();
-    if (run_ends && !pending->mark.observe(observer)) return false;
+    const bool run_ends = pending && pending->stamp.maker() != piece->stamp.maker();
+    if (run_ends && !pending->stamp.observe(observer)) return false;
     pending = piece;
   }
-  return !pending || pending->mark.observe(observer);
+  return !pending || pending->stamp.observe(observer);
 }
 
 bool Pipe::observe_writers_gone(Process& observer) {
@@ -79,8 +79,8 @@ bool Pipe::observe_readers_gone(Process& observer) {
 }
 
 bool Pipe::may_add_to_newest(const Process& actor) const {
-  return newest_->size > 0 && newest_->mark.maker() == &actor &&
-         newest_->mark.at() > actor.merges_after();
+  return newest_->size > 0 && newest_->stamp.maker() == &actor &&
+         newest_->stamp.at() > actor.merges_after();
 }
 
 void Pipe::add_piece(Process& actor, size_t capacity) {
@@ -93,7 +93,7 @@ void Pipe::add_piece(Process& actor, size_t capacity) {
   job().journal.charge(record, capacity);
   actor.note_effect(record);
   writer_->last_use = record.at;
-  piece.mark.affect(record);
+  piece.stamp.affect(record);
 }
 
 void Pipe::write(Process& actor, std::span<const char> bytes) {
@@ -169,12 +169,12 @@ void Pipe::retire_read(const Piece* reached) {
 
 void Pipe::announce() {
   changes++;
-  bell.ring();
+  event_count.notify();
   if (!polled) return;
   polled = false;
   for (Poller& poller : job().pollers) {
     if (!(poller.pipes & bit())) continue;
-    job().wakeups.poke(poller.thread);
+    job().wakeups.wake_thread(poller.thread);
     poller.pipes = 0;
   }
 }

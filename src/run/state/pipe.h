@@ -15,7 +15,7 @@ struct Piece {
   Piece* next = nullptr;
   uint32_t capacity = 0;
   uint32_t size = 0;  // 0 once undone
-  Mark mark;
+  WriterStamp stamp;
 
   char* data() { return reinterpret_cast<char*>(this + 1); }
 };
@@ -52,7 +52,7 @@ class Pipe {
   uint64_t arrivals() const { return 1 + written_ + !has_writers(); }
   uint64_t room() const;
   // Who wrote the next unread byte, if that is not confirmed yet.
-  const Mark* next_write() const;
+  const WriterStamp* next_write() const;
 
   // Each is false if `observer` must first take a checkpoint.
   [[nodiscard]] bool observe_contents(Process& observer, uint64_t bytes);
@@ -100,7 +100,7 @@ class Pipe {
   // The supervisor's copy of the socket that writes here, through which the kernel gets what is
   // unread if the pair turns real.
   Outlet* inlet = nullptr;
-  Bell bell;
+  EventCount event_count;
 
  private:
   bool may_add_to_newest(const Process& actor) const;
@@ -117,7 +117,7 @@ class Pipe {
   uint64_t written_ = 0;
   Position frozen_at_ = 0;
   bool stretched_ = false;
-  Mark reads_;
+  WriterStamp reads_;
   const Process* first_in_line_ = nullptr;  // only compared
   Time kept_until_ = 0;
   uint32_t times_kept_ = 0;

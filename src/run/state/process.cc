@@ -55,12 +55,12 @@ bool Process::shares_fate_of(const Process& other) const {
   return this == &other || (parent == &other && (!has_own_dependencies || was_waited_for));
 }
 
-void Process::seal() {
+void Process::expire_checkpoint() {
   others_saw = job().journal.tail();
   start_was_seen = true;
 }
 
-void Process::seal(const Process& by, Position effect) {
+void Process::expire_checkpoint(const Process& by, Position effect) {
   start_was_seen |= &by != parent && (!checkpoint || effect < checkpoint->at);
   if (seer != &by) others_saw = std::max(others_saw, std::min(effect, seer_saw));
   if (effect >= seer_saw) {
@@ -170,7 +170,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
 
 void Process::remove_checkpoint(Checkpoint& removed) {
   // An older one must not serve again: its effects may have been seen.
-  if (checkpoint == &removed) seal();
+  if (checkpoint == &removed) expire_checkpoint();
   Checkpoint** link = &checkpoint;
   while (*link != &removed) link = &(*link)->earlier;
   *link = removed.earlier;

@@ -6,10 +6,10 @@
 
 #include "run/state/cradle.h"
 #include "run/state/guess_buffer.h"
-#include "run/state/mark.h"
 #include "run/state/notes.h"
 #include "run/state/signals.h"
 #include "run/state/statistics.h"
+#include "run/state/writer_stamp.h"
 
 namespace ahead::run {
 
@@ -73,8 +73,8 @@ struct Process {
   // True if it can be rolled back only when `other` is.
   bool shares_fate_of(const Process& other) const;
   // Its effects so far may have been seen by anybody; those up to `effect`, by `seer`.
-  void seal();
-  void seal(const Process& seer, Position effect);
+  void expire_checkpoint();
+  void expire_checkpoint(const Process& seer, Position effect);
   void depend_through(Position position);
   void note_effect(const Record& record);
 
@@ -125,9 +125,9 @@ struct Process {
   bool adopts_orphans = false;
   rusage usage{};
   rusage children_usage{};
-  Mark life;
-  Mark child_exits;
-  Bell child_bell;
+  WriterStamp life;
+  WriterStamp child_exits;
+  EventCount child_events;
   pid_t last_child = 0;  // for SIGCHLD's siginfo
   int last_child_status = 0;
   bool owed_child_signal = false;
@@ -163,7 +163,7 @@ struct Process {
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
   std::atomic<bool> reminded = false;  // of its loans, by a signal that it has yet to take
-  Bell rest_bell;                      // rings when it falls asleep or ends
+  EventCount came_to_rest;             // notified when it falls asleep or ends
   std::atomic<const Waits::Reason*> waiting_for = nullptr;
 
   std::atomic<bool> guessing = false;  // one of its buffers is open
@@ -175,7 +175,7 @@ struct Process {
     uint64_t question = 0;
     int error = 0;
     LockRange conflict;
-    Bell bell;
+    EventCount event_count;
   } answer;
   struct {
     Key key = 0;

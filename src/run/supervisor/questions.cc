@@ -72,7 +72,7 @@ void answer(pid_t asker, uint64_t question, int error, const LockRange& conflict
   process->answer.question = question;
   process->answer.error = error;
   process->answer.conflict = conflict;
-  process->answer.bell.ring();
+  process->answer.event_count.notify();
 }
 
 }  // namespace

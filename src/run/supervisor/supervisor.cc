@@ -230,11 +230,11 @@ void Supervisor::hear_daemon() {
   } else if (const auto* share = std::get_if<UndoShare>(&*message)) {
     const JobLock lock;
     job().settings.max_undo = std::clamp(share->bytes, kLeastMaxUndo, options_.max_undo);
-    job().journal.progress.ring();
+    job().journal.progress.notify();
   } else if (const auto* range = std::get_if<InoRange>(&*message)) {
     const JobLock lock;
     job().inos.spare = {range->first, range->first + range->count};
-    job().journal.progress.ring();
+    job().journal.progress.notify();
     asked_for_inos_ = false;
   } else if (const auto* link = std::get_if<LinkReport>(&*message)) {
     round_trip_ = link->round_trip;
@@ -263,7 +263,7 @@ void Supervisor::receive_outlets() {
     if (!rights) abandon_job("the supervisor has too many files open");
     const JobLock lock;
     std::memcpy(&outlet->fd, CMSG_DATA(rights), sizeof outlet->fd);
-    job().outlets.arrivals.ring();
+    job().outlets.arrivals.notify();
   }
 }
 

@@ -68,7 +68,7 @@ long Kernel::clone(pid_t* parent_tid) {
     Task& original = tasks_.at(parent);
     Task& copy = tasks_[*parent_tid = ++last_pid_] = original;
     copy.memory = save_memory(original.stack_pointer);
-    copy.poked = false;
+    copy.has_wake_signal = false;
     copy.result = 0;
     original.result = last_pid_;
     wake(last_pid_, delay_of(200 * kMicrosecond));
@@ -83,8 +83,8 @@ long Kernel::send_signal(pid_t pid, int signal) {
   if (found == tasks_.end()) return -ESRCH;
   if (signal == SIGKILL) {
     tasks_.erase(found);
-  } else if (signal == kPokeSignal) {
-    found->second.poked = true;
+  } else if (signal == kWakeSignal) {
+    found->second.has_wake_signal = true;
     if (std::exchange(found->second.parked, false)) wake(pid, delay_of(200 * kMicrosecond));
   }
   return 0;
@@ -124,7 +124,8 @@ long Kernel::change_on_mount(Verb verb, std::string_view path, std::string_view 
                             .to_folder = Ino::root,
                             .to_name = name_in(to_path)},
                            [this, pid = running_](int error) {
-                             expect(tasks_.contains(pid), "a process that had settled was killed");
+                             expect(tasks_.contains(pid),
+                                    "a process with nothing left to undo was killed");
                              tasks_.at(pid).result = -error;
                              wake(pid, 0);
                            });
@@ -147,8 +148,8 @@ long Kernel::call(long number, std::span<const long, 6> arguments) {
     case SYS_tgkill:
       return send_signal(static_cast<pid_t>(a), static_cast<int>(c));
     case SYS_rt_sigtimedwait:
-      if (!current().poked) current().parked = true, leave();
-      return current().poked = false, kPokeSignal;
+      if (!current().has_wake_signal) current().parked = true, leave();
+      return current().has_wake_signal = false, kWakeSignal;
     case SYS_futex:
       return futex(pointer<uint32_t>(a), static_cast<int>(b), static_cast<uint32_t>(c));
     case SYS_sched_yield:

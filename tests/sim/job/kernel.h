@@ -1,6 +1,6 @@
 // The kernel under a job's real runtime. Its processes take turns on one thread, all at the same
 // addresses, so that fork and checkpoints are copies of memory, as they are in Linux. Any of them
-// may be held up at a system call, a look at the cache, or the end of a turn under the job's lock.
+// may be held up at a system call, a look at the cache, or the release of the job's lock.
 #pragma once
 
 #include <map>
@@ -54,7 +54,7 @@ class Kernel {
     uint64_t open_descriptors = 0b111;
     const void* futex = nullptr;  // that it sleeps on
     bool parked = false;
-    bool poked = false;
+    bool has_wake_signal = false;
     long result = 0;
     uint64_t place = 0;
   };

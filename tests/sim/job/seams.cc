@@ -4,7 +4,7 @@
 
 #include <dirent.h>
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 #include "run/supervisor/batches/temporaries.h"
 #include "run/supervisor/output/outputs.h"
 #include "run/supervisor/output/worker.h"
@@ -48,7 +48,7 @@ void wrapped_unlock_job() {
 
 // The supervisor's processes and threads.
 
-JobLock::JobLock() {
+in_supervisor::JobLock::JobLock() {
   expect(job().lock.try_acquire(job().settings.supervisor), "the job's lock was never released");
 }
 

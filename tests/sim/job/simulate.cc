@@ -74,7 +74,7 @@ class Supervisor final : private Outside {
     for (Outlet* outlet : std::exchange(outlets_, {})) {
       const JobLock lock;
       outlet->fd = INT_MAX;
-      job().outlets.arrivals.ring();
+      job().outlets.arrivals.notify();
     }
     pipeline_.advance();
     for (const pid_t pid : checkpoints_.take_dismissed()) {
@@ -87,7 +87,7 @@ class Supervisor final : private Outside {
     Process* process = job().processes.find(note.asker);
     if (!process || process->answer.question > note.question) return;
     process->answer.question = note.question;
-    process->answer.bell.ring();
+    process->answer.event_count.notify();
   }
 
   void plan_cut() {

@@ -1,7 +1,7 @@
 #include "run/runtime/checkpoint/arrivals.h"
 
 #include "run/runtime/kernel/signals.h"
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 namespace {
@@ -58,7 +58,8 @@ bool take_arrival(siginfo_t& info) {
   if (taken == serial) return false;
   taken = std::max(taken, serial);
   // No rollback may go further back than the log does.
-  if (serial % (kMaxArrivals / 2) == 0) completely([] { return settle("many signals"); });
+  if (serial % (kMaxArrivals / 2) == 0)
+    retry_on_restart([] { return wait_until_committed("many signals"); });
   return true;
 }
 
@@ -72,13 +73,13 @@ void recall_arrivals() {
     process().arrivals_owed |= 1u << slot;
     drop_copy(arrival.signal);
   }
-  const Turn turn;
+  const JobLock lock;
   for (const QueuedSignal& queued : process().queued) drop_copy(queued.info.si_signo);
 }
 
 void deliver_arrivals() {
   repay_arrivals(0);
-  const Turn turn;
+  const JobLock lock;
   for (QueuedSignal& queued : process().queued) {
     queue_signal(queued.info, false);
     process().queued.remove(queued);
@@ -91,7 +92,7 @@ void keep_pending_signals() {
   uint64_t pending = 0;
   sys(SYS_rt_sigpending, &pending, sizeof pending);
   if (!(pending & kept)) return;
-  const Turn turn;
+  const JobLock lock;
   const timespec at_once{};
   for (siginfo_t info; sys(SYS_rt_sigtimedwait, &kept, &info, &at_once, sizeof kept) > 0;)
     process().keep_queued(info);

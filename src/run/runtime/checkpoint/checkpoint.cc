@@ -8,7 +8,7 @@
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/signals.h"
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 #include "run/runtime/mm/borrowed.h"
 #include "run/runtime/mm/guarded.h"
 #include "run/runtime/mm/shared_memory.h"
@@ -90,7 +90,7 @@ Checkpoint* reserve_clone(const Footprint& memory) {
 
 bool complete(Checkpoint& checkpoint) {
   if (clone_into(checkpoint)) return true;
-  const Turn turn;
+  const JobLock lock;
   actor().remove_checkpoint(checkpoint);
   return false;
 }
@@ -114,9 +114,9 @@ long clone_for(pid_t& pid) {
 
 void park() {
   end_with_supervisor();
-  const uint64_t poke = bit_of(kPokeSignal);
+  const uint64_t wake_signal = bit_of(kWakeSignal);
   do {
-    sys(SYS_rt_sigtimedwait, &poke, 0, 0, sizeof poke);
+    sys(SYS_rt_sigtimedwait, &wake_signal, 0, 0, sizeof wake_signal);
   } while (process().real_pid != sys(SYS_getpid));
   program().real_pid = process().real_pid;
 }
@@ -133,7 +133,7 @@ long take_checkpoint() {
     const Footprint memory = footprint();
     Checkpoint* checkpoint = nullptr;
     if (memory.bytes + kProcessCost <= job().settings.max_undo / 2) {
-      AHEAD_PASS(step([&] {
+      AHEAD_PASS(with_job_lock([&] {
         checkpoint = reserve_clone(memory);
         return checkpoint ? 0 : need_progress("the cap on unconfirmed state");
       }));
@@ -143,7 +143,7 @@ long take_checkpoint() {
       if (complete(*checkpoint)) return program().real_pid == before ? 0 : kRestart;
     }
   }
-  const Turn turn;
+  const JobLock lock;
   actor().add_checkpoint(Checkpoint::Kind::call, 0);
   thread().waits_at_end = true;
   return 0;
@@ -154,7 +154,7 @@ void checkpoint_while_idle() {
   if (!actor().speculative() || program().is_threaded() || thread().waits_at_end) return;
   // It can hear from an only child as it is, but most go on to guess or spawn again.
   const bool prepares = job().has_spare_cores || program().spawns > 2;
-  if (const Turn turn;
+  if (const JobLock lock;
       actor().may_guess() || process().children.empty() || (actor().may_hear_from() && !prepares))
     return;
   checkpoint_in_advance(false);
@@ -164,8 +164,8 @@ void checkpoint_before_growing(uint64_t bytes) {
   if (bytes < kMiB || actor().first_effect == 0 || thread().waits_at_end) return;
   if (bytes < 2 * footprint().bytes || !can_be_cloned()) return;
   {
-    const Turn turn;
-    actor().seal();
+    const JobLock lock;
+    actor().expire_checkpoint();
   }
   checkpoint_in_advance(false);
 }
@@ -177,7 +177,7 @@ void checkpoint_in_advance(bool before_loading) {
   Checkpoint* checkpoint;
   stop_glances();
   {
-    const Turn turn;
+    const JobLock lock;
     checkpoint = actor().may_guess() ? nullptr : reserve_clone(memory);
   }
   if (checkpoint) complete(*checkpoint);

@@ -62,7 +62,7 @@ void make_wanted_clones(Cradle& cradle, GroupSignals& signals, void (*resume)(Ha
   for (GroupSignals signals;;) {
     siginfo_t info;
     const long signal = sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals);
-    if (signal == kPokeSignal) {
+    if (signal == kWakeSignal) {
       if (cradle.asked) make_wanted_clones(cradle, signals, resume);
     } else if (signal == SIGCONT) {
       signals.withdraw_stops();

@@ -1,7 +1,7 @@
 #include "run/runtime/checkpoint/gift.h"
 
 #include "run/runtime/checkpoint/checkpoint.h"
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 namespace {
@@ -36,7 +36,7 @@ bool make_gift(Checkpoint& gift) {
   const bool reaps_automatically = process().reaps_automatically;
   const long pid = clone_for(gift.pid);
   if (pid < 0) {
-    const Turn turn;
+    const JobLock lock;
     child.remove_checkpoint(gift);
   }
   if (pid != 0) return false;
@@ -55,7 +55,7 @@ bool await_gift() {
   if (!actor().is_copy_of_parent) return false;
   for (const Time start = read_clock(); is_on_its_way() && read_clock() - start < kLongestWait;)
     sys(SYS_sched_yield);
-  const Turn turn;
+  const JobLock lock;
   return actor().may_guess();
 }
 

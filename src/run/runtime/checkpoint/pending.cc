@@ -38,7 +38,7 @@ void PendingSignals::save(bool with_shared) {
   if (memory < 0) return;
   saved_ = reinterpret_cast<Saved*>(memory);
   saved_as_ = program().real_pid;
-  // A rollback must not find them gone meanwhile. A frozen thread cannot take a Turn.
+  // A rollback must not find them gone meanwhile. A frozen thread cannot use JobLock.
   job().lock.acquire(saved_as_);
   for (const timespec at_once{}; count_ < kMaxPendingSignals; count_++) {
     const uint64_t own = pending_for_thread() & kSaved;

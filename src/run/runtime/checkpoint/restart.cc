@@ -52,7 +52,7 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
   Cradle* found;
   job().bulk.touch_next(sizeof(Handoff) + strings.size() + kKiB);
   {
-    const Turn turn;
+    const JobLock lock;
     checkpoint = reserve_checkpoint(actor(), strings.size() + 4 * kKiB);
     if (!checkpoint) return;
     found = find_cradle(*state);
@@ -62,7 +62,7 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
   checkpoint->start->argument_count = stack.top[0];
   fill_handoff(*checkpoint->start, launch, strings);
   if (found || fork_cradle(*checkpoint->cradle, start_again)) return;
-  const Turn turn;
+  const JobLock lock;
   actor().remove_checkpoint(*checkpoint);
 }
 

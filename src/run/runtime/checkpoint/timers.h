@@ -4,7 +4,7 @@
 
 #include <sys/time.h>
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

@@ -1,7 +1,7 @@
 #include "run/runtime/kernel/descriptor.h"
 
 #include "run/runtime/kernel/program.h"
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 namespace {
@@ -31,7 +31,7 @@ void notice_real_pipes() {
     if (end.kind != Descriptor::Kind::pipe || end.shared->pipe->nature != Pipe::Nature::real)
       continue;
     // Whoever noticed first may have changed the kernel's flags since.
-    if (const Turn turn; !std::exchange(end.shared->handed_over, true))
+    if (const JobLock lock; !std::exchange(end.shared->handed_over, true))
       sys(SYS_fcntl, fd, F_SETFL, end.flags());
     forget(fd, {.in_epoll = end.in_epoll});
     mine.touches_outside = true;
@@ -87,7 +87,7 @@ void forget(int fd, Descriptor becomes) {
   const bool kept = touches_outside() && closed.kind != Descriptor::Kind::share &&
                     closed.kind != Descriptor::Kind::harmless && actor().checkpoint;
   if (locks || last || kept) {
-    const Turn turn;
+    const JobLock lock;
     if (locks) locks->release(actor(), process());
     if (last) closed.shared->release(actor(), process());
     if (kept) {
@@ -116,7 +116,7 @@ long observe_state(Description& description) {
 long get_offset(Descriptor& what, uint64_t& offset) {
   offset = what.own.offset;
   if (!what.shared) return 0;
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     offset = what.shared->state.offset;
     return observe_state(*what.shared);
   });
@@ -129,7 +129,7 @@ long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expec
     set_own_offset(what, offset);
     return 0;
   }
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     const Description::State state = what.shared->state;
     if ((expected && state.offset != *expected) || (seeks && what.shared->seeks != *seeks))
       return -EBUSY;
@@ -144,7 +144,7 @@ long set_flags(Descriptor& what, int flags) {
   what.own.flags = flags;
   update_twins(what);
   if (!what.shared) return 0;
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     AHEAD_PASS(observe_state(*what.shared));
     what.shared->move(actor(), {what.shared->state.offset, flags, what.shared->state.follows_end});
     return 0;

@@ -100,7 +100,7 @@ Description* find_process_locks(Ino ino);
 // The real descriptor is being closed.
 void forget(int fd, Descriptor becomes = {});
 
-// Part of a step: before using its offset.
+// Under the job's lock: before using its offset.
 long observe_state(Description& description);
 // The offset; an append leaves Description::kAtEnd.
 long get_offset(Descriptor& what, uint64_t& offset);

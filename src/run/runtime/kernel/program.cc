@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 #include "run/runtime/syscalls/io.h"
 
 namespace ahead::run {
@@ -34,7 +34,7 @@ void begin_child() {
   map_job_memory();
   mine.real_pid = thread().real_tid = mine.process->real_pid;
   {
-    const Turn turn;
+    const JobLock lock;
     job().processes.name(*mine.process);
   }
   thread().tid = mine.process->pid;
@@ -43,7 +43,7 @@ void begin_child() {
 void complain(std::string_view first, std::string_view second, std::string_view third) {
   Path line;
   for (const std::string_view part : {{"ahead: "}, first, second, third, {"\n"}}) line.append(part);
-  completely([&] { return write_bytes(2, {line.bytes, line.length}); });
+  retry_on_restart([&] { return write_bytes(2, {line.bytes, line.length}); });
 }
 
 void die(std::string_view why) {

@@ -5,7 +5,7 @@
 #include "run/runtime/checkpoint/arrivals.h"
 #include "run/runtime/kernel/core_limit.h"
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 #include "run/runtime/mm/borrowed.h"
 #include "run/runtime/mm/guarded.h"
 #include "run/runtime/mm/watched.h"
@@ -62,8 +62,8 @@ SignalAction wrapped(int signal, const SignalAction& action) {
 void die_of(int signal) {
   write_stores();
   if (bit_of(signal) & kDumpCore) {
-    completely([] { return settle("a crash"); });
-    completely([] { return enter_real_cwd(); });
+    retry_on_restart([] { return wait_until_committed("a crash"); });
+    retry_on_restart([] { return enter_real_cwd(); });
     allow_core_file();
   }
   bequeath_all_mutexes();
@@ -163,8 +163,8 @@ siginfo_t describe_child(pid_t pid, int status) {
 
 bool receive_signal(int signal, siginfo_t& info) {
   if (signal == SIGCHLD) {
-    completely([&] {
-      return step([&] {
+    retry_on_restart([&] {
+      return with_job_lock([&] {
         process().owed_child_signal = false;
         info = describe_child(process().last_child, process().last_child_status);
         return process().child_exits.observe(actor()) ? 0 : need_checkpoint();
@@ -172,7 +172,7 @@ bool receive_signal(int signal, siginfo_t& info) {
     });
   } else if (from_outside(info, program().real_pid)) {
     if (!take_arrival(info)) return false;
-    const Turn turn;
+    const JobLock lock;
 
     if (const Process* sender =
             names_sender(info) ? job().processes.find_real(info.si_pid) : nullptr) {
@@ -201,7 +201,7 @@ void begin_signals() {
 void take_over_signals() {
   Program& mine = program();
   catch_reserved(SIGSYS, reinterpret_cast<void*>(trap_entry));
-  catch_reserved(kPokeSignal, reinterpret_cast<void*>(ignore_signal));
+  catch_reserved(kWakeSignal, reinterpret_cast<void*>(ignore_signal));
   if (mine.has_borrowed) catch_freezes();
   const SignalAction catcher = wrapped(SIGABRT, {});
   mine.caught = kDumpCore & ~mine.ignored;

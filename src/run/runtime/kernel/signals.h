@@ -12,7 +12,7 @@ inline constexpr uint64_t kAllSignals = ~uint64_t{0};
 
 // The mask that a thread really has when the program asks for `wanted`.
 constexpr uint64_t real_mask(uint64_t wanted) {
-  return (wanted & ~kReservedSignals) | bit_of(kPokeSignal);
+  return (wanted & ~kReservedSignals) | bit_of(kWakeSignal);
 }
 inline uint64_t& program_mask() { return block_signals(), thread().frame->mask; }
 inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, 8); }

@@ -30,8 +30,8 @@ struct Program;
 
 // Results that no program sees.
 inline constexpr long kRestart = RESTART_CALL;  // make the system call again, from the start
-inline constexpr long kAgain = -1001;           // satisfy Thread::need, then try this step again
-inline constexpr long kUseMount = -1002;        // this cannot run ahead; wait, on the plain mount
+inline constexpr long kAgain = -1001;     // satisfy Thread::need, then make this attempt again
+inline constexpr long kUseMount = -1002;  // this cannot run ahead; wait, on the plain mount
 
 // A thread's registers and signal mask, as the kernel saves them for a signal.
 struct Frame {
@@ -44,13 +44,13 @@ struct Frame {
   greg_t& operator[](int which) { return machine.gregs[which]; }
 };
 
-// Why a step could not go on.
+// Why an attempt could not go on.
 struct Need {
-  enum class Kind : uint8_t { nothing, checkpoint, cache, bell, loan, progress };
+  enum class Kind : uint8_t { nothing, checkpoint, cache, event, loan, progress };
 
   Kind kind{};
   const char* reason = nullptr;
-  Bell::Ticket ticket{};
+  EventCount::Ticket ticket{};
   Miss miss;
 };
 

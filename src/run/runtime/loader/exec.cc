@@ -110,7 +110,7 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
   launch.signal_mask = program_mask();
   job().bulk.touch_next(kKiB + sizeof(Handoff));
   {
-    const Turn turn;
+    const JobLock lock;
     discard(process().handoff);
     process().handoff = &reserve_handoff(launch);
     job().processes.let_cuts_go(process());
@@ -183,7 +183,7 @@ bool receive_handoff(Launch& launch) {
   map_job_memory();
   job().processes.touch_real(mine.real_pid);
   {
-    const Turn turn;
+    const JobLock lock;
     mine.process = mine.actor = job().processes.find_real(mine.real_pid);
   }
   Process& me = process();
@@ -197,7 +197,7 @@ bool receive_handoff(Launch& launch) {
   job().heap.touch_next(sizeof(Checkpoint));
   touch(job().checkpoints.last());
   {
-    const Turn turn;
+    const JobLock lock;
     discard(me.handoff);
     job().processes.wean(me);
     me.is_copy_of_parent = false;

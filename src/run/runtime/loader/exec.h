@@ -2,7 +2,7 @@
 // make the call fail is found out first, since the loader has nobody to return an error to.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

@@ -35,7 +35,7 @@ void adopt_from_share(int fd, Descriptor& adopted) {
   adopted.own.follows_end = !adopted.is_folder && jobs_appending_to(fd) > 0;
   if (adopted.own.follows_end) adopted.own.flags &= ~O_APPEND;
   sys(SYS_dup3, kPlaceholderFd, fd, 0);
-  const Turn turn;
+  const JobLock lock;
   for (int other = 0; other < fd && !adopted.shared && !adopted.is_folder; other++) {
     const Descriptor& earlier = descriptor(other);
     // Others may be moving a common log's offset.
@@ -115,7 +115,7 @@ std::string_view search_path(const char** environment) {
 
 long execute(const char* path, const InitialStack& stack) {
   const auto run = [&](const char* file, const char** arguments) {
-    return completely(
+    return retry_on_restart(
         [&] { return sys_execveat(AT_FDCWD, file, arguments, stack.environment, 0); });
   };
   const long error = run(path, stack.arguments + 1);

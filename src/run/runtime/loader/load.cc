@@ -31,7 +31,7 @@ long map_segment(int fd, const ElfImage::Segment& segment, uint64_t bias) {
   const uint64_t file_end = start + segment.file_bytes, end = start + segment.memory_bytes;
   const uint64_t mapped_end = segment.file_bytes ? round_up(file_end, kPage) : first_page;
   if (segment.file_bytes) {
-    AHEAD_PASS(completely([&] {
+    AHEAD_PASS(retry_on_restart([&] {
       return sys_mmap(reinterpret_cast<void*>(first_page), mapped_end - first_page,
                       segment.protection, MAP_PRIVATE | MAP_FIXED, fd,
                       segment.file_offset / kPage * kPage);
@@ -46,7 +46,7 @@ long map_segment(int fd, const ElfImage::Segment& segment, uint64_t bias) {
 
 long load(int fd, Loaded& loaded) {
   char head[kHeadBytes];
-  const long got = completely([&] { return read_at(fd, head, 0); });
+  const long got = retry_on_restart([&] { return read_at(fd, head, 0); });
   AHEAD_PASS(got);
   const std::optional<ElfImage> image = parse_elf({head, static_cast<size_t>(got)});
   if (!image) return -ENOEXEC;
@@ -65,12 +65,12 @@ long load(int fd, Loaded& loaded) {
 
 long load_interpreter(int program_fd, const ElfImage& image, Loaded& loaded) {
   Path path;
-  const long got = completely([&] {
+  const long got = retry_on_restart([&] {
     return read_at(program_fd, {path.bytes, image.interpreter_bytes - 1}, image.interpreter_offset);
   });
   AHEAD_PASS(got);
   path.cut_to(got);
-  const long fd = completely([&] { return sys_openat(AT_FDCWD, path.c_str(), O_RDONLY, 0); });
+  const long fd = retry_on_restart([&] { return sys_openat(AT_FDCWD, path.c_str(), O_RDONLY, 0); });
   AHEAD_PASS(fd);
   const long result = load(static_cast<int>(fd), loaded);
   sys_close(static_cast<int>(fd));

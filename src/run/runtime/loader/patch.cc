@@ -30,7 +30,7 @@ void make_copy(PatchedCode& entry, std::span<const uint8_t> code) {
   if (program().size_limit || !has_sites(code)) return;  // the limit would stop the write below
   uint8_t* copy;
   {
-    const Turn turn;
+    const JobLock lock;
     if (job().patched_bytes + code.size() > kMaxPatchedBytes) return;
     job().patched_bytes += code.size();
     copy = static_cast<uint8_t*>(job().bulk.allocate(code.size()));

@@ -3,7 +3,7 @@
 // place. A site that is missed still traps: this is never needed for correctness.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

@@ -8,7 +8,7 @@
 // whenever that is all that stands in the way of a checkpoint.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 
@@ -29,11 +29,11 @@ void borrow_local_files();
 void keep_mapped_file(int fd);
 void close_kept_file();
 
-// Parts of a step, before a file is used in a way that its holder would not see. They recall its
-// loans, and the call starts over. With `unless_own`, not if the caller is the holder.
+// Under the job's lock, before a file is used in a way that its holder would not see. They recall
+// its loans, and the call starts over. With `unless_own`, not if the caller is the holder.
 long recall_loans(Ino ino, bool unless_own);
 long recall_loan(Outlet& file);
-// The same as a step of its own, for a file of either kind.
+// The same taking the job's lock itself, for a file of either kind.
 long recall_loans(const Descriptor& file);
 // Gives back all of them if one has been recalled. False if none has.
 bool heed_recalls();

@@ -20,8 +20,8 @@ void borrow_local_file(Borrowed& mapping) {
   const int fd = is_open ? static_cast<int>(file - all.begin()) : kKeptFd;
   char* const spare = map_private(nullptr, 2 * mapping.length);
   if (!spare) return;
-  if (const Turn turn; !job().outlets.find(mapping.id) &&
-                       !(is_open && file->shared && file->shared->may_be_mapped)) {
+  if (const JobLock lock; !job().outlets.find(mapping.id) &&
+                          !(is_open && file->shared && file->shared->may_be_mapped)) {
     Outlet* outlet = job().outlets.open(fd, mapping.id, Outlet::Kind::file);
     if (outlet) mapping.loan = job().loans.borrow(process(), *outlet, fd);
     job().journal.ask_for_cut(Journal::Urgency::due);
@@ -59,7 +59,7 @@ long map_to_borrow_later(const Words& call, const Descriptor& file) {
   if (!(mapping.address = next_place(mapping))) return kUseMount;
   AHEAD_PASS(await_verdict());
   give_back();
-  AHEAD_PASS(settle_files("shared memory"));
+  AHEAD_PASS(wait_until_files_committed("shared memory"));
   AHEAD_PASS(unguard());
   const long* a = call.arguments;
   if (sys(SYS_mmap, mapping.address, a[1], a[2], a[3] | MAP_FIXED_NOREPLACE, a[4], a[5]) < 0)

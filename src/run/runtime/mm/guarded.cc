@@ -46,7 +46,7 @@ void guard_shared_memory() {
 long unguard() {
   if (!program().is_guarded) return 0;
   stop_glances();
-  AHEAD_PASS(settle("storing in shared memory"));
+  AHEAD_PASS(wait_until_committed("storing in shared memory"));
   protect(PROT_READ | PROT_WRITE);
   program().is_guarded = false;
   note_shared_memory(true);

@@ -7,7 +7,7 @@
 // a stack, or a mutex that the kernel stores to, and neither can wait at a fault.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 
@@ -16,7 +16,7 @@ void guard_shared_memory();
 // Waits, and makes it writable. Also before faults are blocked, since one would then be fatal.
 long unguard();
 inline void unguard_anyhow() {
-  if (program().is_guarded) completely(unguard);
+  if (program().is_guarded) retry_on_restart(unguard);
 }
 // True, once the store can be made, if that is what the signal is about.
 bool permit_store(int signal, const siginfo_t& info);

@@ -69,7 +69,7 @@ void prepare_for_recalls() {
 
 void end_loan(Borrowed& mapping) {
   if (mapping.twin) sys(SYS_munmap, mapping.twin, mapping.length);
-  const Turn turn;
+  const JobLock lock;
   std::exchange(mapping.loan, nullptr)->description->release(actor(), process());
 }
 
@@ -103,12 +103,13 @@ void give_back() {
     Borrowed& mapping = mappings()[i];
     if (!mapping.loan) continue;
     lent |= uint64_t{1} << i;
-    if (const Turn turn; mapping.ino != Ino::none) all_known &= add_mapping(mapping.ino, true) == 0;
+    if (const JobLock lock; mapping.ino != Ino::none)
+      all_known &= add_mapping(mapping.ino, true) == 0;
     end_loan(mapping);
   }
   note_shared_memory(true);
   const Position end = process().last_record;
-  completely([&] { return settle("giving back a mapped file", end); });
+  retry_on_restart([&] { return wait_until_committed("giving back a mapped file", end); });
   for (size_t i = mappings().size(); i-- > 0;) {
     Borrowed& mapping = mappings()[i];
     if (!(lent >> i & 1)) continue;

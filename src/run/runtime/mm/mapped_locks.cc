@@ -16,7 +16,7 @@ void end_unmapped_locks() {
     const MappedLock lock = mine.mapped_locks[i];
     if (!is_unmapped(lock.address, lock.length)) continue;
     mine.mapped_locks[i] = mine.mapped_locks[--mine.mapped_lock_count];
-    if (const Turn turn; !is_held(*lock.owner)) lock.owner->release(actor(), process());
+    if (const JobLock job_lock; !is_held(*lock.owner)) lock.owner->release(actor(), process());
   }
 }
 

@@ -3,7 +3,7 @@
 // begins by looking whether it is still there.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

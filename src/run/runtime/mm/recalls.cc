@@ -9,7 +9,7 @@ void remind_holders(int milliseconds, auto is_owed) {
   for (int tries = 0; tries < milliseconds && job().loans.any(); tries++) {
     bool any = false;
     {
-      const Turn turn;
+      const JobLock lock;
       for (Loan& loan : job().loans.all()) {
         Process& holder = *loan.holder;
         if (!loan.is_held() || &holder == &actor() || !holder.real_pid ||
@@ -46,7 +46,7 @@ long recall_loan(Outlet& file) {
 
 long recall_loans(const Descriptor& file) {
   if (!job().loans.any()) return 0;
-  return step([&] {
+  return with_job_lock([&] {
     if (file.ino != Ino::none) return recall_loans(file.ino, false);
     Outlet* outlet = job().outlets.find(file.id);
     return outlet ? recall_loan(*outlet) : 0;
@@ -67,7 +67,7 @@ void await_stores() {
 
 long recall_before_stopping(pid_t pid) {
   if (!job().loans.any()) return 0;
-  AHEAD_PASS(settle("stopping"));
+  AHEAD_PASS(wait_until_committed("stopping"));
   if (pid <= 0 || pid == process().pid) give_back();
   remind_holders(2000, [&](Loan& loan, bool) {
     return (pid <= 0 || pid == loan.holder->pid) && (loan.recalled = true);

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include "run/runtime/kernel/signals.h"
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 #include "run/runtime/mm/borrowed.h"
 
 namespace ahead::run {
@@ -60,7 +60,7 @@ bool shares_memory() {
     return mine.had_shared_memory;
   mine.had_shared_memory = false;
   mine.shared_span = {};
-  const Turn turn;
+  const JobLock lock;
   release_mappings();
   return false;
 }
@@ -91,7 +91,7 @@ long hold_mapping(Ino ino, bool writable) {
   // It will wait at every call from now on, so its loans are of no more use.
   AHEAD_PASS(stop_borrowing());
   shares_memory();  // now, rather than when it would release this one too
-  return step([&] { return recall_loans(ino, false) ?: add_mapping(ino, writable); });
+  return with_job_lock([&] { return recall_loans(ino, false) ?: add_mapping(ino, writable); });
 }
 
 void note_shared_memory(bool writable) {
@@ -106,7 +106,7 @@ void release_unmapped() {
   for (const Hold& hold : process().holds) {
     Description& held = *hold.description;
     if (held.role != Description::Role::shared_mapping || is_still_mapped(held.mapped)) continue;
-    const Turn turn;
+    const JobLock lock;
     held.release(actor(), process());
   }
 }

@@ -12,7 +12,7 @@ size_t count_writable_shared_mappings();
 Description* find_mapping(Ino ino);
 // Before it maps one so.
 long hold_mapping(Ino ino, bool writable);
-// The same as part of a step, for a file that is on loan to nobody else.
+// The same under the job's lock, for a file that is on loan to nobody else.
 long add_mapping(Ino ino, bool writable);
 // After it has made any shared mapping.
 void note_shared_memory(bool writable);

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/copies.h"
 #include "run/runtime/vfs/facts.h"
@@ -28,7 +28,7 @@ long write_part(Borrowed& mapping, size_t start, size_t end) {
     return std::span(mapping.twin + start, std::min(end - start, size - std::min(size, offset)));
   };
   if (Outlet* outlet = mapping.loan->outlet) {
-    return step([&] {
+    return with_job_lock([&] {
       hold_write(*outlet, bytes_within(outlet->status.st_size), offset, false, nullptr);
       return note_local_copy(false), 0;
     });
@@ -55,7 +55,8 @@ void write_page(Borrowed& mapping, size_t page) {
   const auto write = [&] {
     return write_part(mapping, page + first * sizeof(Word), page + end * sizeof(Word));
   };
-  if (first < end && completely(write) < 0) die("cannot save what was stored in a mapped file");
+  if (first < end && retry_on_restart(write) < 0)
+    die("cannot save what was stored in a mapped file");
 }
 
 // A large mapping in a process that makes many calls is better off on the mount.

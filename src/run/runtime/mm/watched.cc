@@ -29,7 +29,7 @@ long sift(auto ends) {
 long replace_copy(const WatchedMapping& copy) {
   if (is_gone(copy)) return 1;
   AHEAD_PASS(hold_mapping(copy.ino, false));
-  AHEAD_PASS(settle_files("a mapped file"));
+  AHEAD_PASS(wait_until_files_committed("a mapped file"));
   Path path;
   set_path_by_inode(path, copy.ino);
   const OwnedFd file(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -43,8 +43,8 @@ long replace_copy(const WatchedMapping& copy) {
 long catch_up(const WatchedMapping& mapping) {
   if (mapping.ino == Ino::none) {
     if (!job().outlets.might_have(mapping.id) || is_on_loan(mapping.address)) return 0;
-    if (const Turn turn; !job().outlets.find(mapping.id)) return 0;
-    return is_gone(mapping) ? 1 : settle_files("a mapped file");
+    if (const JobLock lock; !job().outlets.find(mapping.id)) return 0;
+    return is_gone(mapping) ? 1 : wait_until_files_committed("a mapped file");
   }
   Inode inode;
   const long known = peek(mapping.ino, inode);
@@ -86,8 +86,8 @@ void watch(const WatchedMapping& mapping) {
 void check_watched() {
   program().writes_followed = count_of_writes();
   if (program().watches_all_local && job().journal.last_local > job().journal.released)
-    completely([] { return settle_files("a mapped file"); });
-  if (completely([] { return follow_loans(false) ?: sift(catch_up); }) < 0)
+    retry_on_restart([] { return wait_until_files_committed("a mapped file"); });
+  if (retry_on_restart([] { return follow_loans(false) ?: sift(catch_up); }) < 0)
     die("cannot bring a shared mapping up to date");
 }
 

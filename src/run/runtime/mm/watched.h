@@ -4,7 +4,7 @@
 // changed the file, the copy gives way to a mapping through the mount, or the held writes leave.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

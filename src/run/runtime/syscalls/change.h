@@ -34,7 +34,7 @@ long change(Mutation mutation, std::initializer_list<Target*> targets, const cha
     return change_local(targets, by_kernel(), reason);
   }
   for (Target* target : targets) target->use_mount();
-  AHEAD_PASS(settle_files(reason));
+  AHEAD_PASS(wait_until_files_committed(reason));
   const long result = mutation.verb == Verb::rename ? rename_on_mount(targets, by_kernel())
                                                     : call_outside(by_kernel());
   if (mutation.verb <= Verb::rename) job().plain_folders_generation++;

@@ -48,7 +48,8 @@ long get_status_flags(int fd) {
   Descriptor& file = descriptor(fd);
   if (!file.is_ours()) return sys(SYS_fcntl, fd, F_GETFL) | (file.own.flags & O_APPEND);
   if (file.shared) {
-    AHEAD_PASS(step([&] { return file.shared->flagged.observe(actor()) ? 0 : need_checkpoint(); }));
+    AHEAD_PASS(with_job_lock(
+        [&] { return file.shared->flagged.observe(actor()) ? 0 : need_checkpoint(); }));
   }
   return file.flags() | (file.kind == Kind::pipe || file.flags() & O_PATH ? 0 : kLargeFile);
 }
@@ -62,7 +63,7 @@ long set_status_flags(int fd, int flags) {
   const long now = sys(SYS_fcntl, fd, F_GETFL);
   if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT)))
     return std::min(now, 0L);
-  if (file.holds_output && flags == (now | O_APPEND) && !is_settled())
+  if (file.holds_output && flags == (now | O_APPEND) && !is_committed())
     return hold_append_mode(fd, file);
   AHEAD_PASS(pass(words(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl"));
   if (file.kind == Kind::inherited)

@@ -93,7 +93,8 @@ long dispatch(const Words& call) {
   if (actor().refusal.is_fresh) actor().refusal = {};
   follow_writes();
   // Its next store may tell others of this call, through a file that they have mapped too.
-  if (find_mapping(Ino::none) && !is_settled()) completely([] { return settle("a mapped file"); });
+  if (find_mapping(Ino::none) && !is_committed())
+    retry_on_restart([] { return wait_until_committed("a mapped file"); });
   return result;
 }
 

@@ -28,7 +28,7 @@ long tidy(int epoll) {
       continue;
     if (end.in_epoll) {
       epoll_event event{interest.events ?: EPOLLONESHOT, {.u64 = interest.data}};
-      AHEAD_PASS(settle("epoll"));
+      AHEAD_PASS(wait_until_committed("epoll"));
       const long added = sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event);
       if (added != -EEXIST) AHEAD_PASS(added);
     }
@@ -61,7 +61,7 @@ long change_interest(uint32_t set, int operation, int fd, const epoll_event* eve
   *interest = {set, fd, event->events | EPOLLERR | EPOLLHUP, event->data.u64};
   program().descriptors[fd].in_epoll = true;
   for (const Thread& other : program().threads) {
-    if (other.awaits_events) sys(SYS_tgkill, program().real_pid, other.real_tid, kPokeSignal);
+    if (other.awaits_events) sys(SYS_tgkill, program().real_pid, other.real_tid, kWakeSignal);
   }
   return 0;
 }
@@ -75,7 +75,7 @@ long claim(int epoll) {
   constexpr timespec kMoment = to_span(kMillisecond / 4);
   for (int tries = 0; tries < 80 && set->holders > 1 && !set->handed_over; tries++)
     sys(SYS_nanosleep, &kMoment, 0);
-  const long shared = step([&]() -> long {
+  const long shared = with_job_lock([&]() -> long {
     if (set->holders > 1 || set->handed_over) return 1;
     return set->released.observe(actor()) ? 0 : need_checkpoint();
   });
@@ -100,7 +100,7 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
   const long ready = poll_once({fds, count}, timeout, mask, edges);
   thread().awaits_events = false;
   if (ready <= 0) return ready;
-  AHEAD_PASS(fds[0].revents ? settle("epoll") : await_verdict());
+  AHEAD_PASS(fds[0].revents ? wait_until_committed("epoll") : await_verdict());
   const long theirs =
       fds[0].revents ? sys(SYS_epoll_wait, epoll, events.data(), events.size(), 0) : 0;
   AHEAD_PASS(theirs);
@@ -123,7 +123,7 @@ long sys_epoll_create1(int flags) {
   OwnedFd made(sys(SYS_epoll_create1, flags));
   if (made.get() < 0 || flags == 0) return made.keep();
   Descriptor set{.cloexec = true, .epoll_set = ++program().epoll_sets};
-  AHEAD_PASS(step(
+  AHEAD_PASS(with_job_lock(
       [&] { return set.shared = &Description::open(actor(), process(), {.flags = O_RDWR}), 0; }));
   return install(made, set);
 }
@@ -181,7 +181,7 @@ long keep_in_epoll(int fd) {
 long hand_over_epoll(int fd) {
   const uint32_t set = descriptor(fd).epoll_set;
   if (set == 0) return 0;
-  AHEAD_PASS(settle("epoll"));
+  AHEAD_PASS(wait_until_committed("epoll"));
   // If another process has done it, those that it knew of have turned real, and may be gone again.
   const bool second = std::atomic_ref(descriptor(fd).shared->handed_over).exchange(true);
   notice_real_pipes();
@@ -191,10 +191,10 @@ long hand_over_epoll(int fd) {
     if (second && descriptor(interest.fd).kind != Kind::pipe) {
       drop(interest);
     } else {
-      completely([&] { return make_pipe_real(interest.fd); });
+      retry_on_restart([&] { return make_pipe_real(interest.fd); });
     }
   }
-  AHEAD_PASS(completely([&] { return tidy(fd); }));
+  AHEAD_PASS(retry_on_restart([&] { return tidy(fd); }));
   for (Descriptor& same : std::span(program().descriptors, program().descriptor_end)) {
     if (same.epoll_set == set) same.epoll_set = 0;
   }

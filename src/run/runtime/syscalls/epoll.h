@@ -6,7 +6,7 @@
 
 #include <sys/epoll.h>
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

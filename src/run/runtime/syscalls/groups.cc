@@ -9,7 +9,7 @@ namespace {
 long change_group(const Words& call) {
   const long result = call_now(call);
   AHEAD_PASS(result);
-  const Turn turn;
+  const JobLock lock;
   job().processes.note_group(process());
   return result > 0 ? process().pid : 0;
 }
@@ -17,12 +17,12 @@ long change_group(const Words& call) {
 }  // namespace
 
 pid_t real_group(pid_t group) {
-  const Turn turn;
+  const JobLock lock;
   return job().processes.groups.real(group);
 }
 
 pid_t known_group(pid_t real) {
-  const Turn turn;
+  const JobLock lock;
   return job().processes.groups.known(real);
 }
 
@@ -35,7 +35,7 @@ long sys_setpgid(pid_t pid, pid_t group) {
                ? 0
                : change_group(words(SYS_setpgid, 0, 0));
   }
-  AHEAD_PASS(settle("changing the process group"));
+  AHEAD_PASS(wait_until_committed("changing the process group"));
   if (own) return change_group(words(SYS_setpgid, 0, real_group(group)));
   return ask_supervisor(
       {.kind = Note::Kind::set_group, .child = pid, .group = group == pid ? 0 : real_group(group)},
@@ -50,7 +50,7 @@ long sys_getpgid(pid_t pid) {
 }
 
 long sys_setsid() {
-  AHEAD_PASS(settle("changing the process group"));
+  AHEAD_PASS(wait_until_committed("changing the process group"));
   const long session = change_group(words(SYS_setsid));
   program().leads_session |= session > 0;
   return session;

@@ -24,7 +24,7 @@ namespace {
 using Kind = Descriptor::Kind;
 using Offset = std::optional<uint64_t>;
 
-// One step writes this much at most, so a larger append may have another's in its middle.
+// One attempt writes this much at most, so a larger append may have another's in its middle.
 constexpr size_t kLargestWrite = 1 * kMiB;
 
 // The arguments of any call of the read or write families.
@@ -124,7 +124,7 @@ long in_pieces(int fd, std::span<const iovec> parts, Offset offset, auto move) {
       const auto attempt = [&] { return move(piece, offset ? Offset(*offset + done) : offset); };
       // Once part of it is done, the call can no longer start over.
       const bool insists = done > 0 && descriptor(fd).kind != Kind::pipe;
-      long moved = insists ? completely(attempt) : attempt();
+      long moved = insists ? retry_on_restart(attempt) : attempt();
       if (moved >= 0 && await_verdict() < 0) moved = kRestart;
       if (moved < 0) return partly(done, moved);
       done += moved;
@@ -143,7 +143,7 @@ long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) 
   };
   const long written = in_pieces(fd, parts, transfer.offset, write);
   if (written > 0 && transfer.syncs && is_file(fd))
-    AHEAD_PASS(completely([&] { return sys_fsync(fd); }));
+    AHEAD_PASS(retry_on_restart([&] { return sys_fsync(fd); }));
   return written;
 }
 
@@ -180,7 +180,7 @@ long write_stream_now(const Words& call, const Descriptor& stream) {
   const long written = pass(call, "", "writing outside");
   if (written <= 0 || !job().outlets.might_have(id)) return written;
   // Others have output held for it, and stream_offset() counts from there.
-  const Turn turn;
+  const JobLock lock;
   Outlet* outlet = job().outlets.find(id);
   if (outlet && outlet->kind == Outlet::Kind::stream) outlet->saved_size += written;
   return written;
@@ -203,7 +203,8 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
   AHEAD_PASS(await_verdict());
   if (to_offset) *to_offset += written;
   if (from_offset) *from_offset += written;
-  if (!from_offset) completely([&] { return set_offset(descriptor(from), offset + written); });
+  if (!from_offset)
+    retry_on_restart([&] { return set_offset(descriptor(from), offset + written); });
   return written;
 }
 
@@ -251,7 +252,7 @@ long sys_write(const Words& call) {
   const Descriptor& to = descriptor(fd);
   if (is_hidden(fd)) return -EBADF;
   if (to.kind == Kind::harmless) return call_now(call);
-  if (!to.is_ours() && is_settled()) return write_stream_now(call, to);
+  if (!to.is_ours() && is_committed()) return write_stream_now(call, to);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
   if (to.is_ours() && is_too_long_to_join(transfer.parts))

@@ -1,7 +1,7 @@
 // Reading and writing. Those that take the call's own words may hand it to the kernel as it is.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

@@ -37,7 +37,7 @@ long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before
   if (resource == RLIMIT_CORE) {
     if (own) return change_core_limit(wanted, before);
     // Only that process knows its limit.
-    if (const Turn turn; job().processes.find(pid)) return -EPERM;
+    if (const JobLock lock; job().processes.find(pid)) return -EPERM;
   }
   if (resource == RLIMIT_NOFILE && wanted && readable(wanted) && wanted->rlim_cur < kHiddenFdEnd)
     AHEAD_PASS(share_mappings());

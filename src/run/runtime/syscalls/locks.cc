@@ -31,7 +31,7 @@ long refresh_mappings() {
   if (!program().had_shared_memory) return 0;
   for (const Hold& hold : process().holds) {
     if (hold.description->mapped == Ino::none) continue;
-    AHEAD_PASS(settle_files("a mapped file"));
+    AHEAD_PASS(wait_until_files_committed("a mapped file"));
     Path path;
     set_path_by_inode(path, hold.description->mapped);
     const long writable = sys(SYS_open, path.c_str(), O_RDWR | O_CLOEXEC);
@@ -48,7 +48,7 @@ long refresh_mappings() {
 long take(int fd, Mutation lock, bool by_process, bool waits) {
   Descriptor& file = descriptor(fd);
   lock.ino = file.ino;
-  AHEAD_PASS(step([&] {
+  AHEAD_PASS(with_job_lock([&] {
     if (!by_process) share_description(file);
     Description& owner = by_process ? process_locks_on(file.ino) : *file.shared;
     owner.locked = file.ino;
@@ -62,14 +62,14 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   if (lock.mode != F_WRLCK) AHEAD_PASS(refresh_mappings());
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
     if (waits)
-      AHEAD_PASS(
-          step([&] { return job().locks.in_way_of(lock) ? need_bell(job().locks.freed) : 0; }));
+      AHEAD_PASS(with_job_lock(
+          [&] { return job().locks.in_way_of(lock) ? need_event(job().locks.freed) : 0; }));
     // A lock that is often taken is not worth running ahead of.
     thread().cautious = lock.mode != F_UNLCK && job().hot.has(key_of_locks(lock.ino));
-    if (thread().cautious) AHEAD_PASS(settle("a lock that is taken"));
-    const long result = completely([&] { return mutate(lock, true); });
+    if (thread().cautious) AHEAD_PASS(wait_until_committed("a lock that is taken"));
+    const long result = retry_on_restart([&] { return mutate(lock, true); });
     if (result == 0 && lock.mode != F_UNLCK)
-      return completely(
+      return retry_on_restart(
           [&] { return follow_loans(true) ?: refresh_watched(lock.ino) ?: refresh_mappings(); });
     if (result != -EAGAIN || !waits) return result;
     timespec left = to_span(pause);
@@ -90,14 +90,14 @@ long describe(const LockRange& conflict, bool by_process, struct flock& range) {
   return 0;
 }
 
-// Part of a step. Only a whole lock will do: the server joins those that touch.
+// Needs the job's lock. Only a whole lock will do: the server joins those that touch.
 long find_own_conflict(const Mutation& lock, LockRange& conflict) {
   OwnLocks::Held* held = job().locks.in_way_of(lock);
   if (!held || !held->is_whole) return 0;
   conflict = {.type = static_cast<uint32_t>(held->exclusive ? F_WRLCK : F_RDLCK),
               .offset = held->start,
               .length = held->end == OwnLocks::kEndless ? 0 : held->end - held->start};
-  return held->mark.observe(actor()) ? 0 : need_checkpoint();
+  return held->stamp.observe(actor()) ? 0 : need_checkpoint();
 }
 
 long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& range) {
@@ -106,14 +106,14 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
   lock.ino = file.ino;
   lock.owner = owner ? owner->opened_at : 0;
   LockRange own{.type = F_UNLCK};
-  AHEAD_PASS(step([&] { return find_own_conflict(lock, own); }));
+  AHEAD_PASS(with_job_lock([&] { return find_own_conflict(lock, own); }));
   if (own.type != F_UNLCK) return await_verdict() ?: describe(own, by_process, range);
   if (!job().hot.has(key_of_locks(file.ino))) {
     const long guessed = mutate(lock, true);
     if (guessed == 0) return await_verdict() ?: (range.l_type = F_UNLCK, 0);
     if (guessed == kRestart) return guessed;
   }
-  AHEAD_PASS(settle_files("testing a lock"));
+  AHEAD_PASS(wait_until_files_committed("testing a lock"));
   const LockRange wanted{file.ino, owner ? owner->opened_at : 0, lock.mode, lock.offset,
                          lock.length};
   AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));

@@ -2,7 +2,7 @@
 // It knows those of its own processes. Nothing can confirm a lock on local disk, so that waits.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

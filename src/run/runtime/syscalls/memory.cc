@@ -195,7 +195,7 @@ long sys_mremap(const Words& call) {
 
 long sys_mprotect(const Words& call) {
   AHEAD_PASS(stop_borrowing());
-  AHEAD_PASS(settle("shared memory"));
+  AHEAD_PASS(wait_until_committed("shared memory"));
   note_shared_memory(false);
   return call_now(call);
 }

@@ -4,7 +4,7 @@
 
 #include <linux/futex.h>
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

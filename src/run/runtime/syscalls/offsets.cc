@@ -14,27 +14,28 @@ using Offset = std::optional<uint64_t>;
 
 constexpr long kWrittenSince = -ENODATA;
 
-// Part of a step: the file's size, if the last append through its description is its last change.
+// Under the job's lock: the file's size, if the last append through its description is its last
+// change.
 long size_after_append(const Descriptor& file) {
   const Description& description = *file.shared;
   if (file.kind == Kind::local) {
     Outlet* outlet = job().outlets.find(file.id);
     const Position append = description.written.at();
     // Nothing could confirm that no outsider appends first, except where only the job makes files.
-    if (!file.is_temporary || !outlet || outlet->mark.at() != append ||
+    if (!file.is_temporary || !outlet || outlet->stamp.at() != append ||
         append <= job().journal.last_rollback)
       return kWrittenSince;
-    return outlet->mark.observe(actor()) ? outlet->status.st_size : need_checkpoint();
+    return outlet->stamp.observe(actor()) ? outlet->status.st_size : need_checkpoint();
   }
   Inode inode;
-  AHEAD_PASS(peek_in_turn(file.ino, inode));
+  AHEAD_PASS(peek_locked(file.ino, inode));
   if (inode.content_version != description.appended.version) return kWrittenSince;
   // A predicted version is never above the true one, so if it is right nobody has come between.
-  AHEAD_PASS(know_in_turn(file.ino, Aspect::content, inode));
+  AHEAD_PASS(know_locked(file.ino, Aspect::content, inode));
   return inode.size;
 }
 
-// Part of a step.
+// Needs the job's lock.
 long end_of_append(const Descriptor& file) {
   const uint64_t end = file.shared->appended.end;
   const bool released = file.shared->written.at() <= job().journal.released;
@@ -45,7 +46,7 @@ long end_of_append(const Descriptor& file) {
   return released ? -EIO : need_progress("where an append ended");
 }
 
-// Part of a step. Unlike any other move, this leaves it following the end, if it was.
+// Needs the job's lock. Unlike any other move, this leaves it following the end, if it was.
 void note_end(Description& description, uint64_t end) {
   description.move(actor(), {end, description.state.flags, description.state.follows_end});
 }
@@ -65,7 +66,7 @@ long current_offset(int fd, uint64_t& offset) {
   const Descriptor& file = descriptor(fd);
   offset = file.own.offset;
   if (!file.shared) return 0;
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     Description& description = *file.shared;
     AHEAD_PASS(observe_state(description));
     if (description.state.offset == Description::kAtEnd) {
@@ -83,7 +84,7 @@ long prepare_offset_for_write(int fd) {
   if (file.flags() & O_APPEND && !file.shared) {
     // The supervisor needs somewhere to note where the append ended.
     AHEAD_PASS(await_verdict());
-    const Turn turn;
+    const JobLock lock;
     share_description(file);
   }
   const bool unknown = file.shared && file.shared->state.offset == Description::kAtEnd;
@@ -95,7 +96,7 @@ long prepare_offset_for_write(int fd) {
 long stop_following_end(Ino ino) {
   for (const auto& output : std::span(job().inherited_outputs, job().inherited_output_count)) {
     if (output.ino != ino) continue;
-    AHEAD_PASS(step([&]() -> long {
+    AHEAD_PASS(with_job_lock([&]() -> long {
       Description& log = *output.description;
       if (!log.state.follows_end) return log.flagged.observe(actor()) ? 0 : need_checkpoint();
       AHEAD_PASS(observe_state(log));
@@ -135,7 +136,8 @@ long sys_lseek(int fd, int64_t offset, int whence) {
     int64_t to;
     if (__builtin_add_overflow(from, offset, &to) || to < 0) return -EINVAL;
     if (whence == SEEK_END && offset == 0 && file.follows_end())
-      return step([&] { return observe_state(*file.shared) ?: (note_end(*file.shared, to), to); });
+      return with_job_lock(
+          [&] { return observe_state(*file.shared) ?: (note_end(*file.shared, to), to); });
     const long moved =
         set_offset(file, to, whence == SEEK_CUR && file.shared ? Offset(from) : std::nullopt);
     file.met_end &= whence == SEEK_CUR;

@@ -56,7 +56,7 @@ bool is_control_file(const Target& target) {
 // A FIFO, a device, or a control file: even opening it can be seen.
 long open_outside(Target& target, int flags, mode_t mode) {
   target.use_mount();
-  AHEAD_PASS(settle_files("opening a FIFO or device"));
+  AHEAD_PASS(wait_until_files_committed("opening a FIFO or device"));
   program().touches_outside = true;
   if (is_control_file(target)) program().note_oddity();
   OwnedFd opened(call_outside(words(SYS_openat, target.base, target.path, flags, mode)));
@@ -78,7 +78,7 @@ long create_shared(Target& target, int flags, mode_t mode) {
   if (result == -EEXIST && !(flags & O_EXCL)) return kRestart;
   AHEAD_PASS(result);
   if (is_scratch(flags, mode)) {
-    const Turn turn;
+    const JobLock lock;
     job().journal.scratch_file = create.ino;
   }
   return install_shared(placeholder, {create.ino, create.folder}, false, flags);

@@ -60,7 +60,7 @@ class StandIn {
       note_direct_change(file.id);
     const long offset = ours_ < 0 ? -1 : sys(SYS_lseek, real_, 0, SEEK_CUR);
     if (offset < 0 || static_cast<uint64_t>(offset) == offset_) return;
-    completely([&] { return set_offset(descriptor(ours_), offset); });
+    retry_on_restart([&] { return set_offset(descriptor(ours_), offset); });
   }
 
  private:
@@ -150,12 +150,13 @@ long await_input(int fd, bool nonblocking) {
 
 long pass(const Words& call, std::string_view roles, const char* reason) {
   if (roles.empty()) {
-    AHEAD_PASS(settle(reason));
+    AHEAD_PASS(wait_until_committed(reason));
     return call_outside(call);
   }
   Translation translation(call, roles);
   AHEAD_PASS(translation.prepare());
-  AHEAD_PASS(roles.find_first_of("fpl") == roles.npos ? settle(reason) : settle_files(reason));
+  AHEAD_PASS(roles.find_first_of("fpl") == roles.npos ? wait_until_committed(reason)
+                                                      : wait_until_files_committed(reason));
   return translation.run(call_outside);
 }
 
@@ -167,7 +168,7 @@ long pass_at_once(const Words& call, std::string_view roles) {
 
 long take_input(const Words& call, const char* reason, bool nonblocking) {
   AHEAD_PASS(repay_all_arrivals());
-  if ((!is_settled() || program().is_threaded()) && !is_too_short(call)) {
+  if ((!is_committed() || program().is_threaded()) && !is_too_short(call)) {
     AHEAD_PASS(await_input(static_cast<int>(call.arguments[0]), nonblocking));
   }
   return pass(call, "", reason);

@@ -2,7 +2,7 @@
 // left to the kernel.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

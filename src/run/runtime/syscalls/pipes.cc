@@ -31,7 +31,7 @@ constexpr int kMostHangBacks = 6;
 constexpr timespec kLookAtLineAgain = to_span(200 * kMicrosecond);
 
 Process* busy_writer(const Pipe& pipe) {
-  const Mark* write = pipe.next_write();
+  const WriterStamp* write = pipe.next_write();
   Process* writer = write ? write->maker() : nullptr;
   const bool busy = writer && writer != &actor() && writer->state == Process::State::running &&
                     !writer->asleep && writer->checkpoints_taken > 1 && writer->may_guess() &&
@@ -52,9 +52,9 @@ bool is_reset(const Pipe& pipe) {
   return pipe.partner && !pipe.has_writers() && pipe.partner->unread() > 0;
 }
 
-// Runs a step on the pipe, unless it is being handed to the kernel.
+// Runs an attempt on the pipe under the job's lock, unless it is being handed to the kernel.
 long with_pipe(int fd, auto attempt) {
-  const long result = step([&]() -> long {
+  const long result = with_job_lock([&]() -> long {
     const Descriptor& end = descriptor(fd);
     if (end.kind != Descriptor::Kind::pipe) return kRestart;  // another thread has closed it
     Pipe& pipe = *end.shared->pipe;
@@ -78,7 +78,7 @@ long read_count(int fd, std::span<char> bytes) {
   if (bytes.size() < sizeof(uint64_t)) return -EINVAL;
   if (!writable(bytes.data(), sizeof(uint64_t))) return -EFAULT;
   return with_pipe(fd, [&](Pipe& pipe, bool nonblocking) -> long {
-    if (pipe.unread() == 0 && !nonblocking) return need_bell(pipe.bell);
+    if (pipe.unread() == 0 && !nonblocking) return need_event(pipe.event_count);
     if (!pipe.observe_contents(actor(), pipe.unread())) return need_checkpoint();
     if (pipe.unread() == 0) return -EAGAIN;
     const std::span<uint64_t> unread = scratch<uint64_t>(pipe.unread() / sizeof(uint64_t));
@@ -134,7 +134,7 @@ void note_real_ends(const Pipe& pipe) {
 
 // The kernel takes a closed end to be open for as long as any checkpoint has it.
 void outlast_checkpoints() {
-  for (Checkpoint& checkpoint : job().checkpoints) checkpoint.process->seal();
+  for (Checkpoint& checkpoint : job().checkpoints) checkpoint.process->expire_checkpoint();
   job().journal.append<Remark>(&actor()).awaits_clones = true;
 }
 
@@ -148,8 +148,8 @@ void move_through_inlet(Pipe* pipe) {
 }
 
 long turn_real(int fd, auto find_pipe) {
-  AHEAD_PASS(settle("a pipe that the kernel must know"));
-  AHEAD_PASS(step([&]() -> long {
+  AHEAD_PASS(wait_until_committed("a pipe that the kernel must know"));
+  AHEAD_PASS(with_job_lock([&]() -> long {
     Pipe* pipe = find_pipe();
     if (!pipe || pipe->nature == Pipe::Nature::real) return 0;
     if (pipe->nature == Pipe::Nature::ours && !(pipe->has_writers() && pipe->has_readers()))
@@ -184,7 +184,7 @@ long sys_pipe2(int* ends, int flags) {
   } else {
     struct stat real;
     AHEAD_PASS(sys(SYS_fstat, made[0], &real));
-    AHEAD_PASS(step([&] {
+    AHEAD_PASS(with_job_lock([&] {
       from.shared =
           &Description::open(actor(), process(), {.flags = O_RDONLY | (flags & O_NONBLOCK)});
       to.shared =
@@ -203,7 +203,7 @@ long sys_eventfd2(unsigned count, int flags) {
   OwnedFd real(sys(SYS_eventfd2, 0, flags));
   AHEAD_PASS(real.get());
   Descriptor counter{.kind = Descriptor::Kind::pipe, .cloexec = (flags & EFD_CLOEXEC) != 0};
-  AHEAD_PASS(step([&] {
+  AHEAD_PASS(with_job_lock([&] {
     counter.shared =
         &Description::open(actor(), process(), {.flags = O_RDWR | (flags & EFD_NONBLOCK)});
     Pipe::between(*counter.shared, *counter.shared).counts = true;
@@ -216,20 +216,21 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   if (descriptor(fd).shared->pipe->counts) return read_count(fd, bytes);
   if (bytes.empty()) return 0;
   if (program().forked_lately) checkpoint_while_idle();
-  Bell::Ticket hang_back;
+  EventCount::Ticket hang_back;
   int hang_backs = 0;
   Position writer_was_at = 0;
   Room room(bytes);
   const auto attempt = [&](Pipe& pipe, bool nonblocking) -> long {
     nonblocking |= flags & MSG_DONTWAIT;
     if (pipe.unread() == 0 && (outsider_has_written(fd) || is_reset(pipe))) return kTurningReal;
-    if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking) return need_bell(pipe.bell);
+    if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking)
+      return need_event(pipe.event_count);
     if (!nonblocking && pipe.kept_from(actor()) > 0) return kNotOurTurn;
     Process* writer = nonblocking ? nullptr : busy_writer(pipe);
     if (writer && hang_backs++ < (writer->checkpoint->of_threads ? kMostHangBacks : 1) &&
         std::exchange(writer_was_at, writer->last_record) != writer->last_record) {
       pipe.stretch();
-      hang_back = writer->rest_bell.listen();
+      hang_back = writer->came_to_rest.prepare_wait();
       return kWriterIsBusy;
     }
     const size_t size = std::min<uint64_t>(bytes.size(), pipe.unread());
@@ -266,7 +267,7 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
       nonblocking |= flags & MSG_DONTWAIT;
       if (!pipe.has_readers())
         return pipe.observe_readers_gone(actor()) ? -EPIPE : need_checkpoint();
-      if (pipe.room() < least) return nonblocking ? -EAGAIN : need_bell(pipe.bell);
+      if (pipe.room() < least) return nonblocking ? -EAGAIN : need_event(pipe.event_count);
       const size_t size = std::min<uint64_t>(bytes.size() - done, pipe.room());
       pipe.write(actor(), bytes.subspan(done, size));
       return size;

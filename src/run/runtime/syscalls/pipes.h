@@ -1,6 +1,6 @@
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 
@@ -11,7 +11,7 @@ long read_pipe(int fd, std::span<char> bytes, int flags = 0);
 long write_pipe(int fd, std::span<const char> bytes, int flags = 0);
 long unread_in_pipe(int fd);
 
-// Part of a step: which of POLLIN, POLLOUT, POLLHUP and POLLERR hold.
+// Under the job's lock: which of POLLIN, POLLOUT, POLLHUP and POLLERR hold.
 long pipe_events(int fd, short wanted);
 // Hands the pipe to the kernel, for a call that only the kernel can make on it.
 long make_pipe_real(int fd);

@@ -23,10 +23,10 @@ void stop_polling() {
   }
 }
 
-// Returns how many pipes are ready. If none is, and we `will_sleep`, asks to be poked.
+// Returns how many pipes are ready. If none is, and we `will_sleep`, asks to be woken.
 // A lone pipe counts as empty for as long as it is `kept` for another reader.
 long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep, Time& kept) {
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     long ready = 0;
     uint64_t watched = 0;
     for (pollfd& polled : fds) {
@@ -111,7 +111,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
   if (ready == 0) {
     result = sleep_on(theirs, timeout, kept ?: any_pipe ? to_time(kLookAgain) : 0, mask);
     if (any_pipe && may_sleep) {
-      const Turn turn;
+      const JobLock lock;
       stop_polling();
     }
   } else if (any_theirs) {

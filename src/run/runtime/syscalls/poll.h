@@ -1,10 +1,11 @@
-// Waiting for descriptors: the kernel watches its own, and a poke tells of the job's pipes.
+// Waiting for descriptors: the kernel watches its own, and the wake signal tells of the job's
+// pipes.
 #pragma once
 
 #include <poll.h>
 #include <sys/epoll.h>
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

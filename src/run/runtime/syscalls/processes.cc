@@ -47,12 +47,12 @@ long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* c
 long bear_child(bool borrows_memory, Process*& child, auto then) {
   int tries = 0;
   bool wants_checkpoint = false;
-  return patiently([&]() -> long {
+  return retry_until_ready([&]() -> long {
     // Until it calls execve a vfork child runs in our memory, where a wrong guess could leave its
     // mark. So its guesses are ours, and go back to our checkpoint.
     if (std::exchange(wants_checkpoint, false)) checkpoint_in_advance(false);
-    const Turn turn;
-    AHEAD_PASS(admit_step());
+    const JobLock lock;
+    AHEAD_PASS(admit_attempt());
     Processes& processes = job().processes;
     if (borrows_memory && processes.cut_waits)
       return need_progress("a cut between spawns", processes.cut_done);
@@ -65,7 +65,7 @@ long bear_child(bool borrows_memory, Process*& child, auto then) {
     child->spawning = child->holds_up_cuts = borrows_memory;
     processes.spawning += borrows_memory;
     processes.holding_up_cuts += borrows_memory;
-    if (!borrows_memory) actor().seal(*child, job().journal.tail());
+    if (!borrows_memory) actor().expire_checkpoint(*child, job().journal.tail());
     program().forked_lately = !borrows_memory || job().has_spare_cores;
     program().spawns += borrows_memory;
     then();
@@ -75,7 +75,7 @@ long bear_child(bool borrows_memory, Process*& child, auto then) {
 
 // Returns the child's pid, or the error.
 long finish_birth(Process& child, long real_pid) {
-  const Turn turn;
+  const JobLock lock;
   Processes& processes = job().processes;
   child.being_born = false;
   processes.name(child);
@@ -153,7 +153,8 @@ long spawn_child(void* stack) {
   return finish_birth(*child, pid);
 }
 
-// Part of a step. The supervisor hands orphans on only once their parent's end has been released.
+// Needs the job's lock. The supervisor hands orphans on only once their parent's end has been
+// released.
 long await_fate_of(const Process* parent) {
   const bool ending = parent && parent->state != Process::State::running &&
                       parent->life.at() > job().journal.released;
@@ -163,8 +164,8 @@ long await_fate_of(const Process* parent) {
 long set_death_signal(unsigned long signal) {
   if (signal > 64 || (signal && bit_of(static_cast<int>(signal)) & kReservedSignals))
     return -EINVAL;
-  AHEAD_PASS(settle("a signal for the parent's end"));
-  return step([&]() -> long {
+  AHEAD_PASS(wait_until_committed("a signal for the parent's end"));
+  return with_job_lock([&]() -> long {
     AHEAD_PASS(await_fate_of(process().parent));
     process().death_signal = static_cast<int>(signal);
     return 0;
@@ -191,7 +192,7 @@ long sys_exit_group(int status) {
   // The parent can be told at once, unless it may expect the kernel to have closed something.
   if (!touches_outside()) {
     const rusage usage = own_usage();
-    const Turn turn;
+    const JobLock lock;
     process().usage = usage;
     if (program().is_threaded()) {
       process().drop_pollers();
@@ -217,7 +218,7 @@ long sys_set_tid_address(int* address) {
 }
 
 long sys_getppid() {
-  return step([]() -> long {
+  return with_job_lock([]() -> long {
     Process* parent = process().parent;
     if (&process() == job().first_process) return job().settings.supervisor;
     if (!parent || parent->state == Process::State::running) return parent ? parent->pid : 1;
@@ -243,7 +244,7 @@ long sys_prctl(const Words& call) {
     case PR_GET_PDEATHSIG:
       return give(answer, process().death_signal);
     case PR_SET_CHILD_SUBREAPER:
-      AHEAD_PASS(settle("adopting orphans"));
+      AHEAD_PASS(wait_until_committed("adopting orphans"));
       process().adopts_orphans = call.arguments[1] != 0;
       return 0;
     case PR_GET_CHILD_SUBREAPER:

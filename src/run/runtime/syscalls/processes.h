@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

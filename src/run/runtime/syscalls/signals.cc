@@ -19,7 +19,7 @@ constexpr uint64_t kStops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) 
 long signal_self(pid_t real_tid, int signal) {
   if (signal < 0 || signal > 64 || (signal && bit_of(signal) & kReservedSignals)) return -EINVAL;
   if (signal && bit_of(signal) & kStops)
-    AHEAD_PASS(recall_before_stopping(process().pid) ?: settle("stopping"));
+    AHEAD_PASS(recall_before_stopping(process().pid) ?: wait_until_committed("stopping"));
   if (signal) process().raised |= bit_of(signal);
   const pid_t me = program().real_pid;
   return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
@@ -28,7 +28,7 @@ long signal_self(pid_t real_tid, int signal) {
 // Under the job's lock, so that a rollback finds it either pending or logged.
 long take_pending(uint64_t wanted, siginfo_t& got) {
   const timespec at_once{};
-  const Turn turn;
+  const JobLock lock;
   const long signal = sys(SYS_rt_sigtimedwait, &wanted, &got, &at_once, sizeof wanted);
   if (signal > 0) log_arrival(got, Arrival::Met::by_waiting);
   return signal;
@@ -43,13 +43,13 @@ void withdraw_stop(Process& process) {
 // A signal is sent under the job's lock, so that no process dies or stops while holding it.
 long signal_other(pid_t pid, int signal) {
   for (;;) {
-    if (signal != 0) AHEAD_PASS(settle("a signal"));
-    constexpr long kUnsettled = 1;
-    const long result = step([&]() -> long {
+    if (signal != 0) AHEAD_PASS(wait_until_committed("a signal"));
+    constexpr long kUncommitted = 1;
+    const long result = with_job_lock([&]() -> long {
       Process* target = job().processes.find(pid);
       if (!target) return sys(SYS_kill, pid, signal);
       if (!target->life.observe(actor())) return need_checkpoint();
-      if (signal != 0 && !is_settled()) return kUnsettled;
+      if (signal != 0 && !is_committed()) return kUncommitted;
       if (target->state == Process::State::reaped) return -ESRCH;
       if (signal && bit_of(signal) & kReservedSignals) return -EINVAL;
       if (signal != 0) await_wakeups();
@@ -59,19 +59,19 @@ long signal_other(pid_t pid, int signal) {
         target->checkpoint->signals_due |= bit_of(signal) & target->raised;
       return target->real_pid ? sys(SYS_kill, target->real_pid, signal) : 0;
     });
-    if (result != kUnsettled) return result;
+    if (result != kUncommitted) return result;
   }
 }
 
 long signal_group(pid_t group, int signal) {
-  if (signal != 0) AHEAD_PASS(settle("a signal"));
+  if (signal != 0) AHEAD_PASS(wait_until_committed("a signal"));
   group = real_group(group);
   const auto own = static_cast<pid_t>(sys(SYS_getpgid, 0));
   const bool includes_us = group == 0 || group == own;
   if (includes_us && (signal == SIGKILL || signal == SIGSTOP))
     return ask_supervisor({.kind = Note::Kind::signal_group, .group = own, .signal = signal},
                           "a signal");
-  const Turn turn;
+  const JobLock lock;
   if (signal != 0) await_wakeups();
   if (signal == SIGCONT) {
     const pid_t known = job().processes.groups.known(group ?: own);
@@ -191,7 +191,7 @@ long translate_pid(long& id) {
     id = ours->real_tid;
     return 0;
   }
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     Process* named = job().processes.find(pid);
     if (!named) return 0;
     if (!named->life.observe(actor())) return need_checkpoint();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "run/runtime/kernel/signals.h"
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

@@ -31,7 +31,7 @@ long prepare_address(long pointer, size_t length, bool must_exist) {
   // Every look-up of a user first tries a daemon that is seldom there. That need not wait.
   Target target;
   if (must_exist) AHEAD_PASS(find(AT_FDCWD, path, 0, target));
-  AHEAD_PASS(settle_files("a socket"));
+  AHEAD_PASS(wait_until_files_committed("a socket"));
   return path[0] == '/' ? 0 : enter_real_cwd();
 }
 
@@ -47,14 +47,14 @@ long make_passable(int& fd, std::span<int> to_close, size_t& closing) {
     return -EOPNOTSUPP;
   }
   AHEAD_PASS(await_verdict());
-  if (const Turn turn; file.kind == Descriptor::Kind::local) {
+  if (const JobLock lock; file.kind == Descriptor::Kind::local) {
     share_description(descriptor(fd));
     file.shared->may_be_mapped = true;
   }
   AHEAD_PASS(recall_loans(file));
   uint64_t offset;
   AHEAD_PASS(current_offset(fd, offset));
-  AHEAD_PASS(settle_files("passing a descriptor"));
+  AHEAD_PASS(wait_until_files_committed("passing a descriptor"));
   if (file.kind == Descriptor::Kind::share) {
     Path path;
     set_path_by_inode(path, file.ino);
@@ -90,7 +90,7 @@ long require_socket(int fd) {
   return is_hidden(fd) ? -EBADF : descriptor(fd).is_ours() ? -ENOTSOCK : 0;
 }
 
-// Part of a step. Null if the supervisor can take no more descriptors just now.
+// Needs the job's lock. Null if the supervisor can take no more descriptors just now.
 Outlet* open_inlet(int fd) {
   struct stat status;
   sys(SYS_fstat, fd, &status);
@@ -105,7 +105,7 @@ long sys_socketpair(int domain, int type, int protocol, int* ends) {
   AHEAD_PASS(sys(SYS_socketpair, domain, type, protocol, ends));
   OwnedFd one(ends[0]), other(ends[1]);
   Descriptor first, second;
-  AHEAD_PASS(step([&] {
+  AHEAD_PASS(with_job_lock([&] {
     if ((type & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) != SOCK_STREAM || job().outlets.is_half_full())
       return 0;
     Outlet* const inlets[] = {open_inlet(ends[0]), open_inlet(ends[1])};
@@ -171,7 +171,7 @@ long sys_sendto(const Words& call) {
                                                 : -EFAULT;
   AHEAD_PASS(require_socket(fd));
   AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5]), true));
-  if (as_write && !is_settled() && descriptor(fd).kind == Descriptor::Kind::outside) {
+  if (as_write && !is_committed() && descriptor(fd).kind == Descriptor::Kind::outside) {
     const long held = hold_stream_write(fd, descriptor(fd), bytes);
     if (held != -EWOULDBLOCK) return held;
   }

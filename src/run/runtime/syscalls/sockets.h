@@ -2,7 +2,7 @@
 
 #include <sys/socket.h>
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

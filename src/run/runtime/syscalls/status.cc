@@ -25,7 +25,7 @@ long get_status(Target& target) {
                : 0;
   }
   if (job().overlay.is_mapped(target.inode.ino)) {
-    AHEAD_PASS(settle_files("a mapped file"));
+    AHEAD_PASS(wait_until_files_committed("a mapped file"));
     target.use_mount();
     return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);
   }
@@ -261,14 +261,14 @@ long sys_statfs(const Words& call) {
   auto& space = job().space;
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!writable(answer)) return -EFAULT;
-  if (const Turn turn; space.asked != 0 && read_clock() - space.asked < kFreshFor &&
-                       (call.number == SYS_fstatfs || !space.is_from_daemon)) {
+  if (const JobLock lock; space.asked != 0 && read_clock() - space.asked < kFreshFor &&
+                          (call.number == SYS_fstatfs || !space.is_from_daemon)) {
     *answer = space.answer;
     return 0;
   }
   const Time start = read_clock();
   AHEAD_PASS(sys(SYS_statfs, job().settings.mount.c_str(), answer));
-  const Turn turn;
+  const JobLock lock;
   space = {.asked = read_clock(), .answer = *answer};
   job().statistics.waits["free space"].total += space.asked - start;
   return 0;

@@ -1,7 +1,7 @@
 // One table classifies every system call. One that is not in it waits.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

@@ -56,13 +56,13 @@ long wait_for(const Wanted& wanted, Report& report) {
   bool reaped = false;
   const Position began = process().adopts_orphans ? job().journal.published() : 0;
   if (!(wanted.options & WNOHANG)) checkpoint_while_idle();
-  AHEAD_PASS(step([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() -> long {
     Process& me = process();
     bool any;
     Process* child = find_report(wanted, any);
     // An orphan may be on its way.
     if (!any && job().journal.released < began) return need_progress("adopting orphans");
-    if (!child && any) return wanted.options & WNOHANG ? 0 : need_bell(me.child_bell);
+    if (!child && any) return wanted.options & WNOHANG ? 0 : need_event(me.child_events);
     if (!child)
       return !me.reaps_automatically || me.child_exits.observe(actor()) ? -ECHILD
                                                                         : need_checkpoint();
@@ -70,7 +70,7 @@ long wait_for(const Wanted& wanted, Report& report) {
     if (child->state == Process::State::running) {
       // Taking the news of a stop is not undone, so it waits as input from outside does.
       if (actor().speculative()) return need_progress("a stopped child");
-      actor().seal();
+      actor().expire_checkpoint();
       report = {child->pid, child->job_status};
       if (!keeps) {
         child->job_status = 0;

@@ -173,8 +173,8 @@ long read_saved(const Tree& tree, std::span<char> bytes, uint64_t offset, Progre
   return size;
 }
 
-// See Program::still. Having settled, we may count any change that the overlay has as later than
-// this look. kAgain if the bytes cannot be had this way.
+// See Program::still. Having waited until all is committed, we may count any change that the
+// overlay has as later than this look. kAgain if the bytes cannot be had this way.
 long read_still(Ino ino, std::span<char> bytes, uint64_t offset) {
   auto& still = program().still;
   if (still.ino != ino) {
@@ -206,7 +206,7 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
   // size.
   Room room(bytes);
   if (bytes.size() <= 2 * kPage && job().overlay.might_have(ino)) room.fit(bytes.size());
-  const long result = patiently([&]() -> long {
+  const long result = retry_until_ready([&]() -> long {
     if (thread().need.miss.offset != stuck_at) {
       tries = 0;
       stuck_at = thread().need.miss.offset;
@@ -221,10 +221,10 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
     }
     if (job().overlay.might_have(ino)) {
       room.fit(bytes_from(offset, inode.size));
-      const Turn turn;
+      const JobLock lock;
       if (Overlay::Node* node = job().overlay.find(ino)) {
         if (!in_overlay || version != node->now.content_version)
-          AHEAD_PASS(know_in_turn(ino, Aspect::content, inode));
+          AHEAD_PASS(know_locked(ino, Aspect::content, inode));
         version = node->now.content_version;
         in_overlay = true;
         return read_patched(*node, room, offset, done);

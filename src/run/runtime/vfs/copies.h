@@ -1,7 +1,7 @@
 // A process's part in keeping one copy of everything: see run/state/copies.h.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 
@@ -10,13 +10,13 @@ void note_reading(Ino file);
 // only of what their writers, or the writers of pipes, have read.
 void pass_on_readings();
 
-// Part of a step that has held a write to a local file.
+// Under the job's lock, for a call that has held a write to a local file.
 inline void note_local_copy(bool is_temporary) {
   (is_temporary ? actor().copies.temporary : actor().copies.local) = actor().horizon;
   if (is_temporary) program().temp_horizon = actor().horizon;
 }
 
-// Parts of a step, before the change is journaled. `empties` is for Change::empties.
+// Under the job's lock, before the change is journaled. `empties` is for Change::empties.
 long put_behind_copies(const Mutation& mutation, const Plan& plan, std::optional<Version>& empties);
 long put_behind_copies(const Mutation& write);
 

@@ -9,7 +9,7 @@ namespace ahead::run {
 // `path` is how the program named it, if it did.
 long enter_folder(Target& folder, const char* path);
 long get_cwd(Path& path);
-// For the few things that only the kernel can do relative to it. The process must be settled.
+// For the few things that only the kernel can do relative to it. It follows wait_until_committed().
 long enter_real_cwd();
 
 }  // namespace ahead::run

@@ -19,10 +19,10 @@ bool is_behind_hot_name(Ino file) {
 long need_inode(Ino ino) { return need_cached({.kind = Miss::Kind::inode, .ino = ino}); }
 
 // A change to one aspect does not tie those who rely on another to its maker.
-const Mark* mark_for(const Overlay::Node* node, Aspect aspect) {
+const WriterStamp* stamp_for(const Overlay::Node* node, Aspect aspect) {
   const bool changed = node && (node->saved.ino == Ino::none ||
                                 version_of(node->now, aspect) != version_of(node->saved, aspect));
-  return changed ? &node->mark : nullptr;
+  return changed ? &node->stamp : nullptr;
 }
 
 std::optional<Ino> cached_name(Ino folder, std::string_view name) {
@@ -47,22 +47,22 @@ bool guess_quickly(const Guess& guess, Key key, Position after) {
   return guesses && actor().may_guess() && guesses->try_to_add(guess, after) && (memo.note(), true);
 }
 
-long guess_in_turn(const Guess& guess, const Mark* overlay_mark) {
+long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   Process& me = actor();
   const Key key = key_of(guess);
-  if (!overlay_mark && GuessMemo(key, guess.value).seen()) return 0;
+  if (!overlay_stamp && GuessMemo(key, guess.value).seen()) return 0;
   if (!me.may_guess()) return need_checkpoint();
-  me.guess(thread().number, guess, overlay_mark != nullptr);
-  if (overlay_mark) {
-    overlay_mark->seal(me);
-    me.copies.learn(overlay_mark->copies());
+  me.guess(thread().number, guess, overlay_stamp != nullptr);
+  if (overlay_stamp) {
+    overlay_stamp->expire_makers_checkpoint(me);
+    me.copies.learn(overlay_stamp->copies());
   } else {
     GuessMemo(key, guess.value).note();
   }
   return 0;
 }
 
-long peek_in_turn(Ino ino, Inode& inode) {
+long peek_locked(Ino ino, Inode& inode) {
   if (const Overlay::Node* node = job().overlay.find(ino)) {
     inode = node->now;
     return 0;
@@ -70,23 +70,23 @@ long peek_in_turn(Ino ino, Inode& inode) {
   return program().cache.find_inode(ino, inode) ? 0 : need_inode(ino);
 }
 
-long know_in_turn(Ino ino, Aspect aspect, Inode& inode) {
-  AHEAD_PASS(peek_in_turn(ino, inode));
+long know_locked(Ino ino, Aspect aspect, Inode& inode) {
+  AHEAD_PASS(peek_locked(ino, inode));
   Overlay::Node* node = job().overlay.find(ino);
   if (node && aspect != Aspect::access) node->version_seen = true;
-  return guess_in_turn({.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)},
-                       mark_for(node, aspect));
+  return guess_locked({.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)},
+                      stamp_for(node, aspect));
 }
 
-long know_name_in_turn(Ino folder, std::string_view name, std::string_view path, Ino& found) {
+long know_name_locked(Ino folder, std::string_view name, std::string_view path, Ino& found) {
   const Overlay::Node* node = job().overlay.find(folder);
-  const Mark* mark = nullptr;
+  const WriterStamp* stamp = nullptr;
   if (node && name == "..") {
     found = node->now.parent;
-    if (found != node->saved.parent) mark = &node->mark;
+    if (found != node->saved.parent) stamp = &node->stamp;
   } else if (const Overlay::Name* changed = node ? job().overlay.find(folder, name) : nullptr) {
     found = changed->leads_to;
-    mark = &changed->mark;
+    stamp = &changed->stamp;
   } else if (node && node->saved.ino == Ino::none) {
     found = Ino::none;
   } else if (const std::optional<Ino> cached = cached_name(folder, name)) {
@@ -95,7 +95,7 @@ long know_name_in_turn(Ino folder, std::string_view name, std::string_view path,
     return name == ".." ? need_inode(folder)
                         : need_cached({.kind = Miss::Kind::name, .ino = folder}, path);
   }
-  return guess_in_turn({Aspect::name, folder, name, static_cast<uint64_t>(found)}, mark);
+  return guess_locked({Aspect::name, folder, name, static_cast<uint64_t>(found)}, stamp);
 }
 
 bool must_ask(Key key) {
@@ -105,7 +105,7 @@ bool must_ask(Key key) {
 }
 
 long fetch_fresh(Miss miss, std::string_view path) {
-  AHEAD_PASS(settle("a file that keeps changing"));
+  AHEAD_PASS(wait_until_committed("a file that keeps changing"));
   miss.fresh = true;
   need_cached(miss, path);
   return satisfy_need();
@@ -113,7 +113,7 @@ long fetch_fresh(Miss miss, std::string_view path) {
 
 long peek(Ino ino, Inode& inode) {
   if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) return 0;
-  return step([&] { return peek_in_turn(ino, inode); });
+  return with_job_lock([&] { return peek_locked(ino, inode); });
 }
 
 bool peek_at_folder(Ino ino, Inode& inode) {
@@ -126,14 +126,15 @@ long know(Ino ino, Aspect aspect, Inode& inode) {
   const Key key = key_of(ino, aspect);
   const bool hot = must_ask(key) || is_behind_hot_name(ino);
   if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
-  // We have settled, so any change that the overlay still has can count as later than this look.
+  // All that we depend on is committed, so any change that the overlay still has can count as later
+  // than this look.
   if (hot && aspect == Aspect::attributes && program().cache.find_inode(ino, inode)) return 0;
   const Position after = job().journal.published();
   if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) {
     const Guess guess{.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)};
     if (hot || guess_quickly(guess, key, after)) return 0;
   }
-  return step([&] { return know_in_turn(ino, aspect, inode); });
+  return with_job_lock([&] { return know_locked(ino, aspect, inode); });
 }
 
 long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found) {
@@ -149,7 +150,7 @@ long know_name(Ino folder, std::string_view name, std::string_view path, Ino& fo
       if (hot || guess_quickly(guess, key, after)) return 0;
     }
   }
-  return step([&] { return know_name_in_turn(folder, name, path, found); });
+  return with_job_lock([&] { return know_name_locked(folder, name, path, found); });
 }
 
 }  // namespace ahead::run

@@ -2,7 +2,7 @@
 // answered from them is journaled as a guess.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 
@@ -18,11 +18,11 @@ long know_name(Ino folder, std::string_view name, std::string_view path, Ino& fo
 // fact.
 bool guess_quickly(const Guess& guess, Key key, Position after);
 
-// The first three again, as parts of a step.
-long peek_in_turn(Ino ino, Inode& inode);
-long know_in_turn(Ino ino, Aspect aspect, Inode& inode);
-long know_name_in_turn(Ino folder, std::string_view name, std::string_view path, Ino& found);
-long guess_in_turn(const Guess& guess, const Mark* overlay_mark);
+// The first three again, for callers that hold the job's lock.
+long peek_locked(Ino ino, Inode& inode);
+long know_locked(Ino ino, Aspect aspect, Inode& inode);
+long know_name_locked(Ino folder, std::string_view name, std::string_view path, Ino& found);
+long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp);
 
 // True if the fact is hot, or the process is wary.
 bool must_ask(Key key);

@@ -2,7 +2,7 @@
 // of which the job has changed nothing.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

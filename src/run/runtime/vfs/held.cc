@@ -48,7 +48,7 @@ long find_outlet(int fd, FileId id, Outlet::Kind kind, Outlet*& outlet) {
 void note_direct_change(FileId id) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (!job().outlets.might_have(id)) return;
-  const Turn turn;
+  const JobLock lock;
   Outlet* outlet = job().outlets.find(id);
   if (outlet && outlet->kind == Outlet::Kind::file) outlet->outdated = true;
 }
@@ -64,7 +64,7 @@ Output& hold(Output::Action action, Outlet* outlet, std::string_view data) {
   if (outlet) outlet->last_use = output.at;
   if (outlet && !S_ISREG(outlet->status.st_mode)) return output;
   output.time = read_clock(CLOCK_REALTIME);
-  if (outlet) outlet->mark.affect(output);
+  if (outlet) outlet->stamp.affect(output);
   if (!outlet || outlet->kind == Outlet::Kind::file) journal.last_local = output.at;
   return output;
 }
@@ -84,7 +84,7 @@ void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bo
 
 long await_held_streams() {
   return job().journal.last_sent > job().journal.released
-             ? settle("held output to a socket, FIFO or terminal")
+             ? wait_until_committed("held output to a socket, FIFO or terminal")
              : 0;
 }
 
@@ -93,18 +93,18 @@ long stream_offset(int fd, const Descriptor& stream) {
   if (offset < 0 || !job().outlets.might_have(stream.id)) return offset;
   // It asks where its own output ended, and an outsider may yet write before that.
   if (program().has_held_output)
-    return settle("where an append ended") ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
-  return step([&]() -> long {
+    return wait_until_committed("where an append ended") ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
+  return with_job_lock([&]() -> long {
     Outlet* outlet = job().outlets.find(stream.id);
     if (!outlet || outlet->kind != Outlet::Kind::stream) return sys(SYS_lseek, fd, 0, SEEK_CUR);
-    return outlet->mark.observe(actor())
+    return outlet->stamp.observe(actor())
                ? static_cast<long>(outlet->saved_size + outlet->held_bytes)
                : need_checkpoint();
   });
 }
 
 long hold_append_mode(int fd, Descriptor& stream) {
-  AHEAD_PASS(step([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() -> long {
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, stream.id, Outlet::Kind::stream, outlet));
     hold(Output::Action::append_from_now, outlet);
@@ -127,7 +127,7 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
   }
   if (bytes.size() > room || !readable(bytes.data(), bytes.size())) return -EWOULDBLOCK;
   const bool would_be_taken = !inherited || takes_output(fd);
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     const Outlet* known = job().outlets.find(id);
     if (job().outlets.is_broken(id) || (known && known->held_bytes > room - bytes.size()))
       return -EWOULDBLOCK;

@@ -1,7 +1,7 @@
-// Puts output in the journal. These are parts of a step.
+// Puts output in the journal. These need the job's lock.
 #pragma once
 
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 

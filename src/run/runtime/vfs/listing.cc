@@ -70,10 +70,10 @@ long try_to_list(Ino folder, Ino parent, bool confirmed) {
   size_t bytes = cached ? cached->bytes : 0;
   AHEAD_PASS(builder.reserve(bytes));
 
-  const Turn turn;
-  AHEAD_PASS(admit_step());
+  const JobLock lock;
+  AHEAD_PASS(admit_attempt());
   Inode inode;
-  AHEAD_PASS(peek_in_turn(folder, inode));
+  AHEAD_PASS(peek_locked(folder, inode));
   const Overlay::Node* node = job().overlay.find(folder);
   const Version least = node ? node->saved.content_version : inode.content_version;
   if (node && node->saved.ino == Ino::none) {
@@ -84,8 +84,8 @@ long try_to_list(Ino folder, Ino parent, bool confirmed) {
   }
   if (node || !confirmed) {
     const Version version = node ? inode.content_version : cached->version;
-    AHEAD_PASS(guess_in_turn({.aspect = Aspect::content, .ino = folder, .value = version},
-                             node ? &node->mark : nullptr));
+    AHEAD_PASS(guess_locked({.aspect = Aspect::content, .ino = folder, .value = version},
+                            node ? &node->stamp : nullptr));
   }
   if (node) {
     for (const Overlay::Name& name : node->names) bytes += sizeof(ListedName) + name.length + 8;
@@ -133,7 +133,7 @@ long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries)
     if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::listing, .ino = folder}));
     Inode inode;
     AHEAD_PASS(peek(folder, inode));
-    AHEAD_PASS(patiently([&] { return try_to_list(folder, inode.parent, hot); }));
+    AHEAD_PASS(retry_until_ready([&] { return try_to_list(folder, inode.parent, hot); }));
     AHEAD_PASS(await_verdict());
     std::ranges::sort(Builder::entries(), {}, &FolderEntry::cookie);
     program().listing.folder = folder;

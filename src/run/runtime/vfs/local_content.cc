@@ -9,17 +9,17 @@
 namespace ahead::run {
 namespace {
 
-// Part of a step. Leaves `outlet` null if nothing is held for the file.
+// Needs the job's lock. Leaves `outlet` null if nothing is held for the file.
 long observe_file(FileId id, Outlet*& outlet) {
   outlet = job().outlets.find(id);
   if (!outlet) return 0;
   if (outlet->kind != Outlet::Kind::file) return need_progress("reading the job's own output");
   if (outlet->outdated) return need_progress("a file that is written in two ways");
-  return outlet->mark.observe(actor()) ? 0 : need_checkpoint();
+  return outlet->stamp.observe(actor()) ? 0 : need_checkpoint();
 }
 
-// Part of a step. If an outsider has changed the file's size, only the kernel will know what comes
-// of that and the held writes.
+// Needs the job's lock. If an outsider has changed the file's size, only the kernel will know what
+// comes of that and the held writes.
 long notice_outsiders(Outlet& outlet, const Target& target) {
   const bool is_private = target.held || outlet.loan || descriptor(target.fd).is_temporary;
   if (is_private || outlet.outdated ||
@@ -39,7 +39,7 @@ constexpr size_t kLargestHeldRead = 1 * kMiB;  // it is copied under the job's l
 long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
   Room room(bytes);
   room.fit(64 * kKiB);
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     Outlet* outlet;
     AHEAD_PASS(observe_file(id, outlet));
     if (!outlet) return kNothingHeld;
@@ -57,7 +57,7 @@ long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
 }
 
 bool must_hold(const Descriptor& file) {
-  return !is_settled() || job().outlets.might_have(file.id);
+  return !is_committed() || job().outlets.might_have(file.id);
 }
 
 // A folder's times show the held names that the process may know of. Every compiler looks at the
@@ -65,14 +65,14 @@ bool must_hold(const Descriptor& file) {
 long add_held_names(Target& folder) {
   const FileId id = FileId::of(folder.status);
   if (!job().outlets.might_have_names_in(id)) return 0;
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     LocalName* last = job().outlets.last_name_in(id, [&](const LocalName& name) {
-      const Process* maker = name.mark.maker();
+      const Process* maker = name.stamp.maker();
       if (!maker || maker->shares_fate_of(actor())) return true;
       return id != job().settings.temp_folder_id && name.at <= actor().horizon;
     });
     if (!last) return 0;
-    if (!last->mark.observe(actor())) return need_checkpoint();
+    if (!last->stamp.observe(actor())) return need_checkpoint();
     for (timespec* time : {&folder.status.st_mtim, &folder.status.st_ctim})
       *time = to_span(std::max(to_time(*time), last->time));
     return 0;
@@ -80,17 +80,17 @@ long add_held_names(Target& folder) {
 }
 
 long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
-  AHEAD_PASS(settle("writing a local file"));
+  AHEAD_PASS(wait_until_committed("writing a local file"));
   const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
   const long written = sys(SYS_pwritev2, fd, &part, 1, -1, 0, RWF_APPEND);
   note_direct_change(file.id);
   AHEAD_PASS(written);
   {
     // Under the lock, so that of two who share the description the later has the last word.
-    const Turn turn;
+    const JobLock lock;
     file.shared->appended.end = sys(SYS_lseek, fd, 0, SEEK_CUR);
   }
-  completely([&] { return set_offset(file, Description::kAtEnd); });
+  retry_on_restart([&] { return set_offset(file, Description::kAtEnd); });
   return written;
 }
 
@@ -103,17 +103,18 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes,
     long claimed;
     do {
       AHEAD_PASS(get_offset(file, at));
-      if (!is_settled()) return kRestart;  // the offset itself depends on a guess
+      if (!is_committed()) return kRestart;  // the offset itself depends on a guess
       claimed = set_offset(file, at + bytes.size(), at);
     } while (claimed == -EBUSY);
     AHEAD_PASS(claimed);
   }
-  AHEAD_PASS(settle("writing a local file"));
+  AHEAD_PASS(wait_until_committed("writing a local file"));
   const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
   const long written = sys(SYS_pwritev2, fd, &part, 1, at, 0, appends ? RWF_APPEND : 0);
   note_direct_change(file.id);
   if (!offset && static_cast<size_t>(written) != bytes.size()) {
-    completely([&] { return set_offset(file, at + std::max(written, 0L), at + bytes.size()); });
+    retry_on_restart(
+        [&] { return set_offset(file, at + std::max(written, 0L), at + bytes.size()); });
   }
   return written;
 }
@@ -133,7 +134,7 @@ long add_held_writes(Target& target) {
   // Programs ask for the status of their standard output to choose a buffer, and must not wait.
   const bool is_output = descriptor(target.fd).kind == Descriptor::Kind::inherited;
   Position output_until = 0;
-  const long result = step([&]() -> long {
+  const long result = with_job_lock([&]() -> long {
     AHEAD_PASS(still_true());
     Outlet* outlet = outlets.find(id);
     if (outlet && outlet->kind == Outlet::Kind::file) {
@@ -149,18 +150,18 @@ long add_held_writes(Target& target) {
     } else if (outlet && S_ISREG(status.st_mode) && !is_output) {
       output_until = outlet->last_use;
     } else if (outlet && S_ISREG(status.st_mode) && program().has_held_output) {
-      if (!outlet->mark.observe(actor())) return need_checkpoint();
+      if (!outlet->stamp.observe(actor())) return need_checkpoint();
       status.st_size = std::max<off_t>(status.st_size, outlet->saved_size + outlet->held_bytes);
     }
     Removal* removal = outlets.find_removal(id);
     if (!removal) return 0;
     if (!removal->of_only_name) return need_progress("counting a local file's links");
     status.st_nlink = 0;
-    return removal->mark.observe(actor()) ? 0 : need_checkpoint();
+    return removal->stamp.observe(actor()) ? 0 : need_checkpoint();
   });
   if (result < 0 || output_until == 0) return result;
   // As in `ahead run script > log`: only the kernel knows where the job's own output lands.
-  AHEAD_PASS(settle("reading the job's own output", output_until));
+  AHEAD_PASS(wait_until_committed("reading the job's own output", output_until));
   return sys(SYS_newfstatat, target.base, target.path, &status, target.at_flags());
 }
 
@@ -198,11 +199,11 @@ long hold_attributes(Target& target, AttributeChange change) {
   const mode_t mode = change.mode.value_or(status.st_mode);
   const bool opens_alike = status.st_uid == 0 || !((mode ^ status.st_mode) & (S_IRUSR | S_IWUSR));
   const Descriptor& file = descriptor(target.fd);
-  const bool writable = file.kind == Descriptor::Kind::local && file.may_write() && !is_settled();
+  const bool writable = file.kind == Descriptor::Kind::local && file.may_write() && !is_committed();
   if (!S_ISREG(status.st_mode) || !opens_alike || (mode | status.st_mode) & (S_ISUID | S_ISGID) ||
       (!writable && !job().outlets.might_have(id)) || status.st_uid != sys(SYS_geteuid))
     return kUseMount;
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     Outlet* outlet = job().outlets.find(id);
     if (!outlet && writable) AHEAD_PASS(find_outlet(target.fd, id, Outlet::Kind::file, outlet));
     if (!outlet || outlet->kind != Outlet::Kind::file) return kUseMount;
@@ -231,12 +232,13 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
                  std::optional<uint64_t> offset) {
   AHEAD_PASS(await_verdict());
   // It may have the file mapped, where a held write would not show.
-  if (program().had_shared_memory && must_hold(file)) AHEAD_PASS(settle_files("shared memory"));
+  if (program().had_shared_memory && must_hold(file))
+    AHEAD_PASS(wait_until_files_committed("shared memory"));
   if (!must_hold(file)) return write_now(fd, file, bytes, offset);
   const bool appends = file.flags() & O_APPEND;
   Description* through = offset ? nullptr : file.shared;
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
-  AHEAD_PASS(step([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
@@ -252,12 +254,12 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
 
 long resize_local(int fd, const Descriptor& file, uint64_t size) {
   if (!must_hold(file)) {
-    AHEAD_PASS(settle("writing a local file"));
+    AHEAD_PASS(wait_until_committed("writing a local file"));
     const long result = sys(SYS_ftruncate, fd, size);
     note_direct_change(file.id);
     return result;
   }
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
     Output& output = hold(Output::Action::patch, outlet);
@@ -270,10 +272,10 @@ long resize_local(int fd, const Descriptor& file, uint64_t size) {
 long sync_local(int fd, const Descriptor& file) {
   if (!must_hold(file)) return sys(SYS_fsync, fd);
   if (!file.may_write()) {
-    AHEAD_PASS(settle_files("fsync"));
+    AHEAD_PASS(wait_until_files_committed("fsync"));
     return sys(SYS_fsync, fd);
   }
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
     hold(Output::Action::sync, outlet);

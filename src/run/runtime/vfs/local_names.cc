@@ -47,7 +47,7 @@ long install_file(OwnedFd& fd, const struct stat& status, int flags, bool tempor
 // A file whose creation is held has no name yet, but the supervisor has it open.
 long open_held(const Target& target, int flags) {
   const FileId id = FileId::of(target.status);
-  const long theirs = step([&]() -> long {
+  const long theirs = with_job_lock([&]() -> long {
     const Outlet* outlet = job().outlets.find(id);
     if (!outlet) return kRestart;
     if (outlet->fd >= 0) return outlet->fd;
@@ -65,7 +65,7 @@ long open_held(const Target& target, int flags) {
     return sys(SYS_fstat, opened.get(), &status) == 0 && FileId::of(status) == id ? opened.keep()
                                                                                   : kRestart;
   }
-  const Turn turn;
+  const JobLock lock;
   return job().outlets.find(id) ? opened.get() : kRestart;
 }
 
@@ -81,7 +81,7 @@ bool is_being_changed(std::string_view name) {
 long change_now(std::span<Target* const> targets, const Words& call) {
   auto& names = job().local_names;
   {
-    const Turn turn;
+    const JobLock lock;
     for (const Target* target : targets) {
       if (is_being_changed(target->name)) return kRestart;
       if (!target->has_plain_name() || !job().outlets.might_have_name(target->name)) continue;
@@ -101,8 +101,8 @@ long change_now(std::span<Target* const> targets, const Words& call) {
 }
 
 long create_now(Target& target, int flags, mode_t mode, bool temporary) {
-  AHEAD_PASS(
-      settle_files(flags & O_EXCL ? "an exclusive create on local disk" : "creating a local file"));
+  AHEAD_PASS(wait_until_files_committed(flags & O_EXCL ? "an exclusive create on local disk"
+                                                       : "creating a local file"));
   OwnedFd opened(change_now(std::array{&target},
                             words(SYS_openat, target.base, target.path, flags & ~kOurFlags, mode)));
   AHEAD_PASS(opened.get());
@@ -126,7 +126,7 @@ bool a_folder_is_moving() {
   return mover && job().processes.find_real(mover);
 }
 
-// Part of a step: kRestart unless the name is still present, or still absent.
+// Under the job's lock: kRestart unless the name is still present, or still absent.
 long confirm_name(const Target& target, const Folder& folder) {
   if (target.folders_generation != job().plain_folders_generation || is_being_changed(target.name))
     return kRestart;
@@ -135,7 +135,7 @@ long confirm_name(const Target& target, const Folder& folder) {
   if (LocalName* name = job().outlets.find(folder.id(), target.name)) {
     if ((name->file != nullptr) != target.present) return kRestart;
     if (name->file && name->file->id != FileId::of(target.status)) return kRestart;
-    return name->mark.observe(actor()) ? 0 : need_checkpoint();
+    return name->stamp.observe(actor()) ? 0 : need_checkpoint();
   }
   const bool unchanged =
       job().journal.released == target.released && job().local_names.changes == target.name_changes;
@@ -151,10 +151,10 @@ long confirm_name(const Target& target, const Folder& folder) {
 [[gnu::noinline]] long find_held_name(Target& target) {
   const Folder folder(target);
   if (folder.error) return 0;
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     LocalName* name = job().outlets.find(folder.id(), target.name);
     if (!name) return 0;
-    if (!name->mark.observe(actor())) return need_checkpoint();
+    if (!name->stamp.observe(actor())) return need_checkpoint();
     target.held = true;
     target.present = name->file != nullptr;
     if (target.present) target.status = name->file->status;
@@ -203,11 +203,11 @@ long await_held_names(FileId folder) {
   if (!job().outlets.might_have_names_in(folder)) return 0;
   Position last;
   {
-    const Turn turn;
+    const JobLock lock;
     const LocalName* name = job().outlets.last_name_in(folder, [](auto&) { return true; });
     last = name ? name->at : 0;
   }
-  return last ? settle("listing a local folder with held names", last) : 0;
+  return last ? wait_until_committed("listing a local folder with held names", last) : 0;
 }
 
 long open_local_file(Target& target, int flags) {
@@ -242,7 +242,7 @@ long create_local_file(Target& target, int flags, mode_t mode) {
   // Nothing can confirm that an exclusive create will succeed, except where only the job makes
   // names. There the table of held names decides who was first, so every creation goes through it.
   const bool temporary = is_temporary(absolute.text());
-  const bool waits = !temporary && (flags & O_EXCL || (is_settled() && !target.held));
+  const bool waits = !temporary && (flags & O_EXCL || (is_committed() && !target.held));
   if (waits) return create_now(target, flags, mode, temporary);
 
   const Folder folder(target);
@@ -253,7 +253,7 @@ long create_local_file(Target& target, int flags, mode_t mode) {
   if (unnamed.get() == -EOPNOTSUPP) return create_now(target, flags, mode, temporary);
   AHEAD_PASS(unnamed.get());
   AHEAD_PASS(sys(SYS_fstat, unnamed.get(), &target.status));
-  AHEAD_PASS(step([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() -> long {
     AHEAD_PASS(confirm_name(target, folder));
     Outlet* outlet;
     AHEAD_PASS(find_outlet(unnamed.get(), FileId::of(target.status), Outlet::Kind::file, outlet));
@@ -281,17 +281,17 @@ long change_local(std::span<Target* const> targets, const Words& call, const cha
   const bool moves_folder = first.present && first.is_folder() &&
                             (call.number == SYS_unlinkat || call.number == SYS_renameat2);
   if (moves_folder)
-    AHEAD_PASS(step([&]() -> long {
+    AHEAD_PASS(with_job_lock([&]() -> long {
       if (a_folder_is_moving()) return need_progress("a local folder that is moving");
       return job().moving_folder = {program().real_pid, FileId::of(first.status)}, 0;
     }));
-  long result = settle_files(reason);
+  long result = wait_until_files_committed(reason);
   if (result == 0) result = change_now(targets, call);
   job().plain_folders_generation++;
   if (!moves_folder) return result;
-  const Turn turn;
+  const JobLock lock;
   job().moving_folder = {};
-  job().journal.progress.ring();
+  job().journal.progress.notify();
   return result;
 }
 
@@ -312,7 +312,7 @@ long hold_rename(Target& from, Target& to, unsigned flags) {
       (temporary ? left.id().device == entered.id().device : left.id() == entered.id() && !flags);
   if (!sure_to_succeed || !paths.append(std::string_view("\0", 1)) || !paths.append(second.text()))
     return kUseMount;
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     Outlets& outlets = job().outlets;
     if (job().journal.released != from.released) return kRestart;
     AHEAD_PASS(confirm_name(from, left));
@@ -337,12 +337,13 @@ long remove_local_file(Target& target) {
   Path absolute;
   const bool sure_to_succeed = may_change_name(target, folder) &&
                                absolute_local_path(target.base, target.path, absolute) == 0;
-  if (!sure_to_succeed || (is_settled() && !target.held)) {
-    AHEAD_PASS(sure_to_succeed ? settle("unlink") : settle_files("unlink"));
+  if (!sure_to_succeed || (is_committed() && !target.held)) {
+    AHEAD_PASS(sure_to_succeed ? wait_until_committed("unlink")
+                               : wait_until_files_committed("unlink"));
     job().plain_folders_generation += S_ISLNK(target.status.st_mode);
     return change_now(std::array{&target}, words(SYS_unlinkat, target.base, target.path, 0));
   }
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     AHEAD_PASS(confirm_name(target, folder));
     Output& output = hold(Output::Action::remove, nullptr, absolute.text());
     job().outlets.name(output, folder.id(), target.name);

@@ -13,11 +13,11 @@ class GuessingView final : public View {
   explicit GuessingView(bool insist) : insist_(insist) {}
 
   int get(Ino ino, Aspect relied_on, Inode& inode) override {
-    return -(is_hot(key_of(ino, relied_on)) ? kUseMount : know_in_turn(ino, relied_on, inode));
+    return -(is_hot(key_of(ino, relied_on)) ? kUseMount : know_locked(ino, relied_on, inode));
   }
   int find(Ino folder, std::string_view name, Ino& found) override {
     return -(is_hot(key_of(folder, name)) ? kUseMount
-                                          : know_name_in_turn(folder, name, name, found));
+                                          : know_name_locked(folder, name, name, found));
   }
   int parent_of(Ino folder, Ino& parent) override { return find(folder, "..", parent); }
 
@@ -31,7 +31,7 @@ class GuessingView final : public View {
 // checkpoint at every cut, and a write that the server refuses all the same ends the job.
 class TrustingView final : public View {
  public:
-  int get(Ino ino, Aspect, Inode& inode) override { return -peek_in_turn(ino, inode); }
+  int get(Ino ino, Aspect, Inode& inode) override { return -peek_locked(ino, inode); }
   int find(Ino, std::string_view, Ino&) override { return EINVAL; }
   int parent_of(Ino, Ino&) override { return EINVAL; }
 };
@@ -41,7 +41,7 @@ long adopt_inodes(const Plan& plan) {
   for (int i = 0; i < plan.touch_count; i++) {
     const Touch& touch = plan.touches[i];
     if (touch.role == Touch::Role::created || job().overlay.find(touch.ino)) continue;
-    AHEAD_PASS(peek_in_turn(touch.ino, saved[i]));
+    AHEAD_PASS(peek_locked(touch.ino, saved[i]));
   }
   for (const Inode& inode : saved) {
     if (inode.ino != Ino::none) job().overlay.adopt(inode);
@@ -59,7 +59,7 @@ long take_refusal(const Mutation& mutation) {
   if (actor().speculative()) return need_progress("a change that was refused");
   refusal = {};
   thread().cautious = true;
-  actor().seal();
+  actor().expire_checkpoint();
   return 0;
 }
 
@@ -69,10 +69,10 @@ Time share_time() { return read_clock(CLOCK_REALTIME) + job().settings.clock_off
 
 long mutate(Mutation& mutation, bool insist) {
   mutation.time = share_time();
-  return step([&]() -> long {
+  return with_job_lock([&]() -> long {
     if (OwnLocks::Held* held =
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
-      return held->mark.observe(actor()) ? -EAGAIN : need_checkpoint();
+      return held->stamp.observe(actor()) ? -EAGAIN : need_checkpoint();
     AHEAD_PASS(take_refusal(mutation));
     if (mutation.changes_bytes()) AHEAD_PASS(recall_loans(mutation.ino, true));
     if (mutation.changes_bytes()) note_own_write(mutation.ino);
@@ -112,7 +112,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
                  .ino = file.ino};
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
   AHEAD_PASS(await_verdict());
-  AHEAD_PASS(step([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     // Another process has changed its description since the call began.
     if (through && (appends ? !(file.flags() & O_APPEND) && !file.follows_end()

@@ -117,7 +117,7 @@ void Pipeline::confirm(const Pending& batch) {
     }
     for (const Inode& inode : batch.verdict.inodes) job().overlay.confirm(inode);
     job().journal.confirmed = batch.stretch.cut->at;
-    job().journal.progress.ring();
+    job().journal.progress.notify();
     parts_.checkpoints.collect(read_clock());
     lingering = parts_.checkpoints.take_lingering(awaits_clones);
   }

@@ -12,6 +12,8 @@ namespace ahead::run {
 // Makes and maps it, as job(). Returns its descriptor.
 Result<Fd> create_job_memory();
 
+inline namespace in_supervisor {
+
 // Holds the job's lock.
 class JobLock {
  public:
@@ -19,6 +21,8 @@ class JobLock {
   JobLock(const JobLock&) = delete;
   ~JobLock() { unlock_job(); }
 };
+
+}  // namespace in_supervisor
 
 // Returns once a child has died, and leaves it to be reaped.
 void await_death(pid_t child);

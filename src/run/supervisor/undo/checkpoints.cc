@@ -28,7 +28,7 @@ void Checkpoints::collect(Time now) {
       // One that keeps going back keeps its progress in ever smaller steps.
       if (now - checkpoint.noticed >= service >> 4 * process.setbacks ||
           process.state != Process::State::running)
-        process.seal();
+        process.expire_checkpoint();
       if (process.may_guess() || process.may_hear_from()) continue;
     }
     if (checkpoint.last_dependency > job().journal.confirmed) continue;
@@ -36,7 +36,7 @@ void Checkpoints::collect(Time now) {
     discard(checkpoint);
   }
   if (std::exchange(job().has_idle_cradles, false)) end_idle_cradles();
-  if (short_of_room && job().checkpoint_bytes < bytes_before) job().journal.progress.ring();
+  if (short_of_room && job().checkpoint_bytes < bytes_before) job().journal.progress.notify();
 }
 
 void Checkpoints::end_idle_cradles() {
@@ -77,7 +77,7 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
     process.signals_in_checkpoint = pending_signals(pid);
   if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);
   for (; signals; signals &= signals - 1) ::kill(pid, std::countr_zero(signals) + 1);
-  job().wakeups.poke({pid, pid});
+  job().wakeups.wake_thread({pid, pid});
 }
 
 void Checkpoints::dismiss(pid_t pid) {

@@ -29,7 +29,7 @@ void clone_from_cradles(std::span<Checkpoint* const> checkpoints) {
   }
   for (Cradle* cradle : cradles) {
     cradle->asked = 1;
-    ::kill(cradle->pid, kPokeSignal);
+    ::kill(cradle->pid, kWakeSignal);
   }
   for (Cradle* cradle : cradles) await_clones(*cradle);
   for (Checkpoint* checkpoint : checkpoints) {

@@ -124,7 +124,7 @@ class Rollback {
         if (!process->real_pid) job().processes.exit(*process, process->status);
       }
     }
-    job().journal.progress.ring();
+    job().journal.progress.notify();
     return rewinds_.size();
   }
 

@@ -1,4 +1,4 @@
-#include "run/runtime/kernel/turn.h"
+#include "run/runtime/kernel/waiting.h"
 
 #include <linux/futex.h>
 #include <poll.h>
@@ -14,7 +14,7 @@ extern "C" long guarded_syscall(const Words* call);
 
 namespace {
 
-long need(Need::Kind kind, const char* reason = nullptr, Bell::Ticket ticket = {}) {
+long need(Need::Kind kind, const char* reason = nullptr, EventCount::Ticket ticket = {}) {
   Need& needed = thread().need;
   needed.kind = kind;
   needed.reason = reason;
@@ -23,7 +23,7 @@ long need(Need::Kind kind, const char* reason = nullptr, Bell::Ticket ticket = {
 }
 
 // A wait of our own making. A signal that kills or stops still does; handlers must wait their turn.
-void stall(Bell::Ticket ticket, const char* reason) {
+void stall(EventCount::Ticket ticket, const char* reason) {
   Waits::Reason& account = job().statistics.waits[reason];
   const Time start = read_clock();
   process().waiting_for = &account;
@@ -40,9 +40,9 @@ class Asleep {
   Asleep() {
     prepare_for_nested_signals();
     process().asleep = true;
-    if (process().rest_bell.is_awaited()) {
-      const Turn turn;
-      process().rest_bell.ring();
+    if (process().came_to_rest.is_awaited()) {
+      const JobLock lock;
+      process().came_to_rest.notify();
     }
     unlock_program();
   }
@@ -59,7 +59,7 @@ const char* reason_for(const Miss& miss) {
 
 }  // namespace
 
-void Turn::sleep_for_lock() {
+void JobLock::sleep_for_lock() {
   const Time start = read_clock();
   job().lock.acquire(program().real_pid);
   job().statistics.waits["other processes of the job"].total += read_clock() - start;
@@ -76,12 +76,14 @@ long need_nothing() { return need(Need::Kind::nothing); }
 
 long need_checkpoint() { return need(Need::Kind::checkpoint); }
 
-long need_bell(Bell& bell) { return need(Need::Kind::bell, nullptr, bell.listen()); }
+long need_event(EventCount& event_count) {
+  return need(Need::Kind::event, nullptr, event_count.prepare_wait());
+}
 
 long need_loan_back() {
   job().journal.ask_for_cut(Journal::Urgency::urgent);
   return need(Need::Kind::loan, "a file that another process has mapped",
-              job().journal.progress.listen());
+              job().journal.progress.prepare_wait());
 }
 
 long need_progress(const char* reason) {
@@ -89,13 +91,13 @@ long need_progress(const char* reason) {
   return need_progress(reason, job().journal.progress);
 }
 
-long need_progress(const char* reason, Bell& bell) {
-  return need(Need::Kind::progress, reason, bell.listen());
+long need_progress(const char* reason, EventCount& event_count) {
+  return need(Need::Kind::progress, reason, event_count.prepare_wait());
 }
 
 long satisfy_need() {
   const Need& needed = thread().need;
-  const Bell::Ticket ticket = needed.ticket;
+  const EventCount::Ticket ticket = needed.ticket;
   switch (needed.kind) {
     case Need::Kind::nothing:
       break;
@@ -104,7 +106,7 @@ long satisfy_need() {
     case Need::Kind::cache:
       return ask_supervisor({.kind = Note::Kind::miss, .miss = needed.miss},
                             reason_for(needed.miss));
-    case Need::Kind::bell: {
+    case Need::Kind::event: {
       const long result =
           sleep_in(words(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
       if (result != -EINTR && result != kRestart) return 0;
@@ -121,7 +123,7 @@ long satisfy_need() {
   return 0;
 }
 
-long admit_step() {
+long admit_attempt() {
   if (thread().waits_at_end && actor().call_failed) return kRestart;
   Journal& journal = job().journal;
   if (journal.batch_is_full()) {
@@ -136,35 +138,35 @@ long admit_step() {
 long await_verdict() {
   if (!thread().waits_at_end) return 0;
   thread().waits_at_end = false;
-  return patiently([]() -> long {
-    const Turn turn;
+  return retry_until_ready([]() -> long {
+    const JobLock lock;
     Process& me = actor();
-    me.seal();
+    me.expire_checkpoint();
     if (me.call_failed.exchange(false)) return kRestart;
     return me.speculative() ? need_progress("a process that cannot be checkpointed") : 0;
   });
 }
 
-long settle(const char* reason, Position also) {
+long wait_until_committed(const char* reason, Position also) {
   AHEAD_PASS(await_verdict());
   Process& me = actor();
   const auto done = [&] { return std::max(me.horizon, also) <= job().journal.released; };
   if (done() && !me.checkpoint && me.start_was_seen) return 0;
-  return patiently([&]() -> long {
-    const Turn turn;
-    me.seal();
+  return retry_until_ready([&]() -> long {
+    const JobLock lock;
+    me.expire_checkpoint();
     if (me.checkpoint) job().journal.ask_for_cut(Journal::Urgency::due);
     return done() ? 0 : need_progress(reason);
   });
 }
 
-long settle_files(const char* reason) {
+long wait_until_files_committed(const char* reason) {
   Position last;
   {
-    const Turn turn;
+    const JobLock lock;
     last = std::max(job().journal.last_change, job().journal.last_local);
   }
-  return settle(reason, last);
+  return wait_until_committed(reason, last);
 }
 
 long ask_supervisor(Note note, const char* reason) {
@@ -175,12 +177,12 @@ long ask_supervisor(Note note, const char* reason) {
     sys(SYS_poll, &room, 1, -1);
   }
   for (;;) {
-    Bell::Ticket ticket;
+    EventCount::Ticket ticket;
     {
-      const Turn turn;
+      const JobLock lock;
       auto& answer = process().answer;
       if (answer.question == note.question) return -answer.error;
-      ticket = answer.bell.listen();
+      ticket = answer.event_count.prepare_wait();
     }
     stall(ticket, reason);
   }
@@ -206,7 +208,7 @@ long sleep_with_mask(const Words& call, uint64_t& mask_slot, const uint64_t* wan
   AHEAD_PASS(await_verdict());
   heed_recalls();
   const uint64_t mask = wanted ? real_mask(*wanted) : program_mask();
-  mask_slot = mask & ~bit_of(kPokeSignal);
+  mask_slot = mask & ~bit_of(kWakeSignal);
   const Asleep asleep;
   const long result = guarded_syscall(&call);
   if (!thread().interrupted) return result == -EINTR ? 0 : result;

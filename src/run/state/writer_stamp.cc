@@ -1,4 +1,4 @@
-#include "run/state/mark.h"
+#include "run/state/writer_stamp.h"
 
 #include <algorithm>
 
@@ -6,16 +6,16 @@
 
 namespace ahead::run {
 
-Process* Mark::maker() const { return at_ > job().journal.confirmed ? by_ : nullptr; }
+Process* WriterStamp::maker() const { return at_ > job().journal.confirmed ? by_ : nullptr; }
 
-void Mark::seal(const Process& observer) const {
+void WriterStamp::expire_makers_checkpoint(const Process& observer) const {
   Process* process = maker();
-  if (process && process != &observer) process->seal(observer, at_);
+  if (process && process != &observer) process->expire_checkpoint(observer, at_);
 }
 
-void Mark::affect(Record& record) {
+void WriterStamp::affect(Record& record) {
   // Only the last maker is remembered, so the one before counts as seen from now on.
-  seal(*record.process);
+  expire_makers_checkpoint(*record.process);
   const Process* before = maker();
   const bool lost_track = at_ <= job().journal.last_rollback;
   if (before && (lost_track || (before != record.process && before->speculative()))) {
@@ -29,12 +29,12 @@ void Mark::affect(Record& record) {
   record.affects[record.affects[0] != 0] = key();
 }
 
-void Mark::supersede(Record& record) {
+void WriterStamp::supersede(Record& record) {
   affect(record);
   others_at_ = 0;
 }
 
-bool Mark::observe(Process& observer) {
+bool WriterStamp::observe(Process& observer) {
   Journal& journal = job().journal;
   const Position confirmed = journal.confirmed;
   const Process* process = maker();
@@ -50,7 +50,7 @@ bool Mark::observe(Process& observer) {
     needs_checkpoint |= observer.may_hear_from() != one;
   }
   if (needs_checkpoint && !observer.may_guess()) return false;
-  seal(observer);
+  expire_makers_checkpoint(observer);
   if (depends) {
     Edge& edge = journal.append<Edge>(&observer);
     edge.key = key();

@@ -4,9 +4,9 @@
 
 namespace ahead::run {
 
-// Who last affected an object. It is enough to tell whether a process that looks at the object
-// comes to depend on a guess; on which guess is worked out only if one fails.
-class Mark {
+// A last-writer stamp: who last affected an object. It is enough to tell whether a process that
+// looks at the object comes to depend on a guess; on which guess is worked out only if one fails.
+class WriterStamp {
  public:
   // Needs the record to be an effect of its process.
   void affect(Record& record);
@@ -16,7 +16,7 @@ class Mark {
   // `observer` learns the object's state. False if it must first take a checkpoint.
   [[nodiscard]] bool observe(Process& observer);
   // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
-  void seal(const Process& observer) const;
+  void expire_makers_checkpoint(const Process& observer) const;
 
   // The held output that its makers knew of.
   const Copies& copies() const { return copies_; }

@@ -1,48 +1,54 @@
 // How a call takes the job's lock, and every way in which it waits.
 //
-// A call is made of steps. A step runs under the lock and never blocks: if it lacks something, it
-// says what with a need_ function, and is run again once that has been seen to.
+// A call is made of attempts. An attempt runs under the lock and never blocks: if it lacks
+// something, it says what with a need_ function, and is run again once that has been seen to.
 #pragma once
 
 #include "run/runtime/kernel/program.h"
 
 namespace ahead::run {
 
-class Turn {
+// The supervisor has a JobLock of its own, which waits for the same lock in another way. The
+// namespaces keep the two apart in the simulator, which links both.
+inline namespace in_runtime {
+
+class JobLock {
  public:
-  Turn() {
+  JobLock() {
     block_signals();
     job().journal.touch_tail();
     if (!job().lock.spin_to_acquire(program().real_pid)) sleep_for_lock();
   }
-  Turn(const Turn&) = delete;
-  ~Turn() { unlock_job(); }
+  JobLock(const JobLock&) = delete;
+  ~JobLock() { unlock_job(); }
 
  private:
   static void sleep_for_lock();
 };
 
+}  // namespace in_runtime
+
 // No sleep on the job's own objects is longer. A process that is killed from outside may take a
 // wake-up that it owed us with it, and an outsider that writes to a pipe gives none.
 inline constexpr timespec kLookAgain = to_span(2 * kSecond);
 
-// Each returns kAgain. Those with a bell or a reason need the job's lock.
+// Each returns kAgain. Those with an event count or a reason need the job's lock.
 long need_nothing();
 long need_cached(const Miss& miss, std::string_view path = {});
 long need_checkpoint();
-// Until the bell rings or a signal comes: the program itself would block here.
-long need_bell(Bell& bell);
+// Until the event count is notified or a signal comes: the program itself would block here.
+long need_event(EventCount& event_count);
 // Until a loan that has been recalled may have ended. Then the call starts over.
 long need_loan_back();
 // Until the server confirms something, or held output leaves.
 long need_progress(const char* reason);
-long need_progress(const char* reason, Bell& bell);
+long need_progress(const char* reason, EventCount& event_count);
 
 long satisfy_need();
-// 0, or what a step returns when the job is at its cap or this call has been gone back on.
-long admit_step();
+// 0, or what an attempt returns when the job is at its cap or this call has been gone back on.
+long admit_attempt();
 
-long patiently(auto attempt) {
+long retry_until_ready(auto attempt) {
   for (;;) {
     const long result = attempt();
     if (result != kAgain) return result;
@@ -50,10 +56,10 @@ long patiently(auto attempt) {
   }
 }
 
-long step(auto attempt) {
-  return patiently([&]() -> long {
-    const Turn turn;
-    AHEAD_PASS(admit_step());
+long with_job_lock(auto attempt) {
+  return retry_until_ready([&]() -> long {
+    const JobLock lock;
+    AHEAD_PASS(admit_attempt());
     return attempt();
   });
 }
@@ -63,7 +69,7 @@ long step(auto attempt) {
 long await_verdict();
 
 // Runs a whole call of the runtime's own.
-long completely(auto call) {
+long retry_on_restart(auto call) {
   for (;;) {
     const long result = call();
     if (await_verdict() == 0 && result != kRestart) return result;
@@ -73,10 +79,10 @@ long completely(auto call) {
 // Waits until nothing that this process depends on can be undone and its held output has left.
 // After this it can do what cannot be undone. `also` is a further position that must have been
 // released.
-long settle(const char* reason, Position also = 0);
-inline bool is_settled() { return actor().horizon <= job().journal.released; }
+long wait_until_committed(const char* reason, Position also = 0);
+inline bool is_committed() { return actor().horizon <= job().journal.released; }
 // The same, and every file is as the job has seen it: on the mount, and on local disk.
-long settle_files(const char* reason);
+long wait_until_files_committed(const char* reason);
 
 // Asks the supervisor, and returns 0 or its error.
 long ask_supervisor(Note note, const char* reason);
@@ -92,9 +98,10 @@ Words words(long number, auto... arguments) { return {number, {as_word(arguments
 // or kRestart for a signal, as the kernel would have it.
 // If it takes a signal, that is `taken`, which is logged before anything can hold us up.
 long sleep_in(const Words& call, siginfo_t* taken = nullptr);
-// The same for one that takes a signal mask, and is given `mask_slot` for it. A poke ends it early.
+// The same for one that takes a signal mask, and is given `mask_slot` for it. The wake signal ends
+// it early.
 long sleep_with_mask(const Words& call, uint64_t& mask_slot, const uint64_t* program_mask);
-// A system call that the world can see. The process must be settled.
+// A system call that the world can see. It follows wait_until_committed().
 long call_outside(const Words& call);
 
 }  // namespace ahead::run
