@@ -26,9 +26,9 @@ inline constexpr size_t kMaxEntryBytes = 64 * kMiB;
 inline constexpr uint64_t kLogSegmentBytes = 32 * kMiB;  // a local log's files
 
 // The cluster.
-inline constexpr size_t kInlinePieceBytes = 64 * kKiB;  // a larger piece goes beside etcd
-inline constexpr size_t kMaxPieceEntries = 4096;
-inline constexpr size_t kParcelBytes = 2 * kMiB;
+inline constexpr size_t kInlineRecordBytes = 64 * kKiB;  // a larger log record goes beside etcd
+inline constexpr size_t kMaxRecordEntries = 4096;
+inline constexpr size_t kBlobBytes = 2 * kMiB;
 inline constexpr size_t kPeerBacklogBytes = 128 * kMiB;  // sent to one peer and not yet durable
 inline constexpr uint64_t kEtcdQuotaBytes = 8 * kGiB;
 

@@ -51,7 +51,7 @@ BUGS = {
                 if (later > at) wrong.push_back({other, later});\n""")],
         ("bystander",)),
     "failed-look-up-not-validated": Bug([
-        ("server/sequencer/trial.cc", "return found == Ino{guess.value};", "return guess.value == 0 || found == Ino{guess.value};")],
+        ("server/sequencer/transaction.cc", "return found == Ino{guess.value};", "return guess.value == 0 || found == Ino{guess.value};")],
         ("order",)),
     "acknowledged-before-fsync": Bug([
         ("server/log/local_log.cc", "  if (::fdatasync(tail_.get()) != 0)",  # its mark too, or the server notices by itself
@@ -61,8 +61,8 @@ BUGS = {
         ("server/sequencer/sequencer.cc", "if (batch.id <= applied)", "if (batch.id < applied)")],
         ("twice", "order", "leak"), "--only kill_server kill_all_servers"),
     "deposed-sequencer-answers": Bug([
-        ("server/cluster/term.cc", "void Term::confirm(std::function<void()> done) {\n",
-         "void Term::confirm(std::function<void()> done) {\n  return done();\n")],
+        ("server/cluster/leader.cc", "void Leader::confirm(std::function<void()> done) {\n",
+         "void Leader::confirm(std::function<void()> done) {\n  return done();\n")],
         ("order",), "--only depose_unawares --gap 1"),
     "follower-answers-while-behind": Bug([
         ("server/cluster/cluster_log.cc", "readers_.enlist(std::move(done));", "done(true);")],
@@ -82,7 +82,7 @@ BUGS = {
         ("run/runtime/vfs/mutate.cc", "write.data = {bytes.data() + done,", "write.data = {bytes.data() + done % (8 * kMaxRecordData),")],
         ("lost", "twin"), "--servers 1 --rooms 0 --estates 6 --only"),
     "assurance-not-kept": Bug([
-        ("server/sequencer/assurances.cc", "    ledger_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
+        ("server/sequencer/assurances.cc", "    state_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
         ("stale",), "--servers 1 --rooms 0 --only"),
     "restart-takes-other-limits": Bug([
         ("run/runtime/checkpoint/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],

@@ -65,7 +65,7 @@ constexpr void (*kDecoders[])(std::string_view) = {
     message<cluster::PeerCall>,
     message<cluster::PeerReply>,
     message<cluster::Report>,
-    message<cluster::Roster>,
+    message<cluster::Membership>,
     message<cluster::Snapshot>,
     steps,
     log_entry,

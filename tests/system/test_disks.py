@@ -314,7 +314,7 @@ def test_one_full_disk_stops_only_its_server(lab):
         local(f"umount -l {folder}")
 
 
-# An absent server is owed the last `retained_log` bytes, so only below a parcel's size must none be left.
+# An absent server is owed the last `retained_log` bytes, so only below a blob's size must none be left.
 @pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1KiB'"])
 def test_the_log_is_trimmed_even_while_a_server_is_away(lab):
     leader, follower, away = roles(lab)

@@ -155,9 +155,9 @@ void Intake::forget(const Guess& wrong) {
 
 void for_each_wrong_guess(const Batch& batch, const Verdict& verdict,
                           const std::function<void(const Guess&)>& visit) {
-  if (verdict.objections.empty()) return;
+  if (verdict.conflicts.empty()) return;
   std::vector<uint32_t> wrong;
-  for (const Objection& objection : verdict.objections) wrong.push_back(objection.step);
+  for (const Conflict& conflict : verdict.conflicts) wrong.push_back(conflict.step);
   std::ranges::sort(wrong);
   StepReader reader(batch.steps);
   for (uint32_t number = 0; const auto step = reader.next(); number++) {

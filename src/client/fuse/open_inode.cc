@@ -225,7 +225,7 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict) {
     if (!verdict) {
       loss_error_ = EIO;
       lose_stream();
-    } else if (!verdict->objections.empty()) {  // one that was skipped keeps the first error
+    } else if (!verdict->conflicts.empty()) {  // one that was skipped keeps the first error
       loss_error_ = first_error(*verdict) ?: EIO;
     }
     log_warning("writes to inode ", static_cast<uint64_t>(ino_),

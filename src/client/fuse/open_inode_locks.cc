@@ -32,7 +32,7 @@ Status OpenInode::lock(const Mutation& request, HandleId through) {
       mark_fresh();
       return {};
     }
-    const int refusal = verdict->objections.empty() ? EIO : verdict->objections.back().error;
+    const int refusal = verdict->conflicts.empty() ? EIO : verdict->conflicts.back().error;
     if (refusal != 0) return Error{refusal};
   }
 }

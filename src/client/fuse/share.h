@@ -32,7 +32,7 @@ inline bool passed(const Verdict& verdict) { return verdict.outcome == Verdict::
 
 // Of a batch that did not pass: 0 for a wrong guess, else the errno of the refused mutation.
 inline int first_error(const Verdict& verdict) {
-  return verdict.objections.empty() ? EIO : verdict.objections.front().error;
+  return verdict.conflicts.empty() ? EIO : verdict.conflicts.front().error;
 }
 
 class Share {

@@ -19,7 +19,7 @@ std::vector<Guess> Trail::take() {
 }
 
 bool Trail::judge(const Verdict& verdict) {
-  if (verdict.objections.empty() || verdict.objections.front().step >= taken_.size()) return true;
+  if (verdict.conflicts.empty() || verdict.conflicts.front().step >= taken_.size()) return true;
   const auto is_look_up = [](const OpenGuess& open) {
     return open.guess.aspect == Aspect::name && open.name != "..";
   };
@@ -29,7 +29,7 @@ bool Trail::judge(const Verdict& verdict) {
     searched.insert(open.guess.ino);
     if (!searched.contains(Ino{open.guess.value})) suspects_.insert(Ino{open.guess.value});
   }
-  const OpenGuess& wrong = taken_[verdict.objections.front().step];
+  const OpenGuess& wrong = taken_[verdict.conflicts.front().step];
   if (is_look_up(wrong)) refuted_ = {wrong.guess.ino, wrong.name};
   return false;
 }

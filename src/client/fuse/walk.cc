@@ -175,8 +175,8 @@ Result<size_t> Walk::settle_with(std::span<const Guess> more) {
   AHEAD_TRY(verdict);
   if (!trail_.judge(*verdict)) return start_again();
   if (passed(*verdict)) return more.size();
-  if (verdict->objections.empty()) return size_t{0};
-  return verdict->objections.front().step - (guesses.size() - more.size());
+  if (verdict->conflicts.empty()) return size_t{0};
+  return verdict->conflicts.front().step - (guesses.size() - more.size());
 }
 
 Status Walk::change(std::vector<Mutation> mutations) {

@@ -104,9 +104,9 @@ Status DirectLink::send_batch() {
                     refused_ = judged.error();
                     return;
                   }
-                  for (const Objection& objection : judged->verdict.objections) {
-                    refused_ = Error{objection.error, concat("the servers refused a change: ",
-                                                             std::strerror(objection.error))};
+                  for (const Conflict& conflict : judged->verdict.conflicts) {
+                    refused_ = Error{conflict.error, concat("the servers refused a change: ",
+                                                            std::strerror(conflict.error))};
                   }
                 });
   io_.poll();

@@ -138,7 +138,7 @@ void Session::receive(Judgement judgement) {
   // Those behind a failed one have been answered already.
   if (stream.sent == 0 || stream.open.front().id != batch) return;
   if (!judgement.busy) stream.window = SIZE_MAX;
-  if (judgement.busy && !judgement.verdict.objections.empty()) stream.window = kBusyWindow;
+  if (judgement.busy && !judgement.verdict.conflicts.empty()) stream.window = kBusyWindow;
   if (judgement.fenced) {
     stream.broken = Error{ENOLCK, "its locks were lost while the servers could not be reached"};
   } else if (judgement.verdict.outcome == Verdict::Outcome::skipped &&

@@ -20,13 +20,13 @@ Admission take_turn(const PeerView& view) {
   const auto merit = [](const Report& r) { return std::tuple(r.tip_term, r.tip_index, r.id); };
   size_t admitted = 0;
   for (const Report& peer : view.heard) {
-    if (!peer.trusted || !view.roster().votes(peer.id)) continue;
+    if (!peer.trusted || !view.membership().votes(peer.id)) continue;
     admitted += peer.admitted;
     if (!peer.admitted && merit(peer) > merit(view.self)) {
       return {wait, concat("server ", peer.id, " may have more of the log, and goes first")};
     }
   }
-  if (view.roster().votes(view.self.id) && admitted <= view.roster().seats.size() / 2) {
+  if (view.membership().votes(view.self.id) && admitted <= view.membership().members.size() / 2) {
     return {resume};
   }
   return {wait, "the others must first work without it"};
@@ -57,14 +57,14 @@ Admission judge_return(const PeerView& view, bool wait_for_all) {
   if (!view.settled) return {wait, "it is asking the other servers about its disk"};
   if (others_work(view)) return {resume};
 
-  size_t seats = 0, witnesses = 0;
-  for (const Seat& seat : view.roster().seats) {
-    if (!seat.votes && seat.id != view.self.id) continue;
-    seats++;
-    witnesses += view.find(seat.id) && view.find(seat.id)->trusted;
+  size_t members = 0, witnesses = 0;
+  for (const Member& member : view.membership().members) {
+    if (!member.votes && member.id != view.self.id) continue;
+    members++;
+    witnesses += view.find(member.id) && view.find(member.id)->trusted;
   }
   const std::string silent = view.silent_servers();
-  if (witnesses <= seats / 2) {
+  if (witnesses <= members / 2) {
     return {wait, silent.empty() ? "too few servers have the disk that they had"
                                  : "no answer from server " + silent};
   }
@@ -77,11 +77,11 @@ Admission judge_return(const PeerView& view, bool wait_for_all) {
 }
 
 Admission judge_founding(const PeerView& view, bool runs_member) {
-  if (accuser(view) || !view.roster().votes(view.self.id)) {
+  if (accuser(view) || !view.membership().votes(view.self.id)) {
     return {rejoin, "its disk is empty, and the cluster exists already"};
   }
-  const bool all_here = std::ranges::all_of(view.roster().seats, [&](const Seat& seat) {
-    return view.find(seat.id) && view.find(seat.id)->store_open;
+  const bool all_here = std::ranges::all_of(view.membership().members, [&](const Member& member) {
+    return view.find(member.id) && view.find(member.id)->store_open;
   });
   // New members that start together each wait a second for every other, so they take turns.
   const bool my_turn = !runs_member || std::ranges::all_of(view.heard, [&](const Report& peer) {

@@ -45,22 +45,22 @@ void ClusterLog::stop() {
 
 void ClusterLog::append(Epoch epoch, std::string entry) {
   std::lock_guard lock(mutex_);
-  if (term_ && term_->epoch() == epoch) term_->append(std::move(entry));
+  if (leader_ && leader_->epoch() == epoch) leader_->append(std::move(entry));
 }
 
 void ClusterLog::confirm(Epoch epoch, std::function<void()> done) {
   std::lock_guard lock(mutex_);
-  if (term_ && term_->epoch() == epoch) term_->confirm(std::move(done));
+  if (leader_ && leader_->epoch() == epoch) leader_->confirm(std::move(done));
 }
 
 void ClusterLog::catch_up(std::function<void(bool)> done) {
   std::unique_lock lock(mutex_);
-  if (!term_) {
+  if (!leader_) {
     lock.unlock();
     return readers_.enlist(std::move(done));
   }
   // A follower may have applied, and shown, what has committed and is yet to be applied here.
-  term_->confirm([this, done = std::move(done)]() mutable {
+  leader_->confirm([this, done = std::move(done)]() mutable {
     readers_.await(context_.peers.head(), std::move(done));
   });
 }
@@ -70,8 +70,8 @@ Result<Position> ClusterLog::confirmed_head() {
   const std::future<void> outcome = confirmed->get_future();
   {
     std::lock_guard lock(mutex_);
-    if (!term_) return Error{EAGAIN, "it is not the sequencer"};
-    term_->confirm([confirmed] { confirmed->set_value(); });
+    if (!leader_) return Error{EAGAIN, "it is not the sequencer"};
+    leader_->confirm([confirmed] { confirmed->set_value(); });
   }
   if (outcome.wait_for(context_.config.failure_timeout) != std::future_status::ready) {
     return Error{ETIMEDOUT, "it cannot confirm that it is the sequencer"};
@@ -126,23 +126,23 @@ Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
   };
   while (applied_ < goal) {
     readers_.turn_away(goal - applied_ > kMostLag);
-    const auto pieces = context_.ledger.read(applied_, 2 * context_.config.failure_timeout);
-    if (!pieces) return wait_for(pieces.error());
-    for (const Piece& piece : *pieces) {
+    const auto records = context_.etcd_log.read(applied_, 2 * context_.config.failure_timeout);
+    if (!records) return wait_for(records.error());
+    for (const LogRecord& record : *records) {
       if (stop.stop_requested()) return false;
-      // Seen first: a peer that had applied the piece, and then lacks it, will never have it.
+      // Seen first: a peer that had applied the record, and then lacks it, will never have it.
       const bool in_a_store =
-          !piece.parcels.empty() &&
+          !record.blobs.empty() &&
           std::ranges::any_of(context_.peers.view().heard, [&](const Report& peer) {
-            return peer.store_open && peer.released >= piece.end.position;
+            return peer.store_open && peer.released >= record.end.position;
           });
-      auto entries = unpack(piece);
+      auto entries = unpack(record);
       if (!entries) {
         const Error& why = entries.error();
         if (why.code == ENOENT && in_a_store) return Error{ESTALE, why.message};
         return why.code == ENOENT || why.code == EAGAIN ? wait_for(why) : why;
       }
-      entries->erase(entries->begin(), entries->begin() + (applied_ + 1 - piece.first));
+      entries->erase(entries->begin(), entries->begin() + (applied_ + 1 - record.first));
       deliver(std::move(*entries));
     }
   }
@@ -151,15 +151,15 @@ Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
   return true;
 }
 
-Result<std::vector<std::string>> ClusterLog::unpack(const Piece& piece) {
-  std::string body = piece.body;
-  for (const ParcelName& name : piece.parcels) {
-    const auto bytes = context_.parcels.obtain(name);
+Result<std::vector<std::string>> ClusterLog::unpack(const LogRecord& record) {
+  std::string body = record.body;
+  for (const BlobName& name : record.blobs) {
+    const auto bytes = context_.blobs.obtain(name);
     AHEAD_TRY(bytes);
     body += *bytes;
   }
   auto entries = decode<std::vector<std::string>>(body);
-  AHEAD_CHECK(entries && piece.first + entries->size() == piece.end.position + 1);
+  AHEAD_CHECK(entries && record.first + entries->size() == record.end.position + 1);
   return std::move(*entries);
 }
 
@@ -178,7 +178,7 @@ bool ClusterLog::should_claim(const PeerView& view) {
   const auto now = Clock::now();
   const auto patience = context_.config.failure_timeout;
   const bool vacant =
-      view.self.sequencer == 0 && view.roster().votes(view.self.id) &&
+      view.self.sequencer == 0 && view.membership().votes(view.self.id) &&
       view.majority([](const Report& voter) { return voter.admitted && voter.sequencer == 0; });
   if (!vacant || std::exchange(watched_epoch_, view.self.epoch) != view.self.epoch) {
     vacant_since_.reset();
@@ -186,7 +186,7 @@ bool ClusterLog::should_claim(const PeerView& view) {
   if (!vacant) return false;
   if (!vacant_since_) vacant_since_ = now;
   if (now < no_claim_before_ || (view.self.full && view.majority_has_room())) return false;
-  if (context_.parcels.is_writing_own()) return false;  // its disk may be why it resigned
+  if (context_.blobs.is_writing_own()) return false;  // its disk may be why it resigned
   if (!context_.config.runs_member()) return true;
 
   // Commits are quickest beside etcd's leader, so its server has the first chance.
@@ -201,14 +201,14 @@ std::optional<Control> ClusterLog::try_claim() {
   if (!should_claim(view)) return std::nullopt;
   const auto patience = context_.config.failure_timeout;
   const auto waited = duration_cast<etcd::Timeout>(Clock::now() - *vacant_since_);
-  const auto claim = context_.ledger.claim(view.self.epoch, view.self.id,
-                                           std::clamp(waited / 2, patience, 10 * patience));
+  const auto claim = context_.etcd_log.claim(view.self.epoch, view.self.id,
+                                             std::clamp(waited / 2, patience, 10 * patience));
   if (!claim) {
     obstacle_ = claim.error().message;
     return std::nullopt;
   }
   const Control& control = claim->control;
-  context_.peers.learn(control.roster);
+  context_.peers.learn(control.membership);
   context_.peers.publish([&](Report& self) {
     if (control.epoch >= self.epoch) {
       self.epoch = control.epoch;
@@ -226,45 +226,48 @@ std::optional<Control> ClusterLog::try_claim() {
 
 Status ClusterLog::lead(const Control& control, std::stop_token stop) {
   vacant_since_.reset();
-  Term term(context_, control.epoch, control.head, [this](Position end) { listener_->saved(end); });
+  Leader leader(context_, control.epoch, control.head,
+                [this](Position end) { listener_->saved(end); });
   const auto level = apply_up_to(control.head.position, stop);
   AHEAD_TRY(level);
   if (!*level) return {};
   if (applied_ > control.head.position) {
     if (context_.peers.view().self.epoch != control.epoch) return {};
-    const auto current = context_.ledger.epoch(10 * context_.config.failure_timeout);
+    const auto current = context_.etcd_log.epoch(10 * context_.config.failure_timeout);
     if (!current || *current != control.epoch) return {};
     return Error{EPROTO, concat("the store has ", applied_, " entries but the log only ",
                                 control.head.position, ": they are not of one cluster")};
   }
 
   log_info("leading, in epoch ", static_cast<uint64_t>(control.epoch));
-  const std::stop_callback on_stop(stop, [&] { term.end({ECANCELED, "the server is stopping"}); });
-  set_term(&term);
+  const std::stop_callback on_stop(stop, [&] {
+    leader.end({ECANCELED, "the server is stopping"});
+  });
+  set_leader(&leader);
   guidance_.reset();
   listener_->lead(control.epoch, applied_);
-  auto entries = term.next_committed();
-  for (; entries; entries = term.next_committed()) deliver(std::move(*entries));
-  set_term(nullptr);
+  auto entries = leader.next_committed();
+  for (; entries; entries = leader.next_committed()) deliver(std::move(*entries));
+  set_leader(nullptr);
 
   log_warning("no longer leading: ", entries.error().message);
   guide();
   return entries.error().code == ECANCELED ? Status{} : entries.error();
 }
 
-void ClusterLog::set_term(Term* term) {
+void ClusterLog::set_leader(Leader* leader) {
   const std::lock_guard lock(mutex_);
-  term_ = term;
+  leader_ = leader;
 }
 
 void ClusterLog::guide() {
   const PeerView view = context_.peers.view();
   Guidance guidance;
-  for (const Seat& seat : view.roster().seats) {
-    const Report* server = view.find(seat.id);
+  for (const Member& member : view.membership().members) {
+    const Report* server = view.find(member.id);
     if (!server) continue;
     guidance.servers.push_back(server->client_address);
-    if (seat.id == view.self.sequencer && server != &view.self) {
+    if (member.id == view.self.sequencer && server != &view.self) {
       guidance.sequencer = server->client_address;
     }
   }

@@ -5,8 +5,8 @@
 #pragma once
 
 #include "base/clock.h"
+#include "server/cluster/leader.h"
 #include "server/cluster/readers.h"
-#include "server/cluster/term.h"
 
 namespace ahead::server::cluster {
 
@@ -36,13 +36,13 @@ class ClusterLog final : public Log {
   void ask_for_readers(std::stop_token stop);
   // False if it must wait for something before it can get to `goal`.
   Result<bool> apply_up_to(Position goal, std::stop_token stop);
-  Result<std::vector<std::string>> unpack(const Piece& piece);
+  Result<std::vector<std::string>> unpack(const LogRecord& record);
   void deliver(std::vector<std::string> entries);
 
   std::optional<Control> try_claim();
   bool should_claim(const PeerView& view);
   Status lead(const Control& control, std::stop_token stop);
-  void set_term(Term* term);
+  void set_leader(Leader* leader);
   // Tells the listener where to send clients, or why there is nowhere.
   void guide();
 
@@ -58,7 +58,7 @@ class ClusterLog final : public Log {
 
   Readers readers_;
   std::mutex mutex_;
-  Term* term_ = nullptr;
+  Leader* leader_ = nullptr;
   std::jthread thread_, asker_;
 };
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "server/cluster/ledger.h"
-#include "server/cluster/parcels.h"
+#include "server/cluster/blob_store.h"
+#include "server/cluster/etcd_log.h"
 #include "server/cluster/peers.h"
 
 namespace ahead::server::cluster {
@@ -11,8 +11,8 @@ struct Context {
   const ClusterConfig& config;
   Peers& peers;
   etcd::Client& etcd;
-  Ledger& ledger;
-  Parcels& parcels;
+  EtcdLog& etcd_log;
+  BlobStore& blobs;
 
   etcd::Endpoint& own_member() const { return etcd.at(config.own_member()); }
 };

@@ -6,8 +6,8 @@
 #include "base/log.h"
 #include "server/cluster/cluster_log.h"
 #include "server/cluster/etcd/tip.h"
-#include "server/cluster/membership.h"
-#include "server/cluster/seats.h"
+#include "server/cluster/local_member.h"
+#include "server/cluster/reconfiguration.h"
 #include "server/cluster/snapshots.h"
 #include "server/cluster/trimming.h"
 
@@ -25,7 +25,7 @@ std::vector<std::string> live_members(const ClusterConfig& config, const PeerVie
   if (view.self.member) members.push_back(config.own_member());
   for (const Report& peer : view.heard) {
     if (!peer.member) continue;
-    members.push_back(etcd_client_address(view.roster().find(peer.id)->address).text());
+    members.push_back(etcd_client_address(view.membership().find(peer.id)->address).text());
   }
   return members;
 }
@@ -60,10 +60,10 @@ struct Node::Parts {
   const std::string folder = options.data + "/cluster";
   Peers peers{config, peer_tls, recalled};
   etcd::Client etcd{etcd_credentials, [this] { return live_members(config, peers.view()); }};
-  Ledger ledger{etcd, config.etcd_prefix, config.runs_member() ? config.own_member() : ""};
-  Parcels parcels{folder + "/parcels", peers};
-  Context context{config, peers, etcd, ledger, parcels};
-  Memory memory{folder + "/memory", peers};
+  EtcdLog etcd_log{etcd, config.etcd_prefix, config.runs_member() ? config.own_member() : ""};
+  BlobStore blobs{folder + "/parcels", peers};
+  Context context{config, peers, etcd, etcd_log, blobs};
+  IncarnationFile incarnation{folder + "/memory", peers};
   Lender lender{folder + "/passing"};
   ServerId last_source = 0;
   std::optional<std::vector<ServerId>> revoked;
@@ -82,11 +82,11 @@ struct Node::Parts {
     if (!log) return Error{EAGAIN, "its store is closed"};
     return encoded(log->confirmed_head());
   }
-  Result<std::string> serve(const PutParcel& put) {
-    AHEAD_TRY(parcels.receive(put.name, put.bytes));
+  Result<std::string> serve(const PutBlob& put) {
+    AHEAD_TRY(blobs.receive(put.name, put.bytes));
     return encode(Nothing{});
   }
-  Result<std::string> serve(const GetParcel& get) { return encoded(parcels.get(get.name)); }
+  Result<std::string> serve(const GetBlob& get) { return encoded(blobs.get(get.name)); }
   Result<std::string> serve(const GetChunk& get) { return encoded(lender.chunk(get.hash)); }
   Result<std::string> serve(const LendSnapshot& ask) { return encoded(lender.lend(ask.borrower)); }
   Result<std::string> serve(const ReadSnapshot& read) { return encoded(lender.read(read)); }
@@ -102,7 +102,7 @@ struct Node::Parts {
   }
 
   Status revoke_removed_servers() {
-    const std::vector<ServerId> removed = peers.view().roster().removed();
+    const std::vector<ServerId> removed = peers.view().membership().removed();
     if (std::exchange(revoked, removed) == removed) return {};
     std::vector<Serial> serials;
     for (const ServerId id : removed) options.tls->revoke(serials.emplace_back(Serial{id}));
@@ -111,18 +111,18 @@ struct Node::Parts {
     return replace_file(folder + "/revoked", *list);
   }
 
-  Status keep_membership(std::stop_token stop) {
-    const Membership::Places places{options.data, folder + "/etcd", options.credentials,
-                                    folder + "/revoked"};
-    return Membership(context, memory, places, doubt).run(stop);
+  Status keep_local_member(std::stop_token stop) {
+    const LocalMember::Places places{options.data, folder + "/etcd", options.credentials,
+                                     folder + "/revoked"};
+    return LocalMember(context, incarnation, places, doubt).run(stop);
   }
 
-  Status keep_memory(std::stop_token stop) {
+  Status keep_incarnation(std::stop_token stop) {
     while (rest(stop, kUpkeepInterval)) {
       const bool full = is_nearly_full(options.data);
       peers.publish([&](Report& self) { self.full = full; });
-      AHEAD_TRY(memory.refresh());
-      if (peers.view().roster().was_removed(config.id)) {
+      AHEAD_TRY(incarnation.refresh());
+      if (peers.view().membership().was_removed(config.id)) {
         return Error{ENOENT, concat("server ", config.id, " has been removed from the cluster")};
       }
       AHEAD_TRY(revoke_removed_servers());
@@ -154,9 +154,10 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   const ClusterConfig& config = options.config;
   const std::string folder = options.data + "/cluster";
   AHEAD_TRY(make_folder(folder + "/parcels"));
-  Report self{
-      .id = config.id, .client_address = public_address(options), .roster = config.roster()};
-  const auto doubt = Memory::recall(folder + "/memory", self);
+  Report self{.id = config.id,
+              .client_address = public_address(options),
+              .membership = config.membership()};
+  const auto doubt = IncarnationFile::recall(folder + "/memory", self);
   AHEAD_TRY(doubt);
   std::tie(self.tip_term, self.tip_index) = etcd::read_tip(folder + "/etcd");
   if (self.tip_index > 0)
@@ -179,7 +180,7 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   AHEAD_TRY(remove_tree(folder + "/passing"));
   AHEAD_TRY(make_folder(folder + "/passing"));
   AHEAD_TRY(parts->revoke_removed_servers());
-  for (const auto duty : {&Parts::keep_membership, &Parts::keep_memory, &Parts::keep_tidy}) {
+  for (const auto duty : {&Parts::keep_local_member, &Parts::keep_incarnation, &Parts::keep_tidy}) {
     parts->threads.emplace_back([parts, duty](std::stop_token stop) {
       if (const Status done = (parts->*duty)(stop); !done) parts->options.failed(done.error());
     });

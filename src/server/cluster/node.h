@@ -1,10 +1,10 @@
 // All that a server does as part of a cluster, beside serving clients. It outlives the store, which
 // may have to be replaced with a copy of a peer's.
 //
-//   <data>/cluster/memory     see memory.h
+//   <data>/cluster/memory     see incarnation_file.h
 //                  etcd/      its member's files
 //                  revoked    the removed servers' certificates, for its member
-//                  parcels/   see parcels.h
+//                  parcels/   see blob_store.h
 //                  passing/   stores on their way in or out; emptied at each start
 #pragma once
 

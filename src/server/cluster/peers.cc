@@ -31,10 +31,10 @@ const Report* PeerView::find(ServerId id) const {
 }
 
 bool PeerView::majority(const std::function<bool(const Report&)>& agrees) const {
-  const size_t count = std::ranges::count_if(roster().seats, [&](const Seat& seat) {
-    return seat.votes && find(seat.id) && agrees(*find(seat.id));
+  const size_t count = std::ranges::count_if(membership().members, [&](const Member& member) {
+    return member.votes && find(member.id) && agrees(*find(member.id));
   });
-  return count >= roster().majority();
+  return count >= membership().majority();
 }
 
 bool PeerView::hears_majority() const {
@@ -47,8 +47,8 @@ bool PeerView::majority_has_room() const {
 
 std::string PeerView::silent_servers() const {
   std::string text;
-  for (const Seat& seat : roster().seats) {
-    if (!find(seat.id)) text += concat(text.empty() ? "" : " and ", seat.id);
+  for (const Member& member : membership().members) {
+    if (!find(member.id)) text += concat(text.empty() ? "" : " and ", member.id);
   }
   return text;
 }
@@ -66,7 +66,7 @@ Peers::Peers(const ClusterConfig& config, std::shared_ptr<Tls> tls, Report self)
       tls_(std::move(tls)),
       threads_(std::make_shared<Threads>()),
       self_(std::move(self)) {
-  adopt(Roster(self_.roster));
+  adopt(Membership(self_.membership));
 }
 
 Status Peers::start(Service service) {
@@ -120,9 +120,9 @@ void Peers::publish(const std::function<void(Report&)>& change) {
   find_sequencer();
 }
 
-void Peers::learn(const Roster& roster) {
+void Peers::learn(const Membership& membership) {
   std::lock_guard lock(mutex_);
-  if (roster.version > self_.roster.version) adopt(roster);
+  if (membership.version > self_.membership.version) adopt(membership);
 }
 
 void Peers::learn(Epoch epoch) {
@@ -184,7 +184,7 @@ void Peers::on_report(ServerId id, const Result<std::string>& body) {
       self_.epoch = report->epoch;
       self_.leading = false;
     }
-    if (report->roster.version > self_.roster.version) adopt(report->roster);
+    if (report->membership.version > self_.membership.version) adopt(report->membership);
   }
   find_sequencer();
 }
@@ -202,10 +202,10 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
   const bool wants_report = std::holds_alternative<AskReport>(call->request);
   std::unique_lock lock(mutex_);
   const auto serial = static_cast<uint64_t>(connection->peer().serial);
-  if (serial < self_.roster.next_id && self_.roster.was_removed(serial)) {
-    // The roster is all that it gets, so that it stops by itself.
+  if (serial < self_.membership.next_id && self_.membership.was_removed(serial)) {
+    // The membership is all that it gets, so that it stops by itself.
     const Error refusal{EINVAL, concat("server ", serial, "'s credentials have been revoked")};
-    const Report bare{.id = self_.id, .roster = self_.roster, .trouble = refusal.message};
+    const Report bare{.id = self_.id, .membership = self_.membership, .trouble = refusal.message};
     return connection->send(
         encode(wants_report ? reply_with(call->id, encode(bare)) : reply_with(call->id, refusal)));
   }
@@ -217,15 +217,15 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
   });
 }
 
-void Peers::adopt(const Roster& roster) {
-  self_.roster = roster;
+void Peers::adopt(const Membership& membership) {
+  self_.membership = membership;
   std::erase_if(peers_, [&](const auto& entry) {
-    if (!roster.find(entry.first)) entry.second.link->hang_up();
-    return !roster.find(entry.first);
+    if (!membership.find(entry.first)) entry.second.link->hang_up();
+    return !membership.find(entry.first);
   });
-  for (const Seat& seat : roster.seats) {
-    if (seat.id == self_.id || peers_.contains(seat.id)) continue;
-    peers_[seat.id].link = std::make_shared<PeerLink>(threads_->io, tls_, seat.address);
+  for (const Member& member : membership.members) {
+    if (member.id == self_.id || peers_.contains(member.id)) continue;
+    peers_[member.id].link = std::make_shared<PeerLink>(threads_->io, tls_, member.address);
   }
 }
 

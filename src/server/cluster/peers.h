@@ -16,10 +16,10 @@ namespace ahead::server::cluster {
 // One moment's knowledge.
 struct PeerView {
   Report self;
-  std::vector<Report> heard;  // from the other seats, within the failure timeout
+  std::vector<Report> heard;  // from the other members, within the failure timeout
   bool settled = false;       // each of the others has answered, refused or timed out at least once
 
-  const Roster& roster() const { return self.roster; }
+  const Membership& membership() const { return self.membership; }
   const Report* find(ServerId id) const;
   // Whether this server, if it votes, and the voters that it hears, make a majority of which
   // `agrees` holds.
@@ -46,12 +46,12 @@ class Peers {
   // Changes what this server says of itself. `change` runs under a lock.
   void publish(const std::function<void(Report&)>& change);
   // Ignored unless it is newer than what is known.
-  void learn(const Roster& roster);
+  void learn(const Membership& membership);
   void learn(Epoch epoch);
   void learn_head(Position committed);
   Position head() const;
 
-  // Null if there is no such seat.
+  // Null if there is no such member.
   std::shared_ptr<PeerLink> link(ServerId id) const;
 
   // Waits for the answer for as long as the server is heard, up to `timeout`.
@@ -86,7 +86,7 @@ class Peers {
   void tick();
   void on_report(ServerId id, const Result<std::string>& body);
   void on_call(const std::shared_ptr<Connection>& connection, std::string message);
-  void adopt(const Roster& roster);
+  void adopt(const Membership& membership);
   void find_sequencer();
 
   const ClusterConfig& config_;

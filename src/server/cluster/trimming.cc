@@ -8,39 +8,40 @@ Position trim_point(const PeerView& view, const std::map<ServerId, Position>& la
                     uint64_t retained, uint64_t limit) {
   std::vector<Position> held;
   Position wanted = UINT64_MAX;
-  for (const Seat& seat : view.roster().seats) {
-    const Report* server = view.find(seat.id);
-    if (server && server->store_open && seat.votes) held.push_back(server->released);
+  for (const Member& member : view.membership().members) {
+    const Report* server = view.find(member.id);
+    if (server && server->store_open && member.votes) held.push_back(server->released);
     if (server && retained <= 4 * limit) wanted = std::min(wanted, server->released);
     if (!server && retained <= limit) {
-      wanted = std::min(wanted, last_released.contains(seat.id) ? last_released.at(seat.id) : 0);
+      wanted =
+          std::min(wanted, last_released.contains(member.id) ? last_released.at(member.id) : 0);
     }
   }
-  if (held.size() < view.roster().majority()) return 0;
+  if (held.size() < view.membership().majority()) return 0;
   std::ranges::sort(held, std::greater());
-  return std::min(wanted, held[view.roster().majority() - 1]);
+  return std::min(wanted, held[view.membership().majority() - 1]);
 }
 
 Status Trimmer::turn(std::stop_token stop) {
   const PeerView view = context_.peers.view();
   for (const Report& peer : view.heard) last_released_[peer.id] = peer.released;
-  const auto control = context_.ledger.control(500ms);
+  const auto control = context_.etcd_log.control(500ms);
   AHEAD_TRY(control);
-  context_.peers.learn(control->roster);
+  context_.peers.learn(control->membership);
   context_.peers.learn(control->epoch);
   context_.peers.publish([](Report& self) { self.informed = true; });
 
-  // Until its own store holds them, this server may need the parcels for a peer's sake.
+  // Until its own store holds them, this server may need the blobs for a peer's sake.
   const Position sweepable = std::min(control->trimmed, view.self.released);
-  context_.parcels.sweep(sweepable);  // at every turn, since a parcel may arrive after its trimming
+  context_.blobs.sweep(sweepable);  // at every turn, since a blob may arrive after its trimming
 
   if (!view.self.leading || control->trimmed == control->head.position) return {};
-  const auto retained = context_.ledger.retained_bytes(*control);
+  const auto retained = context_.etcd_log.retained_bytes(*control);
   AHEAD_TRY(retained);
   const Position point =
       trim_point(view, last_released_, *retained, context_.config.retained_bytes);
   for (Position trimmed = control->trimmed; trimmed < point && rest(stop, 5ms);) {
-    const auto reached = context_.ledger.trim(view.self.epoch, trimmed, point);
+    const auto reached = context_.etcd_log.trim(view.self.epoch, trimmed, point);
     AHEAD_TRY(reached);
     trimmed = *reached;
   }

@@ -15,7 +15,7 @@ class Trimmer {
  public:
   explicit Trimmer(const Context& context) : context_(context) {}
 
-  // Every server hears etcd's news and drops its old parcels, and the sequencer trims etcd.
+  // Every server hears etcd's news and drops its old blobs, and the sequencer trims etcd.
   Status turn(std::stop_token stop);
 
  private:

@@ -97,7 +97,7 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   } else if (const auto* hello = std::get_if<Hello>(&message)) {
     return greet(*hello, std::move(ticket));
   } else if (auto* asked = std::get_if<Request>(&message);
-             asked && !term_ && any_server_answers(asked->question)) {
+             asked && !sequencer_ && any_server_answers(asked->question)) {
     return queue_fetch(std::move(*asked), std::move(ticket));
   } else if (const auto* wish = std::get_if<Subscribe>(&message)) {
     subscribe(*wish, std::move(ticket));
@@ -125,15 +125,15 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   // The sequencer sees none of those, but must know that the session lives.
   if (const auto now = connection_->last_heard(); welcomed_ && now > vouched_ + 250ms) {
     vouched_ = now;
-    term_->submit({caller_, Ping{}});
+    sequencer_->submit({caller_, Ping{}});
   }
 }
 
 void ConnectionHandler::greet(const Hello& hello, Ticket ticket) {
-  if (term_) return refuse("a second hello");
+  if (sequencer_) return refuse("a second hello");
   const Standing standing = services_.standing();
-  term_ = standing.term;
-  if (!term_) return refuse(why_not(standing.guidance));
+  sequencer_ = standing.sequencer;
+  if (!sequencer_) return refuse(why_not(standing.guidance));
   session_ = hello.session;
   to_sequencer(hello, std::move(ticket));
 }
@@ -141,8 +141,8 @@ void ConnectionHandler::greet(const Hello& hello, Ticket ticket) {
 void ConnectionHandler::pong(const Ping& ping) {
   const Standing standing = services_.standing();
   Pong pong{.sent = ping.sent, .now = wall_time().count()};
-  if (standing.term) {
-    pong.epoch = static_cast<uint64_t>(standing.term->epoch());
+  if (standing.sequencer) {
+    pong.epoch = static_cast<uint64_t>(standing.sequencer->epoch());
   } else {
     pong.sequencer = standing.guidance.sequencer;
     pong.reason = standing.guidance.trouble;
@@ -176,10 +176,11 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
       handler.deliver(std::move(answer));
     });
   };
-  services_.log.confirm(term_->epoch(), [term = term_, work = std::move(work), arrived]() mutable {
-    note_stage(Stage::confirm, arrived);
-    term->submit(std::move(work));
-  });
+  services_.log.confirm(sequencer_->epoch(),
+                        [sequencer = sequencer_, work = std::move(work), arrived]() mutable {
+                          note_stage(Stage::confirm, arrived);
+                          sequencer->submit(std::move(work));
+                        });
 }
 
 void ConnectionHandler::deliver(ToClient message) {
@@ -208,9 +209,10 @@ void ConnectionHandler::refuse(const std::string& reason, bool final) {
   connection_->finish();
 }
 
-void ConnectionHandler::end_term(const Term* term) {
-  later(weak_from_this(), [term](ConnectionHandler& self) {
-    if (self.term_.get() == term) self.refuse(why_not(self.services_.standing().guidance));
+void ConnectionHandler::sequencer_stopped(const SequencerThread* sequencer) {
+  later(weak_from_this(), [sequencer](ConnectionHandler& self) {
+    if (self.sequencer_.get() == sequencer)
+      self.refuse(why_not(self.services_.standing().guidance));
   });
 }
 
@@ -218,10 +220,11 @@ void ConnectionHandler::closed() {
   closed_ = true;
   admission_ = {};
   end_stream();
-  if (!term_) return;
+  if (!sequencer_) return;
   // This goes the way of its messages, so as to come after them.
-  services_.log.confirm(term_->epoch(),
-                        [term = term_, caller = caller_] { term->submit({caller}); });
+  services_.log.confirm(sequencer_->epoch(), [sequencer = sequencer_, caller = caller_] {
+    sequencer->submit({caller});
+  });
 }
 
 ConnectionHandler::Ticket ConnectionHandler::issue_ticket(size_t bytes) {

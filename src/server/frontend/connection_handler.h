@@ -20,7 +20,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   Connection::Handlers handlers(std::function<void()> on_close);
 
   // Safe on any thread.
-  void end_term(const Term* term);
+  void sequencer_stopped(const SequencerThread* sequencer);
   Serial serial() const { return connection_->peer().serial; }
   void close() { connection_->close(); }
 
@@ -69,7 +69,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   Services& services_;
   const std::shared_ptr<Connection> connection_;
   const std::shared_ptr<Caller> caller_ = std::make_shared<Caller>();
-  std::shared_ptr<Term> term_;  // from the Hello on
+  std::shared_ptr<SequencerThread> sequencer_;  // from the Hello on
   SessionId session_{};
   bool welcomed_ = false;
   bool closed_ = false;

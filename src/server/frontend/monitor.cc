@@ -70,9 +70,9 @@ std::string Monitor::respond(std::string_view request) const {
   if (request.starts_with("GET /metrics ")) return http("200 OK", metrics());
   if (!request.starts_with("GET /health ")) return http("404 Not Found", "/metrics, /health\n");
   constexpr std::string_view kUnwell = "503 Service Unavailable";
-  const auto [term, guidance] = services_.standing();
+  const auto [sequencer, guidance] = services_.standing();
   if (!services_.store.latest().sound()) return http(kUnwell, "the store is damaged\n");
-  if (term) return http("200 OK", "sequencer\n");
+  if (sequencer) return http("200 OK", "sequencer\n");
   if (guidance.sequencer.empty()) return http(kUnwell, guidance.trouble + "\n");
   return http("200 OK", "following " + guidance.sequencer + "\n");
 }
@@ -87,16 +87,16 @@ std::string Monitor::metrics() const {
   const Counters& count = services_.counters;
   const Store& store = services_.store;
   const Space space = store.space();
-  add("sequencer", services_.standing().term ? 1 : 0, "Whether this server is the sequencer.");
+  add("sequencer", services_.standing().sequencer ? 1 : 0, "Whether this server is the sequencer.");
   add("connections", +count.connections, "Open connections from clients.");
   add("unanswered_bytes", +count.unanswered_bytes, "Messages received and not yet answered.");
   add("batches_passed_total", +count.batches_passed, "Batches that passed.");
-  add("batches_failed_total", +count.batches_failed, "Batches with an objection.");
+  add("batches_failed_total", +count.batches_failed, "Batches with a conflict.");
   add("batches_skipped_total", +count.batches_skipped, "Batches behind one that failed.");
   add("batches_repeated_total", +count.batches_repeated, "Batches that had been applied before.");
   add("guesses_confirmed_total", +count.guesses_confirmed, "Guesses in batches that passed.");
   add("mutations_confirmed_total", +count.mutations_confirmed, "Mutations in batches that passed.");
-  add("objections_total", +count.objections, "Wrong guesses and refused mutations.");
+  add("objections_total", +count.conflicts, "Wrong guesses and refused mutations.");
   add("fetches_total", +count.requests, "Requests to read.");
   add("fetched_bytes_total", +count.reply_bytes, "Their answers, before compression.");
   add("changes_sent_total", +count.changes_sent, "Messages of the change stream.");

@@ -143,12 +143,12 @@ class RunningServer final : public Server, private LogListener {
   }
 
   void step_down(Guidance guidance) {
-    std::shared_ptr<Term> ended;
+    std::shared_ptr<SequencerThread> ended;
     {
       std::lock_guard lock(mutex_);
-      ended = std::exchange(standing_, {.guidance = std::move(guidance)}).term;
+      ended = std::exchange(standing_, {.guidance = std::move(guidance)}).sequencer;
       if (!ended) return;
-      for (const auto& handler : handlers_) handler->end_term(ended.get());
+      for (const auto& handler : handlers_) handler->sequencer_stopped(ended.get());
     }
     ended->stop();
   }
@@ -172,14 +172,14 @@ class RunningServer final : public Server, private LogListener {
       }
     });
     if (!applied) return step_down({.trouble = "its store is damaged"});
-    if (const auto term = standing().term) term->committed(store_.applied());
+    if (const auto sequencer = standing().sequencer) sequencer->committed(store_.applied());
     changes_.publish(std::move(changes));
     note_stage(Stage::apply, start);
     counters_.apply_nanoseconds += (Clock::now() - start).count();
   }
 
   void saved(Position position) override {
-    if (const auto term = standing().term) term->saved(position);
+    if (const auto sequencer = standing().sequencer) sequencer->saved(position);
   }
 
   void lead(Epoch epoch, Position last) override {
@@ -192,9 +192,9 @@ class RunningServer final : public Server, private LogListener {
                                      .orphan_grace = config_.orphan_grace.count(),
                                      .cluster = random_cluster_id(),
                                      .root = new_root(config_)};
-    auto term = std::make_shared<Term>(options, store_, log_, counters_);
+    auto sequencer = std::make_shared<SequencerThread>(options, store_, log_, counters_);
     std::lock_guard lock(mutex_);
-    standing_ = {std::move(term)};
+    standing_ = {std::move(sequencer)};
     log_info("ready: the sequencer of epoch ", uint64_t(epoch), ", from entry ", last + 1);
   }
 

@@ -5,13 +5,13 @@
 #include "base/clock.h"
 #include "server/frontend/config.h"
 #include "server/frontend/reading/change_stream.h"
-#include "server/sequencer/thread/term.h"
+#include "server/sequencer/thread/sequencer_thread.h"
 
 namespace ahead::server {
 
 // Whether this server is the sequencer.
 struct Standing {
-  std::shared_ptr<Term> term;  // null if it is not
+  std::shared_ptr<SequencerThread> sequencer;  // null if it is not
   Guidance guidance;
 };
 

@@ -12,7 +12,7 @@ enum class Stage {
   confirm,  // a message waits for the log to confirm that this is the sequencer
   queue,    // it waits for its turn, and for its rows
   pack,     // entries wait for the log to take them
-  ship,     // they wait for their parcels to reach a majority's disks, and for earlier entries
+  ship,     // they wait for their blobs to reach a majority's disks, and for earlier entries
   order,    // etcd commits them
   apply,    // they are written to the store
   answer,   // an answer waits for its connection's thread

@@ -17,11 +17,11 @@ Assured Assurances::renew(const Caller& caller, const Assure& question, Clock::t
   holder.until = now + std::chrono::nanoseconds(kAssuranceNanoseconds);
   Assured answer{.afresh = is_new || full, .broken = std::exchange(holder.broken, {})};
 
-  Reach reach(caller.user, [this](Ino ino) { return ledger_.find(ino); });
+  Reach reach(caller.user, [this](Ino ino) { return state_.find(ino); });
   for (const auto& [ino, version] : question.inodes) {
     const bool has_room =
         promises_.size() < kMaxAssuredInodesInAll && holder.inos.size() < kMaxAssuredInodes;
-    const InodeRow* const row = has_room ? ledger_.find(ino) : nullptr;
+    const InodeRow* const row = has_room ? state_.find(ino) : nullptr;
     // One without a name is collected without a change.
     if (row && row->inode.version == version && row->inode.links > 0 && reach.reaches(*row)) {
       holder.inos.insert(ino);
@@ -37,7 +37,7 @@ void Assurances::changed(Ino ino) {
   auto promise = promises_.lower_bound({ino, nullptr});
   for (; promise != promises_.end() && promise->first == ino; promise = promises_.erase(promise)) {
     Holder& holder = *promise->second;
-    ledger_.hold_until(holder.until);
+    state_.hold_until(holder.until);
     holder.inos.erase(ino);
     holder.broken.push_back(ino);
   }
@@ -60,7 +60,7 @@ void Assurances::disconnect(const Caller& caller) {
 
 // The client may count on them for a moment yet, and we no longer know which writes that concerns.
 void Assurances::release(Holder& holder) {
-  ledger_.hold_until(holder.until);
+  state_.hold_until(holder.until);
   for (const Ino ino : std::exchange(holder.inos, {})) promises_.erase({ino, &holder});
 }
 

@@ -13,7 +13,7 @@ namespace ahead::server {
 
 class Assurances {
  public:
-  explicit Assurances(Ledger& ledger) : ledger_(ledger) {}
+  explicit Assurances(StateCache& state) : state_(state) {}
 
   // `now` is no earlier than the question's arrival.
   Assured renew(const Caller& caller, const Assure& question, Clock::time_point now);
@@ -32,7 +32,7 @@ class Assurances {
 
   void release(Holder& holder);
 
-  Ledger& ledger_;
+  StateCache& state_;
   absl::node_hash_map<const Caller*, Holder> holders_;
   absl::btree_set<std::pair<Ino, Holder*>> promises_;
 };

@@ -10,11 +10,11 @@ namespace {
 
 class Corrections {
  public:
-  Corrections(Ledger& ledger, const Identity& user, Facts& facts)
-      : ledger_(ledger),
+  Corrections(StateCache& state, const Identity& user, Facts& facts)
+      : state_(state),
         user_(user),
         facts_(facts),
-        reach_(user, [&ledger](Ino ino) { return ledger.find(ino); }) {}
+        reach_(user, [&state](Ino ino) { return state.find(ino); }) {}
 
   // Returns who last changed what the step is about, if the user may know.
   uint32_t tell(const Guess& guess) {
@@ -34,7 +34,7 @@ class Corrections {
   bool full() const { return facts_.names.size() + told_.size() >= kMaxFactsPerVerdict; }
 
   const InodeRow* tell_inode(Ino ino) {
-    const InodeRow* row = ledger_.find(ino);
+    const InodeRow* row = state_.find(ino);
     if (row && !reach_.reaches(*row)) row = nullptr;
     if (full() || !told_.insert(ino).second) return row;
     if (row) {
@@ -49,7 +49,7 @@ class Corrections {
     const InodeRow* const folder = tell_inode(ino);
     if (!folder || !reach_.searches(*folder) || full()) return;
     if (name.empty() || name == ".." || name.size() > kMaxName) return;
-    const NameRow* const found = ledger_.find(name_key(ino, name));
+    const NameRow* const found = state_.find(name_key(ino, name));
     const NameRow row = found ? *found : NameRow{};
     facts_.names.push_back({.folder = ino,
                             .kind = Names::Kind::some,
@@ -58,7 +58,7 @@ class Corrections {
     if (found) tell_inode(row.ino);
   }
 
-  Ledger& ledger_;
+  StateCache& state_;
   const Identity& user_;
   Facts& facts_;
   Reach reach_;
@@ -67,22 +67,22 @@ class Corrections {
 
 }  // namespace
 
-void explain_objections(Ledger& ledger, const Identity& user, const Batch& batch,
-                        Judgement& judgement) {
-  Corrections corrections(ledger, user, judgement.facts);
+void explain_conflicts(StateCache& state, const Identity& user, const Batch& batch,
+                       Judgement& judgement) {
+  Corrections corrections(state, user, judgement.facts);
   StepReader reader(batch.steps);
   uint32_t index = 0;
-  for (Objection& objection : judgement.verdict.objections) {
-    for (; index < objection.step; index++) reader.next();
+  for (Conflict& conflict : judgement.verdict.conflicts) {
+    for (; index < conflict.step; index++) reader.next();
     index++;
-    objection.changed_by =
+    conflict.changed_by =
         std::visit([&](const auto& step) { return corrections.tell(step); }, *reader.next());
   }
 }
 
-void explain_repeat(Ledger& ledger, const Identity& user, const Batch& batch,
+void explain_repeat(StateCache& state, const Identity& user, const Batch& batch,
                     Judgement& judgement) {
-  Corrections corrections(ledger, user, judgement.facts);
+  Corrections corrections(state, user, judgement.facts);
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
     if (const auto* mutation = std::get_if<Mutation>(&*step)) corrections.tell(*mutation);

@@ -1,16 +1,17 @@
 // Tells a client the present facts about steps of its batch, so that it need not ask.
 #pragma once
 
-#include "server/sequencer/state/ledger.h"
+#include "server/sequencer/state/state_cache.h"
 
 namespace ahead::server {
 
-// About each step in the verdict's objections. The batch has been undone.
-void explain_objections(Ledger& ledger, const Identity& user, const Batch& batch,
-                        Judgement& judgement);
+// About each step in the verdict's conflicts. The batch has been undone.
+void explain_conflicts(StateCache& state, const Identity& user, const Batch& batch,
+                       Judgement& judgement);
 
 // About each mutation of a batch that was applied earlier.
-void explain_repeat(Ledger& ledger, const Identity& user, const Batch& batch, Judgement& judgement);
+void explain_repeat(StateCache& state, const Identity& user, const Batch& batch,
+                    Judgement& judgement);
 
 // For a Judgement's facts, once the sequencer has let it go: that thread must not wait for a disk.
 void add_small_contents(const State& store, Facts& facts);

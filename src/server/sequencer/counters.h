@@ -10,7 +10,7 @@ struct Counters {
   using Count = std::atomic<uint64_t>;
 
   Count batches_passed{}, batches_failed{}, batches_skipped{}, batches_repeated{};
-  Count guesses_confirmed{}, mutations_confirmed{}, objections{};
+  Count guesses_confirmed{}, mutations_confirmed{}, conflicts{};
   alignas(64) Count requests{}, reply_bytes{};
   Count changes_sent{}, changes_dropped{};
   Count sequencer_busy_nanoseconds{}, apply_nanoseconds{};

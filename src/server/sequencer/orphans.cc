@@ -1,25 +1,25 @@
 #include "server/sequencer/orphans.h"
 
-#include "server/sequencer/trial.h"
+#include "server/sequencer/transaction.h"
 
 namespace ahead::server {
 
 void Orphans::keep(const Identity& user, const std::vector<Ino>& inos) {
-  Reach reach(user, [this](Ino ino) { return ledger_.find(ino); });
+  Reach reach(user, [this](Ino ino) { return state_.find(ino); });
   for (const Ino ino : inos) {
-    const InodeRow* row = ledger_.find(ino);
+    const InodeRow* row = state_.find(ino);
     if (!row || !reach.reaches(*row)) continue;
     // With the removed folders above it, through which others than its owner reach it.
-    for (; row && row->inode.links == 0; row = ledger_.find(row->homes.front().folder)) {
-      begin_grace(ledger_, *ledger_.change(inode_key(row->inode.ino)));
+    for (; row && row->inode.links == 0; row = state_.find(row->homes.front().folder)) {
+      begin_grace(state_, *state_.change(inode_key(row->inode.ino)));
     }
-    ledger_.keep();
+    state_.keep();
   }
 }
 
 void Orphans::collect(Time now) {
-  if (moments_.empty() || moments_.back().committed != ledger_.last_committed()) {
-    moments_.push_back({now, ledger_.last_committed()});
+  if (moments_.empty() || moments_.back().committed != state_.last_committed()) {
+    moments_.push_back({now, state_.last_committed()});
   }
   for (; !moments_.empty() && moments_.front().time + grace_ <= now; moments_.pop_front()) {
     due_ = moments_.front().committed;
@@ -27,7 +27,7 @@ void Orphans::collect(Time now) {
   if (due_ == 0) return;
 
   size_t erased = 0;
-  const State& store = ledger_.store();
+  const State& store = state_.store();
   store.scan(prefix_of(Table::orphans), cursor_, [&](std::string_view key, std::string_view value) {
     const auto row = store.parse<OrphanRow>(value);
     if (!row || number_of(key) > due_) return false;
@@ -35,16 +35,16 @@ void Orphans::collect(Time now) {
     cursor_ = std::string(key) + '\0';
     return ++erased < kOrphansPerTick;
   });
-  ledger_.keep();
+  state_.keep();
 }
 
 void Orphans::erase(Position since, Ino ino) {
-  ledger_.change(orphan_key(since, ino)).reset();
-  const InodeRow* const row = ledger_.find(ino);
+  state_.change(orphan_key(since, ino)).reset();
+  const InodeRow* const row = state_.find(ino);
   if (!row || row->inode.links > 0 || row->kept_since != since) return;
-  if (row->inode.has_xattrs) ledger_.change(xattrs_key(ino)).reset();
-  ledger_.change(inode_key(ino)).reset();
-  ledger_.change(locks_key(ino)).reset();
+  if (row->inode.has_xattrs) state_.change(xattrs_key(ino)).reset();
+  state_.change(inode_key(ino)).reset();
+  state_.change(locks_key(ino)).reset();
 }
 
 }  // namespace ahead::server

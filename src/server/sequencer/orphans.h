@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "server/sequencer/state/ledger.h"
+#include "server/sequencer/state/state_cache.h"
 
 namespace ahead::server {
 
@@ -10,7 +10,7 @@ namespace ahead::server {
 // a new sequencer starts every period afresh, so no clock can cut one short.
 class Orphans {
  public:
-  Orphans(Ledger& ledger, Time grace) : ledger_(ledger), grace_(grace) {}
+  Orphans(StateCache& state, Time grace) : state_(state), grace_(grace) {}
 
   void keep(const Identity& user, const std::vector<Ino>& inos);
   // Does a bounded amount of work.
@@ -24,7 +24,7 @@ class Orphans {
 
   void erase(Position since, Ino ino);
 
-  Ledger& ledger_;
+  StateCache& state_;
   const Time grace_;
   std::deque<Moment> moments_;  // those of the last grace period
   Position due_ = 0;            // periods that began at or before this are over

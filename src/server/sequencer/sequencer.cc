@@ -2,7 +2,7 @@
 
 #include "server/sequencer/corrections.h"
 #include "server/sequencer/locks.h"
-#include "server/sequencer/trial.h"
+#include "server/sequencer/transaction.h"
 
 namespace ahead::server {
 
@@ -11,21 +11,21 @@ using Outcome = Verdict::Outcome;
 Sequencer::Sequencer(const Options& options, const State& store, Log& log, Counters& counters)
     : options_(options),
       counters_(counters),
-      ledger_(store, log, options.epoch, options.last, options.cache_bytes),
-      sessions_(ledger_, options.lock_lease),
-      orphans_(ledger_, options.orphan_grace) {
-  if (!ledger_.find(share_key())) found_share();
+      state_(store, log, options.epoch, options.last, options.cache_bytes),
+      sessions_(state_, options.lock_lease),
+      orphans_(state_, options.orphan_grace) {
+  if (!state_.find(share_key())) found_share();
 }
 
 void Sequencer::found_share() {
-  ledger_.change(share_key()) = ShareRow{options_.cluster};
-  ledger_.change(inode_key(Ino::root)) = InodeRow{options_.root};
-  ledger_.keep();
+  state_.change(share_key()) = ShareRow{options_.cluster};
+  state_.change(inode_key(Ino::root)) = InodeRow{options_.root};
+  state_.keep();
 }
 
 // Its predecessor's assurances may still be in force.
 void Sequencer::take_office(Clock::time_point now) {
-  ledger_.hold_until(now + std::chrono::nanoseconds(kAssuranceNanoseconds));
+  state_.hold_until(now + std::chrono::nanoseconds(kAssuranceNanoseconds));
 }
 
 bool Sequencer::answers(const Request& request) {
@@ -44,9 +44,9 @@ bool Sequencer::is_doomed(const Caller& caller, const Batch& batch) {
 std::vector<std::string> Sequencer::prepare(std::span<const Wants* const> batches) {
   std::vector<std::string> missing;
   for (size_t i = 0; i < batches.size() + 2; i++) {
-    if (i < batches.size()) ledger_.warm(*batches[i], 0);
-    if (i - 1 < batches.size()) ledger_.warm(*batches[i - 1], 1);
-    if (i >= 2) ledger_.expect(*batches[i - 2], missing);
+    if (i < batches.size()) state_.warm(*batches[i], 0);
+    if (i - 1 < batches.size()) state_.warm(*batches[i - 1], 1);
+    if (i >= 2) state_.expect(*batches[i - 2], missing);
   }
   return missing;
 }
@@ -54,13 +54,13 @@ std::vector<std::string> Sequencer::prepare(std::span<const Wants* const> batche
 std::vector<std::string> Sequencer::land(std::span<const std::string> keys,
                                          std::span<const std::optional<std::string>> values) {
   std::vector<std::string> missing;
-  for (size_t i = 0; i < keys.size(); i++) ledger_.land(keys[i], values[i], missing);
+  for (size_t i = 0; i < keys.size(); i++) state_.land(keys[i], values[i], missing);
   return missing;
 }
 
 void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
                        Respond respond) {
-  ledger_.take_seen();
+  state_.take_seen();
   if (const auto* hello = std::get_if<Hello>(&message)) {
     caller->dismiss = [this, respond](ToClient why) { options_.post({respond, std::move(why)}); };
     return answer(*caller, std::move(respond), greet(caller, *hello));
@@ -74,22 +74,22 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
     if (!assure) return answer(*caller, std::move(respond), reply_to(*caller, *request));
     // It tells of nothing that is yet to commit, so it waits for nothing.
     Reply reply{.id = request->id, .assured = assurances_.renew(*caller, *assure, clock_)};
-    if (ledger_.store().sound()) options_.post({std::move(respond), std::move(reply)});
+    if (state_.store().sound()) options_.post({std::move(respond), std::move(reply)});
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
     caller->streams.erase(end->stream);
     sessions_.end_stream(*caller, end->stream);
-    caller->waits_for = std::max(caller->waits_for, ledger_.take_seen());
+    caller->waits_for = std::max(caller->waits_for, state_.take_seen());
   } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
     orphans_.keep(caller->user, open->inos);
   }
-  if (ledger_.open_bytes() >= kEntryTargetBytes) seal();
+  if (state_.open_bytes() >= kEntryTargetBytes) close_entry();
 }
 
 ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& hello) {
   caller->session = hello.session;
   caller->connection = hello.connection;
-  const ShareRow* const share = ledger_.find(share_key());
-  const InodeRow* const root = ledger_.find(Ino::root);
+  const ShareRow* const share = state_.find(share_key());
+  const InodeRow* const root = state_.find(Ino::root);
   if (!share || !root) return Refusal{.reason = "the server's store is damaged"};
   if (!sessions_.connect(caller, now_)) {
     return Refusal{.reason = "this client has made a newer connection"};
@@ -104,26 +104,26 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
 
 ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
   const auto refuse = [&](const std::string& why) {
-    ledger_.undo();
+    state_.undo();
     sessions_.disconnect(caller);
     return Refusal{.reason = why};
   };
-  const LeaseRow* const lease = ledger_.find(lease_key(static_cast<uint64_t>(batch.stream)));
+  const LeaseRow* const lease = state_.find(lease_key(static_cast<uint64_t>(batch.stream)));
   if (!lease || lease->uid != caller.user.uid) return refuse("that stream is not this user's");
   if (caller.streams.size() > kMaxStreamsPerSession) return refuse("too many streams");
   if (batch.guards.size() > kMaxStreamsPerSession) return refuse("too many guards");
 
-  const StreamRow* const stream = ledger_.find(stream_key(batch.stream));
+  const StreamRow* const stream = state_.find(stream_key(batch.stream));
   const uint64_t applied = stream ? stream->applied : 0;
   Caller::Latest& latest = caller.streams[batch.stream];
   Judgement judgement{.verdict = {batch.stream, batch.id, Outcome::passed}, .busy = busy_};
   if (batch.id <= applied) {
-    explain_repeat(ledger_, caller.user, batch, judgement);
+    explain_repeat(state_, caller.user, batch, judgement);
     add_alone(counters_.batches_repeated, 1);
   } else if ((stream && stream->fenced) || lost_a_guard(caller, batch)) {
     judgement.fenced = true;
     judgement.verdict.outcome = Outcome::failed;
-    judgement.verdict.objections = {{0, ENOLCK}};
+    judgement.verdict.conflicts = {{0, ENOLCK}};
   } else if (batch.after != 0 && batch.after != std::max(applied, latest.passed)) {
     judgement.verdict.outcome = Outcome::skipped;
     add_alone(counters_.batches_skipped, 1);
@@ -136,53 +136,53 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
 
 bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
   return std::ranges::any_of(batch.guards, [&](StreamId guard) {
-    const StreamRow* const row = ledger_.find(stream_key(guard));
+    const StreamRow* const row = state_.find(stream_key(guard));
     return !row || row->fenced || row->uid != caller.user.uid;
   });
 }
 
 Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement) {
-  Trial trial(ledger_, caller.user, caller.session, batch, disk_full_);
-  if (!trial.run()) return Error{EPROTO, "a batch is malformed"};
-  std::vector<Objection>& objections = judgement.verdict.objections;
-  objections = std::move(trial.objections());
+  Transaction transaction(state_, caller.user, caller.session, batch, disk_full_);
+  if (!transaction.run()) return Error{EPROTO, "a batch is malformed"};
+  std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
+  conflicts = std::move(transaction.conflicts());
 
-  if (objections.empty() && trial.mutations() > 0) {
-    AHEAD_TRY(trial.finish());
-    const bool first = !ledger_.find(stream_key(batch.stream));
-    record(caller, batch, trial);
-    if (ledger_.keep()) {
+  if (conflicts.empty() && transaction.mutations() > 0) {
+    AHEAD_TRY(transaction.finish());
+    const bool first = !state_.find(stream_key(batch.stream));
+    record(caller, batch, transaction);
+    if (state_.keep()) {
       if (first) sessions_.add_stream(caller, batch.stream);
-      Change change = trial.describe(judgement.verdict);
+      Change change = transaction.describe(judgement.verdict);
       for (const Inode& inode : judgement.verdict.inodes) assurances_.changed(inode.ino);
       change.author = caller.session;
-      ledger_.announce(encode(change));
+      state_.announce(encode(change));
       judgement.facts.names = std::move(change.names);
     } else {
-      objections = {{trial.last_mutation(), E2BIG}};
+      conflicts = {{transaction.last_mutation(), E2BIG}};
     }
   }
-  if (objections.empty()) {
+  if (conflicts.empty()) {
     add_alone(counters_.batches_passed, 1);
-    add_alone(counters_.guesses_confirmed, trial.guesses());
-    add_alone(counters_.mutations_confirmed, trial.mutations());
+    add_alone(counters_.guesses_confirmed, transaction.guesses());
+    add_alone(counters_.mutations_confirmed, transaction.mutations());
     return {};
   }
-  ledger_.undo();
+  state_.undo();
   judgement.verdict.outcome = Outcome::failed;
-  explain_objections(ledger_, caller.user, batch, judgement);
+  explain_conflicts(state_, caller.user, batch, judgement);
   add_alone(counters_.batches_failed, 1);
-  add_alone(counters_.objections, objections.size());
+  add_alone(counters_.conflicts, conflicts.size());
   return {};
 }
 
-void Sequencer::record(const Caller& caller, const Batch& batch, const Trial& trial) {
-  auto& stream = ledger_.change(stream_key(batch.stream));
+void Sequencer::record(const Caller& caller, const Batch& batch, const Transaction& transaction) {
+  auto& stream = state_.change(stream_key(batch.stream));
   if (!stream) stream = StreamRow{caller.user.uid, caller.session};
   stream->applied = batch.id;
-  if (trial.locked().empty()) return;
-  std::erase_if(stream->locked, [&](Ino ino) { return trial.locked().contains(ino); });
-  for (const auto& [ino, held] : trial.locked()) {
+  if (transaction.locked().empty()) return;
+  std::erase_if(stream->locked, [&](Ino ino) { return transaction.locked().contains(ino); });
+  for (const auto& [ino, held] : transaction.locked()) {
     if (held) stream->locked.push_back(ino);
   }
 }
@@ -195,50 +195,50 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
 }
 
 Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& test) {
-  const InodeRow* const row = ledger_.find(test.ino);
+  const InodeRow* const row = state_.find(test.ino);
   if (!row) return {.id = id, .error = ESTALE};
-  if (!Reach(caller.user, [this](Ino ino) { return ledger_.find(ino); }).reaches(*row)) {
+  if (!Reach(caller.user, [this](Ino ino) { return state_.find(ino); }).reaches(*row)) {
     return {.id = id, .error = EACCES};
   }
-  const LocksRow* const held = ledger_.find(locks_key(test.ino));
+  const LocksRow* const held = state_.find(locks_key(test.ino));
   return {.id = id, .conflict = held ? find_conflict(held->locks, test.wanted) : std::nullopt};
 }
 
 Reply Sequencer::lease(const Caller& caller, uint64_t id) {
   // The first range is nobody's: it holds the root.
-  const uint64_t first = ++ledger_.change(share_key())->leases * kLeaseInos;
-  ledger_.change(lease_key(first)) = LeaseRow{caller.user.uid};
-  ledger_.keep();
+  const uint64_t first = ++state_.change(share_key())->leases * kLeaseInos;
+  state_.change(lease_key(first)) = LeaseRow{caller.user.uid};
+  state_.keep();
   return {.id = id, .lease = Ino{first}};
 }
 
 Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) {
   if (!caller.is_server) return {.id = id, .error = EACCES};
-  ledger_.change(revoked_key(order.serial)) = RevokedRow{};
-  ledger_.keep();
-  last_revocation_ = ledger_.open_position();
+  state_.change(revoked_key(order.serial)) = RevokedRow{};
+  state_.keep();
+  last_revocation_ = state_.open_position();
   return {.id = id};
 }
 
 void Sequencer::answer(Caller& caller, Respond respond, ToClient&& message) {
-  if (!ledger_.store().sound()) return;
+  if (!state_.store().sound()) return;
   // Only a stream's own verdicts keep their order, so a look-up need not wait for another's upload.
   const auto* judgement = std::get_if<Judgement>(&message);
   Position& waits_for =
       judgement ? caller.streams[judgement->verdict.stream].waits_for : caller.waits_for;
-  waits_for = std::max({waits_for, caller.waits_for, ledger_.take_seen()});
+  waits_for = std::max({waits_for, caller.waits_for, state_.take_seen()});
   if (waits_for <= saved_) return options_.post({std::move(respond), std::move(message)});
   held_[waits_for].push_back({std::move(respond), std::move(message)});
 }
 
 void Sequencer::committed(Position position) {
-  ledger_.committed(position);
+  state_.committed(position);
   saved(position);
 }
 
 void Sequencer::saved(Position position) {
   // A revocation takes effect when it is applied.
-  const Position applied = ledger_.last_committed();
+  const Position applied = state_.last_committed();
   saved_ = std::max(saved_, last_revocation_ > applied ? applied : position);
   for (auto at = held_.begin(); at != held_.end() && at->first <= saved_; at = held_.erase(at)) {
     for (Answer& answer : at->second) options_.post(std::move(answer));

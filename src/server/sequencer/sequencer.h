@@ -6,7 +6,7 @@
 #include "server/sequencer/counters.h"
 #include "server/sequencer/orphans.h"
 #include "server/sequencer/sessions.h"
-#include "server/sequencer/trial.h"
+#include "server/sequencer/transaction.h"
 
 namespace ahead::server {
 
@@ -48,7 +48,7 @@ class Sequencer {
   std::vector<std::string> land(std::span<const std::string> keys,
                                 std::span<const std::optional<std::string>> values);
   // Shortly before it handles the batch.
-  void warm(const Wants& wants, size_t step) { ledger_.warm(wants, step); }
+  void warm(const Wants& wants, size_t step) { state_.warm(wants, step); }
   // Whether the batch follows one that did not pass, so that handling it costs next to nothing.
   static bool is_doomed(const Caller& caller, const Batch& batch);
   static bool answers(const Request& request);
@@ -60,17 +60,17 @@ class Sequencer {
   // Only a driver that passes on Assure needs these. It gives the time after each arrival and
   // before handle(), and again by next_due().
   void take_office(Clock::time_point now);
-  void set_clock(Clock::time_point now) { ledger_.set_clock(clock_ = now); }
-  Clock::time_point next_due() const { return ledger_.next_due(); }
+  void set_clock(Clock::time_point now) { state_.set_clock(clock_ = now); }
+  Clock::time_point next_due() const { return state_.next_due(); }
 
   // Whether many callers wait for their turn, which verdicts then say.
   void set_busy(bool busy) { busy_ = busy; }
 
   // Sends what has been handled to the log. The fewer the calls, the larger the groups.
-  void seal() { ledger_.seal(); }
-  Position last_sealed() const { return ledger_.open_position() - 1; }
+  void close_entry() { state_.close_entry(); }
+  Position last_closed() const { return state_.open_position() - 1; }
   // The log is behind: handle nothing more for now.
-  bool congested() const { return ledger_.uncommitted_bytes() >= kMaxUncommittedBytes; }
+  bool congested() const { return state_.uncommitted_bytes() >= kMaxUncommittedBytes; }
   // Optional: the log has the entries up to `position` for good, so answers need not wait for the
   // store.
   void saved(Position position);
@@ -85,7 +85,7 @@ class Sequencer {
   ToClient judge(Caller& caller, const Batch& batch);
   bool lost_a_guard(const Caller& caller, const Batch& batch);
   Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement);
-  void record(const Caller& caller, const Batch& batch, const Trial& trial);
+  void record(const Caller& caller, const Batch& batch, const Transaction& transaction);
   Reply reply_to(const Caller& caller, const Request& request);
   Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
   Reply lease(const Caller& caller, uint64_t id);
@@ -94,10 +94,10 @@ class Sequencer {
 
   const Options options_;
   Counters& counters_;
-  Ledger ledger_;
+  StateCache state_;
   Sessions sessions_;
   Orphans orphans_;
-  Assurances assurances_{ledger_};
+  Assurances assurances_{state_};
   Clock::time_point clock_;
   Time now_ = 0;  // since this term began
   bool disk_full_ = false;

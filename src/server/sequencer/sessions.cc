@@ -2,8 +2,8 @@
 
 namespace ahead::server {
 
-Sessions::Sessions(Ledger& ledger, Time lock_lease) : ledger_(ledger), lock_lease_(lock_lease) {
-  const State& store = ledger.store();
+Sessions::Sessions(StateCache& state, Time lock_lease) : state_(state), lock_lease_(lock_lease) {
+  const State& store = state.store();
   store.scan(prefix_of(Table::streams), {}, [&](std::string_view key, std::string_view value) {
     const auto row = store.parse<StreamRow>(value);
     if (row) sessions_[{row->uid, row->session}].streams.insert(StreamId{number_of(key)});
@@ -37,7 +37,7 @@ void Sessions::add_stream(const Caller& caller, StreamId stream) {
 }
 
 void Sessions::end_stream(const Caller& caller, StreamId stream) {
-  const StreamRow* const row = ledger_.find(stream_key(stream));
+  const StreamRow* const row = state_.find(stream_key(stream));
   if (!row || row->uid != caller.user.uid) return;
   sessions_.at({row->uid, row->session}).streams.erase(stream);
   erase(stream);
@@ -64,7 +64,7 @@ void Sessions::expire(Time now) {
 
 void Sessions::release_locks(StreamId stream, StreamRow& row) {
   for (const Ino ino : std::exchange(row.locked, {})) {
-    auto& held = ledger_.change(locks_key(ino));
+    auto& held = state_.change(locks_key(ino));
     if (!held) continue;
     std::erase_if(held->locks, [&](const Lock& lock) { return lock.stream == stream; });
     if (held->locks.empty()) held.reset();
@@ -72,19 +72,19 @@ void Sessions::release_locks(StreamId stream, StreamRow& row) {
 }
 
 void Sessions::fence(StreamId stream) {
-  const StreamRow* const found = ledger_.find(stream_key(stream));
+  const StreamRow* const found = state_.find(stream_key(stream));
   if (!found || found->locked.empty()) return;
-  StreamRow& row = *ledger_.change(stream_key(stream));
+  StreamRow& row = *state_.change(stream_key(stream));
   release_locks(stream, row);
   row.fenced = true;
-  ledger_.keep();
+  state_.keep();
 }
 
 void Sessions::erase(StreamId stream) {
-  auto& row = ledger_.change(stream_key(stream));
+  auto& row = state_.change(stream_key(stream));
   if (row) release_locks(stream, *row);
   row.reset();
-  ledger_.keep();
+  state_.keep();
 }
 
 }  // namespace ahead::server

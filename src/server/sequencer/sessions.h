@@ -7,7 +7,7 @@
 #include <memory>
 #include <set>
 
-#include "server/sequencer/state/ledger.h"
+#include "server/sequencer/state/state_cache.h"
 
 namespace ahead::server {
 
@@ -36,7 +36,7 @@ struct Caller {
 // Which connection speaks for each session, and what becomes of a silent session's streams.
 class Sessions {
  public:
-  Sessions(Ledger& ledger, Time lock_lease);
+  Sessions(StateCache& state, Time lock_lease);
 
   // False if the session has a later connection.
   bool connect(const std::shared_ptr<Caller>& caller, Time now);
@@ -64,7 +64,7 @@ class Sessions {
   void fence(StreamId stream);
   void erase(StreamId stream);
 
-  Ledger& ledger_;
+  StateCache& state_;
   const Time lock_lease_;
   Time next_expiry_ = 0;
   std::map<Id, Session> sessions_;

@@ -103,16 +103,16 @@ Status status(const Arguments& arguments) {
   row("server", "address", "applied", "state");
   size_t voting = 0;
   bool led = false;
-  for (const Seat& seat : survey->roster().seats) {
-    const Report* report = survey->find(seat.id);
-    Address address = *Address::parse(seat.address);
+  for (const Member& member : survey->membership().members) {
+    const Report* report = survey->find(member.id);
+    Address address = *Address::parse(member.address);
     address.port--;
-    row(seat.id, report ? report->client_address : address.text(),
+    row(member.id, report ? report->client_address : address.text(),
         report ? concat(report->applied) : "-", state_of(report));
     voting += report && report->votes;
     led |= report && report->leading;
   }
-  const size_t needed = survey->roster().majority();
+  const size_t needed = survey->membership().majority();
   if (voting < needed) {
     return Error{
         EAGAIN, concat("no majority: it has ", voting, " of the ", needed, " votes that it needs")};
@@ -130,11 +130,11 @@ Status add(const Arguments& arguments) {
   AHEAD_TRY(authority);
   auto survey = Survey::take(folder);
   AHEAD_TRY(survey);
-  const auto roster = survey->add(*address);
-  AHEAD_TRY(roster);
-  std::vector<std::string> addresses(roster->next_id - 1);
-  for (const Seat& seat : roster->seats) addresses[seat.id - 1] = seat.address;
-  const ServerId id = std::ranges::find(roster->seats, *address, &Seat::address)->id;
+  const auto membership = survey->add(*address);
+  AHEAD_TRY(membership);
+  std::vector<std::string> addresses(membership->next_id - 1);
+  for (const Member& member : membership->members) addresses[member.id - 1] = member.address;
+  const ServerId id = std::ranges::find(membership->members, *address, &Member::address)->id;
   AHEAD_TRY(write_server(folder, *authority, id, addresses));
   std::cout << kHowToStart
             << "It votes once it has caught up. Add it to the clients' list of servers.\n";
@@ -147,7 +147,7 @@ Status remove(const Arguments& arguments) {
   const auto id = static_cast<ServerId>(*number);
   auto survey = Survey::take(arguments.text("DIR"));
   AHEAD_TRY(survey);
-  if (survey->roster().voters() == 1 && survey->roster().votes(id)) {
+  if (survey->membership().voters() == 1 && survey->membership().votes(id)) {
     return Error{EINVAL, concat("server ", id, " is the last one")};
   }
   AHEAD_TRY(survey->remove(id));
@@ -170,7 +170,7 @@ std::vector<Command> cluster_commands() {
        init},
       {"cluster status", "Show how each server is doing", {folder}, status},
       {"cluster add",
-       "Give a further server a seat and a folder",
+       "Give a further server an id and a folder",
        {{"DIR", "The folder that init made"}, {"HOST", host}},
        add},
       {"cluster remove", "Take a server out for good", {folder, {"SERVER", "Its number"}}, remove},

@@ -23,7 +23,8 @@ Result<Survey> Survey::take(const std::string& folder) {
     ClusterConfig config;
     config.read(*file);
     file->read_path("credentials", credentials);
-    for (const Seat& seat : config.roster().seats) survey.addresses_.insert(seat.address);
+    for (const Member& member : config.membership().members)
+      survey.addresses_.insert(member.address);
   }
   if (credentials.empty()) {
     return Error{ENOENT, folder + " describes no cluster; for one server, use `ahead doctor`"};
@@ -38,27 +39,27 @@ Result<Survey> Survey::take(const std::string& folder) {
 }
 
 template <class R>
-Result<Roster> Survey::change(const R& request, ServerId shunned) {
+Result<Membership> Survey::change(const R& request, ServerId shunned) {
   Error why{EAGAIN, "the cluster has no majority"};
   for (const auto end = Clock::now() + 10s; Clock::now() < end;
        std::this_thread::sleep_for(200ms)) {
     AHEAD_TRY(refresh());
-    const auto seat = std::ranges::find_if(roster_.seats, [&](const Seat& seat) {
-      return seat.id != shunned && find(seat.id) && find(seat.id)->votes;
+    const auto member = std::ranges::find_if(membership_.members, [&](const Member& member) {
+      return member.id != shunned && find(member.id) && find(member.id)->votes;
     });
-    if (seat == roster_.seats.end()) continue;
-    auto changed = caller_->ask(seat->address, request).wait(10s);
+    if (member == membership_.members.end()) continue;
+    auto changed = caller_->ask(member->address, request).wait(10s);
     if (changed || changed.error().code == EINVAL) return changed;
     why = changed.error();
   }
   return why;
 }
 
-Result<Roster> Survey::add(const std::string& peer_address) {
+Result<Membership> Survey::add(const std::string& peer_address) {
   return change(AddServer{peer_address}, 0);
 }
 
-Result<Roster> Survey::remove(ServerId id) { return change(RemoveServer{id}, id); }
+Result<Membership> Survey::remove(ServerId id) { return change(RemoveServer{id}, id); }
 
 Status Survey::refresh() {
   const std::vector<std::string> asked(addresses_.begin(), addresses_.end());
@@ -67,12 +68,12 @@ Status Survey::refresh() {
   for (const auto& report : caller_->reports(asked, 2s)) {
     if (!report) errors += "\n  " + report.error().message;
     if (!report) continue;
-    if (report->roster.version >= roster_.version) roster_ = report->roster;
+    if (report->membership.version >= membership_.version) membership_ = report->membership;
     reports_[report->id] = *report;
   }
   if (reports_.empty()) return Error{EHOSTDOWN, "no server answers:" + errors};
   addresses_.clear();
-  for (const Seat& seat : roster_.seats) addresses_.insert(seat.address);
+  for (const Member& member : membership_.members) addresses_.insert(member.address);
   return std::ranges::includes(asked, addresses_) ? Status{} : refresh();
 }
 

@@ -13,25 +13,25 @@ class Survey {
  public:
   static Result<Survey> take(const std::string& folder);
 
-  const Roster& roster() const { return roster_; }
+  const Membership& membership() const { return membership_; }
   // Null if that server did not answer.
   const Report* find(ServerId id) const {
     return reports_.contains(id) ? &reports_.at(id) : nullptr;
   }
 
-  // These return the new roster. They keep trying for a while, since an election may be on.
-  Result<Roster> add(const std::string& peer_address);
-  Result<Roster> remove(ServerId id);
+  // These return the new membership. They keep trying for a while, since an election may be on.
+  Result<Membership> add(const std::string& peer_address);
+  Result<Membership> remove(ServerId id);
 
  private:
   // Asks any server that votes, but for `shunned`.
   template <class R>
-  Result<Roster> change(const R& request, ServerId shunned);
+  Result<Membership> change(const R& request, ServerId shunned);
   Status refresh();
 
   std::unique_ptr<Caller> caller_;
   std::set<std::string> addresses_;
-  Roster roster_;
+  Membership membership_;
   std::map<ServerId, Report> reports_;
 };
 

@@ -78,13 +78,13 @@ bool is_settled(const std::vector<server::cluster::Report>& reports,
   if (own == reports.end()) return false;
   if (own->votes && own->store_open && own->sequencer) return true;
   const bool needs_operator = own->trouble.find(server::cluster::kVouchFile) != std::string::npos;
-  if (needs_operator && reports.size() < own->roster.seats.size()) return true;
+  if (needs_operator && reports.size() < own->membership.members.size()) return true;
   // A server whose disk is in doubt can only be taken in by a majority of the others.
   const size_t able = std::ranges::count_if(reports, [&](const server::cluster::Report& report) {
-    return (report.trusted || report.founding) && own->roster.votes(report.id);
+    return (report.trusted || report.founding) && own->membership.votes(report.id);
   });
   const bool stuck = late && std::ranges::none_of(reports, &server::cluster::Report::votes);
-  return (able < own->roster.majority() || stuck) && !own->trouble.empty();
+  return (able < own->membership.majority() || stuck) && !own->trouble.empty();
 }
 
 // After `late`, a cluster in which nobody votes is taken to be waiting for some other server.

@@ -87,9 +87,9 @@ void Conveyor::send_batch() {
 }
 
 void Conveyor::on_verdict(const Verdict& verdict) {
-  for (const Objection& objection : verdict.objections) {
+  for (const Conflict& conflict : verdict.conflicts) {
     broken_ = Error{kTransferBroken,
-                    sent_.front().paths.at(objection.step) + ": " + strerror(objection.error)};
+                    sent_.front().paths.at(conflict.step) + ": " + strerror(conflict.error)};
   }
   if (broken_ && verdict.outcome != Verdict::Outcome::passed) {
     broken_ = Error{kTransferBroken, "the server refused a batch"};

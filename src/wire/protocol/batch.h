@@ -29,7 +29,7 @@ struct Batch {
 };
 
 // A step that the server would not accept.
-struct Objection {
+struct Conflict {
   uint32_t step = 0;  // its index in the batch
   int32_t error = 0;  // a mutation's errno (EAGAIN for a lock that is taken); 0 for a wrong guess
   uint32_t changed_by = 0;  // for a wrong guess, the uid that last changed the inode, if known
@@ -44,13 +44,13 @@ struct Verdict {
   uint64_t id = 0;
   Outcome outcome{};
   // Failed: every wrong guess, up to and including the first refused mutation if there is one.
-  std::vector<Objection> objections;
+  std::vector<Conflict> conflicts;
   // Passed: each inode that the batch touched, as it left them or newer.
   std::vector<Inode> inodes;
   // Passed: where each append ended, in order. Empty if the batch had been judged before.
   std::vector<uint64_t> append_ends;
 
-  AHEAD_FIELDS(stream, id, outcome, objections, inodes, append_ends)
+  AHEAD_FIELDS(stream, id, outcome, conflicts, inodes, append_ends)
 };
 
 }  // namespace ahead::inline wire

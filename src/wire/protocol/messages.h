@@ -79,7 +79,7 @@ struct Pong {
 // Only one batch of a stream with `after` 0 may be awaiting a verdict that could be a pass.
 struct Judgement {
   Verdict verdict;
-  // Failed: a correction for each objection, small contents included.
+  // Failed: a correction for each conflict, small contents included.
   // Passed: the Names::Kind::changes of each folder; Kind::some if it had been applied before.
   Facts facts;
   // The stream lost its locks while it was cut off. This batch and all later ones fail, ENOLCK.

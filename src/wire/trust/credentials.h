@@ -12,7 +12,7 @@
 namespace ahead::inline wire {
 
 // Names a certificate, for revocation. That of a cluster's server is the server's number, so that
-// the roster says which are revoked. Every other is random, and larger.
+// the membership says which are revoked. Every other is random, and larger.
 enum class Serial : uint64_t {};
 
 // What a verified certificate says of its holder.

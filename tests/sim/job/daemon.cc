@@ -32,8 +32,8 @@ Verdict Daemon::judge(const Batch& batch, Facts& facts) {
   Verdict verdict{batch.stream, batch.id, Outcome::skipped};
   if (batch.after != 0 && batch.after != last_passed_) return verdict;
   const Share before = share_;
-  verdict.objections = share_.run(batch);
-  const bool passed = verdict.objections.empty();
+  verdict.conflicts = share_.run(batch);
+  const bool passed = verdict.conflicts.empty();
   verdict.outcome = passed ? Outcome::passed : Outcome::failed;
   if (passed) last_passed_ = batch.id;
   count(passed ? "batches passed" : "batches failed");
@@ -41,7 +41,7 @@ Verdict Daemon::judge(const Batch& batch, Facts& facts) {
 
   StepReader reader(batch.steps);
   for (uint32_t index = 0; const auto step = reader.next(); index++) {
-    const bool objected = std::ranges::count(verdict.objections, index, &Objection::step) > 0;
+    const bool objected = std::ranges::count(verdict.conflicts, index, &Conflict::step) > 0;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
       if (objected) {
         if (guess->aspect == Aspect::name) {

@@ -12,20 +12,20 @@ Share::Share() {
   inodes_[Ino::root] = {.ino = Ino::root, .parent = Ino::root, .mode = S_IFDIR | 0777, .links = 2};
 }
 
-std::vector<Objection> Share::run(const Batch& batch) {
-  Share trial = *this;
-  std::vector<Objection> objections;
+std::vector<Conflict> Share::run(const Batch& batch) {
+  Share transaction = *this;
+  std::vector<Conflict> conflicts;
   StepReader reader(batch.steps);
   for (uint32_t index = 0; const auto step = reader.next(); index++) {
     if (const auto* guess = std::get_if<Guess>(&*step)) {
-      if (!trial.holds(*guess)) objections.push_back({index});
-    } else if (const int error = trial.make(batch.stream, std::get<Mutation>(*step))) {
-      objections.push_back({index, error});
+      if (!transaction.holds(*guess)) conflicts.push_back({index});
+    } else if (const int error = transaction.make(batch.stream, std::get<Mutation>(*step))) {
+      conflicts.push_back({index, error});
       break;
     }
   }
-  if (objections.empty()) *this = std::move(trial);
-  return objections;
+  if (conflicts.empty()) *this = std::move(transaction);
+  return conflicts;
 }
 
 bool Share::holds(const Guess& guess) const {

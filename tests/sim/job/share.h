@@ -13,8 +13,8 @@ class Share final : private View {
  public:
   Share();
 
-  // Changes nothing if there are objections.
-  std::vector<Objection> run(const Batch& batch);
+  // Changes nothing if there are conflicts.
+  std::vector<Conflict> run(const Batch& batch);
   int make(StreamId stream, const Mutation& mutation);
 
   Ino find(std::string_view name) const;

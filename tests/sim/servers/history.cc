@@ -144,8 +144,8 @@ void History::check_verdict(Stream& stream, const Submission& submission, const 
     stream.reached = submission.made;
     return count("batches passed with changes");
   }
-  Model::Objections told;
-  for (const Objection& it : verdict.objections) told.emplace_back(it.step, it.error);
+  Model::Conflicts told;
+  for (const Conflict& it : verdict.conflicts) told.emplace_back(it.step, it.error);
   expect(told.empty() == (verdict.outcome == Outcome::passed), "a verdict contradicts itself");
   const size_t at = find_state(
       std::max(submission.earliest, stream.reached),

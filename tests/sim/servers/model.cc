@@ -4,18 +4,18 @@
 
 namespace ahead::sim {
 
-Model::Objections Model::run(const Batch& batch) {
-  Objections objections;
+Model::Conflicts Model::run(const Batch& batch) {
+  Conflicts conflicts;
   StepReader reader(batch.steps);
   for (uint32_t index = 0; const auto step = reader.next(); index++) {
     if (const auto* guess = std::get_if<Guess>(&*step)) {
-      if (!holds(*guess)) objections.emplace_back(index, 0);
+      if (!holds(*guess)) conflicts.emplace_back(index, 0);
     } else if (const int error = make(batch.stream, std::get<Mutation>(*step))) {
-      objections.emplace_back(index, error);
+      conflicts.emplace_back(index, error);
       break;
     }
   }
-  return objections;
+  return conflicts;
 }
 
 void Model::unlock_all(StreamId stream) {

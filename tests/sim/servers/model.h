@@ -15,10 +15,10 @@ struct Model {
     Version version = 0;
   };
   // A step's index, and its errno or 0.
-  using Objections = std::vector<std::pair<uint32_t, int32_t>>;
+  using Conflicts = std::vector<std::pair<uint32_t, int32_t>>;
 
   // Leaves the model half changed if there are any.
-  Objections run(const Batch& batch);
+  Conflicts run(const Batch& batch);
   void unlock_all(StreamId stream);
 
   Ino find(std::string_view name) const;

@@ -152,7 +152,7 @@ void Server::work() {
   if (percent(70)) load(sequencer_->prepare(batches));
   land_some();
   for (const Wants& batch : wants) {
-    for (size_t step = 0; step < Ledger::kWarmingSteps; step++) sequencer_->warm(batch, step);
+    for (size_t step = 0; step < StateCache::kWarmingSteps; step++) sequencer_->warm(batch, step);
   }
   sequencer_->set_busy(percent(busy_percent_));
   for (size_t i = 0; i < size; i++, inbox_.pop_front()) {
@@ -169,7 +169,7 @@ void Server::work() {
     if (caller.current) history_.heard(epoch_, caller.session);
     if (!caller.current && std::holds_alternative<Batch>(*message)) count("batches from zombies");
   }
-  sequencer_->seal();
+  sequencer_->close_entry();
   if (!inbox_.empty()) wake();
 }
 

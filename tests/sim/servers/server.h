@@ -10,7 +10,7 @@ namespace ahead::sim {
 using namespace server;
 
 // Drives a real Sequencer as server/frontend/connection_handler.cc and
-// server/sequencer/thread/term.cc do, but without threads.
+// server/sequencer/thread/sequencer_thread.cc do, but without threads.
 class Server final : private LogListener {
  public:
   Server(Log& log, History& history);

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "server/cluster/admission.h"
-#include "server/cluster/roll_call.h"
-#include "server/cluster/seal.h"
+#include "server/cluster/checksum.h"
+#include "server/cluster/leadership_check.h"
 #include "server/cluster/trimming.h"
 
 namespace ahead::server::cluster {
@@ -15,7 +15,7 @@ PeerView view_of(ServerId servers, std::vector<Report> others) {
   PeerView view{.self = {.id = 1, .trusted = true, .mark = 7, .store_open = true},
                 .heard = std::move(others),
                 .settled = true};
-  for (ServerId id = 1; id <= servers; id++) view.self.roster.seats.push_back({id, "", true});
+  for (ServerId id = 1; id <= servers; id++) view.self.membership.members.push_back({id, "", true});
   return view;
 }
 
@@ -95,24 +95,25 @@ TEST(Trimming, NeverPassesWhatAMajorityHolds) {
   EXPECT_EQ(trim_point(view, {{2, 90}, {3, 90}}, 1000, 1), 0);
 }
 
-TEST(RollCall, BelievesOnlyAServerThatKnowsOfNothingNewer) {
-  const Roster roster{.version = 2};
-  EXPECT_TRUE(
-      denies_succession({.roster = roster, .informed = true, .epoch = Epoch{5}}, Epoch{5}, roster));
+TEST(LeadershipCheck, BelievesOnlyAServerThatKnowsOfNothingNewer) {
+  const Membership membership{.version = 2};
+  EXPECT_TRUE(denies_succession({.membership = membership, .informed = true, .epoch = Epoch{5}},
+                                Epoch{5}, membership));
+  EXPECT_FALSE(denies_succession({.membership = membership, .informed = true, .epoch = Epoch{6}},
+                                 Epoch{5}, membership));
   EXPECT_FALSE(
-      denies_succession({.roster = roster, .informed = true, .epoch = Epoch{6}}, Epoch{5}, roster));
-  EXPECT_FALSE(denies_succession({.roster = roster, .epoch = Epoch{5}}, Epoch{5}, roster));
-  EXPECT_FALSE(
-      denies_succession({.roster = {3}, .informed = true, .epoch = Epoch{5}}, Epoch{5}, roster));
+      denies_succession({.membership = membership, .epoch = Epoch{5}}, Epoch{5}, membership));
+  EXPECT_FALSE(denies_succession({.membership = {3}, .informed = true, .epoch = Epoch{5}}, Epoch{5},
+                                 membership));
 }
 
 TEST(Seal, NoticesEveryFlippedBit) {
-  const std::string sealed = seal(Head{.position = 5, .offset = 1000});
-  EXPECT_EQ(unseal<Head>(sealed, "head")->offset, 1000);
-  for (size_t bit = 0; bit < 8 * sealed.size(); bit++) {
-    std::string damaged = sealed;
+  const std::string stored = encode_checksummed(Head{.position = 5, .offset = 1000});
+  EXPECT_EQ(decode_checksummed<Head>(stored, "head")->offset, 1000);
+  for (size_t bit = 0; bit < 8 * stored.size(); bit++) {
+    std::string damaged = stored;
     damaged[bit / 8] ^= 1 << bit % 8;
-    EXPECT_EQ(unseal<Head>(damaged, "head").error().code, EIO);
+    EXPECT_EQ(decode_checksummed<Head>(damaged, "head").error().code, EIO);
   }
 }
 

@@ -27,7 +27,7 @@ TEST(Codec, ExtremesComeBack) {
 }
 
 TEST(Codec, OnlyAWholeMessageDecodes) {
-  const Judgement judgement{.verdict = {.id = 500, .objections = {{1, EEXIST}}, .inodes = {{}}},
+  const Judgement judgement{.verdict = {.id = 500, .conflicts = {{1, EEXIST}}, .inodes = {{}}},
                             .facts = {.chunks = {{ChunkKind::whole, "bytes"}}}};
   const std::string bytes = encode(ToClient{judgement});
   EXPECT_EQ(encode(decode<ToClient>(bytes).value()), bytes);

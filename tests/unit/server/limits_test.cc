@@ -18,8 +18,8 @@ TEST_F(LimitTest, ABatchThatWouldRewriteTooMuchIsRefusedWhole) {
     steps.emplace_back(Mutation{.verb = Verb::set_xattrs, .ino = ino, .data = label});
   }
   const Verdict verdict = run(ann, steps).verdict;
-  ASSERT_EQ(verdict.objections.size(), 1);
-  EXPECT_EQ(verdict.objections[0].error, E2BIG);
+  ASSERT_EQ(verdict.conflicts.size(), 1);
+  EXPECT_EQ(verdict.conflicts[0].error, E2BIG);
   EXPECT_TRUE(passes(bob, {name_is(Ino::root, "0", Ino{})}));
 }
 
@@ -29,8 +29,8 @@ TEST_F(LimitTest, AResizeThatClaimsToAppendIsHeldToTheLargestSize) {
   const Mutation resize{
       .verb = Verb::resize, .flags = Mutation::kAppend, .ino = ino, .offset = UINT64_MAX};
   const Verdict verdict = run(ann, {resize}).verdict;
-  ASSERT_EQ(verdict.objections.size(), 1);
-  EXPECT_EQ(verdict.objections[0].error, EFBIG);
+  ASSERT_EQ(verdict.conflicts.size(), 1);
+  EXPECT_EQ(verdict.conflicts[0].error, EFBIG);
 }
 
 TEST_F(LimitTest, AStreamIsRememberedForThirtyDaysOfSilence) {

@@ -93,7 +93,7 @@ struct Rig : testing::Test {
   }
 
   void commit() {
-    sequencer->seal();
+    sequencer->close_entry();
     ASSERT_TRUE(store->apply(store->applied() + 1, std::exchange(log.waiting, {})));
     sequencer->committed(store->applied());
   }
@@ -131,7 +131,7 @@ struct Rig : testing::Test {
   }
   int error_of(User& user, const Mutation& mutation) {
     const Verdict verdict = run(user, {mutation}).verdict;
-    return verdict.objections.empty() ? 0 : verdict.objections[0].error;
+    return verdict.conflicts.empty() ? 0 : verdict.conflicts[0].error;
   }
 
   // All the replies as one.

@@ -9,14 +9,14 @@ using SavingTest = Rig;
 TEST_F(SavingTest, AVerdictWaitsForTheLogAndNotForTheStore) {
   const Ino file = ann.new_ino();
   send(ann, batch(ann, {create(Ino::root, "f", file), append(file, "one")}));
-  sequencer->seal();
+  sequencer->close_entry();
   sequencer->saved(store->applied());
   EXPECT_TRUE(ann.heard.empty());
-  sequencer->saved(sequencer->last_sealed());
+  sequencer->saved(sequencer->last_closed());
   EXPECT_EQ(ann.heard.size(), 1);
 
   // The store still lacks the rows and the chunk, so the sequencer must have kept them.
-  for (int i = 0; i < 10; i++) sequencer->seal();
+  for (int i = 0; i < 10; i++) sequencer->close_entry();
   send(bob, batch(bob, {name_is(Ino::root, "f", file)}));
   ASSERT_EQ(bob.heard.size(), 1);
   EXPECT_EQ(std::get<Judgement>(bob.heard[0]).verdict.outcome, Outcome::passed);
@@ -27,8 +27,8 @@ TEST_F(SavingTest, AVerdictWaitsForTheLogAndNotForTheStore) {
 TEST_F(SavingTest, ARevocationIsAnsweredOnlyOnceItIsInForce) {
   ann.caller->is_server = true;
   send(ann, Request{1, Revoke{77}});
-  sequencer->seal();
-  sequencer->saved(sequencer->last_sealed());
+  sequencer->close_entry();
+  sequencer->saved(sequencer->last_closed());
   EXPECT_TRUE(ann.heard.empty());
   commit();
   EXPECT_EQ(ann.heard.size(), 1);

@@ -20,13 +20,13 @@ TEST_F(SequencerTest, AWrongGuessFailsTheWholeBatchAndNothingReachesTheLog) {
                   name_is(kRoot, "header", Ino::none)});
   send(ann, wrong);
   send(ann, batch(ann, {create(kRoot, "later", ann.new_ino())}, wrong.id));
-  sequencer->seal();
+  sequencer->close_entry();
   EXPECT_TRUE(log.waiting.empty());
 
   const auto failed = std::get<Judgement>(ann.heard.at(0));
-  ASSERT_EQ(failed.verdict.objections.size(), 2u);
-  EXPECT_EQ(failed.verdict.objections[0].step, 2u);
-  EXPECT_EQ(failed.verdict.objections[0].changed_by, bob.identity.uid);
+  ASSERT_EQ(failed.verdict.conflicts.size(), 2u);
+  EXPECT_EQ(failed.verdict.conflicts[0].step, 2u);
+  EXPECT_EQ(failed.verdict.conflicts[0].changed_by, bob.identity.uid);
   EXPECT_EQ(failed.facts.chunks.at(0).bytes, "new");
   EXPECT_EQ(failed.facts.names.at(0).names.at(0).ino, header);
   EXPECT_EQ(std::get<Judgement>(ann.heard.at(1)).verdict.outcome, Outcome::skipped);

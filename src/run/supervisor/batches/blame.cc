@@ -69,14 +69,14 @@ Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
   const Namer namer(open);
   Blame blame;
   std::unordered_multimap<Key, const BufferedGuess*> stale;
-  if (verdict.objections.empty()) abandon_job("the server failed a batch without saying why");
-  for (const Objection& objection : verdict.objections) {
-    if (objection.step >= steps.size())
+  if (verdict.conflicts.empty()) abandon_job("the server failed a batch without saying why");
+  for (const Conflict& conflict : verdict.conflicts) {
+    if (conflict.step >= steps.size())
       abandon_job("the server objects to a step that was not sent");
-    const Claim& step = steps[objection.step];
-    if (objection.error != 0 || !step.guess) {
-      if (verdict.objections.size() == 1)
-        blame_refusal(step, std::span(steps).first(objection.step), objection.error ?: EIO, namer,
+    const Claim& step = steps[conflict.step];
+    if (conflict.error != 0 || !step.guess) {
+      if (verdict.conflicts.size() == 1)
+        blame_refusal(step, std::span(steps).first(conflict.step), conflict.error ?: EIO, namer,
                       blame);
       continue;
     }
@@ -92,7 +92,7 @@ Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
         guess.aspect == Aspect::name ? namer.path(guess.ino, guess.name) : namer.path(guess.ino);
     const Account::Cause cause = step.guess == spoiled
                                      ? Account::Cause{file, "failed by --chaos"}
-                                     : Account::Cause{file, "was changed", objection.changed_by};
+                                     : Account::Cause{file, "was changed", conflict.changed_by};
     if (std::ranges::count(blame.causes, cause) == 0) blame.causes.push_back(cause);
   }
   for (const Claim& claim : open) {

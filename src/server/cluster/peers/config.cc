@@ -43,13 +43,14 @@ void ClusterConfig::read(ConfigFile& file) {
   }
 }
 
-Roster ClusterConfig::roster() const {
-  Roster roster;
+Membership ClusterConfig::membership() const {
+  Membership membership;
   for (const std::string& address : servers) {
-    const ServerId next = roster.next_id++;
-    if (!address.empty()) roster.seats.push_back({.id = next, .address = address, .votes = true});
+    const ServerId next = membership.next_id++;
+    if (!address.empty())
+      membership.members.push_back({.id = next, .address = address, .votes = true});
   }
-  return roster;
+  return membership;
 }
 
 Address listening(Address address) {

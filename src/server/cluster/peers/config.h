@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/config/config.h"
-#include "server/cluster/peers/roster.h"
+#include "server/cluster/peers/membership.h"
 #include "wire/net/address.h"
 
 namespace ahead::server::cluster {
@@ -27,7 +27,7 @@ Address etcd_client_address(const std::string& peer_address);
 struct ClusterConfig {
   ServerId id = 0;
   // The peer address of server 1, 2, ...; empty for one that was removed. Used only until the
-  // server has learnt the roster.
+  // server has learnt the membership.
   std::vector<std::string> servers;
 
   // The IP address to listen on, if the others reach this server through some other.
@@ -55,7 +55,7 @@ struct ClusterConfig {
     return {bind.empty() ? address.host : bind, address.port};
   }
   std::string own_member() const { return local(etcd_client_address(address())).text(); }
-  Roster roster() const;
+  Membership membership() const;
 };
 
 }  // namespace ahead::server::cluster

@@ -4,7 +4,7 @@
 #include <string>
 #include <variant>
 
-#include "server/cluster/peers/roster.h"
+#include "server/cluster/peers/membership.h"
 #include "server/log/log.h"
 
 namespace ahead::server::cluster {
@@ -24,7 +24,7 @@ struct Sighting {
 struct Report {
   ServerId id = 0;
   std::string client_address;
-  Roster roster;
+  Membership membership;
 
   bool trusted = false;  // nothing suggests that its disk is empty or old
   bool founding = false;
@@ -39,7 +39,7 @@ struct Report {
   uint64_t member = 0;  // its etcd member's id, while that runs and is not a learner
   bool votes = false;   // it has caught up, and is part of a working majority
 
-  bool informed = false;   // it has read the epoch and the roster from etcd since it started
+  bool informed = false;   // it has read the epoch and the membership from etcd since it started
   Epoch epoch{};           // the newest that it knows of
   bool leading = false;    // it is the sequencer of that epoch
   ServerId sequencer = 0;  // whom it hears leading
@@ -57,9 +57,9 @@ struct Report {
     return seen == sightings.end() ? 0 : seen->mark;
   }
 
-  AHEAD_FIELDS(id, client_address, roster, trusted, founding, mark, sightings, tip_term, tip_index,
-               admitted, member_made, member, votes, informed, epoch, leading, sequencer, full,
-               store_open, head, applied, released, trouble)
+  AHEAD_FIELDS(id, client_address, membership, trusted, founding, mark, sightings, tip_term,
+               tip_index, admitted, member_made, member, votes, informed, epoch, leading, sequencer,
+               full, store_open, head, applied, released, trouble)
 };
 
 struct Nothing {
@@ -80,27 +80,27 @@ struct AskHead {
   AHEAD_FIELDS()
 };
 
-// A parcel is part of the log that is too large for etcd. See server/cluster/parcels.h.
-struct ParcelName {
+// A blob is part of the log that is too large for etcd. See server/cluster/blob_store.h.
+struct BlobName {
   Position last = 0;  // it is needed until the log is trimmed this far
   std::array<uint64_t, 2> hash{};
 
-  bool operator==(const ParcelName&) const = default;
+  bool operator==(const BlobName&) const = default;
   AHEAD_FIELDS(last, hash)
 };
 
-// Answered once the parcel is durable.
-struct PutParcel {
+// Answered once the blob is durable.
+struct PutBlob {
   using Answer = Nothing;
-  ParcelName name;
+  BlobName name;
   std::string_view bytes;
 
   AHEAD_FIELDS(name, bytes)
 };
 
-struct GetParcel {
+struct GetBlob {
   using Answer = std::string;
-  ParcelName name;
+  BlobName name;
 
   AHEAD_FIELDS(name)
 };
@@ -155,21 +155,21 @@ struct ReturnSnapshot {
 
 // Both of these are safe to repeat.
 struct AddServer {
-  using Answer = Roster;
+  using Answer = Membership;
   std::string address;
 
   AHEAD_FIELDS(address)
 };
 
 struct RemoveServer {
-  using Answer = Roster;
+  using Answer = Membership;
   ServerId id = 0;
 
   AHEAD_FIELDS(id)
 };
 
-using PeerRequest = std::variant<AskReport, PutParcel, GetParcel, GetChunk, LendSnapshot,
-                                 ReadSnapshot, ReturnSnapshot, AddServer, RemoveServer, AskHead>;
+using PeerRequest = std::variant<AskReport, PutBlob, GetBlob, GetChunk, LendSnapshot, ReadSnapshot,
+                                 ReturnSnapshot, AddServer, RemoveServer, AskHead>;
 
 struct PeerCall {
   uint32_t version = kPeerProtocolVersion;

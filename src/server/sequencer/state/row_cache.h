@@ -12,7 +12,7 @@
 namespace ahead::server {
 
 // One table's rows in memory, absent ones too. A row that the store does not have yet stays; the
-// others go when they have not been used for a while. For the Ledger.
+// others go when they have not been used for a while. For the StateCache.
 template <class Value>
 class RowCache {
  public:

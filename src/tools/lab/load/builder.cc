@@ -94,8 +94,7 @@ void Builder::send(const std::shared_ptr<Work>& work) {
 
 void Builder::check_failure(Work& work, const Judgement& judgement) {
   std::vector<uint32_t> stale, objected;
-  for (const Objection& objection : judgement.verdict.objections)
-    objected.push_back(objection.step);
+  for (const Conflict& conflict : judgement.verdict.conflicts) objected.push_back(conflict.step);
   for (uint32_t step = 0; step < work.looks.size(); step++) {
     Look& look = work.looks[step];
     if (look.kind != Look::Kind::stale) continue;
@@ -106,7 +105,7 @@ void Builder::check_failure(Work& work, const Judgement& judgement) {
         told != judgement.facts.inodes.end() && told->content_version == Sources::kContentVersion,
         "a wrong guess came back without a correction");
   }
-  expect(stale == objected, "the objections were not exactly the stale guesses");
+  expect(stale == objected, "the conflicts were not exactly the stale guesses");
   floor_.tally.wrong_guesses += stale.size();
 }
 

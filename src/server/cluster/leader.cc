@@ -1,8 +1,8 @@
-#include "server/cluster/term.h"
+#include "server/cluster/leader.h"
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "server/cluster/roll_call.h"
+#include "server/cluster/leadership_check.h"
 #include "server/log/stages.h"
 
 namespace ahead::server::cluster {
@@ -11,10 +11,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kGroupsInFlight = 6;
-constexpr uint64_t kPieceOverheadBytes = 1 * kKiB;  // about what a key costs etcd
+constexpr uint64_t kRecordOverheadBytes = 1 * kKiB;  // about what a key costs etcd
 constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
-// This much travels as a parcel while a transaction is in flight. Transactions then stay small.
-constexpr size_t kEarlyParcelBytes = 32 * kKiB;
+// This much travels as a blob while a transaction is in flight. Transactions then stay small.
+constexpr size_t kEarlyBlobBytes = 32 * kKiB;
 constexpr size_t kCrowd = 6;
 constexpr auto kLeastCrowdedRound = 2ms;
 // After this many failure timeouts with no progress where another server has made some, that one
@@ -30,13 +30,14 @@ bool looks_secure(const PeerView& view, Epoch epoch) {
 
 }  // namespace
 
-void Term::Shared::stir() {
+void Leader::Shared::stir() {
   std::lock_guard lock(mutex);
   stirred = true;
   to_commit.notify_one();
 }
 
-Term::Term(const Context& context, Epoch epoch, Head head, std::function<void(Position)> on_saved)
+Leader::Leader(const Context& context, Epoch epoch, Head head,
+               std::function<void(Position)> on_saved)
     : context_(context),
       epoch_(epoch),
       on_saved_(std::move(on_saved)),
@@ -46,24 +47,24 @@ Term::Term(const Context& context, Epoch epoch, Head head, std::function<void(Po
       packer_([this] { pack_loop(); }),
       confirmer_([this] { confirm_loop(); }) {}
 
-void Term::append(std::string entry) {
+void Leader::append(std::string entry) {
   AHEAD_CHECK(entry.size() <= kMaxEntryBytes);
   std::lock_guard lock(shared_->mutex);
   if (queue_.empty()) queued_ = Clock::now();
   queued_bytes_ += entry.size();
   queue_.push_back(std::move(entry));
   if (!committing_) return shared_->to_commit.notify_one();
-  parcel_due_ = queued_bytes_ > kEarlyParcelBytes;
-  if (parcel_due_) to_pack_.notify_one();
+  blob_due_ = queued_bytes_ > kEarlyBlobBytes;
+  if (blob_due_) to_pack_.notify_one();
 }
 
-void Term::confirm(std::function<void()> done) {
+void Leader::confirm(std::function<void()> done) {
   std::lock_guard lock(shared_->mutex);
   unconfirmed_.push_back(std::move(done));
   to_confirm_.notify_one();
 }
 
-Result<std::vector<std::string>> Term::next_committed() {
+Result<std::vector<std::string>> Leader::next_committed() {
   std::unique_lock lock(shared_->mutex);
   undelivered_for_.reset();
   to_deliver_.wait(lock, [&] { return over_ || !committed_.empty(); });
@@ -72,7 +73,7 @@ Result<std::vector<std::string>> Term::next_committed() {
   return std::exchange(committed_, {});
 }
 
-void Term::end(Error why) {
+void Leader::end(Error why) {
   context_.peers.publish([&](Report& self) { self.leading &= self.epoch != epoch_; });
   std::lock_guard lock(shared_->mutex);
   if (!over_) over_ = std::move(why);
@@ -82,7 +83,7 @@ void Term::end(Error why) {
   to_deliver_.notify_one();
 }
 
-void Term::commit_loop() {
+void Leader::commit_loop() {
   pthread_setname_np(pthread_self(), "committer");
   for (;;) {
     auto ready = take_ready();
@@ -99,16 +100,16 @@ void Term::commit_loop() {
   }
 }
 
-bool Term::commit(std::vector<Group> groups) {
-  std::vector<Piece> pieces;
-  for (Group& group : groups) pieces.push_back(std::move(group.piece));
+bool Leader::commit(std::vector<Group> groups) {
+  std::vector<LogRecord> records;
+  for (Group& group : groups) records.push_back(std::move(group.record));
   const Clock::time_point began = Clock::now();
   note_stage(Stage::ship, groups.front().packed, began);
   if (!persist(
-          [&](auto timeout) { return context_.ledger.append(epoch_, head_, pieces, timeout); }))
+          [&](auto timeout) { return context_.etcd_log.append(epoch_, head_, records, timeout); }))
     return false;
   note_stage(Stage::order, began);
-  head_ = pieces.back().end;
+  head_ = records.back().end;
   context_.peers.learn_head(head_.position);  // first, so that any read will wait for them
   on_saved_(head_.position);
 
@@ -118,23 +119,23 @@ bool Term::commit(std::vector<Group> groups) {
   return true;
 }
 
-void Term::pack_loop() {
+void Leader::pack_loop() {
   pthread_setname_np(pthread_self(), "packer");
   for (;;) {
     {
       std::unique_lock lock(shared_->mutex);
-      to_pack_.wait(lock, [&] { return over_ || std::exchange(parcel_due_, false); });
+      to_pack_.wait(lock, [&] { return over_ || std::exchange(blob_due_, false); });
       if (over_) return;
     }
     std::lock_guard lock(packing_);
-    if (const auto ready = pack_and_ship(kEarlyParcelBytes); !ready) return end(ready.error());
+    if (const auto ready = pack_and_ship(kEarlyBlobBytes); !ready) return end(ready.error());
     shared_->stir();  // the transaction may have ended long since
   }
 }
 
-Result<std::vector<Term::Group>> Term::take_ready() {
+Result<std::vector<Leader::Group>> Leader::take_ready() {
   std::lock_guard packing(packing_);
-  const auto count = pack_and_ship(kInlinePieceBytes);
+  const auto count = pack_and_ship(kInlineRecordBytes);
   AHEAD_TRY(count);
   std::vector<Group> ready;
   for (; ready.size() < *count; groups_.pop_front()) ready.push_back(std::move(groups_.front()));
@@ -144,17 +145,17 @@ Result<std::vector<Term::Group>> Term::take_ready() {
   return ready;
 }
 
-bool Term::can_pack() const { return !queue_.empty() && groups_in_flight_ < kGroupsInFlight; }
+bool Leader::can_pack() const { return !queue_.empty() && groups_in_flight_ < kGroupsInFlight; }
 
-Term::Entries Term::take_entries() {
+Leader::Entries Leader::take_entries() {
   std::lock_guard lock(shared_->mutex);
   if (!can_pack()) return {};
   note_stage(Stage::pack, queued_);
   groups_in_flight_++;
-  parcel_due_ = false;
+  blob_due_ = false;
   Entries entries;
   uint64_t bytes = 0;
-  while (!queue_.empty() && entries.size() < kMaxPieceEntries && bytes < kGroupTargetBytes) {
+  while (!queue_.empty() && entries.size() < kMaxRecordEntries && bytes < kGroupTargetBytes) {
     bytes += entries.emplace_back(std::move(queue_.front())).size();
     queue_.pop_front();
   }
@@ -162,57 +163,58 @@ Term::Entries Term::take_entries() {
   return entries;
 }
 
-Term::Group Term::pack(Entries entries, Head after, size_t most_inline) {
+Leader::Group Leader::pack(Entries entries, Head after, size_t most_inline) {
   std::string body = encode(entries);
-  const Head end{after.position + entries.size(), after.offset + body.size() + kPieceOverheadBytes};
-  Group group{.entries = std::move(entries), .piece = {.first = after.position + 1, .end = end}};
+  const Head end{after.position + entries.size(),
+                 after.offset + body.size() + kRecordOverheadBytes};
+  Group group{.entries = std::move(entries), .record = {.first = after.position + 1, .end = end}};
   if (body.size() <= most_inline) {
-    group.piece.body = std::move(body);
+    group.record.body = std::move(body);
     return group;
   }
   const auto stir = [shared = shared_] { shared->stir(); };
-  for (size_t at = 0; at < body.size(); at += kParcelBytes) {
-    const auto shipment =
-        std::make_shared<Shipment>(end.position, body.substr(at, kParcelBytes), stir);
-    group.piece.parcels.push_back(shipment->name());
-    group.shipments.push_back(shipment);
+  for (size_t at = 0; at < body.size(); at += kBlobBytes) {
+    const auto replication =
+        std::make_shared<BlobReplication>(end.position, body.substr(at, kBlobBytes), stir);
+    group.record.blobs.push_back(replication->name());
+    group.replications.push_back(replication);
   }
   return group;
 }
 
-Result<size_t> Term::pack_and_ship(size_t most_inline) {
+Result<size_t> Leader::pack_and_ship(size_t most_inline) {
   if (Entries entries = take_entries(); !entries.empty()) {
-    packed_ = groups_.emplace_back(pack(std::move(entries), packed_, most_inline)).piece.end;
+    packed_ = groups_.emplace_back(pack(std::move(entries), packed_, most_inline)).record.end;
   }
   std::optional<PeerView> view;
   size_t ready = groups_.size();
   for (size_t i = 0; i < groups_.size(); i++) {
-    for (const auto& shipment : groups_[i].shipments) {
+    for (const auto& replication : groups_[i].replications) {
       if (!view) view = context_.peers.view();
-      const auto arrived = shipment->arrived(*view);
+      const auto arrived = replication->arrived(*view);
       AHEAD_TRY(arrived);
       if (*arrived) continue;
-      if (shipment->is_stuck_here(view->self.id, kHungDisk * context_.config.failure_timeout)) {
+      if (replication->is_stuck_here(view->self.id, kHungDisk * context_.config.failure_timeout)) {
         return Error{ECANCELED, "its disk has hung"};
       }
-      context_.parcels.ship(shipment, *view);
+      context_.blobs.ship(replication, *view);
       ready = std::min(ready, i);
     }
   }
   return ready;
 }
 
-void Term::confirm_loop() {
+void Leader::confirm_loop() {
   pthread_setname_np(pthread_self(), "confirmer");
   const auto interval = context_.config.failure_timeout / 2;
   const auto check = [this](auto timeout) -> Result<bool> {
-    const auto current = context_.ledger.control(timeout);
+    const auto current = context_.etcd_log.control(timeout);
     AHEAD_TRY(current);
     context_.peers.learn_head(current->head.position);
     if (current->epoch != epoch_) context_.peers.learn(current->epoch);
     return current->epoch == epoch_;
   };
-  RollCall roll_call(context_.peers);
+  LeadershipCheck leadership_check(context_.peers);
   for (auto next_review = Clock::now() + interval;;) {
     std::unique_lock lock(shared_->mutex);
     to_confirm_.wait_until(lock, next_review, [&] { return over_ || !unconfirmed_.empty(); });
@@ -222,7 +224,7 @@ void Term::confirm_loop() {
     const Clock::time_point began = Clock::now();
     const bool review = began >= next_review;
     const bool uncontested = waiting.empty() ? looks_secure(context_.peers.view(), epoch_)
-                                             : roll_call.finds_no_successor(epoch_);
+                                             : leadership_check.finds_no_successor(epoch_);
     if (!uncontested && !persist(check)) return;
     for (const auto& done : waiting) done();
     // Each round costs a message to every server, so a crowd shares fewer of them.
@@ -233,7 +235,7 @@ void Term::confirm_loop() {
   }
 }
 
-const char* Term::reason_to_resign(std::chrono::milliseconds elapsed) {
+const char* Leader::reason_to_resign(std::chrono::milliseconds elapsed) {
   const PeerView view = context_.peers.view();
   // An etcd that is not the cluster's own can keep its majority when the servers have lost theirs.
   alone_for_ = view.majority(&Report::admitted) ? 0ms : alone_for_ + elapsed;
@@ -248,7 +250,7 @@ const char* Term::reason_to_resign(std::chrono::milliseconds elapsed) {
                                                                           : nullptr;
 }
 
-bool Term::persist(const std::function<Result<bool>(etcd::Timeout)>& attempt) {
+bool Leader::persist(const std::function<Result<bool>(etcd::Timeout)>& attempt) {
   const auto patience = context_.config.failure_timeout;
   for (etcd::Timeout spent = 0ms;;) {
     // etcd drops requests in an election without a word, so the first tries are short.

@@ -1,6 +1,6 @@
-// One epoch as sequencer. One thread packs entries into pieces and commits them, with a single
+// One epoch as sequencer. One thread packs entries into records and commits them, with a single
 // transaction in flight. While it waits for etcd, a second sends off whatever has grown to a
-// parcel. A third confirms the epoch, on request and when idle.
+// blob. A third confirms the epoch, on request and when idle.
 #pragma once
 
 #include <condition_variable>
@@ -12,17 +12,17 @@
 
 namespace ahead::server::cluster {
 
-class Term {
+class Leader {
  public:
   // `on_saved` hears where the log ends as soon as that has committed.
-  Term(const Context& context, Epoch epoch, Head head, std::function<void(Position)> on_saved);
-  ~Term() { end({ECANCELED, "the server is stopping"}); }
+  Leader(const Context& context, Epoch epoch, Head head, std::function<void(Position)> on_saved);
+  ~Leader() { end({ECANCELED, "the server is stopping"}); }
 
   Epoch epoch() const { return epoch_; }
   void append(std::string entry);
   void confirm(std::function<void()> done);
 
-  // Waits for the next entries to commit. After the last of them it says why the term is over:
+  // Waits for the next entries to commit. After the last of them it says why the epoch is over:
   // ECANCELED, unless this server cannot go on.
   Result<std::vector<std::string>> next_committed();
   void end(Error why);
@@ -31,11 +31,11 @@ class Term {
   using Entries = std::vector<std::string>;
   struct Group {
     Entries entries;
-    Piece piece;
+    LogRecord record;
     Clock::time_point packed = Clock::now();
-    std::vector<std::shared_ptr<Shipment>> shipments;
+    std::vector<std::shared_ptr<BlobReplication>> replications;
   };
-  // Shipments may outlive the term.
+  // Replications may outlive the leader.
   struct Shared {
     void stir();  // has the committing thread look at the groups again
 
@@ -55,7 +55,7 @@ class Term {
   Group pack(Entries entries, Head after, size_t most_inline);
   void confirm_loop();
   const char* reason_to_resign(std::chrono::milliseconds elapsed);
-  // Tries until etcd says whether the epoch is current, or for too long. False ends the term.
+  // Tries until etcd says whether the epoch is current, or for too long. False ends the epoch.
   bool persist(const std::function<Result<bool>(etcd::Timeout)>& attempt);
 
   const Context context_;
@@ -74,7 +74,7 @@ class Term {
   Clock::time_point queued_;  // its first
   size_t queued_bytes_ = 0;
   size_t groups_in_flight_ = 0;
-  bool committing_ = false, parcel_due_ = false;
+  bool committing_ = false, blob_due_ = false;
   std::vector<std::function<void()>> unconfirmed_;
   Entries committed_;
   std::optional<std::chrono::milliseconds> undelivered_for_;

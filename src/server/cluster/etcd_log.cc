@@ -1,8 +1,8 @@
-#include "server/cluster/ledger.h"
+#include "server/cluster/etcd_log.h"
 
 #include <iomanip>
 
-#include "server/cluster/seal.h"
+#include "server/cluster/checksum.h"
 
 namespace ahead::server::cluster {
 namespace {
@@ -12,9 +12,9 @@ using namespace std::chrono_literals;
 using Operations = google::protobuf::RepeatedPtrField<api::Operation>;
 
 constexpr auto kUnhurried = 1s;
-constexpr int kPiecesPerRead = 64;
+constexpr int kRecordsPerRead = 64;
 // etcd commits nothing else while it deletes.
-constexpr int kPiecesPerTrim = 256;
+constexpr int kRecordsPerTrim = 256;
 constexpr Position kEntriesPerTrim = 16384;
 
 api::Range& get(Operations* operations, const std::string& key) {
@@ -26,7 +26,7 @@ api::Range& get(Operations* operations, const std::string& key) {
 void put(api::TxnRequest& request, const std::string& key, const auto& value) {
   api::Put& put = *request.add_success()->mutable_put();
   put.set_key(key);
-  put.set_value(seal(value));
+  put.set_value(encode_checksummed(value));
 }
 
 void require_revision(api::TxnRequest& request, const std::string& key, int64_t revision) {
@@ -40,7 +40,7 @@ void require_value(api::TxnRequest& request, const std::string& key, const auto&
   api::Compare& compare = *request.add_compare();
   compare.set_target(api::Compare::VALUE);
   compare.set_key(key);
-  compare.set_value(seal(value));
+  compare.set_value(encode_checksummed(value));
 }
 
 // Takes the values that a transaction read, in order, and keeps the first error.
@@ -56,7 +56,7 @@ class Reader {
   }
   template <class T>
   T value(const api::Pair& pair) {
-    auto value = unseal<T>(pair.value(), "etcd's key " + pair.key());
+    auto value = decode_checksummed<T>(pair.value(), "etcd's key " + pair.key());
     if (!value && status_) status_ = value.error();
     revision_ = pair.mod_revision();
     return value ? std::move(*value) : T{};
@@ -89,14 +89,14 @@ Result<Control> parse_control(const api::TxnResponse& response) {
   control.epoch = reader.epoch();
   control.head = reader.value<Head>();
   control.trimmed = reader.value<Position>();
-  control.roster = reader.value<Roster>();
+  control.membership = reader.value<Membership>();
   return reader.finish(control);
 }
 
 }  // namespace
 
 template <class T>
-Result<T> Ledger::run(const api::TxnRequest& request, Timeout timeout, const Parse<T>& parse) {
+Result<T> EtcdLog::run(const api::TxnRequest& request, Timeout timeout, const Parse<T>& parse) {
   return client_.any([&](etcd::Endpoint& member) -> Result<T> {
     const auto response = member.txn(request, timeout);
     AHEAD_TRY(response);
@@ -109,28 +109,28 @@ Result<T> Ledger::run(const api::TxnRequest& request, Timeout timeout, const Par
   });
 }
 
-Status Ledger::run(const api::TxnRequest& request) {
+Status EtcdLog::run(const api::TxnRequest& request) {
   AHEAD_TRY(client_.any([&](auto& member) { return member.txn(request, kUnhurried); }));
   return {};
 }
 
-Status Ledger::found(const Roster& roster, Position start) {
+Status EtcdLog::found(const Membership& membership, Position start) {
   api::TxnRequest request;
   require_epoch(request, Epoch::none);
   put(request, key("sequencer"), ServerId{0});
   put(request, key("head"), Head{.position = start});
   put(request, key("trimmed"), start);
-  put(request, key("roster"), Roster{1, roster.next_id, roster.seats});
+  put(request, key("roster"), Membership{1, membership.next_id, membership.members});
   return run(request);
 }
 
-Result<Control> Ledger::control(Timeout timeout) {
+Result<Control> EtcdLog::control(Timeout timeout) {
   api::TxnRequest request;
   get_control(request.mutable_success());
   return run<Control>(request, timeout, parse_control);
 }
 
-Result<Epoch> Ledger::epoch(Timeout timeout) {
+Result<Epoch> EtcdLog::epoch(Timeout timeout) {
   api::TxnRequest request;
   get(request.mutable_success(), key("sequencer"));
   return run<Epoch>(request, timeout, [](const api::TxnResponse& response) {
@@ -140,7 +140,7 @@ Result<Epoch> Ledger::epoch(Timeout timeout) {
   });
 }
 
-Result<Ledger::Claim> Ledger::claim(Epoch known, ServerId claimant, Timeout timeout) {
+Result<EtcdLog::Claim> EtcdLog::claim(Epoch known, ServerId claimant, Timeout timeout) {
   api::TxnRequest request;
   if (known != Epoch::none) {
     require_epoch(request, known);
@@ -155,80 +155,82 @@ Result<Ledger::Claim> Ledger::claim(Epoch known, ServerId claimant, Timeout time
   });
 }
 
-Result<bool> Ledger::append(Epoch epoch, Head head, std::span<const Piece> pieces,
-                            Timeout timeout) {
+Result<bool> EtcdLog::append(Epoch epoch, Head head, std::span<const LogRecord> records,
+                             Timeout timeout) {
   api::TxnRequest request;
   require_epoch(request, epoch);
   require_value(request, key("head"), head);
-  for (const Piece& piece : pieces) put(request, piece_key(piece.end.position), piece);
-  put(request, key("head"), pieces.back().end);
+  for (const LogRecord& record : records) put(request, record_key(record.end.position), record);
+  put(request, key("head"), records.back().end);
   get_control(request.mutable_failure());
   return run<bool>(request, timeout, [&](const api::TxnResponse& response) -> Result<bool> {
     if (response.succeeded()) return true;
     const auto control = parse_control(response);
     AHEAD_TRY(control);
     if (control->epoch != epoch) return false;
-    if (control->head == pieces.back().end) return true;  // by an earlier try
+    if (control->head == records.back().end) return true;  // by an earlier try
     return Error{EIO, "the log does not end where its sequencer left it"};
   });
 }
 
-Result<std::vector<Piece>> Ledger::read(Position applied, Timeout timeout) {
+Result<std::vector<LogRecord>> EtcdLog::read(Position applied, Timeout timeout) {
   api::TxnRequest request;
   get(request.mutable_success(), key("trimmed")).set_serializable(true);
   get(request.mutable_success(), key("head")).set_serializable(true);
-  get_pieces(request, applied, kPiecesPerRead);
-  using Pieces = std::vector<Piece>;
-  const auto parse = [&](const api::TxnResponse& response) -> Result<Pieces> {
+  get_records(request, applied, kRecordsPerRead);
+  using Records = std::vector<LogRecord>;
+  const auto parse = [&](const api::TxnResponse& response) -> Result<Records> {
     Reader reader(response);
     const auto trimmed = reader.value<Position>();
     const auto head = reader.value<Head>();
-    Pieces pieces;
+    Records records;
     for (const api::Pair& pair : reader.range().pairs()) {
-      pieces.push_back(reader.value<Piece>(pair));
+      records.push_back(reader.value<LogRecord>(pair));
     }
     AHEAD_TRY(reader.finish(true));
-    if (trimmed > applied) return Pieces{};
+    if (trimmed > applied) return Records{};
     if (head.position <= applied) return Error{EAGAIN, "etcd has no more of the log"};
     Position reached = applied;
-    for (const Piece& piece : pieces) {
-      if (piece.first <= reached + 1) reached = piece.end.position;
+    for (const LogRecord& record : records) {
+      if (record.first <= reached + 1) reached = record.end.position;
     }
-    if (!pieces.empty() && reached == pieces.back().end.position) return pieces;
+    if (!records.empty() && reached == records.back().end.position) return records;
     return Error{EIO, concat("entry ", reached + 1, " is missing from etcd")};
   };
-  auto pieces = run<Pieces>(request, timeout, parse);
-  if (pieces && pieces->empty()) return Error{ESTALE, "the log has been trimmed past this server"};
-  return pieces;
+  auto records = run<Records>(request, timeout, parse);
+  if (records && records->empty())
+    return Error{ESTALE, "the log has been trimmed past this server"};
+  return records;
 }
 
-Result<uint64_t> Ledger::retained_bytes(const Control& control) {
+Result<uint64_t> EtcdLog::retained_bytes(const Control& control) {
   api::TxnRequest request;
-  get_pieces(request, control.trimmed, 1);
+  get_records(request, control.trimmed, 1);
   return run<uint64_t>(request, kUnhurried, [&](const api::TxnResponse& response) {
     Reader reader(response);
     const auto& pairs = reader.range().pairs();
-    const Piece first = pairs.empty() ? Piece{.end = control.head} : reader.value<Piece>(pairs[0]);
-    // A piece records only where it ends, so the first counts for the least that it can be.
-    const uint64_t least = first.parcels.empty()
+    const LogRecord first =
+        pairs.empty() ? LogRecord{.end = control.head} : reader.value<LogRecord>(pairs[0]);
+    // A record says only where it ends, so the first counts for the least that it can be.
+    const uint64_t least = first.blobs.empty()
                                ? first.body.size()
-                               : (first.parcels.size() - 1) * kParcelBytes + kInlinePieceBytes;
+                               : (first.blobs.size() - 1) * kBlobBytes + kInlineRecordBytes;
     return reader.finish(least + control.head.offset -
                          std::min(first.end.offset, control.head.offset));
   });
 }
 
-Result<Position> Ledger::trim(Epoch epoch, Position trimmed, Position goal) {
+Result<Position> EtcdLog::trim(Epoch epoch, Position trimmed, Position goal) {
   api::TxnRequest look;
   const Position reach = std::min(goal, trimmed + kEntriesPerTrim);
-  api::Range& range = get(look.mutable_success(), piece_key(trimmed + 1));
-  range.set_range_end(piece_key(reach + 1));
-  range.set_limit(kPiecesPerTrim);
+  api::Range& range = get(look.mutable_success(), record_key(trimmed + 1));
+  range.set_range_end(record_key(reach + 1));
+  range.set_limit(kRecordsPerTrim);
   range.set_keys_only(true);
   range.set_serializable(true);
   const auto step = run<Position>(look, kUnhurried, [&](const api::TxnResponse& response) {
     const auto& pairs = Reader(response).range().pairs();
-    if (pairs.size() < kPiecesPerTrim) return reach;
+    if (pairs.size() < kRecordsPerTrim) return reach;
     const char* digits = pairs.rbegin()->key().c_str() + key("log/").size();
     return std::clamp<Position>(std::strtoull(digits, nullptr, 10), trimmed + 1, reach);
   });
@@ -239,8 +241,8 @@ Result<Position> Ledger::trim(Epoch epoch, Position trimmed, Position goal) {
   require_value(request, key("trimmed"), trimmed);
   put(request, key("trimmed"), *step);
   api::Delete& erase = *request.add_success()->mutable_erase();
-  erase.set_key(piece_key(trimmed + 1));
-  erase.set_range_end(piece_key(*step + 1));
+  erase.set_key(record_key(trimmed + 1));
+  erase.set_range_end(record_key(*step + 1));
   const auto response = client_.any([&](auto& member) { return member.txn(request, kUnhurried); });
   AHEAD_TRY(response);
   if (!response->succeeded()) return Error{EAGAIN, "the log has been trimmed meanwhile"};
@@ -251,46 +253,46 @@ Result<Position> Ledger::trim(Epoch epoch, Position trimmed, Position goal) {
   return step;
 }
 
-Status Ledger::barrier() {
+Status EtcdLog::barrier() {
   api::TxnRequest request;
   request.add_success()->mutable_erase()->set_key(key("nothing"));
   return run(request);
 }
 
-Result<Roster> Ledger::change_roster(const std::function<Status(Roster&)>& change) {
+Result<Membership> EtcdLog::change_membership(const std::function<Status(Membership&)>& change) {
   for (;;) {
     const auto before = control(kUnhurried);
     AHEAD_TRY(before);
-    Roster roster = before->roster;
-    AHEAD_TRY(change(roster));
-    if (encode(roster) == encode(before->roster)) return roster;
-    roster.version++;
+    Membership membership = before->membership;
+    AHEAD_TRY(change(membership));
+    if (encode(membership) == encode(before->membership)) return membership;
+    membership.version++;
     api::TxnRequest request;
-    require_value(request, key("roster"), before->roster);
-    put(request, key("roster"), roster);
+    require_value(request, key("roster"), before->membership);
+    put(request, key("roster"), membership);
     const auto changed = run<bool>(request, kUnhurried, &api::TxnResponse::succeeded);
     AHEAD_TRY(changed);
-    if (*changed) return roster;
+    if (*changed) return membership;
   }
 }
 
-std::string Ledger::piece_key(Position last) const {
+std::string EtcdLog::record_key(Position last) const {
   return concat(prefix_, "log/", std::setw(20), std::setfill('0'), last);
 }
 
-void Ledger::require_epoch(api::TxnRequest& request, Epoch epoch) const {
+void EtcdLog::require_epoch(api::TxnRequest& request, Epoch epoch) const {
   require_revision(request, key("sequencer"), static_cast<int64_t>(epoch));
 }
 
-void Ledger::get_control(Operations* operations) const {
+void EtcdLog::get_control(Operations* operations) const {
   for (const char* name : {"sequencer", "head", "trimmed", "roster"}) get(operations, key(name));
 }
 
-// Pieces never change, so any member's copy will do. etcd counts every key in a range, whatever
+// Records never change, so any member's copy will do. etcd counts every key in a range, whatever
 // the limit, so the range is kept short.
-void Ledger::get_pieces(api::TxnRequest& request, Position after, int limit) const {
-  api::Range& range = get(request.mutable_success(), piece_key(after + 1));
-  range.set_range_end(piece_key(after + 1 + kMaxPieceEntries));
+void EtcdLog::get_records(api::TxnRequest& request, Position after, int limit) const {
+  api::Range& range = get(request.mutable_success(), record_key(after + 1));
+  range.set_range_end(record_key(after + 1 + kMaxRecordEntries));
   range.set_limit(limit);
   range.set_serializable(true);
 }

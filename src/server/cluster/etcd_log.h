@@ -4,7 +4,7 @@
 //   head         where the log ends
 //   trimmed      the log holds only what comes after this position
 //   roster       the servers
-//   log/<last>   a piece: consecutive entries, up to position <last>
+//   log/<last>   a record: consecutive entries, up to position <last>
 #pragma once
 
 #include <atomic>
@@ -23,14 +23,14 @@ struct Head {
   AHEAD_FIELDS(position, offset)
 };
 
-struct Piece {
+struct LogRecord {
   Position first = 0;
   Head end;
-  // The encoded entries are either here, or cut up into parcels.
+  // The encoded entries are either here, or cut up into blobs.
   std::string body;
-  std::vector<ParcelName> parcels;
+  std::vector<BlobName> blobs;
 
-  AHEAD_FIELDS(first, end, body, parcels)
+  AHEAD_FIELDS(first, end, body, blobs)
 };
 
 struct Control {
@@ -38,19 +38,19 @@ struct Control {
   ServerId holder = 0;
   Head head;
   Position trimmed = 0;
-  Roster roster;
+  Membership membership;
 };
 
-class Ledger {
+class EtcdLog {
  public:
   using Timeout = etcd::Timeout;
 
   // `home` is the address of this server's own member, if it has one.
-  Ledger(etcd::Client& client, std::string prefix, std::string home)
+  EtcdLog(etcd::Client& client, std::string prefix, std::string home)
       : client_(client), prefix_(std::move(prefix)), home_(std::move(home)) {}
 
   // Makes the keys, with a log that starts after `start`, unless they exist.
-  Status found(const Roster& roster, Position start);
+  Status found(const Membership& membership, Position start);
 
   // These two are linearizable.
   Result<Control> control(Timeout timeout);
@@ -64,13 +64,13 @@ class Ledger {
   Result<Claim> claim(Epoch known, ServerId claimant, Timeout timeout);
 
   // False if `epoch` is over. Safe to repeat after an error, which leaves the outcome unknown.
-  Result<bool> append(Epoch epoch, Head head, std::span<const Piece> pieces, Timeout timeout);
+  Result<bool> append(Epoch epoch, Head head, std::span<const LogRecord> records, Timeout timeout);
 
-  // One or more pieces, of which the first holds the entry after `applied`. ESTALE if that has
+  // One or more records, of which the first holds the entry after `applied`. ESTALE if that has
   // been trimmed, EAGAIN if no member has it yet.
-  Result<std::vector<Piece>> read(Position applied, Timeout timeout);
+  Result<std::vector<LogRecord>> read(Position applied, Timeout timeout);
 
-  // The bytes between the first piece that is kept and the head.
+  // The bytes between the first record that is kept and the head.
   Result<uint64_t> retained_bytes(const Control& control);
   // Takes one short step from `trimmed` towards `goal`, and returns where it got to. At the goal it
   // also drops etcd's history, if the members are our own.
@@ -79,8 +79,8 @@ class Ledger {
   // Commits a write that changes nothing.
   Status barrier();
 
-  // Calls `change` on the true roster, again if somebody else gets in first.
-  Result<Roster> change_roster(const std::function<Status(Roster&)>& change);
+  // Calls `change` on the true membership, again if somebody else gets in first.
+  Result<Membership> change_membership(const std::function<Status(Membership&)>& change);
 
   // Whether this server's own member has returned damaged data since the last call.
   bool take_home_damage() { return home_damaged_.exchange(false); }
@@ -95,10 +95,10 @@ class Ledger {
   Status run(const etcd::api::TxnRequest& request);
 
   std::string key(std::string_view name) const { return prefix_ + std::string(name); }
-  std::string piece_key(Position last) const;
+  std::string record_key(Position last) const;
   void require_epoch(etcd::api::TxnRequest& request, Epoch epoch) const;
   void get_control(google::protobuf::RepeatedPtrField<etcd::api::Operation>* operations) const;
-  void get_pieces(etcd::api::TxnRequest& request, Position after, int limit) const;
+  void get_records(etcd::api::TxnRequest& request, Position after, int limit) const;
 
   etcd::Client& client_;
   const std::string prefix_;

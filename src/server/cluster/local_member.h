@@ -5,11 +5,11 @@
 #include "server/cluster/admission.h"
 #include "server/cluster/context.h"
 #include "server/cluster/etcd/process.h"
-#include "server/cluster/memory.h"
+#include "server/cluster/incarnation_file.h"
 
 namespace ahead::server::cluster {
 
-class Membership {
+class LocalMember {
  public:
   struct Places {
     std::string data;  // where the operator leaves kFoundFile or kVouchFile
@@ -19,8 +19,12 @@ class Membership {
   };
 
   // `doubt` is why the disk is not trusted, if it is not.
-  Membership(const Context& context, Memory& memory, Places places, std::string doubt)
-      : context_(context), memory_(memory), places_(std::move(places)), doubt_(std::move(doubt)) {}
+  LocalMember(const Context& context, IncarnationFile& incarnation, Places places,
+              std::string doubt)
+      : context_(context),
+        incarnation_(incarnation),
+        places_(std::move(places)),
+        doubt_(std::move(doubt)) {}
 
   // Returns when asked to stop, or when the server cannot go on.
   Status run(std::stop_token stop);
@@ -39,13 +43,13 @@ class Membership {
   Status watch(etcd::Process& process, std::stop_token stop);
   void tend(const etcd::api::StatusResponse& status);
   // `learner` is the member's id if it is one.
-  Status take_seat(uint64_t learner, bool etcd_works);
+  Status start_voting(uint64_t learner, bool etcd_works);
   void set_founding(bool founding);
   void say(const std::string& trouble);
   std::string in_data(const char* name) const { return places_.data + "/" + name; }
 
   const Context context_;
-  Memory& memory_;
+  IncarnationFile& incarnation_;
   const Places places_;
   std::string doubt_;
   bool founding_ = false;

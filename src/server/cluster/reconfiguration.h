@@ -1,16 +1,16 @@
-// Changes to who is in the cluster, in the roster and in etcd. Each is safe to repeat.
+// Changes to who is in the cluster, in the membership and in etcd. Each is safe to repeat.
 #pragma once
 
 #include "server/cluster/context.h"
 
 namespace ahead::server::cluster {
 
-std::string etcd_peer_url(const Seat& seat);
+std::string etcd_peer_url(const Member& member);
 
-// The new server has a seat but no vote, until it has started and caught up.
-Result<Roster> add_server(const Context& context, const std::string& address);
+// The new server is a member without a vote, until it has started and caught up.
+Result<Membership> add_server(const Context& context, const std::string& address);
 // Refuses if the servers that remain would have no working majority.
-Result<Roster> remove_server(const Context& context, ServerId id);
+Result<Membership> remove_server(const Context& context, ServerId id);
 
 // This server's own.
 Status set_votes(const Context& context, bool votes);

@@ -1,4 +1,4 @@
-#include "server/cluster/seats.h"
+#include "server/cluster/reconfiguration.h"
 
 #include "base/log.h"
 
@@ -9,47 +9,48 @@ using namespace std::chrono_literals;
 
 constexpr auto kCallTimeout = 1s;
 
-Result<Roster> change_roster(const Context& context, const std::function<Status(Roster&)>& change) {
-  auto roster = context.ledger.change_roster(change);
-  if (roster) context.peers.learn(*roster);
-  return roster;
+Result<Membership> change_membership(const Context& context,
+                                     const std::function<Status(Membership&)>& change) {
+  auto membership = context.etcd_log.change_membership(change);
+  if (membership) context.peers.learn(*membership);
+  return membership;
 }
 
 }  // namespace
 
-std::string etcd_peer_url(const Seat& seat) {
-  return "https://" + etcd_peer_address(seat.address).text();
+std::string etcd_peer_url(const Member& member) {
+  return "https://" + etcd_peer_address(member.address).text();
 }
 
-Result<Roster> add_server(const Context& context, const std::string& address) {
+Result<Membership> add_server(const Context& context, const std::string& address) {
   if (!is_peer_address(address)) return Error{EINVAL, "'" + address + "' is not host:port"};
-  return change_roster(context, [&](Roster& roster) -> Status {
-    const auto seat = std::ranges::find(roster.seats, address, &Seat::address);
-    if (seat == roster.seats.end()) {
-      roster.seats.push_back({.id = roster.next_id++, .address = address});
-    } else if (seat->votes) {
-      return Error{EINVAL, concat(address, " is server ", seat->id, " already")};
+  return change_membership(context, [&](Membership& membership) -> Status {
+    const auto member = std::ranges::find(membership.members, address, &Member::address);
+    if (member == membership.members.end()) {
+      membership.members.push_back({.id = membership.next_id++, .address = address});
+    } else if (member->votes) {
+      return Error{EINVAL, concat(address, " is server ", member->id, " already")};
     }
     return {};
   });
 }
 
-Result<Roster> remove_server(const Context& context, ServerId id) {
-  const auto unseat = [&](Roster& roster) -> Status {
-    std::erase_if(roster.seats, [&](const Seat& seat) { return seat.id == id; });
+Result<Membership> remove_server(const Context& context, ServerId id) {
+  const auto unseat = [&](Membership& membership) -> Status {
+    std::erase_if(membership.members, [&](const Member& member) { return member.id == id; });
     return {};
   };
-  auto control = context.ledger.control(kCallTimeout);
+  auto control = context.etcd_log.control(kCallTimeout);
   AHEAD_TRY(control);
-  if (id == 0 || id >= control->roster.next_id)
+  if (id == 0 || id >= control->membership.next_id)
     return Error{EINVAL, concat("there is no server ", id)};
-  const Seat* seat = control->roster.find(id);
-  const std::string url = seat ? etcd_peer_url(*seat) : "";
+  const Member* member = control->membership.find(id);
+  const std::string url = member ? etcd_peer_url(*member) : "";
   // This is asked only now: without the member, the others may have to hold an election, and
   // refusing then would leave the removal half done.
   PeerView after = context.peers.view();
-  after.self.roster = control->roster;
-  AHEAD_TRY(unseat(after.self.roster));
+  after.self.membership = control->membership;
+  AHEAD_TRY(unseat(after.self.membership));
   if (!after.hears_majority())
     return Error{EINVAL, concat("without server ", id, ", those that are up are no majority")};
   if (!after.majority(&Report::votes))  // as during an election
@@ -60,19 +61,19 @@ Result<Roster> remove_server(const Context& context, ServerId id) {
     return remove_members(context, [&](const std::string& other) { return other == url; });
   };
   AHEAD_TRY(drop_member());
-  auto roster = change_roster(context, unseat);
-  AHEAD_TRY(roster);
+  auto membership = change_membership(context, unseat);
+  AHEAD_TRY(membership);
   AHEAD_TRY(drop_member());  // in case it rejoined in between
-  return roster;
+  return membership;
 }
 
 Status set_votes(const Context& context, bool votes) {
-  AHEAD_TRY(change_roster(context, [&](Roster& roster) -> Status {
-    const auto seat = std::ranges::find(roster.seats, context.config.id, &Seat::id);
-    if (seat == roster.seats.end() || seat->address != context.config.address()) {
+  AHEAD_TRY(change_membership(context, [&](Membership& membership) -> Status {
+    const auto member = std::ranges::find(membership.members, context.config.id, &Member::id);
+    if (member == membership.members.end() || member->address != context.config.address()) {
       return Error{ENOENT, "the cluster has no such server: see 'ahead cluster add'"};
     }
-    seat->votes = votes;
+    member->votes = votes;
     return {};
   }));
   return {};

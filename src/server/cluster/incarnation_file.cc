@@ -1,11 +1,11 @@
-#include "server/cluster/memory.h"
+#include "server/cluster/incarnation_file.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include "base/durable.h"
 #include "base/fd.h"
-#include "server/cluster/seal.h"
+#include "server/cluster/checksum.h"
 
 namespace ahead::server::cluster {
 namespace {
@@ -23,10 +23,10 @@ struct Remembered {
   bool trusted = false;
   uint64_t mark = 0;
   std::vector<Sighting> sightings;
-  Roster roster;
+  Membership membership;
   Birth birth;
 
-  AHEAD_FIELDS(id, trusted, mark, sightings, roster, birth)
+  AHEAD_FIELDS(id, trusted, mark, sightings, membership, birth)
 };
 
 Result<Birth> birth_of(const std::string& path) {
@@ -40,11 +40,11 @@ Result<Birth> birth_of(const std::string& path) {
 
 }  // namespace
 
-Result<std::string> Memory::recall(const std::string& path, Report& self) {
+Result<std::string> IncarnationFile::recall(const std::string& path, Report& self) {
   const auto bytes = read_file(path);
   if (!bytes && bytes.error().code == ENOENT) return std::string("its disk is empty");
   AHEAD_TRY(bytes);
-  const auto remembered = unseal<Remembered>(*bytes, path);
+  const auto remembered = decode_checksummed<Remembered>(*bytes, path);
   if (!remembered && remembered.error().code == EIO) return remembered.error().message;
   AHEAD_TRY(remembered);
   if (remembered->id != self.id) {
@@ -52,7 +52,7 @@ Result<std::string> Memory::recall(const std::string& path, Report& self) {
   }
   self.mark = remembered->mark;
   self.sightings = remembered->sightings;
-  if (remembered->roster.version > 0) self.roster = remembered->roster;
+  if (remembered->membership.version > 0) self.membership = remembered->membership;
 
   const auto birth = birth_of(path);
   AHEAD_TRY(birth);
@@ -62,28 +62,28 @@ Result<std::string> Memory::recall(const std::string& path, Report& self) {
   return std::string();
 }
 
-Status Memory::trust() {
+Status IncarnationFile::trust() {
   std::lock_guard lock(mutex_);
   rising_ = true;
   return save(true, true);
 }
 
-Status Memory::distrust() {
+Status IncarnationFile::distrust() {
   std::lock_guard lock(mutex_);
   rising_ = false;
   return save(false, false);
 }
 
-Status Memory::refresh() {
+Status IncarnationFile::refresh() {
   std::lock_guard lock(mutex_);
   const Report self = peers_.view().self;
   const bool grown = std::exchange(marked_head_, self.head) != self.head;
   return save(self.trusted, rising_ && grown);
 }
 
-Status Memory::save(bool trusted, bool raise) {
+Status IncarnationFile::save(bool trusted, bool raise) {
   const PeerView view = peers_.view();
-  Remembered now{view.self.id, trusted, view.self.mark, view.self.sightings, view.roster()};
+  Remembered now{view.self.id, trusted, view.self.mark, view.self.sightings, view.membership()};
   if (raise) {
     for (const Report& peer : view.heard) now.mark = std::max(now.mark, peer.mark_of(now.id));
     now.mark++;
@@ -97,7 +97,7 @@ Status Memory::save(bool trusted, bool raise) {
   const auto birth = birth_of(draft);
   AHEAD_TRY(birth);
   now.birth = *birth;
-  AHEAD_TRY(replace_file(path_, seal(now)));
+  AHEAD_TRY(replace_file(path_, encode_checksummed(now)));
   saved_ = contents;
   // Only now, or a crash would look like a rollback.
   peers_.publish([&](Report& self) { self.trusted = trusted, self.mark = now.mark; });

@@ -11,10 +11,10 @@
 namespace ahead::server {
 
 // The state as the sequencer sees it: the store, then the entries that have yet to commit, then
-// changes that are still tentative. Pointers to rows hold until seal().
-class Ledger {
+// changes that are still tentative. Pointers to rows hold until close_entry().
+class StateCache {
  public:
-  Ledger(const State& store, Log& log, Epoch epoch, Position last, uint64_t cache_bytes);
+  StateCache(const State& store, Log& log, Epoch epoch, Position last, uint64_t cache_bytes);
 
   template <class Row>
   const Row* find(const Key<Row>& key) {
@@ -50,7 +50,7 @@ class Ledger {
   void announce(std::string_view change);
 
   // Appends the open entry to the log, if it holds anything, and trims the caches.
-  void seal();
+  void close_entry();
   // The open entry, and so all later ones, go to the log no sooner than this.
   void hold_until(Clock::time_point time) { hold_until_ = std::max(hold_until_, time); }
   // Appends the entries that have been held for long enough.
@@ -61,7 +61,7 @@ class Ledger {
   // The store has the entries up to `position`.
   void committed(Position position);
 
-  Position open_position() const { return sealed_ + 1; }
+  Position open_position() const { return closed_ + 1; }
   size_t open_bytes() const { return open_.size(); }
   size_t uncommitted_bytes() const { return uncommitted_bytes_; }
   Position last_committed() const { return committed_; }
@@ -95,7 +95,7 @@ class Ledger {
   Log& log_;
   const Epoch epoch_;
   const size_t rows_per_cache_;
-  Position sealed_;
+  Position closed_;
   Position committed_;
   Position seen_ = 0;
   EntryWriter open_, rows_;

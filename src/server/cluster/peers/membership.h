@@ -1,4 +1,5 @@
-// The servers of a cluster. etcd holds the true roster; each server remembers the newest it saw.
+// The servers of a cluster. etcd holds the true membership; each server remembers the newest it
+// saw.
 #pragma once
 
 #include <algorithm>
@@ -12,7 +13,7 @@ namespace ahead::server::cluster {
 // Counts from 1, and is never used twice. 0 is nobody.
 using ServerId = uint32_t;
 
-struct Seat {
+struct Member {
   ServerId id = 0;
   std::string address;  // "host:port", for peers
   bool votes = false;   // false until a new or returning server has caught up
@@ -20,14 +21,14 @@ struct Seat {
   AHEAD_FIELDS(id, address, votes)
 };
 
-struct Roster {
+struct Membership {
   uint64_t version = 0;  // 0: only a server's configuration says so
   ServerId next_id = 1;
-  std::vector<Seat> seats;
+  std::vector<Member> members;
 
-  const Seat* find(ServerId id) const {
-    const auto seat = std::ranges::find(seats, id, &Seat::id);
-    return seat == seats.end() ? nullptr : &*seat;
+  const Member* find(ServerId id) const {
+    const auto member = std::ranges::find(members, id, &Member::id);
+    return member == members.end() ? nullptr : &*member;
   }
   bool votes(ServerId id) const { return find(id) && find(id)->votes; }
   bool was_removed(ServerId id) const { return id < next_id && !find(id); }
@@ -38,10 +39,10 @@ struct Roster {
     }
     return ids;
   }
-  size_t voters() const { return std::ranges::count(seats, true, &Seat::votes); }
+  size_t voters() const { return std::ranges::count(members, true, &Member::votes); }
   size_t majority() const { return voters() / 2 + 1; }
 
-  AHEAD_FIELDS(version, next_id, seats)
+  AHEAD_FIELDS(version, next_id, members)
 };
 
 }  // namespace ahead::server::cluster

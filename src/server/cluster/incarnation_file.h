@@ -10,12 +10,13 @@
 
 namespace ahead::server::cluster {
 
-class Memory {
+class IncarnationFile {
  public:
-  // Fills in `self`'s trusted, mark, sightings and roster. Returns the reason if it is not trusted.
+  // Fills in `self`'s trusted, mark, sightings and membership. Returns the reason if it is not
+  // trusted.
   static Result<std::string> recall(const std::string& path, Report& self);
 
-  Memory(std::string path, Peers& peers) : path_(std::move(path)), peers_(peers) {}
+  IncarnationFile(std::string path, Peers& peers) : path_(std::move(path)), peers_(peers) {}
 
   // This disk is the server's latest. Its mark rises from now on.
   Status trust();

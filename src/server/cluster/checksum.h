@@ -13,7 +13,7 @@ namespace ahead::server::cluster {
 
 inline constexpr uint8_t kClusterFormat = 1;
 
-std::string seal(const auto& value) {
+std::string encode_checksummed(const auto& value) {
   std::string bytes;
   Encoder{bytes}(kClusterFormat, value);
   const uint64_t checksum = XXH3_64bits(bytes.data(), bytes.size());
@@ -22,7 +22,7 @@ std::string seal(const auto& value) {
 
 // EIO for damage, EPROTO for another format.
 template <class T>
-Result<T> unseal(std::string_view bytes, std::string_view what) {
+Result<T> decode_checksummed(std::string_view bytes, std::string_view what) {
   const Error damaged{EIO, concat(what, " is damaged")};
   uint64_t checksum = 0;
   if (bytes.size() <= sizeof checksum) return damaged;

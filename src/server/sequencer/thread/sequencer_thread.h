@@ -17,10 +17,10 @@ namespace ahead::server {
 
 // Runs a Sequencer on a thread of its own. Callers take turns, so one with a long queue delays
 // only itself. Safe on any thread.
-class Term {
+class SequencerThread {
  public:
-  Term(Sequencer::Options options, Store& store, Log& log, Counters& counters);
-  ~Term() { stop(); }
+  SequencerThread(Sequencer::Options options, Store& store, Log& log, Counters& counters);
+  ~SequencerThread() { stop(); }
 
   Epoch epoch() const { return epoch_; }
   void submit(Work work);

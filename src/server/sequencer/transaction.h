@@ -6,24 +6,24 @@
 #include "fs/content/draft.h"
 #include "fs/rules.h"
 #include "server/sequencer/change.h"
-#include "server/sequencer/state/ledger.h"
+#include "server/sequencer/state/state_cache.h"
 #include "server/store/access.h"
 
 namespace ahead::server {
 
 // Goes through one batch in order, checking each guess and making each mutation tentatively.
-class Trial final : private View {
+class Transaction final : private View {
  public:
   // With `disk_full`, mutations that need more room are refused.
-  Trial(Ledger& ledger, const Identity& user, SessionId session, const Batch& batch,
-        bool disk_full);
+  Transaction(StateCache& state, const Identity& user, SessionId session, const Batch& batch,
+              bool disk_full);
 
-  // False if the batch is malformed. The caller then keeps or undoes the ledger's changes.
+  // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   bool run();
-  // Once there is no objection: works out the new contents. Only a damaged store makes it fail.
+  // Once there is no conflict: works out the new contents. Only a damaged store makes it fail.
   Status finish();
 
-  std::vector<Objection>& objections() { return objections_; }
+  std::vector<Conflict>& conflicts() { return conflicts_; }
   uint32_t guesses() const { return guesses_; }
   uint32_t mutations() const { return mutations_; }
   uint32_t last_mutation() const { return last_mutation_; }  // its index among the steps
@@ -51,7 +51,7 @@ class Trial final : private View {
   void add_home(Ino ino, Ino folder);
   void set_name(Ino folder, std::string_view name, Ino ino);
 
-  Ledger& ledger_;
+  StateCache& state_;
   const Identity& user_;
   const SessionId session_;
   const Batch& batch_;
@@ -59,7 +59,7 @@ class Trial final : private View {
   Reach reach_;
   const InodeRow* searched_ = nullptr;  // for the last name, if nothing has changed since
 
-  std::vector<Objection> objections_;
+  std::vector<Conflict> conflicts_;
   uint32_t guesses_ = 0;
   uint32_t mutations_ = 0;
   uint32_t last_mutation_ = 0;
@@ -71,6 +71,6 @@ class Trial final : private View {
 };
 
 // Starts a removed inode's grace period afresh.
-void begin_grace(Ledger& ledger, InodeRow& row);
+void begin_grace(StateCache& state, InodeRow& row);
 
 }  // namespace ahead::server

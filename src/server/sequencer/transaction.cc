@@ -1,4 +1,4 @@
-#include "server/sequencer/trial.h"
+#include "server/sequencer/transaction.h"
 
 #include <dirent.h>
 #include <fcntl.h>
@@ -10,45 +10,45 @@
 
 namespace ahead::server {
 
-void begin_grace(Ledger& ledger, InodeRow& row) {
-  row.kept_since = ledger.open_position();
-  ledger.change(orphan_key(row.kept_since, row.inode.ino)) = OrphanRow{row.inode.ino};
+void begin_grace(StateCache& state, InodeRow& row) {
+  row.kept_since = state.open_position();
+  state.change(orphan_key(row.kept_since, row.inode.ino)) = OrphanRow{row.inode.ino};
 }
 
-Trial::Trial(Ledger& ledger, const Identity& user, SessionId session, const Batch& batch,
-             bool disk_full)
-    : ledger_(ledger),
+Transaction::Transaction(StateCache& state, const Identity& user, SessionId session,
+                         const Batch& batch, bool disk_full)
+    : state_(state),
       user_(user),
       session_(session),
       batch_(batch),
       disk_full_(disk_full),
-      reach_(user, [&ledger](Ino ino) { return ledger.find(ino); }) {}
+      reach_(user, [&state](Ino ino) { return state.find(ino); }) {}
 
-bool Trial::run() {
+bool Transaction::run() {
   StepReader reader(batch_.steps);
   for (uint32_t index = 0; const auto step = reader.next(); index++) {
     if (index == kMaxBatchSteps) return false;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
       guesses_++;
-      if (!holds(*guess)) objections_.push_back({index});
+      if (!holds(*guess)) conflicts_.push_back({index});
       continue;
     }
     last_mutation_ = index;
     if (const int error = make(std::get<Mutation>(*step))) {
-      objections_.push_back({index, error});
+      conflicts_.push_back({index, error});
       break;
     }
   }
   return !reader.malformed();
 }
 
-bool Trial::holds(const Guess& guess) {
+bool Transaction::holds(const Guess& guess) {
   if (guess.aspect != Aspect::name) {
-    const InodeRow* const row = ledger_.find(guess.ino);
+    const InodeRow* const row = state_.find(guess.ino);
     return row && version_of(row->inode, guess.aspect) == guess.value && reach_.reaches(*row);
   }
   if (!searched_ || searched_->inode.ino != guess.ino) {
-    const InodeRow* const folder = ledger_.find(guess.ino);
+    const InodeRow* const folder = state_.find(guess.ino);
     if (!folder || !reach_.searches(*folder)) return false;
     searched_ = folder;
   }
@@ -57,29 +57,28 @@ bool Trial::holds(const Guess& guess) {
   return found == Ino{guess.value};
 }
 
-int Trial::get(Ino ino, Aspect, Inode& inode) {
-  const InodeRow* const row = ledger_.find(ino);
+int Transaction::get(Ino ino, Aspect, Inode& inode) {
+  const InodeRow* const row = state_.find(ino);
   if (!row) return ESTALE;
   if (!reach_.reaches(*row)) return EACCES;
   inode = row->inode;
   return 0;
 }
 
-int Trial::find(Ino folder, std::string_view name, Ino& found) {
-  const NameRow* const row =
-      name.size() > kMaxName ? nullptr : ledger_.find(name_key(folder, name));
+int Transaction::find(Ino folder, std::string_view name, Ino& found) {
+  const NameRow* const row = name.size() > kMaxName ? nullptr : state_.find(name_key(folder, name));
   found = row ? row->ino : Ino::none;
   return 0;
 }
 
-int Trial::parent_of(Ino folder, Ino& parent) {
-  const InodeRow* const row = ledger_.find(folder);
+int Transaction::parent_of(Ino folder, Ino& parent) {
+  const InodeRow* const row = state_.find(folder);
   if (!row) return ESTALE;
   parent = row->inode.parent;
   return 0;
 }
 
-int Trial::make(const Mutation& mutation) {
+int Transaction::make(const Mutation& mutation) {
   mutations_++;
   searched_ = nullptr;
   Plan planned;
@@ -92,7 +91,7 @@ int Trial::make(const Mutation& mutation) {
 
   for (int i = 0; i < planned.touch_count; i++) touch(planned.touches[i], mutation);
   if (mutation.verb == Verb::set_xattrs) {
-    auto& xattrs = ledger_.change(xattrs_key(mutation.ino));
+    auto& xattrs = state_.change(xattrs_key(mutation.ino));
     xattrs.reset();
     if (!mutation.data.empty()) xattrs = XattrsRow{std::string(mutation.data)};
   }
@@ -106,14 +105,14 @@ int Trial::make(const Mutation& mutation) {
   return 0;
 }
 
-int Trial::check_new_ino(Ino ino) {
-  const LeaseRow* const lease = ledger_.find(lease_key(static_cast<uint64_t>(ino)));
-  return lease && lease->uid == user_.uid && !ledger_.find(ino) ? 0 : EINVAL;
+int Transaction::check_new_ino(Ino ino) {
+  const LeaseRow* const lease = state_.find(lease_key(static_cast<uint64_t>(ino)));
+  return lease && lease->uid == user_.uid && !state_.find(ino) ? 0 : EINVAL;
 }
 
-int Trial::lock(const Mutation& mutation) {
+int Transaction::lock(const Mutation& mutation) {
   const Lock wanted = lock_of(session_, batch_.stream, mutation);
-  auto& row = ledger_.change(locks_key(mutation.ino));
+  auto& row = state_.change(locks_key(mutation.ino));
   std::vector<Lock>& locks = row ? row->locks : row.emplace().locks;
   if (mutation.mode == F_UNLCK) {
     unlock(locks, wanted);
@@ -128,9 +127,9 @@ int Trial::lock(const Mutation& mutation) {
   return 0;
 }
 
-void Trial::touch(const Touch& touch, const Mutation& mutation) {
+void Transaction::touch(const Touch& touch, const Mutation& mutation) {
   const bool created = touch.role == Touch::Role::created;
-  auto& slot = ledger_.change(inode_key(touch.ino));
+  auto& slot = state_.change(inode_key(touch.ino));
   InodeRow& row = created ? slot.emplace() : *slot;
   Inode& inode = row.inode;
   Touched& touched = touched_.try_emplace(touch.ino, Touched{inode.content_version}).first->second;
@@ -144,50 +143,50 @@ void Trial::touch(const Touch& touch, const Mutation& mutation) {
   row.changed_by = user_.uid;
   if (inode.links > 0) return;
   if (created) row.homes = {{mutation.folder}};
-  if (created || touch.links < 0) begin_grace(ledger_, row);
+  if (created || touch.links < 0) begin_grace(state_, row);
 }
 
-void Trial::add_home(Ino ino, Ino folder) {
+void Transaction::add_home(Ino ino, Ino folder) {
   if (ino == Ino::none) return;
-  InodeRow& row = *ledger_.change(inode_key(ino));
+  InodeRow& row = *state_.change(inode_key(ino));
   if (!row.lives_in(folder)) row.homes.push_back({folder});
   std::ranges::find(row.homes, folder, &Home::folder)->names++;
 }
 
-void Trial::set_name(Ino folder, std::string_view name, Ino ino) {
-  auto& row = ledger_.change(name_key(folder, name));
+void Transaction::set_name(Ino folder, std::string_view name, Ino ino) {
+  auto& row = state_.change(name_key(folder, name));
   if (row) {
-    Homes& homes = ledger_.change(inode_key(row->ino))->homes;
+    Homes& homes = state_.change(inode_key(row->ino))->homes;
     const auto home = std::ranges::find(homes, folder, &Home::folder);
     if (--home->names == 0 && homes.size() > 1) homes.erase(home);
   }
   row.reset();
-  if (ino != Ino::none) row = {ino, static_cast<uint8_t>(IFTODT(ledger_.find(ino)->inode.mode))};
+  if (ino != Ino::none) row = {ino, static_cast<uint8_t>(IFTODT(state_.find(ino)->inode.mode))};
   names_[{folder, name}] = row.value_or(NameRow{});
 }
 
-Status Trial::finish() {
-  const ChunkSource source = [this](const Hash& hash) { return ledger_.chunk(hash); };
+Status Transaction::finish() {
+  const ChunkSource source = [this](const Hash& hash) { return state_.chunk(hash); };
   const ChunkSink sink = [this](const Hash& hash, Chunk chunk, const Hash& origin) {
     // Small files are most of what is read, so each stays one read.
-    ledger_.add_chunk(hash, std::move(chunk.bytes),
-                      chunk.kind == ChunkKind::whole ? Hash{} : origin);
+    state_.add_chunk(hash, std::move(chunk.bytes),
+                     chunk.kind == ChunkKind::whole ? Hash{} : origin);
   };
   for (const auto& [ino, draft] : drafts_) {
     const auto root = draft.finish(source, sink);
     AHEAD_TRY(root);
-    ledger_.change(inode_key(ino))->inode.content = *root;
+    state_.change(inode_key(ino))->inode.content = *root;
   }
   return {};
 }
 
-Change Trial::describe(Verdict& verdict) {
+Change Transaction::describe(Verdict& verdict) {
   Change change;
   verdict.inodes.reserve(touched_.size());
   change.inodes.reserve(touched_.size());
   verdict.append_ends = std::move(append_ends_);
   for (const auto& [ino, touched] : touched_) {
-    const InodeRow& row = *ledger_.find(ino);
+    const InodeRow& row = *state_.find(ino);
     verdict.inodes.push_back(shown_to(user_, row.inode));
     if (row.inode.is_folder()) change.inodes.push_back({ino, ino});
     // Or all who watch /home would hear of every file made at the top of anybody's home.
@@ -201,7 +200,7 @@ Change Trial::describe(Verdict& verdict) {
     if (change.names.empty() || change.names.back().folder != folder) {
       change.names.push_back({.folder = folder,
                               .kind = Names::Kind::changes,
-                              .version = ledger_.find(folder)->inode.content_version,
+                              .version = state_.find(folder)->inode.content_version,
                               .previous = touched_.at(folder).content_version});
     }
     change.names.back().names.push_back({std::string(name), row.ino, row.type});

@@ -1,4 +1,4 @@
-#include "server/sequencer/state/ledger.h"
+#include "server/sequencer/state/state_cache.h"
 
 namespace ahead::server {
 namespace {
@@ -15,27 +15,28 @@ std::optional<Key<InodeRow>> key_above(const RowCache<InodeRow>::Slot* slot) {
 
 }  // namespace
 
-Ledger::Ledger(const State& store, Log& log, Epoch epoch, Position last, uint64_t cache_bytes)
+StateCache::StateCache(const State& store, Log& log, Epoch epoch, Position last,
+                       uint64_t cache_bytes)
     : store_(store),
       log_(log),
       epoch_(epoch),
       rows_per_cache_(cache_bytes / kBytesPerFile),
-      sealed_(last),
+      closed_(last),
       committed_(last) {}
 
-Result<std::string> Ledger::chunk(const Hash& hash) const {
+Result<std::string> StateCache::chunk(const Hash& hash) const {
   const auto pending = pending_chunks_.find(hash);
   return pending == pending_chunks_.end() ? store_.chunk(hash) : pending->second.bytes;
 }
 
-void Ledger::with_cache(Table table, const auto& visit) {
+void StateCache::with_cache(Table table, const auto& visit) {
   if (table == Table::inodes) return visit(cache<InodeRow>());
   if (table == Table::names) return visit(cache<NameRow>());
   if (table == Table::leases) return visit(cache<LeaseRow>());
   visit(cache<StreamRow>());
 }
 
-void Ledger::expect(const Wants& wants, std::vector<std::string>& missing) {
+void StateCache::expect(const Wants& wants, std::vector<std::string>& missing) {
   for (const Wants::Row& row : wants.rows) {
     with_cache(row.table, [&](auto& cache) {
       if (!cache.expect(row.hash, wants.key_of(row))) missing.emplace_back(wants.key_of(row));
@@ -43,8 +44,8 @@ void Ledger::expect(const Wants& wants, std::vector<std::string>& missing) {
   }
 }
 
-void Ledger::land(std::string_view key, const std::optional<std::string>& value,
-                  std::vector<std::string>& missing) {
+void StateCache::land(std::string_view key, const std::optional<std::string>& value,
+                      std::vector<std::string>& missing) {
   if (table_of(key) != Table::inodes) {
     return with_cache(table_of(key), [&](auto& cache) { cache.land(key, value, store_); });
   }
@@ -55,7 +56,7 @@ void Ledger::land(std::string_view key, const std::optional<std::string>& value,
 
 // Each step uses what the one before has fetched: the list, then each row's place in the index,
 // then the row, and then the same two for the folder above each inode.
-void Ledger::warm(const Wants& wants, size_t step) {
+void StateCache::warm(const Wants& wants, size_t step) {
   if (step == 0) return prefetch(wants.rows.data(), wants.rows.size() * sizeof(Wants::Row));
   RowCache<InodeRow>& inodes = cache<InodeRow>();
   for (const Wants::Row& row : wants.rows) {
@@ -68,14 +69,14 @@ void Ledger::warm(const Wants& wants, size_t step) {
   }
 }
 
-void Ledger::add_chunk(const Hash& hash, std::string bytes, const Hash& origin) {
+void StateCache::add_chunk(const Hash& hash, std::string bytes, const Hash& origin) {
   tentative_bytes_ += bytes.size();
   if (tentative_bytes_ <= kMaxBatchChunkBytes) {
     tentative_chunks_.push_back({hash, std::move(bytes), origin});
   }
 }
 
-bool Ledger::keep() {
+bool StateCache::keep() {
   EntryWriter& rows = rows_;
   rows.clear();
   each_cache([&](auto& cache) { cache.write_changes(rows); });
@@ -110,36 +111,36 @@ bool Ledger::keep() {
   return true;
 }
 
-void Ledger::undo() {
+void StateCache::undo() {
   each_cache([](auto& cache) { cache.undo(); });
   tentative_chunks_.clear();
   tentative_bytes_ = 0;
 }
 
-void Ledger::announce(std::string_view change) {
+void StateCache::announce(std::string_view change) {
   if (change.size() > kSplitEntryBytes) return;  // it is only a hint
   make_room(change.size());
   open_.add({change_key(), change});
 }
 
-void Ledger::make_room(size_t bytes) {
+void StateCache::make_room(size_t bytes) {
   if (open_.size() + bytes > kSplitEntryBytes) append(true);
 }
 
-void Ledger::append(bool continued) {
+void StateCache::append(bool continued) {
   if (open_.empty() || !store_.sound()) return;
   uncommitted_bytes_ += uncommitted_.emplace_back(open_.size());
   held_.emplace_back(hold_until_, open_.finish(continued));
-  sealed_++;
+  closed_++;
   set_clock(now_);
 }
 
-void Ledger::set_clock(Clock::time_point now) {
+void StateCache::set_clock(Clock::time_point now) {
   for (now_ = now; next_due() <= now; held_.pop_front())
     log_.append(epoch_, std::move(held_.front().second));
 }
 
-void Ledger::committed(Position position) {
+void StateCache::committed(Position position) {
   for (; committed_ < position; committed_++) {
     AHEAD_CHECK(!uncommitted_.empty());
     uncommitted_bytes_ -= uncommitted_.front();
@@ -153,7 +154,7 @@ void Ledger::committed(Position position) {
   }
 }
 
-void Ledger::seal() {
+void StateCache::close_entry() {
   append(false);
   // The other tables are read seldom, and their rows can be large.
   constexpr size_t kFewRows = 16 * 1024;

@@ -5,7 +5,8 @@
 // - A server reports its new epoch before it leads.
 // - After a restart it is not believed until it has read the epoch from etcd again.
 // - A server that this one has never heard of cannot lead before one that it has heard of has a
-//   newer roster, since a vote is taken up only once a majority of the voters know of the seat.
+//   newer membership, since a vote is taken up only once a majority of the voters know of the
+//   member.
 #pragma once
 
 #include "base/clock.h"
@@ -14,11 +15,11 @@
 namespace ahead::server::cluster {
 
 // Whether `peer`'s answer rules out that it, or a server that only it knows, leads after `epoch`.
-bool denies_succession(const Report& peer, Epoch epoch, const Roster& roster);
+bool denies_succession(const Report& peer, Epoch epoch, const Membership& membership);
 
-class RollCall {
+class LeadershipCheck {
  public:
-  explicit RollCall(Peers& peers) : peers_(peers) {}
+  explicit LeadershipCheck(Peers& peers) : peers_(peers) {}
 
   // True only if no later sequencer had begun to lead when this call began. The known head then
   // covers all that any server had applied.

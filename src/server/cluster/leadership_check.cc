@@ -1,4 +1,4 @@
-#include "server/cluster/roll_call.h"
+#include "server/cluster/leadership_check.h"
 
 #include "base/clock.h"
 
@@ -13,26 +13,27 @@ constexpr auto kRestAfterFailure = 250ms;
 
 }  // namespace
 
-bool denies_succession(const Report& peer, Epoch epoch, const Roster& roster) {
-  return peer.informed && peer.epoch <= epoch && peer.roster.version <= roster.version;
+bool denies_succession(const Report& peer, Epoch epoch, const Membership& membership) {
+  return peer.informed && peer.epoch <= epoch && peer.membership.version <= membership.version;
 }
 
-bool RollCall::finds_no_successor(Epoch epoch) {
+bool LeadershipCheck::finds_no_successor(Epoch epoch) {
   if (Clock::now() < not_before_) return false;
   const Clock::time_point began = Clock::now();
   not_before_ = began + kRestAfterFailure;
   const PeerView view = peers_.view();
   if (view.self.epoch != epoch) return false;
   std::vector<std::pair<ServerId, Pending<AskReport>>> asked;
-  for (const Seat& seat : view.roster().seats) {
-    if (seat.id == view.self.id) continue;
-    const auto link = peers_.link(seat.id);
-    if (!link || !view.find(seat.id)) return false;
-    asked.emplace_back(seat.id, link->ask(AskReport{}));
+  for (const Member& member : view.membership().members) {
+    if (member.id == view.self.id) continue;
+    const auto link = peers_.link(member.id);
+    if (!link || !view.find(member.id)) return false;
+    asked.emplace_back(member.id, link->ask(AskReport{}));
   }
   for (auto& [id, pending] : asked) {
     const auto peer = pending.wait(kPatience);
-    if (!peer || peer->id != id || !denies_succession(*peer, epoch, view.roster())) return false;
+    if (!peer || peer->id != id || !denies_succession(*peer, epoch, view.membership()))
+      return false;
     peers_.learn_head(std::max(peer->head, peer->applied));
   }
   average_ += (Clock::now() - began - average_) / 8;

@@ -1,11 +1,11 @@
-#include "server/cluster/membership.h"
+#include "server/cluster/local_member.h"
 
 #include <unistd.h>
 
 #include "base/clock.h"
 #include "base/durable.h"
 #include "base/log.h"
-#include "server/cluster/seats.h"
+#include "server/cluster/reconfiguration.h"
 
 namespace ahead::server::cluster {
 namespace {
@@ -25,41 +25,41 @@ std::string name_of(ServerId id) { return concat("server-", id); }
 
 }  // namespace
 
-Status Membership::run(std::stop_token stop) {
+Status LocalMember::run(std::stop_token stop) {
   AHEAD_TRY(admit(stop));
   if (context_.config.runs_member()) return keep_member(stop);
   context_.peers.publish([](Report& self) { self.admitted = true; });
   while (rest(stop, context_.peers.view().self.votes ? 500ms : 20ms)) {
-    const auto control = context_.ledger.control(kCallTimeout);
-    if (control) context_.peers.learn(control->roster);
-    AHEAD_TRY(take_seat(0, bool(control)));
+    const auto control = context_.etcd_log.control(kCallTimeout);
+    if (control) context_.peers.learn(control->membership);
+    AHEAD_TRY(start_voting(0, bool(control)));
     if (!control && !founding_) say(control.error().message);
   }
   return {};
 }
 
-Status Membership::admit(std::stop_token stop) {
+Status LocalMember::admit(std::stop_token stop) {
   const std::string found = in_data(kFoundFile), vouch = in_data(kVouchFile);
   set_founding(exists(found) && context_.peers.view().self.mark == 0);
   if (!founding_) {
     AHEAD_TRY(remove_tree(found));
     // Without a member of its own, a server has promised etcd nothing.
-    if (!context_.config.runs_member()) return memory_.trust();
+    if (!context_.config.runs_member()) return incarnation_.trust();
     if (!etcd::Process::has_state(places_.member)) {
       if (doubt_.empty()) doubt_ = "its etcd member's files are gone";
     } else if (exists(vouch)) {
       log_warning("taking the operator's word that this disk is the latest");
       doubt_.clear();
-      AHEAD_TRY(memory_.trust());
+      AHEAD_TRY(incarnation_.trust());
       return remove_tree(vouch);
     }
     AHEAD_TRY(remove_tree(vouch));
-    if (!doubt_.empty()) return memory_.distrust();
+    if (!doubt_.empty()) return incarnation_.distrust();
   }
   return consult_peers(stop);
 }
 
-Status Membership::consult_peers(std::stop_token stop) {
+Status LocalMember::consult_peers(std::stop_token stop) {
   do {
     const PeerView view = context_.peers.view();
     const bool wait_for_all = context_.config.wait_for_all && !exists(in_data(kVouchFile));
@@ -69,7 +69,7 @@ Status Membership::consult_peers(std::stop_token stop) {
       set_founding(false);
       doubt_ = admission.reason;
       AHEAD_TRY(remove_tree(in_data(kFoundFile)));
-      return memory_.distrust();
+      return incarnation_.distrust();
     }
     if (admission.verdict == Admission::Verdict::wait) {
       if (view.settled) say(admission.reason);
@@ -84,16 +84,16 @@ Status Membership::consult_peers(std::stop_token stop) {
       return {};
     }
     // Once the others have committed alone, nothing rests on what this member ever acknowledged.
-    if (!others_work(view) || context_.ledger.barrier()) return memory_.trust();
+    if (!others_work(view) || context_.etcd_log.barrier()) return incarnation_.trust();
   } while (rest(stop, 10ms));
   return {};
 }
 
-Status Membership::keep_member(std::stop_token stop) {
+Status LocalMember::keep_member(std::stop_token stop) {
   while (!stop.stop_requested()) {
     std::string members;
-    for (const Seat& seat : context_.config.roster().seats) {
-      members += concat(members.empty() ? "" : ",", name_of(seat.id), "=", etcd_peer_url(seat));
+    for (const Member& member : context_.config.membership().members) {
+      members += concat(members.empty() ? "" : ",", name_of(member.id), "=", etcd_peer_url(member));
     }
     if (!doubt_.empty() || (failures_ >= kFailuresToRebuild && !founding_)) {
       if (auto joined = rejoin()) {
@@ -126,7 +126,7 @@ Status Membership::keep_member(std::stop_token stop) {
   return {};
 }
 
-Result<std::string> Membership::rejoin() {
+Result<std::string> LocalMember::rejoin() {
   const PeerView view = context_.peers.view();
   if (!others_work(view)) {
     const std::string silent = view.silent_servers();
@@ -135,7 +135,7 @@ Result<std::string> Membership::rejoin() {
   }
   AHEAD_TRY(set_votes(context_, false));
   if (doubt_.empty()) doubt_ = "its etcd member keeps failing, or is damaged";
-  AHEAD_TRY(memory_.distrust());
+  AHEAD_TRY(incarnation_.distrust());
 
   const std::string url = etcd_peer_url({.address = context_.config.address()});
   AHEAD_TRY(remove_members(context_, [&](const std::string& other) { return other == url; }));
@@ -154,7 +154,7 @@ Result<std::string> Membership::rejoin() {
   return members;
 }
 
-etcd::Process::Options Membership::member_options(std::string members) const {
+etcd::Process::Options LocalMember::member_options(std::string members) const {
   const ClusterConfig& config = context_.config;
   const Address peer = etcd_peer_address(config.address());
   const Address client = etcd_client_address(config.address());
@@ -174,7 +174,7 @@ etcd::Process::Options Membership::member_options(std::string members) const {
 
 // A member proposes its own address, and serves nobody until it has applied that entry. A new one
 // may get the entry inside a snapshot instead, and would then wait over 5 s to propose it again.
-Result<std::unique_ptr<etcd::Process>> Membership::start_member(
+Result<std::unique_ptr<etcd::Process>> LocalMember::start_member(
     const etcd::Process::Options& options, std::stop_token stop) {
   if (founding_ || etcd::Process::has_state(places_.member)) return etcd::Process::start(options);
   auto process = etcd::Process::start(options);
@@ -187,7 +187,7 @@ Result<std::unique_ptr<etcd::Process>> Membership::start_member(
   return process;
 }
 
-Status Membership::watch(etcd::Process& process, std::stop_token stop) {
+Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
   // A member says nothing until it has found a majority, so silence counts only after that.
   std::optional<int> silences;
   while (rest(stop, context_.peers.view().self.votes ? kSteadyWatch : 10ms)) {
@@ -199,9 +199,9 @@ Status Membership::watch(etcd::Process& process, std::stop_token stop) {
     AHEAD_TRY(remove_tree(in_data(kVouchFile)));
     if (founding_ && !etcd::Process::has_state(places_.member)) continue;
     context_.peers.publish([](Report& self) { self.member_made = true; });
-    if (context_.ledger.take_home_damage() && others_work(context_.peers.view())) {
+    if (context_.etcd_log.take_home_damage() && others_work(context_.peers.view())) {
       doubt_ = "its etcd member is damaged";
-      return memory_.distrust();
+      return incarnation_.distrust();
     }
     const auto status = context_.own_member().status(silences ? kCallTimeout : 200ms);
     if (!status) {
@@ -212,19 +212,19 @@ Status Membership::watch(etcd::Process& process, std::stop_token stop) {
       return {};
     }
     silences = 0;
-    if (!std::exchange(doubt_, {}).empty()) AHEAD_TRY(memory_.trust());
+    if (!std::exchange(doubt_, {}).empty()) AHEAD_TRY(incarnation_.trust());
     const uint64_t id = status->header().member_id();
     context_.peers.publish([&](Report& self) {
       self.admitted = true;
       self.member = status->is_learner() ? 0 : id;
     });
-    AHEAD_TRY(take_seat(status->is_learner() ? id : 0, status->leader() != 0));
+    AHEAD_TRY(start_voting(status->is_learner() ? id : 0, status->leader() != 0));
     tend(*status);
   }
   return {};
 }
 
-void Membership::tend(const etcd::api::StatusResponse& status) {
+void LocalMember::tend(const etcd::api::StatusResponse& status) {
   const PeerView view = context_.peers.view();
   const Report* sequencer = view.find(view.self.sequencer);
   if (!sequencer || sequencer == &view.self || !sequencer->votes) return;
@@ -236,38 +236,38 @@ void Membership::tend(const etcd::api::StatusResponse& status) {
   // turn.
   const auto turn = wall_time() / 5s;
   if (status.db_size() > kDefragmentAbove && status.db_size_in_use() < status.db_size() / 8 &&
-      turn % view.roster().next_id == view.self.id && others_work(view)) {
+      turn % view.membership().next_id == view.self.id && others_work(view)) {
     log_info("defragmenting its etcd member");
     std::ignore = context_.own_member().defragment(30s);
   }
 }
 
-Status Membership::take_seat(uint64_t learner, bool etcd_works) {
+Status LocalMember::start_voting(uint64_t learner, bool etcd_works) {
   const PeerView view = context_.peers.view();
   if (founding_) {
-    if (const Status made = context_.ledger.found(context_.config.roster(), founding_start_);
+    if (const Status made = context_.etcd_log.found(context_.config.membership(), founding_start_);
         !made) {
       say(made.error().message);
       return {};
     }
-    AHEAD_TRY(memory_.trust());
+    AHEAD_TRY(incarnation_.trust());
     set_founding(false);
     return remove_tree(in_data(kFoundFile));
   }
 
-  const bool seated = !learner && view.roster().votes(view.self.id);
-  context_.peers.publish([&](Report& self) { self.votes = seated && etcd_works; });
-  say(!seated ? "it is catching up" : etcd_works ? "" : "etcd has no leader");
-  if (seated) return {};
+  const bool is_voter = !learner && view.membership().votes(view.self.id);
+  context_.peers.publish([&](Report& self) { self.votes = is_voter && etcd_works; });
+  say(!is_voter ? "it is catching up" : etcd_works ? "" : "etcd has no leader");
+  if (is_voter) return {};
   if (!goal_) {
-    const auto control = context_.ledger.control(kCallTimeout);
+    const auto control = context_.etcd_log.control(kCallTimeout);
     if (!control) return {};
     goal_ = control->head.position;
     context_.peers.publish([&](Report& self) { self.head = std::max(self.head, *goal_); });
   }
   if (!view.self.store_open || view.self.applied < *goal_) return {};
-  // A roll call relies on some earlier voter knowing of each later one.
-  if (!view.majority([&](const Report& voter) { return voter.roster.find(view.self.id); }))
+  // A leadership check relies on some earlier voter knowing of each later one.
+  if (!view.majority([&](const Report& voter) { return voter.membership.find(view.self.id); }))
     return {};
   // Whatever fails here is tried again at the next turn.
   const auto promote = [&](auto& member) { return member.promote(learner, kCallTimeout); };
@@ -276,12 +276,12 @@ Status Membership::take_seat(uint64_t learner, bool etcd_works) {
   return {};
 }
 
-void Membership::set_founding(bool founding) {
+void LocalMember::set_founding(bool founding) {
   founding_ = founding;
   context_.peers.publish([&](Report& self) { self.founding = founding; });
 }
 
-void Membership::say(const std::string& trouble) {
+void LocalMember::say(const std::string& trouble) {
   if (std::exchange(said_, trouble) == trouble) return;
   log_info(trouble.empty() ? "it is in the cluster" : trouble);
   context_.peers.publish([&](Report& self) { self.trouble = trouble; });

@@ -1,4 +1,4 @@
-#include "server/sequencer/thread/term.h"
+#include "server/sequencer/thread/sequencer_thread.h"
 
 #include "server/log/stages.h"
 
@@ -33,7 +33,8 @@ bool follows(const Batch& next, const Batch* batch) {
 
 }  // namespace
 
-Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counters)
+SequencerThread::SequencerThread(Sequencer::Options options, Store& store, Log& log,
+                                 Counters& counters)
     : epoch_(options.epoch), committed_(options.last) {
   thread_ = std::thread([=, this, &store, &log, &counters]() mutable {
     pthread_setname_np(pthread_self(), "sequencer");
@@ -51,7 +52,7 @@ Term::Term(Sequencer::Options options, Store& store, Log& log, Counters& counter
   });
 }
 
-void Term::submit(Work work) {
+void SequencerThread::submit(Work work) {
   work.submitted = Clock::now();
   std::list<Work> node;
   node.push_back(std::move(work));
@@ -63,7 +64,7 @@ void Term::submit(Work work) {
   changed_.notify_one();
 }
 
-void Term::saved(Position position) {
+void SequencerThread::saved(Position position) {
   {
     std::lock_guard lock(mutex_);
     saved_ = position;
@@ -71,7 +72,7 @@ void Term::saved(Position position) {
   changed_.notify_one();
 }
 
-void Term::committed(Position position) {
+void SequencerThread::committed(Position position) {
   {
     std::lock_guard lock(mutex_);
     committed_ = position;
@@ -79,7 +80,7 @@ void Term::committed(Position position) {
   changed_.notify_one();
 }
 
-void Term::note_loaded() {
+void SequencerThread::note_loaded() {
   {
     std::lock_guard lock(mutex_);
     loaded_ = true;
@@ -87,7 +88,7 @@ void Term::note_loaded() {
   changed_.notify_one();
 }
 
-void Term::stop() {
+void SequencerThread::stop() {
   std::list<Work> dropped;
   {
     std::lock_guard lock(mutex_);
@@ -98,7 +99,7 @@ void Term::stop() {
   if (thread_.joinable()) thread_.join();
 }
 
-void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
+void SequencerThread::run(Sequencer& sequencer, Log& log, Counters& counters) {
   Clock::time_point next_tick = Clock::now();
   sequencer.take_office(next_tick);
   const auto can_take = [&] { return !turns_.empty() && groups_.size() < kGroupsAtOnce; };
@@ -139,7 +140,7 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
     if (can_take()) take_turns(sequencer);
     land_loaded(sequencer);
     if (can_handle()) handle_first(sequencer);
-    sequencer.seal();
+    sequencer.close_entry();
     dispatcher_->dispatch();
     const Clock::duration worked = Clock::now() - start;
     worked_since_tick_ += worked;
@@ -147,7 +148,7 @@ void Term::run(Sequencer& sequencer, Log& log, Counters& counters) {
   }
 }
 
-void Term::enqueue(std::list<Work>& arrived) {
+void SequencerThread::enqueue(std::list<Work>& arrived) {
   while (!arrived.empty()) {
     prefetch(&arrived.front(), sizeof(Work));
     prefetch(arrived.front().caller.get(), sizeof(Caller));
@@ -157,12 +158,12 @@ void Term::enqueue(std::list<Work>& arrived) {
   }
 }
 
-void Term::gauge_load() {
+void SequencerThread::gauge_load() {
   crowded_ = std::exchange(turns_since_tick_, 0) >= kCrowdTurnsPerTick;
   work_per_tick_ += (std::min(std::exchange(worked_since_tick_, {}), kTick) - work_per_tick_) / 8;
 }
 
-void Term::line_up(Caller* caller) {
+void SequencerThread::line_up(Caller* caller) {
   const auto queue = queues_.find(caller);
   if (queue->second.empty()) {
     queues_.erase(queue);
@@ -171,7 +172,7 @@ void Term::line_up(Caller* caller) {
   }
 }
 
-void Term::take_turns(Sequencer& sequencer) {
+void SequencerThread::take_turns(Sequencer& sequencer) {
   Group& group = groups_.emplace_back();
   std::vector<const Wants*> batches;
   for (size_t turns = 0, bytes = 0; !turns_.empty() && turns < kGroupTurns && bytes < kGroupBytes;
@@ -207,12 +208,12 @@ void Term::take_turns(Sequencer& sequencer) {
   load(group, sequencer.prepare(batches));
 }
 
-void Term::load(Group& group, std::vector<std::string> keys) {
+void SequencerThread::load(Group& group, std::vector<std::string> keys) {
   const bool idle = groups_.size() == 1 && turns_.empty();
   group.load = keys.empty() ? nullptr : loader_->start(std::move(keys), idle);
 }
 
-void Term::land_loaded(Sequencer& sequencer) {
+void SequencerThread::land_loaded(Sequencer& sequencer) {
   for (Group& group : groups_) {
     while (group.load && group.load->done()) {
       load(group, sequencer.land(group.load->keys, group.load->values));
@@ -220,19 +221,19 @@ void Term::land_loaded(Sequencer& sequencer) {
   }
 }
 
-void Term::handle_first(Sequencer& sequencer) {
+void SequencerThread::handle_first(Sequencer& sequencer) {
   std::list<Work>& group = groups_.front().work;
   note_stage(Stage::queue, group.front().submitted);
   sequencer.set_busy(turns_.size() > kGroupTurns ||
                      (crowded_ && work_per_tick_ > kHardWorkPerTick));
   std::vector<Work*> line;
   for (Work& work : group) line.push_back(&work);
-  for (size_t head = 0; head < line.size() + Ledger::kWarmingSteps; head++) {
-    for (size_t step = 0; step < Ledger::kWarmingSteps; step++) {
+  for (size_t head = 0; head < line.size() + StateCache::kWarmingSteps; head++) {
+    for (size_t step = 0; step < StateCache::kWarmingSteps; step++) {
       if (head - step < line.size()) warm(sequencer, *line[head - step], step);
     }
-    if (head < Ledger::kWarmingSteps) continue;
-    Work& work = *line[head - Ledger::kWarmingSteps];
+    if (head < StateCache::kWarmingSteps) continue;
+    Work& work = *line[head - StateCache::kWarmingSteps];
     if (work.message) {
       sequencer.handle(work.caller, *work.message, std::move(work.respond));
     } else {
@@ -241,9 +242,9 @@ void Term::handle_first(Sequencer& sequencer) {
   }
   std::list<Work>& spent = dispatcher_->parcel().spent;
   spent.splice(spent.end(), group);
-  sequencer.seal();
+  sequencer.close_entry();
   for (Caller* caller : groups_.front().heavy)
-    resting_.emplace_back(sequencer.last_sealed(), caller);
+    resting_.emplace_back(sequencer.last_closed(), caller);
   groups_.pop_front();
 }
 
