@@ -163,11 +163,11 @@ def test_a_command_gets_what_it_used_before_with_its_first_miss(lab):
     large = os.urandom(3_000_000)
     (lab.scratch / "large").write_bytes(large)
     centre.plain(f"echo > first; cp {lab.scratch}/large .")
-    # It reads the files only the first time, so only the habit can bring them again.
+    # It reads the files only the first time, so only the access history can bring them again.
     script = f"cat first; if [ ! -e {lab.scratch}/ran ]; then cat tree/d*/src/f[13] large; fi | cksum"
     office = lab.client("office")
     office.run(script)
-    eventually(lambda: list((office.folder / "state").glob("habits/*")))
+    eventually(lambda: list((office.folder / "state").glob("history/*")))
     (lab.scratch / "ran").touch()
     centre.plain("head -c 300000 /dev/urandom > first")
     office.daemon("stop")

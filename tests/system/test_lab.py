@@ -28,7 +28,7 @@ def start_once_cut(client, cut, script):
 @pytest.mark.lab(servers=3)
 def test_down_leaves_nothing_even_of_paused_parts(lab):
     client = lab.client("client")
-    groups = ",".join(str(lab.pid(part)) for part in ("keeper", "client", "server-1", "server-2", "server-3"))
+    groups = ",".join(str(lab.pid(part)) for part in ("emulator", "client", "server-1", "server-2", "server-3"))
     processes = local(f"pgrep -g {groups}").output.split()
     assert len(processes) >= 8  # with the etcd members
     lab.server("all", "pause")

@@ -35,7 +35,7 @@ class Daemon final : public Client {
       : folder_(std::move(folder)),
         cache_(std::move(cache)),
         engine_(io_, config, std::move(tls), *cache_, [this] { jobs_.report_trouble(); }),
-        jobs_(io_, engine_, config.folder + "/habits", config.max_undo),
+        jobs_(io_, engine_, config.folder + "/history", config.max_undo),
         thread_([this] {
           pthread_setname_np(pthread_self(), "ahead-engine");
           const auto keep_running = asio::make_work_guard(io_);
@@ -114,7 +114,7 @@ class Daemon final : public Client {
 
   Status want(Want want) override {
     return call<Status>([&](auto done) {
-      engine_.supplier().want(std::move(want), [this, done](int error) {
+      engine_.demand_fetcher().want(std::move(want), [this, done](int error) {
         done(error ? engine_.explain(error) : Status());
       });
     });

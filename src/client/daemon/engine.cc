@@ -40,14 +40,14 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                  .packer = &packer_}),
       office_(io, config.office_cache),
       route_(link_, office_, cache),
-      intake_(cache),
-      fetcher_(cache, intake_, route_,
+      cache_filler_(cache),
+      fetcher_(cache, cache_filler_, route_,
                [this] {
                  save_later();
-                 supplier_.look_again();
+                 demand_fetcher_.look_again();
                }),
       prefetcher_(fetcher_, user_),
-      supplier_(fetcher_, prefetcher_),
+      demand_fetcher_(fetcher_, prefetcher_),
       assurance_(io, link_, fetcher_),
       keep_open_timer_(io),
       save_timer_(io) {}
@@ -75,7 +75,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
 
 void Engine::on_changes(Changes changes) {
   if (changes.missed) note_gap();
-  std::ignore = intake_.take(changes.facts);  // only a hint
+  std::ignore = cache_filler_.take(changes.facts);  // only a hint
   tell_of_names(changes.facts);
   save_later();
 }
@@ -95,7 +95,7 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
   const auto hashes = std::make_shared<BlockHashes>();
   auto judged = [=, this, done = std::move(done)](const Batch& batch, Result<Judgement> judgement) {
     if (!judgement) return done(judgement.error());
-    intake_.take(batch, *hashes, *judgement);
+    cache_filler_.take(batch, *hashes, *judgement);
     if (usage) tell_of_names(judgement->facts);
     if (!judgement->facts.inodes.empty()) save_later();
     note_wrong(batch, judgement->verdict);
@@ -253,8 +253,8 @@ ClientStatus Engine::status() const {
           .index_bytes = cache_.index().bytes(),
           .content_bytes = cache_.segments().bytes(),
           .content_capacity = cache_.segments().capacity(),
-          .misses = supplier_.misses(),
-          .open_misses = supplier_.waiting()};
+          .misses = demand_fetcher_.misses(),
+          .open_misses = demand_fetcher_.waiting()};
 }
 
 Error Engine::explain(int error) const {

@@ -6,8 +6,8 @@
 #include "client/daemon/assurance.h"
 #include "client/daemon/config.h"
 #include "client/daemon/held_locks.h"
+#include "client/fetch/demand_fetcher.h"
 #include "client/fetch/office_route.h"
-#include "client/fetch/supplier.h"
 
 namespace ahead::client {
 
@@ -39,7 +39,7 @@ class Engine {
   HeldLocks& held_locks() { return held_locks_; }
   Fetcher& fetcher() { return fetcher_; }
   Prefetcher& prefetcher() { return prefetcher_; }
-  Supplier& supplier() { return supplier_; }
+  DemandFetcher& demand_fetcher() { return demand_fetcher_; }
 
  private:
   struct Taker {
@@ -68,10 +68,10 @@ class Engine {
   Link link_;
   office::OfficeLink office_;
   OfficeRoute route_;
-  Intake intake_;
+  CacheFiller cache_filler_;
   Fetcher fetcher_;
   Prefetcher prefetcher_;
-  Supplier supplier_;
+  DemandFetcher demand_fetcher_;
   Assurance assurance_;
   HeldLocks held_locks_;
   std::function<void(const Names&)> hear_;

@@ -71,8 +71,8 @@ void JobServer::finish(Job& job) {
   if (job.warmer) std::exchange(job.warmer, {})->stop();
   if (!job.stream) return;
   engine_.link().end_stream(*job.stream);
-  if (job.status.misses > 0 || !habits_.knows(job.hello)) {
-    habits_.learn(job.hello, std::move(job.usage), engine_.cache().index());
+  if (job.status.misses > 0 || !history_.knows(job.hello)) {
+    history_.learn(job.hello, std::move(job.usage), engine_.cache().index());
   }
 }
 
@@ -138,11 +138,11 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
 void JobServer::handle(const JobPtr& job, Want want) {
   // Not before the first miss, so that a warm cache pays nothing for it.
   if (!want.fresh && job->status.misses++ == 0) {
-    engine_.prefetcher().expect(habits_.recall(job->hello));
+    engine_.prefetcher().expect(history_.recall(job->hello));
     engine_.prefetcher().survey(job->hello.folder);
   }
   const uint64_t id = want.id;
-  engine_.supplier().want(std::move(want), [this, job, id](int error) {
+  engine_.demand_fetcher().want(std::move(want), [this, job, id](int error) {
     if (error == EIO) return job->send(JobRefused{engine_.explain(error).message});
     job->send(Supplied{id, error});
   });
@@ -185,7 +185,7 @@ void JobServer::handle(const JobPtr& tool, AskStatus) {
 void JobServer::handle(const JobPtr& tool, Warm warm) {
   if (tool->warmer) return;
   tool->warmer =
-      std::make_shared<Warmer>(engine_.fetcher(), engine_.supplier(),
+      std::make_shared<Warmer>(engine_.fetcher(), engine_.demand_fetcher(),
                                [tool](const WarmProgress& progress) { tool->send(progress); });
   tool->warmer->start(warm.ino);
 }

@@ -12,10 +12,10 @@ namespace ahead::client {
 
 class JobServer {
  public:
-  JobServer(asio::io_context& io, Engine& engine, std::string habits_folder, uint64_t max_undo)
+  JobServer(asio::io_context& io, Engine& engine, std::string history_folder, uint64_t max_undo)
       : engine_(engine),
         max_undo_(max_undo),
-        habits_(std::move(habits_folder)),
+        history_(std::move(history_folder)),
         acceptor_(io),
         retry_(io) {}
 
@@ -59,7 +59,7 @@ class JobServer {
 
   Engine& engine_;
   const uint64_t max_undo_;
-  Habits habits_;
+  AccessHistory history_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;

@@ -8,7 +8,7 @@ void Fetcher::fetch(Order order, Done done) {
     std::vector<Hash> chunks;
     std::vector<Ino> trees;
     Done done;
-    Intake::Pages pages;
+    CacheFiller::Pages pages;
     Outcome outcome;
   };
   const auto progress = std::make_shared<Progress>(order.chunks);
@@ -22,15 +22,15 @@ void Fetcher::fetch(Order order, Done done) {
   open_bulk_fetches_ += bulk;
   route_.ask(std::move(order), [this, progress, bulk](Reply reply) {
     Outcome& outcome = progress->outcome;
-    const uint64_t before = intake_.content_bytes();
-    const Status taken = intake_.take(reply.facts, progress->pages);
+    const uint64_t before = cache_filler_.content_bytes();
+    const Status taken = cache_filler_.take(reply.facts, progress->pages);
     if (!taken) {
       // Its own errno would seem to be about the program's file.
       if (!outcome.error) log_warning("cannot cache what was fetched: ", taken.error().message);
       outcome.error = ENOSPC;
     }
     if (reply.error) outcome.error = reply.error;
-    const uint64_t content = intake_.content_bytes() - before;
+    const uint64_t content = cache_filler_.content_bytes() - before;
     outcome.content_bytes += content;
     outcome.inodes += reply.facts.inodes.size();
     outcome.bytes += content + reply.facts.inodes.size() * kBytesPerInode;

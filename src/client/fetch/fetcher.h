@@ -3,7 +3,7 @@
 
 #include <unordered_set>
 
-#include "client/fetch/intake.h"
+#include "client/fetch/cache_filler.h"
 #include "client/link/session.h"
 #include "fs/content/chunk.h"
 
@@ -40,8 +40,11 @@ class Fetcher {
   using Done = std::function<void(Outcome&)>;
 
   // `on_arrival` is called whenever the cache may hold more, or less is on its way.
-  Fetcher(Cache& cache, Intake& intake, Route& route, std::function<void()> on_arrival)
-      : cache_(cache), intake_(intake), route_(route), on_arrival_(std::move(on_arrival)) {}
+  Fetcher(Cache& cache, CacheFiller& cache_filler, Route& route, std::function<void()> on_arrival)
+      : cache_(cache),
+        cache_filler_(cache_filler),
+        route_(route),
+        on_arrival_(std::move(on_arrival)) {}
 
   // `done` is never called before this returns.
   void fetch(Order order, Done done = {});
@@ -55,11 +58,11 @@ class Fetcher {
   size_t open_bulk_fetches() const { return open_bulk_fetches_; }
   bool is_shared() const { return route_.is_shared(); }
   Cache& cache() const { return cache_; }
-  const Intake& intake() const { return intake_; }
+  const CacheFiller& cache_filler() const { return cache_filler_; }
 
  private:
   Cache& cache_;
-  Intake& intake_;
+  CacheFiller& cache_filler_;
   Route& route_;
   std::function<void()> on_arrival_;
   std::unordered_multiset<Hash> chunks_;

@@ -41,17 +41,17 @@ bool Prefetcher::has_room() const {
 
 // Not so in a second copy of a tree that is cached, or where the office may have it.
 bool Prefetcher::expects_new_content() const {
-  const Intake& intake = fetcher_.intake();
-  const uint64_t all = intake.content_bytes() - episode_.content_before;
-  const uint64_t duplicates = intake.duplicate_bytes() - episode_.duplicates_before;
+  const CacheFiller& cache_filler = fetcher_.cache_filler();
+  const uint64_t all = cache_filler.content_bytes() - episode_.content_before;
+  const uint64_t duplicates = cache_filler.duplicate_bytes() - episode_.duplicates_before;
   return !fetcher_.is_shared() && duplicates <= all / 4 + 256 * kKiB;
 }
 
 void Prefetcher::keep_episode() {
   const auto now = Clock::now();
   if (now - episode_.last_event > kEpisodeEndsAfter || episode_.scopes.size() > kMaxScopes) {
-    episode_ = {.content_before = fetcher_.intake().content_bytes(),
-                .duplicates_before = fetcher_.intake().duplicate_bytes()};
+    episode_ = {.content_before = fetcher_.cache_filler().content_bytes(),
+                .duplicates_before = fetcher_.cache_filler().duplicate_bytes()};
   }
   episode_.last_event = now;
 }
@@ -73,9 +73,9 @@ void Prefetcher::pump() {
   for (auto& [folder, scope] : episode_.scopes) scope.sweep->pump();
 }
 
-void Prefetcher::expect(const Habit& habit) {
+void Prefetcher::expect(const WorkingSet& working_set) {
   // What it fetches by number the office could not share.
-  if (!fetcher_.is_shared()) replay_.start(habit);
+  if (!fetcher_.is_shared()) replay_.start(working_set);
 }
 
 void Prefetcher::survey(std::string_view path) {

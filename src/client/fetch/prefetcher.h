@@ -23,7 +23,7 @@ class Prefetcher {
       : fetcher_(fetcher), index_(fetcher.cache().index()), user_(user) {}
 
   // Knowing beats guessing, so misses earn nothing until this has arrived.
-  void expect(const Habit& habit);
+  void expect(const WorkingSet& working_set);
   // Fetches the names below the folder in which a job works, which is a path from the root.
   void survey(std::string_view path);
   // `waiting` is how many others wait too.
@@ -62,7 +62,7 @@ class Prefetcher {
     absl::flat_hash_set<Ino> read, looked_at, surveyed;
     uint64_t read_bytes = 0;
     uint64_t large_credit = 0;
-    uint64_t content_before = 0, duplicates_before = 0;  // the Intake's counts
+    uint64_t content_before = 0, duplicates_before = 0;  // the CacheFiller's counts
     Clock::time_point last_event;
   };
 

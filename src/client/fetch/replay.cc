@@ -11,11 +11,11 @@ constexpr size_t kWeightOfFiles = 8;  // as many listings
 
 }  // namespace
 
-void Replay::start(const Habit& habit) {
+void Replay::start(const WorkingSet& working_set) {
   if (busy()) return;
   bytes_ = large_bytes_ = 0;
-  folders_.assign(habit.folders.begin(), habit.folders.end());
-  files_.assign(habit.files.begin(), habit.files.end());
+  folders_.assign(working_set.folders.begin(), working_set.folders.end());
+  files_.assign(working_set.files.begin(), working_set.files.end());
   pump();
 }
 

@@ -1,8 +1,8 @@
-// Fetches what a habit names and the cache lacks.
+// Fetches what a working set names and the cache lacks.
 #pragma once
 
+#include "client/fetch/access_history.h"
 #include "client/fetch/fetcher.h"
-#include "client/fetch/habits.h"
 #include "client/fetch/large_files.h"
 
 namespace ahead::client {
@@ -11,7 +11,7 @@ class Replay {
  public:
   Replay(Fetcher& fetcher, LargeFiles& large) : fetcher_(fetcher), large_(large) {}
 
-  void start(const Habit& habit);
+  void start(const WorkingSet& working_set);
   bool busy() const { return in_flight_ > 0; }
 
  private:

@@ -1,7 +1,7 @@
 // `ahead warm`: first all names and inodes afresh, then whatever content the cache lacks.
 #pragma once
 
-#include "client/fetch/supplier.h"
+#include "client/fetch/demand_fetcher.h"
 #include "wire/protocol/status.h"
 
 namespace ahead::client {
@@ -11,8 +11,8 @@ class Warmer : public std::enable_shared_from_this<Warmer> {
  public:
   using Report = std::function<void(const WarmProgress&)>;
 
-  Warmer(Fetcher& fetcher, Supplier& supplier, Report report)
-      : fetcher_(fetcher), supplier_(supplier), report_(std::move(report)) {}
+  Warmer(Fetcher& fetcher, DemandFetcher& demand_fetcher, Report report)
+      : fetcher_(fetcher), demand_fetcher_(demand_fetcher), report_(std::move(report)) {}
 
   void start(Ino top);
   void stop() { progress_.stage = WarmProgress::Stage::failed; }
@@ -25,7 +25,7 @@ class Warmer : public std::enable_shared_from_this<Warmer> {
   void fail(std::string why);
 
   Fetcher& fetcher_;
-  Supplier& supplier_;
+  DemandFetcher& demand_fetcher_;
   Report report_;
   WarmProgress progress_;
   Ino top_{};

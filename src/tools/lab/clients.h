@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tools/lab/keeper.h"
+#include "tools/lab/link_emulator.h"
 
 namespace ahead::tools::lab {
 

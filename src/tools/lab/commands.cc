@@ -16,7 +16,7 @@ namespace {
 Status down(const Lab& lab, const Arguments&) {
   Status outcome = kill_clients(lab);
   kill_servers(lab);
-  lab.keeper().kill();
+  lab.link_emulator().kill();
   return outcome;
 }
 
@@ -55,7 +55,7 @@ Status up(const Arguments& arguments) {
                 .servers = static_cast<int>(*servers),
                 .peers_relayed = arguments.has("--peer-rtt")};
   AHEAD_TRY(lab.save());
-  AHEAD_TRY(start_keeper(lab, std::move(*claim), static_cast<pid_t>(*owner)));
+  AHEAD_TRY(start_link_emulator(lab, std::move(*claim), static_cast<pid_t>(*owner)));
   Status outcome = populate(lab, arguments);
   if (!outcome) AHEAD_TRY(down(lab, arguments));
   return outcome;

@@ -2,7 +2,7 @@
 //
 //   lab.toml                         what `up` decided
 //   authority/  addresses/           as from `ahead cluster init`, so `ahead user` works too
-//   keeper/                          the process that emulates the links
+//   emulator/                        the process that emulates the links
 //   server-N/  server.toml credentials/ data/ log pid
 //   NAME/      client.toml credentials/ state/ mnt/ log pid
 #pragma once
@@ -25,7 +25,7 @@ struct Lab {
   std::string folder;   // absolute
   std::string network;  // "127.x.y"
   int servers = 0;
-  bool peers_relayed = false;  // the servers reach each other through the keeper
+  bool peers_relayed = false;  // the servers reach each other through the link emulator
 
   static Result<Lab> open(const std::string& folder);
   Status save() const;
@@ -37,7 +37,7 @@ struct Lab {
   std::string host(int server) const { return network + "." + std::to_string(server); }
   std::string peer_host(int server) const { return host(peers_relayed ? server + 100 : server); }
 
-  Part keeper() const { return Part(path("keeper")); }
+  Part link_emulator() const { return Part(path("emulator")); }
   Part server(int server) const { return Part(server_folder(server)); }
   Part client(const std::string& name) const { return Part(path(name)); }
   std::vector<std::string> clients() const;

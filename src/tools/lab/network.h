@@ -7,8 +7,8 @@
 #include <map>
 #include <thread>
 
-#include "tools/lab/keeper.h"
 #include "tools/lab/link.h"
+#include "tools/lab/link_emulator.h"
 
 namespace ahead::tools::lab {
 

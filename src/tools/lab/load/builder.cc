@@ -25,9 +25,9 @@ std::string name_of(Ino ino) { return std::to_string(static_cast<uint64_t>(ino))
 }  // namespace
 
 void Builder::prepare() {
-  folder_ = floor_.sources.outputs();
-  if (floor_.plan.one_folder) {
-    floor_.tally.ready++;
+  folder_ = context_.sources.outputs();
+  if (context_.plan.one_folder) {
+    context_.statistics.ready++;
     return;
   }
   const Ino own = new_ino();
@@ -35,31 +35,31 @@ void Builder::prepare() {
   steps.add(create(std::exchange(folder_, own), name_of(own), own, S_IFDIR | 0755));
   submit(std::move(steps), [this](const Judgement& judgement) {
     expect(judgement.verdict.outcome == Outcome::passed, "a folder could not be made");
-    floor_.tally.ready++;
+    context_.statistics.ready++;
   });
 }
 
 void Builder::offer(Clock::time_point due) {
-  floor_.tally.offered += floor_.plan.batch_operations;
+  context_.statistics.offered += context_.plan.batch_operations;
   due_.push_back(due);
   start_due();
 }
 
 void Builder::start_due() {
-  const LoadPlan& plan = floor_.plan;
+  const LoadPlan& plan = context_.plan;
   for (; !due_.empty() && open_ < kMostOpen; due_.pop_front()) {
     const auto work = std::make_shared<Work>(Work{due_.front()});
     for (uint64_t i = 0; i < plan.batch_operations * 4 / 5; i++) {
       // Of eight guesses, six are look-ups, of which three fail; two are about content.
-      const uint64_t draw = floor_.random();
+      const uint64_t draw = context_.random();
       const Look::Kind kind =
           draw / 8 % 100 < plan.stale_percent ? Look::Kind::stale : Look::Kind(draw % 8 / 3);
-      Look& look = work->looks.emplace_back(Look{floor_.sources.pick(floor_.random), kind});
+      Look& look = work->looks.emplace_back(Look{context_.sources.pick(context_.random), kind});
       if (kind == Look::Kind::absent) look.file.name += 'h';
     }
     for (uint64_t i = 0; i < plan.batch_operations / 20; i++) {
       work->outputs.push_back(
-          {new_ino(), make_text(floor_.random, kWritesPerFile * plan.write_bytes)});
+          {new_ino(), make_text(context_.random, kWritesPerFile * plan.write_bytes)});
     }
     open_++;
     send(work);
@@ -77,7 +77,7 @@ void Builder::send(const std::shared_ptr<Work>& work) {
       steps.add(Guess{Aspect::content, file.ino, {}, version});
     }
   }
-  const size_t size = floor_.plan.write_bytes;
+  const size_t size = context_.plan.write_bytes;
   for (const Output& output : work->outputs) {
     steps.add(create(folder_, name_of(output.ino), output.ino, S_IFREG | 0644));
     for (size_t at = 0; at < output.bytes.size(); at += size) {
@@ -106,7 +106,7 @@ void Builder::check_failure(Work& work, const Judgement& judgement) {
         "a wrong guess came back without a correction");
   }
   expect(stale == objected, "the conflicts were not exactly the stale guesses");
-  floor_.tally.wrong_guesses += stale.size();
+  context_.statistics.wrong_guesses += stale.size();
 }
 
 void Builder::check_pass(Work& work, const Judgement& judgement) {
@@ -117,21 +117,21 @@ void Builder::check_pass(Work& work, const Judgement& judgement) {
     expect(told != judgement.verdict.inodes.end() && told->size == output.bytes.size() &&
                told->content == hash_chunk(output.bytes),
            "a file was not saved as it was written");
-    if (floor_.random() % ++files_ == 0) sample_ = output;
+    if (context_.random() % ++files_ == 0) sample_ = output;
     latest_ = std::move(output);
   }
-  floor_.tally.files_made += work.outputs.size();
-  floor_.tally.confirm(floor_.plan.batch_operations, work.due, work.retried);
+  context_.statistics.files_made += work.outputs.size();
+  context_.statistics.confirm(context_.plan.batch_operations, work.due, work.retried);
   confirmed_++;
   open_--;
   start_due();
 }
 
 void Builder::fetch(Clock::time_point due) {
-  const uint64_t draw = floor_.random() % 10;
-  if (const Version saved = floor_.tally.header_version; draw == 0 && saved > 0) {
+  const uint64_t draw = context_.random() % 10;
+  if (const Version saved = context_.statistics.header_version; draw == 0 && saved > 0) {
     return fetch_file(
-        floor_.sources.includes(), "common.h", due,
+        context_.sources.includes(), "common.h", due,
         [saved](const Inode& inode, auto&) { return inode.content_version >= saved; });
   }
   if (draw == 1 && files_ > 0) {
@@ -139,14 +139,14 @@ void Builder::fetch(Clock::time_point due) {
         folder_, name_of(latest_.ino), due,
         [written = latest_.bytes](auto&, auto& content) { return content == written; });
   }
-  const Sources::File file = floor_.sources.pick(floor_.random);
+  const Sources::File file = context_.sources.pick(context_.random);
   fetch_file(file.folder, file.name, due,
              [file](auto&, auto& content) { return content == Sources::content(file); });
 }
 
 void Builder::fetch_file(Ino folder, std::string name, Clock::time_point due,
                          std::function<bool(const Inode&, const std::string&)> is_right) {
-  floor_.tally.fetches_asked++;
+  context_.statistics.fetches_asked++;
   link_.ask(FetchPath{folder, {std::move(name)}, kSmallContentBytes}, Lane::urgent,
             [this, due, is_right = std::move(is_right)](const Reply& reply) {
               const Facts& facts = reply.facts;
@@ -154,43 +154,43 @@ void Builder::fetch_file(Ino folder, std::string name, Clock::time_point due,
                          facts.inodes[1].content == hash_chunk(facts.chunks[0].bytes) &&
                          is_right(facts.inodes[1], facts.chunks[0].bytes),
                      "a fetch was wrong, or did not show what had been saved");
-              floor_.tally.note_fetch(Clock::now() - due);
+              context_.statistics.note_fetch(Clock::now() - due);
             });
 }
 
 void Builder::verify() {
   if (files_ == 0) {
-    floor_.tally.finished++;
+    context_.statistics.finished++;
     return;
   }
   link_.ask(FetchPath{folder_, {name_of(sample_.ino)}, UINT32_MAX}, Lane::urgent,
             [this](const Reply& reply) {
               const Facts& facts = reply.facts;
               expect(facts.chunks.size() == 1 && facts.chunks[0].bytes == sample_.bytes &&
-                         (floor_.plan.one_folder || facts.inodes.at(0).size == files_),
+                         (context_.plan.one_folder || facts.inodes.at(0).size == files_),
                      "saved files are missing or wrong");
-              floor_.tally.finished++;
+              context_.statistics.finished++;
             });
 }
 
 void HeaderWriter::rewrite() {
-  const Ino header = floor_.sources.header();
+  const Ino header = context_.sources.header();
   StepWriter steps;
   steps.add(Mutation{.verb = Verb::resize, .ino = header});
-  steps.add(append(header, make_text(floor_.random, 2 * kKiB)));
+  steps.add(append(header, make_text(context_.random, 2 * kKiB)));
   submit(std::move(steps), [this, start = Clock::now()](const Judgement& judgement) {
     expect(judgement.verdict.outcome == Outcome::passed, "the header could not be rewritten");
     for (const Inode& saved : judgement.verdict.inodes)
-      floor_.tally.header_version = saved.content_version;
-    floor_.tally.note_header(Clock::now() - start);
+      context_.statistics.header_version = saved.content_version;
+    context_.statistics.note_header(Clock::now() - start);
   });
 }
 
 void Streamer::prepare() {
   file_ = new_ino();
   StepWriter steps;
-  steps.add(create(floor_.sources.outputs(), "stream", file_, S_IFREG | 0644));
-  submit(std::move(steps), [this](const Judgement&) { floor_.tally.ready++; });
+  steps.add(create(context_.sources.outputs(), "stream", file_, S_IFREG | 0644));
+  submit(std::move(steps), [this](const Judgement&) { context_.statistics.ready++; });
 }
 
 void Streamer::start() {
@@ -198,9 +198,9 @@ void Streamer::start() {
 }
 
 void Streamer::write_next() {
-  if (sent_ >= floor_.plan.stream_bytes) return;
+  if (sent_ >= context_.plan.stream_bytes) return;
   std::vector<uint64_t> noise(kBatchTargetBytes / sizeof(uint64_t));
-  std::ranges::generate(noise, std::ref(floor_.random));
+  std::ranges::generate(noise, std::ref(context_.random));
   StepWriter steps;
   steps.add(append(file_, {reinterpret_cast<const char*>(noise.data()), kBatchTargetBytes}));
   sent_ += kBatchTargetBytes;
@@ -208,7 +208,7 @@ void Streamer::write_next() {
     const std::vector<Inode>& inodes = judgement.verdict.inodes;
     expect(inodes.size() == 1 && inodes[0].size >= size && inodes[0].size <= sent_,
            "the long file has the wrong size");
-    floor_.tally.streamed_bytes += kBatchTargetBytes;
+    context_.statistics.streamed_bytes += kBatchTargetBytes;
     write_next();
   });
 }

@@ -2,14 +2,14 @@
 
 #include <deque>
 
-#include "tools/lab/load/desk.h"
+#include "tools/lab/load/simulated_client.h"
 
 namespace ahead::tools::lab {
 
 // A client whose batches are shaped like a build's, and which checks every verdict.
-class Builder final : public Desk {
+class Builder final : public SimulatedClient {
  public:
-  using Desk::Desk;
+  using SimulatedClient::SimulatedClient;
 
   // One more batch is due. Like a job at its cap, it waits while too many are unconfirmed.
   void offer(Clock::time_point due);
@@ -53,20 +53,20 @@ class Builder final : public Desk {
 };
 
 // Rewrites, once a second, the header that every client watches.
-class HeaderWriter final : public Desk {
+class HeaderWriter final : public SimulatedClient {
  public:
-  using Desk::Desk;
+  using SimulatedClient::SimulatedClient;
 
   void rewrite();
 
  private:
-  void prepare() override { floor_.tally.ready++; }
+  void prepare() override { context_.statistics.ready++; }
 };
 
 // Writes one long file as fast as it can.
-class Streamer final : public Desk {
+class Streamer final : public SimulatedClient {
  public:
-  using Desk::Desk;
+  using SimulatedClient::SimulatedClient;
 
   void start();
 

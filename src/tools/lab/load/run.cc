@@ -3,7 +3,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "tools/lab/load/crew.h"
+#include "tools/lab/load/worker_thread.h"
 
 namespace ahead::tools::lab {
 namespace {
@@ -15,7 +15,7 @@ constexpr uint64_t kOfficeMbit = 1000;
 
 double seconds(Clock::duration time) { return std::round(time.count() / 1e6) / 1e3; }
 
-Json describe(const Tally::Period& period, Clock::duration length) {
+Json describe(const LoadStatistics::Period& period, Clock::duration length) {
   return {{"confirmed_per_s", std::llround(period.all.count() / seconds(length))},
           {"direct_p50_ms", period.direct.percentile(50)},
           {"direct_p99_ms", period.direct.percentile(99)},
@@ -34,39 +34,41 @@ class Run {
       offices.emplace_back(std::make_shared<Line>())->set_mbit(kOfficeMbit);
     }
     for (uint64_t i = 0; i < plan.threads; i++) {
-      crews_.emplace_back(plan, sources, tally_, i, offices);
+      workers_.emplace_back(plan, sources, statistics_, i, offices);
     }
   }
 
   Result<Json> measure() {
     const Clock::time_point dialled = Clock::now();
-    const uint64_t desks = plan_.clients + 1 + (plan_.stream_bytes > 0);
-    AHEAD_TRY(wait_until([&] { return tally_.ready == desks; }));
+    const uint64_t clients = plan_.clients + 1 + (plan_.stream_bytes > 0);
+    AHEAD_TRY(wait_until([&] { return statistics_.ready == clients; }));
     const Clock::time_point start = Clock::now();
-    for (Crew& crew : crews_) crew.start(start);
+    for (WorkerThread& worker : workers_) worker.start(start);
     start_ = period_start_ = start;
 
-    AHEAD_TRY(wait_until([&] { return tally_.crews_done == crews_.size(); }));
+    AHEAD_TRY(wait_until([&] { return statistics_.workers_done == workers_.size(); }));
     const Clock::time_point end = Clock::now();
-    const uint64_t in_time = tally_.confirmed, streamed = tally_.streamed_bytes;
+    const uint64_t in_time = statistics_.confirmed, streamed = statistics_.streamed_bytes;
     std::vector<uint64_t> progress;
-    for (Crew& crew : crews_) std::ranges::copy(crew.progress(), std::back_inserter(progress));
+    for (WorkerThread& worker : workers_)
+      std::ranges::copy(worker.progress(), std::back_inserter(progress));
     AHEAD_TRY(wait_until([&] {
-      return tally_.confirmed == tally_.offered && tally_.fetches_answered == tally_.fetches_asked;
+      return statistics_.confirmed == statistics_.offered &&
+             statistics_.fetches_answered == statistics_.fetches_asked;
     }));
     const Clock::duration drained = Clock::now() - end;
     start_.reset();
-    for (Crew& crew : crews_) crew.verify();
-    AHEAD_TRY(wait_until([&] { return tally_.finished == plan_.clients; }));
+    for (WorkerThread& worker : workers_) worker.verify();
+    AHEAD_TRY(wait_until([&] { return statistics_.finished == plan_.clients; }));
 
     // No operation is merged or answered locally: a server confirmed each one that is counted.
-    Json whole = describe(tally_.total(), end - start);
+    Json whole = describe(statistics_.total(), end - start);
     whole["confirmed_per_s"] = std::llround(in_time / seconds(end - start));
-    whole.update({{"confirmed", +tally_.confirmed},
-                  {"fetches", +tally_.fetches_answered},
-                  {"wrong_guesses", +tally_.wrong_guesses},
-                  {"files_made", +tally_.files_made},
-                  {"header_changes_heard", +tally_.header_changes_heard},
+    whole.update({{"confirmed", +statistics_.confirmed},
+                  {"fetches", +statistics_.fetches_answered},
+                  {"wrong_guesses", +statistics_.wrong_guesses},
+                  {"files_made", +statistics_.files_made},
+                  {"header_changes_heard", +statistics_.header_changes_heard},
                   {"streamed_bytes", streamed},
                   {"least_batches_of_a_client", std::ranges::min(progress)},
                   {"most_batches_of_a_client", std::ranges::max(progress)},
@@ -79,7 +81,8 @@ class Run {
   Status wait_until(const std::function<bool()>& done) {
     for (bool ended = false; !ended; std::this_thread::sleep_for(2ms)) {
       ended = done();
-      if (const auto mistake = tally_.first_mistake(); !mistake.empty()) return Error{EIO, mistake};
+      if (const auto mistake = statistics_.first_mistake(); !mistake.empty())
+        return Error{EIO, mistake};
       if (start_ && Clock::now() >= period_start_ + plan_.report_every) report();
     }
     return {};
@@ -88,16 +91,16 @@ class Run {
   void report() {
     period_start_ += plan_.report_every;
     Json line = {{"at_s", seconds(period_start_ - *start_)}};
-    line.update(describe(tally_.take_period(), plan_.report_every));
-    const uint64_t confirmed = tally_.confirmed;
-    line["backlog"] = tally_.offered - confirmed;
-    if (plan_.stream_bytes > 0) line["streamed_bytes"] = +tally_.streamed_bytes;
+    line.update(describe(statistics_.take_period(), plan_.report_every));
+    const uint64_t confirmed = statistics_.confirmed;
+    line["backlog"] = statistics_.offered - confirmed;
+    if (plan_.stream_bytes > 0) line["streamed_bytes"] = +statistics_.streamed_bytes;
     std::cout << line << std::endl;
   }
 
   const LoadPlan& plan_;
-  Tally tally_;
-  std::deque<Crew> crews_;
+  LoadStatistics statistics_;
+  std::deque<WorkerThread> workers_;
   std::optional<Clock::time_point> start_;  // while there is something to report
   Clock::time_point period_start_;
 };

@@ -1,4 +1,4 @@
-#include "tools/lab/keeper.h"
+#include "tools/lab/link_emulator.h"
 
 #include <poll.h>
 #include <sys/socket.h>
@@ -20,7 +20,7 @@ constexpr size_t kMaxChangeBytes = 8 * kKiB;
 
 Fd control_socket() { return Fd(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0)); }
 
-// `call` is bind or connect. The name is abstract, so it is free again when the keeper ends.
+// `call` is bind or connect. The name is abstract, so it is free again when the link emulator ends.
 bool at_name_of(const std::string& network, const Fd& socket, auto call) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const size_t length = ("ahead-lab/" + network).copy(address.sun_path + 1, 64);
@@ -48,7 +48,7 @@ void answer(const Fd& caller, Network& network) {
   if (const auto change = receive<LinkChange>(caller)) transmit(caller, network.change(*change));
 }
 
-int keep(const Lab& lab, int control, pid_t owner) {
+int emulate_links(const Lab& lab, int control, pid_t owner) {
   allow_many_descriptors();
 
   Network network(lab);
@@ -74,18 +74,19 @@ Result<NetworkClaim> claim_network() {
     claim.network = concat("127.", 1 + random() % 254, ".", random() % 256);
     errno = 0;
   } while (!at_name_of(claim.network, claim.socket, ::bind) && errno == EADDRINUSE);
-  if (::listen(claim.socket.get(), SOMAXCONN) != 0) return system_error("the keeper's socket");
+  if (::listen(claim.socket.get(), SOMAXCONN) != 0)
+    return system_error("the link emulator's socket");
   return claim;
 }
 
-Status start_keeper(const Lab& lab, NetworkClaim claim, pid_t owner) {
+Status start_link_emulator(const Lab& lab, NetworkClaim claim, pid_t owner) {
   const int control = claim.socket.get();
-  return lab.keeper().start([&] { return keep(lab, control, owner); }, control);
+  return lab.link_emulator().start([&] { return emulate_links(lab, control, owner); }, control);
 }
 
 Result<LinkState> change_link(const Lab& lab, const LinkChange& change) {
   const Fd socket = control_socket();
-  if (lab.keeper().is_running() && at_name_of(lab.network, socket, ::connect) &&
+  if (lab.link_emulator().is_running() && at_name_of(lab.network, socket, ::connect) &&
       transmit(socket, change)) {
     if (auto state = receive<LinkState>(socket)) return *state;
   }

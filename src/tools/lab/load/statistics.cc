@@ -1,4 +1,4 @@
-#include "tools/lab/load/tally.h"
+#include "tools/lab/load/statistics.h"
 
 #include <algorithm>
 #include <cmath>
@@ -27,7 +27,7 @@ double Latencies::percentile(double percent) const {
   return 0;
 }
 
-void Tally::confirm(uint64_t operations, Clock::time_point due, bool retried) {
+void LoadStatistics::confirm(uint64_t operations, Clock::time_point due, bool retried) {
   std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
   const Clock::duration stall = now - std::max(due, std::exchange(last_confirmed_, now));
@@ -39,33 +39,33 @@ void Tally::confirm(uint64_t operations, Clock::time_point due, bool retried) {
   confirmed += operations;
 }
 
-void Tally::note_header(Clock::duration time) {
+void LoadStatistics::note_header(Clock::duration time) {
   std::lock_guard lock(mutex_);
   for (Period* period : {&period_, &total_}) period->header.add(time);
 }
 
-void Tally::note_fetch(Clock::duration time) {
+void LoadStatistics::note_fetch(Clock::duration time) {
   std::lock_guard lock(mutex_);
   for (Period* period : {&period_, &total_}) period->fetch.add(time);
   fetches_answered++;
 }
 
-void Tally::note_mistake(const std::string& what) {
+void LoadStatistics::note_mistake(const std::string& what) {
   std::lock_guard lock(mutex_);
   if (first_mistake_.empty()) first_mistake_ = what;
 }
 
-Tally::Period Tally::take_period() {
+LoadStatistics::Period LoadStatistics::take_period() {
   std::lock_guard lock(mutex_);
   return std::exchange(period_, {});
 }
 
-Tally::Period Tally::total() {
+LoadStatistics::Period LoadStatistics::total() {
   std::lock_guard lock(mutex_);
   return total_;
 }
 
-std::string Tally::first_mistake() {
+std::string LoadStatistics::first_mistake() {
   std::lock_guard lock(mutex_);
   return first_mistake_;
 }

@@ -1,4 +1,4 @@
-#include "client/fetch/habits.h"
+#include "client/fetch/access_history.h"
 
 #include <fcntl.h>
 
@@ -12,12 +12,13 @@ namespace {
 
 constexpr size_t kMinUses = 8;
 constexpr size_t kMaxUses = 250'000;
-constexpr size_t kMaxHabits = 100;
+constexpr size_t kMaxWorkingSets = 100;
 
 }  // namespace
 
 void Usage::add(const Inode& inode) {
-  if (is_new(inode.ino)) (inode.is_folder() ? habit_.folders : habit_.files).push_back(inode.ino);
+  if (is_new(inode.ino))
+    (inode.is_folder() ? working_set_.folders : working_set_.files).push_back(inode.ino);
 }
 
 bool Usage::is_new(Ino ino) {
@@ -30,21 +31,23 @@ bool Usage::is_new(Ino ino) {
   return true;
 }
 
-std::string Habits::path_of(const JobHello& job) const {
+std::string AccessHistory::path_of(const JobHello& job) const {
   return folder_ + "/" + to_hex(hash_chunk(encode(job.folder) + job.command)).substr(0, 16);
 }
 
-bool Habits::knows(const JobHello& job) const { return access(path_of(job).c_str(), F_OK) == 0; }
-
-// A damaged one can only lead to useless fetches.
-Habit Habits::recall(const JobHello& job) const {
-  const auto file = read_file(path_of(job));
-  return file ? decode<Habit>(*file).value_or(Habit{}) : Habit{};
+bool AccessHistory::knows(const JobHello& job) const {
+  return access(path_of(job).c_str(), F_OK) == 0;
 }
 
-void Habits::learn(const JobHello& job, Usage usage, const Index& index) {
-  if (usage.habit().folders.size() + usage.habit().files.size() < kMinUses) return;
-  const Habit earlier = recall(job);
+// A damaged one can only lead to useless fetches.
+WorkingSet AccessHistory::recall(const JobHello& job) const {
+  const auto file = read_file(path_of(job));
+  return file ? decode<WorkingSet>(*file).value_or(WorkingSet{}) : WorkingSet{};
+}
+
+void AccessHistory::learn(const JobHello& job, Usage usage, const Index& index) {
+  if (usage.working_set().folders.size() + usage.working_set().files.size() < kMinUses) return;
+  const WorkingSet earlier = recall(job);
   for (const auto* inos : {&earlier.folders, &earlier.files}) {
     for (const Ino ino : *inos) {
       if (const auto inode = index.last_known(ino); inode && inode->links > 0) usage.add(*inode);
@@ -53,12 +56,12 @@ void Habits::learn(const JobHello& job, Usage usage, const Index& index) {
   mkdir(folder_.c_str(), 0700);
   unlink(path_of(job).c_str());
   const auto file = open_file(path_of(job), O_WRONLY | O_CREAT | O_EXCL);
-  if (file && write_all(file->get(), encode(usage.habit()))) forget_oldest();
+  if (file && write_all(file->get(), encode(usage.working_set()))) forget_oldest();
 }
 
-void Habits::forget_oldest() {
+void AccessHistory::forget_oldest() {
   const auto names = list_folder(folder_);
-  if (!names || names->size() <= kMaxHabits) return;
+  if (!names || names->size() <= kMaxWorkingSets) return;
   const auto written_at = [&](const std::string& name) {
     struct stat status {};
     stat((folder_ + "/" + name).c_str(), &status);

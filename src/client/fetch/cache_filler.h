@@ -15,12 +15,12 @@ namespace ahead::client {
 void for_each_wrong_guess(const Batch& batch, const Verdict& verdict,
                           const std::function<void(const Guess&)>& visit);
 
-class Intake {
+class CacheFiller {
  public:
   // Listings of which only some pages have come, within one answer.
   using Pages = std::unordered_map<Ino, Names>;
 
-  explicit Intake(Cache& cache) : cache_(cache), index_(cache.index()) {}
+  explicit CacheFiller(Cache& cache) : cache_(cache), index_(cache.index()) {}
 
   // An error means that the cache had no room for some of it.
   Status take(Facts& facts, Pages& pages);

@@ -1,4 +1,4 @@
-#include "tools/lab/load/crew.h"
+#include "tools/lab/load/worker_thread.h"
 
 #include <asio/post.hpp>
 #include <future>
@@ -8,20 +8,20 @@ namespace ahead::tools::lab {
 using asio::ip::tcp;
 using namespace std::chrono_literals;
 
-Crew::Crew(const LoadPlan& plan, const Sources& sources, Tally& tally, uint64_t number,
-           const std::vector<std::shared_ptr<Line>>& offices)
-    : floor_{plan, sources, tally, io_} {
+WorkerThread::WorkerThread(const LoadPlan& plan, const Sources& sources, LoadStatistics& statistics,
+                           uint64_t number, const std::vector<std::shared_ptr<Line>>& offices)
+    : context_{plan, sources, statistics, io_} {
   std::vector<std::vector<std::string>> addresses;
   for (const auto& office : offices) addresses.push_back(addresses_over(office));
   for (uint64_t client = number; client < plan.clients; client += plan.threads) {
-    builders_.emplace_back(floor_, addresses[client % offices.size()]);
+    builders_.emplace_back(context_, addresses[client % offices.size()]);
   }
-  if (number == 0) header_writer_.emplace(floor_, addresses.front());
-  if (number == 0 && plan.stream_bytes > 0) streamer_.emplace(floor_, addresses.back());
+  if (number == 0) header_writer_.emplace(context_, addresses.front());
+  if (number == 0 && plan.stream_bytes > 0) streamer_.emplace(context_, addresses.back());
   thread_ = std::thread([this] { io_.run(); });
 }
 
-Crew::~Crew() {
+WorkerThread::~WorkerThread() {
   asio::post(io_, [this] {
     for (Builder& builder : builders_) builder.stop();
     if (header_writer_) header_writer_->stop();
@@ -31,12 +31,12 @@ Crew::~Crew() {
   thread_.join();
 }
 
-std::vector<std::string> Crew::addresses_over(const std::shared_ptr<Line>& line) {
-  if (floor_.plan.round_trip == 0s) return floor_.plan.servers;
+std::vector<std::string> WorkerThread::addresses_over(const std::shared_ptr<Line>& line) {
+  if (context_.plan.round_trip == 0s) return context_.plan.servers;
   Link& link = links_.emplace_back(io_, line);
-  link.set_round_trip(floor_.plan.round_trip);
+  link.set_round_trip(context_.plan.round_trip);
   std::vector<std::string> addresses;
-  for (const std::string& server : floor_.plan.servers) {
+  for (const std::string& server : context_.plan.servers) {
     const tcp::endpoint anywhere(asio::ip::address_v4::loopback(), 0);
     Door& door = doors_.emplace_back(Door{{io_, anywhere}, link, *Address::parse(server)});
     addresses.push_back(Address{"127.0.0.1", door.acceptor.local_endpoint().port()}.text());
@@ -45,53 +45,54 @@ std::vector<std::string> Crew::addresses_over(const std::shared_ptr<Line>& line)
   return addresses;
 }
 
-void Crew::accept(Door& door) {
+void WorkerThread::accept(Door& door) {
   door.acceptor.async_accept([this, &door](std::error_code error, tcp::socket socket) {
-    if (error) return floor_.tally.note_mistake("the link emulator: " + error.message());
+    if (error) return context_.statistics.note_mistake("the link emulator: " + error.message());
     door.link.relay(Fd(socket.release()), door.server);
     accept(door);
   });
 }
 
-void Crew::start(Clock::time_point start) {
+void WorkerThread::start(Clock::time_point start) {
   asio::post(io_, [this, start] {
     next_batch_ = next_fetch_ = next_header_ = start;
-    end_ = start + floor_.plan.time;
+    end_ = start + context_.plan.time;
     if (streamer_) streamer_->start();
     offer_due();
   });
 }
 
-void Crew::offer_due() {
-  const LoadPlan& plan = floor_.plan;
+void WorkerThread::offer_due() {
+  const LoadPlan& plan = context_.plan;
   const auto gap = [&](uint64_t operations) {
     const double per_second = 1.0 * plan.rate / operations * builders_.size() / plan.clients;
-    return Clock::duration(int64_t(1e9 * std::exponential_distribution(per_second)(floor_.random)));
+    return Clock::duration(
+        int64_t(1e9 * std::exponential_distribution(per_second)(context_.random)));
   };
   const Clock::time_point now = std::min(Clock::now(), end_);
   for (; next_batch_ < now; next_batch_ += gap(plan.batch_operations)) {
-    builders_[floor_.random() % builders_.size()].offer(next_batch_);
+    builders_[context_.random() % builders_.size()].offer(next_batch_);
   }
   for (; plan.operations_per_fetch > 0 && next_fetch_ < now;
        next_fetch_ += gap(plan.operations_per_fetch)) {
-    builders_[floor_.random() % builders_.size()].fetch(next_fetch_);
+    builders_[context_.random() % builders_.size()].fetch(next_fetch_);
   }
   for (; header_writer_ && next_header_ < now; next_header_ += 1s) header_writer_->rewrite();
   if (now == end_) {
-    floor_.tally.crews_done++;
+    context_.statistics.workers_done++;
     return;
   }
   timer_.expires_after(1ms);
   timer_.async_wait([this](std::error_code) { offer_due(); });
 }
 
-void Crew::verify() {
+void WorkerThread::verify() {
   asio::post(io_, [this] {
     for (Builder& builder : builders_) builder.verify();
   });
 }
 
-std::vector<uint64_t> Crew::progress() {
+std::vector<uint64_t> WorkerThread::progress() {
   std::packaged_task task([this] {
     std::vector<uint64_t> counts;
     for (const Builder& builder : builders_) counts.push_back(builder.batches_confirmed());

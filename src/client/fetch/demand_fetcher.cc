@@ -1,4 +1,4 @@
-#include "client/fetch/supplier.h"
+#include "client/fetch/demand_fetcher.h"
 
 #include <algorithm>
 #include <ranges>
@@ -24,7 +24,7 @@ std::vector<std::string> names_on_path(const Want& want) {
 
 }  // namespace
 
-void Supplier::want(Want want, Done done) {
+void DemandFetcher::want(Want want, Done done) {
   if (want.kind == Want::Kind::content) {
     if (want.root == kHiddenContent) return done(EACCES);
     if (want.size > kMaxFileSize) return done(EINVAL);
@@ -43,7 +43,7 @@ void Supplier::want(Want want, Done done) {
   waiters_.push_back(waiter);
 }
 
-void Supplier::look_again() {
+void DemandFetcher::look_again() {
   std::vector<std::pair<Done, int>> finished;
   waiters_.remove_if([&](const auto& waiter) {
     const auto outcome = advance(waiter);
@@ -54,7 +54,7 @@ void Supplier::look_again() {
 }
 
 // The same test as the reader's, or the two could disagree for ever.
-bool Supplier::has_metadata(const Want& want) const {
+bool DemandFetcher::has_metadata(const Want& want) const {
   Inode inode;
   if (want.kind == Want::Kind::listing) {
     const auto version = cache_.index().listed_version(want.ino);
@@ -65,13 +65,13 @@ bool Supplier::has_metadata(const Want& want) const {
   return found && (*found == Ino::none || cache_.view().find_inode(*found, inode));
 }
 
-Request::Question Supplier::question_for(const Want& want) const {
+Request::Question DemandFetcher::question_for(const Want& want) const {
   if (want.kind == Want::Kind::listing) return FetchListing{want.ino};
   if (want.kind != Want::Kind::name) return FetchInodes{{want.ino}};
   return FetchPath{want.ino, names_on_path(want), want.fresh ? 0 : kSmallContentBytes};
 }
 
-void Supplier::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order order, bool shared) {
+void DemandFetcher::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order order, bool shared) {
   const Question question{waiter->want.kind, waiter->want.ino, waiter->want.name};
   if (shared && !asked_.insert(question).second) return;
   waiter->asking = true;
@@ -83,7 +83,7 @@ void Supplier::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order order, 
   });
 }
 
-std::optional<int> Supplier::advance(const std::shared_ptr<Waiter>& waiter) {
+std::optional<int> DemandFetcher::advance(const std::shared_ptr<Waiter>& waiter) {
   const Want& want = waiter->want;
   const bool names_only = want.kind == Want::Kind::name;
   // The rest of a path may lead through a folder that is closed.
@@ -107,7 +107,7 @@ std::optional<int> Supplier::advance(const std::shared_ptr<Waiter>& waiter) {
 }
 
 // Moves the want's start past what is cached.
-std::optional<TreeNode> Supplier::first_missing(Want& want) {
+std::optional<TreeNode> DemandFetcher::first_missing(Want& want) {
   uint32_t checked = 0;
   TreeWalk walk(want.root, want.size, want.offset, want.length);
   while (const auto node = walk.next()) {
@@ -126,7 +126,7 @@ std::optional<TreeNode> Supplier::first_missing(Want& want) {
   return std::nullopt;
 }
 
-std::optional<int> Supplier::advance_content(const std::shared_ptr<Waiter>& waiter) {
+std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>& waiter) {
   Want& want = waiter->want;
   const uint64_t before = want.offset;
   const auto missing = first_missing(want);

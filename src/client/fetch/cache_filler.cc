@@ -1,4 +1,4 @@
-#include "client/fetch/intake.h"
+#include "client/fetch/cache_filler.h"
 
 #include <algorithm>
 #include <map>
@@ -22,13 +22,13 @@ std::vector<NameFact> facts_of(const Names& names) {
 
 }  // namespace
 
-Status Intake::take(Facts& facts) {
+Status CacheFiller::take(Facts& facts) {
   Pages pages;
   return take(facts, pages);
 }
 
 // A reader that finds a name goes on to its inode and then its content, so those come first.
-Status Intake::take(Facts& facts, Pages& pages) {
+Status CacheFiller::take(Facts& facts, Pages& pages) {
   Status status = take_chunks(facts.chunks);
   for (const Ino ino : facts.gone) index_.forget_inode(ino);
   for (const Inode& inode : facts.inodes) index_.put_inode(inode);
@@ -38,7 +38,7 @@ Status Intake::take(Facts& facts, Pages& pages) {
   return status;
 }
 
-Status Intake::take_chunks(const std::vector<Chunk>& chunks) {
+Status CacheFiller::take_chunks(const std::vector<Chunk>& chunks) {
   std::vector<ChunkBytes> hashed;
   hashed.reserve(chunks.size());
   for (const Chunk& chunk : chunks) {
@@ -49,7 +49,7 @@ Status Intake::take_chunks(const std::vector<Chunk>& chunks) {
   return cache_.segments().store(hashed);
 }
 
-Status Intake::take_names(Names& names, Pages& pages) {
+Status CacheFiller::take_names(Names& names, Pages& pages) {
   if (names.kind == Names::Kind::some) {
     for (const NameFact& name : facts_of(names)) index_.put_name(names.folder, names.version, name);
     return {};
@@ -72,7 +72,7 @@ Status Intake::take_names(Names& names, Pages& pages) {
   return Error{ENOSPC, "a folder has too many names to cache"};
 }
 
-void Intake::take_changes(const Names& changes) {
+void CacheFiller::take_changes(const Names& changes) {
   if (changes.previous == 0) index_.put_listing(changes.folder, 0, {});  // as it was created
   index_.change_names(changes.folder, changes.previous, changes.version, facts_of(changes));
   if (index_.listed_version(changes.folder)) return;
@@ -84,7 +84,7 @@ void Intake::take_changes(const Names& changes) {
 }
 
 // Without this, a large folder that keeps changing could never be listed.
-void Intake::catch_up(Names& listing) const {
+void CacheFiller::catch_up(Names& listing) const {
   const auto folder = index_.last_known(listing.folder);
   if (!folder || folder->content_version <= listing.version) return;
   std::map<std::string_view, const Name*> changed;
@@ -98,7 +98,7 @@ void Intake::catch_up(Names& listing) const {
   for (const auto& [text, name] : changed) listing.names.push_back(*name);
 }
 
-void Intake::take(const Batch& batch, BlockHashes& hashes, Judgement& judgement) {
+void CacheFiller::take(const Batch& batch, BlockHashes& hashes, Judgement& judgement) {
   const Verdict& verdict = judgement.verdict;
   for_each_wrong_guess(batch, verdict, [this](const Guess& wrong) { forget(wrong); });
   if (!verdict.inodes.empty()) keep_written(batch, hashes);
@@ -109,7 +109,7 @@ void Intake::take(const Batch& batch, BlockHashes& hashes, Judgement& judgement)
 
 // Works out the chunks that the server did, so that they need never be downloaded. Starting from
 // the wrong version of a file is harmless: a chunk is found only by its hash.
-void Intake::keep_written(const Batch& batch, BlockHashes& hashes) {
+void CacheFiller::keep_written(const Batch& batch, BlockHashes& hashes) {
   std::map<Ino, Draft> drafts;
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
@@ -136,7 +136,7 @@ void Intake::keep_written(const Batch& batch, BlockHashes& hashes) {
 }
 
 // The corrections that come with the verdict then fill these in again.
-void Intake::forget(const Guess& wrong) {
+void CacheFiller::forget(const Guess& wrong) {
   if (wrong.aspect == Aspect::name && wrong.name != "..") {
     if (cache_.view().find_name(wrong.ino, wrong.name) == Ino{wrong.value}) {
       index_.forget_name(wrong.ino, wrong.name);

@@ -23,7 +23,7 @@ class Latencies {
 };
 
 // What the clients have seen. Safe on any thread.
-class Tally {
+class LoadStatistics {
  public:
   struct Period {
     Latencies all;     // of operations, from when they were due until they were confirmed
@@ -45,7 +45,7 @@ class Tally {
   std::atomic<uint64_t> ready = 0, offered = 0, confirmed = 0, files_made = 0;
   std::atomic<uint64_t> fetches_asked = 0, fetches_answered = 0;
   std::atomic<uint64_t> header_version = 0;  // the latest that is saved
-  std::atomic<uint64_t> crews_done = 0, finished = 0;
+  std::atomic<uint64_t> workers_done = 0, finished = 0;
   std::atomic<uint64_t> wrong_guesses = 0, header_changes_heard = 0, streamed_bytes = 0;
 
  private:

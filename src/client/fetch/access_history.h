@@ -12,7 +12,7 @@
 namespace ahead::client {
 
 // In the order of first use.
-struct Habit {
+struct WorkingSet {
   std::vector<Ino> folders;  // in which names were looked up
   std::vector<Ino> files;    // that were read
 
@@ -26,22 +26,22 @@ class Usage {
   // What a run creates is not there for the next to fetch.
   void exclude(Ino ino) { is_new(ino); }
 
-  const Habit& habit() const { return habit_; }
+  const WorkingSet& working_set() const { return working_set_; }
 
  private:
   bool is_new(Ino ino);
 
-  Habit habit_;
+  WorkingSet working_set_;
   // A bit for each. Numbers come in runs, so this stays in the processor's cache.
   absl::flat_hash_map<uint64_t, uint64_t> seen_;
   size_t count_ = 0;
 };
 
-class Habits {
+class AccessHistory {
  public:
-  explicit Habits(std::string folder) : folder_(std::move(folder)) {}
+  explicit AccessHistory(std::string folder) : folder_(std::move(folder)) {}
 
-  Habit recall(const JobHello& job) const;
+  WorkingSet recall(const JobHello& job) const;
   bool knows(const JobHello& job) const;
   // Adds what earlier runs used, as far as it still exists.
   void learn(const JobHello& job, Usage usage, const Index& index);

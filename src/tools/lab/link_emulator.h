@@ -1,4 +1,4 @@
-// The keeper is the one process that a lab adds to what users run. It emulates all the links.
+// The link emulator is the one process that a lab adds to what users run. It carries every link.
 #pragma once
 
 #include <optional>
@@ -37,12 +37,12 @@ std::string peer_link(int dialer, int target);
 // Loopback addresses that no other lab has, for as long as `socket` is open.
 struct NetworkClaim {
   std::string network;
-  Fd socket;  // where the keeper takes requests
+  Fd socket;  // where the link emulator takes requests
 };
 Result<NetworkClaim> claim_network();
 
 // Takes the lab down when the process `owner` ends, unless that is 0.
-Status start_keeper(const Lab& lab, NetworkClaim claim, pid_t owner);
+Status start_link_emulator(const Lab& lab, NetworkClaim claim, pid_t owner);
 
 Result<LinkState> change_link(const Lab& lab, const LinkChange& change);
 

@@ -10,11 +10,11 @@
 
 namespace ahead::client {
 
-class Supplier {
+class DemandFetcher {
  public:
   using Done = std::function<void(int error)>;
 
-  Supplier(Fetcher& fetcher, Prefetcher& prefetcher)
+  DemandFetcher(Fetcher& fetcher, Prefetcher& prefetcher)
       : fetcher_(fetcher), cache_(fetcher.cache()), prefetcher_(prefetcher), read_ahead_(fetcher) {}
 
   // `done` may be called before this returns.

@@ -9,12 +9,12 @@
 namespace ahead::tools::lab {
 
 // One thread's share of the simulated clients, with their emulated links.
-class Crew {
+class WorkerThread {
  public:
-  // The first crew also has the header's writer, and the streamer if there is one.
-  Crew(const LoadPlan& plan, const Sources& sources, Tally& tally, uint64_t number,
-       const std::vector<std::shared_ptr<Line>>& offices);
-  ~Crew();
+  // The first worker also has the header's writer, and the streamer if there is one.
+  WorkerThread(const LoadPlan& plan, const Sources& sources, LoadStatistics& statistics,
+               uint64_t number, const std::vector<std::shared_ptr<Line>>& offices);
+  ~WorkerThread();
 
   // Open loop: batches fall due at random moments, however the servers are doing.
   void start(Clock::time_point start);
@@ -35,7 +35,7 @@ class Crew {
   void offer_due();
 
   asio::io_context io_{1};
-  Floor floor_;
+  WorkerContext context_;
   std::list<Link> links_;
   std::list<Door> doors_;
   std::deque<Builder> builders_;

@@ -2,24 +2,24 @@
 
 #include "client/link/link.h"
 #include "tools/lab/load/sources.h"
-#include "tools/lab/load/tally.h"
+#include "tools/lab/load/statistics.h"
 
 namespace ahead::tools::lab {
 
 // What the simulated clients of one thread share.
-struct Floor {
+struct WorkerContext {
   const LoadPlan& plan;
   const Sources& sources;
-  Tally& tally;
+  LoadStatistics& statistics;
   asio::io_context& io;
   std::mt19937_64 random{std::random_device{}()};
 };
 
 // A simulated client: the real link and session, with one stream. Its work is up to a subclass.
-class Desk {
+class SimulatedClient {
  public:
-  Desk(Floor& floor, std::vector<std::string> servers);
-  virtual ~Desk() = default;
+  SimulatedClient(WorkerContext& context, std::vector<std::string> servers);
+  virtual ~SimulatedClient() = default;
 
   void stop() { link_.stop({ECANCELED, "finished"}); }
 
@@ -34,7 +34,7 @@ class Desk {
   void submit(StepWriter steps, Judged judged);
   void expect(bool holds, const char* otherwise);
 
-  Floor& floor_;
+  WorkerContext& context_;
   client::Link link_;
 
  private:

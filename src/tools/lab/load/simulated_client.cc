@@ -1,0 +1,48 @@
+#include "tools/lab/load/simulated_client.h"
+
+#include <algorithm>
+
+namespace ahead::tools::lab {
+
+SimulatedClient::SimulatedClient(WorkerContext& context, std::vector<std::string> servers)
+    : context_(context),
+      link_(context.io, {.tls = context.plan.users[context.random() % context.plan.users.size()],
+                         .servers = std::move(servers),
+                         .patience = std::chrono::minutes(1),
+                         .on_welcome = [this](const Welcome&) { return welcomed(); },
+                         .on_changes =
+                             [this](const Changes& changes) {
+                               context_.statistics.header_changes_heard += std::ranges::count(
+                                   changes.facts.inodes, context_.sources.header(), &Inode::ino);
+                             },
+                         .discover_servers = false}) {
+  link_.ask(LeaseInos{}, Lane::urgent, [this](const Reply& reply) {
+    if (!reply.lease) return context_.statistics.note_mistake(link_.failure().message);
+    last_ino_ = static_cast<uint64_t>(*reply.lease);
+    stream_ = StreamId{last_ino_};
+    prepare();
+  });
+}
+
+Status SimulatedClient::welcomed() {
+  link_.watch({context_.sources.includes()});
+  return {};
+}
+
+void SimulatedClient::submit(StepWriter steps, Judged judged) {
+  last_batch_++;
+  Batch batch{stream_, last_batch_, std::exchange(follows_, last_batch_),
+              std::move(steps).finish()};
+  link_.submit(std::move(batch),
+               [this, judged = std::move(judged)](const Batch&, Result<Judgement> judgement) {
+                 if (!judgement) return expect(judgement.error().code == ECANCELED, "no answer");
+                 if (judgement->verdict.outcome == Verdict::Outcome::failed) follows_ = 0;
+                 judged(*judgement);
+               });
+}
+
+void SimulatedClient::expect(bool holds, const char* otherwise) {
+  if (!holds) context_.statistics.note_mistake(otherwise);
+}
+
+}  // namespace ahead::tools::lab
