@@ -14,7 +14,7 @@ constexpr size_t kBusyWindow = 3;
 template <class T>
 std::string to_server(const T& message) {
   std::string bytes;
-  Encoder{bytes}(ToServer(std::in_place_type<T>).index(), message);
+  append_encoded(bytes, ToServer(std::in_place_type<T>).index(), message);
   return bytes;
 }
 

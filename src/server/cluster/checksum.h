@@ -15,7 +15,7 @@ inline constexpr uint8_t kClusterFormat = 1;
 
 std::string encode_checksummed(const auto& value) {
   std::string bytes;
-  Encoder{bytes}(kClusterFormat, value);
+  append_encoded(bytes, kClusterFormat, value);
   const uint64_t checksum = XXH3_64bits(bytes.data(), bytes.size());
   return bytes.append(reinterpret_cast<const char*>(&checksum), sizeof checksum);
 }

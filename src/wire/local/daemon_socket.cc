@@ -28,7 +28,7 @@ Result<DaemonSocket> DaemonSocket::connect(const std::string& client_folder) {
 Status DaemonSocket::send(const ToDaemon& message) {
   std::string frame(sizeof(uint32_t), '\0');
   if (const auto* batch = std::get_if<Batch>(&message)) frame.reserve(batch->steps.size() + kKiB);
-  Encoder{frame}(message);
+  append_encoded(frame, message);
   const uint32_t length = frame.size() - sizeof length;
   memcpy(frame.data(), &length, sizeof length);
   for (std::string_view rest = frame; !rest.empty();) {

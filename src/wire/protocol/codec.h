@@ -1,6 +1,16 @@
-// Turns structs into bytes and back. Integers are varints, strings and vectors carry their length,
-// a variant its index. A struct lists its members with AHEAD_FIELDS. Decoding trusts nothing, and
-// a decoded string_view points into the input.
+// Turns structs into bytes and back, for messages and for stored rows alike.
+//
+// A value is its fixed part, and then its tagged fields. In the fixed part integers are varints,
+// strings and vectors follow their length, a variant follows its index, and a struct is just the
+// members that it lists with AHEAD_FIELDS. That part has no tags or lengths, and never changes.
+//
+// Members that a later release adds are listed with AHEAD_ADDED_FIELDS, and are sent as tagged
+// fields, much as in Kafka's protocol: each says which struct of the value it belongs to, which
+// member it is, and how long it is, so a program that does not know it can skip it. One that is
+// zero or empty is left out. A value that uses nothing new is therefore byte for byte what an older
+// release wrote, which is why a store, a backup or a cluster's files from 0.1 need no migration.
+//
+// Decoding trusts nothing, and a decoded string_view points into the input.
 #pragma once
 
 #include <array>
@@ -13,6 +23,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/result.h"
 #include "fs/inode.h"
 
 namespace ahead::inline wire {
@@ -35,9 +46,26 @@ template <class T, class Visitor>
 requires requires(T& value, Visitor& visit) { value.fields(visit); }
 void fields_of(T& value, Visitor& visit) { value.fields(visit); }
 
+struct TaggedField {
+  uint64_t owner =
+      0;  // the structs of a value are numbered from 0, in the order in which they begin
+  uint64_t tag = 0;
+  std::string_view value;  // a whole value, which may have tagged fields of its own
+
+  AHEAD_FIELDS(owner, tag, value)
+};
+
+template <class T>
+concept HasAddedFields = T::kHasAddedFields;
+
+std::string encode(const auto& value);
+template <class T>
+std::optional<T> decode(std::string_view bytes);
+
+// Writes fixed parts. Use encode() or append_encoded() for anything that may gain members.
 class Encoder {
  public:
-  explicit Encoder(std::string& out) : out_(out) {}
+  explicit Encoder(std::string& out, std::string* tagged = nullptr) : out_(out), tagged_(tagged) {}
 
   void operator()(const auto&... values) { (put(values), ...); }
   void require(bool) {}
@@ -79,15 +107,39 @@ class Encoder {
   }
   template <class T>
   void put(const T& value) {
+    const uint64_t owner = structs_++;
+    if constexpr (HasAddedFields<T>) {
+      const auto put_all = [&](const auto&... members) {
+        uint64_t tag = 0;
+        (put_tagged(owner, tag++, members), ...);
+      };
+      value.added_fields(put_all);
+    }
     fields_of(value, *this);
   }
 
+  // An added member is a number, an optional, a string or a vector.
+  template <class T>
+  void put_tagged(uint64_t owner, uint64_t tag, const T& member) {
+    if constexpr (requires { member.empty(); }) {
+      if (member.empty()) return;
+    } else {
+      if (!static_cast<bool>(member)) return;
+    }
+    AHEAD_CHECK(tagged_);
+    Encoder{*tagged_}(owner, tag, encode(member));
+  }
+
   std::string& out_;
+  std::string* const tagged_;
+  uint64_t structs_ = 0;
 };
 
+// Reads fixed parts, and gives their structs the members that it finds in `tagged`. Use decode()
+// for anything that may gain members.
 class Decoder {
  public:
-  explicit Decoder(std::string_view in) : in_(in) {}
+  explicit Decoder(std::string_view in, std::string_view tagged = {}) : in_(in), tagged_(tagged) {}
 
   void operator()(auto&... values) { (get(values), ...); }
   void require(bool holds) {
@@ -97,6 +149,7 @@ class Decoder {
   }
   bool ok() const { return ok_; }
   bool at_end() const { return in_.empty(); }
+  std::string_view rest() const { return in_; }
 
  private:
   std::string_view take(size_t count) {
@@ -155,27 +208,84 @@ class Decoder {
   }
   template <class T>
   void get(T& value) {
+    const uint64_t owner = structs_++;
+    if constexpr (HasAddedFields<T>) {
+      while (const std::optional<TaggedField> field = next_tagged_field_of(owner)) {
+        const auto get_one = [&](auto&... members) {
+          uint64_t tag = 0;
+          ((tag++ == field->tag ? get_tagged(field->value, members) : void()), ...);
+        };
+        value.added_fields(get_one);
+      }
+    }
     fields_of(value, *this);
   }
 
+  template <class T>
+  void get_tagged(std::string_view bytes, T& member) {
+    std::optional<T> decoded = decode<T>(bytes);
+    require(decoded.has_value());
+    if (decoded) member = std::move(*decoded);
+  }
+
+  // Passes over those of earlier structs, to which only a newer release has added members.
+  std::optional<TaggedField> next_tagged_field_of(uint64_t owner) {
+    while (!tagged_.empty()) {
+      Decoder next(tagged_);
+      TaggedField field;
+      next(field.owner, field.tag, field.value);
+      if (field.owner > owner) break;
+      tagged_ = next.rest();
+      if (field.owner == owner) return field;
+    }
+    return std::nullopt;
+  }
+
   std::string_view in_;
+  std::string_view tagged_;
+  uint64_t structs_ = 0;
   bool ok_ = true;
 };
 
+// Appends one value, whose fixed part is made of `parts`.
+void append_encoded(std::string& bytes, const auto&... parts) {
+  std::string tagged;
+  Encoder{bytes, &tagged}(parts...);
+  bytes += tagged;
+}
+
 std::string encode(const auto& value) {
   std::string bytes;
-  Encoder{bytes}(value);
+  append_encoded(bytes, value);
   return bytes;
+}
+
+// Whether `bytes` is nothing but tagged fields, in rising order.
+inline bool are_tagged_fields(std::string_view bytes) {
+  Decoder decoder(bytes);
+  for (std::optional<std::pair<uint64_t, uint64_t>> last; !decoder.at_end();) {
+    TaggedField field;
+    decoder(field);
+    decoder.require(last < std::pair(field.owner, field.tag));
+    last = {field.owner, field.tag};
+  }
+  return decoder.ok();
 }
 
 // Empty unless `bytes` is exactly one T.
 template <class T>
 std::optional<T> decode(std::string_view bytes) {
-  T value{};
-  Decoder decoder(bytes);
-  decoder(value);
-  if (!decoder.ok() || !decoder.at_end()) return std::nullopt;
-  return value;
+  // Only reading the fixed part tells where it ends, so a value with tagged fields is read twice.
+  // That keeps the usual value, which has none, free of any length or marker.
+  for (std::string_view tagged;;) {
+    T value{};
+    Decoder decoder(bytes, tagged);
+    decoder(value);
+    if (!decoder.ok()) return std::nullopt;
+    if (decoder.rest().size() == tagged.size()) return value;
+    tagged = decoder.rest();
+    if (!are_tagged_fields(tagged)) return std::nullopt;
+  }
 }
 
 }  // namespace ahead::inline wire

@@ -47,5 +47,84 @@ TEST(Codec, LiesAreRefused) {
   EXPECT_FALSE(decode<Identity>(encode(Identity{.group_count = kMaxGroups + 1})));
 }
 
+// One record, as three successive releases would declare it.
+namespace first {
+struct Item {
+  std::string name;
+  AHEAD_FIELDS(name)
+};
+struct List {
+  std::vector<Item> items;
+  uint32_t count = 0;
+  AHEAD_FIELDS(items, count)
+};
+}  // namespace first
+
+namespace second {
+struct Item {
+  std::string name;
+  uint32_t colour = 0;
+  AHEAD_FIELDS(name)
+  AHEAD_ADDED_FIELDS(colour)
+};
+struct List {
+  std::vector<Item> items;
+  uint32_t count = 0;
+  AHEAD_FIELDS(items, count)
+};
+}  // namespace second
+
+namespace third {
+struct Item {
+  std::string name;
+  uint32_t colour = 0;
+  std::vector<second::Item> parts;
+  AHEAD_FIELDS(name)
+  AHEAD_ADDED_FIELDS(colour, parts)
+};
+struct List {
+  std::vector<Item> items;
+  uint32_t count = 0;
+  std::optional<uint64_t> owner;
+  AHEAD_FIELDS(items, count)
+  AHEAD_ADDED_FIELDS(owner)
+};
+}  // namespace third
+
+const third::List kNewest{{{"a", 1, {{"part", 9}}}, {"b"}, {"c", 3}}, 7, 0};
+
+TEST(Codec, AddedMembersCostNothingUntilTheyAreUsed) {
+  const std::string old = encode(first::List{{{"a"}, {"b"}}, 7});
+  EXPECT_EQ(encode(third::List{{{"a"}, {"b"}}, 7}), old);
+  const third::List read = decode<third::List>(old).value();
+  EXPECT_EQ(read.items.at(1).name, "b");
+  EXPECT_EQ(read.items.at(1).colour, 0u);
+  EXPECT_FALSE(read.owner);
+}
+
+TEST(Codec, AddedMembersComeBackToTheirOwnStruct) {
+  const third::List read = decode<third::List>(encode(kNewest)).value();
+  EXPECT_EQ(read.owner, 0u);
+  EXPECT_EQ(read.items.at(0).parts.at(0).colour, 9u);
+  EXPECT_EQ(read.items.at(1).colour, 0u);
+  EXPECT_EQ(read.items.at(2).colour, 3u);
+}
+
+TEST(Codec, AnOlderReleaseSkipsTheMembersThatItDoesNotKnow) {
+  const std::string bytes = encode(kNewest);
+  EXPECT_EQ(encode(decode<first::List>(bytes).value()),
+            encode(first::List{{{"a"}, {"b"}, {"c"}}, 7}));
+  EXPECT_EQ(encode(decode<second::List>(bytes).value()),
+            encode(second::List{{{"a", 1}, {"b"}, {"c", 3}}, 7}));
+}
+
+TEST(Codec, MalformedTaggedFieldsAreRefused) {
+  const std::string fixed = encode(first::Item{"a"}), colour = encode(TaggedField{0, 0, "\5"});
+  EXPECT_EQ(decode<second::Item>(fixed + colour).value().colour, 5u);
+  EXPECT_FALSE(decode<second::Item>(fixed + colour + colour));
+  EXPECT_FALSE(decode<second::Item>(fixed + colour.substr(0, 3)));
+  EXPECT_FALSE(decode<second::Item>(fixed + encode(TaggedField{0, 0, encode(UINT64_MAX)})));
+}
+
 }  // namespace
 }  // namespace ahead

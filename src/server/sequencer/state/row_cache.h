@@ -69,7 +69,7 @@ class RowCache {
     for (const auto& [slot, before] : undo_) {
       if (slot->row) {
         encoded_.clear();
-        Encoder{encoded_}(*slot->row);
+        append_encoded(encoded_, *slot->row);
         entry.add({slot->key(), encoded_});
       } else if (before) {
         entry.add({slot->key()});
