@@ -115,9 +115,10 @@ inline constexpr uint64_t kMaxBorrowedBytes = 128 * kMiB;  // by each of them
 inline constexpr size_t kMaxMappedLocks = 64;  // of one process; further ones keep no lock
 inline constexpr uint64_t kMaxPatchedBytes = 64 * kMiB;
 inline constexpr uint32_t kSetbacksUntilWary = 3, kWaryFacts = 12;
-inline constexpr uint8_t kGiftsInARow = 4;
+inline constexpr uint8_t kChildCheckpointsInARow = 4;
 inline constexpr uint32_t kMostSetbacks = 8;  // by then a checkpoint serves only until the next cut
-inline constexpr size_t kMaxArrivals = 8;  // signals from outside that a rollback can deliver again
+inline constexpr size_t kSignalLogSize =
+    8;  // signals from outside that a rollback can deliver again
 inline constexpr size_t kMaxPendingSignals = 65536;  // blocked ones that it keeps
 inline constexpr size_t kMaxTimers =
     32;  // that a process may ever create and still be checkpointed

@@ -76,9 +76,9 @@ Birth& Processes::record_birth(Process* actor) {
   return birth;
 }
 
-Process& Processes::bear_first() { return *record_birth(nullptr).child; }
+Process& Processes::create_first() { return *record_birth(nullptr).child; }
 
-Process& Processes::bear(Process& parent, Process& actor) {
+Process& Processes::create_child(Process& parent, Process& actor) {
   Birth& birth = record_birth(&actor);
   job().journal.charge(birth, kProcessCost);
   actor.note_effect(birth);
@@ -99,7 +99,7 @@ Process& Processes::bear(Process& parent, Process& actor) {
   return child;
 }
 
-void Processes::stillborn(Process& child) {
+void Processes::fork_failed(Process& child) {
   Process& parent = *child.parent;
   parent.children.remove(child);
   child.parent = nullptr;
@@ -137,7 +137,7 @@ void Processes::let_cuts_go(Process& child) {
   if (--holding_up_cuts == 0 && cut_waits) job().wakeups.supervisor = true;
 }
 
-void Processes::wean(Process& child) {
+void Processes::end_vfork(Process& child) {
   if (!child.spawning) return;
   child.spawning = false;
   spawning--;
@@ -157,7 +157,7 @@ void Processes::enter_state(Process& process, State state) {
 }
 
 void Processes::exit(Process& process, int status) {
-  wean(process);
+  end_vfork(process);
   set_real_pid(process, 0);
   for (const Hold& hold : process.holds) hold.description->release(process, process);
   Exit& record = job().journal.append<Exit>(&process);

@@ -35,17 +35,17 @@ class Processes {
   // Needs no lock.
   void touch_real(pid_t real_pid) const { by_real_pid_.touch(real_pid); }
 
-  Process& bear_first();
+  Process& create_first();
   // Makes a child that holds what `parent` holds. `actor` is the parent, or its vfork parent.
-  Process& bear(Process& parent, Process& actor);
+  Process& create_child(Process& parent, Process& actor);
   // The kernel would not make it.
-  void stillborn(Process& child);
+  void fork_failed(Process& child);
   // Gives a newborn its pid, once the kernel has written its real one. Parent and child both call
   // it.
   void name(Process& newborn);
   void set_real_pid(Process& process, pid_t real_pid);
   // A vfork child stops borrowing its parent's memory and place in the journal.
-  void wean(Process& child);
+  void end_vfork(Process& child);
   // It will guess no more before that.
   void let_cuts_go(Process& child);
 

@@ -129,7 +129,7 @@ struct Job {
   Process* first_process;
   uintptr_t signal_entry;  // where a thread of the runtime is as it gets a signal
   List<Checkpoint> checkpoints;
-  bool has_idle_cradles;
+  bool has_idle_zygotes;
   std::atomic<bool> has_spare_cores;  // so a checkpoint that is taken early holds nobody up
   uint64_t checkpoint_bytes;
   uint64_t uncut_checkpoint_bytes;
@@ -138,8 +138,8 @@ struct Job {
   List<Poller> pollers;
   InoSupply inos;
   std::atomic<uint64_t> questions;
-  std::atomic<uint64_t> oddities;        // see Lineage
-  std::atomic<uint64_t> calls_on_mount;  // any of which may have changed a file
+  std::atomic<uint64_t> untracked_state_tags;  // see ExecPersistentState
+  std::atomic<uint64_t> calls_on_mount;        // any of which may have changed a file
   Statistics statistics;
   struct {
     Time asked;
@@ -175,7 +175,7 @@ struct Job {
   size_t inherited_output_count;
   HotFacts hot;
   Processes processes;
-  Table<Cradle> cradles;
+  Table<Zygote> zygotes;
   Loans loans;
   OwnLocks locks;
   Overlay overlay;

@@ -9,11 +9,11 @@
 namespace ahead::run {
 
 bool Checkpoint::is_being_made() const {
-  return kind == Kind::clone && (cradle ? cradle->pid == 0 || !start->is_filled : pid == 0);
+  return kind == Kind::clone && (zygote ? zygote->pid == 0 || !start->is_filled : pid == 0);
 }
 
-void Checkpoint::leave_cradle() {
-  if (cradle && --std::exchange(cradle, nullptr)->users == 0) job().has_idle_cradles = true;
+void Checkpoint::leave_zygote() {
+  if (zygote && --std::exchange(zygote, nullptr)->users == 0) job().has_idle_zygotes = true;
   discard(start);
 }
 
@@ -72,7 +72,7 @@ void Process::expire_checkpoint(const Process& by, Position effect) {
 void Process::depend_through(Position position) {
   horizon = std::max(horizon, position);
   has_own_dependencies = true;
-  if (is_copy_of_parent && parent) parent->gifts_due = kGiftsInARow;
+  if (is_copy_of_parent && parent) parent->child_checkpoints_due = kChildCheckpointsInARow;
   checkpoint->last_dependency = std::max(checkpoint->last_dependency, position);
 }
 
@@ -129,7 +129,7 @@ void Process::drop_pollers() {
 void Process::keep_queued(siginfo_t info) {
   const int serial = std::exchange(info.si_errno, 0);
   const bool logged =
-      serial != 0 && arrivals[static_cast<unsigned>(serial) % kMaxArrivals].serial == serial;
+      serial != 0 && signal_log[static_cast<unsigned>(serial) % kSignalLogSize].serial == serial;
   if (logged || info.si_signo == SIGSTOP || !from_outside(info, real_pid)) return;
   QueuedSignal& kept = job().heap.make<QueuedSignal>();
   kept.info = info;
@@ -179,7 +179,7 @@ void Process::remove_checkpoint(Checkpoint& removed) {
     // It may have been charged less for the pages that the two shared.
     if (earlier->faults) earlier->set_cost(std::max(earlier->cost, removed.cost));
   }
-  removed.leave_cradle();
+  removed.leave_zygote();
   job().checkpoints.remove(removed);
   removed.set_cost(0);
   job().heap.destroy(removed);

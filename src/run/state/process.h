@@ -4,12 +4,12 @@
 
 #include <sys/resource.h>
 
-#include "run/state/cradle.h"
 #include "run/state/guess_buffer.h"
 #include "run/state/notes.h"
 #include "run/state/signals.h"
 #include "run/state/statistics.h"
 #include "run/state/writer_stamp.h"
+#include "run/state/zygote.h"
 
 namespace ahead::run {
 
@@ -24,8 +24,8 @@ struct Checkpoint {
   static constexpr pid_t kDied = -1;
 
   bool is_being_made() const;
-  bool awaits_fork() const { return kind == Kind::clone && !cradle && pid == 0; }
-  void leave_cradle();
+  bool awaits_fork() const { return kind == Kind::clone && !zygote && pid == 0; }
+  void leave_zygote();
   void set_cost(uint64_t bytes);
 
   Link<Checkpoint> link;  // in the job
@@ -34,7 +34,7 @@ struct Checkpoint {
   Kind kind{};
   pid_t pid = 0;  // of the clone; the kernel writes it
   // With these, the clone is made only when it is `wanted`.
-  Cradle* cradle = nullptr;
+  Zygote* zygote = nullptr;
   Handoff* start = nullptr;
   bool wanted = false;
   Position at = 0;
@@ -44,7 +44,7 @@ struct Checkpoint {
   uint64_t faults = 0;           // that its process had taken
   uint64_t signals_due = 0;      // from outside: they ended the process, or came after it had ended
   bool follows_guesses = false;  // its process was speculative when it was taken
-  bool is_gift = false;          // its process's parent makes it
+  bool made_by_parent = false;   // its process's parent makes it
   bool of_threads = false;       // each page that is copied for it then interrupts them all
   bool holds_outside = false;    // others can tell when its descriptors close
 };
@@ -115,10 +115,10 @@ struct Process {
   bool was_waited_for = false;
   bool reaps_automatically = false;
   uint64_t raised = 0;  // the signals that it or its timers have sent it
-  std::atomic<int> arrived = 0;
-  Arrival arrivals[kMaxArrivals];
-  std::atomic<uint32_t> arrivals_owed = 0;  // since its last rollback; a bit for each
-  Time owed_since = 0;
+  std::atomic<int> signals_logged = 0;
+  LoggedSignal signal_log[kSignalLogSize];
+  std::atomic<uint32_t> awaiting_redelivery = 0;  // since its last rollback; a bit for each
+  Time redelivery_planned_at = 0;
   List<QueuedSignal> queued;
   uint64_t signals_in_checkpoint = 0;  // pending there when it was resumed
   int death_signal = 0;                // it gets this when its parent ends
@@ -135,11 +135,11 @@ struct Process {
   bool has_real_pipes = false;           // which its runtime may not have noticed yet
   const Pipe* last_pipe_read = nullptr;  // only compared
   Handoff* handoff = nullptr;
-  bool is_copy_of_parent = false;  // it was forked, and has not called execve
-  uint8_t gifts_due = 0;           // see run/runtime/checkpoint/gift.h
-  bool being_born = false;         // its parent has yet to return from clone
-  bool spawning = false;           // a vfork child that still borrows its parent's memory
-  bool holds_up_cuts = false;      // see Processes::holding_up_cuts
+  bool is_copy_of_parent = false;     // it was forked, and has not called execve
+  uint8_t child_checkpoints_due = 0;  // see run/runtime/checkpoint/child_checkpoint.h
+  bool being_born = false;            // its parent has yet to return from clone
+  bool spawning = false;              // a vfork child that still borrows its parent's memory
+  bool holds_up_cuts = false;         // see Processes::holding_up_cuts
 
   // Its place in the journal.
   Position horizon = 0;  // it may affect the world once this is released

@@ -1,5 +1,5 @@
 // Which signals a rollback takes back, and which it must deliver again. See also
-// run/runtime/checkpoint/arrivals.h.
+// run/runtime/checkpoint/signal_log.h.
 #pragma once
 
 #include <csignal>
@@ -31,7 +31,7 @@ inline bool from_outside(const siginfo_t& info, pid_t real_pid) {
 }
 
 // One from outside that the kernel has handed over.
-struct Arrival {
+struct LoggedSignal {
   siginfo_t describe() const {
     siginfo_t info{.si_signo = signal, .si_errno = serial, .si_code = code};
     info.si_pid = sender;

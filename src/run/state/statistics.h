@@ -35,7 +35,7 @@ class Waits {
 
 struct Statistics {
   uint64_t checkpoints;
-  uint64_t forks_spared;  // checkpoints that found a cradle
+  uint64_t forks_spared;  // checkpoints that found a zygote
   uint64_t peak_undo_bytes;
   Waits waits;
 };

@@ -9,7 +9,7 @@
 #include "run/supervisor/loans.h"
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/start/region.h"
-#include "run/supervisor/undo/rescue.h"
+#include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
 namespace {

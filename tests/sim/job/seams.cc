@@ -9,7 +9,7 @@
 #include "run/supervisor/output/outputs.h"
 #include "run/supervisor/output/worker.h"
 #include "run/supervisor/start/region.h"
-#include "run/supervisor/undo/rescue.h"
+#include "run/supervisor/undo/signal_harvest.h"
 #include "sim/job/daemon.h"
 #include "sim/job/kernel.h"
 #include "sim/job/witness.h"
@@ -56,8 +56,8 @@ void await_death(pid_t) {}
 
 std::optional<std::string> read_cached(const CacheView&, const Hash&) { return std::nullopt; }
 
-Rescue::Rescue(Process& process) : process_(process) {}
-uint64_t Rescue::finish() { return 0; }
+SignalHarvest::SignalHarvest(Process& process) : process_(process) {}
+uint64_t SignalHarvest::finish() { return 0; }
 
 void abandon_job(const std::string& why) { sim::fail_with("the job was abandoned: " + why); }
 

@@ -35,7 +35,7 @@ class Supervisor final : private Outside {
   Supervisor() {
     show_output = [this](std::string_view line) { show(line); };
     const JobLock lock;
-    Process& first = *(job().first_process = &job().processes.bear_first());
+    Process& first = *(job().first_process = &job().processes.create_first());
     first.real_pid = kernel_.start(run_first_program);
     job().processes.name(first);
     keep_doing(one_of({20 * kMillisecond, 500 * kMillisecond}), [this] {

@@ -3,8 +3,8 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
-#include "run/runtime/checkpoint/arrivals.h"
-#include "run/runtime/checkpoint/gift.h"
+#include "run/runtime/checkpoint/child_checkpoint.h"
+#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/signals.h"
@@ -46,7 +46,7 @@ class Uninherited {
  public:
   void restore() {
     timers_.restore();
-    recall_arrivals();
+    plan_redelivery();
     program().used_before = used_;
     process().raised = raised_;
     process().reaps_automatically = reaps_automatically_;
@@ -67,7 +67,7 @@ bool clone_into(Checkpoint& checkpoint) {
     park();
     state.restore();
     revive_threads();
-    deliver_arrivals();
+    start_redelivery();
   } else {
     thaw_other_threads();
   }
@@ -123,7 +123,7 @@ void park() {
 
 long take_checkpoint() {
   AHEAD_PASS(await_verdict());
-  if (await_gift()) return 0;
+  if (await_checkpoint_from_parent()) return 0;
   stop_glances();
   if (program().borrowed_count > 0 && could_be_cloned()) {
     borrow_local_files();

@@ -91,7 +91,7 @@ std::optional<Key> kernel_state(int program_fd) {
       touches_outside() || mine.descriptor_end > kFirstHiddenFd || has_unknown_descriptors())
     return std::nullopt;
   Digest digest;
-  digest.add(mine.oddity, mine.umask, mine.ignored);
+  digest.add(mine.untracked_state_tag, mine.umask, mine.ignored);
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     if (!add_descriptor(fd, fd == program_fd, digest)) return std::nullopt;
   }

@@ -4,7 +4,7 @@
 
 #include <bit>
 
-#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 
 namespace ahead::run {
@@ -52,7 +52,7 @@ void PendingSignals::save(bool with_shared) {
 
 void PendingSignals::restore() {
   for (Saved& saved : std::span(saved_, count_)) {
-    if (from_outside(saved.info, saved_as_)) continue;  // see arrivals.h
+    if (from_outside(saved.info, saved_as_)) continue;  // see signal_log.h
     if (names_sender(saved.info)) saved.info.si_pid = program().real_pid;
     queue_signal(saved.info, saved.for_thread);
   }

@@ -1,9 +1,9 @@
 #include "run/runtime/checkpoint/restart.h"
 
 #include "run/runtime/checkpoint/checkpoint.h"
-#include "run/runtime/checkpoint/cradle.h"
 #include "run/runtime/checkpoint/kernel_state.h"
 #include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/checkpoint/zygote.h"
 #include "run/state/handoff.h"
 
 namespace ahead::run {
@@ -49,19 +49,19 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
 
   launch.again = {own_usage(), process().raised, process().reaps_automatically};
   Checkpoint* checkpoint;
-  Cradle* found;
+  Zygote* found;
   job().bulk.touch_next(sizeof(Handoff) + strings.size() + kKiB);
   {
     const JobLock lock;
     checkpoint = reserve_checkpoint(actor(), strings.size() + 4 * kKiB);
     if (!checkpoint) return;
-    found = find_cradle(*state);
-    use_cradle(*checkpoint, found ? *found : add_cradle(*state, 2 * kProcessCost),
+    found = find_zygote(*state);
+    use_zygote(*checkpoint, found ? *found : add_zygote(*state, 2 * kProcessCost),
                reserve_handoff(launch, strings));
   }
   checkpoint->start->argument_count = stack.top[0];
   fill_handoff(*checkpoint->start, launch, strings);
-  if (found || fork_cradle(*checkpoint->cradle, start_again)) return;
+  if (found || fork_zygote(*checkpoint->zygote, start_again)) return;
   const JobLock lock;
   actor().remove_checkpoint(*checkpoint);
 }

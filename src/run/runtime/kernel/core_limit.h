@@ -1,6 +1,6 @@
 // A core file is output, and some crashes cannot be caught: a stack overflow, or a fault while its
 // signal is blocked. So the kernel's limit allows no core file until a crash has been confirmed,
-// and the program's limit is kept in its Lineage.
+// and the program's limit is kept in its ExecPersistentState.
 #pragma once
 
 #include <sys/resource.h>

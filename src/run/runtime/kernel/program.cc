@@ -9,13 +9,15 @@
 
 namespace ahead::run {
 
-void Lineage::start_afresh() {
+void ExecPersistentState::start_afresh() {
   took_local_locks = has_interval_timers = leads_session = false;
   children = used_before = {};
-  std::ranges::fill(arrivals_taken, 0);
+  std::ranges::fill(signals_taken, 0);
 }
 
-void Lineage::note_oddity() { oddity = ++job().oddities; }
+void ExecPersistentState::note_untracked_state() {
+  untracked_state_tag = ++job().untracked_state_tags;
+}
 
 void map_job_memory() {
   constexpr size_t kMostMapped = 16 * kMiB;

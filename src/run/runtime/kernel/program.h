@@ -75,12 +75,12 @@ struct Interest {
 };
 
 // What lasts through execve.
-struct Lineage {
+struct ExecPersistentState {
   // What fork does not pass on.
   void start_afresh();
   // After a call that may have changed something that the kernel keeps for the process, and that
-  // cradle/kernel_state.h does not ask for.
-  void note_oddity();
+  // zygote/kernel_state.h does not ask for.
+  void note_untracked_state();
 
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
   mode_t umask = 0;
@@ -90,7 +90,7 @@ struct Lineage {
   bool has_borrowed = false;     // so a reminder of its loans may come, even after execve
   bool touches_outside = false;  // outsiders can tell when its descriptors close
   uint64_t ignored = 0;          // signals
-  uint64_t oddity = 0;
+  uint64_t untracked_state_tag = 0;
   uint64_t last_twins = 0;  // see Descriptor
   FileId kept_file;         // see files/borrowed.h
   SharedFile executable;
@@ -98,11 +98,11 @@ struct Lineage {
 
   std::optional<uint64_t> size_limit;  // see calls/limits.h
   rusage children{};
-  rusage used_before{};                   // by the real processes whose place it took in rollbacks
-  int arrivals_taken[kMaxArrivals] = {};  // see core/arrivals.h
+  rusage used_before{};                    // by the real processes whose place it took in rollbacks
+  int signals_taken[kSignalLogSize] = {};  // see core/signal_log.h
 };
 
-struct Program : Lineage {
+struct Program : ExecPersistentState {
   static constexpr int kSegmentFds = kHiddenFdEnd - kFirstSegmentFd;
 
   bool is_threaded() const { return threads.first() != threads.last(); }

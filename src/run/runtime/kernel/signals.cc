@@ -2,7 +2,7 @@
 
 #include <sys/wait.h>
 
-#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/core_limit.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/waiting.h"
@@ -35,9 +35,9 @@ uint64_t caught_by_default() { return kDumpCore | program().endings_caught; }
 bool is_default(const SignalAction& action) { return action.handler == nullptr; }
 bool is_ignored(const SignalAction& action) { return action.handler == reinterpret_cast<void*>(1); }
 
-Arrival::Met how_met(int signal) {
-  return is_default(program().actions[signal]) ? Arrival::Met::by_default
-                                               : Arrival::Met::by_handler;
+LoggedSignal::Met how_met(int signal) {
+  return is_default(program().actions[signal]) ? LoggedSignal::Met::by_default
+                                               : LoggedSignal::Met::by_handler;
 }
 
 long install_action(int signal, const SignalAction* action, SignalAction* old = nullptr) {
@@ -66,7 +66,7 @@ void die_of(int signal) {
     retry_on_restart([] { return enter_real_cwd(); });
     allow_core_file();
   }
-  bequeath_all_mutexes();
+  release_all_robust_mutexes();
   const SignalAction none{};
   install_action(signal, &none);
   sys(SYS_tgkill, program().real_pid, thread().real_tid, signal);
@@ -80,7 +80,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
     me.in_hand = nullptr;
     return;
   }
-  log_arrival(*info, how_met(signal));
+  log_signal(*info, how_met(signal));
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   me.interrupted = true;
   me.restarts = me.program->actions[signal].flags & SA_RESTART;
@@ -103,7 +103,7 @@ extern "C" [[gnu::used]] void end_sleep(Frame* frame) {
 // Returns the program's handler, or null if there is none to run.
 extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
-  log_arrival(*info, how_met(signal));
+  log_signal(*info, how_met(signal));
   enter_runtime(*frame);
   if (permit_store(signal, *info)) {
     leave_runtime();
@@ -171,7 +171,7 @@ bool receive_signal(int signal, siginfo_t& info) {
       });
     });
   } else if (from_outside(info, program().real_pid)) {
-    if (!take_arrival(info)) return false;
+    if (!take_logged_signal(info)) return false;
     const JobLock lock;
 
     if (const Process* sender =
@@ -236,7 +236,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
     }
   }
   if (old) *old = before;
-  if (action) repay_arrivals(0);
+  if (action) redeliver_signals(0);
   return 0;
 }
 

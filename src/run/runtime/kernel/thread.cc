@@ -7,7 +7,7 @@
 
 #include <climits>
 
-#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/program.h"
 #include "run/runtime/kernel/signals.h"
@@ -104,7 +104,7 @@ extern "C" [[gnu::used]] void on_freeze(int, siginfo_t*, Frame* frame) {
   if (!me.inside) hide_interruption(*frame);
 
   // Or the clone would log it a second time.
-  if (me.awaited && me.awaited->si_signo) log_arrival(*me.awaited, Arrival::Met::by_waiting);
+  if (me.awaited && me.awaited->si_signo) log_signal(*me.awaited, LoggedSignal::Met::by_waiting);
   me.frozen.frame = frame;
   save_kernel_state(me);
   me.frozen.signals.save(false);

@@ -3,8 +3,8 @@
 #include <linux/futex.h>
 #include <poll.h>
 
-#include "run/runtime/checkpoint/arrivals.h"
 #include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/mm/borrowed.h"
 
@@ -198,7 +198,7 @@ long sleep_in(const Words& call, siginfo_t* taken) {
     set_signal_mask(program_mask());
     const long result = guarded_syscall(&call);
     set_signal_mask(kAllSignals);
-    if (taken && result > 0) log_arrival(*taken, Arrival::Met::by_waiting);
+    if (taken && result > 0) log_signal(*taken, LoggedSignal::Met::by_waiting);
     thread().awaited = nullptr;
     if (result != -EINTR || thread().interrupted) return result;
   }

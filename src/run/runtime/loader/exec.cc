@@ -22,7 +22,7 @@ constexpr int kMaxInterpreters = 4;
 // Calls `move(address, bytes)` for each thing that is handed over, so that sizing, writing and
 // reading agree. A length comes before what it measures.
 void handed_over(Program& mine, Launch& launch, auto move) {
-  move(static_cast<Lineage*>(&mine), sizeof(Lineage));
+  move(static_cast<ExecPersistentState*>(&mine), sizeof(ExecPersistentState));
   move(&launch.program_fd, sizeof launch.program_fd);
   move(&launch.signal_mask, sizeof launch.signal_mask);
   move(&launch.again, sizeof launch.again);
@@ -199,7 +199,7 @@ bool receive_handoff(Launch& launch) {
   {
     const JobLock lock;
     discard(me.handoff);
-    job().processes.wean(me);
+    job().processes.end_vfork(me);
     me.is_copy_of_parent = false;
     release_mappings();
     release_loans();

@@ -1,8 +1,8 @@
 // Where the runtime starts, in place of every program of a job.
 #include <sys/mman.h>
 
-#include "run/runtime/checkpoint/arrivals.h"
 #include "run/runtime/checkpoint/restart.h"
+#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/loader/first.h"
@@ -61,8 +61,8 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
   enter_runtime(frame);
   if (!continues) start_first_program(stack);
   if (again) {
-    recall_arrivals();
-    deliver_arrivals();
+    plan_redelivery();
+    start_redelivery();
   }
   checkpoint_before_loading(launch, stack);
   load_and_enter(launch, stack);

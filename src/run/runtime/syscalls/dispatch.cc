@@ -39,7 +39,7 @@ bool only_copies_still(const Words& call) {
 long follow_rule(const Words& call) {
   if (call.number == kInsideJobCall) return 0;
   const Rule* rule = rule_for(call.number);
-  if (!rule) program().note_oddity();
+  if (!rule) program().note_untracked_state();
   if (!rule) return call.number >= kFirstX32Call ? -ENOSYS : pass(call, "", "another system call");
   if (rule->handle) return rule->handle(call);
   if (rule->treatment == refused) return -ENOSYS;

@@ -59,7 +59,7 @@ long lock_shared(const Words& call, Word& word, bool waits, clockid_t clock) {
   }
 }
 
-void bequeath(const Thread& owner) {
+void release_robust_mutexes(const Thread& owner) {
   const robust_list_head* head = nullptr;
   size_t bytes;
   if (owner.tid == owner.real_tid || sys(SYS_get_robust_list, owner.real_tid, &head, &bytes) < 0 ||
@@ -100,12 +100,12 @@ long sys_futex(const Words& call) {
   return lock_shared(call, *word, waits, by_date ? CLOCK_REALTIME : CLOCK_MONOTONIC);
 }
 
-void bequeath_own_mutexes() { bequeath(thread()); }
+void release_own_robust_mutexes() { release_robust_mutexes(thread()); }
 
 // The others may run on for a moment, but cannot make a call.
-void bequeath_all_mutexes() {
+void release_all_robust_mutexes() {
   if (!program().had_shared_memory || program().borrows_memory) return;
-  for (const Thread& one : program().threads) bequeath(one);
+  for (const Thread& one : program().threads) release_robust_mutexes(one);
 }
 
 }  // namespace ahead::run

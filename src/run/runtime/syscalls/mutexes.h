@@ -16,7 +16,7 @@ long sys_futex(const Words& call);
 
 // Each writes the kernel's id into the robust mutexes that are held by those about to end: this
 // thread, or all.
-void bequeath_own_mutexes();
-void bequeath_all_mutexes();
+void release_own_robust_mutexes();
+void release_all_robust_mutexes();
 
 }  // namespace ahead::run

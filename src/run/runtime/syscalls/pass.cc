@@ -6,7 +6,7 @@
 #include <sys/socket.h>
 
 #include <linux/magic.h>
-#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/mm/borrowed.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
@@ -167,7 +167,7 @@ long pass_at_once(const Words& call, std::string_view roles) {
 }
 
 long take_input(const Words& call, const char* reason, bool nonblocking) {
-  AHEAD_PASS(repay_all_arrivals());
+  AHEAD_PASS(redeliver_all_signals());
   if ((!is_committed() || program().is_threaded()) && !is_too_short(call)) {
     AHEAD_PASS(await_input(static_cast<int>(call.arguments[0]), nonblocking));
   }

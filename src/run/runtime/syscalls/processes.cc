@@ -5,13 +5,13 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
-#include "run/runtime/checkpoint/arrivals.h"
 #include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/signals.h"
 
-#include "run/runtime/checkpoint/gift.h"
+#include "run/runtime/checkpoint/child_checkpoint.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
@@ -44,7 +44,7 @@ long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* c
   return tid;
 }
 
-long bear_child(bool borrows_memory, Process*& child, auto then) {
+long add_child(bool borrows_memory, Process*& child, auto then) {
   int tries = 0;
   bool wants_checkpoint = false;
   return retry_until_ready([&]() -> long {
@@ -60,7 +60,7 @@ long bear_child(bool borrows_memory, Process*& child, auto then) {
     if (wants_checkpoint) return need_nothing();
     for (int fd = 0; fd < program().descriptor_end; fd++)
       share_description(program().descriptors[fd]);
-    child = &job().processes.bear(process(), actor());
+    child = &job().processes.create_child(process(), actor());
     child->being_born = true;
     child->spawning = child->holds_up_cuts = borrows_memory;
     processes.spawning += borrows_memory;
@@ -79,20 +79,21 @@ long finish_birth(Process& child, long real_pid) {
   Processes& processes = job().processes;
   child.being_born = false;
   processes.name(child);
-  processes.wean(child);
-  if (real_pid < 0) processes.stillborn(child);
+  processes.end_vfork(child);
+  if (real_pid < 0) processes.fork_failed(child);
   return real_pid < 0 ? real_pid : child.pid;
 }
 
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child = nullptr;
   AHEAD_PASS(share_mappings());
-  Checkpoint* gift;
-  const uint64_t bytes = process().gifts_due ? footprint().bytes : kUnmeasured;
-  AHEAD_PASS(bear_child(false, child, [&] { gift = promise_gift(*child, bytes); }));
+  Checkpoint* checkpoint;
+  const uint64_t bytes = process().child_checkpoints_due ? footprint().bytes : kUnmeasured;
+  AHEAD_PASS(
+      add_child(false, child, [&] { checkpoint = reserve_child_checkpoint(*child, bytes); }));
   const long pid =
       sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
-  const bool starts_again = pid > 0 && gift && make_gift(*gift);
+  const bool starts_again = pid > 0 && checkpoint && fork_child_checkpoint(*checkpoint);
   if (pid != 0 && !starts_again) return finish_birth(*child, pid);
   Program& mine = program();
   mine.process = mine.actor = child;
@@ -105,8 +106,8 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   thread().clear_tid = flags & CLONE_CHILD_CLEARTID ? child_tid : nullptr;
   if (starts_again) {
     sys(SYS_set_tid_address, thread().clear_tid);
-    recall_arrivals();
-    deliver_arrivals();
+    plan_redelivery();
+    start_redelivery();
   }
   if (flags & CLONE_CHILD_SETTID) give(child_tid, child->pid);
   if (stack) (*thread().frame)[REG_RSP] = as_word(stack);
@@ -142,7 +143,7 @@ long spawn_child(void* stack) {
   AHEAD_PASS(prepare_to_spawn());
   if (!lend_thread()) return -ENOMEM;
   stop_glances();
-  AHEAD_PASS(bear_child(true, child, [] {}));
+  AHEAD_PASS(add_child(true, child, [] {}));
   Thread& borrower = *lend_thread();
   borrower.program->process = child;
   // The child will overwrite our frame, which is below the program's stack pointer.
@@ -185,10 +186,10 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
 }
 
 long sys_exit_group(int status) {
-  AHEAD_PASS(repay_all_arrivals());
+  AHEAD_PASS(redeliver_all_signals());
   stop_glances();
   if (process().speculative()) keep_pending_signals();
-  bequeath_all_mutexes();
+  release_all_robust_mutexes();
   // The parent can be told at once, unless it may expect the kernel to have closed something.
   if (!touches_outside()) {
     const rusage usage = own_usage();
@@ -206,7 +207,7 @@ long sys_exit_group(int status) {
 
 long sys_exit(int status) {
   if (!program().is_threaded()) return sys_exit_group(status);
-  bequeath_own_mutexes();
+  release_own_robust_mutexes();
   end_this_thread();
   leave_runtime();
   return sys(SYS_exit, status);
@@ -257,7 +258,7 @@ long sys_prctl(const Words& call) {
     case PR_CAPBSET_READ:
       return call_now(call);
     default:
-      program().note_oddity();
+      program().note_untracked_state();
       return call_now(call);
   }
 }

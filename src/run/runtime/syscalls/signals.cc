@@ -2,7 +2,7 @@
 
 #include <sys/signalfd.h>
 #include <sys/wait.h>
-#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/borrowed.h"
 #include "run/runtime/mm/guarded.h"
@@ -30,7 +30,7 @@ long take_pending(uint64_t wanted, siginfo_t& got) {
   const timespec at_once{};
   const JobLock lock;
   const long signal = sys(SYS_rt_sigtimedwait, &wanted, &got, &at_once, sizeof wanted);
-  if (signal > 0) log_arrival(got, Arrival::Met::by_waiting);
+  if (signal > 0) log_signal(got, LoggedSignal::Met::by_waiting);
   return signal;
 }
 
@@ -105,7 +105,7 @@ long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size
 }
 
 long sys_rt_sigpending(uint64_t* set) {
-  repay_arrivals(0);
+  redeliver_signals(0);
   AHEAD_PASS(sys(SYS_rt_sigpending, set, 8));
   *set &= program_mask() & ~kReservedSignals;
   return 0;
@@ -116,7 +116,7 @@ long sys_rt_sigsuspend(const uint64_t* mask) { return sys_ppoll(nullptr, 0, null
 long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout) {
   if (!readable(set)) return -EFAULT;
   const uint64_t wanted = *set & ~kReservedSignals;
-  repay_arrivals(wanted);
+  redeliver_signals(wanted);
   siginfo_t got;
   long signal = take_pending(wanted, got);
   if (signal == -EAGAIN)

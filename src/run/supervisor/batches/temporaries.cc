@@ -29,17 +29,17 @@ std::unordered_set<Ino> made_and_removed(const std::vector<Claim>& claims) {
 }
 
 // Those that have ended, as have all that they begot in the stretch.
-std::unordered_set<const Process*> extinct_lines(const Stretch& stretch) {
-  std::unordered_set<const Process*> extinct;
+std::unordered_set<const Process*> exited_subtrees(const Stretch& stretch) {
+  std::unordered_set<const Process*> exited;
   std::vector<const Birth*> births;
   for_each_record(*stretch.after, *stretch.cut, [&](Record& record) {
-    if (record.as<Exit>()) extinct.insert(record.process);
+    if (record.as<Exit>()) exited.insert(record.process);
     if (const Birth* birth = record.as<Birth>()) births.push_back(birth);
   });
   for (auto birth = births.rbegin(); birth != births.rend(); ++birth) {
-    if (!extinct.contains((*birth)->child)) extinct.erase((*birth)->process);
+    if (!exited.contains((*birth)->child)) exited.erase((*birth)->process);
   }
-  return extinct;
+  return exited;
 }
 
 }  // namespace
@@ -49,9 +49,9 @@ std::unordered_set<Ino> dead_temporaries(const Stretch& stretch, const std::vect
   if (stretch.after->as<Cut>()->mid_spawn) return {};
   std::unordered_set<Ino> files = made_and_removed(claims);
   if (files.empty()) return files;
-  const std::unordered_set<const Process*> extinct = extinct_lines(stretch);
+  const std::unordered_set<const Process*> exited = exited_subtrees(stretch);
   for (const Claim& claim : claims) {
-    if (extinct.contains(claim.process)) continue;
+    if (exited.contains(claim.process)) continue;
     if (claim.change) {
       files.erase(claim.change->mutation.ino);
     } else {

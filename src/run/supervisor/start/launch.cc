@@ -141,7 +141,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   // The new process needs the lock first thing, and so finds itself named.
   const JobLock lock;
   Record& first_cut = job().journal.cut();
-  Process& first = *(job().first_process = &job().processes.bear_first());
+  Process& first = *(job().first_process = &job().processes.create_first());
   first.group = ::getpgrp();
   const pid_t pid = ::fork();
   if (pid == 0) become_runtime(options.command, limits);

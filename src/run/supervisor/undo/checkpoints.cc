@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "run/supervisor/start/region.h"
-#include "run/supervisor/undo/rescue.h"
+#include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
 namespace {
@@ -20,7 +20,7 @@ void Checkpoints::collect(Time now) {
   const uint64_t bytes_before = job().checkpoint_bytes;
   for (Checkpoint& checkpoint : job().checkpoints) {
     Process& process = *checkpoint.process;
-    const Process* maker = checkpoint.is_gift ? process.parent : &process;
+    const Process* maker = checkpoint.made_by_parent ? process.parent : &process;
     if (checkpoint.is_being_made() && maker && maker->real_pid) continue;
     if (checkpoint.noticed == 0) checkpoint.noticed = now;
     if (&checkpoint == process.checkpoint) {
@@ -35,23 +35,23 @@ void Checkpoints::collect(Time now) {
     if (process.setbacks > 0) process.setbacks--;
     discard(checkpoint);
   }
-  if (std::exchange(job().has_idle_cradles, false)) end_idle_cradles();
+  if (std::exchange(job().has_idle_zygotes, false)) end_idle_zygotes();
   if (short_of_room && job().checkpoint_bytes < bytes_before) job().journal.progress.notify();
 }
 
-void Checkpoints::end_idle_cradles() {
-  std::vector<Cradle*> idle;
-  job().cradles.for_each([&](Cradle& cradle) {
-    if (cradle.users == 0) idle.push_back(&cradle);
+void Checkpoints::end_idle_zygotes() {
+  std::vector<Zygote*> idle;
+  job().zygotes.for_each([&](Zygote& zygote) {
+    if (zygote.users == 0) idle.push_back(&zygote);
   });
-  for (Cradle* cradle : idle) {
-    job().cradles.remove(*cradle);
-    job().checkpoint_bytes -= cradle->cost;
-    if (cradle->pid > 0) {
-      dismiss(cradle->pid);
-      dying_cradles_[cradle->pid] = cradle;
+  for (Zygote* zygote : idle) {
+    job().zygotes.remove(*zygote);
+    job().checkpoint_bytes -= zygote->cost;
+    if (zygote->pid > 0) {
+      dismiss(zygote->pid);
+      dying_zygotes_[zygote->pid] = zygote;
     } else {
-      job().heap.destroy(*cradle);
+      job().heap.destroy(*zygote);
     }
   }
 }
@@ -70,10 +70,10 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   // Whoever killed the clone meant to kill the process.
   if (pid == Checkpoint::kDied) return job().processes.exit(process, SIGKILL);
   job().processes.set_real_pid(process, pid);
-  process.arrivals_owed = 0;
+  process.awaiting_redelivery = 0;
   job().processes.note_group(process);
 
-  if (process.arrived || !process.queued.empty())
+  if (process.signals_logged || !process.queued.empty())
     process.signals_in_checkpoint = pending_signals(pid);
   if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);
   for (; signals; signals &= signals - 1) ::kill(pid, std::countr_zero(signals) + 1);
@@ -91,13 +91,13 @@ std::vector<pid_t> Checkpoints::take_lingering(bool all) {
 }
 
 void Checkpoints::note_death(pid_t pid, bool by_signal) {
-  if (const auto dead = dying_cradles_.extract(pid)) job().heap.destroy(*dead.mapped());
+  if (const auto dead = dying_zygotes_.extract(pid)) job().heap.destroy(*dead.mapped());
   if (dismissed_.erase(pid) || !by_signal) return;
-  job().cradles.for_each([&](Cradle& cradle) {
-    if (cradle.pid == pid) cradle.pid = Checkpoint::kDied;
+  job().zygotes.for_each([&](Zygote& zygote) {
+    if (zygote.pid == pid) zygote.pid = Checkpoint::kDied;
   });
   for (Checkpoint& checkpoint : job().checkpoints) {
-    const bool orphaned = checkpoint.cradle && checkpoint.cradle->pid == Checkpoint::kDied;
+    const bool orphaned = checkpoint.zygote && checkpoint.zygote->pid == Checkpoint::kDied;
     if (checkpoint.pid == pid || (orphaned && checkpoint.pid == 0))
       checkpoint.pid = Checkpoint::kDied;
   }

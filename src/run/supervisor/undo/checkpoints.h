@@ -28,10 +28,10 @@ class Checkpoints {
   std::vector<pid_t> take_lingering(bool all);
 
  private:
-  void end_idle_cradles();
+  void end_idle_zygotes();
 
   std::unordered_set<pid_t> dismissed_;
-  std::unordered_map<pid_t, Cradle*> dying_cradles_;  // each may yet write to its record
+  std::unordered_map<pid_t, Zygote*> dying_zygotes_;  // each may yet write to its record
   std::vector<pid_t> lingering_;
   std::vector<pid_t> doomed_;
 };

@@ -6,8 +6,8 @@
 
 #include "run/state/handoff.h"
 #include "run/supervisor/start/region.h"
-#include "run/supervisor/undo/cradles.h"
-#include "run/supervisor/undo/rescue.h"
+#include "run/supervisor/undo/signal_harvest.h"
+#include "run/supervisor/undo/zygotes.h"
 
 namespace ahead::run {
 namespace {
@@ -61,7 +61,7 @@ class Rollback {
     for (const auto& [process, rewind] : rewinds_) {
       if (rewind.checkpoint) targets.push_back(rewind.checkpoint);
     }
-    clone_from_cradles(targets);
+    clone_from_zygotes(targets);
   }
 
   // A parent that is killed in the middle of a fork may leave a child, whose pid only then appears.
@@ -144,16 +144,16 @@ class Rollback {
   }
 
   std::vector<pid_t> kill_those_alive() {
-    std::unordered_map<Process*, Rescue> rescues;
+    std::unordered_map<Process*, SignalHarvest> harvests;
     std::vector<Process*> alive;
     for (auto& [process, rewind] : rewinds_) {
       if (!rewind.kills() || rewind.killed || !process->real_pid) continue;
       alive.push_back(process);
-      if (rewind.checkpoint) rescues.emplace(process, *process);
+      if (rewind.checkpoint) harvests.emplace(process, *process);
       if (!rewind.checkpoint) ::kill(process->real_pid, SIGKILL);
       rewind.killed = true;
     }
-    for (auto& [process, rescue] : rescues) rewinds_[process].signals = rescue.finish();
+    for (auto& [process, harvest] : harvests) rewinds_[process].signals = harvest.finish();
     std::vector<pid_t> dying;
     for (Process* process : alive) {
       dying.push_back(process->real_pid);

@@ -1,4 +1,4 @@
-#include "run/runtime/checkpoint/cradle.h"
+#include "run/runtime/checkpoint/zygote.h"
 
 #include <linux/futex.h>
 
@@ -37,37 +37,37 @@ class GroupSignals {
   siginfo_t kept_[128];
 };
 
-void finish_one(Cradle& cradle) {
-  if (--cradle.asked == 0) sys(SYS_futex, &cradle.asked, FUTEX_WAKE, 1);
+void finish_one(Zygote& zygote) {
+  if (--zygote.asked == 0) sys(SYS_futex, &zygote.asked, FUTEX_WAKE, 1);
 }
 
-void make_wanted_clones(Cradle& cradle, GroupSignals& signals, void (*resume)(Handoff&)) {
+void make_wanted_clones(Zygote& zygote, GroupSignals& signals, void (*resume)(Handoff&)) {
   for (Checkpoint& checkpoint : job().checkpoints) {
-    if (checkpoint.cradle != &cradle || !checkpoint.wanted) continue;
+    if (checkpoint.zygote != &zygote || !checkpoint.wanted) continue;
     program().process = program().actor = checkpoint.process;
-    cradle.asked++;
+    zygote.asked++;
     const long pid = clone_for(checkpoint.pid);
     if (pid > 0) continue;
     if (pid == 0) signals.queue();
-    finish_one(cradle);
+    finish_one(zygote);
     if (pid < 0) continue;
     park();
     resume(*process().handoff);
   }
-  finish_one(cradle);
+  finish_one(zygote);
 }
 
-[[noreturn]] void serve(Cradle& cradle, void (*resume)(Handoff&)) {
+[[noreturn]] void serve(Zygote& zygote, void (*resume)(Handoff&)) {
   end_with_supervisor();
   for (GroupSignals signals;;) {
     siginfo_t info;
     const long signal = sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals);
     if (signal == kWakeSignal) {
-      if (cradle.asked) make_wanted_clones(cradle, signals, resume);
+      if (zygote.asked) make_wanted_clones(zygote, signals, resume);
     } else if (signal == SIGCONT) {
       signals.withdraw_stops();
     } else if (signal > 0) {
-      cradle.retired = true;
+      zygote.retired = true;
       signals.add(info);
     }
   }
@@ -75,28 +75,28 @@ void make_wanted_clones(Cradle& cradle, GroupSignals& signals, void (*resume)(Ha
 
 }  // namespace
 
-Cradle* find_cradle(Key state) {
-  const auto is_open = [](const Cradle& cradle) { return cradle.pid > 0 && !cradle.retired; };
-  return job().cradles.find(state, is_open);
+Zygote* find_zygote(Key state) {
+  const auto is_open = [](const Zygote& zygote) { return zygote.pid > 0 && !zygote.retired; };
+  return job().zygotes.find(state, is_open);
 }
 
-Cradle& add_cradle(Key state, uint64_t cost) {
-  Cradle& made = job().heap.make<Cradle>();
-  job().cradles.add(state, made);
+Zygote& add_zygote(Key state, uint64_t cost) {
+  Zygote& made = job().heap.make<Zygote>();
+  job().zygotes.add(state, made);
   job().checkpoint_bytes += made.cost = cost;
   return made;
 }
 
-void use_cradle(Checkpoint& checkpoint, Cradle& cradle, Handoff& start) {
-  checkpoint.cradle = &cradle;
+void use_zygote(Checkpoint& checkpoint, Zygote& zygote, Handoff& start) {
+  checkpoint.zygote = &zygote;
   checkpoint.start = &start;
-  cradle.users++;
-  job().statistics.forks_spared += cradle.pid > 0;
+  zygote.users++;
+  job().statistics.forks_spared += zygote.pid > 0;
 }
 
-bool fork_cradle(Cradle& cradle, void (*resume)(Handoff&)) {
-  const long pid = clone_for(cradle.pid);
-  if (pid == 0) serve(cradle, resume);
+bool fork_zygote(Zygote& zygote, void (*resume)(Handoff&)) {
+  const long pid = clone_for(zygote.pid);
+  if (pid == 0) serve(zygote, resume);
   return pid > 0;
 }
 

@@ -1,4 +1,4 @@
-#include "run/runtime/checkpoint/gift.h"
+#include "run/runtime/checkpoint/child_checkpoint.h"
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/waiting.h"
@@ -7,7 +7,7 @@ namespace ahead::run {
 namespace {
 
 // A larger parent would be kept too long from its next child.
-constexpr uint64_t kLargestGiver = 16 * kMiB;
+constexpr uint64_t kLargestParent = 16 * kMiB;
 constexpr Time kLongestWait = kMillisecond;
 
 // A bare fork copies all that matters of it, and outsiders cannot tell that a clone lives.
@@ -18,26 +18,26 @@ bool is_plain() {
 
 }  // namespace
 
-Checkpoint* promise_gift(Process& child, uint64_t bytes) {
-  uint8_t& due = process().gifts_due;
+Checkpoint* reserve_child_checkpoint(Process& child, uint64_t bytes) {
+  uint8_t& due = process().child_checkpoints_due;
   child.is_copy_of_parent = true;
-  child.gifts_due = due;
+  child.child_checkpoints_due = due;
   if (due == 0 || !job().has_spare_cores || !is_plain()) return nullptr;
   due--;
 
-  Checkpoint* gift =
-      bytes <= kLargestGiver ? reserve_checkpoint(child, bytes + kProcessCost) : nullptr;
-  if (gift) gift->is_gift = true;
-  return gift;
+  Checkpoint* checkpoint =
+      bytes <= kLargestParent ? reserve_checkpoint(child, bytes + kProcessCost) : nullptr;
+  if (checkpoint) checkpoint->made_by_parent = true;
+  return checkpoint;
 }
 
-bool make_gift(Checkpoint& gift) {
-  Process& child = *gift.process;
+bool fork_child_checkpoint(Checkpoint& checkpoint) {
+  Process& child = *checkpoint.process;
   const bool reaps_automatically = process().reaps_automatically;
-  const long pid = clone_for(gift.pid);
+  const long pid = clone_for(checkpoint.pid);
   if (pid < 0) {
     const JobLock lock;
-    child.remove_checkpoint(gift);
+    child.remove_checkpoint(checkpoint);
   }
   if (pid != 0) return false;
   program().process = program().actor = &child;
@@ -47,10 +47,10 @@ bool make_gift(Checkpoint& gift) {
   return true;
 }
 
-bool await_gift() {
+bool await_checkpoint_from_parent() {
   const auto is_on_its_way = [] {
     const Checkpoint* newest = __atomic_load_n(&actor().checkpoint, __ATOMIC_RELAXED);
-    return newest && newest->is_gift && newest->awaits_fork();
+    return newest && newest->made_by_parent && newest->awaits_fork();
   };
   if (!actor().is_copy_of_parent) return false;
   for (const Time start = read_clock(); is_on_its_way() && read_clock() - start < kLongestWait;)

@@ -1,4 +1,4 @@
-#include "run/runtime/checkpoint/arrivals.h"
+#include "run/runtime/checkpoint/signal_log.h"
 
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/waiting.h"
@@ -6,7 +6,7 @@
 namespace ahead::run {
 namespace {
 
-size_t slot_of(int serial) { return static_cast<unsigned>(serial) % kMaxArrivals; }
+size_t slot_of(int serial) { return static_cast<unsigned>(serial) % kSignalLogSize; }
 
 bool merges_with_pending(int signal) {
   uint64_t pending = 0;
@@ -35,50 +35,50 @@ void queue_signal(const siginfo_t& info, bool for_thread) {
 }
 
 // A rollback may come between any two of these stores, and goes by the serial in the log.
-void log_arrival(siginfo_t& info, Arrival::Met met) {
+void log_signal(siginfo_t& info, LoggedSignal::Met met) {
   if (info.si_errno == 0 && from_outside(info, program().real_pid)) {
-    const int serial = info.si_errno = ++process().arrived;
-    Arrival& arrival = process().arrivals[slot_of(serial)];
-    arrival = {.signal = static_cast<uint8_t>(info.si_signo),
-               .met = met,
-               .code = static_cast<int16_t>(info.si_code),
-               .sender = info.si_pid,
-               .user = info.si_uid,
-               .value = info.si_ptr};
-    __atomic_store_n(&arrival.serial, serial, __ATOMIC_RELEASE);
+    const int serial = info.si_errno = ++process().signals_logged;
+    LoggedSignal& logged = process().signal_log[slot_of(serial)];
+    logged = {.signal = static_cast<uint8_t>(info.si_signo),
+              .met = met,
+              .code = static_cast<int16_t>(info.si_code),
+              .sender = info.si_pid,
+              .user = info.si_uid,
+              .value = info.si_ptr};
+    __atomic_store_n(&logged.serial, serial, __ATOMIC_RELEASE);
   }
   std::atomic_signal_fence(std::memory_order_release);
   thread().in_hand = nullptr;
 }
 
-bool take_arrival(siginfo_t& info) {
+bool take_logged_signal(siginfo_t& info) {
   const int serial = std::exchange(info.si_errno, 0);
   if (serial == 0) return true;
-  int& taken = program().arrivals_taken[slot_of(serial)];
+  int& taken = program().signals_taken[slot_of(serial)];
   if (taken == serial) return false;
   taken = std::max(taken, serial);
   // No rollback may go further back than the log does.
-  if (serial % (kMaxArrivals / 2) == 0)
+  if (serial % (kSignalLogSize / 2) == 0)
     retry_on_restart([] { return wait_until_committed("many signals"); });
   return true;
 }
 
-void recall_arrivals() {
+void plan_redelivery() {
   Program& mine = program();
-  process().arrivals_owed = 0;
-  process().owed_since = read_clock();
-  for (size_t slot = 0; slot < kMaxArrivals; slot++) {
-    const Arrival& arrival = process().arrivals[slot];
-    if (arrival.serial <= mine.arrivals_taken[slot]) continue;
-    process().arrivals_owed |= 1u << slot;
-    drop_copy(arrival.signal);
+  process().awaiting_redelivery = 0;
+  process().redelivery_planned_at = read_clock();
+  for (size_t slot = 0; slot < kSignalLogSize; slot++) {
+    const LoggedSignal& logged = process().signal_log[slot];
+    if (logged.serial <= mine.signals_taken[slot]) continue;
+    process().awaiting_redelivery |= 1u << slot;
+    drop_copy(logged.signal);
   }
   const JobLock lock;
   for (const QueuedSignal& queued : process().queued) drop_copy(queued.info.si_signo);
 }
 
-void deliver_arrivals() {
-  repay_arrivals(0);
+void start_redelivery() {
+  redeliver_signals(0);
   const JobLock lock;
   for (QueuedSignal& queued : process().queued) {
     queue_signal(queued.info, false);
@@ -98,29 +98,29 @@ void keep_pending_signals() {
     process().keep_queued(info);
 }
 
-void repay_arrivals(uint64_t awaited) {
+void redeliver_signals(uint64_t awaited) {
   Program& mine = program();
-  std::atomic<uint32_t>& owed = process().arrivals_owed;
-  for (size_t age = 1; age <= kMaxArrivals && owed; age++) {
-    const size_t slot = (process().arrived + age) % kMaxArrivals;
-    const Arrival& arrival = process().arrivals[slot];
-    if (!(owed & 1u << slot)) continue;
-    const uint64_t bit = bit_of(arrival.signal);
-    const bool ready = arrival.met == Arrival::Met::by_default ||
-                       mine.actions[arrival.signal].handler || awaited & bit ||
-                       (arrival.met == Arrival::Met::by_waiting && program_mask() & bit);
-    if (!ready || !(owed.fetch_and(~(1u << slot)) & 1u << slot)) continue;
-    if (merges_with_pending(arrival.signal)) {
-      mine.arrivals_taken[slot] = arrival.serial;
+  std::atomic<uint32_t>& awaiting = process().awaiting_redelivery;
+  for (size_t age = 1; age <= kSignalLogSize && awaiting; age++) {
+    const size_t slot = (process().signals_logged + age) % kSignalLogSize;
+    const LoggedSignal& logged = process().signal_log[slot];
+    if (!(awaiting & 1u << slot)) continue;
+    const uint64_t bit = bit_of(logged.signal);
+    const bool ready = logged.met == LoggedSignal::Met::by_default ||
+                       mine.actions[logged.signal].handler || awaited & bit ||
+                       (logged.met == LoggedSignal::Met::by_waiting && program_mask() & bit);
+    if (!ready || !(awaiting.fetch_and(~(1u << slot)) & 1u << slot)) continue;
+    if (merges_with_pending(logged.signal)) {
+      mine.signals_taken[slot] = logged.serial;
       continue;
     }
-    queue_signal(arrival.describe(), false);
+    queue_signal(logged.describe(), false);
   }
 }
 
-long repay_all_arrivals() {
-  if (!process().arrivals_owed) return 0;
-  repay_arrivals(kAllSignals);
+long redeliver_all_signals() {
+  if (!process().awaiting_redelivery) return 0;
+  redeliver_signals(kAllSignals);
   return kRestart;
 }
 

@@ -12,22 +12,23 @@ namespace ahead::run {
 void queue_signal(const siginfo_t& info, bool for_thread);
 
 // Needs no lock.
-void log_arrival(siginfo_t& info, Arrival::Met met);
+void log_signal(siginfo_t& info, LoggedSignal::Met met);
 // False if it has been taken already.
-bool take_arrival(siginfo_t& info);
+bool take_logged_signal(siginfo_t& info);
 
 // Before exit, which may be undone.
 void keep_pending_signals();
 
-// In a checkpoint that has been resumed: what was logged and has not been taken is owed.
-void recall_arrivals();
+// In a checkpoint that has been resumed: what was logged and has not been taken is to be delivered
+// again.
+void plan_redelivery();
 // After that, once it has its threads again.
-void deliver_arrivals();
+void start_redelivery();
 // Delivers those that the program is ready for again: it has a handler for them, or blocks them if
 // it waited for them before, or they are `awaited` now.
-void repay_arrivals(uint64_t awaited);
+void redeliver_signals(uint64_t awaited);
 // Before input is taken, which may have been sent after them, and before exit. kRestart if there
-// were any. The supervisor sends those that a program leaves owed for long without doing either.
-long repay_all_arrivals();
+// were any. The supervisor sends those that a program leaves waiting for long without doing either.
+long redeliver_all_signals();
 
 }  // namespace ahead::run

@@ -8,9 +8,9 @@ namespace ahead::run {
 
 // Kills a process that is to be rolled back, and keeps its signals from outside. They are read as
 // its tracer once it has begun to exit, when no more can come. Needs the job's lock.
-class Rescue {
+class SignalHarvest {
  public:
-  explicit Rescue(Process& process);
+  explicit SignalHarvest(Process& process);
   // Leaves them in Process::queued, and returns those to be sent plainly instead: SIGSTOP too if it
   // was stopped, since the reaper's news of that may be behind.
   uint64_t finish();
@@ -28,7 +28,8 @@ class Rescue {
 
 // Those that wait for a real process as a whole.
 uint64_t pending_signals(pid_t pid);
-// Sends what processes have long been owed, and are still not ready for. Needs the job's lock.
+// Sends what has long awaited redelivery, and processes are still not ready for. Needs the job's
+// lock.
 void send_overdue_signals(Time now);
 
 }  // namespace ahead::run

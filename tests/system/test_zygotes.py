@@ -52,7 +52,7 @@ print([child.wait() for child in [subprocess.Popen(["grep", "-q", "stale", "head
     assert stale.heal().output == f"[{-signal.SIGUSR1}, {-signal.SIGUSR1}]\n"
 
 
-def test_signals_that_reach_a_cradle_too_come_once_each(lab):
+def test_signals_that_reach_a_zygote_too_come_once_each(lab):
     queued = signal.SIGRTMIN + 2
     child = f"""import signal; value = open("header").read().strip()
 taken = [signal.sigwaitinfo([{queued}]) for _ in "ab"]

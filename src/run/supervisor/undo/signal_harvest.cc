@@ -1,4 +1,4 @@
-#include "run/supervisor/undo/rescue.h"
+#include "run/supervisor/undo/signal_harvest.h"
 
 #include <sys/ptrace.h>
 #include <sys/user.h>
@@ -15,7 +15,7 @@ namespace ahead::run {
 namespace {
 
 // Time enough for a program to get back to where it set its handler.
-constexpr Time kLongestOwed = 5 * kSecond;
+constexpr Time kLongestRedeliveryWait = 5 * kSecond;
 constexpr uint64_t kPlain = bit_of(SIGCHLD) | bit_of(SIGKILL) | bit_of(SIGSTOP);
 
 std::vector<pid_t> threads_of(pid_t pid) {
@@ -51,7 +51,7 @@ bool peek(pid_t tid, uintptr_t address, T& object) {
 
 }  // namespace
 
-Rescue::Rescue(Process& process) : process_(process) {
+SignalHarvest::SignalHarvest(Process& process) : process_(process) {
   const pid_t pid = process.real_pid;
   std::vector<pid_t> tried;
   for (size_t before = SIZE_MAX; before != tried.size();) {
@@ -70,7 +70,7 @@ Rescue::Rescue(Process& process) : process_(process) {
 }
 
 // From here on the thread takes no signal, unless it has just stopped to tell us of one.
-void Rescue::trace(pid_t tid) {
+void SignalHarvest::trace(pid_t tid) {
   if (sys(SYS_ptrace, PTRACE_SEIZE, tid, 0, PTRACE_O_TRACEEXIT) < 0) {
     if (status_of(tid).find("\nState:\tT") != std::string::npos) plain_ |= bit_of(SIGSTOP);
     return;
@@ -84,14 +84,14 @@ void Rescue::trace(pid_t tid) {
   if (is_event && info.si_signo != SIGTRAP) plain_ |= bit_of(SIGSTOP);
 }
 
-void Rescue::keep(const siginfo_t& info) {
+void SignalHarvest::keep(const siginfo_t& info) {
   if (info.si_signo <= 0 || bit_of(info.si_signo) & kReservedSignals) return;
   plain_ |= bit_of(info.si_signo) & kPlain;
   process_.keep_queued(info);
 }
 
 // Only a tracer is told who sent each signal, and how often.
-void Rescue::keep_queue(pid_t tid, uint32_t which) {
+void SignalHarvest::keep_queue(pid_t tid, uint32_t which) {
   siginfo_t info;
   for (__ptrace_peeksiginfo_args next{.flags = which, .nr = 1};
        sys(SYS_ptrace, PTRACE_PEEKSIGINFO, tid, &next, &info) > 0; next.off++)
@@ -99,7 +99,7 @@ void Rescue::keep_queue(pid_t tid, uint32_t which) {
 }
 
 // One that the kernel has handed over, and the thread has not logged yet.
-void Rescue::keep_in_hand(pid_t tid) {
+void SignalHarvest::keep_in_hand(pid_t tid) {
   user_regs_struct registers;
   if (sys(SYS_ptrace, PTRACE_GETREGS, tid, 0, &registers) < 0) return;
   for (const int field : {THREAD_AWAITED, THREAD_IN_HAND}) {
@@ -110,7 +110,7 @@ void Rescue::keep_in_hand(pid_t tid) {
   }
 }
 
-uint64_t Rescue::finish() {
+uint64_t SignalHarvest::finish() {
   const pid_t pid = process_.real_pid;
   bool copied = false;
   // The first thread cannot end until the others have been reaped.
@@ -137,11 +137,13 @@ uint64_t pending_signals(pid_t pid) {
 
 void send_overdue_signals(Time now) {
   job().processes.for_each([&](Process& process) {
-    if (!process.arrivals_owed || !process.real_pid || now < process.owed_since + kLongestOwed)
+    if (!process.awaiting_redelivery || !process.real_pid ||
+        now < process.redelivery_planned_at + kLongestRedeliveryWait)
       return;
     await_wakeups();
-    for (uint32_t owed = process.arrivals_owed.exchange(0); owed; owed &= owed - 1) {
-      siginfo_t info = process.arrivals[std::countr_zero(owed)].describe();
+    for (uint32_t awaiting = process.awaiting_redelivery.exchange(0); awaiting;
+         awaiting &= awaiting - 1) {
+      siginfo_t info = process.signal_log[std::countr_zero(awaiting)].describe();
       info.si_code = SI_QUEUE;  // no other origin may be given to another process
       sys(SYS_rt_sigqueueinfo, process.real_pid, info.si_signo, &info);
     }

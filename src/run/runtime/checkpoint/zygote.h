@@ -1,0 +1,18 @@
+// The runtime's side of run/state/zygote.h.
+#pragma once
+
+#include "run/runtime/kernel/program.h"
+
+namespace ahead::run {
+
+// These need the job's lock. Null if there is no zygote that takes new users for this state.
+Zygote* find_zygote(Key state);
+// One that has no clone yet. `cost` counts towards the cap for as long as it lasts.
+Zygote& add_zygote(Key state, uint64_t cost);
+void use_zygote(Checkpoint& checkpoint, Zygote& zygote, Handoff& start);
+
+// Makes its clone; false if the kernel would not. To bring a process back, a child of the clone
+// calls `resume` with the checkpoint's `start`.
+bool fork_zygote(Zygote& zygote, void (*resume)(Handoff& start));
+
+}  // namespace ahead::run
