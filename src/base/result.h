@@ -9,6 +9,8 @@
 #include <utility>
 #include <variant>
 
+#include "base/check.h"
+
 namespace ahead::inline base {
 
 struct Error {
@@ -49,8 +51,6 @@ class [[nodiscard]] Status {
   std::optional<Error> error_;
 };
 
-[[noreturn]] void check_failed(const char* condition, const char* file, int line);
-
 }  // namespace ahead::inline base
 
 // Returns from the calling function if a Status or Result holds an error.
@@ -58,7 +58,3 @@ class [[nodiscard]] Status {
   do {                                                          \
     if (auto&& tried = (outcome); !tried) return tried.error(); \
   } while (false)
-
-// An assertion that stays on in production.
-#define AHEAD_CHECK(condition) \
-  ((condition) ? void() : ::ahead::check_failed(#condition, __FILE__, __LINE__))

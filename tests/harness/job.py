@@ -35,13 +35,14 @@ class Job:
         self.process.stdin.flush()
 
     def finish(self, status=0, timeout=200):
-        """Fails unless the script exits with `status`; None accepts any."""
+        """Fails unless the script exits with `status`; None accepts any. A failed assertion always fails."""
         try:
             self.output = self.process.communicate(timeout=timeout)[0]
         except subprocess.TimeoutExpired:
             self.kill()
             raise AssertionError(f"still running after {timeout} s: {self._describe()}") from None
         self.seconds, self.status = time.monotonic() - self._started, self.process.returncode
+        assert "ahead: internal error" not in self.errors, self._describe()
         assert status in (None, self.status), f"exit status {self.status}: {self._describe()}"
         return self
 

@@ -20,7 +20,7 @@ target_link_options(simulate-servers PRIVATE LINKER:--as-needed)
 # The runtime and the supervisor are compiled again, over the simulated kernel.
 set(src ${CMAKE_SOURCE_DIR}/src/run)
 file(GLOB real CONFIGURE_DEPENDS ${src}/state/*.cc ${src}/runtime/*/*.cc ${src}/supervisor/batches/*.cc)
-list(FILTER real EXCLUDE REGEX "/runtime/(arch/|loader/|checkpoint/(zygote|kernel_state|restart))")
+list(FILTER real EXCLUDE REGEX "/runtime/(arch/|kernel/check\\.cc|loader/|checkpoint/(zygote|kernel_state|restart))")
 foreach(part account output/releaser undo/checkpoints undo/zygotes undo/rollback)
   list(APPEND real ${src}/supervisor/${part}.cc)
 endforeach()

@@ -8,7 +8,7 @@ file(GLOB rules CONFIGURE_DEPENDS ../../fs/*.cc)
 add_executable(ahead-runtime ${sources} ${rules} ../../wire/local/cache_view.cc)
 set(freestanding
     -g -fPIE -fvisibility=hidden -fno-stack-protector -fcf-protection=none -mgeneral-regs-only
-    -fno-sanitize=all -U_FORTIFY_SOURCE
+    -fno-sanitize=all -U_FORTIFY_SOURCE -fmacro-prefix-map=${CMAKE_SOURCE_DIR}/=
     $<$<COMPILE_LANGUAGE:CXX>:-fno-exceptions -fno-rtti -fno-threadsafe-statics -flto=auto>)
 target_compile_options(ahead-runtime PRIVATE ${freestanding})
 set_source_files_properties(arch/libc.cc PROPERTIES COMPILE_OPTIONS "-fno-lto;-ffreestanding")

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "base/check.h"
 #include "run/state/keys.h"
 
 namespace ahead::run {

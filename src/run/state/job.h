@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "run/state/failure.h"
 #include "run/state/family.h"
 #include "run/state/heap.h"
 #include "run/state/loans.h"
@@ -116,6 +117,7 @@ struct Job {
   }
 
   Settings settings;
+  Failure failure;
   std::atomic<uint64_t> real_pipes;  // how many have turned real
   alignas(64) Mutex lock;
   alignas(64) std::atomic<int> waking;  // how many have left the lock with wake-ups to send

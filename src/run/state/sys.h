@@ -7,6 +7,7 @@
 #include <ctime>
 #include <type_traits>
 
+#include "base/check.h"
 #include "base/limits.h"
 #include "fs/inode.h"
 

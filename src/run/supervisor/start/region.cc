@@ -13,6 +13,11 @@ bool is_stopped(pid_t child) {
   return ::waitid(P_PID, child, &info, WSTOPPED | WNOWAIT | WNOHANG) == 0 && info.si_pid != 0;
 }
 
+void abandon_job_if_failed() {
+  if (const std::string_view reason = job().failure.reason(); !reason.empty())
+    abandon_job(std::string(reason));
+}
+
 }  // namespace
 
 static bool has_job_memory = false;
@@ -34,9 +39,13 @@ Result<Fd> create_job_memory() {
 JobLock::JobLock() {
   Mutex& lock = job().lock;
   const pid_t me = job().settings.supervisor;
-  if (lock.spin_to_acquire(me)) return;
+  if (lock.spin_to_acquire(me)) {
+    abandon_job_if_failed();
+    return;
+  }
   pid_t woken = 0;
   while (!lock.acquire(me, 100 * kMillisecond)) {
+    abandon_job_if_failed();
     const pid_t holder = lock.holder();
     // Ctrl-Z or SIGSTOP caught it with the lock, so it goes on until it has let go.
     if (holder != 0 && holder != me && !woken && is_stopped(holder))
@@ -47,6 +56,7 @@ JobLock::JobLock() {
     }
   }
   if (woken) ::kill(woken, SIGSTOP);
+  abandon_job_if_failed();
 }
 
 void await_death(pid_t child) {
