@@ -37,21 +37,21 @@ class Body {
  public:
   void push(Patch& patch);
   // The oldest or the newest.
-  void remove(Patch& patch);
-  void clear();
+  void remove(Patch& patch) REQUIRES_JOB_LOCK;
+  void clear() REQUIRES_JOB_LOCK;
   Patch* newest() const { return patches_.last(); }
   void extend_newest(uint64_t bytes);
   // The write that all of these bytes come from, if that is easy to tell.
-  Patch* holder_of(uint64_t offset, uint64_t length);
+  Patch* holder_of(uint64_t offset, uint64_t length) REQUIRES_JOB_LOCK;
 
   // How many bytes from `offset` on must come from the saved file, at most `length`.
-  uint64_t showing_through(uint64_t offset, uint64_t length, uint64_t saved_size);
+  uint64_t showing_through(uint64_t offset, uint64_t length, uint64_t saved_size) REQUIRES_JOB_LOCK;
   // `bytes` holds the saved file's from `offset` on, and zeros beyond those.
-  void lay_over(std::span<char> bytes, uint64_t offset);
+  void lay_over(std::span<char> bytes, uint64_t offset) REQUIRES_JOB_LOCK;
 
  private:
   // False if an index that far is not worth its memory.
-  bool index_up_to(uint64_t end);
+  bool index_up_to(uint64_t end) REQUIRES_JOB_LOCK;
   // Links the patches that decide these bytes of one page by `above`, and returns the lowest.
   Patch* stack_on(uint64_t from, uint64_t to);
 

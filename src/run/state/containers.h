@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "run/state/keys.h"
+#include "run/state/lock_annotations.h"
 
 namespace ahead::run {
 
@@ -72,26 +73,26 @@ class Table {
   bool might_have(Key key) const { return buckets_[key % kBuckets] & bit_for(key); }
   void touch(Key key) const { run::touch(first(key)); }
 
-  T* find(Key key, auto matches) const {
+  T* find(Key key, auto matches) const REQUIRES_JOB_LOCK {
     T* item = might_have(key) ? first(key) : nullptr;
     while (item && ((item->*entry).key != key || !matches(*item))) item = (item->*entry).next;
     return item;
   }
-  T* find(Key key) const {
+  T* find(Key key) const REQUIRES_JOB_LOCK {
     return find(key, [](const T&) { return true; });
   }
 
-  void for_each(auto visit) const {
+  void for_each(auto visit) const REQUIRES_JOB_LOCK {
     for (size_t bucket = 0; bucket < kBuckets; bucket++) {
       for (T* item = first(bucket); item; item = (item->*entry).next) visit(*item);
     }
   }
 
-  void add(Key key, T& item) {
+  void add(Key key, T& item) REQUIRES_JOB_LOCK {
     item.*entry = {key, first(key)};
     set(key, &item, (buckets_[key % kBuckets] & ~kAddressBits) | bit_for(key));
   }
-  void remove(T& item) {
+  void remove(T& item) REQUIRES_JOB_LOCK {
     const Key key = (item.*entry).key;
     T* head = first(key);
     uint64_t bits = 0;

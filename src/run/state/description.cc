@@ -8,7 +8,7 @@ namespace ahead::run {
 namespace {
 
 template <class R>
-R& record_use(Description& description, Process& actor) {
+R& record_use(Description& description, Process& actor) REQUIRES_JOB_LOCK {
   R& record = job().journal.append<R>(&actor);
   record.description = &description;
   description.last_use = record.at;

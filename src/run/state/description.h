@@ -10,7 +10,6 @@ class Pipe;
 
 // An open file description that several descriptors share. The kernel's own would be shared with
 // checkpoints too, so the offset and flags are kept here, where they can be undone.
-// Everything here needs the job's lock.
 struct Description {
   // The offset after an append, until somebody asks what it is. Finding out takes a guess, which
   // one who only appends is spared.
@@ -27,14 +26,14 @@ struct Description {
   };
 
   // `actor` is the process whose rollback undoes the step: the holder, or its vfork parent.
-  static Description& open(Process& actor, Process& holder, State state);
-  void release(Process& actor, Process& holder);
+  static Description& open(Process& actor, Process& holder, State state) REQUIRES_JOB_LOCK;
+  void release(Process& actor, Process& holder) REQUIRES_JOB_LOCK;
   // A read, a seek or a change of flags, by a process that has observed `moved` and `written`.
-  void move(Process& actor, State to);
+  void move(Process& actor, State to) REQUIRES_JOB_LOCK;
 
   // These leave no record.
-  void add_holder(Process& holder);
-  void remove_holder(Process& holder);
+  void add_holder(Process& holder) REQUIRES_JOB_LOCK;
+  void remove_holder(Process& holder) REQUIRES_JOB_LOCK;
 
   Link<Description> link;  // in Job::unheld
   bool listed = false;
@@ -74,6 +73,6 @@ struct Description {
 int jobs_appending_to(int fd);
 
 // Frees the descriptions that nobody holds and no record names.
-void sweep_descriptions();
+void sweep_descriptions() REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

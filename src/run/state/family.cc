@@ -21,7 +21,7 @@ List<Process>& list_for(Process& parent, State state) {
   return state == State::exited ? parent.zombies : parent.former_children;
 }
 
-void tell_parent(const Process& child, int status) {
+void tell_parent(const Process& child, int status) REQUIRES_JOB_LOCK {
   Process* parent = child.parent;
   if (!parent) return;
   parent->last_child = child.pid;

@@ -1,4 +1,4 @@
-// Births, deaths and waits. Everything here needs the job's lock.
+// Births, deaths and waits.
 #pragma once
 
 #include "run/state/process.h"
@@ -29,43 +29,43 @@ class GroupNames {
 
 class Processes {
  public:
-  Process* find(pid_t pid) const { return by_pid_.find(pid); }
+  Process* find(pid_t pid) const REQUIRES_JOB_LOCK { return by_pid_.find(pid); }
   // Also finds a newborn whose parent has not returned from clone.
-  Process* find_real(pid_t real_pid);
+  Process* find_real(pid_t real_pid) REQUIRES_JOB_LOCK;
   // Needs no lock.
   void touch_real(pid_t real_pid) const { by_real_pid_.touch(real_pid); }
 
-  Process& create_first();
+  Process& create_first() REQUIRES_JOB_LOCK;
   // Makes a child that holds what `parent` holds. `actor` is the parent, or its vfork parent.
-  Process& create_child(Process& parent, Process& actor);
+  Process& create_child(Process& parent, Process& actor) REQUIRES_JOB_LOCK;
   // The kernel would not make it.
-  void fork_failed(Process& child);
+  void fork_failed(Process& child) REQUIRES_JOB_LOCK;
   // Gives a newborn its pid, once the kernel has written its real one. Parent and child both call
   // it.
-  void name(Process& newborn);
-  void set_real_pid(Process& process, pid_t real_pid);
+  void name(Process& newborn) REQUIRES_JOB_LOCK;
+  void set_real_pid(Process& process, pid_t real_pid) REQUIRES_JOB_LOCK;
   // A vfork child stops borrowing its parent's memory and place in the journal.
-  void end_vfork(Process& child);
+  void end_vfork(Process& child) REQUIRES_JOB_LOCK;
   // It will guess no more before that.
   void let_cuts_go(Process& child);
 
   // After it has changed its real group.
   void note_group(Process& process);
-  void exit(Process& process, int status);
-  void stop_or_continue(Process& process, int status);
-  void reap(Process& parent, Process& child);
+  void exit(Process& process, int status) REQUIRES_JOB_LOCK;
+  void stop_or_continue(Process& process, int status) REQUIRES_JOB_LOCK;
+  void reap(Process& parent, Process& child) REQUIRES_JOB_LOCK;
   // The nearest ancestor that takes orphans (PR_SET_CHILD_SUBREAPER), or null.
   static Process* adopter_above(const Process& process);
   // Its exit has been released.
-  void leave_orphans(Process& process);
+  void leave_orphans(Process& process) REQUIRES_JOB_LOCK;
   // Frees a process that has ended, if nothing refers to it any more.
-  bool try_to_forget(Process& process);
+  bool try_to_forget(Process& process) REQUIRES_JOB_LOCK;
 
-  void undo_birth(Process& child);
+  void undo_birth(Process& child) REQUIRES_JOB_LOCK;
   void undo_exit(Process& process);
   void undo_reap(Process& child);
 
-  void for_each(auto visit) const { by_pid_.for_each(visit); }
+  void for_each(auto visit) const REQUIRES_JOB_LOCK { by_pid_.for_each(visit); }
   uint32_t count() const { return count_; }
 
   GroupNames groups;
@@ -84,9 +84,9 @@ class Processes {
     Process* process;
   };
 
-  Birth& record_birth(Process* actor);
+  Birth& record_birth(Process* actor) REQUIRES_JOB_LOCK;
   void enter_state(Process& process, Process::State state);
-  void drop_newborn(const Process& process);
+  void drop_newborn(const Process& process) REQUIRES_JOB_LOCK;
 
   List<Newborn> newborns_;
   uint32_t count_;

@@ -32,17 +32,16 @@ class alignas(64) GuessBuffer {
   // between may take the guess all the same, which does no harm.
   bool try_to_add(const Guess& guess, Position after);
 
-  // These need the lock.
-  void add(Process& owner, const Guess& guess, bool from_overlay);
-  void close(Process& owner);
-  void free();
+  void add(Process& owner, const Guess& guess, bool from_overlay) REQUIRES_JOB_LOCK;
+  void close(Process& owner) REQUIRES_JOB_LOCK;
+  void free() REQUIRES_JOB_LOCK;
 
  private:
   static constexpr size_t kBytes = 16 * kKiB;
 
   bool is_full() const { return used_ + BufferedGuess::bytes_for(kMaxName) > kBytes; }
   void write(const Guess& guess, Position after, bool from_overlay);
-  void flush(Process& owner);
+  void flush(Process& owner) REQUIRES_JOB_LOCK;
 
   std::atomic<Position> open_since_ = 0;
   std::atomic<uint32_t> used_ = 0;

@@ -16,12 +16,12 @@ struct Handoff {
   char* data() { return strings() + string_bytes; }
 };
 
-inline Handoff& make_handoff(size_t string_bytes, size_t data_bytes) {
+inline Handoff& make_handoff(size_t string_bytes, size_t data_bytes) REQUIRES_JOB_LOCK {
   Handoff& handoff = job().bulk.make<Handoff>(string_bytes + data_bytes);
   return handoff = {.string_bytes = string_bytes, .data_bytes = data_bytes};
 }
 
-inline void discard(Handoff*& handoff) {
+inline void discard(Handoff*& handoff) REQUIRES_JOB_LOCK {
   if (handoff) job().bulk.destroy(*handoff, handoff->string_bytes + handoff->data_bytes);
   handoff = nullptr;
 }

@@ -29,6 +29,7 @@ void* Heap::carve(size_t bytes) {
 }
 
 void* Heap::allocate(size_t bytes) {
+  AHEAD_CHECK_JOB_LOCKED();
   const int index = size_class(bytes);
   if (Block* block = free_[index]) {
     free_[index] = block->next;
@@ -49,6 +50,7 @@ void Heap::touch_next(size_t bytes) const {
 }
 
 void Heap::free(void* block, size_t bytes) {
+  AHEAD_CHECK_JOB_LOCKED();
   Block*& first = free_[size_class(bytes)];
   first = new (block) Block{first};
 }

@@ -4,14 +4,15 @@
 #include <new>
 
 #include "base/limits.h"
+#include "run/state/lock_annotations.h"
 
 namespace ahead::run {
 
-// Hands out a part of the job's shared memory in powers of two. Needs the job's lock.
+// Hands out a part of the job's shared memory in powers of two.
 class Heap {
  public:
-  void* allocate(size_t bytes);
-  void free(void* block, size_t bytes);
+  void* allocate(size_t bytes) REQUIRES_JOB_LOCK;
+  void free(void* block, size_t bytes) REQUIRES_JOB_LOCK;
   // The part of the job's memory that it has ever used. These need no lock.
   size_t start() const;
   size_t end() const { return start() + used_; }
@@ -20,11 +21,11 @@ class Heap {
   void touch_next(size_t bytes) const;
 
   template <class T>
-  T& make(size_t extra_bytes = 0) {
+  T& make(size_t extra_bytes = 0) REQUIRES_JOB_LOCK {
     return *new (allocate(sizeof(T) + extra_bytes)) T();
   }
   template <class T>
-  void destroy(T& object, size_t extra_bytes = 0) {
+  void destroy(T& object, size_t extra_bytes = 0) REQUIRES_JOB_LOCK {
     free(&object, sizeof(T) + extra_bytes);
   }
 

@@ -187,4 +187,8 @@ struct Job {
 
 inline Job& job() { return *reinterpret_cast<Job*>(kJobAddress); }
 
+// Fails if nobody holds the job's lock. That somebody else does is possible, but too rare to hide a
+// caller who never takes it. A macro, so that the failure names the caller's file and line.
+#define AHEAD_CHECK_JOB_LOCKED() AHEAD_CHECK(::ahead::run::job().lock.holder() != 0)
+
 }  // namespace ahead::run

@@ -28,6 +28,7 @@ void* Journal::reserve(size_t bytes) {
 }
 
 void Journal::link(Record& record, size_t bytes) {
+  AHEAD_CHECK_JOB_LOCKED();
   record.at = tick();
   (newest_ ? newest_->next : oldest_) = &record;
   newest_ = &record;
@@ -109,6 +110,7 @@ bool Journal::has_too_many_gates() const {
 }
 
 void Journal::ask_for_cut(Urgency urgency) {
+  AHEAD_CHECK_JOB_LOCKED();
   if (urgency <= urgency_) return;
   urgency_ = urgency;
   job().wakeups.supervisor = true;

@@ -47,14 +47,13 @@ struct Record {
   }
 };
 
-// Needs the job's lock, but for the atomics.
 class Journal {
  public:
   enum class Urgency : uint8_t { idle, due, urgent };
 
   // The extra bytes follow the record.
   template <class R>
-  R& append(Process* process, size_t extra_bytes = 0) {
+  R& append(Process* process, size_t extra_bytes = 0) REQUIRES_JOB_LOCK {
     R& record = *new (reserve(sizeof(R) + extra_bytes)) R();
     record.kind = R::kKind;
     record.process = process;
@@ -62,17 +61,17 @@ class Journal {
     return record;
   }
   // Adds to a record whose bytes stop at `end`. False unless it is the newest, and there is room.
-  bool extend(Record& record, const char* end, size_t bytes);
-  void note_rewritten(uint64_t bytes) { rewritten_bytes_ += bytes; }
+  bool extend(Record& record, const char* end, size_t bytes) REQUIRES_JOB_LOCK;
+  void note_rewritten(uint64_t bytes) REQUIRES_JOB_LOCK { rewritten_bytes_ += bytes; }
   // Counts memory that is kept elsewhere until the record is released.
-  void charge(Record& record, uint32_t bytes);
+  void charge(Record& record, uint32_t bytes) REQUIRES_JOB_LOCK;
   // A position of its own for something that needs no record.
-  Position tick() { return ++tail_; }
+  Position tick() REQUIRES_JOB_LOCK { return ++tail_; }
 
   // Moves every process's buffered guesses in, and closes the batch.
-  Record& cut();
+  Record& cut() REQUIRES_JOB_LOCK;
   // Frees what precedes this cut.
-  void release_through(Record& cut);
+  void release_through(Record& cut) REQUIRES_JOB_LOCK;
 
   // Of the open batch. It must not wait for anything of its own.
   void raise_gate(Gate gate, bool is_firm);
@@ -82,7 +81,7 @@ class Journal {
   void note_lost(Position output) { first_lost_ = first_lost_ ? first_lost_.load() : output; }
 
   // Asks the supervisor for a cut: in its own time, or now because somebody waits.
-  void ask_for_cut(Urgency urgency);
+  void ask_for_cut(Urgency urgency) REQUIRES_JOB_LOCK;
   Urgency urgency() const { return urgency_; }
 
   Position tail() const { return tail_; }
@@ -121,8 +120,8 @@ class Journal {
  private:
   struct Segment;
 
-  void* reserve(size_t bytes);
-  void link(Record& record, size_t bytes);
+  void* reserve(size_t bytes) REQUIRES_JOB_LOCK;
+  void link(Record& record, size_t bytes) REQUIRES_JOB_LOCK;
 
   std::atomic<Position> published_;
   alignas(64) Position tail_;

@@ -2,7 +2,6 @@
 // its pages, a process may borrow the file: it maps a private copy, and its stores become ordinary
 // writes (run/runtime/mm/borrowed.h). Whoever wants the file meanwhile recalls the loan, and waits.
 // Outsiders are kept waiting by a claim (fs/claims.h), or on local disk by the kernel's lease.
-// Needs the job's lock, but for any().
 #pragma once
 
 #include "run/state/description.h"
@@ -30,14 +29,14 @@ class Loans {
   const List<Loan>& all() const { return all_; }
 
   // Each gives null if an outsider has the file. `fd` is the one that the outlet was opened with.
-  Loan* borrow(Process& holder, Ino ino);
-  Loan* borrow(Process& holder, Outlet& outlet, int fd);
+  Loan* borrow(Process& holder, Ino ino) REQUIRES_JOB_LOCK;
+  Loan* borrow(Process& holder, Outlet& outlet, int fd) REQUIRES_JOB_LOCK;
   // For the supervisor.
   bool is_wanted_outside(const Loan& loan) const;
-  void end(Loan& loan);
+  void end(Loan& loan) REQUIRES_JOB_LOCK;
 
  private:
-  Loan& add(Process& holder);
+  Loan& add(Process& holder) REQUIRES_JOB_LOCK;
   void drop_claim(Ino ino);
 
   List<Loan> all_;

@@ -74,6 +74,7 @@ void Mutex::release() {
 void Mutex::wake_everybody() { wake_all(&word_); }
 
 void EventCount::notify() {
+  AHEAD_CHECK_JOB_LOCKED();
   if (!has_waiters_) return;
   has_waiters_ = false;
   count_++;
@@ -104,6 +105,7 @@ void Wakeups::send() const {
 }
 
 void unlock_job() {
+  AHEAD_CHECK_JOB_LOCKED();
   Job& shared = job();
   shared.journal.publish();
   Wakeups& pending = shared.wakeups;

@@ -42,11 +42,11 @@ class EventCount {
     uint32_t value;
   };
 
-  Ticket prepare_wait() {
+  Ticket prepare_wait() REQUIRES_JOB_LOCK {
     has_waiters_ = true;
     return {&count_, count_};
   }
-  void notify();
+  void notify() REQUIRES_JOB_LOCK;
   // Needs no lock, and may be out of date.
   bool is_awaited() const { return __atomic_load_n(&has_waiters_, __ATOMIC_RELAXED); }
 
@@ -62,9 +62,9 @@ struct Wakeups {
   };
   static constexpr int kMost = 48;
 
-  void wake(const void* futex);
-  void wake_thread(Thread thread);
-  void signal_child_event(pid_t parent);
+  void wake(const void* futex) REQUIRES_JOB_LOCK;
+  void wake_thread(Thread thread) REQUIRES_JOB_LOCK;
+  void signal_child_event(pid_t parent) REQUIRES_JOB_LOCK;
   void send() const;
 
   int futex_count;
@@ -80,7 +80,7 @@ void unlock_job();
 // Before a parent that catches SIGCHLD learns of a child by waiting: the signal must not come
 // later.
 void await_child_signal(pid_t parent);
-// Before killing a process: it may still owe some. Needs the lock.
-void await_wakeups();
+// Before killing a process: it may still owe some.
+void await_wakeups() REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -15,7 +15,8 @@ Change* companion(Patch* patch, const Process& actor) {
   return fits ? change : nullptr;
 }
 
-bool extend(Change& last, Overlay::Node& node, const Mutation& write, Description* through) {
+bool extend(Change& last, Overlay::Node& node, const Mutation& write,
+            Description* through) REQUIRES_JOB_LOCK {
   Patch& patch = last.patch;
   const size_t size = write.data.size();
   const bool follows = last.description == through && last.appends == write.is_append() &&
@@ -32,7 +33,7 @@ bool extend(Change& last, Overlay::Node& node, const Mutation& write, Descriptio
 }
 
 // A rollback may move a write that appends or goes through a description, so neither may do that.
-bool replace(const Process& actor, Overlay::Node& node, const Mutation& write) {
+bool replace(const Process& actor, Overlay::Node& node, const Mutation& write) REQUIRES_JOB_LOCK {
   Patch* patch = write.is_append() ? nullptr : node.body.holder_of(write.offset, write.data.size());
   if (patch) job().journal.note_rewritten(write.data.size());
   const Change* holder = companion(patch, actor);

@@ -8,6 +8,6 @@
 namespace ahead::run {
 
 // For a planned write, by a process that has observed `through`. False if it needs a record.
-bool merge_write(Process& actor, const Mutation& write, Description* through);
+bool merge_write(Process& actor, const Mutation& write, Description* through) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

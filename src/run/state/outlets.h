@@ -1,6 +1,5 @@
 // Where held output goes: terminals, sockets and local files. The supervisor keeps a descriptor for
 // each until its output has left. The job sees its own held writes to local files, and their names.
-// Needs the job's lock, but for the might_ calls.
 #pragma once
 
 #include <optional>
@@ -93,9 +92,9 @@ class Outlets {
   bool might_have_name(std::string_view text) const { return names_.might_have(hash_text(text)); }
   bool might_have_removal(FileId id) const { return removals_.might_have(id.key()); }
   bool might_have_names_in(FileId folder) const { return folders_[slot_of(folder)] > 0; }
-  Outlet* find(FileId id) const;
-  Removal* find_removal(FileId id) const;
-  LocalName* find(FileId folder, std::string_view text) const;
+  Outlet* find(FileId id) const REQUIRES_JOB_LOCK;
+  Removal* find_removal(FileId id) const REQUIRES_JOB_LOCK;
+  LocalName* find(FileId folder, std::string_view text) const REQUIRES_JOB_LOCK;
   // The last held creation or removal in a folder that is `wanted`, or null.
   LocalName* last_name_in(FileId folder, auto wanted) const {
     LocalName* last = nullptr;
@@ -109,17 +108,17 @@ class Outlets {
   bool is_half_full() const { return count_ >= kMaxOutlets / 2; }
 
   // Sends `fd` to the supervisor. Null if there is no room just now.
-  Outlet* open(int fd, FileId id, Outlet::Kind kind);
+  Outlet* open(int fd, FileId id, Outlet::Kind kind) REQUIRES_JOB_LOCK;
   void apply(Output& output);
-  void take_back(Output& output);
-  void name(Output& output, FileId folder, std::string_view text);
-  void note_removal(Output& output, const struct stat& file);
-  void undo_naming(const Output& output);
+  void take_back(Output& output) REQUIRES_JOB_LOCK;
+  void name(Output& output, FileId folder, std::string_view text) REQUIRES_JOB_LOCK;
+  void note_removal(Output& output, const struct stat& file) REQUIRES_JOB_LOCK;
+  void undo_naming(const Output& output) REQUIRES_JOB_LOCK;
 
   // The output has left.
-  void retire(Output& output);
+  void retire(Output& output) REQUIRES_JOB_LOCK;
   // Frees what nothing is held for up to `released`, and calls `close` with each outlet.
-  void sweep(Position released, auto close) {
+  void sweep(Position released, auto close) REQUIRES_JOB_LOCK {
     for (LocalName& name : all_names_) {
       if (name.at <= released) drop(name);
     }
@@ -146,9 +145,9 @@ class Outlets {
   static constexpr size_t kFolderSlots = 128;
 
   static size_t slot_of(FileId folder) { return folder.key() % kFolderSlots; }
-  void drop(LocalName& name);
-  void drop(Outlet& outlet);
-  void drop(Removal& removal);
+  void drop(LocalName& name) REQUIRES_JOB_LOCK;
+  void drop(Outlet& outlet) REQUIRES_JOB_LOCK;
+  void drop(Removal& removal) REQUIRES_JOB_LOCK;
 
   List<Outlet> all_;
   List<LocalName> all_names_;

@@ -8,7 +8,7 @@ namespace ahead::run {
 namespace {
 
 // The journal finds a change's dependents by the facts that it changes, so it needs no key.
-void note_writer(WriterStamp& stamp, Change& change) {
+void note_writer(WriterStamp& stamp, Change& change) REQUIRES_JOB_LOCK {
   Record keyless = change;
   stamp.affect(keyless);
 }

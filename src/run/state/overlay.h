@@ -1,6 +1,5 @@
 // The job's unconfirmed changes to the share, laid over the client's cache. It is an index of the
 // journal: after a rollback it is reset, and the surviving changes are applied again.
-// Needs the job's lock, but for the might_ calls.
 #pragma once
 
 #include "run/state/body.h"
@@ -44,26 +43,28 @@ class Overlay {
   uint64_t folders_changed() const { return folders_changed_; }
   // The last to set a folder's mode or owner. Needs no lock.
   Position last_change_of_rights() const { return last_change_of_rights_; }
-  Node* find(Ino ino) const { return nodes_.find(key_of(ino, Aspect::attributes)); }
-  Name* find(Ino folder, std::string_view name) const;
+  Node* find(Ino ino) const REQUIRES_JOB_LOCK {
+    return nodes_.find(key_of(ino, Aspect::attributes));
+  }
+  Name* find(Ino folder, std::string_view name) const REQUIRES_JOB_LOCK;
 
   // Every inode that a change touches without creating it must be adopted first.
-  void adopt(const Inode& saved);
-  void apply(Change& change);
+  void adopt(const Inode& saved) REQUIRES_JOB_LOCK;
+  void apply(Change& change) REQUIRES_JOB_LOCK;
 
   // The server has passed this change; then, has left this inode so.
-  void confirm(Change& change);
-  void confirm(const Inode& saved);
+  void confirm(Change& change) REQUIRES_JOB_LOCK;
+  void confirm(const Inode& saved) REQUIRES_JOB_LOCK;
 
   // Forgets every unconfirmed change. `refresh` may bring an inode up to date.
-  void reset(auto refresh) {
+  void reset(auto refresh) REQUIRES_JOB_LOCK {
     for (Node& node : all_) {
       if (node.saved.ino != Ino::none) refresh(node.saved);
       reset(node);
     }
   }
   // Drops what reset() and apply() have left without a change.
-  void drop_unchanged();
+  void drop_unchanged() REQUIRES_JOB_LOCK;
 
   // A file that some process has mapped through the mount is read and written through it by all.
   bool is_mapped(Ino ino) const;
@@ -73,12 +74,12 @@ class Overlay {
  private:
   static constexpr int kMaxMapped = 256;
 
-  Node& add(Ino ino);
-  void reset(Node& node);
-  void set_name(Change& change, Ino folder, std::string_view text, Ino leads_to);
-  void confirm_name(const Change& change, Ino folder, std::string_view text);
-  void drop(Node& folder, Name& name);
-  void drop(Node& node);
+  Node& add(Ino ino) REQUIRES_JOB_LOCK;
+  void reset(Node& node) REQUIRES_JOB_LOCK;
+  void set_name(Change& change, Ino folder, std::string_view text, Ino leads_to) REQUIRES_JOB_LOCK;
+  void confirm_name(const Change& change, Ino folder, std::string_view text) REQUIRES_JOB_LOCK;
+  void drop(Node& folder, Name& name) REQUIRES_JOB_LOCK;
+  void drop(Node& node) REQUIRES_JOB_LOCK;
 
   List<Node> all_;
   Table<Node> nodes_;

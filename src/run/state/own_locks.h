@@ -1,6 +1,6 @@
 // The locks that the job's processes hold on the share, so that one that meets another's need not
 // be refused by the server and rolled back. The server still decides every lock that is not in the
-// way of one of these, so it is always safe to forget some. Needs the job's lock.
+// way of one of these, so it is always safe to forget some.
 #pragma once
 
 #include "fs/mutation.h"
@@ -27,14 +27,14 @@ class OwnLocks {
   static constexpr uint64_t kEndless = UINT64_MAX;
 
   Held* in_way_of(const Mutation& lock) const;
-  void apply(Change& lock);
+  void apply(Change& lock) REQUIRES_JOB_LOCK;
   // One of its locks or unlocks has been undone.
-  void forget_owner(uint64_t owner);
+  void forget_owner(uint64_t owner) REQUIRES_JOB_LOCK;
 
   EventCount freed;
 
  private:
-  void drop(Held& held);
+  void drop(Held& held) REQUIRES_JOB_LOCK;
   bool& has_forgotten(uint64_t owner) { return forgotten_[owner % std::size(forgotten_)]; }
 
   List<Held> all_;

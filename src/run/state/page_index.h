@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/limits.h"
+#include "run/state/lock_annotations.h"
 
 namespace ahead::run {
 
@@ -16,7 +17,7 @@ class PageIndex {
   Patch* at(uint64_t offset) const { return newest_[offset / kPage]; }
 
   // Makes it empty. A reach of 0 frees it.
-  void reset(uint64_t reach);
+  void reset(uint64_t reach) REQUIRES_JOB_LOCK;
   void add_newest(Patch& patch);
   void remove_oldest(const Patch& patch);
 

@@ -1,7 +1,6 @@
 // A pipe between processes of the job. Its bytes stay here until their reading is confirmed, so
 // that they can be read again. The descriptors are the ends of a real pipe, which stays empty
 // unless a program does something that needs the kernel; the pipe then turns real for good.
-// Everything here needs the job's lock.
 #pragma once
 
 #include <span>
@@ -38,10 +37,10 @@ class Pipe {
     uint32_t offset;
   };
 
-  static Pipe& between(Description& reader, Description& writer);
+  static Pipe& between(Description& reader, Description& writer) REQUIRES_JOB_LOCK;
 
   // The two ends of a socket pair. Each end's `pipe` is the one that it reads.
-  static void join(Description& one, Description& other);
+  static void join(Description& one, Description& other) REQUIRES_JOB_LOCK;
   // For the end that reads this one: the pipe that it writes.
   Pipe& outgoing() { return partner ? *partner : *this; }
 
@@ -55,13 +54,13 @@ class Pipe {
   const WriterStamp* next_write() const;
 
   // Each is false if `observer` must first take a checkpoint.
-  [[nodiscard]] bool observe_contents(Process& observer, uint64_t bytes);
-  [[nodiscard]] bool observe_writers_gone(Process& observer);
-  [[nodiscard]] bool observe_readers_gone(Process& observer);
+  [[nodiscard]] bool observe_contents(Process& observer, uint64_t bytes) REQUIRES_JOB_LOCK;
+  [[nodiscard]] bool observe_writers_gone(Process& observer) REQUIRES_JOB_LOCK;
+  [[nodiscard]] bool observe_readers_gone(Process& observer) REQUIRES_JOB_LOCK;
 
-  void write(Process& actor, std::span<const char> bytes);
+  void write(Process& actor, std::span<const char> bytes) REQUIRES_JOB_LOCK;
   // Needs observe_contents() for as many bytes, and that many unread.
-  void read(Process& actor, std::span<char> bytes);
+  void read(Process& actor, std::span<char> bytes) REQUIRES_JOB_LOCK;
 
   // These need no lock.
   void touch_unread() const { touch(__atomic_load_n(&newest_, __ATOMIC_RELAXED)); }
@@ -73,23 +72,23 @@ class Pipe {
   Time kept_from(const Process& reader) const;
 
   // Its reader hangs back, so let the writer get further ahead.
-  void stretch();
+  void stretch() REQUIRES_JOB_LOCK;
 
   // Nobody reads or writes from the first until drain(), which needs the second to be true.
   void begin_turning_real();
   bool may_turn_real() const;
   void drain(std::span<char> bytes);
 
-  void undo_write(Piece& piece);
-  void undo_read(Cursor from, uint32_t bytes);
-  void retire_read(const Piece* reached);
+  void undo_write(Piece& piece) REQUIRES_JOB_LOCK;
+  void undo_read(Cursor from, uint32_t bytes) REQUIRES_JOB_LOCK;
+  void retire_read(const Piece* reached) REQUIRES_JOB_LOCK;
 
   // Wakes all who wait for it.
-  void announce();
+  void announce() REQUIRES_JOB_LOCK;
   uint64_t bit() const { return uint64_t{1} << mix(reinterpret_cast<uint64_t>(this), 0) % 64; }
   void close_inlet();
   // Frees the pipe with its second end.
-  void forget(const Description& end);
+  void forget(const Description& end) REQUIRES_JOB_LOCK;
 
   uint64_t inode = 0;  // of the real pipe
   Nature nature{};
@@ -104,8 +103,8 @@ class Pipe {
 
  private:
   bool may_add_to_newest(const Process& actor) const;
-  void add_piece(Process& actor, size_t capacity);
-  bool observe_writes(Process& observer, uint64_t bytes);
+  void add_piece(Process& actor, size_t capacity) REQUIRES_JOB_LOCK;
+  bool observe_writes(Process& observer, uint64_t bytes) REQUIRES_JOB_LOCK;
   void keep_for(const Process& reader, Time time);
 
   Description* reader_ = nullptr;

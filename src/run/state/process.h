@@ -25,7 +25,7 @@ struct Checkpoint {
 
   bool is_being_made() const;
   bool awaits_fork() const { return kind == Kind::clone && !zygote && pid == 0; }
-  void leave_zygote();
+  void leave_zygote() REQUIRES_JOB_LOCK;
   void set_cost(uint64_t bytes);
 
   Link<Checkpoint> link;  // in the job
@@ -73,30 +73,30 @@ struct Process {
   // True if it can be rolled back only when `other` is.
   bool shares_fate_of(const Process& other) const;
   // Its effects so far may have been seen by anybody; those up to `effect`, by `seer`.
-  void expire_checkpoint();
-  void expire_checkpoint(const Process& seer, Position effect);
-  void depend_through(Position position);
-  void note_effect(const Record& record);
+  void expire_checkpoint() REQUIRES_JOB_LOCK;
+  void expire_checkpoint(const Process& seer, Position effect) REQUIRES_JOB_LOCK;
+  void depend_through(Position position) REQUIRES_JOB_LOCK;
+  void note_effect(const Record& record) REQUIRES_JOB_LOCK;
 
   // Needs may_guess().
-  void guess(uint32_t thread, const Guess& guess, bool from_overlay);
+  void guess(uint32_t thread, const Guess& guess, bool from_overlay) REQUIRES_JOB_LOCK;
   // Needs no lock. Null until the thread first guesses.
   GuessBuffer* guesses_of(uint32_t thread);
-  void stop_guessing();
+  void stop_guessing() REQUIRES_JOB_LOCK;
   // When it exits and has no other thread, so that the next process gets memory that is still in
   // the cache.
-  void give_up_buffer();
-  void free_buffers();
+  void give_up_buffer() REQUIRES_JOB_LOCK;
+  void free_buffers() REQUIRES_JOB_LOCK;
   // Once its threads are dead, or about to be.
-  void drop_pollers();
+  void drop_pollers() REQUIRES_JOB_LOCK;
 
   // A signal that no rollback takes back. If it has ended, it gets that should it come back.
-  void send(int signal);
+  void send(int signal) REQUIRES_JOB_LOCK;
   // Adds a pending signal to `queued`, unless a rollback sees to it in another way.
-  void keep_queued(siginfo_t info);
+  void keep_queued(siginfo_t info) REQUIRES_JOB_LOCK;
 
-  Checkpoint& add_checkpoint(Checkpoint::Kind kind, uint64_t cost);
-  void remove_checkpoint(Checkpoint& checkpoint);
+  Checkpoint& add_checkpoint(Checkpoint::Kind kind, uint64_t cost) REQUIRES_JOB_LOCK;
+  void remove_checkpoint(Checkpoint& checkpoint) REQUIRES_JOB_LOCK;
 
   // The tree.
   Entry<Process> by_pid, by_real_pid;

@@ -51,7 +51,7 @@ struct Writing : Record {
   uint64_t append_end;  // once it has really been made
 
   bool has_patch() const { return patch.verb != Verb::create; }
-  void write_through(Description& through);
+  void write_through(Description& through) REQUIRES_JOB_LOCK;
   // Takes the patch's offset from the description, and moves that on.
   void begin();
 };
@@ -154,6 +154,6 @@ struct Reap : RecordOf<Record::Kind::reap> {
 // Journals a planned mutation and applies it to the overlay, which must have its inodes.
 // A write may go through a shared description.
 Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan,
-                      Description* through = nullptr);
+                      Description* through = nullptr) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

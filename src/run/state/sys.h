@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "fs/inode.h"
+#include "run/state/lock_annotations.h"
 
 namespace ahead::run {
 

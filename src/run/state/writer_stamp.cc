@@ -35,6 +35,7 @@ void WriterStamp::supersede(Record& record) {
 }
 
 bool WriterStamp::observe(Process& observer) {
+  AHEAD_CHECK_JOB_LOCKED();
   Journal& journal = job().journal;
   const Position confirmed = journal.confirmed;
   const Process* process = maker();

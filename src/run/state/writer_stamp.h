@@ -9,14 +9,14 @@ namespace ahead::run {
 class WriterStamp {
  public:
   // Needs the record to be an effect of its process.
-  void affect(Record& record);
+  void affect(Record& record) REQUIRES_JOB_LOCK;
   // The same, by a process that has just observed the object and so stands for those before it.
-  void supersede(Record& record);
+  void supersede(Record& record) REQUIRES_JOB_LOCK;
 
   // `observer` learns the object's state. False if it must first take a checkpoint.
-  [[nodiscard]] bool observe(Process& observer);
+  [[nodiscard]] bool observe(Process& observer) REQUIRES_JOB_LOCK;
   // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
-  void expire_makers_checkpoint(const Process& observer) const;
+  void expire_makers_checkpoint(const Process& observer) const REQUIRES_JOB_LOCK;
 
   // The held output that its makers knew of.
   const Copies& copies() const { return copies_; }

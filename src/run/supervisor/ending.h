@@ -6,8 +6,8 @@
 namespace ahead::run {
 
 // Whether a process still has a file of the share that the job inherited, or its writes are not
-// saved yet. Needs the job's lock.
-bool writes_inherited_files();
+// saved yet.
+bool writes_inherited_files() REQUIRES_JOB_LOCK;
 
 struct Ending {
   // Of a file of the share that the job has inherited, and written through a description of its
@@ -18,8 +18,7 @@ struct Ending {
     std::optional<uint64_t> at_end;  // empty if it is not known yet
   };
 
-  // Needs the job's lock.
-  static Ending of_job(int status);
+  static Ending of_job(int status) REQUIRES_JOB_LOCK;
   // Whoever writes to such a file next must carry on where the job has stopped.
   void hand_back_offsets() const;
 

@@ -14,7 +14,7 @@ bool is_own_doing(const Process& process, int signal) {
   return bit_of(signal) & (process.raised | kFaults | bit_of(SIGSYS));
 }
 
-void record(Process& process, int status, const rusage& usage) {
+void record(Process& process, int status, const rusage& usage) REQUIRES_JOB_LOCK {
   if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
     return job().processes.stop_or_continue(process, status);
   }

@@ -87,7 +87,11 @@ void Supervisor::run() {
     }
     if (status_ != kRunning && !std::exchange(asked_for_totals_, true)) send(AskLink{});
     const bool ended = ended_;
-    if (!front_ && !logs_.empty() && (JobLock(), !writes_inherited_files())) leave_logs();
+    const auto logs_are_in_use = [] {
+      const JobLock lock;
+      return writes_inherited_files();
+    };
+    if (!front_ && !logs_.empty() && !logs_are_in_use()) leave_logs();
     if (ended && !front_) end_supervisor(0);
   }
 }

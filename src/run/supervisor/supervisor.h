@@ -36,7 +36,7 @@ class Supervisor {
   void receive_outlets();
   void send(ToDaemon message);
 
-  JobReport report() const;
+  JobReport report() const REQUIRES_JOB_LOCK;
   void finish_command(const LinkReport& link);
 
   const JobOptions options_;

@@ -75,7 +75,7 @@ bool clone_into(Checkpoint& checkpoint) {
 }
 
 // A clone shares with the next one every page that was neither written nor freed in between.
-Checkpoint* reserve_clone(const Footprint& memory) {
+Checkpoint* reserve_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
   const uint64_t cost = memory.bytes + kProcessCost;
   Checkpoint* added = reserve_checkpoint(actor(), cost);
   if (!added) return nullptr;
@@ -133,7 +133,7 @@ long take_checkpoint() {
     const Footprint memory = footprint();
     Checkpoint* checkpoint = nullptr;
     if (memory.bytes + kProcessCost <= job().settings.max_undo / 2) {
-      AHEAD_PASS(with_job_lock([&] {
+      AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
         checkpoint = reserve_clone(memory);
         return checkpoint ? 0 : need_progress("the cap on unconfirmed state");
       }));

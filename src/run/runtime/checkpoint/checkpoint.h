@@ -17,7 +17,7 @@ void checkpoint_while_idle();
 
 // The steps of taking one. Reserving needs the job's lock, and gives null if the cap leaves no
 // room.
-Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost);
+Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost) REQUIRES_JOB_LOCK;
 
 // As fork, but the clone is the supervisor's child and the kernel writes its `pid`.
 long clone_for(pid_t& pid);

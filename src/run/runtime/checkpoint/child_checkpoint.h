@@ -10,8 +10,8 @@ namespace ahead::run {
 // A child may ask for checkpoints just after its parent has decided not to measure its memory.
 inline constexpr uint64_t kUnmeasured = UINT64_MAX;
 
-// Needs the job's lock. Null if the child is to get none.
-Checkpoint* reserve_child_checkpoint(Process& child, uint64_t bytes);
+// Null if the child is to get none.
+Checkpoint* reserve_child_checkpoint(Process& child, uint64_t bytes) REQUIRES_JOB_LOCK;
 // By the parent, straight after the fork. True in the clone, if a rollback makes it the child.
 bool fork_child_checkpoint(Checkpoint& checkpoint);
 // By the child: true if it may guess after a moment's wait.

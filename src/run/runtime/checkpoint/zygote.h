@@ -5,10 +5,10 @@
 
 namespace ahead::run {
 
-// These need the job's lock. Null if there is no zygote that takes new users for this state.
-Zygote* find_zygote(Key state);
+// Null if there is no zygote that takes new users for this state.
+Zygote* find_zygote(Key state) REQUIRES_JOB_LOCK;
 // One that has no clone yet. `cost` counts towards the cap for as long as it lasts.
-Zygote& add_zygote(Key state, uint64_t cost);
+Zygote& add_zygote(Key state, uint64_t cost) REQUIRES_JOB_LOCK;
 void use_zygote(Checkpoint& checkpoint, Zygote& zygote, Handoff& start);
 
 // Makes its clone; false if the kernel would not. To bring a process back, a child of the clone

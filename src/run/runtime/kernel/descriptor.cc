@@ -116,7 +116,7 @@ long observe_state(Description& description) {
 long get_offset(Descriptor& what, uint64_t& offset) {
   offset = what.own.offset;
   if (!what.shared) return 0;
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     offset = what.shared->state.offset;
     return observe_state(*what.shared);
   });
@@ -129,7 +129,7 @@ long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expec
     set_own_offset(what, offset);
     return 0;
   }
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     const Description::State state = what.shared->state;
     if ((expected && state.offset != *expected) || (seeks && what.shared->seeks != *seeks))
       return -EBUSY;
@@ -144,7 +144,7 @@ long set_flags(Descriptor& what, int flags) {
   what.own.flags = flags;
   update_twins(what);
   if (!what.shared) return 0;
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(observe_state(*what.shared));
     what.shared->move(actor(), {what.shared->state.offset, flags, what.shared->state.follows_end});
     return 0;

@@ -89,8 +89,8 @@ inline bool is_hidden(int fd) { return fd >= kFirstHiddenFd && fd < kHiddenFdEnd
 
 // Takes over `fd`, and returns its number.
 long install(OwnedFd& fd, const Descriptor& what);
-// Before it is inherited. Needs the job's lock.
-void share_description(Descriptor& what);
+// Before it is inherited.
+void share_description(Descriptor& what) REQUIRES_JOB_LOCK;
 // Needs it not to be shared.
 void set_own_offset(Descriptor& what, uint64_t offset);
 // By any of the program's descriptors but that one, or by a mapping.
@@ -100,8 +100,8 @@ Description* find_process_locks(Ino ino);
 // The real descriptor is being closed.
 void forget(int fd, Descriptor becomes = {});
 
-// Under the job's lock: before using its offset.
-long observe_state(Description& description);
+// Before using its offset.
+long observe_state(Description& description) REQUIRES_JOB_LOCK;
 // The offset; an append leaves Description::kAtEnd.
 long get_offset(Descriptor& what, uint64_t& offset);
 // -EBUSY if the offset is no longer `expected`, or the count of seeks no longer `seeks`.

@@ -164,7 +164,7 @@ siginfo_t describe_child(pid_t pid, int status) {
 bool receive_signal(int signal, siginfo_t& info) {
   if (signal == SIGCHLD) {
     retry_on_restart([&] {
-      return with_job_lock([&] {
+      return with_job_lock([&]() REQUIRES_JOB_LOCK {
         process().owed_child_signal = false;
         info = describe_child(process().last_child, process().last_child_status);
         return process().child_exits.observe(actor()) ? 0 : need_checkpoint();

@@ -12,15 +12,15 @@ namespace ahead::run {
 // namespaces keep the two apart in the simulator, which links both.
 inline namespace in_runtime {
 
-class JobLock {
+class HOLDS_JOB_LOCK JobLock {
  public:
-  JobLock() {
+  JobLock() ACQUIRES_JOB_LOCK {
     block_signals();
     job().journal.touch_tail();
     if (!job().lock.spin_to_acquire(program().real_pid)) sleep_for_lock();
   }
   JobLock(const JobLock&) = delete;
-  ~JobLock() { unlock_job(); }
+  ~JobLock() RELEASES_JOB_LOCK { unlock_job(); }
 
  private:
   static void sleep_for_lock();
@@ -32,21 +32,21 @@ class JobLock {
 // wake-up that it owed us with it, and an outsider that writes to a pipe gives none.
 inline constexpr timespec kLookAgain = to_span(2 * kSecond);
 
-// Each returns kAgain. Those with an event count or a reason need the job's lock.
+// Each returns kAgain.
 long need_nothing();
 long need_cached(const Miss& miss, std::string_view path = {});
 long need_checkpoint();
 // Until the event count is notified or a signal comes: the program itself would block here.
-long need_event(EventCount& event_count);
+long need_event(EventCount& event_count) REQUIRES_JOB_LOCK;
 // Until a loan that has been recalled may have ended. Then the call starts over.
-long need_loan_back();
+long need_loan_back() REQUIRES_JOB_LOCK;
 // Until the server confirms something, or held output leaves.
-long need_progress(const char* reason);
-long need_progress(const char* reason, EventCount& event_count);
+long need_progress(const char* reason) REQUIRES_JOB_LOCK;
+long need_progress(const char* reason, EventCount& event_count) REQUIRES_JOB_LOCK;
 
 long satisfy_need();
 // 0, or what an attempt returns when the job is at its cap or this call has been gone back on.
-long admit_attempt();
+long admit_attempt() REQUIRES_JOB_LOCK;
 
 long retry_until_ready(auto attempt) {
   for (;;) {

@@ -24,7 +24,7 @@ struct Launch {
 };
 
 // The first needs the job's lock, and the second is better off without.
-Handoff& reserve_handoff(Launch& launch, std::string_view strings = {});
+Handoff& reserve_handoff(Launch& launch, std::string_view strings = {}) REQUIRES_JOB_LOCK;
 void fill_handoff(Handoff& handoff, Launch& launch, std::string_view strings = {});
 // Restores the Program. False in the job's first process, which has been left nothing.
 bool receive_handoff(Launch& launch);

@@ -9,8 +9,8 @@
 namespace ahead::run {
 namespace {
 
-// Needs the job's lock. The last holder's end may yet be undone.
-long take_loan(Borrowed& mapping) {
+// The last holder's end may yet be undone.
+long take_loan(Borrowed& mapping) REQUIRES_JOB_LOCK {
   if (job().overlay.is_mapped(mapping.ino)) return kUseMount;
   const Loan* last = nullptr;
   for (const Loan& other : job().loans.all()) {
@@ -62,7 +62,7 @@ long borrow_from_share(Ino ino, size_t length, uint64_t offset) {
       shares_memory())
     return kUseMount;
   prepare_for_recalls();
-  AHEAD_PASS(with_job_lock([&] { return take_loan(mapping); }));
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return take_loan(mapping); }));
   AHEAD_PASS(await_verdict());
   mapping.twin = map_private(nullptr, mapping.length);
   mapping.address = map_private(place, mapping.length, MAP_FIXED_NOREPLACE);

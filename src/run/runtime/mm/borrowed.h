@@ -29,10 +29,10 @@ void borrow_local_files();
 void keep_mapped_file(int fd);
 void close_kept_file();
 
-// Under the job's lock, before a file is used in a way that its holder would not see. They recall
+// Before a file is used in a way that its holder would not see. They recall
 // its loans, and the call starts over. With `unless_own`, not if the caller is the holder.
-long recall_loans(Ino ino, bool unless_own);
-long recall_loan(Outlet& file);
+long recall_loans(Ino ino, bool unless_own) REQUIRES_JOB_LOCK;
+long recall_loan(Outlet& file) REQUIRES_JOB_LOCK;
 // The same taking the job's lock itself, for a file of either kind.
 long recall_loans(const Descriptor& file);
 // Gives back all of them if one has been recalled. False if none has.
@@ -59,7 +59,7 @@ void note_own_write(Ino ino);
 long follow_loans(bool under_lock);
 
 long sys_munmap(char* address, size_t length);
-// Before execve is through. Needs the job's lock.
-void release_loans();
+// Before execve is through.
+void release_loans() REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -13,7 +13,7 @@ inline bool owns_locks(const Descriptor& file) {
 
 void note_mapped_lock(char* address, size_t length, Description& owner);
 void end_unmapped_locks();
-// Before execve is through. Needs the job's lock.
-void release_mapped_locks();
+// Before execve is through.
+void release_mapped_locks() REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

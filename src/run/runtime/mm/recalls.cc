@@ -46,7 +46,7 @@ long recall_loan(Outlet& file) {
 
 long recall_loans(const Descriptor& file) {
   if (!job().loans.any()) return 0;
-  return with_job_lock([&] {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK {
     if (file.ino != Ino::none) return recall_loans(file.ino, false);
     Outlet* outlet = job().outlets.find(file.id);
     return outlet ? recall_loan(*outlet) : 0;

@@ -91,7 +91,8 @@ long hold_mapping(Ino ino, bool writable) {
   // It will wait at every call from now on, so its loans are of no more use.
   AHEAD_PASS(stop_borrowing());
   shares_memory();  // now, rather than when it would release this one too
-  return with_job_lock([&] { return recall_loans(ino, false) ?: add_mapping(ino, writable); });
+  return with_job_lock(
+      [&]() REQUIRES_JOB_LOCK { return recall_loans(ino, false) ?: add_mapping(ino, writable); });
 }
 
 void note_shared_memory(bool writable) {

@@ -13,11 +13,11 @@ Description* find_mapping(Ino ino);
 // Before it maps one so.
 long hold_mapping(Ino ino, bool writable);
 // The same under the job's lock, for a file that is on loan to nobody else.
-long add_mapping(Ino ino, bool writable);
+long add_mapping(Ino ino, bool writable) REQUIRES_JOB_LOCK;
 // After it has made any shared mapping.
 void note_shared_memory(bool writable);
-// Gives up the files of the share that were mapped through the mount. Needs the job's lock.
-void release_mappings();
+// Gives up the files of the share that were mapped through the mount.
+void release_mappings() REQUIRES_JOB_LOCK;
 // Gives up those that have been unmapped since, while other shared memory remains.
 void release_unmapped();
 

@@ -28,7 +28,7 @@ long write_part(Borrowed& mapping, size_t start, size_t end) {
     return std::span(mapping.twin + start, std::min(end - start, size - std::min(size, offset)));
   };
   if (Outlet* outlet = mapping.loan->outlet) {
-    return with_job_lock([&] {
+    return with_job_lock([&]() REQUIRES_JOB_LOCK {
       hold_write(*outlet, bytes_within(outlet->status.st_size), offset, false, nullptr);
       return note_local_copy(false), 0;
     });

@@ -48,8 +48,9 @@ long get_status_flags(int fd) {
   Descriptor& file = descriptor(fd);
   if (!file.is_ours()) return sys(SYS_fcntl, fd, F_GETFL) | (file.own.flags & O_APPEND);
   if (file.shared) {
-    AHEAD_PASS(with_job_lock(
-        [&] { return file.shared->flagged.observe(actor()) ? 0 : need_checkpoint(); }));
+    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
+      return file.shared->flagged.observe(actor()) ? 0 : need_checkpoint();
+    }));
   }
   return file.flags() | (file.kind == Kind::pipe || file.flags() & O_PATH ? 0 : kLargeFile);
 }

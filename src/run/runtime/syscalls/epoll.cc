@@ -75,7 +75,7 @@ long claim(int epoll) {
   constexpr timespec kMoment = to_span(kMillisecond / 4);
   for (int tries = 0; tries < 80 && set->holders > 1 && !set->handed_over; tries++)
     sys(SYS_nanosleep, &kMoment, 0);
-  const long shared = with_job_lock([&]() -> long {
+  const long shared = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (set->holders > 1 || set->handed_over) return 1;
     return set->released.observe(actor()) ? 0 : need_checkpoint();
   });
@@ -123,8 +123,9 @@ long sys_epoll_create1(int flags) {
   OwnedFd made(sys(SYS_epoll_create1, flags));
   if (made.get() < 0 || flags == 0) return made.keep();
   Descriptor set{.cloexec = true, .epoll_set = ++program().epoll_sets};
-  AHEAD_PASS(with_job_lock(
-      [&] { return set.shared = &Description::open(actor(), process(), {.flags = O_RDWR}), 0; }));
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
+    return set.shared = &Description::open(actor(), process(), {.flags = O_RDWR}), 0;
+  }));
   return install(made, set);
 }
 

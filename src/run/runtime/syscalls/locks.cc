@@ -17,8 +17,7 @@
 namespace ahead::run {
 namespace {
 
-// Needs the job's lock.
-Description& process_locks_on(Ino ino) {
+Description& process_locks_on(Ino ino) REQUIRES_JOB_LOCK {
   Description* locks = find_process_locks(ino);
   if (!locks) locks = &Description::open(actor(), process(), {});
   locks->role = Description::Role::process_locks;
@@ -48,7 +47,7 @@ long refresh_mappings() {
 long take(int fd, Mutation lock, bool by_process, bool waits) {
   Descriptor& file = descriptor(fd);
   lock.ino = file.ino;
-  AHEAD_PASS(with_job_lock([&] {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
     if (!by_process) share_description(file);
     Description& owner = by_process ? process_locks_on(file.ino) : *file.shared;
     owner.locked = file.ino;
@@ -62,8 +61,9 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   if (lock.mode != F_WRLCK) AHEAD_PASS(refresh_mappings());
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
     if (waits)
-      AHEAD_PASS(with_job_lock(
-          [&] { return job().locks.in_way_of(lock) ? need_event(job().locks.freed) : 0; }));
+      AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
+        return job().locks.in_way_of(lock) ? need_event(job().locks.freed) : 0;
+      }));
     // A lock that is often taken is not worth running ahead of.
     thread().cautious = lock.mode != F_UNLCK && job().hot.has(key_of_locks(lock.ino));
     if (thread().cautious) AHEAD_PASS(wait_until_committed("a lock that is taken"));
@@ -90,8 +90,8 @@ long describe(const LockRange& conflict, bool by_process, struct flock& range) {
   return 0;
 }
 
-// Needs the job's lock. Only a whole lock will do: the server joins those that touch.
-long find_own_conflict(const Mutation& lock, LockRange& conflict) {
+// Only a whole lock will do: the server joins those that touch.
+long find_own_conflict(const Mutation& lock, LockRange& conflict) REQUIRES_JOB_LOCK {
   OwnLocks::Held* held = job().locks.in_way_of(lock);
   if (!held || !held->is_whole) return 0;
   conflict = {.type = static_cast<uint32_t>(held->exclusive ? F_WRLCK : F_RDLCK),
@@ -106,7 +106,7 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
   lock.ino = file.ino;
   lock.owner = owner ? owner->opened_at : 0;
   LockRange own{.type = F_UNLCK};
-  AHEAD_PASS(with_job_lock([&] { return find_own_conflict(lock, own); }));
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return find_own_conflict(lock, own); }));
   if (own.type != F_UNLCK) return await_verdict() ?: describe(own, by_process, range);
   if (!job().hot.has(key_of_locks(file.ino))) {
     const long guessed = mutate(lock, true);

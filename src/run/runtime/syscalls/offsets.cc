@@ -14,9 +14,9 @@ using Offset = std::optional<uint64_t>;
 
 constexpr long kWrittenSince = -ENODATA;
 
-// Under the job's lock: the file's size, if the last append through its description is its last
+// The file's size, if the last append through its description is its last
 // change.
-long size_after_append(const Descriptor& file) {
+long size_after_append(const Descriptor& file) REQUIRES_JOB_LOCK {
   const Description& description = *file.shared;
   if (file.kind == Kind::local) {
     Outlet* outlet = job().outlets.find(file.id);
@@ -35,8 +35,7 @@ long size_after_append(const Descriptor& file) {
   return inode.size;
 }
 
-// Needs the job's lock.
-long end_of_append(const Descriptor& file) {
+long end_of_append(const Descriptor& file) REQUIRES_JOB_LOCK {
   const uint64_t end = file.shared->appended.end;
   const bool released = file.shared->written.at() <= job().journal.released;
   if (released && end != Description::kEndLost) return end;
@@ -46,8 +45,8 @@ long end_of_append(const Descriptor& file) {
   return released ? -EIO : need_progress("where an append ended");
 }
 
-// Needs the job's lock. Unlike any other move, this leaves it following the end, if it was.
-void note_end(Description& description, uint64_t end) {
+// Unlike any other move, this leaves it following the end, if it was.
+void note_end(Description& description, uint64_t end) REQUIRES_JOB_LOCK {
   description.move(actor(), {end, description.state.flags, description.state.follows_end});
 }
 
@@ -66,7 +65,7 @@ long current_offset(int fd, uint64_t& offset) {
   const Descriptor& file = descriptor(fd);
   offset = file.own.offset;
   if (!file.shared) return 0;
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Description& description = *file.shared;
     AHEAD_PASS(observe_state(description));
     if (description.state.offset == Description::kAtEnd) {
@@ -96,7 +95,7 @@ long prepare_offset_for_write(int fd) {
 long stop_following_end(Ino ino) {
   for (const auto& output : std::span(job().inherited_outputs, job().inherited_output_count)) {
     if (output.ino != ino) continue;
-    AHEAD_PASS(with_job_lock([&]() -> long {
+    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
       Description& log = *output.description;
       if (!log.state.follows_end) return log.flagged.observe(actor()) ? 0 : need_checkpoint();
       AHEAD_PASS(observe_state(log));
@@ -136,8 +135,9 @@ long sys_lseek(int fd, int64_t offset, int whence) {
     int64_t to;
     if (__builtin_add_overflow(from, offset, &to) || to < 0) return -EINVAL;
     if (whence == SEEK_END && offset == 0 && file.follows_end())
-      return with_job_lock(
-          [&] { return observe_state(*file.shared) ?: (note_end(*file.shared, to), to); });
+      return with_job_lock([&]() REQUIRES_JOB_LOCK {
+        return observe_state(*file.shared) ?: (note_end(*file.shared, to), to);
+      });
     const long moved =
         set_offset(file, to, whence == SEEK_CUR && file.shared ? Offset(from) : std::nullopt);
     file.met_end &= whence == SEEK_CUR;

@@ -54,7 +54,7 @@ bool is_reset(const Pipe& pipe) {
 
 // Runs an attempt on the pipe under the job's lock, unless it is being handed to the kernel.
 long with_pipe(int fd, auto attempt) {
-  const long result = with_job_lock([&]() -> long {
+  const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     const Descriptor& end = descriptor(fd);
     if (end.kind != Descriptor::Kind::pipe) return kRestart;  // another thread has closed it
     Pipe& pipe = *end.shared->pipe;
@@ -77,7 +77,7 @@ std::span<char> bytes_of(std::span<uint64_t> counts) {
 long read_count(int fd, std::span<char> bytes) {
   if (bytes.size() < sizeof(uint64_t)) return -EINVAL;
   if (!writable(bytes.data(), sizeof(uint64_t))) return -EFAULT;
-  return with_pipe(fd, [&](Pipe& pipe, bool nonblocking) -> long {
+  return with_pipe(fd, [&](Pipe& pipe, bool nonblocking) REQUIRES_JOB_LOCK -> long {
     if (pipe.unread() == 0 && !nonblocking) return need_event(pipe.event_count);
     if (!pipe.observe_contents(actor(), pipe.unread())) return need_checkpoint();
     if (pipe.unread() == 0) return -EAGAIN;
@@ -92,7 +92,7 @@ long write_count(int fd, std::span<const char> bytes) {
   uint64_t count;
   if (bytes.size() != sizeof count) return -EINVAL;
   memcpy(&count, bytes.data(), sizeof count);
-  return with_pipe(fd, [&](Pipe& pipe, bool) -> long {
+  return with_pipe(fd, [&](Pipe& pipe, bool) REQUIRES_JOB_LOCK -> long {
     if (count > UINT32_MAX || pipe.room() == 0) return kTurningReal;
     if (count > 0) pipe.write(actor(), bytes);
     return sizeof count;
@@ -122,7 +122,7 @@ long move_into_kernel(int fd, Pipe& pipe) {
 
 // From now on it shows when a real end closes, and a checkpoint may have one that its process has
 // closed.
-void note_real_ends(const Pipe& pipe) {
+void note_real_ends(const Pipe& pipe) REQUIRES_JOB_LOCK {
   for (Checkpoint& checkpoint : job().checkpoints) checkpoint.holds_outside = true;
   job().processes.for_each([&](Process& holder) {
     for (const Hold& hold : holder.holds) {
@@ -133,12 +133,12 @@ void note_real_ends(const Pipe& pipe) {
 }
 
 // The kernel takes a closed end to be open for as long as any checkpoint has it.
-void outlast_checkpoints() {
+void outlast_checkpoints() REQUIRES_JOB_LOCK {
   for (Checkpoint& checkpoint : job().checkpoints) checkpoint.process->expire_checkpoint();
   job().journal.append<Remark>(&actor()).awaits_clones = true;
 }
 
-void move_through_inlet(Pipe* pipe) {
+void move_through_inlet(Pipe* pipe) REQUIRES_JOB_LOCK {
   const std::span<char> bytes = scratch<char>(pipe->unread());
   pipe->drain(bytes);
   hold_write(*pipe->inlet, bytes, 0, false, nullptr);
@@ -149,7 +149,7 @@ void move_through_inlet(Pipe* pipe) {
 
 long turn_real(int fd, auto find_pipe) {
   AHEAD_PASS(wait_until_committed("a pipe that the kernel must know"));
-  AHEAD_PASS(with_job_lock([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Pipe* pipe = find_pipe();
     if (!pipe || pipe->nature == Pipe::Nature::real) return 0;
     if (pipe->nature == Pipe::Nature::ours && !(pipe->has_writers() && pipe->has_readers()))
@@ -184,7 +184,7 @@ long sys_pipe2(int* ends, int flags) {
   } else {
     struct stat real;
     AHEAD_PASS(sys(SYS_fstat, made[0], &real));
-    AHEAD_PASS(with_job_lock([&] {
+    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
       from.shared =
           &Description::open(actor(), process(), {.flags = O_RDONLY | (flags & O_NONBLOCK)});
       to.shared =
@@ -203,7 +203,7 @@ long sys_eventfd2(unsigned count, int flags) {
   OwnedFd real(sys(SYS_eventfd2, 0, flags));
   AHEAD_PASS(real.get());
   Descriptor counter{.kind = Descriptor::Kind::pipe, .cloexec = (flags & EFD_CLOEXEC) != 0};
-  AHEAD_PASS(with_job_lock([&] {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
     counter.shared =
         &Description::open(actor(), process(), {.flags = O_RDWR | (flags & EFD_NONBLOCK)});
     Pipe::between(*counter.shared, *counter.shared).counts = true;
@@ -220,7 +220,7 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   int hang_backs = 0;
   Position writer_was_at = 0;
   Room room(bytes);
-  const auto attempt = [&](Pipe& pipe, bool nonblocking) -> long {
+  const auto attempt = [&](Pipe& pipe, bool nonblocking) REQUIRES_JOB_LOCK -> long {
     nonblocking |= flags & MSG_DONTWAIT;
     if (pipe.unread() == 0 && (outsider_has_written(fd) || is_reset(pipe))) return kTurningReal;
     if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking)
@@ -262,7 +262,7 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
   size_t done = 0;
   long result = 0;
   while (done < bytes.size() && result >= 0) {
-    result = with_pipe(fd, [&](Pipe& incoming, bool nonblocking) -> long {
+    result = with_pipe(fd, [&](Pipe& incoming, bool nonblocking) REQUIRES_JOB_LOCK -> long {
       Pipe& pipe = incoming.outgoing();
       nonblocking |= flags & MSG_DONTWAIT;
       if (!pipe.has_readers())
@@ -283,7 +283,7 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
 }
 
 long unread_in_pipe(int fd) {
-  return with_pipe(fd, [](Pipe& pipe, bool) -> long {
+  return with_pipe(fd, [](Pipe& pipe, bool) REQUIRES_JOB_LOCK -> long {
     return pipe.observe_contents(actor(), pipe.unread()) ? static_cast<long>(pipe.unread())
                                                          : need_checkpoint();
   });
@@ -327,7 +327,7 @@ long make_pipe_real(int fd) {
 }
 
 long make_reopened_pipe_real(int fd, uint64_t inode) {
-  return turn_real(fd, [&] {
+  return turn_real(fd, [&]() REQUIRES_JOB_LOCK {
     Pipe* found = nullptr;
     job().processes.for_each([&](const Process& holder) {
       for (const Hold& hold : holder.holds) {

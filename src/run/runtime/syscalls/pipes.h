@@ -11,8 +11,8 @@ long read_pipe(int fd, std::span<char> bytes, int flags = 0);
 long write_pipe(int fd, std::span<const char> bytes, int flags = 0);
 long unread_in_pipe(int fd);
 
-// Under the job's lock: which of POLLIN, POLLOUT, POLLHUP and POLLERR hold.
-long pipe_events(int fd, short wanted);
+// Which of POLLIN, POLLOUT, POLLHUP and POLLERR hold.
+long pipe_events(int fd, short wanted) REQUIRES_JOB_LOCK;
 // Hands the pipe to the kernel, for a call that only the kernel can make on it.
 long make_pipe_real(int fd);
 // The same for one that `fd` has been opened on through /proc, if it is the job's.

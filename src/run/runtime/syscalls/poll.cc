@@ -14,8 +14,8 @@ using Kind = Descriptor::Kind;
 // Half of the scratch room is for select's own array.
 constexpr size_t kMostPolled = Thread::kScratchBytes / sizeof(pollfd) / 2;
 
-// Needs the job's lock. After a rollback there is none.
-void stop_polling() {
+// After a rollback there is none.
+void stop_polling() REQUIRES_JOB_LOCK {
   for (Poller& poller : job().pollers) {
     if (poller.process != &process() || poller.thread.thread != thread().real_tid) continue;
     job().pollers.remove(poller);
@@ -26,7 +26,7 @@ void stop_polling() {
 // Returns how many pipes are ready. If none is, and we `will_sleep`, asks to be woken.
 // A lone pipe counts as empty for as long as it is `kept` for another reader.
 long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep, Time& kept) {
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     long ready = 0;
     uint64_t watched = 0;
     for (pollfd& polled : fds) {

@@ -89,8 +89,9 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   AHEAD_PASS(share_mappings());
   Checkpoint* checkpoint;
   const uint64_t bytes = process().child_checkpoints_due ? footprint().bytes : kUnmeasured;
-  AHEAD_PASS(
-      add_child(false, child, [&] { checkpoint = reserve_child_checkpoint(*child, bytes); }));
+  AHEAD_PASS(add_child(false, child, [&]() REQUIRES_JOB_LOCK {
+    checkpoint = reserve_child_checkpoint(*child, bytes);
+  }));
   const long pid =
       sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
   const bool starts_again = pid > 0 && checkpoint && fork_child_checkpoint(*checkpoint);
@@ -154,9 +155,9 @@ long spawn_child(void* stack) {
   return finish_birth(*child, pid);
 }
 
-// Needs the job's lock. The supervisor hands orphans on only once their parent's end has been
+// The supervisor hands orphans on only once their parent's end has been
 // released.
-long await_fate_of(const Process* parent) {
+long await_fate_of(const Process* parent) REQUIRES_JOB_LOCK {
   const bool ending = parent && parent->state != Process::State::running &&
                       parent->life.at() > job().journal.released;
   return ending ? need_progress("a parent that has ended") : 0;
@@ -166,7 +167,7 @@ long set_death_signal(unsigned long signal) {
   if (signal > 64 || (signal && bit_of(static_cast<int>(signal)) & kReservedSignals))
     return -EINVAL;
   AHEAD_PASS(wait_until_committed("a signal for the parent's end"));
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(await_fate_of(process().parent));
     process().death_signal = static_cast<int>(signal);
     return 0;
@@ -219,7 +220,7 @@ long sys_set_tid_address(int* address) {
 }
 
 long sys_getppid() {
-  return with_job_lock([]() -> long {
+  return with_job_lock([]() REQUIRES_JOB_LOCK -> long {
     Process* parent = process().parent;
     if (&process() == job().first_process) return job().settings.supervisor;
     if (!parent || parent->state == Process::State::running) return parent ? parent->pid : 1;

@@ -36,7 +36,7 @@ long take_pending(uint64_t wanted, siginfo_t& got) {
 
 // SIGCONT withdraws a stop that has not been waited for, before the reaper hears of it. A stopped
 // process that is rolled back stops a second time, which must not look like a new stop after `fg`.
-void withdraw_stop(Process& process) {
+void withdraw_stop(Process& process) REQUIRES_JOB_LOCK {
   if (WIFSTOPPED(process.job_status)) job().processes.stop_or_continue(process, __W_CONTINUED);
 }
 
@@ -45,7 +45,7 @@ long signal_other(pid_t pid, int signal) {
   for (;;) {
     if (signal != 0) AHEAD_PASS(wait_until_committed("a signal"));
     constexpr long kUncommitted = 1;
-    const long result = with_job_lock([&]() -> long {
+    const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
       Process* target = job().processes.find(pid);
       if (!target) return sys(SYS_kill, pid, signal);
       if (!target->life.observe(actor())) return need_checkpoint();
@@ -75,7 +75,7 @@ long signal_group(pid_t group, int signal) {
   if (signal != 0) await_wakeups();
   if (signal == SIGCONT) {
     const pid_t known = job().processes.groups.known(group ?: own);
-    job().processes.for_each([&](Process& member) {
+    job().processes.for_each([&](Process& member) REQUIRES_JOB_LOCK {
       if (member.group == known) withdraw_stop(member);
     });
   }
@@ -191,7 +191,7 @@ long translate_pid(long& id) {
     id = ours->real_tid;
     return 0;
   }
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Process* named = job().processes.find(pid);
     if (!named) return 0;
     if (!named->life.observe(actor())) return need_checkpoint();

@@ -90,8 +90,8 @@ long require_socket(int fd) {
   return is_hidden(fd) ? -EBADF : descriptor(fd).is_ours() ? -ENOTSOCK : 0;
 }
 
-// Needs the job's lock. Null if the supervisor can take no more descriptors just now.
-Outlet* open_inlet(int fd) {
+// Null if the supervisor can take no more descriptors just now.
+Outlet* open_inlet(int fd) REQUIRES_JOB_LOCK {
   struct stat status;
   sys(SYS_fstat, fd, &status);
   const int room = kSocketPairBytes;  // the supervisor must never block on it
@@ -105,7 +105,7 @@ long sys_socketpair(int domain, int type, int protocol, int* ends) {
   AHEAD_PASS(sys(SYS_socketpair, domain, type, protocol, ends));
   OwnedFd one(ends[0]), other(ends[1]);
   Descriptor first, second;
-  AHEAD_PASS(with_job_lock([&] {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
     if ((type & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) != SOCK_STREAM || job().outlets.is_half_full())
       return 0;
     Outlet* const inlets[] = {open_inlet(ends[0]), open_inlet(ends[1])};

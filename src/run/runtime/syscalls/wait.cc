@@ -38,7 +38,7 @@ Process* first_in(const List<Process>& children, auto matches) {
 }
 
 // Sets `any` if there is a child that could be reported one day.
-Process* find_report(const Wanted& wanted, bool& any) {
+Process* find_report(const Wanted& wanted, bool& any) REQUIRES_JOB_LOCK {
   Process& me = process();
   const auto reports = [&](const Process& child) { return wanted.reports(child); };
   const auto names = [&](const Process& child) { return wanted.names(child); };
@@ -56,7 +56,7 @@ long wait_for(const Wanted& wanted, Report& report) {
   bool reaped = false;
   const Position began = process().adopts_orphans ? job().journal.published() : 0;
   if (!(wanted.options & WNOHANG)) checkpoint_while_idle();
-  AHEAD_PASS(with_job_lock([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Process& me = process();
     bool any;
     Process* child = find_report(wanted, any);

@@ -154,7 +154,8 @@ class Mapper {
   char* memory_ = nullptr;
 };
 
-long read_patched(Overlay::Node& node, Room& room, uint64_t offset, Progress& done) {
+long read_patched(Overlay::Node& node, Room& room, uint64_t offset,
+                  Progress& done) REQUIRES_JOB_LOCK {
   const long size = room.fit(bytes_from(offset, node.now.size));
   AHEAD_PASS(size);
   const std::span<char> bytes = room.first(size);

@@ -32,7 +32,7 @@ Position local_copies_of(Ino file) {
 }
 
 // 1 if it has raised a gate. Streams count only if they may hold a copy of `file`.
-long put_behind(Position local, std::optional<Ino> file, bool is_firm = true) {
+long put_behind(Position local, std::optional<Ino> file, bool is_firm = true) REQUIRES_JOB_LOCK {
   Journal& journal = job().journal;
   const Position streamed = known_copies().stream;
   const bool may_be_lost = streamed > std::min<Position>(journal.released, journal.lost_after());
@@ -55,14 +55,14 @@ bool is_young(const Overlay::Node* file, uint64_t bytes) {
 }
 
 // Such a file is no loss, unless it took the place of another that has gone since.
-bool is_scratch(Ino file) {
+bool is_scratch(Ino file) REQUIRES_JOB_LOCK {
   const Overlay::Node* node = job().overlay.find(file);
   return is_young(node, kBlockBytes) && node->created_at > job().journal.last_destruction;
 }
 
 // Scripts make, read and discard small files between any two lines of their output, and would pay a
 // round trip for each. A tiny one's copy could lie unread in a pipe even if each call waited.
-long put_destruction_behind(Ino file, Verb verb, Position also = 0) {
+long put_destruction_behind(Ino file, Verb verb, Position also = 0) REQUIRES_JOB_LOCK {
   if (is_scratch(file)) return put_behind(std::max(known_copies().local, also), std::nullopt);
   Journal& journal = job().journal;
   const bool is_superseded = verb == Verb::rename && journal.last_at_risk <= journal.released &&

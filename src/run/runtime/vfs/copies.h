@@ -10,14 +10,15 @@ void note_reading(Ino file);
 // only of what their writers, or the writers of pipes, have read.
 void pass_on_readings();
 
-// Under the job's lock, for a call that has held a write to a local file.
-inline void note_local_copy(bool is_temporary) {
+// For a call that has held a write to a local file.
+inline void note_local_copy(bool is_temporary) REQUIRES_JOB_LOCK {
   (is_temporary ? actor().copies.temporary : actor().copies.local) = actor().horizon;
   if (is_temporary) program().temp_horizon = actor().horizon;
 }
 
-// Under the job's lock, before the change is journaled. `empties` is for Change::empties.
-long put_behind_copies(const Mutation& mutation, const Plan& plan, std::optional<Version>& empties);
-long put_behind_copies(const Mutation& write);
+// Before the change is journaled. `empties` is for Change::empties.
+long put_behind_copies(const Mutation& mutation, const Plan& plan,
+                       std::optional<Version>& empties) REQUIRES_JOB_LOCK;
+long put_behind_copies(const Mutation& write) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -113,7 +113,7 @@ long fetch_fresh(Miss miss, std::string_view path) {
 
 long peek(Ino ino, Inode& inode) {
   if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) return 0;
-  return with_job_lock([&] { return peek_locked(ino, inode); });
+  return with_job_lock([&]() REQUIRES_JOB_LOCK { return peek_locked(ino, inode); });
 }
 
 bool peek_at_folder(Ino ino, Inode& inode) {
@@ -134,7 +134,7 @@ long know(Ino ino, Aspect aspect, Inode& inode) {
     const Guess guess{.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)};
     if (hot || guess_quickly(guess, key, after)) return 0;
   }
-  return with_job_lock([&] { return know_locked(ino, aspect, inode); });
+  return with_job_lock([&]() REQUIRES_JOB_LOCK { return know_locked(ino, aspect, inode); });
 }
 
 long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found) {
@@ -150,7 +150,8 @@ long know_name(Ino folder, std::string_view name, std::string_view path, Ino& fo
       if (hot || guess_quickly(guess, key, after)) return 0;
     }
   }
-  return with_job_lock([&] { return know_name_locked(folder, name, path, found); });
+  return with_job_lock(
+      [&]() REQUIRES_JOB_LOCK { return know_name_locked(folder, name, path, found); });
 }
 
 }  // namespace ahead::run

@@ -19,10 +19,11 @@ long know_name(Ino folder, std::string_view name, std::string_view path, Ino& fo
 bool guess_quickly(const Guess& guess, Key key, Position after);
 
 // The first three again, for callers that hold the job's lock.
-long peek_locked(Ino ino, Inode& inode);
-long know_locked(Ino ino, Aspect aspect, Inode& inode);
-long know_name_locked(Ino folder, std::string_view name, std::string_view path, Ino& found);
-long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp);
+long peek_locked(Ino ino, Inode& inode) REQUIRES_JOB_LOCK;
+long know_locked(Ino ino, Aspect aspect, Inode& inode) REQUIRES_JOB_LOCK;
+long know_name_locked(Ino folder, std::string_view name, std::string_view path,
+                      Ino& found) REQUIRES_JOB_LOCK;
+long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) REQUIRES_JOB_LOCK;
 
 // True if the fact is hot, or the process is wary.
 bool must_ask(Key key);

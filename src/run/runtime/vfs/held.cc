@@ -94,7 +94,7 @@ long stream_offset(int fd, const Descriptor& stream) {
   // It asks where its own output ended, and an outsider may yet write before that.
   if (program().has_held_output)
     return wait_until_committed("where an append ended") ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Outlet* outlet = job().outlets.find(stream.id);
     if (!outlet || outlet->kind != Outlet::Kind::stream) return sys(SYS_lseek, fd, 0, SEEK_CUR);
     return outlet->stamp.observe(actor())
@@ -104,7 +104,7 @@ long stream_offset(int fd, const Descriptor& stream) {
 }
 
 long hold_append_mode(int fd, Descriptor& stream) {
-  AHEAD_PASS(with_job_lock([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, stream.id, Outlet::Kind::stream, outlet));
     hold(Output::Action::append_from_now, outlet);
@@ -127,7 +127,7 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
   }
   if (bytes.size() > room || !readable(bytes.data(), bytes.size())) return -EWOULDBLOCK;
   const bool would_be_taken = !inherited || takes_output(fd);
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     const Outlet* known = job().outlets.find(id);
     if (job().outlets.is_broken(id) || (known && known->held_bytes > room - bytes.size()))
       return -EWOULDBLOCK;

@@ -1,4 +1,4 @@
-// Puts output in the journal. These need the job's lock.
+// Puts output in the journal.
 #pragma once
 
 #include "run/runtime/kernel/waiting.h"
@@ -6,11 +6,11 @@
 namespace ahead::run {
 
 // The outlet for the file that `fd` is open on.
-long find_outlet(int fd, FileId id, Outlet::Kind kind, Outlet*& outlet);
+long find_outlet(int fd, FileId id, Outlet::Kind kind, Outlet*& outlet) REQUIRES_JOB_LOCK;
 
-Output& hold(Output::Action action, Outlet* outlet, std::string_view data = {});
+Output& hold(Output::Action action, Outlet* outlet, std::string_view data = {}) REQUIRES_JOB_LOCK;
 void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends,
-                Description* through);
+                Description* through) REQUIRES_JOB_LOCK;
 
 // After the kernel has changed a local file for us. See Outlet::outdated.
 void note_direct_change(FileId id);

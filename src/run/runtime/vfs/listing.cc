@@ -25,7 +25,7 @@ class Builder {
     return need_nothing();
   }
 
-  void keep_cached(size_t bytes, auto wanted) {
+  void keep_cached(size_t bytes, auto wanted) REQUIRES_JOB_LOCK {
     while (used_ < bytes) {
       const auto& listed = *reinterpret_cast<const ListedName*>(program().listing.bytes + used_);
       used_ += listed.bytes();
@@ -92,7 +92,7 @@ long try_to_list(Ino folder, Ino parent, bool confirmed) {
     AHEAD_PASS(builder.reserve(bytes));
   }
 
-  builder.keep_cached(cached->bytes, [&](std::string_view name) {
+  builder.keep_cached(cached->bytes, [&](std::string_view name) REQUIRES_JOB_LOCK {
     return !node || !job().overlay.find(folder, name);
   });
   builder.add(".", folder, DT_DIR);

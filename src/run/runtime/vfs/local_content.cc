@@ -9,8 +9,8 @@
 namespace ahead::run {
 namespace {
 
-// Needs the job's lock. Leaves `outlet` null if nothing is held for the file.
-long observe_file(FileId id, Outlet*& outlet) {
+// Leaves `outlet` null if nothing is held for the file.
+long observe_file(FileId id, Outlet*& outlet) REQUIRES_JOB_LOCK {
   outlet = job().outlets.find(id);
   if (!outlet) return 0;
   if (outlet->kind != Outlet::Kind::file) return need_progress("reading the job's own output");
@@ -18,9 +18,9 @@ long observe_file(FileId id, Outlet*& outlet) {
   return outlet->stamp.observe(actor()) ? 0 : need_checkpoint();
 }
 
-// Needs the job's lock. If an outsider has changed the file's size, only the kernel will know what
+// If an outsider has changed the file's size, only the kernel will know what
 // comes of that and the held writes.
-long notice_outsiders(Outlet& outlet, const Target& target) {
+long notice_outsiders(Outlet& outlet, const Target& target) REQUIRES_JOB_LOCK {
   const bool is_private = target.held || outlet.loan || descriptor(target.fd).is_temporary;
   if (is_private || outlet.outdated ||
       static_cast<uint64_t>(target.status.st_size) == outlet.saved_size)
@@ -39,7 +39,7 @@ constexpr size_t kLargestHeldRead = 1 * kMiB;  // it is copied under the job's l
 long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
   Room room(bytes);
   room.fit(64 * kKiB);
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Outlet* outlet;
     AHEAD_PASS(observe_file(id, outlet));
     if (!outlet) return kNothingHeld;
@@ -65,7 +65,7 @@ bool must_hold(const Descriptor& file) {
 long add_held_names(Target& folder) {
   const FileId id = FileId::of(folder.status);
   if (!job().outlets.might_have_names_in(id)) return 0;
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     LocalName* last = job().outlets.last_name_in(id, [&](const LocalName& name) {
       const Process* maker = name.stamp.maker();
       if (!maker || maker->shares_fate_of(actor())) return true;
@@ -134,7 +134,7 @@ long add_held_writes(Target& target) {
   // Programs ask for the status of their standard output to choose a buffer, and must not wait.
   const bool is_output = descriptor(target.fd).kind == Descriptor::Kind::inherited;
   Position output_until = 0;
-  const long result = with_job_lock([&]() -> long {
+  const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(still_true());
     Outlet* outlet = outlets.find(id);
     if (outlet && outlet->kind == Outlet::Kind::file) {
@@ -203,7 +203,7 @@ long hold_attributes(Target& target, AttributeChange change) {
   if (!S_ISREG(status.st_mode) || !opens_alike || (mode | status.st_mode) & (S_ISUID | S_ISGID) ||
       (!writable && !job().outlets.might_have(id)) || status.st_uid != sys(SYS_geteuid))
     return kUseMount;
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Outlet* outlet = job().outlets.find(id);
     if (!outlet && writable) AHEAD_PASS(find_outlet(target.fd, id, Outlet::Kind::file, outlet));
     if (!outlet || outlet->kind != Outlet::Kind::file) return kUseMount;
@@ -238,7 +238,7 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
   const bool appends = file.flags() & O_APPEND;
   Description* through = offset ? nullptr : file.shared;
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
-  AHEAD_PASS(with_job_lock([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
@@ -259,7 +259,7 @@ long resize_local(int fd, const Descriptor& file, uint64_t size) {
     note_direct_change(file.id);
     return result;
   }
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
     Output& output = hold(Output::Action::patch, outlet);
@@ -275,7 +275,7 @@ long sync_local(int fd, const Descriptor& file) {
     AHEAD_PASS(wait_until_files_committed("fsync"));
     return sys(SYS_fsync, fd);
   }
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Outlet* outlet;
     AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
     hold(Output::Action::sync, outlet);

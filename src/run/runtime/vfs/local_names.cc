@@ -47,7 +47,7 @@ long install_file(OwnedFd& fd, const struct stat& status, int flags, bool tempor
 // A file whose creation is held has no name yet, but the supervisor has it open.
 long open_held(const Target& target, int flags) {
   const FileId id = FileId::of(target.status);
-  const long theirs = with_job_lock([&]() -> long {
+  const long theirs = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     const Outlet* outlet = job().outlets.find(id);
     if (!outlet) return kRestart;
     if (outlet->fd >= 0) return outlet->fd;
@@ -69,8 +69,8 @@ long open_held(const Target& target, int flags) {
   return job().outlets.find(id) ? opened.get() : kRestart;
 }
 
-// Needs the job's lock. Whoever claimed it may have been killed.
-bool is_being_changed(std::string_view name) {
+// Whoever claimed it may have been killed.
+bool is_being_changed(std::string_view name) REQUIRES_JOB_LOCK {
   const pid_t changer = job().local_names.changer_of(name);
   return changer && job().processes.find_real(changer);
 }
@@ -120,14 +120,14 @@ bool may_change_name(const Target& target, const Folder& folder) {
   return sys(SYS_faccessat, target.base, folder.path.c_str(), W_OK | X_OK) == 0;
 }
 
-// Needs the job's lock. The mover may have been killed, or rolled back.
-bool a_folder_is_moving() {
+// The mover may have been killed, or rolled back.
+bool a_folder_is_moving() REQUIRES_JOB_LOCK {
   const pid_t mover = job().moving_folder.real_pid;
   return mover && job().processes.find_real(mover);
 }
 
-// Under the job's lock: kRestart unless the name is still present, or still absent.
-long confirm_name(const Target& target, const Folder& folder) {
+// Returns kRestart unless the name is still present, or still absent.
+long confirm_name(const Target& target, const Folder& folder) REQUIRES_JOB_LOCK {
   if (target.folders_generation != job().plain_folders_generation || is_being_changed(target.name))
     return kRestart;
   if (a_folder_is_moving() && is_within_local(target, job().moving_folder.id))
@@ -151,7 +151,7 @@ long confirm_name(const Target& target, const Folder& folder) {
 [[gnu::noinline]] long find_held_name(Target& target) {
   const Folder folder(target);
   if (folder.error) return 0;
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     LocalName* name = job().outlets.find(folder.id(), target.name);
     if (!name) return 0;
     if (!name->stamp.observe(actor())) return need_checkpoint();
@@ -253,7 +253,7 @@ long create_local_file(Target& target, int flags, mode_t mode) {
   if (unnamed.get() == -EOPNOTSUPP) return create_now(target, flags, mode, temporary);
   AHEAD_PASS(unnamed.get());
   AHEAD_PASS(sys(SYS_fstat, unnamed.get(), &target.status));
-  AHEAD_PASS(with_job_lock([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(confirm_name(target, folder));
     Outlet* outlet;
     AHEAD_PASS(find_outlet(unnamed.get(), FileId::of(target.status), Outlet::Kind::file, outlet));
@@ -281,7 +281,7 @@ long change_local(std::span<Target* const> targets, const Words& call, const cha
   const bool moves_folder = first.present && first.is_folder() &&
                             (call.number == SYS_unlinkat || call.number == SYS_renameat2);
   if (moves_folder)
-    AHEAD_PASS(with_job_lock([&]() -> long {
+    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
       if (a_folder_is_moving()) return need_progress("a local folder that is moving");
       return job().moving_folder = {program().real_pid, FileId::of(first.status)}, 0;
     }));
@@ -312,7 +312,7 @@ long hold_rename(Target& from, Target& to, unsigned flags) {
       (temporary ? left.id().device == entered.id().device : left.id() == entered.id() && !flags);
   if (!sure_to_succeed || !paths.append(std::string_view("\0", 1)) || !paths.append(second.text()))
     return kUseMount;
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Outlets& outlets = job().outlets;
     if (job().journal.released != from.released) return kRestart;
     AHEAD_PASS(confirm_name(from, left));
@@ -343,7 +343,7 @@ long remove_local_file(Target& target) {
     job().plain_folders_generation += S_ISLNK(target.status.st_mode);
     return change_now(std::array{&target}, words(SYS_unlinkat, target.base, target.path, 0));
   }
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(confirm_name(target, folder));
     Output& output = hold(Output::Action::remove, nullptr, absolute.text());
     job().outlets.name(output, folder.id(), target.name);

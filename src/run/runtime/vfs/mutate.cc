@@ -12,14 +12,16 @@ class GuessingView final : public View {
  public:
   explicit GuessingView(bool insist) : insist_(insist) {}
 
-  int get(Ino ino, Aspect relied_on, Inode& inode) override {
+  int get(Ino ino, Aspect relied_on, Inode& inode) override REQUIRES_JOB_LOCK {
     return -(is_hot(key_of(ino, relied_on)) ? kUseMount : know_locked(ino, relied_on, inode));
   }
-  int find(Ino folder, std::string_view name, Ino& found) override {
+  int find(Ino folder, std::string_view name, Ino& found) override REQUIRES_JOB_LOCK {
     return -(is_hot(key_of(folder, name)) ? kUseMount
                                           : know_name_locked(folder, name, name, found));
   }
-  int parent_of(Ino folder, Ino& parent) override { return find(folder, "..", parent); }
+  int parent_of(Ino folder, Ino& parent) override REQUIRES_JOB_LOCK {
+    return find(folder, "..", parent);
+  }
 
  private:
   bool is_hot(Key key) const { return !insist_ && must_ask(key); }
@@ -31,12 +33,14 @@ class GuessingView final : public View {
 // checkpoint at every cut, and a write that the server refuses all the same ends the job.
 class TrustingView final : public View {
  public:
-  int get(Ino ino, Aspect, Inode& inode) override { return -peek_locked(ino, inode); }
+  int get(Ino ino, Aspect, Inode& inode) override REQUIRES_JOB_LOCK {
+    return -peek_locked(ino, inode);
+  }
   int find(Ino, std::string_view, Ino&) override { return EINVAL; }
   int parent_of(Ino, Ino&) override { return EINVAL; }
 };
 
-long adopt_inodes(const Plan& plan) {
+long adopt_inodes(const Plan& plan) REQUIRES_JOB_LOCK {
   Inode saved[std::extent_v<decltype(plan.touches)>];
   for (int i = 0; i < plan.touch_count; i++) {
     const Touch& touch = plan.touches[i];
@@ -52,7 +56,7 @@ long adopt_inodes(const Plan& plan) {
 // The server's reason for the rollback that brought us back here. By now this may be another call,
 // or what came before it may be saved only after the obstacle has gone; so it asks again, and
 // waits.
-long take_refusal(const Mutation& mutation) {
+long take_refusal(const Mutation& mutation) REQUIRES_JOB_LOCK {
   auto& refusal = actor().refusal;
   if (refusal.error == 0 || refusal.key != refusal_key(mutation)) return 0;
   if (refusal.is_fresh) return -std::exchange(refusal, {}).error;
@@ -69,7 +73,7 @@ Time share_time() { return read_clock(CLOCK_REALTIME) + job().settings.clock_off
 
 long mutate(Mutation& mutation, bool insist) {
   mutation.time = share_time();
-  return with_job_lock([&]() -> long {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (OwnLocks::Held* held =
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
       return held->stamp.observe(actor()) ? -EAGAIN : need_checkpoint();
@@ -112,7 +116,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
                  .ino = file.ino};
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
   AHEAD_PASS(await_verdict());
-  AHEAD_PASS(with_job_lock([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     // Another process has changed its description since the call began.
     if (through && (appends ? !(file.flags() & O_APPEND) && !file.follows_end()

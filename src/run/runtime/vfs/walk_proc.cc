@@ -67,7 +67,7 @@ long Walk::in_proc() {
   const std::optional<uint64_t> pid = parse_decimal(who);
   if (!pid) return leave_to_kernel();
   pid_t real_pid = static_cast<pid_t>(*pid);
-  AHEAD_PASS(with_job_lock([&]() -> long {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Process* named = job().processes.find(static_cast<pid_t>(*pid));
     if (!named) return 0;
     real_pid = named->real_pid;

@@ -14,8 +14,8 @@ struct Blame {
 };
 
 // `steps` are the failed batch's, and `open` every claim that is unconfirmed. All guesses of a
-// stale value fail at once, rather than one round trip after another. Needs the job's lock.
+// stale value fail at once, rather than one round trip after another.
 Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
-                 const BufferedGuess* spoiled, const std::vector<Claim>& open);
+                 const BufferedGuess* spoiled, const std::vector<Claim>& open) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -57,8 +57,9 @@ void Releaser::retire(const Stretch& stretch) {
     // Forgetting a parent frees its zombies, which ended before it.
     for (size_t before = 0; before != ended_.size();) {
       before = ended_.size();
-      std::erase_if(ended_,
-                    [](Process* process) { return job().processes.try_to_forget(*process); });
+      std::erase_if(ended_, [](Process* process) REQUIRES_JOB_LOCK {
+        return job().processes.try_to_forget(*process);
+      });
     }
     all_ended = job().processes.count() == 0;
   }

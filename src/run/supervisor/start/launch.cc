@@ -62,7 +62,6 @@ void fill_settings(const JobOptions& options, const JobClient& client,
     settings.temp_folder_id = FileId::of(folder);
   settings.mount.assign(client.mount.point);
   settings.segments.assign(client.welcome.segments_folder + "/");
-  if (client.welcome.space) note_space(*client.welcome.space);
 }
 
 void close_all_but(std::set<int> keep) {
@@ -140,6 +139,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
 
   // The new process needs the lock first thing, and so finds itself named.
   const JobLock lock;
+  if (client.welcome.space) note_space(*client.welcome.space);
   Record& first_cut = job().journal.cut();
   Process& first = *(job().first_process = &job().processes.create_first());
   first.group = ::getpgrp();

@@ -25,7 +25,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
 // Replaces this process with the command, or ends it as a shell would.
 [[noreturn]] void execute(std::vector<std::string> command);
 
-// Gives the job the share's free space, as the kernel would for the mount. Needs the job's lock.
-void note_space(const Space& space);
+// Gives the job the share's free space, as the kernel would for the mount.
+void note_space(const Space& space) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

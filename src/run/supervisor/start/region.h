@@ -15,11 +15,11 @@ Result<Fd> create_job_memory();
 inline namespace in_supervisor {
 
 // Holds the job's lock.
-class JobLock {
+class HOLDS_JOB_LOCK JobLock {
  public:
-  JobLock();
+  JobLock() ACQUIRES_JOB_LOCK;
   JobLock(const JobLock&) = delete;
-  ~JobLock() { unlock_job(); }
+  ~JobLock() RELEASES_JOB_LOCK { unlock_job(); }
 };
 
 }  // namespace in_supervisor

@@ -1,4 +1,4 @@
-// The supervisor's care of parked clones. Everything here needs the job's lock.
+// The supervisor's care of parked clones.
 #pragma once
 
 #include <unordered_map>
@@ -13,22 +13,22 @@ namespace ahead::run {
 class Checkpoints {
  public:
   // Ends those that nothing can go back to any more.
-  void collect(Time now);
-  void discard(Checkpoint& checkpoint);
+  void collect(Time now) REQUIRES_JOB_LOCK;
+  void discard(Checkpoint& checkpoint) REQUIRES_JOB_LOCK;
   // Makes it the process again, whose other real process is dead and whose effects are undone.
-  void resume(Checkpoint& checkpoint, uint64_t signals);
+  void resume(Checkpoint& checkpoint, uint64_t signals) REQUIRES_JOB_LOCK;
 
   // Nobody will ask about this child. It is for the caller to kill, once it has let go of the lock.
   void dismiss(pid_t pid);
   std::vector<pid_t> take_dismissed() { return std::exchange(doomed_, {}); }
   // A child that is no process of the job has died.
-  void note_death(pid_t pid, bool by_signal);
+  void note_death(pid_t pid, bool by_signal) REQUIRES_JOB_LOCK;
   // Clones that have been killed and may still hold what outsiders can see. Each is given once,
   // unless `all` that are not dead yet are wanted.
   std::vector<pid_t> take_lingering(bool all);
 
  private:
-  void end_idle_zygotes();
+  void end_idle_zygotes() REQUIRES_JOB_LOCK;
 
   std::unordered_set<pid_t> dismissed_;
   std::unordered_map<pid_t, Zygote*> dying_zygotes_;  // each may yet write to its record

@@ -65,7 +65,7 @@ class Rollback {
   }
 
   // A parent that is killed in the middle of a fork may leave a child, whose pid only then appears.
-  void kill_processes() {
+  void kill_processes() REQUIRES_JOB_LOCK {
     await_wakeups();
     for (std::vector<pid_t> dying; !(dying = kill_those_alive()).empty();) {
       for (const pid_t pid : checkpoints_.take_dismissed()) ::kill(pid, SIGKILL);
@@ -77,7 +77,7 @@ class Rollback {
     }
   }
 
-  void undo(const CacheView& cache) {
+  void undo(const CacheView& cache) REQUIRES_JOB_LOCK {
     for (Record* record : records_ | std::views::reverse) {
       take_back(*record);
       if (auto* guesses = record->as<Guesses>()) {
@@ -100,7 +100,7 @@ class Rollback {
     job().overlay.drop_unchanged();
   }
 
-  size_t resume() {
+  size_t resume() REQUIRES_JOB_LOCK {
     for (auto& [process, rewind] : rewinds_) {
       while (process->checkpoint != rewind.checkpoint) {
         rewind.signals |= process->checkpoint->signals_due;
@@ -143,7 +143,7 @@ class Rollback {
     return rewind != rewinds_.end() && at >= rewind->second.to;
   }
 
-  std::vector<pid_t> kill_those_alive() {
+  std::vector<pid_t> kill_those_alive() REQUIRES_JOB_LOCK {
     std::unordered_map<Process*, SignalHarvest> harvests;
     std::vector<Process*> alive;
     for (auto& [process, rewind] : rewinds_) {
@@ -164,7 +164,7 @@ class Rollback {
   }
 
   // Offsets and sizes depend on what came before, so survivors are taken back too.
-  static void take_back(Record& record) {
+  static void take_back(Record& record) REQUIRES_JOB_LOCK {
     if (auto* move = record.as<Move>()) move->description->state = move->before;
     if (auto* output = record.as<Output>()) job().outlets.take_back(*output);
     const Writing* writing = as_writing(record);
@@ -173,13 +173,13 @@ class Rollback {
     writing->description->appended.version = 0;
   }
 
-  static void make_again(Record& record) {
+  static void make_again(Record& record) REQUIRES_JOB_LOCK {
     if (auto* move = record.as<Move>()) move->description->state = move->after;
     if (auto* output = record.as<Output>()) job().outlets.apply(*output);
     if (auto* change = record.as<Change>()) job().overlay.apply(*change);
   }
 
-  static void cancel(Record& record) {
+  static void cancel(Record& record) REQUIRES_JOB_LOCK {
     if (auto* change = record.as<Change>(); change && change->mutation.verb == Verb::lock)
       job().locks.forget_owner(change->mutation.owner);
     if (auto* output = record.as<Output>()) job().outlets.undo_naming(*output);

@@ -15,6 +15,6 @@ namespace ahead::run {
 
 // `unconfirmed` must end at the journal's tail. Returns how many processes were rolled back.
 size_t roll_back(const Stretch& unconfirmed, const std::vector<Claim>& wrong,
-                 const CacheView& cache, Checkpoints& checkpoints);
+                 const CacheView& cache, Checkpoints& checkpoints) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -136,7 +136,7 @@ uint64_t pending_signals(pid_t pid) {
 }
 
 void send_overdue_signals(Time now) {
-  job().processes.for_each([&](Process& process) {
+  job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {
     if (!process.awaiting_redelivery || !process.real_pid ||
         now < process.redelivery_planned_at + kLongestRedeliveryWait)
       return;

@@ -1,4 +1,4 @@
-// The supervisor's side of run/state/zygote.h. Everything here needs the job's lock.
+// The supervisor's side of run/state/zygote.h.
 #pragma once
 
 #include <span>
