@@ -25,11 +25,11 @@ Result<Inode> admit(Request& request, Ino ino, int flags) {
 }
 
 // Waits for a job on this machine that has the file on loan, and then brings `inode` up to date.
-Result<std::unique_ptr<Claims::Claim>> claim(Request& request, Inode& inode) {
-  Claims& claims = request.mount.claims;
-  auto made = claims.add(inode.ino);
-  if (made && claims.is_borrowed(inode.ino)) {
-    for (; claims.is_borrowed(inode.ino);
+Result<std::unique_ptr<AdvisoryLocks::Held>> lock_against_jobs(Request& request, Inode& inode) {
+  AdvisoryLocks& advisory_locks = request.mount.advisory_locks;
+  auto made = advisory_locks.add(inode.ino);
+  if (made && advisory_locks.is_borrowed(inode.ino)) {
+    for (; advisory_locks.is_borrowed(inode.ino);
          std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
       if (request.interrupted()) return Error{EINTR};
     }
@@ -40,12 +40,12 @@ Result<std::unique_ptr<Claims::Claim>> claim(Request& request, Inode& inode) {
 }
 
 Result<HandleId> open_handle(Request& request, Inode inode, fuse_file_info& file) {
-  auto claimed =
-      (file.flags & O_ACCMODE) == O_RDWR ? claim(request, inode) : std::unique_ptr<Claims::Claim>();
-  AHEAD_TRY(claimed);
+  auto locked = (file.flags & O_ACCMODE) == O_RDWR ? lock_against_jobs(request, inode)
+                                                   : std::unique_ptr<AdvisoryLocks::Held>();
+  AHEAD_TRY(locked);
   Handles& handles = request.mount.handles;
   const auto handle = handles.open(inode.ino, (file.flags & O_ACCMODE) != O_RDONLY);
-  handle->claim = std::move(*claimed);
+  handle->advisory_lock = std::move(*locked);
   handle->writer = request.thread;
   file.fh = static_cast<uint64_t>(handle->id);
   // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.

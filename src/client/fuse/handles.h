@@ -3,7 +3,7 @@
 
 #include <unordered_map>
 
-#include "client/fuse/claims.h"
+#include "client/fuse/advisory_locks.h"
 #include "client/fuse/open_inode.h"
 
 namespace ahead::client::mount {
@@ -23,7 +23,7 @@ struct PageDrop {
 struct Handle {
   HandleId id{};
   std::shared_ptr<OpenInode> inode;
-  std::unique_ptr<Claims::Claim> claim;  // if it could be mapped for writing
+  std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it could be mapped for writing
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
   bool writes = false;
   bool direct = false;  // its writes pass by the page cache

@@ -41,13 +41,13 @@ class Interrupts {
 // What all requests share.
 struct MountState {
   explicit MountState(Client& client)
-      : share(client), claims(client.index_path()), interrupts(client) {}
+      : share(client), advisory_locks(client.index_path()), interrupts(client) {}
 
   Share share;
   Visitor visitor;
   Places places{share, visitor};
   Walks walks{share, places, visitor};
-  Claims claims;
+  AdvisoryLocks advisory_locks;
   Handles handles{share};
   Interrupts interrupts;
   Reception reception;

@@ -1,13 +1,13 @@
 #include "run/state/loans.h"
 
-#include "fs/claims.h"
+#include "fs/advisory_locks.h"
 #include "run/state/job.h"
 
 namespace ahead::run {
 namespace {
 
-bool is_claimed(FileClaim claim, Ino ino) {
-  struct flock lock = lock_for(claim, ino, F_WRLCK);
+bool is_locked_by_another(AdvisoryLock kind, Ino ino) {
+  struct flock lock = lock_for(kind, ino, F_WRLCK);
   return sys(SYS_fcntl, kIndexFd, F_OFD_GETLK, &lock) < 0 || lock.l_type != F_UNLCK;
 }
 
@@ -25,10 +25,11 @@ Loan& Loans::add(Process& holder) {
 }
 
 Loan* Loans::borrow(Process& holder, Ino ino) {
-  struct flock claim = lock_for(FileClaim::borrowed, ino, F_RDLCK);
-  if (sys(SYS_fcntl, kIndexFd, F_OFD_SETLK, &claim) < 0) return nullptr;
-  if (is_claimed(FileClaim::borrowed, ino) || is_claimed(FileClaim::open_on_mount, ino)) {
-    drop_claim(ino);
+  struct flock range = lock_for(AdvisoryLock::borrowed, ino, F_RDLCK);
+  if (sys(SYS_fcntl, kIndexFd, F_OFD_SETLK, &range) < 0) return nullptr;
+  if (is_locked_by_another(AdvisoryLock::borrowed, ino) ||
+      is_locked_by_another(AdvisoryLock::open_on_mount, ino)) {
+    drop_advisory_lock(ino);
     return nullptr;
   }
   Loan& loan = add(holder);
@@ -48,16 +49,16 @@ Loan* Loans::borrow(Process& holder, Outlet& outlet, int fd) {
 }
 
 bool Loans::is_wanted_outside(const Loan& loan) const {
-  if (!loan.outlet) return is_claimed(FileClaim::open_on_mount, loan.ino);
+  if (!loan.outlet) return is_locked_by_another(AdvisoryLock::open_on_mount, loan.ino);
   return loan.outlet->fd >= 0 && sys(SYS_fcntl, loan.outlet->fd, F_GETLEASE) != F_WRLCK;
 }
 
-void Loans::drop_claim(Ino ino) {
+void Loans::drop_advisory_lock(Ino ino) {
   for (const Loan& other : all_) {
     if (other.ino == ino) return;
   }
-  struct flock claim = lock_for(FileClaim::borrowed, ino, F_UNLCK);
-  sys(SYS_fcntl, kIndexFd, F_OFD_SETLK, &claim);
+  struct flock range = lock_for(AdvisoryLock::borrowed, ino, F_UNLCK);
+  sys(SYS_fcntl, kIndexFd, F_OFD_SETLK, &range);
 }
 
 void Loans::end(Loan& loan) {
@@ -69,7 +70,7 @@ void Loans::end(Loan& loan) {
     outlet->outdated = true;
     job().journal.ask_for_cut(Journal::Urgency::due);
   } else {
-    drop_claim(loan.ino);
+    drop_advisory_lock(loan.ino);
   }
   job().heap.destroy(loan);
 }

@@ -1,7 +1,8 @@
 // Stores to a shared mapping can be neither trapped nor undone. But while nobody else could share
 // its pages, a process may borrow the file: it maps a private copy, and its stores become ordinary
 // writes (run/runtime/mm/borrowed.h). Whoever wants the file meanwhile recalls the loan, and waits.
-// Outsiders are kept waiting by a claim (fs/claims.h), or on local disk by the kernel's lease.
+// Outsiders are kept waiting by an advisory lock (fs/advisory_locks.h), or on local disk by the
+// kernel's lease.
 #pragma once
 
 #include "run/state/description.h"
@@ -37,7 +38,7 @@ class Loans {
 
  private:
   Loan& add(Process& holder) REQUIRES_JOB_LOCK;
-  void drop_claim(Ino ino);
+  void drop_advisory_lock(Ino ino);
 
   List<Loan> all_;
   std::atomic<uint32_t> count_;

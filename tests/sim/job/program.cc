@@ -270,7 +270,7 @@ class Script {
     begin_call();
     for (;;) {
       enter_runtime(*thread().frame);
-      const long result = dispatch(words(number, arguments...));
+      const long result = dispatch(syscall_args(number, arguments...));
       leave_runtime();
       const bool is_newborn = number == SYS_clone && result == 0;
       const bool is_clone = std::exchange(real_pid_, program().real_pid) != program().real_pid;

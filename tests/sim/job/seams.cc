@@ -26,7 +26,7 @@ long raw_syscall(long number, long a, long b, long c, long d, long e, long f) {
   return Kernel::instance().call(number, std::array{a, b, c, d, e, f});
 }
 
-extern "C" long guarded_syscall(const Words* call) {
+extern "C" long guarded_syscall(const SyscallArgs* call) {
   return Kernel::instance().call(call->number, call->arguments);
 }
 

@@ -124,7 +124,7 @@ void park() {
 long take_checkpoint() {
   AHEAD_PASS(await_verdict());
   if (await_checkpoint_from_parent()) return 0;
-  stop_glances();
+  stop_lock_free_stats();
   if (program().borrowed_count > 0 && could_be_cloned()) {
     borrow_local_files();
     guard_shared_memory();
@@ -175,7 +175,7 @@ void checkpoint_in_advance(bool before_loading) {
   const Footprint memory = before_loading ? Footprint{kProcessCost} : footprint();
   if (memory.bytes + kProcessCost > job().settings.max_undo / 2) return;
   Checkpoint* checkpoint;
-  stop_glances();
+  stop_lock_free_stats();
   {
     const JobLock lock;
     checkpoint = actor().may_guess() ? nullptr : reserve_clone(memory);

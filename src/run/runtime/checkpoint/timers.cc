@@ -46,7 +46,7 @@ void SavedTimers::restore() {
   }
 }
 
-long sys_set_timer(const Words& call) {
+long sys_set_timer(const SyscallArgs& call) {
   program().has_interval_timers = true;
   process().raised |= kTimerSignals;
   return sys(call.number, call.arguments[0], call.arguments[1], call.arguments[2]);

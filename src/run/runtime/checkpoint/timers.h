@@ -19,7 +19,7 @@ class SavedTimers {
 };
 
 // alarm and setitimer.
-long sys_set_timer(const Words& call);
+long sys_set_timer(const SyscallArgs& call);
 long sys_timer_create(clockid_t clock, const sigevent* event, int* id);
 
 long sys_timer_delete(int id);

@@ -6,13 +6,14 @@
 namespace ahead::run {
 namespace {
 
-void update_twins(Descriptor& what) {
-  if (what.twins == 0) return;
+void update_dup_group(Descriptor& what) {
+  if (what.dup_group == 0) return;
   int count = 0;
-  for (Descriptor& twin : std::span(program().descriptors, program().descriptor_end)) {
-    if (twin.twins == what.twins) twin.own = what.own, twin.shared = what.shared, count++;
+  for (Descriptor& duplicate : std::span(program().descriptors, program().descriptor_end)) {
+    if (duplicate.dup_group == what.dup_group)
+      duplicate.own = what.own, duplicate.shared = what.shared, count++;
   }
-  if (count == 1) what.twins = 0;
+  if (count == 1) what.dup_group = 0;
 }
 
 }  // namespace
@@ -50,12 +51,12 @@ long install(OwnedFd& fd, const Descriptor& what) {
 void share_description(Descriptor& what) {
   if (!what.is_ours() || what.shared) return;
   what.shared = &Description::open(actor(), process(), what.own);
-  update_twins(what);
+  update_dup_group(what);
 }
 
 void set_own_offset(Descriptor& what, uint64_t offset) {
   what.own.offset = offset;
-  update_twins(what);
+  update_dup_group(what);
 }
 
 bool is_held(const Description& description, int except) {
@@ -142,7 +143,7 @@ long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expec
 long set_flags(Descriptor& what, int flags) {
   if (flags == what.flags()) return 0;
   what.own.flags = flags;
-  update_twins(what);
+  update_dup_group(what);
   if (!what.shared) return 0;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(observe_state(*what.shared));

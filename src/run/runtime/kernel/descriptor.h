@@ -13,11 +13,11 @@ namespace ahead::run {
 
 // A version of a file's content that can be read without a further guess. The overlay counts on
 // from what may be stale, so its version N need not be the server's N.
-struct Vouched {
+struct ValidatedVersion {
   std::optional<Version> version;
   bool in_overlay = false;
 
-  bool operator==(const Vouched&) const = default;
+  bool operator==(const ValidatedVersion&) const = default;
 };
 
 struct Descriptor {
@@ -49,11 +49,11 @@ struct Descriptor {
   bool met_end = false;       // the last read was at the end of the file
   Description* shared = nullptr;  // once it has been inherited, locked or appended to
   Description::State own;         // until then; using this takes no lock and is no effect
-  uint64_t twins = 0;             // duplicates have the same, and keep `own` the same
+  uint64_t dup_group = 0;         // duplicates have the same, and keep `own` the same
   FileId id;                      // local or inherited
   Ino ino{};
   Ino folder{};  // where it was found
-  Vouched vouched;
+  ValidatedVersion validated;
   struct Times {
     Time modified = 0, changed = 0;
     bool operator==(const Times&) const = default;

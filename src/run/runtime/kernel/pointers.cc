@@ -64,7 +64,7 @@ std::optional<std::string_view> readable_text(const char* text) {
   return std::string_view(text, kMaxPath);
 }
 
-long Room::fit(uint64_t wanted) {
+long UserBuffer::fit(uint64_t wanted) {
   wanted = std::min(wanted, bytes_.size());
   if (good_ < wanted) good_ += writable_bytes(bytes_.data() + good_, wanted - good_);
   return wanted > 0 && good_ == 0 ? -EFAULT : static_cast<long>(std::min(wanted, good_));

@@ -40,9 +40,9 @@ long give_if_wanted(T* place, const T& value) {
 std::optional<std::string_view> readable_text(const char* text);
 
 // A buffer to read into. As with the kernel, only the part that there are bytes for need be good.
-class Room {
+class UserBuffer {
  public:
-  explicit Room(std::span<char> bytes) : bytes_(bytes) {}
+  explicit UserBuffer(std::span<char> bytes) : bytes_(bytes) {}
 
   // How many of `wanted` bytes it takes, or -EFAULT. Asking again for no more costs nothing.
   long fit(uint64_t wanted);

@@ -42,7 +42,7 @@ struct Borrowed {
   Loan* loan;  // null while a local one is real
   char* twin;
   char* real;  // where a local one's real mapping is kept meanwhile
-  Vouched vouched;
+  ValidatedVersion validated;
   bool was_read;
   bool is_semaphore;  // see files/guarded.h
   bool is_shared;     // with another process, for good
@@ -91,8 +91,8 @@ struct ExecPersistentState {
   bool touches_outside = false;  // outsiders can tell when its descriptors close
   uint64_t ignored = 0;          // signals
   uint64_t untracked_state_tag = 0;
-  uint64_t last_twins = 0;  // see Descriptor
-  FileId kept_file;         // see files/borrowed.h
+  uint64_t last_dup_group = 0;  // see Descriptor
+  FileId kept_file;             // see files/borrowed.h
   SharedFile executable;
   rlimit core_limit{};  // see core/core_limit.h
 
@@ -114,7 +114,7 @@ struct Program : ExecPersistentState {
   pid_t supervisor;  // spares a clone that parks from mapping the job's memory
   CacheView cache;
   Mutex lock;
-  std::atomic<bool> forbids_glances;  // until the lock is released
+  std::atomic<bool> forbids_lock_free_stats;  // until the lock is released
   uint32_t threads_made;
   List<Thread> threads;
   List<Thread> ended_threads;
@@ -173,7 +173,7 @@ struct Program : ExecPersistentState {
     Ino ino;
     Hash root;
     uint64_t size;
-  } still;
+  } pinned;
   struct {
     Hash root;
     int height;  // of the root; 0 if there are none

@@ -278,7 +278,7 @@ void lock_program() {
 
 void unlock_program() {
   Program& mine = program();
-  if (mine.forbids_glances) mine.forbids_glances = false;
+  if (mine.forbids_lock_free_stats) mine.forbids_lock_free_stats = false;
   mine.lock.release();
 }
 

@@ -169,7 +169,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
     catch_freezes();
     catch_endings(kCommonEndings);
   }
-  child.inside = child.interrupted = child.masked = child.glancing = false;
+  child.inside = child.interrupted = child.masked = child.in_lock_free_stat = false;
   child.alternate_stack = frame.alternate_stack.ss_sp;
   child.alternate_bytes = frame.alternate_stack.ss_size;
   child.mask_after_handler.reset();
@@ -210,13 +210,14 @@ void forget_other_threads() {
   mine.calls_outside = 0;
 }
 
-// A thread says that it glances and then reads the flag, so one of us sees the other.
-void stop_glances() {
+// A thread says that it is in a lock-free stat and then reads the flag, so one of us sees the
+// other.
+void stop_lock_free_stats() {
   Program& mine = program();
   if (!mine.is_threaded()) return;
-  mine.forbids_glances = true;
+  mine.forbids_lock_free_stats = true;
   for (const Thread& other : mine.threads) {
-    while (other.glancing) sys(SYS_sched_yield);
+    while (other.in_lock_free_stat) sys(SYS_sched_yield);
   }
 }
 

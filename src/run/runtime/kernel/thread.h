@@ -2,7 +2,7 @@
 // is not known to be harmless, and it runs on a stack of its own with every signal blocked.
 //
 // Lock order: the Program's lock, which a thread holds whenever it is inside and neither asleep nor
-// glancing, and then the job's.
+// in a lock-free stat, and then the job's.
 #pragma once
 
 #include <ucontext.h>
@@ -103,7 +103,7 @@ struct Thread {
   Need need;
 
   uint32_t number;  // picks its GuessBuffer
-  std::atomic<bool> glancing;
+  std::atomic<bool> in_lock_free_stat;
   uint64_t recent_guesses[128];  // see files/memo.h
   struct RecentFolder {
     uint64_t stamp;
@@ -164,8 +164,8 @@ Thread* find_thread(pid_t tid);
 // After fork, only the caller is left.
 void forget_other_threads();
 
-// Until the Program's lock is released, no other thread guesses; see files/glance.h.
-void stop_glances();
+// Until the Program's lock is released, no other thread guesses; see files/lock_free_stat.h.
+void stop_lock_free_stats();
 
 void catch_freezes();
 // A checkpoint stops the other threads in a signal handler, so that their registers are in the

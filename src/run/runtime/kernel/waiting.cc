@@ -10,7 +10,7 @@
 
 namespace ahead::run {
 
-extern "C" long guarded_syscall(const Words* call);
+extern "C" long guarded_syscall(const SyscallArgs* call);
 
 namespace {
 
@@ -108,7 +108,7 @@ long satisfy_need() {
                             reason_for(needed.miss));
     case Need::Kind::event: {
       const long result =
-          sleep_in(words(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
+          sleep_in(syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
       if (result != -EINTR && result != kRestart) return 0;
       return thread().restarts ? kRestart : -EINTR;
     }
@@ -188,7 +188,7 @@ long ask_supervisor(Note note, const char* reason) {
   }
 }
 
-long sleep_in(const Words& call, siginfo_t* taken) {
+long sleep_in(const SyscallArgs& call, siginfo_t* taken) {
   AHEAD_PASS(await_verdict());
   for (;;) {
     heed_recalls();
@@ -204,7 +204,7 @@ long sleep_in(const Words& call, siginfo_t* taken) {
   }
 }
 
-long sleep_with_mask(const Words& call, uint64_t& mask_slot, const uint64_t* wanted) {
+long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_t* wanted) {
   AHEAD_PASS(await_verdict());
   heed_recalls();
   const uint64_t mask = wanted ? real_mask(*wanted) : program_mask();
@@ -216,7 +216,7 @@ long sleep_with_mask(const Words& call, uint64_t& mask_slot, const uint64_t* wan
   return -EINTR;
 }
 
-long call_outside(const Words& call) {
+long call_outside(const SyscallArgs& call) {
   program().calls_outside++;
   const long result = sleep_in(call);
   program().calls_outside--;

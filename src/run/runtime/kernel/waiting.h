@@ -87,21 +87,23 @@ long wait_until_files_committed(const char* reason);
 // Asks the supervisor, and returns 0 or its error.
 long ask_supervisor(Note note, const char* reason);
 
-struct Words {
+struct SyscallArgs {
   long number;
   long arguments[6];
 };
 
-Words words(long number, auto... arguments) { return {number, {as_word(arguments)...}}; }
+SyscallArgs syscall_args(long number, auto... arguments) {
+  return {number, {as_word(arguments)...}};
+}
 
 // A system call that may block, during which signals come and other threads run. It returns -EINTR
 // or kRestart for a signal, as the kernel would have it.
 // If it takes a signal, that is `taken`, which is logged before anything can hold us up.
-long sleep_in(const Words& call, siginfo_t* taken = nullptr);
+long sleep_in(const SyscallArgs& call, siginfo_t* taken = nullptr);
 // The same for one that takes a signal mask, and is given `mask_slot` for it. The wake signal ends
 // it early.
-long sleep_with_mask(const Words& call, uint64_t& mask_slot, const uint64_t* program_mask);
+long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_t* program_mask);
 // A system call that the world can see. It follows wait_until_committed().
-long call_outside(const Words& call);
+long call_outside(const SyscallArgs& call);
 
 }  // namespace ahead::run

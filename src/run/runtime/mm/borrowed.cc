@@ -27,13 +27,14 @@ long take_loan(Borrowed& mapping) REQUIRES_JOB_LOCK {
 long follow_loan(Borrowed& mapping, bool under_lock) {
   if (job().hot.has(key_of(mapping.ino, Aspect::content))) return 1;
   Inode inode;
-  AHEAD_PASS(under_lock ? know(mapping.ino, Aspect::content, inode) : peek(mapping.ino, inode));
-  if (mapping.vouched.version == inode.content_version) return 0;
+  AHEAD_PASS(under_lock ? read_and_guess(mapping.ino, Aspect::content, inode)
+                        : read_unguessed(mapping.ino, inode));
+  if (mapping.validated.version == inode.content_version) return 0;
   return fits_in(mapping, inode.size) ? read_changes(mapping) : 1;
 }
 
 // Whether the call tells nobody anything, and does not read a borrowed file.
-bool only_looks(const Words& call) {
+bool only_looks(const SyscallArgs& call) {
   constexpr long kLooks[] = {SYS_access, SYS_getpid, SYS_rt_sigprocmask, SYS_clock_gettime};
   if (call.number == SYS_lseek) return static_cast<int>(call.arguments[2]) < SEEK_DATA;
   if (call.number != SYS_read && call.number != SYS_pread64)
@@ -49,7 +50,7 @@ bool only_looks(const Words& call) {
 long borrow_from_share(Ino ino, size_t length, uint64_t offset) {
   Borrowed mapping{.length = whole_pages(length), .offset = offset, .ino = ino};
   Inode inode;
-  AHEAD_PASS(know(ino, Aspect::access, inode));
+  AHEAD_PASS(read_and_guess(ino, Aspect::access, inode));
   char* const place = next_place(mapping);
   // Giving it back takes a descriptor.
   rlimit files;
@@ -114,13 +115,13 @@ void write_stores() {
   if (!mappings().empty() && holds_robust_mutex()) give_back();
 }
 
-void tend_loans(const Words& call) {
+void tend_loans(const SyscallArgs& call) {
   if (!heed_recalls() && !only_looks(call)) write_stores();
 }
 
 void note_own_write(Ino ino) {
   for (Borrowed& mapping : mappings()) {
-    if (mapping.ino == ino) mapping.vouched = {}, program().writes_followed = 0;
+    if (mapping.ino == ino) mapping.validated = {}, program().writes_followed = 0;
   }
 }
 

@@ -22,7 +22,7 @@ inline bool is_in_borrowed_place(uintptr_t address) {
 // For mmap. Each gives kUseMount if the mapping must be an ordinary one.
 long borrow_from_share(Ino ino, size_t length, uint64_t offset);
 
-long map_to_borrow_later(const Words& call, const Descriptor& file);
+long map_to_borrow_later(const SyscallArgs& call, const Descriptor& file);
 void borrow_local_files();
 // A lease takes a descriptor, so when the program closes its own, one takes the last segment's
 // place.
@@ -52,7 +52,7 @@ void await_stores();
 // Before a signal that stops `pid`, as kill() takes it. A stopped holder could give nothing back.
 long recall_before_stopping(pid_t pid);
 // Before every call.
-void tend_loans(const Words& call);
+void tend_loans(const SyscallArgs& call);
 // After the process itself has written the file by a call.
 void note_own_write(Ino ino);
 // Brings in the job's writes; under a lock, those of other clients too.

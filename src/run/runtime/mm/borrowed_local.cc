@@ -47,7 +47,7 @@ void borrow_local_file(Borrowed& mapping) {
 
 }  // namespace
 
-long map_to_borrow_later(const Words& call, const Descriptor& file) {
+long map_to_borrow_later(const SyscallArgs& call, const Descriptor& file) {
   Borrowed mapping{.length = whole_pages(call.arguments[1]),
                    .offset = static_cast<uint64_t>(call.arguments[5]),
                    .id = file.id,
@@ -71,7 +71,7 @@ long map_to_borrow_later(const Words& call, const Descriptor& file) {
 void keep_mapped_file(int fd) {
   Program& mine = program();
   const Descriptor& file = descriptor(fd);
-  if (file.kind != Descriptor::Kind::local || file.shared || file.twins ||
+  if (file.kind != Descriptor::Kind::local || file.shared || file.dup_group ||
       mine.kept_file != FileId{} || std::ranges::count(mappings(), file.id, &Borrowed::id) == 0 ||
       sys(SYS_dup3, fd, kKeptFd, 0) < 0)
     return;

@@ -17,7 +17,7 @@ void protect(int protection) {
 }
 
 // Some calls find their buffers through other memory.
-bool may_store(const Words& call) {
+bool may_store(const SyscallArgs& call) {
   constexpr long kIndirect[] = {SYS_readv,   SYS_preadv,   SYS_preadv2,
                                 SYS_recvmsg, SYS_recvmmsg, SYS_process_vm_readv};
 
@@ -45,7 +45,7 @@ void guard_shared_memory() {
 
 long unguard() {
   if (!program().is_guarded) return 0;
-  stop_glances();
+  stop_lock_free_stats();
   AHEAD_PASS(wait_until_committed("storing in shared memory"));
   protect(PROT_READ | PROT_WRITE);
   program().is_guarded = false;
@@ -68,7 +68,7 @@ bool permit_store(int signal, const siginfo_t& info) {
   return unguard_anyhow(), true;
 }
 
-void StoringCall::begin(const Words& call) {
+void StoringCall::begin(const SyscallArgs& call) {
   stores_ = may_store(call);
   program().storing_calls += stores_;
   if (stores_) unguard_anyhow();

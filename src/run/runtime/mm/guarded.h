@@ -24,7 +24,7 @@ bool permit_store(int signal, const siginfo_t& info);
 // While a call may have the runtime or the kernel store there, it is not guarded.
 class StoringCall {
  public:
-  explicit StoringCall(const Words& call) {
+  explicit StoringCall(const SyscallArgs& call) {
     if (program().borrowed_count > 0) begin(call);
   }
   StoringCall(const StoringCall&) = delete;
@@ -33,7 +33,7 @@ class StoringCall {
   }
 
  private:
-  void begin(const Words& call);
+  void begin(const SyscallArgs& call);
 
   bool stores_ = false;
 };

@@ -34,11 +34,11 @@ long write_part(Borrowed& mapping, size_t start, size_t end) {
     });
   }
   Inode inode;
-  AHEAD_PASS(peek(mapping.ino, inode));
+  AHEAD_PASS(read_unguessed(mapping.ino, inode));
   if (offset >= inode.size) return 0;
-  Descriptor file{.ino = mapping.ino, .vouched = mapping.vouched};
+  Descriptor file{.ino = mapping.ino, .validated = mapping.validated};
   const long result = write_share(file, bytes_within(inode.size), offset);
-  mapping.vouched = file.vouched;
+  mapping.validated = file.validated;
   return result;
 }
 
@@ -83,15 +83,15 @@ void write_changes(Borrowed& mapping) {
 
 long read_changes(Borrowed& mapping) {
   const bool is_first = !std::exchange(mapping.was_read, true);
-  Vouched vouched;
+  ValidatedVersion validated;
   std::optional<Version> first_version;
   for (size_t done = 0; done < mapping.length;) {
     const std::span<char> part = scratch<char>(std::min(mapping.length - done, 256 * kKiB));
-    const long got = read_share(mapping.ino, vouched, part, mapping.offset + done);
+    const long got = read_share(mapping.ino, validated, part, mapping.offset + done);
     AHEAD_PASS(got);
     AHEAD_PASS(await_verdict());
     memset(part.data() + got, 0, part.size() - got);
-    if (done == 0) first_version = vouched.version;
+    if (done == 0) first_version = validated.version;
     char *const twin = mapping.twin + done, *const memory = mapping.address + done;
     if (is_first) memcpy(twin, part.data(), part.size()), memcpy(memory, twin, part.size());
     for (size_t page = 0; !is_first && page < part.size(); page += kPage) {
@@ -102,7 +102,7 @@ long read_changes(Borrowed& mapping) {
     }
     done += part.size();
   }
-  mapping.vouched = vouched.version == first_version ? vouched : Vouched{};
+  mapping.validated = validated.version == first_version ? validated : ValidatedVersion{};
   return 0;
 }
 

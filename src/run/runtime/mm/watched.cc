@@ -47,7 +47,7 @@ long catch_up(const WatchedMapping& mapping) {
     return is_gone(mapping) ? 1 : wait_until_files_committed("a mapped file");
   }
   Inode inode;
-  const long known = peek(mapping.ino, inode);
+  const long known = read_unguessed(mapping.ino, inode);
   if (known < 0) return known == kRestart ? known : 1;  // a file that is gone changes no more
   const bool changed =
       inode.content_version != mapping.version || job().overlay.is_mapped(mapping.ino);
@@ -95,7 +95,7 @@ long refresh_watched(Ino ino) {
   return sift([&](const WatchedMapping& mapping) -> long {
     if (mapping.ino != ino) return 0;
     Inode inode;
-    AHEAD_PASS(know(ino, Aspect::content, inode));
+    AHEAD_PASS(read_and_guess(ino, Aspect::content, inode));
     return catch_up(mapping);
   });
 }

@@ -34,7 +34,7 @@ std::optional<Time> local_time(const timespec& time) {
   return time.tv_nsec == UTIME_NOW ? read_clock(CLOCK_REALTIME) : to_time(time);
 }
 
-long change_bytes(const Words& call, Mutation mutation) {
+long change_bytes(const SyscallArgs& call, Mutation mutation) {
   AHEAD_PASS(stop_following_end(mutation.ino));
   const long result = job().overlay.is_mapped(mutation.ino) ? kUseMount : mutate(mutation);
   return result == kUseMount ? pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file")
@@ -54,7 +54,7 @@ long sys_fchmodat2(int base, const char* path, mode_t mode, int flags) {
   Mutation chmod = setting(target, Mutation::kSetMode);
   chmod.mode = mode & 07777;
   return change(chmod, {&target}, "chmod on local disk",
-                [&] { return words(SYS_fchmodat, target.base, target.path, mode); });
+                [&] { return syscall_args(SYS_fchmodat, target.base, target.path, mode); });
 }
 
 long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags) {
@@ -71,7 +71,7 @@ long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags) {
   chown.uid = uid;
   chown.gid = gid;
   return change(chown, {&target}, "chown on local disk", [&] {
-    return words(SYS_fchownat, target.base, target.path, uid, gid, target.at_flags());
+    return syscall_args(SYS_fchownat, target.base, target.path, uid, gid, target.at_flags());
   });
 }
 
@@ -102,7 +102,7 @@ long sys_utimensat(int base, const char* path, const timespec* times, int flags)
     touch.mtime = clamped(times[1]);
   }
   return change(touch, {&target}, "setting times on local disk", [&] {
-    return words(SYS_utimensat, target.base, target.path, times, target.at_flags());
+    return syscall_args(SYS_utimensat, target.base, target.path, times, target.at_flags());
   });
 }
 
@@ -122,7 +122,7 @@ long sys_utime(const char* path, const utimbuf* times) {
 }
 
 long sys_ftruncate(int fd, int64_t size) {
-  const Words call = words(SYS_ftruncate, fd, size);
+  const SyscallArgs call = syscall_args(SYS_ftruncate, fd, size);
   const Descriptor& file = descriptor(fd);
   if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
   if (!file.is_ours()) return pass(call, "", "ftruncate");
@@ -140,7 +140,7 @@ long sys_truncate(const char* path, int64_t size) {
   AHEAD_PASS(find(AT_FDCWD, path, 0, target));
   if (!S_ISREG(target.in_share ? target.inode.mode : target.status.st_mode))
     return target.is_folder() ? -EISDIR : -EINVAL;
-  const Words call = words(SYS_truncate, path, size);
+  const SyscallArgs call = syscall_args(SYS_truncate, path, size);
   if (exceeds_size_limit(size)) return pass(call, "p", "a limit on the size of files");
   if (target.in_share) {
     AHEAD_PASS(require(W_OK, target));
@@ -158,7 +158,7 @@ long sys_truncate(const char* path, int64_t size) {
 }
 
 long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
-  const Words call = words(SYS_fallocate, fd, mode, offset, length);
+  const SyscallArgs call = syscall_args(SYS_fallocate, fd, mode, offset, length);
   const Descriptor& file = descriptor(fd);
   if (offset < 0 || length <= 0) return -EINVAL;
   if (file.is_ours() && !file.may_write()) return -EBADF;
@@ -172,7 +172,7 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
   if (mode == FALLOC_FL_KEEP_SIZE) return 0;
   if (mode != 0 || exceeds_size_limit(end)) return pass(call, "f", "fallocate");
   Inode inode;
-  AHEAD_PASS(know(file.ino, Aspect::content, inode));
+  AHEAD_PASS(read_and_guess(file.ino, Aspect::content, inode));
   if (end <= inode.size) return 0;
   // Unlike a resize, an empty write cannot cut off what somebody else has added meanwhile.
   return change_bytes(call, {.verb = Verb::write, .ino = file.ino, .offset = end});
@@ -185,7 +185,7 @@ long sys_fsync(int fd) {
   if (file.kind == Kind::share && !job().overlay.is_mapped(file.ino))
     return file.flags() & O_PATH ? -EBADF : 0;
   if (file.kind == Kind::harmless || file.kind == Kind::pipe) return sys(SYS_fsync, fd);
-  return pass(words(SYS_fsync, fd), "f", "fsync");
+  return pass(syscall_args(SYS_fsync, fd), "f", "fsync");
 }
 
 long sys_umask(mode_t mask) { return sys(SYS_umask, program().umask = mask & 0777); }

@@ -8,14 +8,14 @@ namespace ahead::run {
 
 // The kernel keeps a folder in one place, which may be where it was last reached by inode, and
 // cannot move it during a rename. A look beforehand does, unless another process undoes that.
-inline long rename_on_mount(std::initializer_list<Target*> targets, const Words& call) {
+inline long rename_on_mount(std::initializer_list<Target*> targets, const SyscallArgs& call) {
   constexpr int kMostTries = 20;
   for (int tries = 1;; tries++) {
     struct stat status;
     for (const Target* target : targets) {
       if (target->present && target->is_folder())
         call_outside(
-            words(SYS_newfstatat, target->base, target->path, &status, AT_SYMLINK_NOFOLLOW));
+            syscall_args(SYS_newfstatat, target->base, target->path, &status, AT_SYMLINK_NOFOLLOW));
     }
     const long result = call_outside(call);
     if (result != -ESTALE || tries == kMostTries) return result;

@@ -27,8 +27,8 @@ constexpr int kChangeableFlags = O_APPEND | O_NONBLOCK | O_NOATIME;
 long duplicate(int fd, bool cloexec, auto copy) {
   if (is_hidden(fd)) return -EBADF;
   if (!cloexec) AHEAD_PASS(hand_over_epoll(fd));
-  if (Descriptor& what = descriptor(fd); what.is_ours() && !what.shared && what.twins == 0)
-    what.twins = ++program().last_twins;
+  if (Descriptor& what = descriptor(fd); what.is_ours() && !what.shared && what.dup_group == 0)
+    what.dup_group = ++program().last_dup_group;
   Descriptor same = descriptor(fd);
   same.cloexec = cloexec;
   same.in_epoll = false;
@@ -66,7 +66,7 @@ long set_status_flags(int fd, int flags) {
     return std::min(now, 0L);
   if (file.holds_output && flags == (now | O_APPEND) && !is_committed())
     return hold_append_mode(fd, file);
-  AHEAD_PASS(pass(words(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl"));
+  AHEAD_PASS(pass(syscall_args(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl"));
   if (file.kind == Kind::inherited)
     file.own.flags = (file.own.flags & ~O_APPEND) | (flags & O_APPEND);
   return 0;
@@ -134,7 +134,7 @@ long sys_dup2(int fd, int as) {
 }
 
 long sys_fcntl(int fd, int command, long argument) {
-  const Words call = words(SYS_fcntl, fd, command, argument);
+  const SyscallArgs call = syscall_args(SYS_fcntl, fd, command, argument);
   if (is_hidden(fd)) return -EBADF;
   switch (command) {
     case F_DUPFD:
@@ -164,7 +164,7 @@ long sys_fcntl(int fd, int command, long argument) {
 }
 
 long sys_ioctl(int fd, unsigned request, long argument) {
-  const Words call = words(SYS_ioctl, fd, request, argument);
+  const SyscallArgs call = syscall_args(SYS_ioctl, fd, request, argument);
   auto* number = reinterpret_cast<int*>(argument);
   const Kind kind = descriptor(fd).kind;
   if (is_hidden(fd)) return -EBADF;
@@ -186,7 +186,7 @@ long sys_ioctl(int fd, unsigned request, long argument) {
   }
   if (request == TIOCSPGRP && readable(number)) {
     const pid_t group = real_group(*number);
-    return pass(words(SYS_ioctl, fd, request, &group), "", "changing the process group");
+    return pass(syscall_args(SYS_ioctl, fd, request, &group), "", "changing the process group");
   }
   if (request == FIONREAD) AHEAD_PASS(await_held_streams());
   if (only_asks(request) || kind == Kind::harmless) return call_now(call);

@@ -14,7 +14,7 @@
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
-#include "run/runtime/vfs/glance.h"
+#include "run/runtime/vfs/lock_free_stat.h"
 
 extern "C" const char __executable_start[];
 
@@ -25,18 +25,18 @@ using enum Rule::Treatment;
 
 constexpr long kFirstX32Call = 0x4000'0000;
 
-// Whether the call reads Program::still or writes elsewhere, and so learns nothing new.
-bool only_copies_still(const Words& call) {
-  const Ino still = program().still.ino;
-  if (still == Ino::none) return true;
-  const auto is_still = [&](int argument) {
-    return descriptor(static_cast<int>(call.arguments[argument])).ino == still;
+// Whether the call reads Program::pinned or writes elsewhere, and so learns nothing new.
+bool only_copies_pinned(const SyscallArgs& call) {
+  const Ino pinned = program().pinned.ino;
+  if (pinned == Ino::none) return true;
+  const auto is_pinned = [&](int argument) {
+    return descriptor(static_cast<int>(call.arguments[argument])).ino == pinned;
   };
-  if (call.number == SYS_copy_file_range) return is_still(0) && !is_still(2);
-  return call.number == SYS_read ? is_still(0) : call.number == SYS_write && !is_still(0);
+  if (call.number == SYS_copy_file_range) return is_pinned(0) && !is_pinned(2);
+  return call.number == SYS_read ? is_pinned(0) : call.number == SYS_write && !is_pinned(0);
 }
 
-long follow_rule(const Words& call) {
+long follow_rule(const SyscallArgs& call) {
   if (call.number == kInsideJobCall) return 0;
   const Rule* rule = rule_for(call.number);
   if (!rule) program().note_untracked_state();
@@ -82,9 +82,9 @@ class Filter {
 
 }  // namespace
 
-long dispatch(const Words& call) {
+long dispatch(const SyscallArgs& call) {
   notice_real_pipes();
-  if (!only_copies_still(call)) program().still.ino = Ino::none;
+  if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;
   const StoringCall storing(call);
   if (program().borrowed_count > 0) tend_loans(call);
   if (program().mapped_lock_count > 0) end_unmapped_locks();
@@ -112,9 +112,9 @@ extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
   return &returning;
 }
 
-extern "C" [[gnu::used]] long handle_fast_call(const Words* call) {
+extern "C" [[gnu::used]] long handle_fast_call(const SyscallArgs* call) {
   if (!is_fast_call(call->number)) return kRestart;
-  if (const std::optional<long> result = glance(*call)) return *result;
+  if (const std::optional<long> result = try_lock_free_stat(*call)) return *result;
   enter_runtime_fast();
   // A thread that is cancelled while it blocks must be unwound from the program's own code.
   const bool transfers =

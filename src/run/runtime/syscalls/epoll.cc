@@ -139,8 +139,9 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
   if (is_pipe && set && (interests().size() < kMaxInterests || find_interest(set, fd)))
     return change_interest(set, operation, fd, event);
   if (is_pipe) AHEAD_PASS(make_pipe_real(fd));
-  return pass(words(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "",
-              "epoll");
+  return pass(
+      syscall_args(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "",
+      "epoll");
 }
 
 long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec* timeout,

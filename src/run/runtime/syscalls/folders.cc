@@ -14,14 +14,14 @@ constexpr size_t kNameAt = offsetof(dirent64, d_name);
 long read_shared_folder(Ino folder, std::span<char> buffer, uint64_t& offset) {
   if (offset == kLastCookie) return 0;
   Inode inode;
-  AHEAD_PASS(peek(folder, inode));
+  AHEAD_PASS(read_unguessed(folder, inode));
   if (inode.links == 0) {
-    AHEAD_PASS(know(folder, Aspect::access, inode));
+    AHEAD_PASS(read_and_guess(folder, Aspect::access, inode));
     if (inode.links == 0) return -ENOENT;
   }
   std::span<const FolderEntry> entries;
   AHEAD_PASS(list_folder(folder, offset == 0, entries));
-  Room room(buffer);
+  UserBuffer room(buffer);
   size_t used = 0, good = 0;
   auto next = std::ranges::upper_bound(entries, offset, {}, &FolderEntry::cookie);
   for (; next != entries.end(); ++next) {

@@ -6,7 +6,7 @@
 namespace ahead::run {
 namespace {
 
-long change_group(const Words& call) {
+long change_group(const SyscallArgs& call) {
   const long result = call_now(call);
   AHEAD_PASS(result);
   const JobLock lock;
@@ -33,10 +33,10 @@ long sys_setpgid(pid_t pid, pid_t group) {
     AHEAD_PASS(await_verdict());
     return process().group == process().pid && !program().leads_session
                ? 0
-               : change_group(words(SYS_setpgid, 0, 0));
+               : change_group(syscall_args(SYS_setpgid, 0, 0));
   }
   AHEAD_PASS(wait_until_committed("changing the process group"));
-  if (own) return change_group(words(SYS_setpgid, 0, real_group(group)));
+  if (own) return change_group(syscall_args(SYS_setpgid, 0, real_group(group)));
   return ask_supervisor(
       {.kind = Note::Kind::set_group, .child = pid, .group = group == pid ? 0 : real_group(group)},
       "changing the process group");
@@ -51,7 +51,7 @@ long sys_getpgid(pid_t pid) {
 
 long sys_setsid() {
   AHEAD_PASS(wait_until_committed("changing the process group"));
-  const long session = change_group(words(SYS_setsid));
+  const long session = change_group(syscall_args(SYS_setsid));
   program().leads_session |= session > 0;
   return session;
 }

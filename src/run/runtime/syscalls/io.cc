@@ -29,7 +29,7 @@ constexpr size_t kLargestWrite = 1 * kMiB;
 
 // The arguments of any call of the read or write families.
 struct Transfer {
-  long decode(const Words& call) {
+  long decode(const SyscallArgs& call) {
     const long* arguments = call.arguments;
     const long n = call.number;
     const bool plain = n == SYS_read || n == SYS_write || n == SYS_pread64 || n == SYS_pwrite64;
@@ -66,7 +66,7 @@ long read_sequentially(int fd, std::span<char> bytes) {
     uint64_t offset;
     AHEAD_PASS(current_offset(fd, offset));
     // Who reads again at the end is waiting for the file to grow, and wants a new answer.
-    if (file.met_end) file.vouched = {};
+    if (file.met_end) file.validated = {};
     const long got = read_at(fd, bytes, offset);
     file.met_end = got == 0;
     if (got <= 0) return got;
@@ -111,7 +111,7 @@ long write_part(int fd, std::span<const char> bytes, Offset offset) {
   note_own_write(file.ino);
   if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
   const long number = offset ? SYS_pwrite64 : SYS_write;
-  return pass(words(number, fd, bytes.data(), bytes.size(), offset.value_or(0)), "f",
+  return pass(syscall_args(number, fd, bytes.data(), bytes.size(), offset.value_or(0)), "f",
               "a mapped file");
 }
 
@@ -175,7 +175,7 @@ long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
   return 0;
 }
 
-long write_stream_now(const Words& call, const Descriptor& stream) {
+long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   const FileId id = stream.id;
   const long written = pass(call, "", "writing outside");
   if (written <= 0 || !job().outlets.might_have(id)) return written;
@@ -197,8 +197,8 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
   const std::span<char> buffer = scratch<char>(std::min(count, kLargestWrite / 4));
   const long got = read_at(from, buffer, offset);
   if (got <= 0) return got;
-  const long written = sys_write(words(to_offset ? SYS_pwrite64 : SYS_write, to, buffer.data(), got,
-                                       to_offset ? *to_offset : 0));
+  const long written = sys_write(syscall_args(to_offset ? SYS_pwrite64 : SYS_write, to,
+                                              buffer.data(), got, to_offset ? *to_offset : 0));
   AHEAD_PASS(written);
   AHEAD_PASS(await_verdict());
   if (to_offset) *to_offset += written;
@@ -214,15 +214,17 @@ long read_at(int fd, std::span<char> bytes, uint64_t offset) {
   Descriptor& file = descriptor(fd);
   if (file.is_folder) return -EISDIR;
   if (file.kind == Kind::local) return read_local(fd, file, bytes, offset);
-  if (!job().overlay.is_mapped(file.ino)) return read_share(file.ino, file.vouched, bytes, offset);
-  return pass(words(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f", "a mapped file");
+  if (!job().overlay.is_mapped(file.ino))
+    return read_share(file.ino, file.validated, bytes, offset);
+  return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
+              "a mapped file");
 }
 
 long write_bytes(int fd, std::span<const char> bytes) {
-  return sys_write(words(SYS_write, fd, bytes.data(), bytes.size()));
+  return sys_write(syscall_args(SYS_write, fd, bytes.data(), bytes.size()));
 }
 
-long sys_read(const Words& call) {
+long sys_read(const SyscallArgs& call) {
   const int fd = call.arguments[0];
   if (is_hidden(fd)) return -EBADF;
   if (descriptor(fd).kind == Kind::harmless) return sleep_in(call);
@@ -247,7 +249,7 @@ long sys_read(const Words& call) {
   return got;
 }
 
-long sys_write(const Words& call) {
+long sys_write(const SyscallArgs& call) {
   const int fd = call.arguments[0];
   const Descriptor& to = descriptor(fd);
   if (is_hidden(fd)) return -EBADF;
@@ -268,7 +270,8 @@ long sys_write(const Words& call) {
 }
 
 long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
-  if (!is_file(from)) return pass(words(SYS_sendfile, to, from, offset, count), "ff", "sendfile");
+  if (!is_file(from))
+    return pass(syscall_args(SYS_sendfile, to, from, offset, count), "ff", "sendfile");
   const Descriptor &source = descriptor(from), &target = descriptor(to);
   if (!source.may_read() || (target.is_ours() && !target.may_write())) return -EBADF;
   if (source.is_folder || (is_file(to) && target.flags() & O_APPEND)) return -EINVAL;
@@ -285,8 +288,8 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
   if (target.flags() & O_APPEND) return -EBADF;
   // The kernel knows whether the ranges overlap.
   if (source.ino == target.ino && source.id == target.id)
-    return pass(words(SYS_copy_file_range, from, from_offset, to, to_offset, count, 0), "f-f",
-                "a copy within one file");
+    return pass(syscall_args(SYS_copy_file_range, from, from_offset, to, to_offset, count, 0),
+                "f-f", "a copy within one file");
   return copy(from, from_offset, to, to_offset, count);
 }
 

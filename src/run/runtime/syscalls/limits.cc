@@ -41,7 +41,7 @@ long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before
   }
   if (resource == RLIMIT_NOFILE && wanted && readable(wanted) && wanted->rlim_cur < kHiddenFdEnd)
     AHEAD_PASS(share_mappings());
-  const long result = sys_set_own(words(SYS_prlimit64, pid, resource, wanted, before));
+  const long result = sys_set_own(syscall_args(SYS_prlimit64, pid, resource, wanted, before));
   if (resource == RLIMIT_FSIZE) learn_size_limit();
   return result;
 }

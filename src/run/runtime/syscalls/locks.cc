@@ -57,7 +57,7 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   }));
   // What was read before the lock says nothing about what is there under it, in any file.
   for (Descriptor& other : std::span(program().descriptors, program().descriptor_end))
-    other.vouched = {};
+    other.validated = {};
   if (lock.mode != F_WRLCK) AHEAD_PASS(refresh_mappings());
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
     if (waits)
@@ -73,7 +73,7 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
           [&] { return follow_loans(true) ?: refresh_watched(lock.ino) ?: refresh_mappings(); });
     if (result != -EAGAIN || !waits) return result;
     timespec left = to_span(pause);
-    const long slept = sleep_in(words(SYS_nanosleep, &left, &left));
+    const long slept = sleep_in(syscall_args(SYS_nanosleep, &left, &left));
     if (slept < 0) return thread().restarts ? kRestart : slept;
   }
 }
@@ -134,7 +134,7 @@ void note_local_lock(Descriptor& file, const struct flock& range) {
   }
 }
 
-long lock_on_disk(const Words& call) {
+long lock_on_disk(const SyscallArgs& call) {
   program().touches_outside = true;
   return pass(call, "f", "a lock on local disk");
 }
@@ -143,7 +143,7 @@ long lock_on_disk(const Words& call) {
 
 long sys_flock(int fd, int operation) {
   if (descriptor(fd).kind != Descriptor::Kind::share)
-    return lock_on_disk(words(SYS_flock, fd, operation));
+    return lock_on_disk(syscall_args(SYS_flock, fd, operation));
   if (descriptor(fd).flags() & O_PATH) return -EBADF;
   const int kind = operation & ~LOCK_NB;
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return -EINVAL;
@@ -166,7 +166,7 @@ long lock_range(int fd, int command, struct flock* range) {
   const bool tests = command == F_GETLK || command == F_OFD_GETLK;
   const Descriptor& file = descriptor(fd);
   if (file.kind != Descriptor::Kind::share) {
-    const long result = lock_on_disk(words(SYS_fcntl, fd, command, range));
+    const long result = lock_on_disk(syscall_args(SYS_fcntl, fd, command, range));
     if (result < 0 || !by_process || tests) return result;
     if (fd < program().descriptor_end)
       note_local_lock(descriptor(fd), *range);

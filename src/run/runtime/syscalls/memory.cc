@@ -21,7 +21,7 @@ namespace {
 
 using Kind = Descriptor::Kind;
 
-long map_shared(const Words& call, bool of_file) {
+long map_shared(const SyscallArgs& call, bool of_file) {
   AHEAD_PASS(share_mappings());
   const long address = pass(call, of_file ? "----f" : "", "shared memory");
   AHEAD_PASS(address);
@@ -33,7 +33,7 @@ long map_shared(const Words& call, bool of_file) {
   return address;
 }
 
-long map_through_mount(const Words& call, Ino ino) {
+long map_through_mount(const SyscallArgs& call, Ino ino) {
   AHEAD_PASS(hold_mapping(ino, call.arguments[2] & PROT_WRITE));
   program().mappings_under_way++;
   const long address = map_shared(call, true);
@@ -41,7 +41,7 @@ long map_through_mount(const Words& call, Ino ino) {
   return address;
 }
 
-bool is_borrowable(const Words& call) {
+bool is_borrowable(const SyscallArgs& call) {
   constexpr long kHints = MAP_NORESERVE | MAP_POPULATE;
   return call.arguments[2] == (PROT_READ | PROT_WRITE) &&
          (call.arguments[3] & ~kHints) == MAP_SHARED;
@@ -71,7 +71,7 @@ long map_copy(void* address, size_t length, int protection, int flags, int fd, u
   const std::span memory(reinterpret_cast<char*>(start), (length + kPage - 1) / kPage * kPage);
   const bool cached = file.kind == Kind::share && !job().overlay.is_mapped(file.ino);
   long result =
-      cached ? map_share(file.ino, file.vouched, memory, offset) : read_all(fd, memory, offset);
+      cached ? map_share(file.ino, file.validated, memory, offset) : read_all(fd, memory, offset);
   if (result >= 0) result = await_verdict();
   if (result >= 0 && protection != (PROT_READ | PROT_WRITE))
     result = sys(SYS_mprotect, start, length, protection);
@@ -80,7 +80,8 @@ long map_copy(void* address, size_t length, int protection, int flags, int fd, u
   return result;
 }
 
-long map_watched_copy(const Words& call, size_t length, int protection, int fd, uint64_t offset) {
+long map_watched_copy(const SyscallArgs& call, size_t length, int protection, int fd,
+                      uint64_t offset) {
   const Descriptor& file = descriptor(fd);
   // One that shares memory through the share may hear of a write without making a call.
   const bool copies = !file.may_write() && !has_borrowed(file.ino) &&
@@ -92,11 +93,11 @@ long map_watched_copy(const Words& call, size_t length, int protection, int fd, 
       place ? map_copy(place, length, protection, MAP_FIXED_NOREPLACE, fd, offset) : -EEXIST;
   if (address == -EEXIST) return map_through_mount(call, file.ino);
   AHEAD_PASS(address);
-  watch({place, length, offset, protection, {}, file.ino, file.vouched.version.value_or(0)});
+  watch({place, length, offset, protection, {}, file.ino, file.validated.version.value_or(0)});
   return address;
 }
 
-long map_from_share(const Words& call, const Descriptor& file) {
+long map_from_share(const SyscallArgs& call, const Descriptor& file) {
   const auto [address, length, protection, flags, fd, offset] = call.arguments;
   const bool shared = flags & MAP_SHARED;
   if (shared && file.is_folder) return -ENODEV;
@@ -110,7 +111,7 @@ long map_from_share(const Words& call, const Descriptor& file) {
   return map_copy(reinterpret_cast<void*>(address), length, protection, flags, fd, offset);
 }
 
-long map_locked(Words call, const Descriptor& file) {
+long map_locked(SyscallArgs call, const Descriptor& file) {
   const size_t length = call.arguments[1];
   char* const place =
       call.arguments[0] || call.arguments[3] & MAP_32BIT ? nullptr : place_to_watch(length);
@@ -124,7 +125,7 @@ long map_locked(Words call, const Descriptor& file) {
   return address;
 }
 
-long map_watched_local(const Words& call, size_t length, const Descriptor& file) {
+long map_watched_local(const SyscallArgs& call, size_t length, const Descriptor& file) {
   const FileId id = file.id;
   if (file.shared) file.shared->may_be_mapped = true;
   AHEAD_PASS(recall_loans(file));
@@ -152,7 +153,7 @@ bool is_copy(const char* address, size_t length) {
 }  // namespace
 
 long sys_mmap(void* address, size_t length, int protection, int flags, int fd, int64_t offset) {
-  const Words call = words(SYS_mmap, address, length, protection, flags, fd, offset);
+  const SyscallArgs call = syscall_args(SYS_mmap, address, length, protection, flags, fd, offset);
   const bool shared = flags & MAP_SHARED;
   if (flags & MAP_FIXED && is_in_borrowed_place(as_word(address))) AHEAD_PASS(stop_borrowing());
   if (flags & MAP_ANONYMOUS) return shared ? map_shared(call, false) : call_now(call);
@@ -178,7 +179,7 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   return map_copy(address, length, protection, flags, fd, offset);
 }
 
-long sys_mremap(const Words& call) {
+long sys_mremap(const SyscallArgs& call) {
   const auto* address = reinterpret_cast<const char*>(call.arguments[0]);
   const size_t length = call.arguments[1], wanted = call.arguments[2];
   const auto* target =
@@ -193,7 +194,7 @@ long sys_mremap(const Words& call) {
   return -ENOMEM;
 }
 
-long sys_mprotect(const Words& call) {
+long sys_mprotect(const SyscallArgs& call) {
   AHEAD_PASS(stop_borrowing());
   AHEAD_PASS(wait_until_committed("shared memory"));
   note_shared_memory(false);
@@ -201,7 +202,7 @@ long sys_mprotect(const Words& call) {
 }
 
 // The stores have just been written. On the share that is all, as with fsync.
-long sys_msync(const Words& call) {
+long sys_msync(const SyscallArgs& call) {
   const std::span all(program().borrowed, program().borrowed_count);
   const auto is_local = [](const Borrowed& mapping) { return mapping.ino == Ino::none; };
   if (call.arguments[2] & MS_SYNC && std::ranges::any_of(all, is_local))
@@ -209,13 +210,13 @@ long sys_msync(const Words& call) {
   return call_now(call);
 }
 
-long sys_madvise(const Words& call) {
+long sys_madvise(const SyscallArgs& call) {
   const int advice = static_cast<int>(call.arguments[2]);
   if (advice == MADV_DONTFORK) return 0;
   return (advice > MADV_WILLNEED ? stop_borrowing() : 0) ?: call_now(call);
 }
 
-long give_up_cloning(const Words& call) {
+long give_up_cloning(const SyscallArgs& call) {
   AHEAD_PASS(share_mappings());
   const long result = pass(call, "", "giving up checkpoints");
   if (result >= 0) program().unclonable = program().touches_outside = true;

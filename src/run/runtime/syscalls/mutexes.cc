@@ -19,8 +19,8 @@ long lock(Word& word, bool waits, int clock, long deadline) {
     const uint32_t marked = seen | FUTEX_WAITERS | (owner == 0 ? me : 0);
     if (!word.compare_exchange_strong(seen, marked)) continue;
     if (owner == 0) return 0;
-    const long slept = sleep_in(words(SYS_futex, &word, FUTEX_WAIT_BITSET_PRIVATE | clock, marked,
-                                      deadline, 0, FUTEX_BITSET_MATCH_ANY));
+    const long slept = sleep_in(syscall_args(SYS_futex, &word, FUTEX_WAIT_BITSET_PRIVATE | clock,
+                                             marked, deadline, 0, FUTEX_BITSET_MATCH_ANY));
     if (slept == 0 || slept == -EAGAIN) continue;
     return slept == -EINTR ? kRestart : slept;
   }
@@ -34,7 +34,7 @@ long unlock(Word& word) {
 
 // Outsiders may wait for such a mutex in the kernel, which allows no plain waiter beside them. So
 // we look again and again, and join them only if there are any and it knows us.
-long lock_shared(const Words& call, Word& word, bool waits, clockid_t clock) {
+long lock_shared(const SyscallArgs& call, Word& word, bool waits, clockid_t clock) {
   constexpr Time kLongestPause = 2 * kMillisecond;
   const auto me = static_cast<uint32_t>(thread().tid);
   const auto* deadline = reinterpret_cast<const timespec*>(waits ? call.arguments[3] : 0);
@@ -55,7 +55,7 @@ long lock_shared(const Words& call, Word& word, bool waits, clockid_t clock) {
     if (deadline &&
         std::pair(now.tv_sec, now.tv_nsec) >= std::pair(deadline->tv_sec, deadline->tv_nsec))
       return -ETIMEDOUT;
-    if (sleep_in(words(SYS_nanosleep, &rest, 0)) < 0) return kRestart;
+    if (sleep_in(syscall_args(SYS_nanosleep, &rest, 0)) < 0) return kRestart;
   }
 }
 
@@ -84,7 +84,7 @@ void release_robust_mutexes(const Thread& owner) {
 
 }  // namespace
 
-long sys_futex(const Words& call) {
+long sys_futex(const SyscallArgs& call) {
   auto* word = reinterpret_cast<Word*>(call.arguments[0]);
   const int operation = static_cast<int>(call.arguments[1]);
   if (as_word(word) % sizeof *word != 0) return -EINVAL;

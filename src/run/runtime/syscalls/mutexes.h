@@ -12,7 +12,7 @@ namespace ahead::run {
 inline constexpr int kInheritingOperations[] = {FUTEX_LOCK_PI,         FUTEX_LOCK_PI2,
                                                 FUTEX_TRYLOCK_PI,      FUTEX_UNLOCK_PI,
                                                 FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI};
-long sys_futex(const Words& call);
+long sys_futex(const SyscallArgs& call);
 
 // Each writes the kernel's id into the robust mutexes that are held by those about to end: this
 // thread, or all.

@@ -24,7 +24,7 @@ Mutation creation(const Target& target, mode_t mode) {
 long refuse_if_folder_is_gone(const Target& target) {
   if (!target.in_share) return is_in_removed_local_folder(target) ? -ENOENT : 0;
   Inode folder;
-  AHEAD_PASS(know(target.folder, Aspect::access, folder));
+  AHEAD_PASS(read_and_guess(target.folder, Aspect::access, folder));
   return folder.links == 0 ? -ENOENT : 0;
 }
 
@@ -33,7 +33,7 @@ long refuse_if_above(const Target& upper, const Target& lower, int error) {
   if (!upper.in_share) return is_within_local(lower, FileId::of(upper.status)) ? -error : 0;
   for (Ino at = lower.folder; at != upper.inode.ino;) {
     if (at == Ino::root || at == Ino::none) return 0;
-    AHEAD_PASS(know_name(at, "..", {}, at));
+    AHEAD_PASS(look_up_and_guess(at, "..", {}, at));
   }
   return -error;
 }
@@ -45,7 +45,7 @@ long sys_mkdirat(int base, const char* path, mode_t mode) {
   AHEAD_PASS(find_vacancy(base, path, true, target));
   return change(creation(target, S_IFDIR | (mode & 01777 & ~program().umask)), {&target},
                 "mkdir on local disk",
-                [&] { return words(SYS_mkdirat, target.base, target.path, mode); });
+                [&] { return syscall_args(SYS_mkdirat, target.base, target.path, mode); });
 }
 
 long sys_mknodat(int base, const char* path, mode_t mode, unsigned device) {
@@ -55,7 +55,7 @@ long sys_mknodat(int base, const char* path, mode_t mode, unsigned device) {
   AHEAD_PASS(find_vacancy(base, path, false, target));
   return change(creation(target, (mode & S_IFMT ? mode : mode | S_IFREG) & ~program().umask),
                 {&target}, "mknod on local disk",
-                [&] { return words(SYS_mknodat, target.base, target.path, mode, device); });
+                [&] { return syscall_args(SYS_mknodat, target.base, target.path, mode, device); });
 }
 
 long sys_symlinkat(const char* text, int base, const char* path) {
@@ -68,7 +68,7 @@ long sys_symlinkat(const char* text, int base, const char* path) {
   Mutation link = creation(target, S_IFLNK | 0777);
   link.data = *given;
   return change(link, {&target}, "a link on local disk",
-                [&] { return words(SYS_symlinkat, text, target.base, target.path); });
+                [&] { return syscall_args(SYS_symlinkat, text, target.base, target.path); });
 }
 
 long sys_linkat(int from_base, const char* from, int to_base, const char* to, int flags) {
@@ -82,8 +82,8 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
   return change(
       {.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
       {&old, &added}, "a link on local disk", [&] {
-        return words(SYS_linkat, old.base, old.path, added.base, added.path,
-                     old.kernel_follows ? AT_SYMLINK_FOLLOW : 0);
+        return syscall_args(SYS_linkat, old.base, old.path, added.base, added.path,
+                            old.kernel_follows ? AT_SYMLINK_FOLLOW : 0);
       });
 }
 
@@ -103,7 +103,7 @@ long sys_unlinkat(int base, const char* path, int flags) {
                  .folder = target.folder,
                  .name = target.name},
                 {&target}, "rmdir on local disk",
-                [&] { return words(SYS_unlinkat, target.base, target.path, flags); });
+                [&] { return syscall_args(SYS_unlinkat, target.base, target.path, flags); });
 }
 
 long sys_renameat2(int from_base, const char* from, int to_base, const char* to, unsigned flags) {
@@ -142,7 +142,7 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
                         .to_folder = fresh.folder,
                         .to_name = fresh.name};
   return change(rename, {&old, &fresh}, "rename on local disk", [&] {
-    return words(SYS_renameat2, old.base, old.path, fresh.base, fresh.path, flags);
+    return syscall_args(SYS_renameat2, old.base, old.path, fresh.base, fresh.path, flags);
   });
 }
 

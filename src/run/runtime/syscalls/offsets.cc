@@ -106,7 +106,7 @@ long stop_following_end(Ino ino) {
 }
 
 long sys_lseek(int fd, int64_t offset, int whence) {
-  const Words call = words(SYS_lseek, fd, offset, whence);
+  const SyscallArgs call = syscall_args(SYS_lseek, fd, offset, whence);
   Descriptor& file = descriptor(fd);
   if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
   if (!file.is_ours()) {

@@ -59,7 +59,7 @@ long open_outside(Target& target, int flags, mode_t mode) {
   AHEAD_PASS(wait_until_files_committed("opening a FIFO or device"));
   program().touches_outside = true;
   if (is_control_file(target)) program().note_untracked_state();
-  OwnedFd opened(call_outside(words(SYS_openat, target.base, target.path, flags, mode)));
+  OwnedFd opened(call_outside(syscall_args(SYS_openat, target.base, target.path, flags, mode)));
   if (opened.get() >= 0 && target.kernel_follows && S_ISFIFO(target.status.st_mode)) {
     AHEAD_PASS(make_reopened_pipe_real(static_cast<int>(opened.get()), target.status.st_ino));
   }

@@ -72,7 +72,7 @@ class StandIn {
 // The arguments of a call, as the kernel needs them.
 class Translation {
  public:
-  Translation(const Words& call, std::string_view roles) : call_(call), roles_(roles) {}
+  Translation(const SyscallArgs& call, std::string_view roles) : call_(call), roles_(roles) {}
 
   // This may guess.
   long prepare() {
@@ -85,7 +85,7 @@ class Translation {
     return 0;
   }
 
-  long run(long (*make_call)(const Words&)) {
+  long run(long (*make_call)(const SyscallArgs&)) {
     for (size_t i = 0, files = 0; i < roles_.size(); i++) {
       if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].open(call_.arguments[i]));
     }
@@ -108,7 +108,7 @@ class Translation {
     return 0;
   }
 
-  Words call_;
+  SyscallArgs call_;
   std::string_view roles_;
   StandIn stand_ins_[2];
   Target targets_[2];
@@ -125,7 +125,7 @@ bool times_out(int fd) {
 }
 
 // An eventfd and its like refuse such a read before they look for input.
-bool is_too_short(const Words& call) {
+bool is_too_short(const SyscallArgs& call) {
   if (call.number != SYS_read || static_cast<size_t>(call.arguments[2]) >= sizeof(uint64_t))
     return false;
   struct statfs kind;
@@ -148,7 +148,7 @@ long await_input(int fd, bool nonblocking) {
 
 }  // namespace
 
-long pass(const Words& call, std::string_view roles, const char* reason) {
+long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
   if (roles.empty()) {
     AHEAD_PASS(wait_until_committed(reason));
     return call_outside(call);
@@ -160,13 +160,13 @@ long pass(const Words& call, std::string_view roles, const char* reason) {
   return translation.run(call_outside);
 }
 
-long pass_at_once(const Words& call, std::string_view roles) {
+long pass_at_once(const SyscallArgs& call, std::string_view roles) {
   Translation translation(call, roles);
   AHEAD_PASS(translation.prepare());
   return translation.run(call_now);
 }
 
-long take_input(const Words& call, const char* reason, bool nonblocking) {
+long take_input(const SyscallArgs& call, const char* reason, bool nonblocking) {
   AHEAD_PASS(redeliver_all_signals());
   if ((!is_committed() || program().is_threaded()) && !is_too_short(call)) {
     AHEAD_PASS(await_input(static_cast<int>(call.arguments[0]), nonblocking));

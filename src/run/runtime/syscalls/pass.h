@@ -6,7 +6,7 @@
 
 namespace ahead::run {
 
-inline long call_now(const Words& call) {
+inline long call_now(const SyscallArgs& call) {
   const long* a = call.arguments;
   return raw_syscall(call.number, a[0], a[1], a[2], a[3], a[4], a[5]);
 }
@@ -16,11 +16,11 @@ inline long call_now(const Words& call) {
 //   f  a descriptor          p  a path             i  a process or thread id
 //   d  where the next        l  the same, not      -  anything else
 //      path starts              following a link
-long pass(const Words& call, std::string_view roles, const char* reason);
+long pass(const SyscallArgs& call, std::string_view roles, const char* reason);
 // For a call that changes nothing outside the process, and so does not wait.
-long pass_at_once(const Words& call, std::string_view roles);
+long pass_at_once(const SyscallArgs& call, std::string_view roles);
 
 // A call that consumes input from its first argument, which a rollback could not give back.
-long take_input(const Words& call, const char* reason, bool nonblocking = false);
+long take_input(const SyscallArgs& call, const char* reason, bool nonblocking = false);
 
 }  // namespace ahead::run

@@ -219,7 +219,7 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   EventCount::Ticket hang_back;
   int hang_backs = 0;
   Position writer_was_at = 0;
-  Room room(bytes);
+  UserBuffer room(bytes);
   const auto attempt = [&](Pipe& pipe, bool nonblocking) REQUIRES_JOB_LOCK -> long {
     nonblocking |= flags & MSG_DONTWAIT;
     if (pipe.unread() == 0 && (outsider_has_written(fd) || is_reset(pipe))) return kTurningReal;

@@ -69,8 +69,8 @@ long sleep_on(std::span<pollfd> fds, timespec* timeout, Time longest, const uint
       longest && (!timeout || timeout->tv_sec > slice.tv_sec || to_time(*timeout) > longest);
   uint64_t real_mask;
   const long result = sleep_with_mask(
-      words(SYS_ppoll, fds.data(), fds.size(), sliced ? &slice : timeout, &real_mask, 8), real_mask,
-      mask);
+      syscall_args(SYS_ppoll, fds.data(), fds.size(), sliced ? &slice : timeout, &real_mask, 8),
+      real_mask, mask);
   if (sliced && timeout) {
     const timespec slept = to_span(longest - to_time(slice));
     const bool borrows = timeout->tv_nsec < slept.tv_nsec;
@@ -191,7 +191,7 @@ long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeva
 long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
   if (!readable(time)) return -EFAULT;
   timespec rest = *time;
-  const long result = sleep_in(words(SYS_clock_nanosleep, clock, flags, &rest, &rest));
+  const long result = sleep_in(syscall_args(SYS_clock_nanosleep, clock, flags, &rest, &rest));
   if (result == -EINTR && !(flags & TIMER_ABSTIME)) AHEAD_PASS(give_if_wanted(left, rest));
   return result;
 }

@@ -143,7 +143,7 @@ long spawn_child(void* stack) {
   Process* child = nullptr;
   AHEAD_PASS(prepare_to_spawn());
   if (!lend_thread()) return -ENOMEM;
-  stop_glances();
+  stop_lock_free_stats();
   AHEAD_PASS(add_child(true, child, [] {}));
   Thread& borrower = *lend_thread();
   borrower.program->process = child;
@@ -188,7 +188,7 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
 
 long sys_exit_group(int status) {
   AHEAD_PASS(redeliver_all_signals());
-  stop_glances();
+  stop_lock_free_stats();
   if (process().speculative()) keep_pending_signals();
   release_all_robust_mutexes();
   // The parent can be told at once, unless it may expect the kernel to have closed something.
@@ -238,7 +238,7 @@ long sys_setresuid(uid_t real, uid_t effective, uid_t saved) {
   return -EPERM;
 }
 
-long sys_prctl(const Words& call) {
+long sys_prctl(const SyscallArgs& call) {
   auto* answer = reinterpret_cast<int*>(call.arguments[1]);
   switch (static_cast<int>(call.arguments[0])) {
     case PR_SET_PDEATHSIG:  // the kernel's ends the process with its supervisor
@@ -264,7 +264,7 @@ long sys_prctl(const Words& call) {
   }
 }
 
-long sys_arch_prctl(const Words& call) {
+long sys_arch_prctl(const SyscallArgs& call) {
   return call.arguments[0] == ARCH_SET_GS ? -EPERM : call_now(call);
 }
 
@@ -275,7 +275,7 @@ long sys_ptrace() {
   return -EPERM;
 }
 
-long sys_setpriority(const Words& call) {
+long sys_setpriority(const SyscallArgs& call) {
   const auto who = static_cast<pid_t>(call.arguments[1]);
   if (static_cast<int>(call.arguments[0]) != PRIO_PROCESS)
     return pass(call, "", "changing another process");
@@ -283,7 +283,7 @@ long sys_setpriority(const Words& call) {
                                       : pass(call, "-i", "changing another process");
 }
 
-long sys_set_own(const Words& call) {
+long sys_set_own(const SyscallArgs& call) {
   const auto pid = static_cast<pid_t>(call.arguments[0]);
   return pid == 0 || find_thread(pid) ? pass_at_once(call, "i")
                                       : pass(call, "i", "changing another process");

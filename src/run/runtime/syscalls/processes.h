@@ -13,13 +13,13 @@ long sys_set_tid_address(int* address);
 long sys_getppid();
 
 long sys_setresuid(uid_t real, uid_t effective, uid_t saved);
-long sys_prctl(const Words& call);
-long sys_arch_prctl(const Words& call);
+long sys_prctl(const SyscallArgs& call);
+long sys_arch_prctl(const SyscallArgs& call);
 long sys_ptrace();
 // A call that sets something of the process that its first argument names, 0 being the caller.
-long sys_set_own(const Words& call);
+long sys_set_own(const SyscallArgs& call);
 
-long sys_setpriority(const Words& call);
+long sys_setpriority(const SyscallArgs& call);
 
 long sys_wait4(pid_t pid, int* status, int options, rusage* usage);
 long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage);

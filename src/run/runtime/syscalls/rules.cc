@@ -48,16 +48,16 @@ T from_word(long word) {
 
 // Calls a handler with the arguments as the types that it declares.
 template <class... Parameters>
-long apply(long (*handler)(Parameters...), const Words& call) {
+long apply(long (*handler)(Parameters...), const SyscallArgs& call) {
   return [&]<size_t... i>(std::index_sequence<i...>) {
     return handler(from_word<Parameters>(call.arguments[i])...);
   }
   (std::index_sequence_for<Parameters...>());
 }
-long apply(long (*handler)(const Words&), const Words& call) { return handler(call); }
+long apply(long (*handler)(const SyscallArgs&), const SyscallArgs& call) { return handler(call); }
 
 template <auto handler>
-long handle(const Words& call) {
+long handle(const SyscallArgs& call) {
   return apply(handler, call);
 }
 

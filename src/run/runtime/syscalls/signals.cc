@@ -120,7 +120,7 @@ long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* t
   siginfo_t got;
   long signal = take_pending(wanted, got);
   if (signal == -EAGAIN)
-    signal = sleep_in(words(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8), &got);
+    signal = sleep_in(syscall_args(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8), &got);
   AHEAD_PASS(signal);
 
   if (!receive_signal(static_cast<int>(signal), got)) return kRestart;
@@ -130,13 +130,13 @@ long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* t
 long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags) {
   if (!readable(set)) return -EFAULT;
   const uint64_t wanted = *set & ~kReservedSignals;
-  const Words call = words(SYS_signalfd4, fd, &wanted, size, flags);
+  const SyscallArgs call = syscall_args(SYS_signalfd4, fd, &wanted, size, flags);
   if (fd != -1) return pass(call, "", "signalfd");
   OwnedFd made(call_now(call));
   return install(made, {.cloexec = (flags & SFD_CLOEXEC) != 0, .reads_signals = true});
 }
 
-long read_signals(const Words& call) {
+long read_signals(const SyscallArgs& call) {
   const long bytes = take_input(call, "signalfd");
   AHEAD_PASS(bytes);
   auto* records = reinterpret_cast<signalfd_siginfo*>(call.arguments[1]);
@@ -181,7 +181,7 @@ long sys_tgkill(pid_t pid, pid_t tid, int signal) {
   const Thread* ours = pid == process().pid ? find_thread(tid) : nullptr;
   if (ours) return signal_self(ours->real_tid, signal);
   if (pid == process().pid) return -ESRCH;
-  return pass(words(SYS_tgkill, pid, tid, signal), "ii", "a signal");
+  return pass(syscall_args(SYS_tgkill, pid, tid, signal), "ii", "a signal");
 }
 
 long translate_pid(long& id) {

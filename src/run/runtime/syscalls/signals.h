@@ -12,7 +12,7 @@ long sys_rt_sigsuspend(const uint64_t* mask);
 long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout);
 long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags);
 // A read of a signalfd, whose records must name the job's own pids and children.
-long read_signals(const Words& call);
+long read_signals(const SyscallArgs& call);
 long sys_sigaltstack(const stack_t* stack, stack_t* old);
 long sys_kill(pid_t pid, int signal);
 long sys_tgkill(pid_t pid, pid_t tid, int signal);

@@ -127,7 +127,7 @@ long sys_socketpair(int domain, int type, int protocol, int* ends) {
 }
 
 // The size of a buffer is a hint, which a pair of the job's own does not need.
-long sys_setsockopt(const Words& call) {
+long sys_setsockopt(const SyscallArgs& call) {
   const auto [fd, level, name] =
       std::array{static_cast<int>(call.arguments[0]), static_cast<int>(call.arguments[1]),
                  static_cast<int>(call.arguments[2])};
@@ -135,7 +135,7 @@ long sys_setsockopt(const Words& call) {
   return sys_use_socket(call);
 }
 
-long sys_use_socket(const Words& call) {
+long sys_use_socket(const SyscallArgs& call) {
   AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
   return pass(call, "", "a socket");
 }
@@ -152,7 +152,7 @@ long sys_memfd_create(const char* name, unsigned flags) {
                         .id = FileId::of(status)});
 }
 
-long sys_use_address(const Words& call) {
+long sys_use_address(const SyscallArgs& call) {
   AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
   AHEAD_PASS(prepare_address(call.arguments[1], static_cast<socklen_t>(call.arguments[2]),
                              call.number == SYS_connect));
@@ -160,7 +160,7 @@ long sys_use_address(const Words& call) {
   return pass(call, "", "a socket");
 }
 
-long sys_sendto(const Words& call) {
+long sys_sendto(const SyscallArgs& call) {
   const long* a = call.arguments;
   const int fd = static_cast<int>(a[0]);
   const bool as_write =
@@ -190,12 +190,12 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
   if (readable_bytes(copy.msg_control, copy.msg_controllen) < copy.msg_controllen) return -EFAULT;
   copy.msg_control = memcpy(control, copy.msg_control, copy.msg_controllen);
   long result = make_all_passable({control, copy.msg_controllen}, to_close, closing);
-  if (result == 0) result = pass(words(SYS_sendmsg, fd, &copy, flags), "", "a socket");
+  if (result == 0) result = pass(syscall_args(SYS_sendmsg, fd, &copy, flags), "", "a socket");
   for (const int real : std::span(to_close, closing)) sys(SYS_close, real);
   return result;
 }
 
-long sys_receive(const Words& call) {
+long sys_receive(const SyscallArgs& call) {
   const long* a = call.arguments;
   const int fd = static_cast<int>(a[0]);
   if (call.number == SYS_recvfrom && !a[4] && !(static_cast<int>(a[3]) & ~MSG_DONTWAIT) &&

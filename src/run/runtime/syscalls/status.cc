@@ -29,11 +29,11 @@ long get_status(Target& target) {
     target.use_mount();
     return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);
   }
-  AHEAD_PASS(know(target.inode.ino, Aspect::attributes, target.inode));
+  AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::attributes, target.inode));
   target.status = to_stat(target.inode, job().settings.device);
   if (target.fd < 0) return 0;
   AHEAD_PASS(await_verdict());
-  descriptor(target.fd).vouched = {target.inode.content_version};
+  descriptor(target.fd).validated = {target.inode.content_version};
   return 0;
 }
 
@@ -107,7 +107,8 @@ long read_own_link(const Target& link, Path& text) {
 }
 
 // For a call whose first argument is a path, or else a descriptor.
-long find_first_argument(const Words& call, bool by_descriptor, int at_flags, Target& target) {
+long find_first_argument(const SyscallArgs& call, bool by_descriptor, int at_flags,
+                         Target& target) {
   return by_descriptor
              ? find_descriptor(static_cast<int>(call.arguments[0]), target)
              : find(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[0]), at_flags, target);
@@ -132,7 +133,7 @@ std::optional<mode_t> mode_of_access_list(const void* value, size_t size) {
 }
 
 // `cp -p` sets a mode by such a list. On a local file that has no other, it is the same as chmod.
-long hold_access_list(const Words& call, Target& file) {
+long hold_access_list(const SyscallArgs& call, Target& file) {
   constexpr std::string_view kName = "system.posix_acl_access";
   const long* arguments = call.arguments;
   const auto mode = mode_of_access_list(reinterpret_cast<void*>(arguments[2]), arguments[3]);
@@ -220,7 +221,7 @@ long sys_fchdir(int fd) {
   return enter_folder(target, nullptr);
 }
 
-long sys_read_xattrs(const Words& call) {
+long sys_read_xattrs(const SyscallArgs& call) {
   const long n = call.number;
   const bool by_descriptor = n == SYS_fgetxattr || n == SYS_flistxattr;
   const bool follows = n == SYS_getxattr || n == SYS_listxattr;
@@ -230,11 +231,11 @@ long sys_read_xattrs(const Words& call) {
   const char* roles = by_descriptor ? "f" : follows ? "p" : "l";
   if (target.held) return none;
   if (!target.in_share) return by_descriptor ? call_now(call) : pass_at_once(call, roles);
-  AHEAD_PASS(know(target.inode.ino, Aspect::access, target.inode));
+  AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
   return target.inode.has_xattrs ? pass(call, roles, "extended attributes") : none;
 }
 
-long sys_change_xattr(const Words& call) {
+long sys_change_xattr(const SyscallArgs& call) {
   const long n = call.number;
   const bool by_descriptor = n == SYS_fsetxattr || n == SYS_fremovexattr;
   const bool follows = n == SYS_setxattr || n == SYS_removexattr;
@@ -250,7 +251,7 @@ long sys_change_xattr(const Words& call) {
   return pass(call, by_descriptor ? "f" : follows ? "p" : "l", "extended attributes");
 }
 
-long sys_statfs(const Words& call) {
+long sys_statfs(const SyscallArgs& call) {
   Target target;
   AHEAD_PASS(find_first_argument(call, call.number == SYS_fstatfs, 0, target));
   if (target.held) return pass(call, "p", "statfs");

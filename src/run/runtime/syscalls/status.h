@@ -16,10 +16,10 @@ long sys_getcwd(char* buffer, size_t size);
 long sys_chdir(const char* path);
 long sys_fchdir(int fd);
 // The six calls that get or list extended attributes.
-long sys_read_xattrs(const Words& call);
+long sys_read_xattrs(const SyscallArgs& call);
 // The six that set or remove one.
-long sys_change_xattr(const Words& call);
+long sys_change_xattr(const SyscallArgs& call);
 // statfs and fstatfs.
-long sys_statfs(const Words& call);
+long sys_statfs(const SyscallArgs& call);
 
 }  // namespace ahead::run

@@ -17,7 +17,7 @@ struct Rule {
   long number;
   const char* name;
   Treatment treatment;
-  long (*handle)(const Words&) = nullptr;
+  long (*handle)(const SyscallArgs&) = nullptr;
   const char* roles = "";  // without a handler; see calls/pass.h
   bool stores = false;     // so it is trapped after all if it points into guarded memory
 };
@@ -25,7 +25,7 @@ struct Rule {
 std::span<const Rule> all_rules();
 const Rule* rule_for(long number);
 
-long dispatch(const Words& call);
+long dispatch(const SyscallArgs& call);
 long install_filter();
 // As the rows of a Markdown table.
 void print_table();

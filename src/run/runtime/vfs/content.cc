@@ -154,7 +154,7 @@ class Mapper {
   char* memory_ = nullptr;
 };
 
-long read_patched(Overlay::Node& node, Room& room, uint64_t offset,
+long read_patched(Overlay::Node& node, UserBuffer& room, uint64_t offset,
                   Progress& done) REQUIRES_JOB_LOCK {
   const long size = room.fit(bytes_from(offset, node.now.size));
   AHEAD_PASS(size);
@@ -168,44 +168,44 @@ long read_patched(Overlay::Node& node, Room& room, uint64_t offset,
 }
 
 long read_saved(const Tree& tree, std::span<char> bytes, uint64_t offset, Progress& done) {
-  const long size = Room(bytes).fit(bytes_from(offset, tree.size));
+  const long size = UserBuffer(bytes).fit(bytes_from(offset, tree.size));
   AHEAD_PASS(size);
   AHEAD_PASS(for_each_block(tree, bytes.first(size), offset, done, read_chunk));
   return size;
 }
 
-// See Program::still. Having waited until all is committed, we may count any change that the
+// See Program::pinned. Having waited until all is committed, we may count any change that the
 // overlay has as later than this look. kAgain if the bytes cannot be had this way.
-long read_still(Ino ino, std::span<char> bytes, uint64_t offset) {
-  auto& still = program().still;
-  if (still.ino != ino) {
+long read_pinned(Ino ino, std::span<char> bytes, uint64_t offset) {
+  auto& pinned = program().pinned;
+  if (pinned.ino != ino) {
     Inode inode;
     AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
     if (!program().cache.find_inode(ino, inode)) return kAgain;
-    still = {ino, inode.content, inode.size};
+    pinned = {ino, inode.content, inode.size};
   }
-  const Tree tree{ino, still.root, still.size};
+  const Tree tree{ino, pinned.root, pinned.size};
   Progress done;
   long got = read_saved(tree, bytes, offset, done);
   if (got == kAgain && satisfy_need() == 0) got = read_saved(tree, bytes, offset, done);
-  if (got <= 0 || program().unclonable) still.ino = Ino::none;
+  if (got <= 0 || program().unclonable) pinned.ino = Ino::none;
   return got;
 }
 
 // Calls `use_saved(tree, progress)` if the job has not changed the file, and otherwise reads it
 // into `bytes`.
-long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset,
+long with_content(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uint64_t offset,
                   auto use_saved) {
   // Each try after the first follows a fetch, which a cache too small or too sick keeps losing.
   constexpr int kMaxTries = 1000;
   uint64_t stuck_at = 0;
   int tries = 0;
   Progress done;
-  std::optional<Version> version = vouched.version;
-  bool in_overlay = vouched.in_overlay;
+  std::optional<Version> version = validated.version;
+  bool in_overlay = validated.in_overlay;
   // Trying memory is cheap only until the job's lock is first taken, which is before we know the
   // size.
-  Room room(bytes);
+  UserBuffer room(bytes);
   if (bytes.size() <= 2 * kPage && job().overlay.might_have(ino)) room.fit(bytes.size());
   const long result = retry_until_ready([&]() -> long {
     if (thread().need.miss.offset != stuck_at) {
@@ -214,9 +214,9 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
     }
     if (++tries > kMaxTries) return -EIO;
     Inode inode;
-    AHEAD_PASS(peek(ino, inode));
+    AHEAD_PASS(read_unguessed(ino, inode));
     if (version != inode.content_version) {
-      AHEAD_PASS(know(ino, Aspect::content, inode));
+      AHEAD_PASS(read_and_guess(ino, Aspect::content, inode));
       version = inode.content_version;
       in_overlay = false;
     }
@@ -239,37 +239,37 @@ long with_content(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t off
   });
   AHEAD_PASS(result);
   // A path of forty links must not take forty verdicts, of which any could start it over.
-  if (vouched != Vouched{version, in_overlay}) AHEAD_PASS(await_verdict());
-  vouched = {version, in_overlay};
+  if (validated != ValidatedVersion{version, in_overlay}) AHEAD_PASS(await_verdict());
+  validated = {version, in_overlay};
   return result;
 }
 
 }  // namespace
 
-long read_share(Ino ino, Vouched& vouched, std::span<char> bytes, uint64_t offset) {
+long read_share(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uint64_t offset) {
   const auto read = [&](const Tree& tree, Progress& done) {
     return read_saved(tree, bytes, offset, done);
   };
-  if (program().still.ino == ino || job().hot.has(key_of(ino, Aspect::content))) {
-    if (const long got = read_still(ino, bytes, offset); got != kAgain) return got;
+  if (program().pinned.ino == ino || job().hot.has(key_of(ino, Aspect::content))) {
+    if (const long got = read_pinned(ino, bytes, offset); got != kAgain) return got;
   }
-  return with_content(ino, vouched, bytes, offset, read);
+  return with_content(ino, validated, bytes, offset, read);
 }
 
 long read_symlink(const Inode& link, Path& target) {
   // A link's target never changes, so the guess that led here covers it.
-  Vouched vouched{link.content_version, true};
-  const long length = read_share(link.ino, vouched, {target.bytes, kMaxPath - 1}, 0);
+  ValidatedVersion validated{link.content_version, true};
+  const long length = read_share(link.ino, validated, {target.bytes, kMaxPath - 1}, 0);
   AHEAD_PASS(length);
   target.cut_to(length);
   return 0;
 }
 
-long map_share(Ino ino, Vouched& vouched, std::span<char> memory, uint64_t offset) {
-  if (vouched.in_overlay) vouched = {};  // or our next write could leave the version as it is
+long map_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uint64_t offset) {
+  if (validated.in_overlay) validated = {};  // or our next write could leave the version as it is
   std::optional<Hash> started_with;
   const long copied =
-      with_content(ino, vouched, memory, offset, [&](const Tree& tree, Progress& done) -> long {
+      with_content(ino, validated, memory, offset, [&](const Tree& tree, Progress& done) -> long {
         // Part of another version is in place, so the memory is no longer fresh.
         if (std::exchange(started_with, tree.root).value_or(tree.root) != tree.root)
           return kRestart;

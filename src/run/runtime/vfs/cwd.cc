@@ -24,10 +24,10 @@ long leads_straight_to(std::string_view path, Ino folder) {
   Ino at = Ino::root;
   for (std::string_view name; at != Ino::none && !(name = next_name(path)).empty();) {
     Inode inode;
-    AHEAD_PASS(peek(at, inode));
+    AHEAD_PASS(read_unguessed(at, inode));
     if (!inode.is_folder() || name.size() > kMaxName || !job().settings.user.may(X_OK, inode))
       return false;
-    AHEAD_PASS(know_name(at, name, name, at));
+    AHEAD_PASS(look_up_and_guess(at, name, name, at));
   }
   return at == folder;
 }

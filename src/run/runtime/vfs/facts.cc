@@ -111,18 +111,18 @@ long fetch_fresh(Miss miss, std::string_view path) {
   return satisfy_need();
 }
 
-long peek(Ino ino, Inode& inode) {
+long read_unguessed(Ino ino, Inode& inode) {
   if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) return 0;
   return with_job_lock([&]() REQUIRES_JOB_LOCK { return peek_locked(ino, inode); });
 }
 
-bool peek_at_folder(Ino ino, Inode& inode) {
+bool read_folder_unguessed(Ino ino, Inode& inode) {
   const bool keeps_rights = job().overlay.last_change_of_rights() <= job().journal.confirmed ||
                             !job().overlay.might_have(ino);
   return keeps_rights && program().cache.find_inode(ino, inode) && inode.is_folder();
 }
 
-long know(Ino ino, Aspect aspect, Inode& inode) {
+long read_and_guess(Ino ino, Aspect aspect, Inode& inode) {
   const Key key = key_of(ino, aspect);
   const bool hot = must_ask(key) || is_behind_hot_name(ino);
   if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
@@ -137,7 +137,7 @@ long know(Ino ino, Aspect aspect, Inode& inode) {
   return with_job_lock([&]() REQUIRES_JOB_LOCK { return know_locked(ino, aspect, inode); });
 }
 
-long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found) {
+long look_up_and_guess(Ino folder, std::string_view name, std::string_view path, Ino& found) {
   const Key key = key_of(folder, name);
   const bool hot = name != ".." && must_ask(key);
   if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::name, .ino = folder}, name));

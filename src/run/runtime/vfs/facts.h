@@ -7,12 +7,12 @@
 namespace ahead::run {
 
 // For walking a path, where the guess about the next name covers the right to search.
-long peek(Ino ino, Inode& inode);
+long read_unguessed(Ino ino, Inode& inode);
 // Without the job's lock, for a folder on the way: only its mode and owner are as the job has them.
-bool peek_at_folder(Ino ino, Inode& inode);
-long know(Ino ino, Aspect aspect, Inode& inode);
+bool read_folder_unguessed(Ino ino, Inode& inode);
+long read_and_guess(Ino ino, Aspect aspect, Inode& inode);
 // `path` starts with the name; the rest tells the daemon what else to fetch. The name may be "..".
-long know_name(Ino folder, std::string_view name, std::string_view path, Ino& found);
+long look_up_and_guess(Ino folder, std::string_view name, std::string_view path, Ino& found);
 
 // Without the job's lock, if it can. `after` is from before the overlay was found not to have the
 // fact.

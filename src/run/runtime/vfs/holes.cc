@@ -15,7 +15,7 @@ constexpr uint64_t kLargestSearched = 64 * kMiB;
 long is_hole(Descriptor& file, uint64_t block) {
   for (const size_t size : {size_t{64}, kBlockBytes}) {
     const std::span<char> bytes = scratch<char>(size);
-    const long got = read_share(file.ino, file.vouched, bytes, block);
+    const long got = read_share(file.ino, file.validated, bytes, block);
     AHEAD_PASS(got);
     if (std::ranges::any_of(bytes.first(got), std::identity())) return 0;
   }
@@ -25,7 +25,7 @@ long is_hole(Descriptor& file, uint64_t block) {
 long find_edge_in_share(Descriptor& file, uint64_t offset, int whence) {
   Inode inode;
   if (job().overlay.is_mapped(file.ino)) return kUseMount;
-  AHEAD_PASS(know(file.ino, Aspect::content, inode));
+  AHEAD_PASS(read_and_guess(file.ino, Aspect::content, inode));
   if (inode.size > kLargestSearched) return kUseMount;
   if (offset >= inode.size) return -ENXIO;
   for (uint64_t block = offset - offset % kBlockBytes; block < inode.size; block += kBlockBytes) {

@@ -120,7 +120,7 @@ long append_path_of_folder(Ino folder, Path& path, size_t depth) {
   if (folder == Ino::root) return path.append(job().settings.mount.text()) ? 0 : -ENAMETOOLONG;
   if (depth == kMaxDepth) return -ENAMETOOLONG;
   Ino parent;
-  AHEAD_PASS(know_name(folder, "..", {}, parent));
+  AHEAD_PASS(look_up_and_guess(folder, "..", {}, parent));
   AHEAD_PASS(append_path_of_folder(parent, path, depth + 1));
   return append_name_of({folder, parent}, path);
 }
@@ -132,7 +132,7 @@ long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries)
     const bool hot = must_ask(key_of(folder, Aspect::content));
     if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::listing, .ino = folder}));
     Inode inode;
-    AHEAD_PASS(peek(folder, inode));
+    AHEAD_PASS(read_unguessed(folder, inode));
     AHEAD_PASS(retry_until_ready([&] { return try_to_list(folder, inode.parent, hot); }));
     AHEAD_PASS(await_verdict());
     std::ranges::sort(Builder::entries(), {}, &FolderEntry::cookie);
@@ -144,7 +144,7 @@ long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries)
 
 long append_path_of(SharedFile file, Path& path) {
   Inode inode;
-  AHEAD_PASS(peek(file.ino, inode));
+  AHEAD_PASS(read_unguessed(file.ino, inode));
   if (inode.is_folder()) return append_path_of_folder(file.ino, path, 0);
   if (file.folder == Ino::none) return -ENOENT;
   AHEAD_PASS(append_path_of_folder(file.folder, path, 0));

@@ -36,7 +36,7 @@ long create_local_file(Target& target, int flags, mode_t mode);
 long create_unnamed_local_file(Target& folder, int flags, mode_t mode);
 long remove_local_file(Target& target);
 // Any other change of names: it waits, and then the kernel makes it.
-long change_local(std::span<Target* const> targets, const Words& call, const char* reason);
+long change_local(std::span<Target* const> targets, const SyscallArgs& call, const char* reason);
 
 long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset);
 // At `offset`, or else where the descriptor is.

@@ -37,7 +37,7 @@ constexpr long kNothingHeld = -ENODATA;
 constexpr size_t kLargestHeldRead = 1 * kMiB;  // it is copied under the job's lock
 
 long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
-  Room room(bytes);
+  UserBuffer room(bytes);
   room.fit(64 * kKiB);
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Outlet* outlet;

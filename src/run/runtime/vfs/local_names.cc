@@ -78,7 +78,7 @@ bool is_being_changed(std::string_view name) REQUIRES_JOB_LOCK {
 // Has the kernel change these names, unless another process has had one held since we looked. None
 // can be held meanwhile. Our other threads stay out too, since one that waited for us would keep us
 // from coming back in.
-long change_now(std::span<Target* const> targets, const Words& call) {
+long change_now(std::span<Target* const> targets, const SyscallArgs& call) {
   auto& names = job().local_names;
   {
     const JobLock lock;
@@ -103,8 +103,8 @@ long change_now(std::span<Target* const> targets, const Words& call) {
 long create_now(Target& target, int flags, mode_t mode, bool temporary) {
   AHEAD_PASS(wait_until_files_committed(flags & O_EXCL ? "an exclusive create on local disk"
                                                        : "creating a local file"));
-  OwnedFd opened(change_now(std::array{&target},
-                            words(SYS_openat, target.base, target.path, flags & ~kOurFlags, mode)));
+  OwnedFd opened(change_now(std::array{&target}, syscall_args(SYS_openat, target.base, target.path,
+                                                              flags & ~kOurFlags, mode)));
   AHEAD_PASS(opened.get());
   AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
   return install_file(opened, target.status, flags, temporary);
@@ -276,7 +276,7 @@ long create_unnamed_local_file(Target& folder, int flags, mode_t mode) {
   return install_file(opened, folder.status, flags, true);
 }
 
-long change_local(std::span<Target* const> targets, const Words& call, const char* reason) {
+long change_local(std::span<Target* const> targets, const SyscallArgs& call, const char* reason) {
   const Target& first = *targets[0];
   const bool moves_folder = first.present && first.is_folder() &&
                             (call.number == SYS_unlinkat || call.number == SYS_renameat2);
@@ -341,7 +341,7 @@ long remove_local_file(Target& target) {
     AHEAD_PASS(sure_to_succeed ? wait_until_committed("unlink")
                                : wait_until_files_committed("unlink"));
     job().plain_folders_generation += S_ISLNK(target.status.st_mode);
-    return change_now(std::array{&target}, words(SYS_unlinkat, target.base, target.path, 0));
+    return change_now(std::array{&target}, syscall_args(SYS_unlinkat, target.base, target.path, 0));
   }
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(confirm_name(target, folder));

@@ -131,16 +131,16 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     AHEAD_PASS(put_behind_copies(write));
     actor().bytes_written += bytes.size();
     if (merge_write(actor(), write, through)) return 0;
-    const bool comparable = file.vouched.in_overlay || !job().overlay.find(file.ino);
+    const bool comparable = file.validated.in_overlay || !job().overlay.find(file.ino);
     AHEAD_PASS(adopt_inodes(planned));
     const Inode& inode = job().overlay.find(file.ino)->now;
-    const bool up_to_date = comparable && file.vouched.version == inode.content_version;
+    const bool up_to_date = comparable && file.validated.version == inode.content_version;
     for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
       write.offset = appends ? 0 : start + done;
       write.data = {bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData)};
       record_change(actor(), write, planned, through);
     }
-    if (up_to_date && !thread().waits_at_end) file.vouched = {inode.content_version, true};
+    if (up_to_date && !thread().waits_at_end) file.validated = {inode.content_version, true};
     return 0;
   }));
   if (!offset && !through) set_own_offset(file, start + bytes.size());

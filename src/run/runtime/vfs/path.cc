@@ -125,7 +125,7 @@ long find_descriptor(int fd, Target& target) {
   target.in_share = found.kind == Descriptor::Kind::share;
   if (target.in_share) {
     target.folder = found.folder;
-    return peek(found.ino, target.inode);
+    return read_unguessed(found.ino, target.inode);
   }
   if (is_hidden(fd)) return -EBADF;
   set_path_by_descriptor(target.buffers[0], fd);
@@ -136,7 +136,7 @@ long find_descriptor(int fd, Target& target) {
 }
 
 long require(int rights, Target& target) {
-  AHEAD_PASS(know(target.inode.ino, Aspect::access, target.inode));
+  AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
   return job().settings.user.may(rights, target.inode) ? 0 : -EACCES;
 }
 

@@ -22,7 +22,7 @@ struct Target {
   bool ends_in_slash = false;
   std::string_view name;  // the last; empty if it was not reached by one
 
-  // In the share. The inode has only been peeked at.
+  // In the share. The inode has been read, but nothing about it has been guessed.
   Ino folder{};
   Inode inode;
 

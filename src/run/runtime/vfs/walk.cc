@@ -58,7 +58,7 @@ long Walk::go_on(std::initializer_list<std::string_view> parts) {
 long Walk::require_search(Inode& folder) {
   if (!folder.is_folder()) return -ENOTDIR;
   if (job().settings.user.may(X_OK, folder)) return 0;
-  AHEAD_PASS(know(folder.ino, Aspect::access, folder));
+  AHEAD_PASS(read_and_guess(folder.ino, Aspect::access, folder));
   return job().settings.user.may(X_OK, folder) ? 0 : -EACCES;
 }
 
@@ -71,7 +71,7 @@ long Walk::look_up(Ino folder, std::string_view name) {
     name = {};
   } else if (name != ".") {
     const std::string_view path(name.data(), rest_.data() + rest_.size());
-    AHEAD_PASS(know_name(folder, name, path, found));
+    AHEAD_PASS(look_up_and_guess(folder, name, path, found));
   }
   target_.folder = folder;
   target_.name = name;
@@ -81,7 +81,8 @@ long Walk::look_up(Ino folder, std::string_view name) {
 
 long Walk::arrive_at(Ino ino) {
   const bool goes_on = rest_.find_first_not_of('/') != std::string_view::npos;
-  return goes_on && peek_at_folder(ino, target_.inode) ? 0 : peek(ino, target_.inode);
+  return goes_on && read_folder_unguessed(ino, target_.inode) ? 0
+                                                              : read_unguessed(ino, target_.inode);
 }
 
 long Walk::in_share() {

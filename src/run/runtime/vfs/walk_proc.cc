@@ -43,12 +43,12 @@ long Walk::in_own_proc(std::string_view path) {
   } else if (name == "exe") {
     target_.in_share = target_.present = true;
     target_.folder = mine.executable.folder;
-    return peek(mine.executable.ino, target_.inode);
+    return read_unguessed(mine.executable.ino, target_.inode);
   } else if (descriptor(fd).kind == Descriptor::Kind::inherited &&
              descriptor(fd).id.device ==
                  job().settings.device) {  // inherited, and read through the mount
     target_.in_share = target_.present = true;
-    return peek(Ino{descriptor(fd).id.inode}, target_.inode);
+    return read_unguessed(Ino{descriptor(fd).id.inode}, target_.inode);
   } else if (fd >= 0) {
     const long result = find_descriptor(fd, target_);
     return result == -EBADF ? -ENOENT : result;

@@ -7,6 +7,6 @@
 namespace ahead::run {
 
 // Needs no lock. Empty unless the call is such a stat.
-std::optional<long> glance(const Words& call);
+std::optional<long> try_lock_free_stat(const SyscallArgs& call);
 
 }  // namespace ahead::run

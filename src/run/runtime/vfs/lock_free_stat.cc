@@ -1,4 +1,4 @@
-#include "run/runtime/vfs/glance.h"
+#include "run/runtime/vfs/lock_free_stat.h"
 
 #include <unistd.h>
 
@@ -10,11 +10,11 @@
 namespace ahead::run {
 namespace {
 
-// See stop_glances().
-class Glancing {
+// See stop_lock_free_stats().
+class LockFreeSection {
  public:
-  Glancing() { thread().glancing = true; }
-  ~Glancing() { thread().glancing.store(false, std::memory_order_release); }
+  LockFreeSection() { thread().in_lock_free_stat = true; }
+  ~LockFreeSection() { thread().in_lock_free_stat.store(false, std::memory_order_release); }
 };
 
 Ino start_of(int base, std::string_view& path) {
@@ -35,7 +35,7 @@ std::optional<Ino> guess_name(Ino folder, std::string_view name, Position after)
 
 bool may_search(Ino ino) {
   Inode inode;
-  return peek_at_folder(ino, inode) && job().settings.user.may(X_OK, inode);
+  return read_folder_unguessed(ino, inode) && job().settings.user.may(X_OK, inode);
 }
 
 // Ino::none unless the path is of plain folders only.
@@ -53,9 +53,10 @@ Ino walk_folders(Ino folder, std::string_view path, Position after) {
 
 // Leaves `inode` as it is if the name is absent.
 bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
-  const Glancing glancing;
+  const LockFreeSection section;
   const Program& mine = program();
-  if (mine.forbids_glances || mine.still.ino != Ino::none || actor().wary_for > 0) return false;
+  if (mine.forbids_lock_free_stats || mine.pinned.ino != Ino::none || actor().wary_for > 0)
+    return false;
   if (mine.had_shared_memory) return false;  // see dispatch()
   const Position after = job().journal.published();
   const Ino start = start_of(base, path);
@@ -78,7 +79,7 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
 
 }  // namespace
 
-std::optional<long> glance(const Words& call) {
+std::optional<long> try_lock_free_stat(const SyscallArgs& call) {
   const long* arguments = call.arguments;
   const int flags = static_cast<int>(arguments[3]);
   if (call.number != SYS_newfstatat || flags & ~AT_SYMLINK_NOFOLLOW || !program().is_threaded() ||

@@ -6,28 +6,28 @@
 
 #include <memory>
 #include "base/fd.h"
-#include "fs/claims.h"
+#include "fs/advisory_locks.h"
 
 namespace ahead::client::mount {
 
 // Tells jobs which files are open on the mount in a way that lets them be mapped for writing.
-class Claims {
+class AdvisoryLocks {
  public:
-  explicit Claims(const std::string& index_path);
+  explicit AdvisoryLocks(const std::string& index_path);
 
-  class Claim {
+  class Held {
    public:
-    Claim(Claims& claims, Ino ino) : claims_(claims), ino_(ino) {}
-    Claim(const Claim&) = delete;
-    ~Claim() { claims_.remove(ino_); }
+    Held(AdvisoryLocks& advisory_locks, Ino ino) : advisory_locks_(advisory_locks), ino_(ino) {}
+    Held(const Held&) = delete;
+    ~Held() { advisory_locks_.remove(ino_); }
 
    private:
-    Claims& claims_;
+    AdvisoryLocks& advisory_locks_;
     Ino ino_;
   };
 
-  Result<std::unique_ptr<Claim>> add(Ino ino);
-  // Once claimed, the file is borrowed no more, and the job that has it gives it back.
+  Result<std::unique_ptr<Held>> add(Ino ino);
+  // Once locked, the file is borrowed no more, and the job that has it gives it back.
   bool is_borrowed(Ino ino) const;
 
  private:
