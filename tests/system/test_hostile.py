@@ -1,0 +1,8 @@
+"""Runs the cases in tests/hostile, each of which attacks a lab of its own with a user's credentials."""
+import pytest
+from harness.googletest import cases_of, run_case
+
+
+@pytest.mark.parametrize("program, case", cases_of("hostile"))
+def test_hostile(program, case):
+    run_case(program, case)
