@@ -97,9 +97,9 @@ inline constexpr uint64_t kLeastMaxUndo = 1 * kMiB;
 inline constexpr uint64_t kDefaultMaxUndo = 2 * kGiB;
 inline constexpr uint64_t kDefaultClientMaxUndo = 8 * kGiB;  // of all its jobs together
 inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the rest is for checkpoints
-inline constexpr uint64_t kMaxUncutBytes = 4 * kBatchTargetBytes;
-inline constexpr uint64_t kMaxUncutGuessBytes = 128 * kKiB;
-inline constexpr uint64_t kMaxUncutRewrittenBytes = kMaxMessageBytes * 3 / 4;
+inline constexpr uint64_t kMaxOpenBytes = 4 * kBatchTargetBytes;
+inline constexpr uint64_t kMaxOpenGuessBytes = 128 * kKiB;
+inline constexpr uint64_t kMaxOpenRewrittenBytes = kMaxMessageBytes * 3 / 4;
 inline constexpr uint64_t kLargeOutputBytes = 512 * kKiB;  // its writer's exit closes the batch
 inline constexpr uint64_t kMaxRecordData = 64 * kKiB;
 inline constexpr uint64_t kProcessCost = 64 * kKiB;  // what the kernel spends on a small process
@@ -114,9 +114,10 @@ inline constexpr size_t kMaxBorrowedMappings = 64;         // of one process; fu
 inline constexpr uint64_t kMaxBorrowedBytes = 128 * kMiB;  // by each of them
 inline constexpr size_t kMaxMappedLocks = 64;  // of one process; further ones keep no lock
 inline constexpr uint64_t kMaxPatchedBytes = 64 * kMiB;
-inline constexpr uint32_t kSetbacksUntilWary = 3, kWaryFacts = 12;
+inline constexpr uint32_t kRollbacksUntilBackOff = 3, kBackOffFacts = 12;
 inline constexpr uint8_t kChildCheckpointsInARow = 4;
-inline constexpr uint32_t kMostSetbacks = 8;  // by then a checkpoint serves only until the next cut
+inline constexpr uint32_t kMaxRollbackCount =
+    8;  // by then a checkpoint serves only until the next batch boundary
 inline constexpr size_t kSignalLogSize =
     8;  // signals from outside that a rollback can deliver again
 inline constexpr size_t kMaxPendingSignals = 65536;  // blocked ones that it keeps
@@ -127,7 +128,7 @@ inline constexpr size_t kMaxInheritedOutputs = 32;  // on the share; further one
 inline constexpr uint32_t kMaxOwnLocks = 1024;  // that a job remembers; the server knows them all
 inline constexpr size_t kMaxGates = 8;  // batches that wait for a copy to leave; then processes do
 inline constexpr size_t kMaxRecentReadings = 1024;  // of a program, that its next write may pass on
-inline constexpr uint32_t kMaxOutlets = 900;
+inline constexpr uint32_t kMaxSinks = 900;
 inline constexpr int kMaxDescriptors = 65536;
 
 }  // namespace ahead::inline base

@@ -25,11 +25,11 @@ BUGS = {
     "output-released-early": Bug([
         ("run/supervisor/output/releaser.h", " private:", " public:\n  static inline thread_local bool early = false;"),
         ("run/supervisor/output/releaser.cc", "record.as<Output>()) outputs.push_back(output);",
-         "record.as<Output>(); output && early == (output->outlet && output->outlet->kind == Outlet::Kind::stream))"
+         "record.as<Output>(); output && early == (output->sink && output->sink->kind == Sink::Kind::stream))"
          "  outputs.push_back(output);"),
-        ("run/supervisor/batches/pipeline.cc", "  batch.guesses = claims.size();\n",
-         """  if (std::exchange(batch.guesses, claims.size()) == 0) parts_.releaser.worker_.post([&releaser = parts_.releaser, stretch = batch.stretch] {
-              Releaser::early = true, releaser.let_out(stretch), Releaser::early = false;
+        ("run/supervisor/batches/pipeline.cc", "  batch.guesses = all_steps.size();\n",
+         """  if (std::exchange(batch.guesses, all_steps.size()) == 0) parts_.releaser.worker_.post([&releaser = parts_.releaser, range = batch.range] {
+              Releaser::early = true, releaser.let_out(range), Releaser::early = false;
             });\n""")],
         ("leak", "output", "order")),
     "pipe-dependency-dropped": Bug([
@@ -41,7 +41,7 @@ BUGS = {
         ("run/runtime/syscalls/wait.cc", "if (!child->life.observe(actor())) return need_checkpoint();", "")],
         ("leak", "order")),
     "local-file-dependency-dropped": Bug([
-        ("run/runtime/vfs/local_content.cc", "return outlet->stamp.observe(actor()) ? 0 : need_checkpoint();", "return 0;")],
+        ("run/runtime/vfs/local_content.cc", "return sink->stamp.observe(actor()) ? 0 : need_checkpoint();", "return 0;")],
         ("leak", "order")),
     "bystander-rolled-back": Bug([
         ("run/state/dependents.cc", "  std::vector<Moment> wrong{{process, at}};\n",

@@ -132,16 +132,16 @@ void Processes::set_real_pid(Process& process, pid_t real_pid) {
   if (real_pid) by_real_pid_.add(real_pid, process);
 }
 
-void Processes::let_cuts_go(Process& child) {
-  if (!std::exchange(child.holds_up_cuts, false)) return;
-  if (--holding_up_cuts == 0 && cut_waits) job().wakeups.supervisor = true;
+void Processes::let_batch_close(Process& child) {
+  if (!std::exchange(child.holds_up_boundary, false)) return;
+  if (--holding_up_boundary == 0 && boundary_waits) job().wakeups.supervisor = true;
 }
 
 void Processes::end_vfork(Process& child) {
   if (!child.spawning) return;
   child.spawning = false;
   spawning--;
-  let_cuts_go(child);
+  let_batch_close(child);
   Process& parent = *child.parent;
   parent.expire_checkpoint(child, job().journal.tail());
   child.horizon = std::max(child.horizon, parent.horizon);
@@ -173,7 +173,7 @@ void Processes::exit(Process& process, int status) {
   // A large output, such as a linker's, takes a while to save, and the job's end may be near.
   const bool wrote_much = process.bytes_written >= kLargeOutputBytes;
   if (&process == job().first_process || (wrote_much && job().journal.scratch_file == Ino::none))
-    job().journal.ask_for_cut(Journal::Urgency::urgent);
+    job().journal.ask_to_close_batch(Journal::Urgency::urgent);
 }
 
 void Processes::stop_or_continue(Process& process, int status) {
@@ -240,7 +240,7 @@ bool Processes::try_to_forget(Process& process) {
 
 void Processes::undo_birth(Process& child) {
   spawning -= child.spawning;
-  let_cuts_go(child);
+  let_batch_close(child);
   child.spawning = child.being_born = false;
   child.came_to_rest.notify();
   set_real_pid(child, 0);

@@ -47,7 +47,7 @@ class Processes {
   // A vfork child stops borrowing its parent's memory and place in the journal.
   void end_vfork(Process& child) REQUIRES_JOB_LOCK;
   // It will guess no more before that.
-  void let_cuts_go(Process& child);
+  void let_batch_close(Process& child);
 
   // After it has changed its real group.
   void note_group(Process& process);
@@ -71,12 +71,12 @@ class Processes {
   GroupNames groups;
   Process* guessing;  // those with buffered guesses
   uint32_t spawning;
-  // A vfork child cannot take a checkpoint, and would have to wait for the server if a cut ended
-  // the service of its parent's. So a cut lets those that are under way finish, and new ones wait
-  // for it.
-  uint32_t holding_up_cuts;
-  bool cut_waits;
-  EventCount cut_done;
+  // A vfork child cannot take a checkpoint, and would have to wait for the server if a batch
+  // boundary ended the service of its parent's. So a batch boundary lets those that are under way
+  // finish, and new ones wait for it.
+  uint32_t holding_up_boundary;
+  bool boundary_waits;
+  EventCount batch_closed;
 
  private:
   struct Newborn {

@@ -13,8 +13,8 @@ void GuessBuffer::write(const Guess& guess, Position after, bool from_overlay) {
   used_ = end + entry->bytes();
 }
 
-// A cut closes the buffer and then reads it; we write it and then see whether it is open. One of us
-// sees the other.
+// A batch boundary closes the buffer and then reads it; we write it and then see whether it is
+// open. One of us sees the other.
 bool GuessBuffer::try_to_add(const Guess& guess, Position after) {
   if (!open_since_ || is_full()) return false;
   write(guess, after, false);

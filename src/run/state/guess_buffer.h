@@ -22,14 +22,15 @@ struct BufferedGuess {
   static constexpr size_t kFixedBytes = 27;
 };
 
-// One thread's guesses gather here until the next cut, so that most take no lock.
+// One thread's guesses gather here until the next batch boundary, so that most take no lock.
 class alignas(64) GuessBuffer {
  public:
-  // 0 from each cut until the next guess. It tells this buffer and batch from every other.
+  // 0 from each batch boundary until the next guess. It tells this buffer and batch from every
+  // other.
   Position open_since() const { return open_since_; }
 
-  // For its thread, without the job's lock. False if it is closed or full. A cut that comes in
-  // between may take the guess all the same, which does no harm.
+  // For its thread, without the job's lock. False if it is closed or full. A batch boundary that
+  // comes in between may take the guess all the same, which does no harm.
   bool try_to_add(const Guess& guess, Position after);
 
   void add(Process& owner, const Guess& guess, bool from_overlay) REQUIRES_JOB_LOCK;

@@ -26,7 +26,7 @@ inline constexpr uintptr_t kIndexAddress = kJobAddress + kJobBytes;
 // Descriptors that every process has and the program cannot touch.
 inline constexpr int kFirstHiddenFd = 1014;
 inline constexpr int kJobFd = 1014, kIndexFd = 1015, kNotesFd = 1016, kRuntimeFd = 1017;
-inline constexpr int kOutletsFd = 1018;
+inline constexpr int kSinksFd = 1018;
 inline constexpr int kPlaceholderFd = 1019;  // duplicated for each open file of the share
 
 inline constexpr int kFirstSegmentFd = 1020, kHiddenFdEnd = 1024;
@@ -75,7 +75,7 @@ struct Settings {
 };
 
 // Facts that keep changing under the job's guesses, and are asked of the server instead.
-class HotFacts {
+class ContendedFacts {
  public:
   bool has(Key key) const { return count_ > 0 && keys_[key % kSlots] == key; }
   bool empty() const { return count_ == 0; }
@@ -134,8 +134,8 @@ struct Job {
   bool has_idle_zygotes;
   std::atomic<bool> has_spare_cores;  // so a checkpoint that is taken early holds nobody up
   uint64_t checkpoint_bytes;
-  uint64_t uncut_checkpoint_bytes;
-  uint64_t dearest_checkpoint;  // of those that the last cut has made necessary
+  uint64_t open_checkpoint_bytes;
+  uint64_t dearest_checkpoint;  // of those that the last batch boundary has made necessary
   List<Description> unheld;
   List<Poller> pollers;
   InoSupply inos;
@@ -175,13 +175,13 @@ struct Job {
     Description* description;
   } inherited_outputs[kMaxInheritedOutputs];
   size_t inherited_output_count;
-  HotFacts hot;
+  ContendedFacts contended;
   Processes processes;
   Table<Zygote> zygotes;
   Loans loans;
   OwnLocks locks;
   Overlay overlay;
-  Outlets outlets;
+  Sinks sinks;
   Readings readings;
 };
 

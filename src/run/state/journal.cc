@@ -33,11 +33,11 @@ void Journal::link(Record& record, size_t bytes) {
   (newest_ ? newest_->next : oldest_) = &record;
   newest_ = &record;
   charge(record, bytes);
-  uncut_bytes_ += bytes;
-  if (record.kind == Record::Kind::guesses) uncut_guess_bytes_ += bytes;
+  open_bytes_ += bytes;
+  if (record.kind == Record::Kind::guesses) open_guess_bytes_ += bytes;
   is_awaited |= record.kind == Record::Kind::output || record.kind == Record::Kind::remark;
   if (record.process) record.process->last_record = record.at;
-  if (record.kind != Record::Kind::cut) ask_for_cut(Urgency::due);
+  if (record.kind != Record::Kind::boundary) ask_to_close_batch(Urgency::due);
 }
 
 bool Journal::extend(Record& record, const char* end, size_t bytes) {
@@ -46,7 +46,7 @@ bool Journal::extend(Record& record, const char* end, size_t bytes) {
   if (used > sizeof last_segment_->bytes) return false;
   last_segment_->used = used;
   charge(record, bytes);
-  uncut_bytes_ += bytes;
+  open_bytes_ += bytes;
   return true;
 }
 
@@ -54,12 +54,12 @@ bool Journal::extend(Record& record, const char* end, size_t bytes) {
 // check one part while the next is made. So is one of plain writes, unless they queue anyway. One
 // that is being rewritten stays open to take in more, but never more steps than a server allows.
 bool Journal::batch_is_full() const {
-  if (uncut_guess_bytes_ == uncut_bytes_) return uncut_bytes_ >= kMaxUncutGuessBytes;
+  if (open_guess_bytes_ == open_bytes_) return open_bytes_ >= kMaxOpenGuessBytes;
   if (batch_is_being_rewritten())
-    return uncut_bytes_ >= kMaxUncutRewrittenBytes || uncut_guess_bytes_ >= kMaxUncutBytes;
+    return open_bytes_ >= kMaxOpenRewrittenBytes || open_guess_bytes_ >= kMaxOpenBytes;
   const bool streams =
-      job().uncut_checkpoint_bytes == 0 && bytes_ < kMaxJournalBytes / 4 && !batch_may_linger();
-  return uncut_bytes_ >= (streams ? kBatchTargetBytes : kMaxUncutBytes);
+      job().open_checkpoint_bytes == 0 && bytes_ < kMaxJournalBytes / 4 && !batch_may_linger();
+  return open_bytes_ >= (streams ? kBatchTargetBytes : kMaxOpenBytes);
 }
 
 void Journal::charge(Record& record, uint32_t bytes) {
@@ -67,36 +67,36 @@ void Journal::charge(Record& record, uint32_t bytes) {
   bytes_ += bytes;
 }
 
-Record& Journal::cut() {
+Record& Journal::close_batch() {
   while (Process* process = job().processes.guessing) {
     job().processes.guessing = process->next_guessing;
     process->stop_guessing();
   }
-  Cut& record = append<Cut>(nullptr);
+  Boundary& record = append<Boundary>(nullptr);
   record.mid_spawn = job().processes.spawning > 0;
   record.gates = std::exchange(open_gates_, {});
   if (record.gates.last()) gates_[gate_count_++ % kMaxGates] = record.gates.last();
-  last_cut_ = record.at;
-  uncut_bytes_ = uncut_guess_bytes_ = rewritten_bytes_ = 0;
+  last_boundary_ = record.at;
+  open_bytes_ = open_guess_bytes_ = rewritten_bytes_ = 0;
   scratch_file = Ino::none;
   is_awaited = false;
   urgency_ = Urgency::idle;
-  job().uncut_checkpoint_bytes = 0;
-  job().processes.cut_waits = false;
-  job().processes.cut_done.notify();
+  job().open_checkpoint_bytes = 0;
+  job().processes.boundary_waits = false;
+  job().processes.batch_closed.notify();
   return record;
 }
 
-void Journal::release_through(Record& cut) {
+void Journal::release_through(Record& boundary) {
   job().note_undo_peak();
-  for (; oldest_ != &cut; oldest_ = oldest_->next) bytes_ -= oldest_->cost;
-  while (!first_segment_->holds(&cut)) {
+  for (; oldest_ != &boundary; oldest_ = oldest_->next) bytes_ -= oldest_->cost;
+  while (!first_segment_->holds(&boundary)) {
     Segment& spent = *first_segment_;
     first_segment_ = spent.next;
     job().bulk.destroy(spent);
   }
   if (last_awaited_ > released) job().wakeups.supervisor = true;
-  released = cut.at;
+  released = boundary.at;
   progress.notify();
 }
 
@@ -109,7 +109,7 @@ bool Journal::has_too_many_gates() const {
   return open_gates_.last() == 0 && gates_[gate_count_ % kMaxGates] > released;
 }
 
-void Journal::ask_for_cut(Urgency urgency) {
+void Journal::ask_to_close_batch(Urgency urgency) {
   AHEAD_CHECK_JOB_LOCKED();
   if (urgency <= urgency_) return;
   urgency_ = urgency;

@@ -1,9 +1,9 @@
 // Everything that a job has guessed or done and the world does not know yet, in causal order.
 //
-//   released <= confirmed <= last cut <= tail
+//   released <= confirmed <= last boundary <= tail
 //
-// A cut closes a batch. Once the server has passed it, it is confirmed and can no longer be undone;
-// once its held output has left, it is released and its records are freed.
+// A boundary closes a batch. Once the server has passed it, it is confirmed and can no longer be
+// undone; once its held output has left, it is released and its records are freed.
 #pragma once
 
 #include "run/state/containers.h"
@@ -17,7 +17,7 @@ struct Process;
 // The kinds are declared in run/state/records.h.
 struct Record {
   enum class Kind : uint8_t {
-    cut,
+    boundary,
     guesses,
     edge,
     remark,
@@ -69,9 +69,9 @@ class Journal {
   Position tick() REQUIRES_JOB_LOCK { return ++tail_; }
 
   // Moves every process's buffered guesses in, and closes the batch.
-  Record& cut() REQUIRES_JOB_LOCK;
+  Record& close_batch() REQUIRES_JOB_LOCK;
   // Frees what precedes this cut.
-  void release_through(Record& cut) REQUIRES_JOB_LOCK;
+  void release_through(Record& boundary) REQUIRES_JOB_LOCK;
 
   // Of the open batch. It must not wait for anything of its own.
   void raise_gate(Gate gate, bool is_firm);
@@ -80,17 +80,17 @@ class Journal {
   Position lost_after() const { return first_lost_ - 1; }
   void note_lost(Position output) { first_lost_ = first_lost_ ? first_lost_.load() : output; }
 
-  // Asks the supervisor for a cut: in its own time, or now because somebody waits.
-  void ask_for_cut(Urgency urgency) REQUIRES_JOB_LOCK;
+  // Asks the supervisor for a batch boundary: in its own time, or now because somebody waits.
+  void ask_to_close_batch(Urgency urgency) REQUIRES_JOB_LOCK;
   Urgency urgency() const { return urgency_; }
 
   Position tail() const { return tail_; }
   // Needs no lock.
   void touch_tail() const { touch(__atomic_load_n(&newest_, __ATOMIC_RELAXED)); }
-  Position last_cut() const { return last_cut_; }
+  Position last_boundary() const { return last_boundary_; }
   uint64_t bytes() const { return bytes_; }
   bool batch_is_full() const;
-  bool batch_is_being_rewritten() const { return rewritten_bytes_ > uncut_bytes_ / 16; }
+  bool batch_is_being_rewritten() const { return rewritten_bytes_ > open_bytes_ / 16; }
   // Much of it may yet be replaced or die, and it holds nothing that the world is waiting for.
   bool batch_may_linger() const {
     return !is_awaited && (batch_is_being_rewritten() || scratch_file != Ino::none);
@@ -110,7 +110,7 @@ class Journal {
   Position last_rollback = 0;
   Position last_destruction = 0;  // of a file of the share that may have been the only copy
   Copies announced;               // what those who have changed the share knew of
-  // These two concern the open batch, and only when it is cut.
+  // These two concern the open batch, and only when it is closed.
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept
   bool is_awaited = false;  // it has held output, closes a stream or changes a lock
   EventCount progress;      // notified when either of the next two rises
@@ -125,18 +125,18 @@ class Journal {
 
   std::atomic<Position> published_;
   alignas(64) Position tail_;
-  Position last_cut_;
+  Position last_boundary_;
   std::atomic<Urgency> urgency_;
   uint64_t bytes_;
-  uint64_t uncut_bytes_;
-  uint64_t uncut_guess_bytes_;
-  uint64_t rewritten_bytes_;  // since the last cut, over bytes that were not saved yet
+  uint64_t open_bytes_;
+  uint64_t open_guess_bytes_;
+  uint64_t rewritten_bytes_;  // since the last batch boundary, over bytes that were not saved yet
   Gates open_gates_;
   Position last_awaited_;      // by any gate
   Position gates_[kMaxGates];  // what the latest wait for
   uint64_t gate_count_;
   std::atomic<Position> first_lost_;  // 0 if none is
-  Record* oldest_;                    // the last cut to be released
+  Record* oldest_;                    // the last batch boundary to be released
   Record* newest_;
   Segment* first_segment_;
   Segment* last_segment_;

@@ -40,7 +40,7 @@ constexpr Key key_of(Ino ino, Aspect aspect) {
   return mix(static_cast<uint64_t>(ino), static_cast<uint64_t>(aspect));
 }
 
-// Not a fact that is guessed, but one that can be hot.
+// Not a fact that is guessed, but one that can be contended.
 constexpr Key key_of_locks(Ino ino) { return mix(static_cast<uint64_t>(ino), UINT8_MAX); }
 
 inline Key key_of(const Guess& guess) {

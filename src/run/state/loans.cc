@@ -37,20 +37,20 @@ Loan* Loans::borrow(Process& holder, Ino ino) {
   return &loan;
 }
 
-Loan* Loans::borrow(Process& holder, Outlet& outlet, int fd) {
+Loan* Loans::borrow(Process& holder, Sink& sink, int fd) {
   // The supervisor looks for itself, so the kernel's news goes where it does nothing.
   sys(SYS_fcntl, fd, F_SETOWN, job().settings.supervisor);
   sys(SYS_fcntl, fd, F_SETSIG, SIGURG);
   const bool leased = sys(SYS_fcntl, fd, F_SETLEASE, F_WRLCK) == 0;
-  if (!leased) return outlet.outdated = true, nullptr;
+  if (!leased) return sink.outdated = true, nullptr;
   Loan& loan = add(holder);
-  loan.outlet = &outlet;
-  return outlet.loan = &loan;
+  loan.sink = &sink;
+  return sink.loan = &loan;
 }
 
 bool Loans::is_wanted_outside(const Loan& loan) const {
-  if (!loan.outlet) return is_locked_by_another(AdvisoryLock::open_on_mount, loan.ino);
-  return loan.outlet->fd >= 0 && sys(SYS_fcntl, loan.outlet->fd, F_GETLEASE) != F_WRLCK;
+  if (!loan.sink) return is_locked_by_another(AdvisoryLock::open_on_mount, loan.ino);
+  return loan.sink->fd >= 0 && sys(SYS_fcntl, loan.sink->fd, F_GETLEASE) != F_WRLCK;
 }
 
 void Loans::drop_advisory_lock(Ino ino) {
@@ -64,11 +64,11 @@ void Loans::drop_advisory_lock(Ino ino) {
 void Loans::end(Loan& loan) {
   all_.remove(loan);
   count_--;
-  if (Outlet* outlet = loan.outlet) {
-    sys(SYS_fcntl, outlet->fd, F_SETLEASE, F_UNLCK);
-    outlet->loan = nullptr;
-    outlet->outdated = true;
-    job().journal.ask_for_cut(Journal::Urgency::due);
+  if (Sink* sink = loan.sink) {
+    sys(SYS_fcntl, sink->fd, F_SETLEASE, F_UNLCK);
+    sink->loan = nullptr;
+    sink->outdated = true;
+    job().journal.ask_to_close_batch(Journal::Urgency::due);
   } else {
     drop_advisory_lock(loan.ino);
   }

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "run/state/description.h"
-#include "run/state/outlets.h"
+#include "run/state/sinks.h"
 
 namespace ahead::run {
 
@@ -18,7 +18,7 @@ struct Loan {
   Description* description = nullptr;
   Process* holder = nullptr;
   Ino ino{};
-  Outlet* outlet = nullptr;  // instead, on local disk
+  Sink* sink = nullptr;  // instead, on local disk
   std::atomic<bool> recalled = false;
   bool user_was_told = false;        // that its holder is stopped
   std::atomic<bool> tended = false;  // since the supervisor last looked
@@ -29,9 +29,9 @@ class Loans {
   bool any() const { return count_ > 0; }
   const List<Loan>& all() const { return all_; }
 
-  // Each gives null if an outsider has the file. `fd` is the one that the outlet was opened with.
+  // Each gives null if an outsider has the file. `fd` is the one that the sink was opened with.
   Loan* borrow(Process& holder, Ino ino) REQUIRES_JOB_LOCK;
-  Loan* borrow(Process& holder, Outlet& outlet, int fd) REQUIRES_JOB_LOCK;
+  Loan* borrow(Process& holder, Sink& sink, int fd) REQUIRES_JOB_LOCK;
   // For the supervisor.
   bool is_wanted_outside(const Loan& loan) const;
   void end(Loan& loan) REQUIRES_JOB_LOCK;

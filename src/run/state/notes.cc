@@ -11,8 +11,8 @@ long send_note(const Note& note) {
                   sys(SYS_sendto, kNotesFd, &note, sizeof note, MSG_DONTWAIT | MSG_NOSIGNAL, 0, 0));
 }
 
-long send_outlet(Outlet* outlet, int fd) {
-  iovec bytes{&outlet, sizeof outlet};
+long send_sink(Sink* sink, int fd) {
+  iovec bytes{&sink, sizeof sink};
   struct {
     size_t length;
     int level, type;
@@ -20,7 +20,7 @@ long send_outlet(Outlet* outlet, int fd) {
   } rights{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS, fd};
   const msghdr message{
       .msg_iov = &bytes, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
-  return std::min(0L, sys(SYS_sendmsg, kOutletsFd, &message, MSG_DONTWAIT | MSG_NOSIGNAL));
+  return std::min(0L, sys(SYS_sendmsg, kSinksFd, &message, MSG_DONTWAIT | MSG_NOSIGNAL));
 }
 
 }  // namespace ahead::run

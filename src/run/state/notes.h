@@ -7,7 +7,7 @@
 
 namespace ahead::run {
 
-struct Outlet;
+struct Sink;
 
 // Something that the cache lacks. See Want in wire/protocol/local.h.
 struct Miss {
@@ -57,6 +57,6 @@ struct Note {
 // Never blocks: -EAGAIN if the socket is full.
 long send_note(const Note& note);
 // The same, on a socket that wakes nobody, since this is done under the job's lock.
-long send_outlet(Outlet* outlet, int fd);
+long send_sink(Sink* sink, int fd);
 
 }  // namespace ahead::run

@@ -31,8 +31,8 @@ void Pipe::join(Description& one, Description& other) {
   back.partner = other.pipe = &there;
 }
 
-void Pipe::close_inlet() {
-  if (inlet) std::exchange(inlet, nullptr)->last_use = job().journal.tail();
+void Pipe::close_feed() {
+  if (feed) std::exchange(feed, nullptr)->last_use = job().journal.tail();
 }
 
 uint64_t Pipe::room() const {
@@ -206,7 +206,7 @@ void Pipe::forget(const Description& end) {
   if (reader_ == &end) reader_ = nullptr;
   if (writer_ == &end) writer_ = nullptr;
   if (reader_ || writer_) return;
-  close_inlet();
+  close_feed();
   retire_read(nullptr);
   job().heap.destroy(*this);
 }

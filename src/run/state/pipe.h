@@ -19,7 +19,7 @@ struct Piece {
   char* data() { return reinterpret_cast<char*>(this + 1); }
 };
 
-struct Outlet;
+struct Sink;
 
 // A thread in poll or select.
 struct Poller {
@@ -86,7 +86,7 @@ class Pipe {
   // Wakes all who wait for it.
   void announce() REQUIRES_JOB_LOCK;
   uint64_t bit() const { return uint64_t{1} << mix(reinterpret_cast<uint64_t>(this), 0) % 64; }
-  void close_inlet();
+  void close_feed();
   // Frees the pipe with its second end.
   void forget(const Description& end) REQUIRES_JOB_LOCK;
 
@@ -98,7 +98,7 @@ class Pipe {
   Pipe* partner = nullptr;  // the other direction of a socket pair
   // The supervisor's copy of the socket that writes here, through which the kernel gets what is
   // unread if the pair turns real.
-  Outlet* inlet = nullptr;
+  Sink* feed = nullptr;
   EventCount event_count;
 
  private:

@@ -21,34 +21,34 @@ void Checkpoint::set_cost(uint64_t bytes) {
   if (bytes < cost) job().note_undo_peak();
   const uint64_t change = bytes - std::exchange(cost, bytes);
   job().checkpoint_bytes += change;
-  if (at > job().journal.last_cut()) job().uncut_checkpoint_bytes += change;
+  if (at > job().journal.last_boundary()) job().open_checkpoint_bytes += change;
 }
 
 bool Process::speculative() const { return horizon > job().journal.confirmed; }
 
-bool Process::effect_was_cut() const {
-  return first_effect != 0 && first_effect <= job().journal.last_cut();
+bool Process::effect_is_in_closed_batch() const {
+  return first_effect != 0 && first_effect <= job().journal.last_boundary();
 }
 
 bool Process::may_guess() const {
   return checkpoint && !checkpoint->awaits_fork() &&
-         std::max(seer_saw, others_saw) < checkpoint->at && !effect_was_cut();
+         std::max(seer_saw, others_saw) < checkpoint->at && !effect_is_in_closed_batch();
 }
 
 const Process* Process::may_hear_from() const {
   if (!checkpoint || checkpoint->kind != Checkpoint::Kind::clone || checkpoint->awaits_fork())
     return nullptr;
   // A child that is born again forgets why it went back, and could do the same for ever.
-  if (setbacks > 0) return nullptr;
-  const bool uncut = first_effect > job().journal.last_cut();
-  if (!uncut || others_saw >= checkpoint->at || seer_saw < checkpoint->at) return nullptr;
+  if (rollback_count > 0) return nullptr;
+  const bool in_open_batch = first_effect > job().journal.last_boundary();
+  if (!in_open_batch || others_saw >= checkpoint->at || seer_saw < checkpoint->at) return nullptr;
   const bool newborn = seer->parent == this && seer->born_at > checkpoint->at;
   const bool starts_over = seer->checkpoints_taken <= 1 && !seer->start_was_seen;
   return newborn && starts_over ? seer : nullptr;
 }
 
 Position Process::merges_after() const {
-  return std::max(job().journal.last_cut(), checkpoint ? checkpoint->at : 0);
+  return std::max(job().journal.last_boundary(), checkpoint ? checkpoint->at : 0);
 }
 
 bool Process::shares_fate_of(const Process& other) const {
@@ -92,7 +92,7 @@ void Process::guess(uint32_t thread, const Guess& guess, bool from_overlay) {
     job().processes.guessing = this;
     guessing_since = last_record = journal.tick();
     guessing = true;
-    journal.ask_for_cut(Journal::Urgency::due);
+    journal.ask_to_close_batch(Journal::Urgency::due);
   }
   depend_through(std::max(guessing_since, checkpoint->at));
   if (!guesses_of(thread)) more_buffers_ = &job().heap.make<MoreBuffers>();
@@ -146,7 +146,8 @@ void Process::send(int signal) {
 }
 
 Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
-  if (effect_was_cut()) job().dearest_checkpoint = std::max(job().dearest_checkpoint, cost);
+  if (effect_is_in_closed_batch())
+    job().dearest_checkpoint = std::max(job().dearest_checkpoint, cost);
   Checkpoint& added = job().heap.make<Checkpoint>();
   added = {.earlier = checkpoint,
            .process = this,
@@ -160,11 +161,11 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
   checkpoints_taken++;
   job().checkpoints.push(added);
   added.set_cost(cost);
-  // None can go before its batch has passed, so a batch must not take much of the cap. But a cut on
-  // account of a few large ones would only make their processes take more.
-  const uint64_t uncut = job().uncut_checkpoint_bytes;
-  const bool many = uncut > job().settings.max_undo / 12 && uncut > 4 * cost;
-  job().journal.ask_for_cut(many ? Journal::Urgency::urgent : Journal::Urgency::due);
+  // None can go before its batch has passed, so a batch must not take much of the cap. But a batch
+  // boundary on account of a few large ones would only make their processes take more.
+  const uint64_t in_open_batch = job().open_checkpoint_bytes;
+  const bool many = in_open_batch > job().settings.max_undo / 12 && in_open_batch > 4 * cost;
+  job().journal.ask_to_close_batch(many ? Journal::Urgency::urgent : Journal::Urgency::due);
   return added;
 }
 

@@ -139,7 +139,7 @@ struct Process {
   uint8_t child_checkpoints_due = 0;  // see run/runtime/checkpoint/child_checkpoint.h
   bool being_born = false;            // its parent has yet to return from clone
   bool spawning = false;              // a vfork child that still borrows its parent's memory
-  bool holds_up_cuts = false;         // see Processes::holding_up_cuts
+  bool holds_up_boundary = false;     // see Processes::holding_up_boundary
 
   // Its place in the journal.
   Position horizon = 0;  // it may affect the world once this is released
@@ -156,10 +156,10 @@ struct Process {
   bool has_own_dependencies = false;
   Checkpoint* checkpoint = nullptr;  // the newest
   uint32_t checkpoints_taken = 0;
-  uint32_t setbacks = 0;  // rollbacks, less the checkpoints that it has got past since
-  // It guesses none of its next few facts. They may be new ones each time, and never get hot, as
-  // when a link keeps moving to a new folder.
-  uint32_t wary_for = 0;
+  uint32_t rollback_count = 0;  // rollbacks, less the checkpoints that it has got past since
+  // It guesses none of its next few facts. They may be new ones each time, and never become
+  // contended, as when a link keeps moving to a new folder.
+  uint32_t back_off_for = 0;
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
   std::atomic<bool> reminded = false;  // of its loans, by a signal that it has yet to take
@@ -188,7 +188,7 @@ struct Process {
     GuessBuffer each[kOwnBuffers];
   };
 
-  bool effect_was_cut() const;
+  bool effect_is_in_closed_batch() const;
 
   GuessBuffer first_buffer_;
   MoreBuffers* more_buffers_ = nullptr;

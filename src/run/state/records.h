@@ -1,9 +1,9 @@
 // The kinds of record in the journal.
 #pragma once
 
-#include "run/state/outlets.h"
 #include "run/state/pipe.h"
 #include "run/state/process.h"
+#include "run/state/sinks.h"
 
 namespace ahead::run {
 
@@ -12,7 +12,7 @@ struct RecordOf : Record {
   static constexpr Kind kKind = which;
 };
 
-struct Cut : RecordOf<Record::Kind::cut> {
+struct Boundary : RecordOf<Record::Kind::boundary> {
   bool mid_spawn;  // some vfork child still borrows its parent's memory
   Gates gates;
 };
@@ -92,14 +92,14 @@ struct Output : Writing {
   };
 
   Action action;
-  Outlet* outlet;  // null for a removal
+  Sink* sink;  // null for a removal
   Time time;
   uint64_t size_before;
   Time time_before;
   int open_flags;  // of a creation
   struct {
     LocalName* name;
-    Outlet* file_before;
+    Sink* file_before;
     Position at_before;
     Time time_before;
     Removal* removal;

@@ -38,7 +38,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
     : options_(options),
       client_(std::move(client)),
       questions_(std::move(launched.notes), [this](ToDaemon message) { send(std::move(message)); }),
-      outlets_(std::move(launched.outlets)),
+      sinks_(std::move(launched.sinks)),
       front_(std::move(front)),
       logs_(std::move(logs)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
@@ -48,7 +48,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
                  .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); }}),
       pipeline_({client_.welcome.stream, options.chaos, launched.cache, checkpoints_, releaser_,
                  account_, [this](Batch batch) { send(std::move(batch)); }},
-                *launched.first_cut),
+                *launched.first_boundary),
       round_trip_(client_.welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
   start_reaper(checkpoints_);
@@ -70,10 +70,10 @@ void Supervisor::run() {
     eventfd_t count;
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
     const Time now = read_clock();
-    cut_if_due(now);
+    close_batch_if_due(now);
     send_full_batches();
-    // After the cut, so that every descriptor that its output needs has arrived.
-    receive_outlets();
+    // After the boundary, so that every descriptor that its output needs has arrived.
+    receive_sinks();
     pipeline_.advance();
     if (job().loans.any() && now >= std::min(next_reminder_, next_housekeeping_)) {
       remind_holders(now >= next_housekeeping_);
@@ -96,14 +96,14 @@ void Supervisor::run() {
   }
 }
 
-// Every cut costs each process that writes and then guesses a new checkpoint, and the servers a
-// commit. So unless somebody waits, cuts are as far apart as is small beside the round trip, or
-// beside the time for which the job has been spawning without a break; and further if that keeps a
-// large process from spending more than a twentieth of its time on them.
+// Every batch boundary costs each process that writes and then guesses a new checkpoint, and the
+// servers a commit. So unless somebody waits, boundaries are as far apart as is small beside the
+// round trip, or beside the time for which the job has been spawning without a break; and further
+// if that keeps a large process from spending more than a twentieth of its time on them.
 Time Supervisor::lazy_gap() const {
   constexpr Time kCheckpointTimePerMiB = 100 * kMicrosecond;
   const Time for_link = std::clamp(round_trip_ / 3, 5 * kMillisecond, 20 * kMillisecond);
-  const Time for_stride = (last_cut_ - stride_since_) / 4;
+  const Time for_stride = (last_boundary_ - stride_since_) / 4;
   const Time for_large = 20 * kCheckpointTimePerMiB * static_cast<Time>(dearest_checkpoint_ / kMiB);
   return std::max(for_link, std::min(std::max(for_stride, for_large), kLongestGap));
 }
@@ -113,7 +113,8 @@ Time Supervisor::lazy_gap() const {
 bool Supervisor::lingers(Time now) const {
   const Journal& journal = job().journal;
   if (now >= due_since_ + kLongestLinger) return false;
-  if (journal.batch_is_being_rewritten() && journal.confirmed < journal.last_cut()) return true;
+  if (journal.batch_is_being_rewritten() && journal.confirmed < journal.last_boundary())
+    return true;
   return journal.batch_may_linger() && now >= rolled_back_at_ + kCalmAfterRollback;
 }
 
@@ -121,15 +122,15 @@ Time Supervisor::next_deadline() const {
   const Urgency urgency = job().journal.urgency();
   if (urgency == Urgency::idle) return next_housekeeping_;
   if (put_off_since_) return put_off_since_ + kLongestPutOff;
-  return std::min(cut_due(urgency), next_housekeeping_);
+  return std::min(boundary_due(urgency), next_housekeeping_);
 }
 
-Time Supervisor::cut_due(Urgency urgency) const {
-  if (urgency == Urgency::urgent) return last_cut_ + kUrgentGap;
+Time Supervisor::boundary_due(Urgency urgency) const {
+  if (urgency == Urgency::urgent) return last_boundary_ + kUrgentGap;
   return std::max(due_since_ + lazy_gap(), lingers_until_);
 }
 
-void Supervisor::cut_if_due(Time now) {
+void Supervisor::close_batch_if_due(Time now) {
   const Urgency urgency = job().journal.urgency();
   if (urgency == Urgency::idle) {
     due_since_ = put_off_since_ = 0;
@@ -137,16 +138,16 @@ void Supervisor::cut_if_due(Time now) {
   }
   if (due_since_ == 0) due_since_ = now;
   lingers_until_ = lingers(now) ? now + kLingerStep : 0;
-  if (!put_off_since_ && now < cut_due(urgency)) return;
-  Position cut;
+  if (!put_off_since_ && now < boundary_due(urgency)) return;
+  Position boundary;
   bool short_of_room;
   {
     const JobLock lock;
     if (put_off_since_ == 0) put_off_since_ = now;
-    job().processes.cut_waits =
-        job().processes.holding_up_cuts > 0 && now < put_off_since_ + kLongestPutOff;
-    if (job().processes.cut_waits) return;
-    cut = job().journal.cut().at;
+    job().processes.boundary_waits =
+        job().processes.holding_up_boundary > 0 && now < put_off_since_ + kLongestPutOff;
+    if (job().processes.boundary_waits) return;
+    boundary = job().journal.close_batch().at;
     dearest_checkpoint_ =
         std::max(std::exchange(job().dearest_checkpoint, 0), dearest_checkpoint_ / 2);
     checkpoints_.collect(now);
@@ -161,22 +162,22 @@ void Supervisor::cut_if_due(Time now) {
       send(MoreInos{});
   }
   const uint64_t born_before = account_.processes;
-  pipeline_.admit(cut);
-  job().has_spare_cores = options_.chaos > 0 ? cut % 2 : has_spare_cores();
+  pipeline_.admit(boundary);
+  job().has_spare_cores = options_.chaos > 0 ? boundary % 2 : has_spare_cores();
   const bool spawns_fast =
-      account_.processes - born_before >= static_cast<uint64_t>(now - last_cut_) / kSpawnGap;
-  if (!spawns_fast || rolled_back_at_ > last_cut_ || short_of_room) stride_since_ = now;
-  last_cut_ = now;
+      account_.processes - born_before >= static_cast<uint64_t>(now - last_boundary_) / kSpawnGap;
+  if (!spawns_fast || rolled_back_at_ > last_boundary_ || short_of_room) stride_since_ = now;
+  last_boundary_ = now;
   due_since_ = put_off_since_ = 0;
   huge_pages_.keep_up(account_.processes);
 }
 
 // A process that fills a batch closes it itself.
 void Supervisor::send_full_batches() {
-  if (job().journal.last_cut() == pipeline_.last_cut()) return;
+  if (job().journal.last_boundary() == pipeline_.last_boundary()) return;
   pipeline_.admit([] {
     const JobLock lock;
-    return job().journal.last_cut();
+    return job().journal.last_boundary();
   }());
 }
 
@@ -202,7 +203,7 @@ JobReport Supervisor::report() const {
                    .open_guesses = pipeline_.open_guesses(),
                    .wrong_guesses = account_.wrong_guesses,
                    .processes_rolled_back = account_.processes_rolled_back,
-                   .held_output_bytes = job().outlets.held_bytes(),
+                   .held_output_bytes = job().sinks.held_bytes(),
                    .undo_bytes = job().undo_bytes(),
                    .max_undo_bytes = job().settings.max_undo};
   std::map<std::string, uint32_t> waiting;
@@ -252,22 +253,21 @@ void Supervisor::hear_daemon() {
   }
 }
 
-void Supervisor::receive_outlets() {
+void Supervisor::receive_sinks() {
   for (;;) {
-    Outlet* outlet;
-    iovec bytes{&outlet, sizeof outlet};
+    Sink* sink;
+    iovec bytes{&sink, sizeof sink};
     alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
     msghdr message{.msg_iov = &bytes,
                    .msg_iovlen = 1,
                    .msg_control = control,
                    .msg_controllen = sizeof control};
-    if (::recvmsg(outlets_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) != sizeof outlet)
-      return;
+    if (::recvmsg(sinks_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) != sizeof sink) return;
     const cmsghdr* rights = CMSG_FIRSTHDR(&message);
     if (!rights) abandon_job("the supervisor has too many files open");
     const JobLock lock;
-    std::memcpy(&outlet->fd, CMSG_DATA(rights), sizeof outlet->fd);
-    job().outlets.arrivals.notify();
+    std::memcpy(&sink->fd, CMSG_DATA(rights), sizeof sink->fd);
+    job().sinks.arrivals.notify();
   }
 }
 

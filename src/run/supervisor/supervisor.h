@@ -1,5 +1,6 @@
-// The real parent of every process of a job. It cuts the journal into batches, hears the verdicts,
-// and rolls back or releases. It outlives `ahead run` for as long as background processes do.
+// The real parent of every process of a job. It divides the journal into batches, hears the
+// verdicts, and rolls back or releases. It outlives `ahead run` for as long as background processes
+// do.
 #pragma once
 
 #include <poll.h>
@@ -24,16 +25,16 @@ class Supervisor {
  private:
   Time lazy_gap() const;
   bool lingers(Time now) const;
-  Time cut_due(Journal::Urgency urgency) const;
+  Time boundary_due(Journal::Urgency urgency) const;
   Time next_deadline() const;
-  void cut_if_due(Time now);
+  void close_batch_if_due(Time now);
   void send_full_batches();
   void keep_house(Time now);
 
   void hear_daemon();
   void hear_front();
   void leave_logs();
-  void receive_outlets();
+  void receive_sinks();
   void send(ToDaemon message);
 
   JobReport report() const REQUIRES_JOB_LOCK;
@@ -42,7 +43,7 @@ class Supervisor {
   const JobOptions options_;
   JobClient client_;
   Questions questions_;
-  Fd outlets_;
+  Fd sinks_;
   Fd front_;
   CommonLogs logs_;
   Fd wake_;  // an eventfd for the releaser's news
@@ -55,12 +56,12 @@ class Supervisor {
   Pipeline pipeline_;
 
   Time round_trip_;
-  Time last_cut_ = 0;
+  Time last_boundary_ = 0;
   Time stride_since_ = 0;  // the last lull in spawning, rollback or want of room
   Time rolled_back_at_ = 0;
   Time lingers_until_ = 0;  // when it is looked at again
   uint64_t dearest_checkpoint_ = 0;
-  Time due_since_ = 0;      // 0 if nothing awaits a cut
+  Time due_since_ = 0;      // 0 if nothing awaits a batch boundary
   Time put_off_since_ = 0;  // for the sake of vfork children
   Time next_housekeeping_;
   Time next_reminder_ = 0;

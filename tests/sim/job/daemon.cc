@@ -82,7 +82,7 @@ Verdict Daemon::judge(const Batch& batch, Facts& facts) {
 }
 
 void Daemon::fetch(const Miss& miss, Event done) {
-  count(miss.fresh ? "hot facts asked of the server" : "cache misses");
+  count(miss.fresh ? "contended facts asked of the server" : "cache misses");
   up_.send(delay_of(latency_), [=, this] {
     Facts facts;
     add(miss.ino, facts);

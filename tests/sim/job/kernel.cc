@@ -169,7 +169,7 @@ long Kernel::call(long number, std::span<const long, 6> arguments) {
     case SYS_sendto:
       return outside_.hear(*pointer<Note>(b)), 0;
     case SYS_sendmsg:
-      return outside_.receive(**static_cast<Outlet**>(pointer<msghdr>(b)->msg_iov->iov_base)), 0;
+      return outside_.receive(**static_cast<Sink**>(pointer<msghdr>(b)->msg_iov->iov_base)), 0;
 
     case SYS_open:
       return allocate_descriptor();

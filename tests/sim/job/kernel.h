@@ -19,7 +19,7 @@ inline constexpr int kFewDescriptors = 64;
 class Outside {
  public:
   virtual void hear(const Note& note) = 0;
-  virtual void receive(Outlet& outlet) = 0;
+  virtual void receive(Sink& sink) = 0;
   virtual void show(std::string_view output) = 0;
   // The cache's one segment.
   virtual std::string_view segment() const = 0;

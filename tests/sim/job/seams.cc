@@ -161,17 +161,18 @@ bool wrapped_merge(Process& actor, const Mutation& write, Description* through) 
 
 // So is leaving out a dead temporary's bytes.
 
-std::unordered_set<Ino> real_dead(const Stretch&, const std::vector<Claim>&) asm(
+std::unordered_set<Ino> real_dead(const BatchRange&, const std::vector<JournalStep>&) asm(
     "__real__ZN5ahead3run16dead_temporariesERKNS0_7StretchERKSt6vectorINS0_5ClaimESaIS5_EE");
-std::unordered_set<Ino> wrapped_dead(const Stretch&, const std::vector<Claim>&) asm(
+std::unordered_set<Ino> wrapped_dead(const BatchRange&, const std::vector<JournalStep>&) asm(
     "__wrap__ZN5ahead3run16dead_temporariesERKNS0_7StretchERKSt6vectorINS0_5ClaimESaIS5_EE");
 
-std::unordered_set<Ino> wrapped_dead(const Stretch& stretch, const std::vector<Claim>& claims) {
-  std::unordered_set<Ino> dead = real_dead(stretch, claims);
+std::unordered_set<Ino> wrapped_dead(const BatchRange& range,
+                                     const std::vector<JournalStep>& all_steps) {
+  std::unordered_set<Ino> dead = real_dead(range, all_steps);
   for (const Ino file : dead) sim::witness().unsent.erase(file);
-  for (const Claim& claim : claims) {
-    if (!claim.change) continue;
-    const Mutation& write = claim.change->mutation;
+  for (const JournalStep& step : all_steps) {
+    if (!step.change) continue;
+    const Mutation& write = step.change->mutation;
     if (write.verb == Verb::write && !write.is_append() && dead.contains(write.ino))
       sim::witness().unsent[write.ino].emplace_back(write.data);
   }

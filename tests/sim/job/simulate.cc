@@ -26,7 +26,7 @@ Record& open_journal() {
   settings.temp_folder.assign("/none/");
   job().inos.current = {1000, 1'000'000};
   const JobLock lock;
-  return job().journal.cut();
+  return job().journal.close_batch();
 }
 
 // Drives the real Pipeline, Checkpoints and Releaser as run/supervisor/supervisor.cc does.
@@ -54,7 +54,7 @@ class Supervisor final : private Outside {
     count("guesses and changes", account_.guesses);
     count("rollbacks", account_.rollback_count);
     count("processes rolled back", account_.processes_rolled_back);
-    // The journal keeps the segment that holds its last cut.
+    // The journal keeps the segment that holds its last batch boundary.
     expect(blocks_in_use() == 1, blocks_in_use() - 1, " blocks of the job's memory have leaked");
     expect(job().checkpoint_bytes == 0 && job().journal.bytes() < kKiB, "the cap's count is off");
     check_saved_writes();
@@ -67,14 +67,14 @@ class Supervisor final : private Outside {
     daemon_.fetch(note.miss, [this, note] { answer(note); });
   }
 
-  void receive(Outlet& outlet) override { outlets_.push_back(&outlet); }
+  void receive(Sink& sink) override { sinks_.push_back(&sink); }
 
   // What follows everything that the supervisor wakes for.
   void finish_round() {
-    for (Outlet* outlet : std::exchange(outlets_, {})) {
+    for (Sink* sink : std::exchange(sinks_, {})) {
       const JobLock lock;
-      outlet->fd = INT_MAX;
-      job().outlets.arrivals.notify();
+      sink->fd = INT_MAX;
+      job().sinks.arrivals.notify();
     }
     pipeline_.advance();
     for (const pid_t pid : checkpoints_.take_dismissed()) {
@@ -93,14 +93,14 @@ class Supervisor final : private Outside {
   void plan_cut() {
     const bool urgent = job().journal.urgency() == Journal::Urgency::urgent;
     after(delay_of(urgent ? 300 * kMicrosecond : lazy_gap_), [this] {
-      if (job().journal.urgency() != Journal::Urgency::idle) pipeline_.admit(cut());
+      if (job().journal.urgency() != Journal::Urgency::idle) pipeline_.admit(boundary());
       finish_round();
     });
   }
 
-  Position cut() {
+  Position boundary() {
     const JobLock lock;
-    const Position at = job().journal.cut().at;
+    const Position at = job().journal.close_batch().at;
     checkpoints_.collect(now());
     return at;
   }
@@ -144,7 +144,7 @@ class Supervisor final : private Outside {
   Colleague colleague_{share_, daemon_};
   Kernel kernel_{*this};
   const Time lazy_gap_ = one_of({kMillisecond, 5 * kMillisecond, 20 * kMillisecond});
-  std::vector<Outlet*> outlets_;
+  std::vector<Sink*> sinks_;
   bool ended_ = false;
 
   Account account_;

@@ -138,8 +138,8 @@ long take_checkpoint() {
         return checkpoint ? 0 : need_progress("the cap on unconfirmed state");
       }));
       const pid_t before = program().real_pid;
-      // What the call had found out so far, such as that a fact was not hot, may be why we are
-      // back.
+      // What the call had found out so far, such as that a fact was not contended, may be why we
+      // are back.
       if (complete(*checkpoint)) return program().real_pid == before ? 0 : kRestart;
     }
   }

@@ -23,8 +23,8 @@ Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost) REQUIRES_JOB_LOCK;
 long clone_for(pid_t& pid);
 // Returns only if the supervisor makes this clone the process.
 void park();
-// A process that takes in far more than it has will grow. If the next cut would end its checkpoint,
-// a new one is cheaper now than then.
+// A process that takes in far more than it has will grow. If the next batch boundary would end its
+// checkpoint, a new one is cheaper now than then.
 void checkpoint_before_growing(uint64_t bytes);
 
 }  // namespace ahead::run

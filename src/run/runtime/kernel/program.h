@@ -157,8 +157,8 @@ struct Program : ExecPersistentState {
   struct {
     Key name;
     Ino file;
-  } hot_names[8];      // by inode number: where the last few led
-  uint64_t local_cwd;  // a hash of its path, or 0 if not worked out
+  } contended_names[8];  // by inode number: where the last few led
+  uint64_t local_cwd;    // a hash of its path, or 0 if not worked out
   std::optional<uint32_t> segments[kSegmentFds];
   struct {
     Ino folder;

@@ -81,13 +81,13 @@ long need_event(EventCount& event_count) {
 }
 
 long need_loan_back() {
-  job().journal.ask_for_cut(Journal::Urgency::urgent);
+  job().journal.ask_to_close_batch(Journal::Urgency::urgent);
   return need(Need::Kind::loan, "a file that another process has mapped",
               job().journal.progress.prepare_wait());
 }
 
 long need_progress(const char* reason) {
-  job().journal.ask_for_cut(Journal::Urgency::urgent);
+  job().journal.ask_to_close_batch(Journal::Urgency::urgent);
   return need_progress(reason, job().journal.progress);
 }
 
@@ -127,8 +127,8 @@ long admit_attempt() {
   if (thread().waits_at_end && actor().call_failed) return kRestart;
   Journal& journal = job().journal;
   if (journal.batch_is_full()) {
-    journal.cut();
-    journal.ask_for_cut(Journal::Urgency::due);  // which wakes the supervisor to send it
+    journal.close_batch();
+    journal.ask_to_close_batch(Journal::Urgency::due);  // which wakes the supervisor to send it
   }
   const bool full =
       job().undo_bytes() > job().settings.max_undo || journal.bytes() > kMaxJournalBytes;
@@ -155,7 +155,7 @@ long wait_until_committed(const char* reason, Position also) {
   return retry_until_ready([&]() -> long {
     const JobLock lock;
     me.expire_checkpoint();
-    if (me.checkpoint) job().journal.ask_for_cut(Journal::Urgency::due);
+    if (me.checkpoint) job().journal.ask_to_close_batch(Journal::Urgency::due);
     return done() ? 0 : need_progress(reason);
   });
 }

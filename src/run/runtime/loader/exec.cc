@@ -113,7 +113,7 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
     const JobLock lock;
     discard(process().handoff);
     process().handoff = &reserve_handoff(launch);
-    job().processes.let_cuts_go(process());
+    job().processes.let_batch_close(process());
   }
   fill_handoff(*process().handoff, launch);
   const long error = sys(SYS_execveat, kRuntimeFd, "", arguments, environment, AT_EMPTY_PATH);

@@ -25,7 +25,7 @@ long take_loan(Borrowed& mapping) REQUIRES_JOB_LOCK {
 
 // 1 if the loan had better end.
 long follow_loan(Borrowed& mapping, bool under_lock) {
-  if (job().hot.has(key_of(mapping.ino, Aspect::content))) return 1;
+  if (job().contended.has(key_of(mapping.ino, Aspect::content))) return 1;
   Inode inode;
   AHEAD_PASS(under_lock ? read_and_guess(mapping.ino, Aspect::content, inode)
                         : read_unguessed(mapping.ino, inode));
@@ -90,7 +90,7 @@ long prepare_to_spawn() {
   AHEAD_PASS(await_verdict());
   // The child could not even open a local file.
   if (std::ranges::any_of(mappings(),
-                          [](const Borrowed& one) { return one.loan && one.loan->outlet; }))
+                          [](const Borrowed& one) { return one.loan && one.loan->sink; }))
     give_back();
   for (const Borrowed& mapping : mappings()) note_own_write(mapping.ino);
   return unguard();

@@ -32,7 +32,7 @@ void close_kept_file();
 // Before a file is used in a way that its holder would not see. They recall
 // its loans, and the call starts over. With `unless_own`, not if the caller is the holder.
 long recall_loans(Ino ino, bool unless_own) REQUIRES_JOB_LOCK;
-long recall_loan(Outlet& file) REQUIRES_JOB_LOCK;
+long recall_loan(Sink& file) REQUIRES_JOB_LOCK;
 // The same taking the job's lock itself, for a file of either kind.
 long recall_loans(const Descriptor& file);
 // Gives back all of them if one has been recalled. False if none has.

@@ -20,18 +20,17 @@ void borrow_local_file(Borrowed& mapping) {
   const int fd = is_open ? static_cast<int>(file - all.begin()) : kKeptFd;
   char* const spare = map_private(nullptr, 2 * mapping.length);
   if (!spare) return;
-  if (const JobLock lock; !job().outlets.find(mapping.id) &&
-                          !(is_open && file->shared && file->shared->may_be_mapped)) {
-    Outlet* outlet = job().outlets.open(fd, mapping.id, Outlet::Kind::file);
-    if (outlet) mapping.loan = job().loans.borrow(process(), *outlet, fd);
-    job().journal.ask_for_cut(Journal::Urgency::due);
+  if (const JobLock lock;
+      !job().sinks.find(mapping.id) && !(is_open && file->shared && file->shared->may_be_mapped)) {
+    Sink* sink = job().sinks.open(fd, mapping.id, Sink::Kind::file);
+    if (sink) mapping.loan = job().loans.borrow(process(), *sink, fd);
+    job().journal.ask_to_close_batch(Journal::Urgency::due);
     // Only now can nobody change it.
-    if (mapping.loan)
-      sys(SYS_fstat, fd, &outlet->status), outlet->saved_size = outlet->status.st_size;
+    if (mapping.loan) sys(SYS_fstat, fd, &sink->status), sink->saved_size = sink->status.st_size;
   }
   mapping.twin = spare;
   mapping.real = spare + mapping.length;
-  if (!mapping.loan || !fits_in(mapping, mapping.loan->outlet->saved_size)) {
+  if (!mapping.loan || !fits_in(mapping, mapping.loan->sink->saved_size)) {
     if (mapping.loan) end_loan(mapping);
     sys(SYS_munmap, spare, 2 * mapping.length);
     return;

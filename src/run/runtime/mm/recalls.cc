@@ -40,7 +40,7 @@ long recall_loans(Ino ino, bool unless_own) {
   return recalled ? need_loan_back() : 0;
 }
 
-long recall_loan(Outlet& file) {
+long recall_loan(Sink& file) {
   return file.loan ? file.loan->recalled = true, need_loan_back() : 0;
 }
 
@@ -48,8 +48,8 @@ long recall_loans(const Descriptor& file) {
   if (!job().loans.any()) return 0;
   return with_job_lock([&]() REQUIRES_JOB_LOCK {
     if (file.ino != Ino::none) return recall_loans(file.ino, false);
-    Outlet* outlet = job().outlets.find(file.id);
-    return outlet ? recall_loan(*outlet) : 0;
+    Sink* sink = job().sinks.find(file.id);
+    return sink ? recall_loan(*sink) : 0;
   });
 }
 

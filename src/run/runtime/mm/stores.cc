@@ -27,9 +27,9 @@ long write_part(Borrowed& mapping, size_t start, size_t end) {
   const auto bytes_within = [&](uint64_t size) {
     return std::span(mapping.twin + start, std::min(end - start, size - std::min(size, offset)));
   };
-  if (Outlet* outlet = mapping.loan->outlet) {
+  if (Sink* sink = mapping.loan->sink) {
     return with_job_lock([&]() REQUIRES_JOB_LOCK {
-      hold_write(*outlet, bytes_within(outlet->status.st_size), offset, false, nullptr);
+      hold_write(*sink, bytes_within(sink->status.st_size), offset, false, nullptr);
       return note_local_copy(false), 0;
     });
   }

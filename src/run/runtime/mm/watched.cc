@@ -42,8 +42,8 @@ long replace_copy(const WatchedMapping& copy) {
 
 long catch_up(const WatchedMapping& mapping) {
   if (mapping.ino == Ino::none) {
-    if (!job().outlets.might_have(mapping.id) || is_on_loan(mapping.address)) return 0;
-    if (const JobLock lock; !job().outlets.find(mapping.id)) return 0;
+    if (!job().sinks.might_have(mapping.id) || is_on_loan(mapping.address)) return 0;
+    if (const JobLock lock; !job().sinks.find(mapping.id)) return 0;
     return is_gone(mapping) ? 1 : wait_until_files_committed("a mapped file");
   }
   Inode inode;

@@ -178,11 +178,11 @@ long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
 long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   const FileId id = stream.id;
   const long written = pass(call, "", "writing outside");
-  if (written <= 0 || !job().outlets.might_have(id)) return written;
+  if (written <= 0 || !job().sinks.might_have(id)) return written;
   // Others have output held for it, and stream_offset() counts from there.
   const JobLock lock;
-  Outlet* outlet = job().outlets.find(id);
-  if (outlet && outlet->kind == Outlet::Kind::stream) outlet->saved_size += written;
+  Sink* sink = job().sinks.find(id);
+  if (sink && sink->kind == Sink::Kind::stream) sink->saved_size += written;
   return written;
 }
 

@@ -65,7 +65,7 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
         return job().locks.in_way_of(lock) ? need_event(job().locks.freed) : 0;
       }));
     // A lock that is often taken is not worth running ahead of.
-    thread().cautious = lock.mode != F_UNLCK && job().hot.has(key_of_locks(lock.ino));
+    thread().cautious = lock.mode != F_UNLCK && job().contended.has(key_of_locks(lock.ino));
     if (thread().cautious) AHEAD_PASS(wait_until_committed("a lock that is taken"));
     const long result = retry_on_restart([&] { return mutate(lock, true); });
     if (result == 0 && lock.mode != F_UNLCK)
@@ -108,7 +108,7 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
   LockRange own{.type = F_UNLCK};
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return find_own_conflict(lock, own); }));
   if (own.type != F_UNLCK) return await_verdict() ?: describe(own, by_process, range);
-  if (!job().hot.has(key_of_locks(file.ino))) {
+  if (!job().contended.has(key_of_locks(file.ino))) {
     const long guessed = mutate(lock, true);
     if (guessed == 0) return await_verdict() ?: (range.l_type = F_UNLCK, 0);
     if (guessed == kRestart) return guessed;

@@ -169,7 +169,7 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   if (shared) {
     return file.kind == Kind::local ? map_watched_local(call, length, file)
                                     : map_shared(call, true);
-  } else if (file.kind != Kind::local || !job().outlets.might_have(file.id)) {
+  } else if (file.kind != Kind::local || !job().sinks.might_have(file.id)) {
     const bool is_code = protection == (PROT_READ | PROT_EXEC) &&
                          (flags & ~MAP_DENYWRITE) == (MAP_PRIVATE | MAP_FIXED);
     return is_code && file.kind == Kind::local

@@ -19,13 +19,13 @@ constexpr long kWrittenSince = -ENODATA;
 long size_after_append(const Descriptor& file) REQUIRES_JOB_LOCK {
   const Description& description = *file.shared;
   if (file.kind == Kind::local) {
-    Outlet* outlet = job().outlets.find(file.id);
+    Sink* sink = job().sinks.find(file.id);
     const Position append = description.written.at();
     // Nothing could confirm that no outsider appends first, except where only the job makes files.
-    if (!file.is_temporary || !outlet || outlet->stamp.at() != append ||
+    if (!file.is_temporary || !sink || sink->stamp.at() != append ||
         append <= job().journal.last_rollback)
       return kWrittenSince;
-    return outlet->stamp.observe(actor()) ? outlet->status.st_size : need_checkpoint();
+    return sink->stamp.observe(actor()) ? sink->status.st_size : need_checkpoint();
   }
   Inode inode;
   AHEAD_PASS(peek_locked(file.ino, inode));
@@ -39,8 +39,8 @@ long end_of_append(const Descriptor& file) REQUIRES_JOB_LOCK {
   const uint64_t end = file.shared->appended.end;
   const bool released = file.shared->written.at() <= job().journal.released;
   if (released && end != Description::kEndLost) return end;
-  const bool hot = !released && job().hot.has(key_of(file.ino, Aspect::content));
-  const long size = hot ? kWrittenSince : size_after_append(file);
+  const bool contended = !released && job().contended.has(key_of(file.ino, Aspect::content));
+  const long size = contended ? kWrittenSince : size_after_append(file);
   if (size != kWrittenSince) return size;
   return released ? -EIO : need_progress("where an append ended");
 }

@@ -138,12 +138,12 @@ void outlast_checkpoints() REQUIRES_JOB_LOCK {
   job().journal.append<Remark>(&actor()).awaits_clones = true;
 }
 
-void move_through_inlet(Pipe* pipe) REQUIRES_JOB_LOCK {
+void move_through_feed(Pipe* pipe) REQUIRES_JOB_LOCK {
   const std::span<char> bytes = scratch<char>(pipe->unread());
   pipe->drain(bytes);
-  hold_write(*pipe->inlet, bytes, 0, false, nullptr);
+  hold_write(*pipe->feed, bytes, 0, false, nullptr);
   job().journal.append<Remark>(&actor());  // so that there is a release, which closes it
-  pipe->close_inlet();
+  pipe->close_feed();
   pipe->begin_turning_real();
 }
 
@@ -159,7 +159,7 @@ long turn_real(int fd, auto find_pipe) {
       if (each->nature == Pipe::Nature::ours) each->begin_turning_real();
     }
     note_real_ends(*pipe);
-    if (pipe->inlet && pipe->may_turn_real()) std::ranges::for_each(directions, move_through_inlet);
+    if (pipe->feed && pipe->may_turn_real()) std::ranges::for_each(directions, move_through_feed);
     if (!pipe->may_turn_real() || !directions[1]->may_turn_real())
       return need_progress("a pipe that the kernel must know");
     AHEAD_PASS(move_into_kernel(fd, *pipe));

@@ -54,17 +54,17 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
     const JobLock lock;
     AHEAD_PASS(admit_attempt());
     Processes& processes = job().processes;
-    if (borrows_memory && processes.cut_waits)
-      return need_progress("a cut between spawns", processes.cut_done);
+    if (borrows_memory && processes.boundary_waits)
+      return need_progress("a batch to close between spawns", processes.batch_closed);
     wants_checkpoint = borrows_memory && !actor().may_guess() && tries++ < 2;
     if (wants_checkpoint) return need_nothing();
     for (int fd = 0; fd < program().descriptor_end; fd++)
       share_description(program().descriptors[fd]);
     child = &job().processes.create_child(process(), actor());
     child->being_born = true;
-    child->spawning = child->holds_up_cuts = borrows_memory;
+    child->spawning = child->holds_up_boundary = borrows_memory;
     processes.spawning += borrows_memory;
-    processes.holding_up_cuts += borrows_memory;
+    processes.holding_up_boundary += borrows_memory;
     if (!borrows_memory) actor().expire_checkpoint(*child, job().journal.tail());
     program().forked_lately = !borrows_memory || job().has_spare_cores;
     program().spawns += borrows_memory;

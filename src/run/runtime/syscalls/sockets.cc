@@ -91,12 +91,12 @@ long require_socket(int fd) {
 }
 
 // Null if the supervisor can take no more descriptors just now.
-Outlet* open_inlet(int fd) REQUIRES_JOB_LOCK {
+Sink* open_feed(int fd) REQUIRES_JOB_LOCK {
   struct stat status;
   sys(SYS_fstat, fd, &status);
   const int room = kSocketPairBytes;  // the supervisor must never block on it
   sys(SYS_setsockopt, fd, SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
-  return job().outlets.open(fd, FileId::of(status), Outlet::Kind::stream);
+  return job().sinks.open(fd, FileId::of(status), Sink::Kind::stream);
 }
 
 }  // namespace
@@ -106,10 +106,10 @@ long sys_socketpair(int domain, int type, int protocol, int* ends) {
   OwnedFd one(ends[0]), other(ends[1]);
   Descriptor first, second;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
-    if ((type & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) != SOCK_STREAM || job().outlets.is_half_full())
+    if ((type & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) != SOCK_STREAM || job().sinks.is_half_full())
       return 0;
-    Outlet* const inlets[] = {open_inlet(ends[0]), open_inlet(ends[1])};
-    if (!inlets[0] || !inlets[1]) return 0;
+    Sink* const feeds[] = {open_feed(ends[0]), open_feed(ends[1])};
+    if (!feeds[0] || !feeds[1]) return 0;
     for (Descriptor* end : {&first, &second}) {
       *end = {.kind = Descriptor::Kind::pipe,
               .cloexec = (type & SOCK_CLOEXEC) != 0,
@@ -117,8 +117,8 @@ long sys_socketpair(int domain, int type, int protocol, int* ends) {
                                            {.flags = O_RDWR | (type & SOCK_NONBLOCK)})};
     }
     Pipe::join(*first.shared, *second.shared);
-    second.shared->pipe->inlet = inlets[0], first.shared->pipe->inlet = inlets[1];
-    for (Outlet* inlet : inlets) inlet->last_use = UINT64_MAX;
+    second.shared->pipe->feed = feeds[0], first.shared->pipe->feed = feeds[1];
+    for (Sink* feed : feeds) feed->last_use = UINT64_MAX;
     return 0;
   }));
   program().touches_outside |= !first.is_ours();

@@ -168,8 +168,8 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   const FileId id = FileId::of(target.status);
-  if (!target.in_share && !target.held && !job().outlets.might_have(id) &&
-      !job().outlets.might_have_removal(id) && !job().outlets.might_have_names_in(id)) {
+  if (!target.in_share && !target.held && !job().sinks.might_have(id) &&
+      !job().sinks.might_have_removal(id) && !job().sinks.might_have_names_in(id)) {
     return sys(SYS_statx, target.base, target.path,
                (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
   }

@@ -250,7 +250,7 @@ long read_share(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uin
   const auto read = [&](const Tree& tree, Progress& done) {
     return read_saved(tree, bytes, offset, done);
   };
-  if (program().pinned.ino == ino || job().hot.has(key_of(ino, Aspect::content))) {
+  if (program().pinned.ino == ino || job().contended.has(key_of(ino, Aspect::content))) {
     if (const long got = read_pinned(ino, bytes, offset); got != kAgain) return got;
   }
   return with_content(ino, validated, bytes, offset, read);

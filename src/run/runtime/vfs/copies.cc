@@ -40,9 +40,9 @@ long put_behind(Position local, std::optional<Ino> file, bool is_firm = true) RE
   const Position last = std::max(local, stream);
   if (stream == 0 && last <= journal.released) return 0;
   if (journal.has_too_many_gates()) return need_progress("saving a copy first");
-  if (last > journal.last_cut()) {
-    journal.cut();
-    journal.ask_for_cut(Journal::Urgency::due);  // which wakes the supervisor to send it
+  if (last > journal.last_boundary()) {
+    journal.close_batch();
+    journal.ask_to_close_batch(Journal::Urgency::due);  // which wakes the supervisor to send it
     return need_nothing();
   }
   journal.raise_gate({last, stream}, is_firm);

@@ -5,15 +5,16 @@
 namespace ahead::run {
 namespace {
 
-auto& hot_name_slot(Ino file) {
-  return program().hot_names[static_cast<uint64_t>(file) % std::size(program().hot_names)];
+auto& contended_name_slot(Ino file) {
+  return program()
+      .contended_names[static_cast<uint64_t>(file) % std::size(program().contended_names)];
 }
 
-// A file that keeps being replaced is a new inode each time, whose own facts never get hot. They
-// would fail just as often, since its removal changes them.
-bool is_behind_hot_name(Ino file) {
-  const auto& slot = hot_name_slot(file);
-  return slot.file == file && job().hot.has(slot.name);
+// A file that keeps being replaced is a new inode each time, whose own facts never become
+// contended. They would fail just as often, since its removal changes them.
+bool is_behind_contended_name(Ino file) {
+  const auto& slot = contended_name_slot(file);
+  return slot.file == file && job().contended.has(slot.name);
 }
 
 long need_inode(Ino ino) { return need_cached({.kind = Miss::Kind::inode, .ino = ino}); }
@@ -99,8 +100,8 @@ long know_name_locked(Ino folder, std::string_view name, std::string_view path, 
 }
 
 bool must_ask(Key key) {
-  if (actor().wary_for == 0) return job().hot.has(key);
-  actor().wary_for--;
+  if (actor().back_off_for == 0) return job().contended.has(key);
+  actor().back_off_for--;
   return true;
 }
 
@@ -124,30 +125,30 @@ bool read_folder_unguessed(Ino ino, Inode& inode) {
 
 long read_and_guess(Ino ino, Aspect aspect, Inode& inode) {
   const Key key = key_of(ino, aspect);
-  const bool hot = must_ask(key) || is_behind_hot_name(ino);
-  if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
+  const bool contended = must_ask(key) || is_behind_contended_name(ino);
+  if (contended) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
   // All that we depend on is committed, so any change that the overlay still has can count as later
   // than this look.
-  if (hot && aspect == Aspect::attributes && program().cache.find_inode(ino, inode)) return 0;
+  if (contended && aspect == Aspect::attributes && program().cache.find_inode(ino, inode)) return 0;
   const Position after = job().journal.published();
   if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) {
     const Guess guess{.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)};
-    if (hot || guess_quickly(guess, key, after)) return 0;
+    if (contended || guess_quickly(guess, key, after)) return 0;
   }
   return with_job_lock([&]() REQUIRES_JOB_LOCK { return know_locked(ino, aspect, inode); });
 }
 
 long look_up_and_guess(Ino folder, std::string_view name, std::string_view path, Ino& found) {
   const Key key = key_of(folder, name);
-  const bool hot = name != ".." && must_ask(key);
-  if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::name, .ino = folder}, name));
+  const bool contended = name != ".." && must_ask(key);
+  if (contended) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::name, .ino = folder}, name));
   const Position after = job().journal.published();
   if (!overlay_might_have(folder, name, key)) {
     if (const std::optional<Ino> cached = cached_name(folder, name)) {
       found = *cached;
-      if (hot) hot_name_slot(found) = {key, found};
+      if (contended) contended_name_slot(found) = {key, found};
       const Guess guess{Aspect::name, folder, name, static_cast<uint64_t>(found)};
-      if (hot || guess_quickly(guess, key, after)) return 0;
+      if (contended || guess_quickly(guess, key, after)) return 0;
     }
   }
   return with_job_lock(

@@ -25,7 +25,7 @@ long know_name_locked(Ino folder, std::string_view name, std::string_view path,
                       Ino& found) REQUIRES_JOB_LOCK;
 long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) REQUIRES_JOB_LOCK;
 
-// True if the fact is hot, or the process is wary.
+// True if the fact is contended, or the process is backing off.
 bool must_ask(Key key);
 // For a fact that keeps changing: waits, and then asks the server, so that it need not be guessed.
 long fetch_fresh(Miss miss, std::string_view path = {});

@@ -34,51 +34,51 @@ uint64_t room_in(int fd, const struct stat& status) {
 
 }  // namespace
 
-long find_outlet(int fd, FileId id, Outlet::Kind kind, Outlet*& outlet) {
-  outlet = job().outlets.find(id);
-  if (outlet) AHEAD_PASS(recall_loan(*outlet));
-  if (outlet)
-    return outlet->kind == kind && !outlet->outdated
+long find_sink(int fd, FileId id, Sink::Kind kind, Sink*& sink) {
+  sink = job().sinks.find(id);
+  if (sink) AHEAD_PASS(recall_loan(*sink));
+  if (sink)
+    return sink->kind == kind && !sink->outdated
                ? 0
                : need_progress("a file that is written in two ways");
-  outlet = job().outlets.open(fd, id, kind);
-  return outlet ? 0 : need_progress("too many local files with held writes");
+  sink = job().sinks.open(fd, id, kind);
+  return sink ? 0 : need_progress("too many local files with held writes");
 }
 
 void note_direct_change(FileId id) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (!job().outlets.might_have(id)) return;
+  if (!job().sinks.might_have(id)) return;
   const JobLock lock;
-  Outlet* outlet = job().outlets.find(id);
-  if (outlet && outlet->kind == Outlet::Kind::file) outlet->outdated = true;
+  Sink* sink = job().sinks.find(id);
+  if (sink && sink->kind == Sink::Kind::file) sink->outdated = true;
 }
 
-Output& hold(Output::Action action, Outlet* outlet, std::string_view data) {
+Output& hold(Output::Action action, Sink* sink, std::string_view data) {
   Journal& journal = job().journal;
   Output& output = journal.append<Output>(&actor(), data.size() + 1);
   output.action = action;
-  output.outlet = outlet;
+  output.sink = sink;
   output.data()[data.copy(output.data(), data.size())] = '\0';
   actor().note_effect(output);
   actor().horizon = output.at;
-  if (outlet) outlet->last_use = output.at;
-  if (outlet && !S_ISREG(outlet->status.st_mode)) return output;
+  if (sink) sink->last_use = output.at;
+  if (sink && !S_ISREG(sink->status.st_mode)) return output;
   output.time = read_clock(CLOCK_REALTIME);
-  if (outlet) outlet->stamp.affect(output);
-  if (!outlet || outlet->kind == Outlet::Kind::file) journal.last_local = output.at;
+  if (sink) sink->stamp.affect(output);
+  if (!sink || sink->kind == Sink::Kind::file) journal.last_local = output.at;
   return output;
 }
 
-void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends,
+void hold_write(Sink& sink, std::span<const char> bytes, uint64_t offset, bool appends,
                 Description* through) {
   for (size_t done = 0; done < bytes.size(); done += kMaxRecordData) {
     const std::string_view part(bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData));
-    Output& output = hold(Output::Action::patch, &outlet, part);
+    Output& output = hold(Output::Action::patch, &sink, part);
     output.patch = {
         .verb = Verb::write, .offset = offset + done, .length = part.size(), .data = output.data()};
     output.appends = appends;
     if (through) output.write_through(*through);
-    job().outlets.apply(output);
+    job().sinks.apply(output);
   }
 }
 
@@ -90,24 +90,23 @@ long await_held_streams() {
 
 long stream_offset(int fd, const Descriptor& stream) {
   const long offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
-  if (offset < 0 || !job().outlets.might_have(stream.id)) return offset;
+  if (offset < 0 || !job().sinks.might_have(stream.id)) return offset;
   // It asks where its own output ended, and an outsider may yet write before that.
   if (program().has_held_output)
     return wait_until_committed("where an append ended") ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Outlet* outlet = job().outlets.find(stream.id);
-    if (!outlet || outlet->kind != Outlet::Kind::stream) return sys(SYS_lseek, fd, 0, SEEK_CUR);
-    return outlet->stamp.observe(actor())
-               ? static_cast<long>(outlet->saved_size + outlet->held_bytes)
-               : need_checkpoint();
+    Sink* sink = job().sinks.find(stream.id);
+    if (!sink || sink->kind != Sink::Kind::stream) return sys(SYS_lseek, fd, 0, SEEK_CUR);
+    return sink->stamp.observe(actor()) ? static_cast<long>(sink->saved_size + sink->held_bytes)
+                                        : need_checkpoint();
   });
 }
 
 long hold_append_mode(int fd, Descriptor& stream) {
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Outlet* outlet;
-    AHEAD_PASS(find_outlet(fd, stream.id, Outlet::Kind::stream, outlet));
-    hold(Output::Action::append_from_now, outlet);
+    Sink* sink;
+    AHEAD_PASS(find_sink(fd, stream.id, Sink::Kind::stream, sink));
+    hold(Output::Action::append_from_now, sink);
     return 0;
   }));
   stream.own.flags |= O_APPEND;
@@ -128,20 +127,20 @@ long hold_stream_write(int fd, const Descriptor& stream, std::span<const char> b
   if (bytes.size() > room || !readable(bytes.data(), bytes.size())) return -EWOULDBLOCK;
   const bool would_be_taken = !inherited || takes_output(fd);
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    const Outlet* known = job().outlets.find(id);
-    if (job().outlets.is_broken(id) || (known && known->held_bytes > room - bytes.size()))
+    const Sink* known = job().sinks.find(id);
+    if (job().sinks.is_broken(id) || (known && known->held_bytes > room - bytes.size()))
       return -EWOULDBLOCK;
-    Outlet* outlet;
-    AHEAD_PASS(find_outlet(fd, id, Outlet::Kind::stream, outlet));
+    Sink* sink;
+    AHEAD_PASS(find_sink(fd, id, Sink::Kind::stream, sink));
 
     program().has_held_output |= inherited;
-    hold_write(*outlet, bytes, 0, false, nullptr);
-    outlet->is_inherited |= inherited;
+    hold_write(*sink, bytes, 0, false, nullptr);
+    sink->is_inherited |= inherited;
     if (!inherited) job().journal.last_sent = job().journal.tail();
-    if (S_ISREG(outlet->status.st_mode) || !would_be_taken)
+    if (S_ISREG(sink->status.st_mode) || !would_be_taken)
       job().journal.last_at_risk = job().journal.tail();
     // A terminal keeps nothing.
-    if (!S_ISCHR(outlet->status.st_mode)) actor().copies.stream = job().journal.tail();
+    if (!S_ISCHR(sink->status.st_mode)) actor().copies.stream = job().journal.tail();
     return bytes.size();
   });
 }

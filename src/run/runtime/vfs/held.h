@@ -5,14 +5,14 @@
 
 namespace ahead::run {
 
-// The outlet for the file that `fd` is open on.
-long find_outlet(int fd, FileId id, Outlet::Kind kind, Outlet*& outlet) REQUIRES_JOB_LOCK;
+// The sink for the file that `fd` is open on.
+long find_sink(int fd, FileId id, Sink::Kind kind, Sink*& sink) REQUIRES_JOB_LOCK;
 
-Output& hold(Output::Action action, Outlet* outlet, std::string_view data = {}) REQUIRES_JOB_LOCK;
-void hold_write(Outlet& outlet, std::span<const char> bytes, uint64_t offset, bool appends,
+Output& hold(Output::Action action, Sink* sink, std::string_view data = {}) REQUIRES_JOB_LOCK;
+void hold_write(Sink& sink, std::span<const char> bytes, uint64_t offset, bool appends,
                 Description* through) REQUIRES_JOB_LOCK;
 
-// After the kernel has changed a local file for us. See Outlet::outdated.
+// After the kernel has changed a local file for us. See Sink::outdated.
 void note_direct_change(FileId id);
 
 // Before a look at such a stream that may find nothing. What the process knows to have been written

@@ -43,7 +43,7 @@ long find_edge(int fd, uint64_t offset, int whence) {
   if (file.is_folder) return kUseMount;
   if (file.kind == Descriptor::Kind::share) return find_edge_in_share(file, offset, whence);
   // A pending append may have left its end in the real descriptor's offset.
-  if (job().outlets.might_have(file.id) || file.may_write()) return kUseMount;
+  if (job().sinks.might_have(file.id) || file.may_write()) return kUseMount;
   return sys(SYS_lseek, fd, offset, whence);
 }
 

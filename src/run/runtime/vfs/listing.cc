@@ -129,11 +129,11 @@ long append_path_of_folder(Ino folder, Path& path, size_t depth) {
 
 long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries) {
   if (afresh || program().listing.folder != folder) {
-    const bool hot = must_ask(key_of(folder, Aspect::content));
-    if (hot) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::listing, .ino = folder}));
+    const bool contended = must_ask(key_of(folder, Aspect::content));
+    if (contended) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::listing, .ino = folder}));
     Inode inode;
     AHEAD_PASS(read_unguessed(folder, inode));
-    AHEAD_PASS(retry_until_ready([&] { return try_to_list(folder, inode.parent, hot); }));
+    AHEAD_PASS(retry_until_ready([&] { return try_to_list(folder, inode.parent, contended); }));
     AHEAD_PASS(await_verdict());
     std::ranges::sort(Builder::entries(), {}, &FolderEntry::cookie);
     program().listing.folder = folder;

@@ -9,27 +9,27 @@
 namespace ahead::run {
 namespace {
 
-// Leaves `outlet` null if nothing is held for the file.
-long observe_file(FileId id, Outlet*& outlet) REQUIRES_JOB_LOCK {
-  outlet = job().outlets.find(id);
-  if (!outlet) return 0;
-  if (outlet->kind != Outlet::Kind::file) return need_progress("reading the job's own output");
-  if (outlet->outdated) return need_progress("a file that is written in two ways");
-  return outlet->stamp.observe(actor()) ? 0 : need_checkpoint();
+// Leaves `sink` null if nothing is held for the file.
+long observe_file(FileId id, Sink*& sink) REQUIRES_JOB_LOCK {
+  sink = job().sinks.find(id);
+  if (!sink) return 0;
+  if (sink->kind != Sink::Kind::file) return need_progress("reading the job's own output");
+  if (sink->outdated) return need_progress("a file that is written in two ways");
+  return sink->stamp.observe(actor()) ? 0 : need_checkpoint();
 }
 
 // If an outsider has changed the file's size, only the kernel will know what
 // comes of that and the held writes.
-long notice_outsiders(Outlet& outlet, const Target& target) REQUIRES_JOB_LOCK {
-  const bool is_private = target.held || outlet.loan || descriptor(target.fd).is_temporary;
-  if (is_private || outlet.outdated ||
-      static_cast<uint64_t>(target.status.st_size) == outlet.saved_size)
+long notice_outsiders(Sink& sink, const Target& target) REQUIRES_JOB_LOCK {
+  const bool is_private = target.held || sink.loan || descriptor(target.fd).is_temporary;
+  if (is_private || sink.outdated ||
+      static_cast<uint64_t>(target.status.st_size) == sink.saved_size)
     return 0;
   Journal& journal = job().journal;
   // Our own writes may be leaving just now.
   if (journal.released != target.released) return kRestart;
   if (journal.confirmed > journal.released) return need_progress("held output", journal.progress);
-  outlet.outdated = true;
+  sink.outdated = true;
   return 0;
 }
 
@@ -40,33 +40,33 @@ long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
   UserBuffer room(bytes);
   room.fit(64 * kKiB);
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Outlet* outlet;
-    AHEAD_PASS(observe_file(id, outlet));
-    if (!outlet) return kNothingHeld;
-    const uint64_t size = outlet->status.st_size;
+    Sink* sink;
+    AHEAD_PASS(observe_file(id, sink));
+    if (!sink) return kNothingHeld;
+    const uint64_t size = sink->status.st_size;
     const long fitting = room.fit(size - std::min(size, offset));
     AHEAD_PASS(fitting);
     const std::span<char> part = room.first(fitting);
-    const uint64_t saved = outlet->body.showing_through(offset, part.size(), outlet->saved_size);
+    const uint64_t saved = sink->body.showing_through(offset, part.size(), sink->saved_size);
     const long got = saved ? sys(SYS_pread64, fd, part.data(), saved, offset) : 0;
     AHEAD_PASS(got);
     memset(part.data() + got, 0, part.size() - got);
-    outlet->body.lay_over(part, offset);
+    sink->body.lay_over(part, offset);
     return part.size();
   });
 }
 
 bool must_hold(const Descriptor& file) {
-  return !is_committed() || job().outlets.might_have(file.id);
+  return !is_committed() || job().sinks.might_have(file.id);
 }
 
 // A folder's times show the held names that the process may know of. Every compiler looks at the
 // job's temporary folder, so there only its own count, or all would depend on each other.
 long add_held_names(Target& folder) {
   const FileId id = FileId::of(folder.status);
-  if (!job().outlets.might_have_names_in(id)) return 0;
+  if (!job().sinks.might_have_names_in(id)) return 0;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    LocalName* last = job().outlets.last_name_in(id, [&](const LocalName& name) {
+    LocalName* last = job().sinks.last_name_in(id, [&](const LocalName& name) {
       const Process* maker = name.stamp.maker();
       if (!maker || maker->shares_fate_of(actor())) return true;
       return id != job().settings.temp_folder_id && name.at <= actor().horizon;
@@ -124,36 +124,36 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes,
 long add_held_writes(Target& target) {
   struct stat& status = target.status;
   const FileId id = FileId::of(status);
-  Outlets& outlets = job().outlets;
+  Sinks& sinks = job().sinks;
   // They may have been carried out, and forgotten, since the kernel gave this status.
   const auto still_true = [&] {
-    return outlets.files_dropped == target.files_dropped ? 0 : kRestart;
+    return sinks.files_dropped == target.files_dropped ? 0 : kRestart;
   };
   if (S_ISDIR(status.st_mode)) return add_held_names(target) ?: still_true();
-  if (!outlets.might_have(id) && !outlets.might_have_removal(id)) return still_true();
+  if (!sinks.might_have(id) && !sinks.might_have_removal(id)) return still_true();
   // Programs ask for the status of their standard output to choose a buffer, and must not wait.
   const bool is_output = descriptor(target.fd).kind == Descriptor::Kind::inherited;
   Position output_until = 0;
   const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(still_true());
-    Outlet* outlet = outlets.find(id);
-    if (outlet && outlet->kind == Outlet::Kind::file) {
-      AHEAD_PASS(notice_outsiders(*outlet, target));
-      AHEAD_PASS(observe_file(id, outlet));
-      status.st_size = outlet->status.st_size;
+    Sink* sink = sinks.find(id);
+    if (sink && sink->kind == Sink::Kind::file) {
+      AHEAD_PASS(notice_outsiders(*sink, target));
+      AHEAD_PASS(observe_file(id, sink));
+      status.st_size = sink->status.st_size;
       status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);
-      status.st_mtim = outlet->status.st_mtim;
-      const HeldAttributes& held = outlet->attributes;
+      status.st_mtim = sink->status.st_mtim;
+      const HeldAttributes& held = sink->attributes;
       if (held.mode_at > target.released) status.st_mode = S_IFREG | held.mode;
       if (held.atime_at > target.released) status.st_atim = to_span(held.atime);
-      if (outlet->created_at > target.released) status.st_nlink = 1;
-    } else if (outlet && S_ISREG(status.st_mode) && !is_output) {
-      output_until = outlet->last_use;
-    } else if (outlet && S_ISREG(status.st_mode) && program().has_held_output) {
-      if (!outlet->stamp.observe(actor())) return need_checkpoint();
-      status.st_size = std::max<off_t>(status.st_size, outlet->saved_size + outlet->held_bytes);
+      if (sink->created_at > target.released) status.st_nlink = 1;
+    } else if (sink && S_ISREG(status.st_mode) && !is_output) {
+      output_until = sink->last_use;
+    } else if (sink && S_ISREG(status.st_mode) && program().has_held_output) {
+      if (!sink->stamp.observe(actor())) return need_checkpoint();
+      status.st_size = std::max<off_t>(status.st_size, sink->saved_size + sink->held_bytes);
     }
-    Removal* removal = outlets.find_removal(id);
+    Removal* removal = sinks.find_removal(id);
     if (!removal) return 0;
     if (!removal->of_only_name) return need_progress("counting a local file's links");
     status.st_nlink = 0;
@@ -176,14 +176,14 @@ long steady_change_time(Descriptor& file, Target& target) {
   const Time modified = to_time(status.st_mtim);
   if (file.times_seen.changed && file.times_seen.modified == modified) {
     status.st_ctim = to_span(file.times_seen.changed);
-  } else if (job().outlets.might_have(file.id)) {
+  } else if (job().sinks.might_have(file.id)) {
     file.times_seen = {modified, to_time(status.st_ctim)};
   }
   return 0;
 }
 
 long require_local(int rights, Target& target, int flags) {
-  if (!target.held && !job().outlets.might_have(FileId::of(target.status)))
+  if (!target.held && !job().sinks.might_have(FileId::of(target.status)))
     return sys(SYS_faccessat2, target.base, target.path, rights, flags | target.at_flags());
   AHEAD_PASS(add_held_writes(target));
   const Inode file{.mode = target.status.st_mode, .uid = target.status.st_uid};
@@ -201,21 +201,21 @@ long hold_attributes(Target& target, AttributeChange change) {
   const Descriptor& file = descriptor(target.fd);
   const bool writable = file.kind == Descriptor::Kind::local && file.may_write() && !is_committed();
   if (!S_ISREG(status.st_mode) || !opens_alike || (mode | status.st_mode) & (S_ISUID | S_ISGID) ||
-      (!writable && !job().outlets.might_have(id)) || status.st_uid != sys(SYS_geteuid))
+      (!writable && !job().sinks.might_have(id)) || status.st_uid != sys(SYS_geteuid))
     return kUseMount;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Outlet* outlet = job().outlets.find(id);
-    if (!outlet && writable) AHEAD_PASS(find_outlet(target.fd, id, Outlet::Kind::file, outlet));
-    if (!outlet || outlet->kind != Outlet::Kind::file) return kUseMount;
+    Sink* sink = job().sinks.find(id);
+    if (!sink && writable) AHEAD_PASS(find_sink(target.fd, id, Sink::Kind::file, sink));
+    if (!sink || sink->kind != Sink::Kind::file) return kUseMount;
     const std::string_view bytes(reinterpret_cast<const char*>(&change), sizeof change);
-    job().outlets.apply(hold(Output::Action::set_attributes, outlet, bytes));
+    job().sinks.apply(hold(Output::Action::set_attributes, sink, bytes));
     return 0;
   });
 }
 
 long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset) {
   size_t done = 0;
-  while (job().outlets.might_have(file.id)) {
+  while (job().sinks.might_have(file.id)) {
     const std::span<char> piece =
         bytes.subspan(done, std::min(bytes.size() - done, kLargestHeldRead));
     const long got = read_held(fd, file.id, piece, offset + done);
@@ -240,11 +240,11 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
-    Outlet* outlet;
-    AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
-    hold_write(*outlet, bytes, start, appends, through);
+    Sink* sink;
+    AHEAD_PASS(find_sink(fd, file.id, Sink::Kind::file, sink));
+    hold_write(*sink, bytes, start, appends, through);
     // The supervisor may have the file open through another, ordinary descriptor.
-    if (file.flags() & O_DSYNC) hold(Output::Action::sync, outlet);
+    if (file.flags() & O_DSYNC) hold(Output::Action::sync, sink);
     note_local_copy(file.is_temporary);
     return 0;
   }));
@@ -260,11 +260,11 @@ long resize_local(int fd, const Descriptor& file, uint64_t size) {
     return result;
   }
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Outlet* outlet;
-    AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
-    Output& output = hold(Output::Action::patch, outlet);
+    Sink* sink;
+    AHEAD_PASS(find_sink(fd, file.id, Sink::Kind::file, sink));
+    Output& output = hold(Output::Action::patch, sink);
     output.patch = {.verb = Verb::resize, .offset = size};
-    job().outlets.apply(output);
+    job().sinks.apply(output);
     return 0;
   });
 }
@@ -276,9 +276,9 @@ long sync_local(int fd, const Descriptor& file) {
     return sys(SYS_fsync, fd);
   }
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Outlet* outlet;
-    AHEAD_PASS(find_outlet(fd, file.id, Outlet::Kind::file, outlet));
-    hold(Output::Action::sync, outlet);
+    Sink* sink;
+    AHEAD_PASS(find_sink(fd, file.id, Sink::Kind::file, sink));
+    hold(Output::Action::sync, sink);
     return 0;
   });
 }

@@ -48,10 +48,10 @@ long install_file(OwnedFd& fd, const struct stat& status, int flags, bool tempor
 long open_held(const Target& target, int flags) {
   const FileId id = FileId::of(target.status);
   const long theirs = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    const Outlet* outlet = job().outlets.find(id);
-    if (!outlet) return kRestart;
-    if (outlet->fd >= 0) return outlet->fd;
-    return need_progress("a new local file", job().outlets.arrivals);
+    const Sink* sink = job().sinks.find(id);
+    if (!sink) return kRestart;
+    if (sink->fd >= 0) return sink->fd;
+    return need_progress("a new local file", job().sinks.arrivals);
   });
   AHEAD_PASS(theirs);
   Path path;
@@ -66,7 +66,7 @@ long open_held(const Target& target, int flags) {
                                                                                   : kRestart;
   }
   const JobLock lock;
-  return job().outlets.find(id) ? opened.get() : kRestart;
+  return job().sinks.find(id) ? opened.get() : kRestart;
 }
 
 // Whoever claimed it may have been killed.
@@ -84,9 +84,9 @@ long change_now(std::span<Target* const> targets, const SyscallArgs& call) {
     const JobLock lock;
     for (const Target* target : targets) {
       if (is_being_changed(target->name)) return kRestart;
-      if (!target->has_plain_name() || !job().outlets.might_have_name(target->name)) continue;
+      if (!target->has_plain_name() || !job().sinks.might_have_name(target->name)) continue;
       const Folder folder(*target);
-      if (!folder.error && job().outlets.find(folder.id(), target->name)) return kRestart;
+      if (!folder.error && job().sinks.find(folder.id(), target->name)) return kRestart;
     }
     for (const Target* target : targets) names.changer_of(target->name) = program().real_pid;
   }
@@ -132,7 +132,7 @@ long confirm_name(const Target& target, const Folder& folder) REQUIRES_JOB_LOCK 
     return kRestart;
   if (a_folder_is_moving() && is_within_local(target, job().moving_folder.id))
     return need_progress("a local folder that is moving");
-  if (LocalName* name = job().outlets.find(folder.id(), target.name)) {
+  if (LocalName* name = job().sinks.find(folder.id(), target.name)) {
     if ((name->file != nullptr) != target.present) return kRestart;
     if (name->file && name->file->id != FileId::of(target.status)) return kRestart;
     return name->stamp.observe(actor()) ? 0 : need_checkpoint();
@@ -152,7 +152,7 @@ long confirm_name(const Target& target, const Folder& folder) REQUIRES_JOB_LOCK 
   const Folder folder(target);
   if (folder.error) return 0;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    LocalName* name = job().outlets.find(folder.id(), target.name);
+    LocalName* name = job().sinks.find(folder.id(), target.name);
     if (!name) return 0;
     if (!name->stamp.observe(actor())) return need_checkpoint();
     target.held = true;
@@ -200,11 +200,11 @@ long restore_name(int fd, Path& link_text) {
 }
 
 long await_held_names(FileId folder) {
-  if (!job().outlets.might_have_names_in(folder)) return 0;
+  if (!job().sinks.might_have_names_in(folder)) return 0;
   Position last;
   {
     const JobLock lock;
-    const LocalName* name = job().outlets.last_name_in(folder, [](auto&) { return true; });
+    const LocalName* name = job().sinks.last_name_in(folder, [](auto&) { return true; });
     last = name ? name->at : 0;
   }
   return last ? wait_until_committed("listing a local folder with held names", last) : 0;
@@ -255,13 +255,13 @@ long create_local_file(Target& target, int flags, mode_t mode) {
   AHEAD_PASS(sys(SYS_fstat, unnamed.get(), &target.status));
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(confirm_name(target, folder));
-    Outlet* outlet;
-    AHEAD_PASS(find_outlet(unnamed.get(), FileId::of(target.status), Outlet::Kind::file, outlet));
-    outlet->status.st_nlink = 1;
-    Output& output = hold(Output::Action::create, outlet, absolute.text());
+    Sink* sink;
+    AHEAD_PASS(find_sink(unnamed.get(), FileId::of(target.status), Sink::Kind::file, sink));
+    sink->status.st_nlink = 1;
+    Output& output = hold(Output::Action::create, sink, absolute.text());
     output.open_flags = flags;
-    outlet->created_at = output.at;
-    job().outlets.name(output, folder.id(), target.name);
+    sink->created_at = output.at;
+    job().sinks.name(output, folder.id(), target.name);
     return 0;
   }));
   AHEAD_PASS(await_verdict());
@@ -297,7 +297,7 @@ long change_local(std::span<Target* const> targets, const SyscallArgs& call, con
 
 long hold_rename(Target& from, Target& to, unsigned flags) {
   const FileId id = FileId::of(from.status);
-  if (!S_ISREG(from.status.st_mode) || !job().outlets.might_have(id) || flags & ~RENAME_NOREPLACE)
+  if (!S_ISREG(from.status.st_mode) || !job().sinks.might_have(id) || flags & ~RENAME_NOREPLACE)
     return kUseMount;
   if (to.present && (!S_ISREG(to.status.st_mode) || FileId::of(to.status) == id)) return kUseMount;
   const Folder left(from), entered(to);
@@ -313,20 +313,20 @@ long hold_rename(Target& from, Target& to, unsigned flags) {
   if (!sure_to_succeed || !paths.append(std::string_view("\0", 1)) || !paths.append(second.text()))
     return kUseMount;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Outlets& outlets = job().outlets;
+    Sinks& sinks = job().sinks;
     if (job().journal.released != from.released) return kRestart;
     AHEAD_PASS(confirm_name(from, left));
     AHEAD_PASS(confirm_name(to, entered));
-    Outlet* file = outlets.find(id);
-    if (!file || file->kind != Outlet::Kind::file) return kUseMount;
+    Sink* file = sinks.find(id);
+    if (!file || file->kind != Sink::Kind::file) return kUseMount;
     // A held name's status comes from here.
     file->status.st_mode = from.status.st_mode;
     file->status.st_nlink = from.status.st_nlink;
     file->status.st_uid = from.status.st_uid, file->status.st_gid = from.status.st_gid;
     Output& vacated = hold(Output::Action::vacate, nullptr);
-    outlets.name(vacated, left.id(), from.name);
-    if (to.present) outlets.note_removal(vacated, to.status);
-    outlets.name(hold(Output::Action::rename, file, paths.text()), entered.id(), to.name);
+    sinks.name(vacated, left.id(), from.name);
+    if (to.present) sinks.note_removal(vacated, to.status);
+    sinks.name(hold(Output::Action::rename, file, paths.text()), entered.id(), to.name);
     note_local_copy(temporary);
     return 0;
   });
@@ -346,8 +346,8 @@ long remove_local_file(Target& target) {
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(confirm_name(target, folder));
     Output& output = hold(Output::Action::remove, nullptr, absolute.text());
-    job().outlets.name(output, folder.id(), target.name);
-    job().outlets.note_removal(output, target.status);
+    job().sinks.name(output, folder.id(), target.name);
+    job().sinks.note_removal(output, target.status);
     return 0;
   });
 }

@@ -26,7 +26,7 @@ Ino start_of(int base, std::string_view& path) {
 // Where the name leads, if that could be guessed.
 std::optional<Ino> guess_name(Ino folder, std::string_view name, Position after) {
   const Key key = key_of(folder, name);
-  if (job().hot.has(key) || job().overlay.might_have_name(key)) return std::nullopt;
+  if (job().contended.has(key) || job().overlay.might_have_name(key)) return std::nullopt;
   const std::optional<Ino> found = program().cache.find_name(folder, name);
   if (!found) return std::nullopt;
   const Guess guess{Aspect::name, folder, name, static_cast<uint64_t>(*found)};
@@ -55,7 +55,7 @@ Ino walk_folders(Ino folder, std::string_view path, Position after) {
 bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   const LockFreeSection section;
   const Program& mine = program();
-  if (mine.forbids_lock_free_stats || mine.pinned.ino != Ino::none || actor().wary_for > 0)
+  if (mine.forbids_lock_free_stats || mine.pinned.ino != Ino::none || actor().back_off_for > 0)
     return false;
   if (mine.had_shared_memory) return false;  // see dispatch()
   const Position after = job().journal.published();
@@ -69,7 +69,7 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   if (*found == Ino::none) return true;
 
   const Key attributes = key_of(*found, Aspect::attributes);
-  if (job().hot.has(attributes) || job().overlay.might_have(*found) ||
+  if (job().contended.has(attributes) || job().overlay.might_have(*found) ||
       job().overlay.is_mapped(*found) || !mine.cache.find_inode(*found, inode) ||
       (follows && inode.is_symlink()))
     return false;

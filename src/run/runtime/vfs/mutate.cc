@@ -13,24 +13,25 @@ class GuessingView final : public View {
   explicit GuessingView(bool insist) : insist_(insist) {}
 
   int get(Ino ino, Aspect relied_on, Inode& inode) override REQUIRES_JOB_LOCK {
-    return -(is_hot(key_of(ino, relied_on)) ? kUseMount : know_locked(ino, relied_on, inode));
+    return -(is_contended(key_of(ino, relied_on)) ? kUseMount : know_locked(ino, relied_on, inode));
   }
   int find(Ino folder, std::string_view name, Ino& found) override REQUIRES_JOB_LOCK {
-    return -(is_hot(key_of(folder, name)) ? kUseMount
-                                          : know_name_locked(folder, name, name, found));
+    return -(is_contended(key_of(folder, name)) ? kUseMount
+                                                : know_name_locked(folder, name, name, found));
   }
   int parent_of(Ino folder, Ino& parent) override REQUIRES_JOB_LOCK {
     return find(folder, "..", parent);
   }
 
  private:
-  bool is_hot(Key key) const { return !insist_ && must_ask(key); }
+  bool is_contended(Key key) const { return !insist_ && must_ask(key); }
 
   bool insist_;
 };
 
 // A write guesses nothing, since open() has checked the right to make it. So a writer needs no new
-// checkpoint at every cut, and a write that the server refuses all the same ends the job.
+// checkpoint at every batch boundary, and a write that the server refuses all the same ends the
+// job.
 class TrustingView final : public View {
  public:
   int get(Ino ino, Aspect, Inode& inode) override REQUIRES_JOB_LOCK {
@@ -90,7 +91,7 @@ long mutate(Mutation& mutation, bool insist) {
     // fail.
     TrustingView trusting;
     const bool just_asked = insist && mutation.verb == Verb::resize &&
-                            job().hot.has(key_of(mutation.ino, Aspect::access));
+                            job().contended.has(key_of(mutation.ino, Aspect::access));
     AHEAD_PASS(-plan(just_asked ? static_cast<View&>(trusting) : view, job().settings.user,
                      mutation, planned));
     if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;

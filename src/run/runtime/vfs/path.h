@@ -32,7 +32,7 @@ struct Target {
   struct stat status;
   bool held = false;                           // its creation or removal has not happened yet
   Position released = job().journal.released;  // before we looked
-  uint64_t files_dropped = job().outlets.files_dropped;  // before we looked
+  uint64_t files_dropped = job().sinks.files_dropped;  // before we looked
   uint64_t name_changes = job().local_names.changes;
   uint64_t folders_generation = job().plain_folders_generation;
   bool kernel_follows = false;  // it is in /proc, whose links are not text

@@ -90,7 +90,7 @@ long Walk::in_share() {
   target_.name = {};
   const std::string_view last = plain_last_name(rest_);
   FolderMemo memo(folder_, rest_.substr(0, rest_.size() - last.size()));
-  const bool guesses_all = job().hot.empty() && actor().wary_for == 0;
+  const bool guesses_all = job().contended.empty() && actor().back_off_for == 0;
   const Ino recalled = last.empty() ? Ino::none : memo.recall();
   if (recalled == Ino::none) {
     AHEAD_PASS(arrive_at(folder_));

@@ -91,11 +91,11 @@ long Walk::examine_held_folders(std::string_view folder) {
   if (job().journal.last_local <= target_.released) return 0;
   const std::string_view last = target_.name;
   while (!(target_.name = next_name(folder)).empty()) {
-    if (job().outlets.might_have_name(target_.name)) AHEAD_PASS(find_held_name(target_));
+    if (job().sinks.might_have_name(target_.name)) AHEAD_PASS(find_held_name(target_));
     if (target_.held) return target_.present ? -ENOTDIR : -ENOENT;
   }
   target_.name = last;
-  return job().outlets.files_dropped == target_.files_dropped ? 0 : kRestart;
+  return job().sinks.files_dropped == target_.files_dropped ? 0 : kRestart;
 }
 
 long Walk::examine(std::string_view folder) {
@@ -103,7 +103,7 @@ long Walk::examine(std::string_view folder) {
   target_.path = rest_.data();
   target_.held = false;
   target_.released = job().journal.released;
-  if (job().outlets.might_have_name(target_.name)) AHEAD_PASS(find_held_name(target_));
+  if (job().sinks.might_have_name(target_.name)) AHEAD_PASS(find_held_name(target_));
   if (target_.held) return 0;
   const long result =
       sys(SYS_newfstatat, base_, rest_.data(), &target_.status, AT_SYMLINK_NOFOLLOW);

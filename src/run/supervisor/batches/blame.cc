@@ -13,10 +13,10 @@ constexpr size_t kMostCauses = 8;
 // Puts a path together from the names that the job has looked up lately.
 class Namer {
  public:
-  explicit Namer(const std::vector<Claim>& open) {
-    for (const Claim& claim : open) {
-      if (!claim.guess || claim.guess->aspect != Aspect::name) continue;
-      const Guess guess = claim.guess->guess();
+  explicit Namer(const std::vector<JournalStep>& open) {
+    for (const JournalStep& step : open) {
+      if (!step.guess || step.guess->aspect != Aspect::name) continue;
+      const Guess guess = step.guess->guess();
       if (guess.name != "..") names_.emplace(Ino{guess.value}, guess);
     }
   }
@@ -37,8 +37,8 @@ class Namer {
 };
 
 // With no wrong guess before it, the server's refusal is the true result of the call.
-void blame_refusal(const Claim& step, std::span<const Claim> earlier, int error, const Namer& namer,
-                   Blame& blame) {
+void blame_refusal(const JournalStep& step, std::span<const JournalStep> earlier, int error,
+                   const Namer& namer, Blame& blame) {
   const std::string reason = std::strerror(error);
   if (!step.change) abandon_job("the server refuses this job's work: " + reason);
   const Mutation& mutation = step.change->mutation;
@@ -55,7 +55,7 @@ void blame_refusal(const Claim& step, std::span<const Claim> earlier, int error,
       {file, mutation.verb == Verb::lock ? "was locked" : "was refused: " + reason});
   if (mutation.verb == Verb::lock) blame.stale_facts.push_back(key_of_locks(mutation.ino));
   // The lock in its way may be one of this batch, which can still be undone.
-  const auto locks_it = [&](const Claim& other) {
+  const auto locks_it = [&](const JournalStep& other) {
     return other.change && other.change->mutation.verb == Verb::lock &&
            other.change->mutation.ino == mutation.ino;
   };
@@ -64,8 +64,8 @@ void blame_refusal(const Claim& step, std::span<const Claim> earlier, int error,
 
 }  // namespace
 
-Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
-                 const BufferedGuess* spoiled, const std::vector<Claim>& open) {
+Blame find_blame(const Verdict& verdict, const std::vector<JournalStep>& steps,
+                 const BufferedGuess* spoiled, const std::vector<JournalStep>& open) {
   const Namer namer(open);
   Blame blame;
   std::unordered_multimap<Key, const BufferedGuess*> stale;
@@ -73,7 +73,7 @@ Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
   for (const Conflict& conflict : verdict.conflicts) {
     if (conflict.step >= steps.size())
       abandon_job("the server objects to a step that was not sent");
-    const Claim& step = steps[conflict.step];
+    const JournalStep& step = steps[conflict.step];
     if (conflict.error != 0 || !step.guess) {
       if (verdict.conflicts.size() == 1)
         blame_refusal(step, std::span(steps).first(conflict.step), conflict.error ?: EIO, namer,
@@ -95,18 +95,18 @@ Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
                                      : Account::Cause{file, "was changed", conflict.changed_by};
     if (std::ranges::count(blame.causes, cause) == 0) blame.causes.push_back(cause);
   }
-  for (const Claim& claim : open) {
-    if (!claim.guess) continue;
-    const auto [first, last] = stale.equal_range(key_of(claim.guess->guess()));
+  for (const JournalStep& step : open) {
+    if (!step.guess) continue;
+    const auto [first, last] = stale.equal_range(key_of(step.guess->guess()));
     // A version that was counted on from a wrong one is wrong too.
     const auto shares_error = [&](const auto& known) {
       const BufferedGuess& wrong = *known.second;
       const bool counted_on =
-          wrong.aspect != Aspect::name && wrong.from_overlay && claim.guess->from_overlay;
-      return claim.guess->value == wrong.value || (counted_on && claim.guess->value > wrong.value);
+          wrong.aspect != Aspect::name && wrong.from_overlay && step.guess->from_overlay;
+      return step.guess->value == wrong.value || (counted_on && step.guess->value > wrong.value);
     };
-    if (std::any_of(first, last, shares_error) && claim.at >= steps.front().at)
-      blame.wrong.push_back(claim);
+    if (std::any_of(first, last, shares_error) && step.at >= steps.front().at)
+      blame.wrong.push_back(step);
   }
   return blame;
 }

@@ -1,4 +1,4 @@
-// Reads a failed verdict: which claims were wrong, and why.
+// Reads a failed verdict: which steps were wrong, and why.
 #pragma once
 
 #include "run/supervisor/account.h"
@@ -8,14 +8,15 @@
 namespace ahead::run {
 
 struct Blame {
-  std::vector<Claim> wrong;
+  std::vector<JournalStep> wrong;
   std::vector<Key> stale_facts;
   std::vector<Account::Cause> causes;
 };
 
-// `steps` are the failed batch's, and `open` every claim that is unconfirmed. All guesses of a
+// `steps` are the failed batch's, and `open` every step that is unconfirmed. All guesses of a
 // stale value fail at once, rather than one round trip after another.
-Blame find_blame(const Verdict& verdict, const std::vector<Claim>& steps,
-                 const BufferedGuess* spoiled, const std::vector<Claim>& open) REQUIRES_JOB_LOCK;
+Blame find_blame(const Verdict& verdict, const std::vector<JournalStep>& steps,
+                 const BufferedGuess* spoiled,
+                 const std::vector<JournalStep>& open) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -42,43 +42,44 @@ Mutation hollow(Mutation mutation) {
 
 }  // namespace
 
-std::vector<Claim> claims_in(const Stretch& stretch) {
-  std::vector<Claim> claims;
-  for_each_record(*stretch.after, *stretch.cut, [&](Record& record) {
+std::vector<JournalStep> steps_in(const BatchRange& range) {
+  std::vector<JournalStep> all_steps;
+  for_each_record(*range.after, *range.boundary, [&](Record& record) {
     if (auto* change = record.as<Change>())
-      claims.push_back({record.at, record.process, nullptr, change});
+      all_steps.push_back({record.at, record.process, nullptr, change});
     if (auto* guesses = record.as<Guesses>()) {
       guesses->for_each([&](BufferedGuess& guess) {
-        if (!guess.undone()) claims.push_back({guess.after, record.process, &guess});
+        if (!guess.undone()) all_steps.push_back({guess.after, record.process, &guess});
       });
     }
   });
   // A guess is always filed later than the change that it was made after, so ties keep their order.
-  if (!std::ranges::is_sorted(claims, {}, &Claim::at))
-    std::ranges::stable_sort(claims, {}, &Claim::at);
-  return claims;
+  if (!std::ranges::is_sorted(all_steps, {}, &JournalStep::at))
+    std::ranges::stable_sort(all_steps, {}, &JournalStep::at);
+  return all_steps;
 }
 
-std::vector<Claim> steps_of(std::vector<Claim> claims, const BufferedGuess* spoiled) {
-  Seen seen(claims.size());
-  std::erase_if(claims, [&](const Claim& claim) {
-    if (!claim.guess || claim.guess == spoiled) return false;
+std::vector<JournalStep> without_repeats(std::vector<JournalStep> all_steps,
+                                         const BufferedGuess* spoiled) {
+  Seen seen(all_steps.size());
+  std::erase_if(all_steps, [&](const JournalStep& step) {
+    if (!step.guess || step.guess == spoiled) return false;
     // The same version before a change and after it is two guesses, of which one is wrong.
-    BufferedGuess& guess = *claim.guess;
+    BufferedGuess& guess = *step.guess;
     return !seen.add(mix(mix(key_of(guess.guess()), guess.value), guess.from_overlay));
   });
-  return claims;
+  return all_steps;
 }
 
-std::string encode_steps(const std::vector<Claim>& steps, const BufferedGuess* spoiled,
+std::string encode_steps(const std::vector<JournalStep>& steps, const BufferedGuess* spoiled,
                          const std::unordered_set<Ino>& dead) {
   constexpr size_t kUsualStepBytes = 32;
   size_t bytes = 0;
-  for (const Claim& step : steps)
+  for (const JournalStep& step : steps)
     bytes += kUsualStepBytes + (step.change ? step.change->mutation.data.size() : 0);
   StepWriter writer;
   writer.reserve(bytes);
-  for (const Claim& step : steps) {
+  for (const JournalStep& step : steps) {
     if (step.change) {
       const Mutation& mutation = step.change->mutation;
       writer.add(dead.contains(mutation.ino) ? hollow(mutation) : mutation);

@@ -8,17 +8,17 @@
 
 namespace ahead::run {
 
-void Pipeline::collect(Position cut) {
-  for (Record* record = last_cut_; record->at < cut;) {
+void Pipeline::collect(Position boundary) {
+  for (Record* record = last_boundary_; record->at < boundary;) {
     record = record->next;
     parts_.account.processes += record->kind == Record::Kind::birth;
-    if (record->as<Cut>())
-      pending_.push_back({.stretch = {std::exchange(last_cut_, record), record}});
+    if (record->as<Boundary>())
+      pending_.push_back({.range = {std::exchange(last_boundary_, record), record}});
   }
 }
 
-void Pipeline::admit(Position cut) {
-  collect(cut);
+void Pipeline::admit(Position boundary) {
+  collect(boundary);
   send_ready();
 }
 
@@ -30,7 +30,7 @@ void Pipeline::advance() {
 void Pipeline::send_ready() {
   for (; sent_ < pending_.size(); sent_++) {
     Pending& batch = pending_[sent_];
-    if (!batch.gate) batch.gate = gate_of(batch.stretch, parts_.cache);
+    if (!batch.gate) batch.gate = gate_of(batch.range, parts_.cache);
     if (batch.gate->released > job().journal.released) return;
     if (batch.gate->delivered > job().journal.lost_after())
       abandon_job("the output's reader has gone, so files that it may have copied are being kept");
@@ -38,14 +38,14 @@ void Pipeline::send_ready() {
   }
 }
 
-const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<Claim>& claims) {
+const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<JournalStep>& all_steps) {
   if (parts_.chaos == 0) return nullptr;
   std::unordered_set<const Process*> guessers;
   std::vector<const BufferedGuess*> guesses;
-  for (const Claim& claim : claims) {
-    if (claim.guess) {
-      guessers.insert(claim.process);
-      guesses.push_back(claim.guess);
+  for (const JournalStep& step : all_steps) {
+    if (step.guess) {
+      guessers.insert(step.process);
+      guesses.push_back(step.guess);
     }
   }
   const double all_right = std::pow(1 - parts_.chaos, guessers.size());
@@ -54,15 +54,15 @@ const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<Claim>& claims)
 }
 
 void Pipeline::send(Pending& batch) {
-  std::vector<Claim> claims = claims_in(batch.stretch);
-  if (batch.guesses == 0) parts_.account.guesses += claims.size();
-  batch.guesses = claims.size();
-  batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(claims) : nullptr;
-  batch.passed = claims.empty();
+  std::vector<JournalStep> all_steps = steps_in(batch.range);
+  if (batch.guesses == 0) parts_.account.guesses += all_steps.size();
+  batch.guesses = all_steps.size();
+  batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(all_steps) : nullptr;
+  batch.passed = all_steps.empty();
   batch.id = batch.passed ? 0 : ++last_id_;
   if (batch.passed) return;
-  const std::unordered_set<Ino> dead = dead_temporaries(batch.stretch, claims);
-  const std::vector<Claim> steps = steps_of(std::move(claims), batch.spoiled);
+  const std::unordered_set<Ino> dead = dead_temporaries(batch.range, all_steps);
+  const std::vector<JournalStep> steps = without_repeats(std::move(all_steps), batch.spoiled);
   Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id),
                 encode_steps(steps, batch.spoiled, dead)};
   batch.flight = {.sent = read_clock(), .steps = steps.size(), .bytes = message.steps.size()};
@@ -87,7 +87,7 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   fail(pending_.front(), verdict, round_trip);
   unanswered_id_ = sent_ = 0;
   for (Pending& survivor : pending_)
-    survivor = {.stretch = survivor.stretch, .may_be_spoiled = false, .guesses = survivor.guesses};
+    survivor = {.range = survivor.range, .may_be_spoiled = false, .guesses = survivor.guesses};
   send_ready();
 }
 
@@ -100,7 +100,7 @@ void Pipeline::confirm(const Pending& batch) {
   std::vector<Record*> settled;
   size_t appends = 0;
   bool awaits_clones = false;
-  for_each_record(*batch.stretch.after, *batch.stretch.cut, [&](Record& record) {
+  for_each_record(*batch.range.after, *batch.range.boundary, [&](Record& record) {
     if (auto* change = record.as<Change>(); change && change->mutation.is_append()) {
       const std::vector<uint64_t>& ends = batch.verdict.append_ends;
       change->append_end = appends < ends.size() ? ends[appends++] : Description::kEndLost;
@@ -116,25 +116,26 @@ void Pipeline::confirm(const Pending& batch) {
       if (auto* read = record->as<PipeRead>()) read->pipe->retire_read(read->reached);
     }
     for (const Inode& inode : batch.verdict.inodes) job().overlay.confirm(inode);
-    job().journal.confirmed = batch.stretch.cut->at;
+    job().journal.confirmed = batch.range.boundary->at;
     job().journal.progress.notify();
     parts_.checkpoints.collect(read_clock());
     lingering = parts_.checkpoints.take_lingering(awaits_clones);
   }
-  parts_.releaser.release(batch.stretch, std::move(lingering));
+  parts_.releaser.release(batch.range, std::move(lingering));
 }
 
 void Pipeline::fail(const Pending& batch, const Verdict& verdict, Time round_trip) {
   const Time start = read_clock();
-  const std::vector<Claim> steps = steps_of(claims_in(batch.stretch), batch.spoiled);
+  const std::vector<JournalStep> steps = without_repeats(steps_in(batch.range), batch.spoiled);
   const JobLock lock;
-  collect(job().journal.cut().at);
-  const Stretch unconfirmed{batch.stretch.after, last_cut_};
-  Blame blame = find_blame(verdict, steps, batch.spoiled, claims_in(unconfirmed));
-  for (const Key fact : blame.stale_facts) heat_.note_failure(fact, start, round_trip);
-  for (const Claim& claim : blame.wrong) {
-    if (!blame.stale_facts.empty() && claim.guess && claim.process->setbacks >= kSetbacksUntilWary)
-      claim.process->wary_for = kWaryFacts;
+  collect(job().journal.close_batch().at);
+  const BatchRange unconfirmed{batch.range.after, last_boundary_};
+  Blame blame = find_blame(verdict, steps, batch.spoiled, steps_in(unconfirmed));
+  for (const Key fact : blame.stale_facts) contention_.note_failure(fact, start, round_trip);
+  for (const JournalStep& step : blame.wrong) {
+    if (!blame.stale_facts.empty() && step.guess &&
+        step.process->rollback_count >= kRollbacksUntilBackOff)
+      step.process->back_off_for = kBackOffFacts;
   }
   parts_.account.wrong_guesses += blame.wrong.size();
   const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints);

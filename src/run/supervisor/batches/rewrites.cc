@@ -18,10 +18,10 @@ bool changes_nothing(Ino ino, const Rewrite& rewrite, const CacheView& cache) {
          inode.size == rewrite.bytes.size() && read_cached(cache, inode.content) == rewrite.bytes;
 }
 
-bool rewrites_change_nothing(const Stretch& stretch, const CacheView& cache) {
+bool rewrites_change_nothing(const BatchRange& range, const CacheView& cache) {
   std::unordered_map<Ino, Rewrite> rewrites;
   bool are_plain = true;
-  for_each_record(*stretch.after, *stretch.cut, [&](Record& record) {
+  for_each_record(*range.after, *range.boundary, [&](Record& record) {
     const Change* change = record.as<Change>();
     if (!change || !change->mutation.changes_bytes()) return;
     const Mutation& mutation = change->mutation;
@@ -41,11 +41,11 @@ bool rewrites_change_nothing(const Stretch& stretch, const CacheView& cache) {
 
 }  // namespace
 
-Gate gate_of(const Stretch& stretch, const CacheView& cache) {
-  const Cut& cut = *stretch.cut->as<Cut>();
-  Gate gate = cut.gates.firm;
-  if (cut.gates.unless_rewritten.released && !rewrites_change_nothing(stretch, cache))
-    gate.raise(cut.gates.unless_rewritten);
+Gate gate_of(const BatchRange& range, const CacheView& cache) {
+  const Boundary& boundary = *range.boundary->as<Boundary>();
+  Gate gate = boundary.gates.firm;
+  if (boundary.gates.unless_rewritten.released && !rewrites_change_nothing(range, cache))
+    gate.raise(boundary.gates.unless_rewritten);
   return gate;
 }
 

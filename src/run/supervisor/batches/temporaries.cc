@@ -7,16 +7,16 @@
 namespace ahead::run {
 namespace {
 
-std::unordered_set<Ino> made_and_removed(const std::vector<Claim>& claims) {
+std::unordered_set<Ino> made_and_removed(const std::vector<JournalStep>& all_steps) {
   std::unordered_map<Ino, int> links;
-  for (const Claim& claim : claims) {
-    if (!claim.change) continue;
-    const Mutation& mutation = claim.change->mutation;
+  for (const JournalStep& step : all_steps) {
+    if (!step.change) continue;
+    const Mutation& mutation = step.change->mutation;
     if (mutation.verb == Verb::create) {
       if (S_ISREG(mutation.mode)) links[mutation.ino] = !mutation.name.empty();
       continue;
     }
-    const Plan& plan = claim.change->plan;
+    const Plan& plan = step.change->plan;
     for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
       if (const auto made = links.find(touch.ino); made != links.end()) made->second += touch.links;
     }
@@ -28,11 +28,11 @@ std::unordered_set<Ino> made_and_removed(const std::vector<Claim>& claims) {
   return files;
 }
 
-// Those that have ended, as have all that they begot in the stretch.
-std::unordered_set<const Process*> exited_subtrees(const Stretch& stretch) {
+// Those that have ended, as have all that they begot in the range.
+std::unordered_set<const Process*> exited_subtrees(const BatchRange& range) {
   std::unordered_set<const Process*> exited;
   std::vector<const Birth*> births;
-  for_each_record(*stretch.after, *stretch.cut, [&](Record& record) {
+  for_each_record(*range.after, *range.boundary, [&](Record& record) {
     if (record.as<Exit>()) exited.insert(record.process);
     if (const Birth* birth = record.as<Birth>()) births.push_back(birth);
   });
@@ -44,18 +44,19 @@ std::unordered_set<const Process*> exited_subtrees(const Stretch& stretch) {
 
 }  // namespace
 
-std::unordered_set<Ino> dead_temporaries(const Stretch& stretch, const std::vector<Claim>& claims) {
-  // A vfork child's claims pass for its parent's, and its birth would not be in the stretch.
-  if (stretch.after->as<Cut>()->mid_spawn) return {};
-  std::unordered_set<Ino> files = made_and_removed(claims);
+std::unordered_set<Ino> dead_temporaries(const BatchRange& range,
+                                         const std::vector<JournalStep>& all_steps) {
+  // A vfork child's steps pass for its parent's, and its birth would not be in the range.
+  if (range.after->as<Boundary>()->mid_spawn) return {};
+  std::unordered_set<Ino> files = made_and_removed(all_steps);
   if (files.empty()) return files;
-  const std::unordered_set<const Process*> exited = exited_subtrees(stretch);
-  for (const Claim& claim : claims) {
-    if (exited.contains(claim.process)) continue;
-    if (claim.change) {
-      files.erase(claim.change->mutation.ino);
+  const std::unordered_set<const Process*> exited = exited_subtrees(range);
+  for (const JournalStep& step : all_steps) {
+    if (exited.contains(step.process)) continue;
+    if (step.change) {
+      files.erase(step.change->mutation.ino);
     } else {
-      const Guess guess = claim.guess->guess();
+      const Guess guess = step.guess->guess();
       files.erase(guess.aspect == Aspect::name ? Ino{guess.value} : guess.ino);
     }
   }

@@ -6,9 +6,10 @@
 
 namespace ahead::run {
 
-// The files whose bytes nobody can ever read again, and which so need not be sent: the stretch
+// The files whose bytes nobody can ever read again, and which so need not be sent: the range
 // makes them and removes them, and sees the end of every process that could have them open.
-// `claims` are all of the stretch's.
-std::unordered_set<Ino> dead_temporaries(const Stretch& stretch, const std::vector<Claim>& claims);
+// `all_steps` are the range's.
+std::unordered_set<Ino> dead_temporaries(const BatchRange& range,
+                                         const std::vector<JournalStep>& all_steps);
 
 }  // namespace ahead::run

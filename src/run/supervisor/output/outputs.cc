@@ -15,9 +15,9 @@ using Action = Output::Action;
 
 std::string path_of(int fd) { return "/proc/self/fd/" + std::to_string(fd); }
 
-Error failure(const Outlet& outlet, Error cause) {
+Error failure(const Sink& sink, Error cause) {
   char path[kMaxPath];
-  const ssize_t length = ::readlink(path_of(outlet.fd).c_str(), path, sizeof path);
+  const ssize_t length = ::readlink(path_of(sink.fd).c_str(), path, sizeof path);
   return {cause.code, "cannot write held output to " +
                           std::string(path, std::max<ssize_t>(length, 0)) + ": " +
                           std::strerror(cause.code)};
@@ -64,7 +64,7 @@ Status rename(const char* from) {
 }
 
 Status create(Output& output) {
-  Outlet& file = *output.outlet;
+  Sink& file = *output.sink;
   if (::linkat(AT_FDCWD, path_of(file.fd).c_str(), AT_FDCWD, output.data(), AT_SYMLINK_FOLLOW) == 0)
     return {};
   if (errno != EEXIST) return system_error(std::string("cannot create ") + output.data());
@@ -77,13 +77,13 @@ Status create(Output& output) {
 class Carrier {
  public:
   Status add(Output& output) {
-    Outlet* outlet = output.outlet;
+    Sink* sink = output.sink;
     // Sockets keep the boundaries of their writes.
-    if (outlet != stream_ || text_.size() > kMiB || (outlet && S_ISSOCK(outlet->status.st_mode)))
+    if (sink != stream_ || text_.size() > kMiB || (sink && S_ISSOCK(sink->status.st_mode)))
       AHEAD_TRY(flush());
     if (output.action == Action::append_from_now) {
       AHEAD_TRY(flush());
-      ::fcntl(outlet->fd, F_SETFL, ::fcntl(outlet->fd, F_GETFL) | O_APPEND);
+      ::fcntl(sink->fd, F_SETFL, ::fcntl(sink->fd, F_GETFL) | O_APPEND);
       return {};
     }
     if (output.action == Action::create) return create(output);
@@ -94,20 +94,20 @@ class Carrier {
                  ? Status()
                  : system_error(std::string("cannot remove ") + output.data());
     }
-    if (outlet->kind == Outlet::Kind::stream) {
-      if (!std::exchange(stream_, outlet)) text_at_ = output.at;
+    if (sink->kind == Sink::Kind::stream) {
+      if (!std::exchange(stream_, sink)) text_at_ = output.at;
       text_.append(output.patch.data, output.patch.length);
       return {};
     }
     // A writer has got a borrowed file without these stores, which could now only damage it.
-    if (outlet->loan && has_lost_lease(outlet->fd)) return failure(*outlet, Error{ETIMEDOUT});
-    for (const int fd : {outlet->fd, outlet->diverted_to}) {
+    if (sink->loan && has_lost_lease(sink->fd)) return failure(*sink, Error{ETIMEDOUT});
+    for (const int fd : {sink->fd, sink->diverted_to}) {
       if (fd < 0) continue;
       const Status done = change_file(fd, output);
-      if (!done) return failure(*outlet, done.error());
+      if (!done) return failure(*sink, done.error());
     }
-    if (output.action == Action::patch) times_[outlet->fd] = output.time;
-    if (output.action == Action::set_attributes && output.change().mtime) times_.erase(outlet->fd);
+    if (output.action == Action::patch) times_[sink->fd] = output.time;
+    if (output.action == Action::set_attributes && output.change().mtime) times_.erase(sink->fd);
     return {};
   }
 
@@ -122,18 +122,18 @@ class Carrier {
 
  private:
   Status flush() {
-    Outlet* stream = std::exchange(stream_, nullptr);
+    Sink* stream = std::exchange(stream_, nullptr);
     const Status written = stream ? write_all(stream->fd, std::exchange(text_, {})) : Status();
     if (written) return {};
     // A reader that goes away loses what was on its way, and the next write finds out.
     if (S_ISREG(stream->status.st_mode)) return failure(*stream, written.error());
     const JobLock lock;
-    job().outlets.set_broken(stream->id);
+    job().sinks.set_broken(stream->id);
     if (stream->is_inherited && !S_ISCHR(stream->status.st_mode)) job().journal.note_lost(text_at_);
     return {};
   }
 
-  Outlet* stream_ = nullptr;
+  Sink* stream_ = nullptr;
   std::string text_;
   Position text_at_ = 0;
   std::map<int, Time> times_;

@@ -5,28 +5,28 @@
 
 namespace ahead::run {
 
-void Releaser::release(Stretch stretch, std::vector<pid_t> lingering) {
-  worker_.post([this, stretch, lingering = std::move(lingering)] {
+void Releaser::release(BatchRange range, std::vector<pid_t> lingering) {
+  worker_.post([this, range, lingering = std::move(lingering)] {
     for (const pid_t pid : lingering) await_death(pid);
-    let_out(stretch);
-    retire(stretch);
+    let_out(range);
+    retire(range);
   });
 }
 
-void Releaser::let_out(const Stretch& stretch) {
+void Releaser::let_out(const BatchRange& range) {
   std::vector<Output*> outputs;
-  for_each_record(*stretch.after, *stretch.cut, [&](Record& record) {
+  for_each_record(*range.after, *range.boundary, [&](Record& record) {
     if (auto* output = record.as<Output>()) outputs.push_back(output);
   });
   if (const Status written = carry_out(outputs); !written) abandon_job(written.error().message);
 }
 
-void Releaser::retire(const Stretch& stretch) {
+void Releaser::retire(const BatchRange& range) {
   std::vector<Output*> outputs;
   std::vector<Writing*> appends;
   std::vector<Process*> exited;
   std::optional<int> status;
-  for (Record* record = stretch.after; record != stretch.cut;) {
+  for (Record* record = range.after; record != range.boundary;) {
     record = record->next;
     if (auto* birth = record->as<Birth>(); birth && birth->undone) ended_.push_back(birth->child);
     if (record->undone) continue;
@@ -43,15 +43,15 @@ void Releaser::retire(const Stretch& stretch) {
   bool all_ended;
   {
     const JobLock lock;
-    for (Output* output : outputs) job().outlets.retire(*output);
+    for (Output* output : outputs) job().sinks.retire(*output);
     for (Writing* append : appends) append->description->appended.end = append->append_end;
-    job().outlets.sweep(stretch.cut->at, [&](const Outlet& outlet) {
-      closing.emplace_back(outlet.fd);
+    job().sinks.sweep(range.boundary->at, [&](const Sink& sink) {
+      closing.emplace_back(sink.fd);
       // Its peer must see it closed by the time that this counts as released.
-      if (S_ISSOCK(outlet.status.st_mode) || S_ISFIFO(outlet.status.st_mode)) closing.pop_back();
+      if (S_ISSOCK(sink.status.st_mode) || S_ISFIFO(sink.status.st_mode)) closing.pop_back();
     });
     for (Process* process : exited) job().processes.leave_orphans(*process);
-    job().journal.release_through(*stretch.cut);
+    job().journal.release_through(*range.boundary);
     sweep_descriptions();
     if (status) job().first_process = nullptr;
     // Forgetting a parent frees its zombies, which ended before it.

@@ -23,11 +23,11 @@ class Releaser {
   explicit Releaser(Events events) : events_(std::move(events)) {}
 
   // `lingering` are killed checkpoints that must be gone first.
-  void release(Stretch stretch, std::vector<pid_t> lingering);
+  void release(BatchRange range, std::vector<pid_t> lingering);
 
  private:
-  void let_out(const Stretch& stretch);
-  void retire(const Stretch& stretch);
+  void let_out(const BatchRange& range);
+  void retire(const BatchRange& range);
 
   Events events_;
   std::vector<Process*> ended_;

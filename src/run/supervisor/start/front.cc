@@ -134,7 +134,7 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   ::sigprocmask(SIG_BLOCK, &all, nullptr);
   ::prctl(PR_SET_NAME, "ahead-job");
   // Or each batch would be put together in fresh pages.
-  const int spare = static_cast<int>(std::min(8 * kMaxUncutBytes, options.max_undo / 16));
+  const int spare = static_cast<int>(std::min(8 * kMaxOpenBytes, options.max_undo / 16));
   ::mallopt(M_MMAP_THRESHOLD, spare / 4);
   ::mallopt(M_TRIM_THRESHOLD, spare);
   std::vector<int> keep = logs.descriptors();

@@ -125,9 +125,9 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   AHEAD_TRY(hide(open_file(client.welcome.index_path, O_RDONLY), kIndexFd));
   AHEAD_TRY(hide(open_file(sibling_program("ahead-runtime"), O_PATH), kRuntimeFd));
 
-  auto notes = open_socket(kNotesFd), outlets = open_socket(kOutletsFd);
+  auto notes = open_socket(kNotesFd), sinks = open_socket(kSinksFd);
   AHEAD_TRY(notes);
-  AHEAD_TRY(outlets);
+  AHEAD_TRY(sinks);
   // A socket's path, so that whoever opens a placeholder through /proc gets an error. The segments'
   // numbers too are taken from the start, so that the program never gets them.
   const std::string unopenable = "/proc/self/fd/" + std::to_string(kNotesFd);
@@ -140,7 +140,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   // The new process needs the lock first thing, and so finds itself named.
   const JobLock lock;
   if (client.welcome.space) note_space(*client.welcome.space);
-  Record& first_cut = job().journal.cut();
+  Record& first_boundary = job().journal.close_batch();
   Process& first = *(job().first_process = &job().processes.create_first());
   first.group = ::getpgrp();
   const pid_t pid = ::fork();
@@ -150,11 +150,11 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   job().processes.name(first);
 
   std::set<int> kept(keep.begin(), keep.end());
-  kept.insert({STDERR_FILENO, kNotesFd, kIndexFd, notes->get(), outlets->get()});
+  kept.insert({STDERR_FILENO, kNotesFd, kIndexFd, notes->get(), sinks->get()});
   close_all_but(std::move(kept));
   ::setpgid(0, 0);
   if (::chdir("/") < 0) return system_error("/");
-  return Launched{&first_cut, *cache, std::move(*notes), std::move(*outlets)};
+  return Launched{&first_boundary, *cache, std::move(*notes), std::move(*sinks)};
 }
 
 void execute(std::vector<std::string> command) {

@@ -9,10 +9,10 @@
 namespace ahead::run {
 
 struct Launched {
-  Record* first_cut;
+  Record* first_boundary;
   CacheView cache;
   Fd notes;
-  Fd outlets;
+  Fd sinks;
 };
 
 // Sets up the job's memory, and starts its first process with the caller's descriptors and this

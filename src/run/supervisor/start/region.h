@@ -38,7 +38,8 @@ std::optional<std::string> read_cached(const CacheView& cache, const Hash& chunk
 // Tells the user something, ahead of any held output.
 void tell_user(const std::string& line);
 
-// Calls `visit` with each record after the cut `after`, up to and including `last`, that stands.
+// Calls `visit` with each record after the boundary `after`, up to and including `last`, that
+// stands.
 void for_each_record(Record& after, const Record& last, auto visit) {
   for (Record* record = &after; record != &last;) {
     record = record->next;

@@ -26,13 +26,13 @@ void Checkpoints::collect(Time now) {
     if (&checkpoint == process.checkpoint) {
       if (process.guessing) continue;
       // One that keeps going back keeps its progress in ever smaller steps.
-      if (now - checkpoint.noticed >= service >> 4 * process.setbacks ||
+      if (now - checkpoint.noticed >= service >> 4 * process.rollback_count ||
           process.state != Process::State::running)
         process.expire_checkpoint();
       if (process.may_guess() || process.may_hear_from()) continue;
     }
     if (checkpoint.last_dependency > job().journal.confirmed) continue;
-    if (process.setbacks > 0) process.setbacks--;
+    if (process.rollback_count > 0) process.rollback_count--;
     discard(checkpoint);
   }
   if (std::exchange(job().has_idle_zygotes, false)) end_idle_zygotes();

@@ -35,17 +35,17 @@ void add_history(Record& record, Dependents& dependents) {
 
 class Rollback {
  public:
-  Rollback(const Stretch& unconfirmed, Checkpoints& checkpoints) : checkpoints_(checkpoints) {
-    for_each_record(*unconfirmed.after, *unconfirmed.cut,
+  Rollback(const BatchRange& unconfirmed, Checkpoints& checkpoints) : checkpoints_(checkpoints) {
+    for_each_record(*unconfirmed.after, *unconfirmed.boundary,
                     [&](Record& record) { records_.push_back(&record); });
   }
 
-  void find_dependents(const std::vector<Claim>& wrong) {
+  void find_dependents(const std::vector<JournalStep>& wrong) {
     Dependents dependents;
     for (const Checkpoint& checkpoint : job().checkpoints)
       dependents.add_checkpoint(id_of(checkpoint.process), checkpoint.at);
     for (Record* record : records_) add_history(*record, dependents);
-    for (const Claim& claim : wrong) dependents.fail(id_of(claim.process), claim.at);
+    for (const JournalStep& step : wrong) dependents.fail(id_of(step.process), step.at);
     if (dependents.stranded())
       abandon_job("internal error: a process has no checkpoint to go back to");
     for (const auto& [id, to] : dependents.rewinds()) {
@@ -108,7 +108,7 @@ class Rollback {
         checkpoints_.discard(*process->checkpoint);
       }
       if (!rewind.checkpoint) continue;
-      process->setbacks = std::min(process->setbacks + 1, kMostSetbacks);
+      process->rollback_count = std::min(process->rollback_count + 1, kMaxRollbackCount);
       process->refusal.is_fresh &= !rewind.kills() && !rewind.checkpoint->follows_guesses;
       if (rewind.kills()) {
         discard(process->handoff);
@@ -166,7 +166,7 @@ class Rollback {
   // Offsets and sizes depend on what came before, so survivors are taken back too.
   static void take_back(Record& record) REQUIRES_JOB_LOCK {
     if (auto* move = record.as<Move>()) move->description->state = move->before;
-    if (auto* output = record.as<Output>()) job().outlets.take_back(*output);
+    if (auto* output = record.as<Output>()) job().sinks.take_back(*output);
     const Writing* writing = as_writing(record);
     if (!writing || !writing->description) return;
     writing->description->state.offset = writing->offset_before;
@@ -175,14 +175,14 @@ class Rollback {
 
   static void make_again(Record& record) REQUIRES_JOB_LOCK {
     if (auto* move = record.as<Move>()) move->description->state = move->after;
-    if (auto* output = record.as<Output>()) job().outlets.apply(*output);
+    if (auto* output = record.as<Output>()) job().sinks.apply(*output);
     if (auto* change = record.as<Change>()) job().overlay.apply(*change);
   }
 
   static void cancel(Record& record) REQUIRES_JOB_LOCK {
     if (auto* change = record.as<Change>(); change && change->mutation.verb == Verb::lock)
       job().locks.forget_owner(change->mutation.owner);
-    if (auto* output = record.as<Output>()) job().outlets.undo_naming(*output);
+    if (auto* output = record.as<Output>()) job().sinks.undo_naming(*output);
     if (auto* hold = record.as<Holding>()) hold->description->remove_holder(*hold->holder);
     if (auto* release = record.as<Release>()) release->description->add_holder(*release->holder);
     if (auto* write = record.as<PipeWrite>()) write->pipe->undo_write(*write->piece);
@@ -199,7 +199,7 @@ class Rollback {
 
 }  // namespace
 
-size_t roll_back(const Stretch& unconfirmed, const std::vector<Claim>& wrong,
+size_t roll_back(const BatchRange& unconfirmed, const std::vector<JournalStep>& wrong,
                  const CacheView& cache, Checkpoints& checkpoints) {
   Rollback rollback(unconfirmed, checkpoints);
   rollback.find_dependents(wrong);

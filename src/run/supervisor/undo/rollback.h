@@ -1,4 +1,4 @@
-// Undoes exactly what depends on some wrong claims. It all happens under the job's lock:
+// Undoes exactly what depends on some wrong steps. It all happens under the job's lock:
 //
 //   1. Work out the dependents from the unconfirmed records.
 //   2. Kill their real processes.
@@ -14,7 +14,7 @@
 namespace ahead::run {
 
 // `unconfirmed` must end at the journal's tail. Returns how many processes were rolled back.
-size_t roll_back(const Stretch& unconfirmed, const std::vector<Claim>& wrong,
+size_t roll_back(const BatchRange& unconfirmed, const std::vector<JournalStep>& wrong,
                  const CacheView& cache, Checkpoints& checkpoints) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

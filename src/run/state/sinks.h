@@ -35,14 +35,14 @@ struct AttributeChange {
   HeldAttributes before;
 };
 
-struct Outlet {
+struct Sink {
   enum class Kind : uint8_t {
     stream,  // written where the kernel's offset is, and not read back
     file,    // written at offsets
   };
 
-  Entry<Outlet> entry;
-  Link<Outlet> link;
+  Entry<Sink> entry;
+  Link<Sink> link;
   FileId id;
   Kind kind{};
   // A process changed the file itself as another began to hold writes for it. Nobody uses what the
@@ -68,7 +68,7 @@ struct LocalName {
   Entry<LocalName> entry;
   Link<LocalName> link;
   FileId folder;
-  Outlet* file = nullptr;  // null if removed
+  Sink* file = nullptr;  // null if removed
   Position at = 0;
   Time time = 0;
   uint8_t length = 0;
@@ -85,14 +85,14 @@ struct Removal {
   WriterStamp stamp;
 };
 
-class Outlets {
+class Sinks {
  public:
-  bool might_have(FileId id) const { return outlets_.might_have(id.key()); }
+  bool might_have(FileId id) const { return sinks_.might_have(id.key()); }
   // By the name alone, so that most paths are ruled out without finding their folder.
   bool might_have_name(std::string_view text) const { return names_.might_have(hash_text(text)); }
   bool might_have_removal(FileId id) const { return removals_.might_have(id.key()); }
   bool might_have_names_in(FileId folder) const { return folders_[slot_of(folder)] > 0; }
-  Outlet* find(FileId id) const REQUIRES_JOB_LOCK;
+  Sink* find(FileId id) const REQUIRES_JOB_LOCK;
   Removal* find_removal(FileId id) const REQUIRES_JOB_LOCK;
   LocalName* find(FileId folder, std::string_view text) const REQUIRES_JOB_LOCK;
   // The last held creation or removal in a folder that is `wanted`, or null.
@@ -105,10 +105,10 @@ class Outlets {
   }
 
   uint64_t held_bytes() const;
-  bool is_half_full() const { return count_ >= kMaxOutlets / 2; }
+  bool is_half_full() const { return count_ >= kMaxSinks / 2; }
 
   // Sends `fd` to the supervisor. Null if there is no room just now.
-  Outlet* open(int fd, FileId id, Outlet::Kind kind) REQUIRES_JOB_LOCK;
+  Sink* open(int fd, FileId id, Sink::Kind kind) REQUIRES_JOB_LOCK;
   void apply(Output& output);
   void take_back(Output& output) REQUIRES_JOB_LOCK;
   void name(Output& output, FileId folder, std::string_view text) REQUIRES_JOB_LOCK;
@@ -117,17 +117,16 @@ class Outlets {
 
   // The output has left.
   void retire(Output& output) REQUIRES_JOB_LOCK;
-  // Frees what nothing is held for up to `released`, and calls `close` with each outlet.
+  // Frees what nothing is held for up to `released`, and calls `close` with each sink.
   void sweep(Position released, auto close) REQUIRES_JOB_LOCK {
     for (LocalName& name : all_names_) {
       if (name.at <= released) drop(name);
     }
-    for (Outlet& outlet : all_) {
-      outlet.outdated &= outlet.diverted_to < 0;  // such a one stays for good
-      if (outlet.last_use > released || outlet.fd < 0 || outlet.diverted_to >= 0 || outlet.loan)
-        continue;
-      close(outlet);
-      drop(outlet);
+    for (Sink& sink : all_) {
+      sink.outdated &= sink.diverted_to < 0;  // such a one stays for good
+      if (sink.last_use > released || sink.fd < 0 || sink.diverted_to >= 0 || sink.loan) continue;
+      close(sink);
+      drop(sink);
     }
   }
 
@@ -146,16 +145,16 @@ class Outlets {
 
   static size_t slot_of(FileId folder) { return folder.key() % kFolderSlots; }
   void drop(LocalName& name) REQUIRES_JOB_LOCK;
-  void drop(Outlet& outlet) REQUIRES_JOB_LOCK;
+  void drop(Sink& sink) REQUIRES_JOB_LOCK;
   void drop(Removal& removal) REQUIRES_JOB_LOCK;
 
-  List<Outlet> all_;
+  List<Sink> all_;
   List<LocalName> all_names_;
   uint32_t count_;
   uint32_t broken_count_;
   FileId broken_[kMaxBroken];
   std::atomic<uint32_t> folders_[kFolderSlots];  // how many names each has
-  Table<Outlet> outlets_;
+  Table<Sink> sinks_;
   Table<LocalName> names_;
   Table<Removal> removals_;
 };

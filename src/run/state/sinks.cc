@@ -1,4 +1,4 @@
-#include "run/state/outlets.h"
+#include "run/state/sinks.h"
 
 #include <fcntl.h>
 
@@ -12,7 +12,7 @@ namespace ahead::run {
 namespace {
 
 void set_attributes(Output& output) {
-  Outlet& file = *output.outlet;
+  Sink& file = *output.sink;
   AttributeChange& change = output.change();
   change.before = file.attributes;
   output.time_before = to_time(file.status.st_mtim);
@@ -23,105 +23,105 @@ void set_attributes(Output& output) {
 
 }  // namespace
 
-Outlet* Outlets::find(FileId id) const {
-  return outlets_.find(id.key(), [&](const Outlet& outlet) { return outlet.id == id; });
+Sink* Sinks::find(FileId id) const {
+  return sinks_.find(id.key(), [&](const Sink& sink) { return sink.id == id; });
 }
 
-LocalName* Outlets::find(FileId folder, std::string_view text) const {
+LocalName* Sinks::find(FileId folder, std::string_view text) const {
   return names_.find(hash_text(text), [&](const LocalName& name) {
     return name.folder == folder && name.text() == text;
   });
 }
 
-Removal* Outlets::find_removal(FileId id) const {
+Removal* Sinks::find_removal(FileId id) const {
   return removals_.find(id.key(), [&](const Removal& removal) { return removal.file == id; });
 }
 
-uint64_t Outlets::held_bytes() const {
+uint64_t Sinks::held_bytes() const {
   uint64_t bytes = 0;
-  for (const Outlet& outlet : all_) bytes += outlet.held_bytes;
+  for (const Sink& sink : all_) bytes += sink.held_bytes;
   return bytes;
 }
 
-Outlet* Outlets::open(int fd, FileId id, Outlet::Kind kind) {
-  if (count_ == kMaxOutlets) return nullptr;
-  Outlet& outlet = job().heap.make<Outlet>();
-  if (send_outlet(&outlet, fd) < 0) {
-    job().heap.destroy(outlet);
+Sink* Sinks::open(int fd, FileId id, Sink::Kind kind) {
+  if (count_ == kMaxSinks) return nullptr;
+  Sink& sink = job().heap.make<Sink>();
+  if (send_sink(&sink, fd) < 0) {
+    job().heap.destroy(sink);
     return nullptr;
   }
-  outlet.id = id;
-  outlet.kind = kind;
-  outlets_.add(id.key(), outlet);
-  // Whoever changes the file itself looks for an outlet afterwards, so one of us sees the other.
+  sink.id = id;
+  sink.kind = kind;
+  sinks_.add(id.key(), sink);
+  // Whoever changes the file itself looks for a sink afterwards, so one of us sees the other.
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  struct stat& status = outlet.status;
+  struct stat& status = sink.status;
   sys(SYS_fstat, fd, &status);
-  outlet.saved_size = status.st_size;
-  if (kind == Outlet::Kind::stream && S_ISREG(status.st_mode) &&
+  sink.saved_size = status.st_size;
+  if (kind == Sink::Kind::stream && S_ISREG(status.st_mode) &&
       !(sys(SYS_fcntl, fd, F_GETFL) & O_APPEND)) {
-    outlet.saved_size = sys(SYS_lseek, fd, 0, SEEK_CUR);
+    sink.saved_size = sys(SYS_lseek, fd, 0, SEEK_CUR);
   }
 
-  all_.push(outlet);
+  all_.push(sink);
   count_++;
   job().wakeups.supervisor = true;
-  return &outlet;
+  return &sink;
 }
 
-void Outlets::apply(Output& output) {
+void Sinks::apply(Output& output) {
   if (output.action == Output::Action::set_attributes) return set_attributes(output);
   if (!output.has_patch()) return;
-  Outlet& outlet = *output.outlet;
+  Sink& sink = *output.sink;
   Patch& patch = output.patch;
   output.begin();
-  outlet.held_bytes += patch.length;
-  if (outlet.kind == Outlet::Kind::stream) return;
-  const uint64_t size = outlet.status.st_size;
+  sink.held_bytes += patch.length;
+  if (sink.kind == Sink::Kind::stream) return;
+  const uint64_t size = sink.status.st_size;
   output.size_before = size;
-  output.time_before = to_time(outlet.status.st_mtim);
+  output.time_before = to_time(sink.status.st_mtim);
   if (output.appends) patch.offset = size;
   const uint64_t end = patch.offset + patch.length;
-  outlet.status.st_size = patch.verb == Verb::resize ? end : std::max(size, end);
-  outlet.status.st_mtim = to_span(output.time);
-  outlet.body.push(patch);
+  sink.status.st_size = patch.verb == Verb::resize ? end : std::max(size, end);
+  sink.status.st_mtim = to_span(output.time);
+  sink.body.push(patch);
 }
 
-void Outlets::take_back(Output& output) {
+void Sinks::take_back(Output& output) {
   if (output.action == Output::Action::set_attributes) {
-    output.outlet->attributes = output.change().before;
-    output.outlet->status.st_mtim = to_span(output.time_before);
+    output.sink->attributes = output.change().before;
+    output.sink->status.st_mtim = to_span(output.time_before);
   }
   if (!output.has_patch()) return;
-  Outlet& outlet = *output.outlet;
-  outlet.held_bytes -= output.patch.length;
-  if (outlet.kind == Outlet::Kind::stream) return;
-  outlet.body.remove(output.patch);
-  outlet.status.st_size = output.size_before;
-  outlet.status.st_mtim = to_span(output.time_before);
+  Sink& sink = *output.sink;
+  sink.held_bytes -= output.patch.length;
+  if (sink.kind == Sink::Kind::stream) return;
+  sink.body.remove(output.patch);
+  sink.status.st_size = output.size_before;
+  sink.status.st_mtim = to_span(output.time_before);
 }
 
-void Outlets::retire(Output& output) {
+void Sinks::retire(Output& output) {
   if (output.action == Output::Action::set_attributes) {
-    struct stat& status = output.outlet->status;
+    struct stat& status = output.sink->status;
     if (const auto mode = output.change().mode) status.st_mode = S_IFREG | *mode;
     if (const auto atime = output.change().atime) status.st_atim = to_span(*atime);
   }
   if (output.naming.removal) drop(*output.naming.removal);
   if (!output.has_patch()) return;
-  Outlet& outlet = *output.outlet;
+  Sink& sink = *output.sink;
   const Patch& patch = output.patch;
-  outlet.held_bytes -= patch.length;
-  if (outlet.kind == Outlet::Kind::stream) {
-    outlet.saved_size += patch.length;
+  sink.held_bytes -= patch.length;
+  if (sink.kind == Sink::Kind::stream) {
+    sink.saved_size += patch.length;
     return;
   }
-  outlet.body.remove(output.patch);
+  sink.body.remove(output.patch);
   const uint64_t end = patch.offset + patch.length;
-  outlet.saved_size = patch.verb == Verb::resize ? end : std::max(outlet.saved_size, end);
+  sink.saved_size = patch.verb == Verb::resize ? end : std::max(sink.saved_size, end);
 }
 
-void Outlets::name(Output& output, FileId folder, std::string_view text) {
+void Sinks::name(Output& output, FileId folder, std::string_view text) {
   LocalName* name = find(folder, text);
   if (!name) {
     name = &job().heap.make<LocalName>(text.size());
@@ -134,12 +134,12 @@ void Outlets::name(Output& output, FileId folder, std::string_view text) {
   }
   output.naming = {name, name->file, name->at, name->time};
   name->time = output.time;
-  name->file = output.outlet;
+  name->file = output.sink;
   name->at = output.at;
   name->stamp.supersede(output);
 }
 
-void Outlets::note_removal(Output& output, const struct stat& file) {
+void Sinks::note_removal(Output& output, const struct stat& file) {
   Removal& removal = *(output.naming.removal = &job().heap.make<Removal>());
   removal.file = FileId::of(file);
   removal.of_only_name = file.st_nlink == 1;
@@ -147,7 +147,7 @@ void Outlets::note_removal(Output& output, const struct stat& file) {
   removals_.add(removal.file.key(), removal);
 }
 
-void Outlets::undo_naming(const Output& output) {
+void Sinks::undo_naming(const Output& output) {
   if (output.naming.removal) drop(*output.naming.removal);
   LocalName* name = output.naming.name;
   if (!name) return;
@@ -157,11 +157,11 @@ void Outlets::undo_naming(const Output& output) {
   if (name->at <= job().journal.released) drop(*name);
 }
 
-bool Outlets::is_broken(FileId id) const {
+bool Sinks::is_broken(FileId id) const {
   return std::find(broken_, broken_ + kMaxBroken, id) != broken_ + kMaxBroken;
 }
 
-void Outlets::drop(LocalName& name) {
+void Sinks::drop(LocalName& name) {
   files_dropped++;
   names_.remove(name);
   all_names_.remove(name);
@@ -169,17 +169,17 @@ void Outlets::drop(LocalName& name) {
   job().heap.destroy(name, name.length);
 }
 
-void Outlets::drop(Removal& removal) {
+void Sinks::drop(Removal& removal) {
   files_dropped++;
   removals_.remove(removal);
   job().heap.destroy(removal);
 }
 
-void Outlets::drop(Outlet& outlet) {
-  if (S_ISREG(outlet.status.st_mode)) files_dropped++;
-  outlets_.remove(outlet);
-  all_.remove(outlet);
-  job().heap.destroy(outlet);
+void Sinks::drop(Sink& sink) {
+  if (S_ISREG(sink.status.st_mode)) files_dropped++;
+  sinks_.remove(sink);
+  all_.remove(sink);
+  job().heap.destroy(sink);
   count_--;
 }
 
