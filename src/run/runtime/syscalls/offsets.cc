@@ -28,10 +28,10 @@ long size_after_append(const Descriptor& file) REQUIRES_JOB_LOCK {
     return sink->stamp.observe(actor()) ? sink->status.st_size : need_checkpoint();
   }
   Inode inode;
-  AHEAD_PASS(peek_locked(file.ino, inode));
+  AHEAD_PASS(read_unguessed_locked(file.ino, inode));
   if (inode.content_version != description.appended.version) return kWrittenSince;
   // A predicted version is never above the true one, so if it is right nobody has come between.
-  AHEAD_PASS(know_locked(file.ino, Aspect::content, inode));
+  AHEAD_PASS(read_and_guess_locked(file.ino, Aspect::content, inode));
   return inode.size;
 }
 

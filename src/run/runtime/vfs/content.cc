@@ -225,7 +225,7 @@ long with_content(Ino ino, ValidatedVersion& validated, std::span<char> bytes, u
       const JobLock lock;
       if (Overlay::Node* node = job().overlay.find(ino)) {
         if (!in_overlay || version != node->now.content_version)
-          AHEAD_PASS(know_locked(ino, Aspect::content, inode));
+          AHEAD_PASS(read_and_guess_locked(ino, Aspect::content, inode));
         version = node->now.content_version;
         in_overlay = true;
         return read_patched(*node, room, offset, done);

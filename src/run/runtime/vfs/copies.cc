@@ -107,7 +107,7 @@ long put_behind_copies(const Mutation& mutation, const Plan& plan,
 long put_behind_copies(const Mutation& write) {
   if (write.is_append()) return 0;
   Inode inode;
-  AHEAD_PASS(peek_locked(write.ino, inode));
+  AHEAD_PASS(read_unguessed_locked(write.ino, inode));
   if (write.offset >= inode.size) return 0;
   if (!is_scratch(write.ino)) job().journal.last_destruction = job().journal.tail();
   const Copies known = known_copies();

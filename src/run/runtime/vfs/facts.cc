@@ -63,7 +63,7 @@ long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   return 0;
 }
 
-long peek_locked(Ino ino, Inode& inode) {
+long read_unguessed_locked(Ino ino, Inode& inode) {
   if (const Overlay::Node* node = job().overlay.find(ino)) {
     inode = node->now;
     return 0;
@@ -71,15 +71,16 @@ long peek_locked(Ino ino, Inode& inode) {
   return program().cache.find_inode(ino, inode) ? 0 : need_inode(ino);
 }
 
-long know_locked(Ino ino, Aspect aspect, Inode& inode) {
-  AHEAD_PASS(peek_locked(ino, inode));
+long read_and_guess_locked(Ino ino, Aspect aspect, Inode& inode) {
+  AHEAD_PASS(read_unguessed_locked(ino, inode));
   Overlay::Node* node = job().overlay.find(ino);
   if (node && aspect != Aspect::access) node->version_seen = true;
   return guess_locked({.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)},
                       stamp_for(node, aspect));
 }
 
-long know_name_locked(Ino folder, std::string_view name, std::string_view path, Ino& found) {
+long look_up_and_guess_locked(Ino folder, std::string_view name, std::string_view path,
+                              Ino& found) {
   const Overlay::Node* node = job().overlay.find(folder);
   const WriterStamp* stamp = nullptr;
   if (node && name == "..") {
@@ -114,7 +115,7 @@ long fetch_fresh(Miss miss, std::string_view path) {
 
 long read_unguessed(Ino ino, Inode& inode) {
   if (!job().overlay.might_have(ino) && program().cache.find_inode(ino, inode)) return 0;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK { return peek_locked(ino, inode); });
+  return with_job_lock([&]() REQUIRES_JOB_LOCK { return read_unguessed_locked(ino, inode); });
 }
 
 bool read_folder_unguessed(Ino ino, Inode& inode) {
@@ -135,7 +136,8 @@ long read_and_guess(Ino ino, Aspect aspect, Inode& inode) {
     const Guess guess{.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)};
     if (contended || guess_quickly(guess, key, after)) return 0;
   }
-  return with_job_lock([&]() REQUIRES_JOB_LOCK { return know_locked(ino, aspect, inode); });
+  return with_job_lock([&]()
+                           REQUIRES_JOB_LOCK { return read_and_guess_locked(ino, aspect, inode); });
 }
 
 long look_up_and_guess(Ino folder, std::string_view name, std::string_view path, Ino& found) {
@@ -152,7 +154,7 @@ long look_up_and_guess(Ino folder, std::string_view name, std::string_view path,
     }
   }
   return with_job_lock(
-      [&]() REQUIRES_JOB_LOCK { return know_name_locked(folder, name, path, found); });
+      [&]() REQUIRES_JOB_LOCK { return look_up_and_guess_locked(folder, name, path, found); });
 }
 
 }  // namespace ahead::run

@@ -19,10 +19,10 @@ long look_up_and_guess(Ino folder, std::string_view name, std::string_view path,
 bool guess_quickly(const Guess& guess, Key key, Position after);
 
 // The first three again, for callers that hold the job's lock.
-long peek_locked(Ino ino, Inode& inode) REQUIRES_JOB_LOCK;
-long know_locked(Ino ino, Aspect aspect, Inode& inode) REQUIRES_JOB_LOCK;
-long know_name_locked(Ino folder, std::string_view name, std::string_view path,
-                      Ino& found) REQUIRES_JOB_LOCK;
+long read_unguessed_locked(Ino ino, Inode& inode) REQUIRES_JOB_LOCK;
+long read_and_guess_locked(Ino ino, Aspect aspect, Inode& inode) REQUIRES_JOB_LOCK;
+long look_up_and_guess_locked(Ino folder, std::string_view name, std::string_view path,
+                              Ino& found) REQUIRES_JOB_LOCK;
 long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) REQUIRES_JOB_LOCK;
 
 // True if the fact is contended, or the process is backing off.

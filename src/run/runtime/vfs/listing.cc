@@ -73,7 +73,7 @@ long try_to_list(Ino folder, Ino parent, bool confirmed) {
   const JobLock lock;
   AHEAD_PASS(admit_attempt());
   Inode inode;
-  AHEAD_PASS(peek_locked(folder, inode));
+  AHEAD_PASS(read_unguessed_locked(folder, inode));
   const Overlay::Node* node = job().overlay.find(folder);
   const Version least = node ? node->saved.content_version : inode.content_version;
   if (node && node->saved.ino == Ino::none) {

@@ -13,11 +13,13 @@ class GuessingView final : public View {
   explicit GuessingView(bool insist) : insist_(insist) {}
 
   int get(Ino ino, Aspect relied_on, Inode& inode) override REQUIRES_JOB_LOCK {
-    return -(is_contended(key_of(ino, relied_on)) ? kUseMount : know_locked(ino, relied_on, inode));
+    return -(is_contended(key_of(ino, relied_on)) ? kUseMount
+                                                  : read_and_guess_locked(ino, relied_on, inode));
   }
   int find(Ino folder, std::string_view name, Ino& found) override REQUIRES_JOB_LOCK {
-    return -(is_contended(key_of(folder, name)) ? kUseMount
-                                                : know_name_locked(folder, name, name, found));
+    return -(is_contended(key_of(folder, name))
+                 ? kUseMount
+                 : look_up_and_guess_locked(folder, name, name, found));
   }
   int parent_of(Ino folder, Ino& parent) override REQUIRES_JOB_LOCK {
     return find(folder, "..", parent);
@@ -35,7 +37,7 @@ class GuessingView final : public View {
 class TrustingView final : public View {
  public:
   int get(Ino ino, Aspect, Inode& inode) override REQUIRES_JOB_LOCK {
-    return -peek_locked(ino, inode);
+    return -read_unguessed_locked(ino, inode);
   }
   int find(Ino, std::string_view, Ino&) override { return EINVAL; }
   int parent_of(Ino, Ino&) override { return EINVAL; }
@@ -46,7 +48,7 @@ long adopt_inodes(const Plan& plan) REQUIRES_JOB_LOCK {
   for (int i = 0; i < plan.touch_count; i++) {
     const Touch& touch = plan.touches[i];
     if (touch.role == Touch::Role::created || job().overlay.find(touch.ino)) continue;
-    AHEAD_PASS(peek_locked(touch.ino, saved[i]));
+    AHEAD_PASS(read_unguessed_locked(touch.ino, saved[i]));
   }
   for (const Inode& inode : saved) {
     if (inode.ino != Ino::none) job().overlay.adopt(inode);
