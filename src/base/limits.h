@@ -56,7 +56,7 @@ inline constexpr size_t kMaxMessageBytes = 32 * kMiB;
 inline constexpr size_t kReplyTargetBytes = 256 * kKiB;
 inline constexpr uint64_t kLeaseInos = uint64_t{1} << 24;
 inline constexpr uint64_t kSmallContentBytes = 64 * kKiB;  // sent unasked with a changed inode
-inline constexpr int64_t kAssuranceNanoseconds =
+inline constexpr int64_t kReadLeaseNanoseconds =
     10 * kMillisecond;  // the longest that a writer waits
 
 // Servers.
@@ -67,8 +67,8 @@ inline constexpr size_t kMaxFactsPerVerdict = 50'000;
 inline constexpr size_t kEntryTargetBytes = 256 * kKiB;  // an entry is closed once it is this large
 inline constexpr size_t kSplitEntryBytes = 16 * kMiB;    // one batch's chunks are split at this
 inline constexpr size_t kMaxUncommittedBytes = 64 * kMiB;
-inline constexpr size_t kMaxAssuredInodes = 100'000;  // of one client
-inline constexpr size_t kMaxAssuredInodesInAll = 4'000'000;
+inline constexpr size_t kMaxLeasedInodes = 100'000;  // of one client
+inline constexpr size_t kMaxLeasedInodesInAll = 4'000'000;
 inline constexpr size_t kMaxLocksPerFile = 10'000;
 inline constexpr uint64_t kDiskReserveBytes = 1 * kGiB;  // with less free, writes get ENOSPC
 inline constexpr size_t kMaxStreamsPerSession = 100'000;

@@ -81,8 +81,8 @@ BUGS = {
     "large-write-repeats-its-start": Bug([
         ("run/runtime/vfs/mutate.cc", "write.data = {bytes.data() + done,", "write.data = {bytes.data() + done % (8 * kMaxRecordData),")],
         ("lost", "twin"), "--servers 1 --rooms 0 --estates 6 --only"),
-    "assurance-not-kept": Bug([
-        ("server/sequencer/assurances.cc", "    state_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
+    "read-lease-not-kept": Bug([
+        ("server/sequencer/read_leases.cc", "    state_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
         ("stale",), "--servers 1 --rooms 0 --only"),
     "restart-takes-other-limits": Bug([
         ("run/runtime/checkpoint/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],

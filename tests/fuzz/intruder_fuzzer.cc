@@ -162,7 +162,7 @@ class Siege {
     if (second_hello || (request && !Sequencer::answers(*request))) return {};
     sequencer_.handle(user.caller, message,
                       [this](ToClient answer) { heard_ = std::move(answer); });
-    sequencer_.set_clock(now_ += std::chrono::nanoseconds(kAssuranceNanoseconds));
+    sequencer_.set_clock(now_ += std::chrono::nanoseconds(kReadLeaseNanoseconds));
     sequencer_.close_entry();
     sequencer_.committed(share_.last);
     if (auto* judged = std::get_if<Judgement>(&heard_)) add_small_contents(share_, judged->facts);

@@ -66,8 +66,8 @@ class Daemon final : public Client {
   CacheView cache() const override { return cache_->view(); }
   std::string index_path() const override { return cache_->index().path(); }
 
-  bool is_assured(std::span<const Guess> guesses) override {
-    return engine_.assurance().covers(guesses);
+  bool is_leased(std::span<const Guess> guesses) override {
+    return engine_.lease_holder().covers(guesses);
   }
   HeldLocks& held_locks() override { return engine_.held_locks(); }
   void hear_of_names(std::function<void(const Names&)> hear) override {

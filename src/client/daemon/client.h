@@ -42,7 +42,7 @@ class Client {
   virtual std::string index_path() const = 0;
 
   // Whether the server is sure to confirm these guesses, so that it need not be asked.
-  virtual bool is_assured(std::span<const Guess> guesses) = 0;
+  virtual bool is_leased(std::span<const Guess> guesses) = 0;
   virtual HeldLocks& held_locks() = 0;
   // `hear` runs on the client's own thread and must not wait. It is told, as a hint, of the names
   // that jobs and other clients change, once the cache shows them. An empty one ends that.

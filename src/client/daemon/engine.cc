@@ -48,7 +48,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                }),
       prefetcher_(fetcher_, user_),
       demand_fetcher_(fetcher_, prefetcher_),
-      assurance_(io, link_, fetcher_),
+      lease_holder_(io, link_, fetcher_),
       keep_open_timer_(io),
       save_timer_(io) {}
 

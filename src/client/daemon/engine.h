@@ -3,9 +3,9 @@
 #pragma once
 
 #include "base/clock.h"
-#include "client/daemon/assurance.h"
 #include "client/daemon/config.h"
 #include "client/daemon/held_locks.h"
+#include "client/daemon/lease_holder.h"
 #include "client/fetch/demand_fetcher.h"
 #include "client/fetch/office_route.h"
 
@@ -35,7 +35,7 @@ class Engine {
   Link& link() { return link_; }
   const Link& link() const { return link_; }
   Cache& cache() { return cache_; }
-  Assurance& assurance() { return assurance_; }
+  LeaseHolder& lease_holder() { return lease_holder_; }
   HeldLocks& held_locks() { return held_locks_; }
   Fetcher& fetcher() { return fetcher_; }
   Prefetcher& prefetcher() { return prefetcher_; }
@@ -72,7 +72,7 @@ class Engine {
   Fetcher fetcher_;
   Prefetcher prefetcher_;
   DemandFetcher demand_fetcher_;
-  Assurance assurance_;
+  LeaseHolder lease_holder_;
   HeldLocks held_locks_;
   std::function<void(const Names&)> hear_;
   std::function<void()> hear_of_gap_;

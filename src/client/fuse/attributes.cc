@@ -112,7 +112,7 @@ void tell_size(MountState& mount, Ino file) {
   constexpr int kTries = 20;
   for (int tries = 0; tries < kTries; tries++) {
     const Result<Inode> saved = mount.share.inode(file);
-    const Result<uint64_t> size = mount.visitor.look_up(file);
+    const Result<uint64_t> size = mount.self_access.look_up(file);
     if (!saved || !size || *size >= saved->size) return;
   }
 }

@@ -51,7 +51,7 @@ Result<HandleId> open_handle(Request& request, Inode inode, fuse_file_info& file
   // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.
   file.direct_io = handle->direct = (file.flags & O_ACCMODE) == O_WRONLY && (file.flags & O_APPEND);
   handle->drop = handles.check_pages(inode);
-  file.keep_cache = !handle->drop && !request.is_visit();
+  file.keep_cache = !handle->drop && !request.is_self_access();
   return handle->id;
 }
 
@@ -62,8 +62,8 @@ void undo_open(Handles& handles, HandleId id, Ino ino) {
 }
 
 Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
-  const Result<Inode> inode = request.is_visit() ? request.mount.share.inode(ino_of(node))
-                                                 : admit(request, ino_of(node), file->flags);
+  const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(ino_of(node))
+                                                       : admit(request, ino_of(node), file->flags);
   AHEAD_TRY(inode);
   if ((file->flags & O_APPEND) && !(file->flags & O_TRUNC)) tell_size(request.mount, inode->ino);
   const Result<HandleId> id = open_handle(request, *inode, *file);

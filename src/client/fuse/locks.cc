@@ -35,7 +35,7 @@ Status show_latest(MountState& mount, Ino ino) {
   AHEAD_TRY(file);
   const std::optional<PageDrop> drop = mount.handles.check_pages(*file);
   if (!drop) return {};
-  if (!mount.visitor.drop_pages(ino)) return Error{EIO};
+  if (!mount.self_access.drop_pages(ino)) return Error{EIO};
   mount.handles.note_dropped(*drop);
   return {};
 }

@@ -65,7 +65,7 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
 // Nor does it know TMPFILE, which looks just like a CREATE of the name "/".
 ssize_t read_request(int device, void* buffer, size_t size, void* state) {
   const ssize_t length =
-      static_cast<MountState*>(state)->reception.read_request(device, buffer, size);
+      static_cast<MountState*>(state)->reader_throttle.read_request(device, buffer, size);
   auto* header = static_cast<fuse_in_header*>(buffer);
   if (length > 0 && header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;
   return length;
@@ -103,7 +103,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const std::string& p
   if (!session || fuse_session_mount(session, path.c_str()) != 0) {
     return Error{EIO, "cannot mount on " + path + ": is fuse3 installed, and /dev/fuse writable?"};
   }
-  AHEAD_TRY(mount->state_.visitor.begin(path));
+  AHEAD_TRY(mount->state_.self_access.begin(path));
   const struct sigaction wake = {{[](int) {}}};
   sigaction(kWakeSignal, &wake, nullptr);
   mount->serving_ = true;
@@ -119,7 +119,7 @@ Mount::~Mount() {
   if (!state_.session) return;
   state_.handles.drain_all(5s);
   state_.share.client().stop();
-  state_.visitor.end();
+  state_.self_access.end();
   // libfuse's loop looks at this flag only when a signal wakes it.
   for (; serving_; std::this_thread::sleep_for(1ms)) {
     fuse_session_exit(state_.session);

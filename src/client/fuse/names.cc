@@ -10,13 +10,13 @@ Result<fuse_ino_t> node_of(Request& request, fuse_ino_t folder, const char* name
                            const Inode& inode) {
   static std::atomic<uint64_t> stand_ins = 0;
   const auto node = static_cast<fuse_ino_t>(inode.ino);
-  const bool moved = folder != kByInodeNode && !request.is_visit() &&
-                     request.mount.places.saw({ino_of(folder), name}, inode.ino);
+  const bool moved = folder != kByInodeNode && !request.is_self_access() &&
+                     request.mount.dentries.saw({ino_of(folder), name}, inode.ino);
   const auto stand_in = [&] {
     return node + (1 + stand_ins++ % (kByInodeNode / kFirstStandIn - 1)) * kFirstStandIn;
   };
   if (!inode.is_folder())
-    return !request.is_visit() && request.walk().met_source_again() ? stand_in() : node;
+    return !request.is_self_access() && request.walk().met_source_again() ? stand_in() : node;
   if (high_bits_of(folder)) return node | high_bits_of(folder);
   if (!moved) return node;
   const Result<bool> may_move = request.walk().may_move_folder();
@@ -27,24 +27,24 @@ Result<fuse_ino_t> node_of(Request& request, fuse_ino_t folder, const char* name
 Status reply_entry(Request& request, fuse_ino_t folder, const char* name,
                    const Result<Inode>& inode) {
   AHEAD_TRY(inode);
-  Places& places = request.mount.places;
+  DentryTracker& dentries = request.mount.dentries;
   if (inode->ino == Ino::none) {
-    places.saw({ino_of(folder), name}, Ino::none);
+    dentries.saw({ino_of(folder), name}, Ino::none);
     return Error{ENOENT};
   }
   const auto entry = entry_of(request, folder, name, *inode);
   AHEAD_TRY(entry);
   const bool placed = inode->is_folder() && !high_bits_of(entry->ino);
-  if (placed) places.told(inode->ino, {ino_of(folder), name});
-  if (!request.reply(fuse_reply_entry, &*entry) && placed) places.forgot(inode->ino, 1);
+  if (placed) dentries.told(inode->ino, {ino_of(folder), name});
+  if (!request.reply(fuse_reply_entry, &*entry) && placed) dentries.forgot(inode->ino, 1);
   return {};
 }
 
 Status look_up_by_number(Request& request, const char* name) {
   uint64_t number = 0;
   if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
-  const Result<Inode> inode = request.is_visit() ? request.mount.share.inode(Ino{number})
-                                                 : request.walk().look_up(Ino{number});
+  const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(Ino{number})
+                                                       : request.walk().look_up(Ino{number});
   if (!inode && inode.error().code == ESTALE) return Error{ENOENT};
   return reply_entry(request, kByInodeNode, name, inode);
 }
@@ -58,14 +58,14 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
     return {};
   }
   return reply_entry(request, folder, name,
-                     request.is_visit() ? request.mount.share.name(ino_of(folder), name)
-                                        : request.walk().look_up(ino_of(folder), name));
+                     request.is_self_access() ? request.mount.share.name(ino_of(folder), name)
+                                              : request.walk().look_up(ino_of(folder), name));
 }
 
 void forget(fuse_req_t request, fuse_ino_t node, uint64_t times) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
   mount.handles.forget_pages(ino_of(node));
-  if (!high_bits_of(node)) mount.places.forgot(ino_of(node), times);
+  if (!high_bits_of(node)) mount.dentries.forgot(ino_of(node), times);
   fuse_reply_none(request);
 }
 
@@ -120,9 +120,9 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
                               .to_name = to_name}}));
   const Place from{ino_of(folder), name}, to{ino_of(to_folder), to_name};
   if (high_bits_of(folder | to_folder)) {
-    for (const Place& place : {from, to}) request.mount.places.saw(place, Ino::none);
+    for (const Place& place : {from, to}) request.mount.dentries.saw(place, Ino::none);
   } else {
-    request.mount.places.renamed(from, to, flags & RENAME_EXCHANGE);
+    request.mount.dentries.renamed(from, to, flags & RENAME_EXCHANGE);
   }
   return {};
 }

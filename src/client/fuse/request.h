@@ -11,7 +11,7 @@
 
 #include "base/clock.h"
 #include "client/fuse/handles.h"
-#include "client/fuse/reception.h"
+#include "client/fuse/reader_throttle.h"
 #include "client/fuse/walk.h"
 
 namespace ahead::client::mount {
@@ -44,13 +44,13 @@ struct MountState {
       : share(client), advisory_locks(client.index_path()), interrupts(client) {}
 
   Share share;
-  Visitor visitor;
-  Places places{share, visitor};
-  Walks walks{share, places, visitor};
+  SelfAccess self_access;
+  DentryTracker dentries{share, self_access};
+  Walks walks{share, dentries, self_access};
   AdvisoryLocks advisory_locks;
   Handles handles{share};
   Interrupts interrupts;
-  Reception reception;
+  ReaderThrottle reader_throttle;
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
 };
@@ -66,7 +66,7 @@ class Request {
   const Clock::time_point started = Clock::now();
 
   Walk& walk();
-  bool is_visit() const { return mount.visitor.is(thread); }
+  bool is_self_access() const { return mount.self_access.is(thread); }
   bool interrupted() const { return interrupted_; }
 
   // Calls one of the fuse_reply functions. False if the answer reached nobody.

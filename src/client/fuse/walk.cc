@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "client/fuse/foresight.h"
+#include "client/fuse/lookup_prediction.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -22,10 +22,10 @@ void Walk::resume() {
   if (call && call == call_) return;
   // Guesses that are open stay so if we merely failed to look.
   if (call) {
-    trail_ = {};
+    open_guesses_ = {};
     some_confirmed_ = careful_ = doomed_ = false;
   }
-  climbs_.forget();
+  dot_dot_.forget();
   call_ = std::move(call);
   paths_ = call_ ? call_->paths : std::vector<CallPath>{};
   found_ = {};
@@ -42,10 +42,10 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   if (!again) found_before_ = found_.ino;
   folder_ = folder;
   name_ = name;
-  guess_climbs();
-  const bool may_doom = !trail_.empty() && goes_on(folder, name, {});
+  guess_dot_dots();
+  const bool may_doom = !open_guesses_.empty() && goes_on(folder, name, {});
   Result<Inode> found = is_astray(folder) ? start_again() : answer(folder, name);
-  if (found) trail_.note_look_up({folder, name_}, found->ino);
+  if (found) open_guesses_.note_look_up({folder, name_}, found->ino);
   doomed_ = may_doom && !found && found.error().code == ESTALE;
   if (doomed_) found = Inode{};
   found_ = found ? *found : Inode{};
@@ -79,7 +79,7 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
     guesses.push_back(guess_about(*found, defers ? Aspect::access : Aspect::attributes));
   }
   if (defers) {
-    for (const Guess& guess : guesses) trail_.add(guess);
+    for (const Guess& guess : guesses) open_guesses_.add(guess);
     answer_ = Answer::guessed;
     return *found;
   }
@@ -108,18 +108,18 @@ bool Walk::goes_on(Ino folder, std::string_view name, const Inode& found) const 
                  share_.cache().find_inode(lineage.back(), at);) {
     lineage.push_back(at.parent);
   }
-  return call_goes_on(paths_, {name, found, found_, trail_.has_name(name), lineage});
+  return call_goes_on(paths_, {name, found, found_, open_guesses_.has_name(name), lineage});
 }
 
 // A fresh answer cannot be wrong, so a name that keeps changing starves nobody.
 Result<Inode> Walk::fetch(Ino folder, std::string_view name) {
   std::future<Result<Verdict>> earlier;
-  if (!trail_.empty()) earlier = share_.submit(steps_of(trail_.take()));
+  if (!open_guesses_.empty()) earlier = share_.submit(steps_of(open_guesses_.take()));
   Result<Inode> found = share_.fresh_name(folder, name, names_after(paths_, name));
   if (earlier.valid()) {
     const Result<Verdict> verdict = earlier.get();
     AHEAD_TRY(verdict);
-    if (!trail_.judge(*verdict)) return start_again();
+    if (!open_guesses_.judge(*verdict)) return start_again();
   }
   if (!found && found.error().code == ESTALE) return Inode{};  // the folder is gone
   return found;
@@ -146,7 +146,7 @@ void Walk::follow(std::string target) {
 
 Result<Inode> Walk::confirmed(Ino ino, Aspect aspect) {
   if (answer_ == Answer::confirmed && found_.ino == ino) return found_;
-  guess_climbs();
+  guess_dot_dots();
   if (is_astray(ino)) return start_again();
   Inode inode;
   const bool cached = share_.cache().find_inode(ino, inode);
@@ -168,25 +168,25 @@ Status Walk::settle() {
 }
 
 Result<size_t> Walk::settle_with(std::span<const Guess> more) {
-  std::vector<Guess> guesses = trail_.take();
+  std::vector<Guess> guesses = open_guesses_.take();
   guesses.insert(guesses.end(), more.begin(), more.end());
-  if (guesses.empty() || share_.client().is_assured(guesses)) return more.size();
+  if (guesses.empty() || share_.client().is_leased(guesses)) return more.size();
   const Result<Verdict> verdict = share_.submit(steps_of(guesses)).get();
   AHEAD_TRY(verdict);
-  if (!trail_.judge(*verdict)) return start_again();
+  if (!open_guesses_.judge(*verdict)) return start_again();
   if (passed(*verdict)) return more.size();
   if (verdict->conflicts.empty()) return size_t{0};
   return verdict->conflicts.front().step - (guesses.size() - more.size());
 }
 
 Status Walk::change(std::vector<Mutation> mutations) {
-  guess_climbs();
-  if (std::exchange(doomed_, false) || trail_.is_unwalked() ||
-      trail_.is_suspect(mutations[0].ino)) {
-    trail_ = {};  // from here, the kernel does begin the whole call again
+  guess_dot_dots();
+  if (std::exchange(doomed_, false) || open_guesses_.is_unwalked() ||
+      open_guesses_.is_suspect(mutations[0].ino)) {
+    open_guesses_ = {};  // from here, the kernel does begin the whole call again
     return start_again();
   }
-  StepWriter steps = steps_of(trail_.take());
+  StepWriter steps = steps_of(open_guesses_.take());
   for (Mutation& mutation : mutations) {
     mutation.time = share_.client().now();
     steps.add(mutation);
@@ -196,27 +196,27 @@ Status Walk::change(std::vector<Mutation> mutations) {
   Guards guards = share_.client().held_locks().guards_of(thread_);
   const Result<Verdict> verdict = share_.submit(std::move(steps), std::move(guards)).get();
   if (!verdict) return Error{EIO};
-  trail_ = {};
+  open_guesses_ = {};
   if (passed(*verdict)) return {};
   const int error = first_error(*verdict);
   return error == 0 ? start_again() : Error{error};
 }
 
 // They go with every batch, since one call cannot be told from the next that is just like it.
-void Walk::guess_climbs() {
-  if (!call_ || !trail_.empty()) return;
-  for (const Guess& guess : climbs_.guess(*call_, paths_)) trail_.add(guess);
+void Walk::guess_dot_dots() {
+  if (!call_ || !open_guesses_.empty()) return;
+  for (const Guess& guess : dot_dot_.guess(*call_, paths_)) open_guesses_.add(guess);
 }
 
 bool Walk::is_astray(Ino ino) const {
   if (!call_) return false;
-  return trail_.is_suspect(ino) ||
-         (!trail_.has_reached(ino) && climbs_.led_astray(ino, *call_, paths_));
+  return open_guesses_.is_suspect(ino) ||
+         (!open_guesses_.has_reached(ino) && dot_dot_.led_astray(ino, *call_, paths_));
 }
 
 Error Walk::start_again() {
-  trail_.take();
-  climbs_.correct();
+  open_guesses_.take();
+  dot_dot_.correct();
   careful_ = true;
   may_have_ended_ = false;
   answer_ = Answer::none;
@@ -227,7 +227,7 @@ std::unique_ptr<Walk> Walks::take(pid_t thread) {
   const std::lock_guard lock(mutex_);
   auto kept = walks_.extract(thread);
   return kept ? std::move(kept.mapped())
-              : std::make_unique<Walk>(share_, places_, visitor_.device(), thread);
+              : std::make_unique<Walk>(share_, dentries_, self_access_.device(), thread);
 }
 
 void Walks::keep(pid_t thread, std::unique_ptr<Walk> walk) {

@@ -1,9 +1,9 @@
 // One system call's way through the mount, which may take several FUSE requests.
 //
 // The kernel caches no name, so it asks for each. While another request is sure to follow
-// (foresight.h) a look-up is answered from the cache, and its guesses stay open. The request that
-// may be the last sends them all in one batch. If one was wrong it fails with ESTALE, on which the
-// kernel walks the path again; that time each answer is confirmed before it is given.
+// (lookup_prediction.h) a look-up is answered from the cache, and its guesses stay open. The
+// request that may be the last sends them all in one batch. If one was wrong it fails with ESTALE,
+// on which the kernel walks the path again; that time each answer is confirmed before it is given.
 #pragma once
 
 #include <memory>
@@ -11,15 +11,18 @@
 #include <span>
 #include <unordered_map>
 
-#include "client/fuse/climbs.h"
-#include "client/fuse/trail.h"
+#include "client/fuse/dot_dot.h"
+#include "client/fuse/open_guesses.h"
 
 namespace ahead::client::mount {
 
 class Walk {
  public:
-  Walk(Share& share, Places& places, dev_t device, pid_t thread)
-      : share_(share), thread_(thread), caller_(thread), climbs_(share, places, device, thread) {}
+  Walk(Share& share, DentryTracker& dentries, dev_t device, pid_t thread)
+      : share_(share),
+        thread_(thread),
+        caller_(thread),
+        dot_dot_(share, dentries, device, thread) {}
 
   // Begins each request. Forgets the earlier ones unless they belong to the same system call.
   void resume();
@@ -54,17 +57,17 @@ class Walk {
   Result<Inode> fetch(Ino folder, std::string_view name);
   // How many of `more` held too, from the first on.
   Result<size_t> settle_with(std::span<const Guess> more);
-  void guess_climbs();
+  void guess_dot_dots();
   bool is_astray(Ino ino) const;
   Error start_again();
 
   Share& share_;
   const pid_t thread_;
   Caller caller_;
-  Climbs climbs_;
+  DotDotGuesses dot_dot_;
   std::optional<SystemCall> call_;
   std::vector<CallPath> paths_;  // the call's, and the targets of the symlinks on the way
-  Trail trail_;
+  OpenGuesses open_guesses_;
   bool some_confirmed_ = false;
   bool careful_ = false;         // this is the walk after an ESTALE
   bool may_have_ended_ = false;  // with the latest look-up
@@ -82,16 +85,16 @@ class Walk {
 // Keeps each thread's Walk between its requests.
 class Walks {
  public:
-  Walks(Share& share, Places& places, const Visitor& visitor)
-      : share_(share), places_(places), visitor_(visitor) {}
+  Walks(Share& share, DentryTracker& dentries, const SelfAccess& self_access)
+      : share_(share), dentries_(dentries), self_access_(self_access) {}
 
   std::unique_ptr<Walk> take(pid_t thread);
   void keep(pid_t thread, std::unique_ptr<Walk> walk);
 
  private:
   Share& share_;
-  Places& places_;
-  const Visitor& visitor_;
+  DentryTracker& dentries_;
+  const SelfAccess& self_access_;
   std::mutex mutex_;
   std::unordered_map<pid_t, std::unique_ptr<Walk>> walks_;
   size_t sweep_at_ = 0;

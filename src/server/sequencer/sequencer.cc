@@ -23,14 +23,14 @@ void Sequencer::found_share() {
   state_.keep();
 }
 
-// Its predecessor's assurances may still be in force.
+// Its predecessor's read leases may still be in force.
 void Sequencer::take_office(Clock::time_point now) {
-  state_.hold_until(now + std::chrono::nanoseconds(kAssuranceNanoseconds));
+  state_.hold_until(now + std::chrono::nanoseconds(kReadLeaseNanoseconds));
 }
 
 bool Sequencer::answers(const Request& request) {
   return std::holds_alternative<TestLock>(request.question) ||
-         std::holds_alternative<Assure>(request.question) ||
+         std::holds_alternative<RenewLeases>(request.question) ||
          std::holds_alternative<LeaseInos>(request.question) ||
          std::holds_alternative<Revoke>(request.question);
 }
@@ -70,10 +70,10 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
   if (const auto* batch = std::get_if<Batch>(&message)) {
     answer(*caller, std::move(respond), judge(*caller, *batch));
   } else if (const auto* request = std::get_if<Request>(&message)) {
-    const auto* assure = std::get_if<Assure>(&request->question);
-    if (!assure) return answer(*caller, std::move(respond), reply_to(*caller, *request));
+    const auto* renew = std::get_if<RenewLeases>(&request->question);
+    if (!renew) return answer(*caller, std::move(respond), reply_to(*caller, *request));
     // It tells of nothing that is yet to commit, so it waits for nothing.
-    Reply reply{.id = request->id, .assured = assurances_.renew(*caller, *assure, clock_)};
+    Reply reply{.id = request->id, .renewal = read_leases_.renew(*caller, *renew, clock_)};
     if (state_.store().sound()) options_.post({std::move(respond), std::move(reply)});
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
     caller->streams.erase(end->stream);
@@ -154,7 +154,7 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     if (state_.keep()) {
       if (first) sessions_.add_stream(caller, batch.stream);
       Change change = transaction.describe(judgement.verdict);
-      for (const Inode& inode : judgement.verdict.inodes) assurances_.changed(inode.ino);
+      for (const Inode& inode : judgement.verdict.inodes) read_leases_.changed(inode.ino);
       change.author = caller.session;
       state_.announce(encode(change));
       judgement.facts.names = std::move(change.names);
@@ -250,7 +250,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   disk_full_ = disk_full;
   sessions_.expire(now_);
   orphans_.collect(now_);
-  assurances_.expire(clock_);
+  read_leases_.expire(clock_);
 }
 
 }  // namespace ahead::server

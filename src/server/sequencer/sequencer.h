@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "server/sequencer/assurances.h"
 #include "server/sequencer/counters.h"
 #include "server/sequencer/orphans.h"
+#include "server/sequencer/read_leases.h"
 #include "server/sequencer/sessions.h"
 #include "server/sequencer/transaction.h"
 
@@ -54,10 +54,10 @@ class Sequencer {
   static bool answers(const Request& request);
   void disconnect(Caller& caller) {
     sessions_.disconnect(caller);
-    assurances_.disconnect(caller);
+    read_leases_.disconnect(caller);
   }
 
-  // Only a driver that passes on Assure needs these. It gives the time after each arrival and
+  // Only a driver that passes on RenewLeases needs these. It gives the time after each arrival and
   // before handle(), and again by next_due().
   void take_office(Clock::time_point now);
   void set_clock(Clock::time_point now) { state_.set_clock(clock_ = now); }
@@ -97,7 +97,7 @@ class Sequencer {
   StateCache state_;
   Sessions sessions_;
   Orphans orphans_;
-  Assurances assurances_{state_};
+  ReadLeases read_leases_{state_};
   Clock::time_point clock_;
   Time now_ = 0;  // since this term began
   bool disk_full_ = false;

@@ -168,14 +168,14 @@ struct InodeAt {
 };
 
 // Asks for a promise that no change to these inodes, nor to those of this connection's earlier
-// questions, is logged within kAssuranceNanoseconds. Answered at once, with Reply::assured.
-struct Assure {
+// questions, is logged within kReadLeaseNanoseconds. Answered at once, with Reply::renewal.
+struct RenewLeases {
   std::vector<InodeAt> inodes;
 
   AHEAD_FIELDS(inodes)
 };
 
-struct Assured {
+struct LeaseRenewal {
   bool afresh = false;      // the earlier questions have been forgotten
   std::vector<Ino> broken;  // not promised, now or later, unless asked about again
 
@@ -188,7 +188,7 @@ struct Assured {
 struct Request {
   using Question =
       std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent, FetchXattrs,
-                   TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, Assure>;
+                   TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases>;
 
   uint64_t id = 0;
   Question question;
@@ -216,10 +216,10 @@ struct Reply {
   std::vector<XattrsOf> all_xattrs;
   std::optional<Findings> findings;
   std::vector<Digest> digests;
-  std::optional<Assured> assured;
+  std::optional<LeaseRenewal> renewal;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
-               findings, digests, assured)
+               findings, digests, renewal)
 };
 
 }  // namespace ahead::inline wire

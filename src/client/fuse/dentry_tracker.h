@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "client/fuse/self_access.h"
 #include "client/fuse/share.h"
-#include "client/fuse/visitor.h"
 
 namespace ahead::client::mount {
 
@@ -21,10 +21,10 @@ struct Place {
   auto operator<=>(const Place&) const = default;
 };
 
-class Places {
+class DentryTracker {
  public:
-  Places(Share& share, Visitor& visitor);
-  ~Places();
+  DentryTracker(Share& share, SelfAccess& self_access);
+  ~DentryTracker();
 
   // The kernel counts how often it has been told of a folder, and gives that back as it forgets.
   void told(Ino folder, const Place& place);
@@ -59,7 +59,7 @@ class Places {
   Result<Place> place_of(const Inode& folder);
 
   Share& share_;
-  Visitor& visitor_;
+  SelfAccess& self_access_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::map<Ino, Known> folders_;

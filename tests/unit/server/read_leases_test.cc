@@ -6,15 +6,15 @@ namespace {
 using namespace std::chrono_literals;
 using Inos = std::vector<Ino>;
 
-struct AssuranceTest : Rig {
-  AssuranceTest() {
+struct ReadLeaseTest : Rig {
+  ReadLeaseTest() {
     run(bob, {create(Ino::root, "f", file, S_IFREG | 0666), create(Ino::root, "g", other)});
   }
 
-  Assured assure(const Inos& inos) {
-    Assure question;
+  LeaseRenewal renew(const Inos& inos) {
+    RenewLeases question;
     for (const Ino ino : inos) question.inodes.push_back({ino, row(ino)->inode.version});
-    return *ask<Reply>(ann, Request{1, question}).assured;
+    return *ask<Reply>(ann, Request{1, question}).renewal;
   }
   void wait(Clock::duration time) {
     sequencer->set_clock(now += time);
@@ -32,29 +32,29 @@ struct AssuranceTest : Rig {
   Clock::time_point now;
 };
 
-TEST_F(AssuranceTest, AWriteWaitsOnlyForThePromiseThatWasInForceWhenItCame) {
-  EXPECT_TRUE(assure({file}).afresh);
+TEST_F(ReadLeaseTest, AWriteWaitsOnlyForThePromiseThatWasInForceWhenItCame) {
+  EXPECT_TRUE(renew({file}).afresh);
   EXPECT_TRUE(write(other));
   EXPECT_FALSE(write(file));
   wait(9ms);
-  const Assured next = assure({});
+  const LeaseRenewal next = renew({});
   EXPECT_EQ(std::pair(next.afresh, next.broken), std::pair(false, Inos{file}));
   EXPECT_EQ(content(file), "");
-  EXPECT_EQ(assure({file}).broken, Inos{file});
+  EXPECT_EQ(renew({file}).broken, Inos{file});
   wait(1ms);
   EXPECT_EQ(content(file), "x");
   EXPECT_TRUE(write(file));
 }
 
-TEST_F(AssuranceTest, AnAbsentClientHoldsUpNobodyAndHearsLater) {
-  assure({file});
+TEST_F(ReadLeaseTest, AnAbsentClientHoldsUpNobodyAndHearsLater) {
+  renew({file});
   wait(10ms);
   EXPECT_TRUE(write(file));
-  EXPECT_EQ(assure({}).broken, Inos{file});
+  EXPECT_EQ(renew({}).broken, Inos{file});
 }
 
-TEST_F(AssuranceTest, APromiseOutlastsItsConnectionAndItsSequencer) {
-  assure({file});
+TEST_F(ReadLeaseTest, APromiseOutlastsItsConnectionAndItsSequencer) {
+  renew({file});
   sequencer->disconnect(*ann.caller);
   EXPECT_FALSE(write(file));
   wait(10ms);
@@ -63,13 +63,13 @@ TEST_F(AssuranceTest, APromiseOutlastsItsConnectionAndItsSequencer) {
   EXPECT_FALSE(write(file));
   wait(10ms);
   EXPECT_EQ(content(file), "xx");
-  EXPECT_TRUE(assure({}).afresh);
+  EXPECT_TRUE(renew({}).afresh);
 }
 
-TEST_F(AssuranceTest, NothingIsPromisedOfWhatIsOutOfReach) {
+TEST_F(ReadLeaseTest, NothingIsPromisedOfWhatIsOutOfReach) {
   const Ino closed = bob.new_ino(), secret = bob.new_ino();
   run(bob, {create(Ino::root, "closed", closed, S_IFDIR | 0700), create(closed, "f", secret)});
-  EXPECT_EQ(assure({secret}).broken, Inos{secret});
+  EXPECT_EQ(renew({secret}).broken, Inos{secret});
 }
 
 }  // namespace

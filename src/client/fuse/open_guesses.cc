@@ -1,14 +1,14 @@
-#include "client/fuse/trail.h"
+#include "client/fuse/open_guesses.h"
 
 #include <algorithm>
 
 namespace ahead::client::mount {
 
-bool Trail::has_name(std::string_view name) const {
+bool OpenGuesses::has_name(std::string_view name) const {
   return std::ranges::count(open_, name, &OpenGuess::name) > 0;
 }
 
-std::vector<Guess> Trail::take() {
+std::vector<Guess> OpenGuesses::take() {
   taken_ = std::exchange(open_, {});
   std::vector<Guess> guesses;
   for (OpenGuess& open : taken_) {
@@ -18,7 +18,7 @@ std::vector<Guess> Trail::take() {
   return guesses;
 }
 
-bool Trail::judge(const Verdict& verdict) {
+bool OpenGuesses::judge(const Verdict& verdict) {
   if (verdict.conflicts.empty() || verdict.conflicts.front().step >= taken_.size()) return true;
   const auto is_look_up = [](const OpenGuess& open) {
     return open.guess.aspect == Aspect::name && open.name != "..";
@@ -34,7 +34,7 @@ bool Trail::judge(const Verdict& verdict) {
   return false;
 }
 
-void Trail::note_look_up(const Place& place, Ino found) {
+void OpenGuesses::note_look_up(const Place& place, Ino found) {
   // A new walk misses the wrong name if one before it has changed too.
   const bool diverged =
       std::exchange(answers_.try_emplace(place, found).first->second, found) != found;

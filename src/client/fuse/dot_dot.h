@@ -2,16 +2,16 @@
 // climbs out of the folder that it starts in rests on guesses too.
 #pragma once
 
-#include "client/fuse/places.h"
+#include "client/fuse/dentry_tracker.h"
 #include "client/fuse/system_call.h"
 
 namespace ahead::client::mount {
 
 // One thread's.
-class Climbs {
+class DotDotGuesses {
  public:
-  Climbs(Share& share, Places& places, dev_t device, pid_t thread)
-      : share_(share), places_(places), device_(device), thread_(thread) {}
+  DotDotGuesses(Share& share, DentryTracker& dentries, dev_t device, pid_t thread)
+      : share_(share), dentries_(dentries), device_(device), thread_(thread) {}
 
   // `paths` are the call's, and then the targets of the symlinks on its way.
   std::vector<Guess> guess(const SystemCall& call, std::span<const CallPath> paths);
@@ -27,7 +27,7 @@ class Climbs {
   std::vector<Ino> lineage(const CallPath& path, size_t climbs) const;
 
   Share& share_;
-  Places& places_;
+  DentryTracker& dentries_;
   const dev_t device_;
   const pid_t thread_;
   std::vector<Guess> guesses_;

@@ -1,4 +1,4 @@
-#include "client/daemon/assurance.h"
+#include "client/daemon/lease_holder.h"
 
 #include <asio/post.hpp>
 
@@ -6,8 +6,8 @@ namespace ahead::client {
 namespace {
 
 // With slack for a clock that runs slower than the server's.
-constexpr Time kTrustedFor = kAssuranceNanoseconds * 9 / 10;
-constexpr Time kAskEvery = kAssuranceNanoseconds / 4;
+constexpr Time kTrustedFor = kReadLeaseNanoseconds * 9 / 10;
+constexpr Time kAskEvery = kReadLeaseNanoseconds / 4;
 constexpr uint32_t kBusyCallsPerSecond = 100;
 constexpr Time kIdleAfter = kSecond / 10;
 // What has just changed is likely to change again, and its writer should not wait each time.
@@ -26,8 +26,8 @@ Time time_since_boot() {
 
 }  // namespace
 
-bool Assurance::covers(std::span<const Guess> guesses) {
-  if (link_.timing().round_trip() > kAssuranceNanoseconds / 2) return false;
+bool LeaseHolder::covers(std::span<const Guess> guesses) {
+  if (link_.timing().round_trip() > kReadLeaseNanoseconds / 2) return false;
   const std::lock_guard lock(mutex_);
   const Time now = time_since_boot();
   if (!is_worth_asking(now)) return false;
@@ -41,12 +41,12 @@ bool Assurance::covers(std::span<const Guess> guesses) {
   return all && now < until_;
 }
 
-bool Assurance::covers(const Guess& guess) const {
+bool LeaseHolder::covers(const Guess& guess) const {
   const CacheView cache = fetcher_.cache().view();
-  const auto assured = assured_.find(guess.ino);
+  const auto leased = leased_.find(guess.ino);
   Inode inode;
-  if (assured == assured_.end() || !cache.find_inode(guess.ino, inode) ||
-      inode.version != assured->second) {
+  if (leased == leased_.end() || !cache.find_inode(guess.ino, inode) ||
+      inode.version != leased->second) {
     return false;
   }
   if (guess.aspect != Aspect::name) return version_of(inode, guess.aspect) == guess.value;
@@ -56,15 +56,15 @@ bool Assurance::covers(const Guess& guess) const {
   return is_exact() && cache.find_name(inode.ino, guess.name) == Ino{guess.value} && is_exact();
 }
 
-bool Assurance::is_worth_asking(Time now) {
+bool LeaseHolder::is_worth_asking(Time now) {
   last_call_ = now;
   if (now - counted_since_ > kSecond) counted_since_ = now, calls_ = 0;
   return ++calls_ > kBusyCallsPerSecond || asking_;
 }
 
-void Assurance::ask() {
+void LeaseHolder::ask() {
   const Time now = time_since_boot();
-  Assure question;
+  RenewLeases question;
   if (const std::lock_guard lock(mutex_); now - last_call_ > kIdleAfter) {
     asking_ = false;
     return;
@@ -72,7 +72,7 @@ void Assurance::ask() {
     for (const Ino ino : std::exchange(wanted_, {})) add_with_neighbours(ino, question);
   }
   link_.ask(question, Lane::urgent, [this, question, now](Reply reply) {
-    if (reply.assured) hear(question, *reply.assured, now);
+    if (reply.renewal) hear(question, *reply.renewal, now);
     timer_.expires_after(std::chrono::nanoseconds(now + kAskEvery - time_since_boot()));
     timer_.async_wait([this](std::error_code cancelled) {
       if (!cancelled) ask();
@@ -80,14 +80,14 @@ void Assurance::ask() {
   });
 }
 
-void Assurance::add_with_neighbours(Ino ino, Assure& question) {
+void LeaseHolder::add_with_neighbours(Ino ino, RenewLeases& question) {
   const Index& index = fetcher_.cache().index();
   Inode inode;
   if (!index.view().find_inode(ino, inode)) return;
   const size_t before = question.inodes.size();
   add(inode, question);
   if (inode.is_folder()) {
-    const bool is_settled = assured_.contains(ino) || question.inodes.size() > before;
+    const bool is_settled = leased_.contains(ino) || question.inodes.size() > before;
     if (!is_settled || inode.size > kMaxListedNames || index.view().listed_version(ino)) return;
     if (!listing_.insert(ino).second) return;
     // One that may not be listed is not asked for again.
@@ -102,30 +102,30 @@ void Assurance::add_with_neighbours(Ino ino, Assure& question) {
   });
 }
 
-void Assurance::add(const Inode& inode, Assure& question) {
+void LeaseHolder::add(const Inode& inode, RenewLeases& question) {
   const Time age = wall_time().count() + link_.timing().clock_offset() - inode.ctime;
-  const auto assured = assured_.find(inode.ino);
+  const auto leased = leased_.find(inode.ino);
   const auto breach = breaches_.find(inode.ino);
   const bool was_still = breach != breaches_.end() && breach->second.is_isolated;
   if (std::abs(age) < (was_still ? kSettledAgainAfter : kSettledAfter) ||
       question.inodes.size() == kMaxPerQuestion)
     return;
-  if (assured != assured_.end() && assured->second == inode.version) return;
+  if (leased != leased_.end() && leased->second == inode.version) return;
   question.inodes.push_back({inode.ino, inode.version});
 }
 
-void Assurance::hear(const Assure& question, const Assured& answer, Time asked_at) {
+void LeaseHolder::hear(const RenewLeases& question, const LeaseRenewal& answer, Time asked_at) {
   const std::lock_guard lock(mutex_);
-  if (answer.afresh) assured_.clear();
-  if (breaches_.size() > kMaxAssuredInodes) breaches_.clear();
+  if (answer.afresh) leased_.clear();
+  if (breaches_.size() > kMaxLeasedInodes) breaches_.clear();
   for (const Ino ino : answer.broken) {
-    if (!assured_.contains(ino)) continue;
+    if (!leased_.contains(ino)) continue;
     Breach& breach = breaches_[ino];
     breach.is_isolated = asked_at - breach.held_writer_at > 2 * kSettledAfter;
     if (asked_at < until_) breach.held_writer_at = asked_at;
   }
-  for (const auto& [ino, version] : question.inodes) assured_[ino] = version;
-  for (const Ino ino : answer.broken) assured_.erase(ino);
+  for (const auto& [ino, version] : question.inodes) leased_[ino] = version;
+  for (const Ino ino : answer.broken) leased_.erase(ino);
   until_ = asked_at + kTrustedFor;
 }
 

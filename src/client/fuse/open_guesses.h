@@ -8,11 +8,11 @@
 #include <map>
 #include <set>
 
-#include "client/fuse/places.h"
+#include "client/fuse/dentry_tracker.h"
 
 namespace ahead::client::mount {
 
-class Trail {
+class OpenGuesses {
  public:
   void add(const Guess& guess) { open_.push_back({guess, std::string(guess.name)}); }
   bool empty() const { return open_.empty(); }

@@ -1,4 +1,4 @@
-#include "client/fuse/foresight.h"
+#include "client/fuse/lookup_prediction.h"
 
 #include <gtest/gtest.h>
 
@@ -14,7 +14,7 @@ bool goes_on(std::vector<CallPath> paths, const char* name, Inode found, Inode p
   return call_goes_on(paths, {name, found, previous, met, kAtTheRoot});
 }
 
-TEST(Foresight, OnlyAFolderWithANameAfterItIsPassedThrough) {
+TEST(LookupPrediction, OnlyAFolderWithANameAfterItIsPassedThrough) {
   EXPECT_TRUE(goes_on({{"/mnt/a//./b"}}, "a", kFolder));
   EXPECT_FALSE(goes_on({{"/mnt/a/b"}}, "a", kFile));
   EXPECT_FALSE(goes_on({{"/mnt/a/b"}}, "a", kAbsent));
@@ -24,12 +24,12 @@ TEST(Foresight, OnlyAFolderWithANameAfterItIsPassedThrough) {
   EXPECT_FALSE(goes_on({{"through/a/local/symlink"}}, "elsewhere", kFolder));
 }
 
-TEST(Foresight, APathMayClimbOutOfTheMount) {
+TEST(LookupPrediction, APathMayClimbOutOfTheMount) {
   EXPECT_TRUE(goes_on({{"a/../b"}}, "a", kFolder));
   EXPECT_FALSE(goes_on({{"a/../../b"}}, "a", kFolder));
 }
 
-TEST(Foresight, TheKernelAnswersSomeCallsItself) {
+TEST(LookupPrediction, TheKernelAnswersSomeCallsItself) {
   EXPECT_TRUE(goes_on({{"a", Goal::create}}, "a", kAbsent));
   EXPECT_FALSE(goes_on({{"a", Goal::create}}, "a", kFolder));
   EXPECT_FALSE(goes_on({{"a/", Goal::create}}, "a", kAbsent));
@@ -40,7 +40,7 @@ TEST(Foresight, TheKernelAnswersSomeCallsItself) {
   EXPECT_FALSE(goes_on(rename, "b", kFile, kFolder));
 }
 
-TEST(Foresight, ASourceAndATargetMayShareAName) {
+TEST(LookupPrediction, ASourceAndATargetMayShareAName) {
   const std::vector<CallPath> move = {{"a/x", Goal::rename_source},
                                       {"b/x", Goal::rename_new_target}};
   EXPECT_TRUE(goes_on(move, "x", kFile, kFolder, false));
@@ -51,7 +51,7 @@ TEST(Foresight, ASourceAndATargetMayShareAName) {
   EXPECT_FALSE(may_leave_guesses_open(move, true));
 }
 
-TEST(Foresight, TheRestOfAPathEndsWhereItClimbs) {
+TEST(LookupPrediction, TheRestOfAPathEndsWhereItClimbs) {
   const CallPath path = {"a/b/./c//d/../e"};
   EXPECT_EQ(names_after({&path, 1}, "b"), "c/d");
 }

@@ -1,4 +1,4 @@
-#include "client/fuse/foresight.h"
+#include "client/fuse/lookup_prediction.h"
 
 #include <algorithm>
 

@@ -1,13 +1,13 @@
-#include "client/fuse/climbs.h"
+#include "client/fuse/dot_dot.h"
 
 #include <algorithm>
 
 #include "base/log.h"
-#include "client/fuse/foresight.h"
+#include "client/fuse/lookup_prediction.h"
 
 namespace ahead::client::mount {
 
-std::vector<Ino> Climbs::lineage(const CallPath& path, size_t climbs) const {
+std::vector<Ino> DotDotGuesses::lineage(const CallPath& path, size_t climbs) const {
   if (path.text.starts_with('/')) return {};
   std::string link = path.start == AT_FDCWD ? concat("/proc/", thread_, "/cwd")
                                             : concat("/proc/", thread_, "/fd/", path.start);
@@ -21,7 +21,7 @@ std::vector<Ino> Climbs::lineage(const CallPath& path, size_t climbs) const {
   return folders;
 }
 
-std::vector<Guess> Climbs::guess(const SystemCall& call, std::span<const CallPath> paths) {
+std::vector<Guess> DotDotGuesses::guess(const SystemCall& call, std::span<const CallPath> paths) {
   guesses_.clear();
   for (const CallPath& path : call.paths) {
     const size_t climbs = heights_of(path.text, paths.subspan(call.paths.size())).back();
@@ -37,8 +37,9 @@ std::vector<Guess> Climbs::guess(const SystemCall& call, std::span<const CallPat
   return guesses_;
 }
 
-bool Climbs::led_astray(Ino folder, const SystemCall& call, std::span<const CallPath> paths) const {
-  const auto moved = [this](const Guess& climb) { return places_.has_just_moved(climb.ino); };
+bool DotDotGuesses::led_astray(Ino folder, const SystemCall& call,
+                               std::span<const CallPath> paths) const {
+  const auto moved = [this](const Guess& climb) { return dentries_.has_just_moved(climb.ino); };
   if (std::ranges::none_of(guesses_, moved)) return false;
   const std::span symlinks = paths.subspan(call.paths.size());
   return std::ranges::none_of(call.paths, [&](const CallPath& path) {
@@ -51,10 +52,10 @@ bool Climbs::led_astray(Ino folder, const SystemCall& call, std::span<const Call
   });
 }
 
-void Climbs::correct() {
+void DotDotGuesses::correct() {
   for (const Guess& guess : guesses_) {
     const Result<Inode> folder = share_.inode(guess.ino);
-    if (folder && folder->parent != Ino{guess.value}) places_.correct_now(guess.ino);
+    if (folder && folder->parent != Ino{guess.value}) dentries_.correct_now(guess.ino);
   }
 }
 

@@ -1,4 +1,4 @@
-#include "client/fuse/visitor.h"
+#include "client/fuse/self_access.h"
 
 #include <fcntl.h>
 
@@ -11,7 +11,7 @@
 
 namespace ahead::client::mount {
 
-Status Visitor::begin(const std::string& mount_path) {
+Status SelfAccess::begin(const std::string& mount_path) {
   mount_path_ = std::filesystem::absolute(mount_path);
   const std::optional<KernelInode> root = kernel_inode(mount_path_);
   if (!root) return system_error(mount_path_);
@@ -19,40 +19,40 @@ Status Visitor::begin(const std::string& mount_path) {
   return {};
 }
 
-void Visitor::end() {
-  const std::lock_guard lock(visiting_);
+void SelfAccess::end() {
+  const std::lock_guard lock(running_);
   ended_ = true;
 }
 
-bool Visitor::is(pid_t thread) const {
+bool SelfAccess::is(pid_t thread) const {
   const std::lock_guard lock(mutex_);
   return threads_.contains(thread);
 }
 
-Result<Ino> Visitor::look_up(const std::string& path) {
+Result<Ino> SelfAccess::look_up(const std::string& path) {
   std::optional<KernelInode> found;
-  AHEAD_TRY(visit([&] { return (found = kernel_inode(mount_path_ + path)).has_value(); }));
+  AHEAD_TRY(run([&] { return (found = kernel_inode(mount_path_ + path)).has_value(); }));
   return found->ino;
 }
 
-Result<uint64_t> Visitor::look_up(Ino file) {
+Result<uint64_t> SelfAccess::look_up(Ino file) {
   std::optional<KernelInode> found;
-  AHEAD_TRY(visit([&] { return (found = kernel_inode(path_of(file))).has_value(); }));
+  AHEAD_TRY(run([&] { return (found = kernel_inode(path_of(file))).has_value(); }));
   return found->size;
 }
 
-std::string Visitor::path_of(Ino file) const {
+std::string SelfAccess::path_of(Ino file) const {
   return concat(mount_path_, "/", kByInodeFolder, "/", uint64_t(file));
 }
 
-// The mount tells the kernel to keep no pages when a visitor opens a file.
-Status Visitor::drop_pages(Ino file) {
+// The mount tells the kernel to keep no pages when the daemon itself opens a file.
+Status SelfAccess::drop_pages(Ino file) {
   const std::string path = path_of(file);
-  return visit([&] { return bool(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))); });
+  return run([&] { return bool(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))); });
 }
 
-Status Visitor::visit(const std::function<bool()>& call) {
-  const std::shared_lock visiting(visiting_);
+Status SelfAccess::run(const std::function<bool()>& call) {
+  const std::shared_lock visiting(running_);
   const std::optional<KernelInode> root = kernel_inode(mount_path_);
   if (ended_ || !root || root->device != device_) return Error{EIO, "the share is not mounted"};
   int error = 0;

@@ -11,10 +11,10 @@
 
 namespace ahead::client::mount {
 
-class Reception {
+class ReaderThrottle {
  public:
-  Reception() { sem_init(&called_, 0, 0); }
-  ~Reception() { sem_destroy(&called_); }
+  ReaderThrottle() { sem_init(&called_, 0, 0); }
+  ~ReaderThrottle() { sem_destroy(&called_); }
 
   // As read(), and like it a point at which the thread may be cancelled.
   ssize_t read_request(int device, void* buffer, size_t size);

@@ -1,4 +1,4 @@
-#include "client/fuse/places.h"
+#include "client/fuse/dentry_tracker.h"
 
 #include "client/fuse/system_call.h"
 
@@ -13,9 +13,9 @@ constexpr auto kPause = 5ms;
 
 }  // namespace
 
-Places::Places(Share& share, Visitor& visitor)
+DentryTracker::DentryTracker(Share& share, SelfAccess& self_access)
     : share_(share),
-      visitor_(visitor),
+      self_access_(self_access),
       corrector_([this](std::stop_token stop) { correct_doubtful(stop); }) {
   share_.client().hear_of_names([this](const Names& names) {
     for (const Name& name : names.names) saw({names.folder, name.name}, name.ino);
@@ -27,12 +27,12 @@ Places::Places(Share& share, Visitor& visitor)
   });
 }
 
-Places::~Places() {
+DentryTracker::~DentryTracker() {
   share_.client().hear_of_names({});
   share_.client().hear_of_gaps({});
 }
 
-void Places::told(Ino folder, const Place& place) {
+void DentryTracker::told(Ino folder, const Place& place) {
   const std::lock_guard lock(mutex_);
   Known& known = folders_[folder];
   if (known.times++ == 0) put(folder, place);
@@ -41,7 +41,7 @@ void Places::told(Ino folder, const Place& place) {
   known.moved_at = Clock::now();
 }
 
-void Places::forgot(Ino folder, uint64_t times) {
+void DentryTracker::forgot(Ino folder, uint64_t times) {
   const std::lock_guard lock(mutex_);
   const auto found = folders_.find(folder);
   if (found == folders_.end() || (found->second.times -= times) > 0) return;
@@ -50,7 +50,7 @@ void Places::forgot(Ino folder, uint64_t times) {
   changed_.notify_all();
 }
 
-void Places::renamed(const Place& from, const Place& to, bool exchanged) {
+void DentryTracker::renamed(const Place& from, const Place& to, bool exchanged) {
   const std::lock_guard lock(mutex_);
   renames_++;
   const Ino moved = take(from), displaced = take(to);
@@ -58,7 +58,7 @@ void Places::renamed(const Place& from, const Place& to, bool exchanged) {
   if (displaced != Ino::none && exchanged) put(displaced, from);
 }
 
-bool Places::saw(const Place& place, Ino found) {
+bool DentryTracker::saw(const Place& place, Ino found) {
   const std::lock_guard lock(mutex_);
   const auto occupant = occupants_.find(place);
   if (occupant != occupants_.end() && occupant->second != found) doubt(take(place));
@@ -68,7 +68,7 @@ bool Places::saw(const Place& place, Ino found) {
   return true;
 }
 
-void Places::correct_now(Ino folder) {
+void DentryTracker::correct_now(Ino folder) {
   const auto patience = 1s + 8 * std::chrono::nanoseconds(share_.client().round_trip());
   std::unique_lock lock(mutex_);
   if (!folders_.contains(folder)) return;
@@ -80,20 +80,20 @@ void Places::correct_now(Ino folder) {
   });
 }
 
-bool Places::has_just_moved(Ino folder) {
+bool DentryTracker::has_just_moved(Ino folder) {
   const std::lock_guard lock(mutex_);
   const auto known = folders_.find(folder);
   return known != folders_.end() && known->second.moved_at > Clock::now() - 1min;
 }
 
-void Places::doubt(Ino folder) {
+void DentryTracker::doubt(Ino folder) {
   if (std::exchange(folders_.at(folder).tries_left, kTries) > 0) return;
   doubtful_.push_back(folder);
   changed_.notify_all();
 }
 
 // An empty place stands for one that is not known.
-void Places::put(Ino folder, const Place& place) {
+void DentryTracker::put(Ino folder, const Place& place) {
   Known& known = folders_.at(folder);
   take(known.place);
   if (place == Place{}) return;
@@ -101,15 +101,15 @@ void Places::put(Ino folder, const Place& place) {
   occupants_[known.place = place] = folder;
 }
 
-Ino Places::take(const Place& place) {
+Ino DentryTracker::take(const Place& place) {
   const auto occupant = occupants_.extract(place);
   if (!occupant) return Ino::none;
   folders_.at(occupant.mapped()).place = {};
   return occupant.mapped();
 }
 
-void Places::check_working_folders() {
-  const std::set<Ino> working = working_folders(visitor_.device());
+void DentryTracker::check_working_folders() {
+  const std::set<Ino> working = working_folders(self_access_.device());
   std::map<Ino, Place> places;
   std::unique_lock lock(mutex_);
   for (Ino at : working) {
@@ -133,7 +133,7 @@ void Places::check_working_folders() {
   }
 }
 
-void Places::correct_doubtful(std::stop_token stop) {
+void DentryTracker::correct_doubtful(std::stop_token stop) {
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return news_lost_ || !doubtful_.empty(); }) &&
          !stop.stop_requested()) {
@@ -169,7 +169,7 @@ void Places::correct_doubtful(std::stop_token stop) {
 }
 
 // EAGAIN if another try may do better.
-Result<Place> Places::correct(Ino ino, bool fresh) {
+Result<Place> DentryTracker::correct(Ino ino, bool fresh) {
   Inode cached;
   if (share_.cache().find_inode(ino, cached) && cached.links == 0) return Error{ENOENT};
   Result<Inode> folder = share_.inode(ino, fresh);
@@ -184,12 +184,12 @@ Result<Place> Places::correct(Ino ino, bool fresh) {
     folder = share_.inode(place->folder);
   }
   AHEAD_TRY(folder);
-  const Result<Ino> found = visitor_.look_up(path);
+  const Result<Ino> found = self_access_.look_up(path);
   if (!found || *found != ino) return Error{EAGAIN};
   return own;
 }
 
-Result<Place> Places::place_of(const Inode& folder) {
+Result<Place> DentryTracker::place_of(const Inode& folder) {
   for (const bool fresh : {false, true}) {
     const Result<Inode> parent = share_.inode(folder.parent, fresh);
     AHEAD_TRY(parent);

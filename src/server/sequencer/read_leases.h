@@ -1,5 +1,5 @@
-// The sequencer's side of Assure (wire/protocol/requests.h): who has been promised what, and until
-// when.
+// The sequencer's side of RenewLeases (wire/protocol/requests.h): who has been promised what, and
+// until when.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -11,12 +11,12 @@
 
 namespace ahead::server {
 
-class Assurances {
+class ReadLeases {
  public:
-  explicit Assurances(StateCache& state) : state_(state) {}
+  explicit ReadLeases(StateCache& state) : state_(state) {}
 
   // `now` is no earlier than the question's arrival.
-  Assured renew(const Caller& caller, const Assure& question, Clock::time_point now);
+  LeaseRenewal renew(const Caller& caller, const RenewLeases& question, Clock::time_point now);
   // Holds back the open entry until no promise about the inode is in force.
   void changed(Ino ino);
   // Forgets callers that have long stopped asking.

@@ -3,7 +3,7 @@
 //
 // Such a call can wait, unkillably, for a request that only the daemon can answer. If the waiting
 // thread kept /dev/fuse open, a killed daemon would never end, and neither would its callers. So
-// each visit has a thread with no descriptors.
+// each such call has a thread with no descriptors.
 #pragma once
 
 #include <sys/types.h>
@@ -20,11 +20,11 @@
 
 namespace ahead::client::mount {
 
-class Visitor {
+class SelfAccess {
  public:
   // Once it is mounted, and before any request is served.
   Status begin(const std::string& mount_path);
-  // Waits for the visits that have begun, and fails later ones.
+  // Waits for the calls that have begun, and fails later ones.
   void end();
 
   dev_t device() const { return device_; }
@@ -40,11 +40,11 @@ class Visitor {
  private:
   std::string path_of(Ino file) const;
   // `call` gives false and sets errno if it fails. It may use no descriptor of the daemon's.
-  Status visit(const std::function<bool()>& call);
+  Status run(const std::function<bool()>& call);
 
   std::string mount_path_;
   std::atomic<dev_t> device_ = 0;
-  std::shared_mutex visiting_;
+  std::shared_mutex running_;
   bool ended_ = false;
   mutable std::mutex mutex_;
   std::set<pid_t> threads_;

@@ -1,4 +1,4 @@
-#include "client/fuse/reception.h"
+#include "client/fuse/reader_throttle.h"
 
 #include <poll.h>
 #include <unistd.h>
@@ -17,7 +17,7 @@ bool has_request(int device) {
 
 }  // namespace
 
-ssize_t Reception::read_request(int device, void* buffer, size_t size) {
+ssize_t ReaderThrottle::read_request(int device, void* buffer, size_t size) {
   await_turn(device);
   const ssize_t length = read(device, buffer, size);
   const int error = errno;
@@ -26,7 +26,7 @@ ssize_t Reception::read_request(int device, void* buffer, size_t size) {
   return length;
 }
 
-void Reception::await_turn(int device) {
+void ReaderThrottle::await_turn(int device) {
   std::unique_lock lock(mutex_);
   if (reading_ >= kMostReading) {
     lock.unlock();
@@ -42,7 +42,7 @@ void Reception::await_turn(int device) {
   reading_++;
 }
 
-void Reception::leave() {
+void ReaderThrottle::leave() {
   std::unique_lock lock(mutex_);
   if (--reading_ > 0 || resting_ == 0) return;
   resting_--;

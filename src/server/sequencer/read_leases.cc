@@ -1,4 +1,4 @@
-#include "server/sequencer/assurances.h"
+#include "server/sequencer/read_leases.h"
 
 #include "server/store/access.h"
 
@@ -9,18 +9,19 @@ constexpr auto kForgetAfter = std::chrono::minutes(1);
 
 }  // namespace
 
-Assured Assurances::renew(const Caller& caller, const Assure& question, Clock::time_point now) {
+LeaseRenewal ReadLeases::renew(const Caller& caller, const RenewLeases& question,
+                               Clock::time_point now) {
   const auto [found, is_new] = holders_.try_emplace(&caller);
   Holder& holder = found->second;
-  const bool full = holder.inos.size() + question.inodes.size() > kMaxAssuredInodes;
+  const bool full = holder.inos.size() + question.inodes.size() > kMaxLeasedInodes;
   if (full) release(holder);
-  holder.until = now + std::chrono::nanoseconds(kAssuranceNanoseconds);
-  Assured answer{.afresh = is_new || full, .broken = std::exchange(holder.broken, {})};
+  holder.until = now + std::chrono::nanoseconds(kReadLeaseNanoseconds);
+  LeaseRenewal answer{.afresh = is_new || full, .broken = std::exchange(holder.broken, {})};
 
   Reach reach(caller.user, [this](Ino ino) { return state_.find(ino); });
   for (const auto& [ino, version] : question.inodes) {
     const bool has_room =
-        promises_.size() < kMaxAssuredInodesInAll && holder.inos.size() < kMaxAssuredInodes;
+        promises_.size() < kMaxLeasedInodesInAll && holder.inos.size() < kMaxLeasedInodes;
     const InodeRow* const row = has_room ? state_.find(ino) : nullptr;
     // One without a name is collected without a change.
     if (row && row->inode.version == version && row->inode.links > 0 && reach.reaches(*row)) {
@@ -33,7 +34,7 @@ Assured Assurances::renew(const Caller& caller, const Assure& question, Clock::t
   return answer;
 }
 
-void Assurances::changed(Ino ino) {
+void ReadLeases::changed(Ino ino) {
   auto promise = promises_.lower_bound({ino, nullptr});
   for (; promise != promises_.end() && promise->first == ino; promise = promises_.erase(promise)) {
     Holder& holder = *promise->second;
@@ -43,7 +44,7 @@ void Assurances::changed(Ino ino) {
   }
 }
 
-void Assurances::expire(Clock::time_point now) {
+void ReadLeases::expire(Clock::time_point now) {
   absl::erase_if(holders_, [&](auto& item) {
     const bool silent = item.second.until + kForgetAfter < now;
     if (silent) release(item.second);
@@ -51,7 +52,7 @@ void Assurances::expire(Clock::time_point now) {
   });
 }
 
-void Assurances::disconnect(const Caller& caller) {
+void ReadLeases::disconnect(const Caller& caller) {
   const auto found = holders_.find(&caller);
   if (found == holders_.end()) return;
   release(found->second);
@@ -59,7 +60,7 @@ void Assurances::disconnect(const Caller& caller) {
 }
 
 // The client may count on them for a moment yet, and we no longer know which writes that concerns.
-void Assurances::release(Holder& holder) {
+void ReadLeases::release(Holder& holder) {
   state_.hold_until(holder.until);
   for (const Ino ino : std::exchange(holder.inos, {})) promises_.erase({ino, &holder});
 }

@@ -1,7 +1,7 @@
 // Lets a busy mount beside the servers confirm guesses without asking each time.
 //
 // Every few milliseconds it asks the sequencer which of the inodes in use have changed. The answer
-// is good for kAssuranceNanoseconds from the asking, since no change to the others is logged
+// is good for kReadLeaseNanoseconds from the asking, since no change to the others is logged
 // sooner. So a writer waits that long at most, whatever becomes of this client.
 #pragma once
 
@@ -15,9 +15,9 @@
 
 namespace ahead::client {
 
-class Assurance {
+class LeaseHolder {
  public:
-  Assurance(asio::io_context& io, Link& link, Fetcher& fetcher)
+  LeaseHolder(asio::io_context& io, Link& link, Fetcher& fetcher)
       : io_(io), link_(link), fetcher_(fetcher), timer_(io) {}
 
   // Whether the guesses are sure to be right at this moment. If not, their like soon may be.
@@ -25,7 +25,7 @@ class Assurance {
   bool covers(std::span<const Guess> guesses);
 
  private:
-  // Of an inode that has changed since it was assured.
+  // Of an inode that has changed since it was leased.
   struct Breach {
     Time held_writer_at = 0;
     bool is_isolated = false;
@@ -34,9 +34,9 @@ class Assurance {
   bool covers(const Guess& guess) const;
   bool is_worth_asking(Time now);
   void ask();
-  void add_with_neighbours(Ino ino, Assure& question);
-  void add(const Inode& inode, Assure& question);
-  void hear(const Assure& question, const Assured& answer, Time asked_at);
+  void add_with_neighbours(Ino ino, RenewLeases& question);
+  void add(const Inode& inode, RenewLeases& question);
+  void hear(const RenewLeases& question, const LeaseRenewal& answer, Time asked_at);
 
   asio::io_context& io_;
   Link& link_;
@@ -45,7 +45,7 @@ class Assurance {
   absl::flat_hash_set<Ino> listing_;  // folders whose names are on their way
 
   std::mutex mutex_;  // for the rest
-  absl::flat_hash_map<Ino, Version> assured_;
+  absl::flat_hash_map<Ino, Version> leased_;
   absl::flat_hash_map<Ino, Breach> breaches_;
   Time until_ = 0;
   absl::flat_hash_set<Ino> wanted_;
