@@ -1,4 +1,5 @@
-// The kinds of record in the journal.
+// The kinds of record in the journal. A new kind needs an enumerator in Record::Kind, a struct and
+// a case in visit() here, and its rules in supervisor/record_rules.cc. It does not compile without.
 #pragma once
 
 #include "run/state/pipe.h"
@@ -109,11 +110,6 @@ struct Output : Writing {
   AttributeChange& change() { return *reinterpret_cast<AttributeChange*>(this + 1); }
 };
 
-inline Writing* as_writing(Record& record) {
-  if (auto* change = record.as<Change>()) return change;
-  return record.as<Output>();
-}
-
 struct Move : RecordOf<Record::Kind::move> {
   Description* description;
   Description::State before, after;
@@ -150,6 +146,45 @@ struct Exit : RecordOf<Record::Kind::exit> {};
 struct Reap : RecordOf<Record::Kind::reap> {
   Process* child;
 };
+
+// Calls `visitor` with the record as its own type.
+#pragma GCC diagnostic push
+#pragma GCC diagnostic error "-Wswitch"
+decltype(auto) visit(Record& record, auto visitor)
+    AHEAD_LOCK_ANNOTATION(no_thread_safety_analysis) {
+  switch (record.kind) {
+    case Record::Kind::boundary:
+      return visitor(static_cast<Boundary&>(record));
+    case Record::Kind::guesses:
+      return visitor(static_cast<Guesses&>(record));
+    case Record::Kind::edge:
+      return visitor(static_cast<Edge&>(record));
+    case Record::Kind::remark:
+      return visitor(static_cast<Remark&>(record));
+    case Record::Kind::change:
+      return visitor(static_cast<Change&>(record));
+    case Record::Kind::output:
+      return visitor(static_cast<Output&>(record));
+    case Record::Kind::move:
+      return visitor(static_cast<Move&>(record));
+    case Record::Kind::hold:
+      return visitor(static_cast<Holding&>(record));
+    case Record::Kind::release:
+      return visitor(static_cast<Release&>(record));
+    case Record::Kind::pipe_write:
+      return visitor(static_cast<PipeWrite&>(record));
+    case Record::Kind::pipe_read:
+      return visitor(static_cast<PipeRead&>(record));
+    case Record::Kind::birth:
+      return visitor(static_cast<Birth&>(record));
+    case Record::Kind::exit:
+      return visitor(static_cast<Exit&>(record));
+    case Record::Kind::reap:
+      return visitor(static_cast<Reap&>(record));
+  }
+  check_failed("a record has no known kind", __FILE__, __LINE__);
+}
+#pragma GCC diagnostic pop
 
 // Journals a planned mutation and applies it to the overlay, which must have its inodes.
 // A write may go through a shared description.

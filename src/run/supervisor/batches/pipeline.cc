@@ -3,6 +3,7 @@
 #include "run/supervisor/batches/blame.h"
 #include "run/supervisor/batches/rewrites.h"
 #include "run/supervisor/batches/temporaries.h"
+#include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/rollback.h"
 
@@ -97,29 +98,18 @@ void Pipeline::confirm_passed() {
 }
 
 void Pipeline::confirm(const Pending& batch) {
-  std::vector<Record*> settled;
-  size_t appends = 0;
-  bool awaits_clones = false;
-  for_each_record(*batch.range.after, *batch.range.boundary, [&](Record& record) {
-    if (auto* change = record.as<Change>(); change && change->mutation.is_append()) {
-      const std::vector<uint64_t>& ends = batch.verdict.append_ends;
-      change->append_end = appends < ends.size() ? ends[appends++] : Description::kEndLost;
-    }
-    if (record.as<Change>() || record.as<PipeRead>()) settled.push_back(&record);
-    if (auto* remark = record.as<Remark>()) awaits_clones |= remark->awaits_clones;
-  });
+  const std::vector<Record*> records =
+      records_to_confirm(*batch.range.after, *batch.range.boundary);
+  Confirmation confirmation{.append_ends = batch.verdict.append_ends};
   std::vector<pid_t> lingering;
   {
     const JobLock lock;
-    for (Record* record : settled) {
-      if (auto* change = record->as<Change>()) job().overlay.confirm(*change);
-      if (auto* read = record->as<PipeRead>()) read->pipe->retire_read(read->reached);
-    }
+    for (Record* record : records) run::confirm(*record, confirmation);
     for (const Inode& inode : batch.verdict.inodes) job().overlay.confirm(inode);
     job().journal.confirmed = batch.range.boundary->at;
     job().journal.progress.notify();
     parts_.checkpoints.collect(read_clock());
-    lingering = parts_.checkpoints.take_lingering(awaits_clones);
+    lingering = parts_.checkpoints.take_lingering(confirmation.awaits_clones);
   }
   parts_.releaser.release(batch.range, std::move(lingering));
 }

@@ -1,6 +1,7 @@
 #include "run/supervisor/output/releaser.h"
 
 #include "run/supervisor/output/outputs.h"
+#include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -22,35 +23,25 @@ void Releaser::let_out(const BatchRange& range) {
 }
 
 void Releaser::retire(const BatchRange& range) {
-  std::vector<Output*> outputs;
-  std::vector<Writing*> appends;
-  std::vector<Process*> exited;
+  const std::vector<Record*> records = records_to_retire(*range.after, *range.boundary);
   std::optional<int> status;
-  for (Record* record = range.after; record != range.boundary;) {
-    record = record->next;
-    if (auto* birth = record->as<Birth>(); birth && birth->undone) ended_.push_back(birth->child);
-    if (record->undone) continue;
-    if (auto* output = record->as<Output>()) outputs.push_back(output);
-    if (auto* write = as_writing(*record); write && write->appends && write->description)
-      appends.push_back(write);
-    if (!record->as<Exit>()) continue;
-    ended_.push_back(record->process);
-    exited.push_back(record->process);
-    if (record->process == job().first_process) status = record->process->status;
-  }
-
   std::vector<Fd> closing;
   bool all_ended;
   {
     const JobLock lock;
-    for (Output* output : outputs) job().sinks.retire(*output);
-    for (Writing* append : appends) append->description->appended.end = append->append_end;
+    Retirement retirement;
+    for (Record* record : records) run::retire(*record, retirement);
     job().sinks.sweep(range.boundary->at, [&](const Sink& sink) {
       closing.emplace_back(sink.fd);
       // Its peer must see it closed by the time that this counts as released.
       if (S_ISSOCK(sink.status.st_mode) || S_ISFIFO(sink.status.st_mode)) closing.pop_back();
     });
-    for (Process* process : exited) job().processes.leave_orphans(*process);
+    for (Process* process : retirement.exited) {
+      job().processes.leave_orphans(*process);
+      if (process == job().first_process) status = process->status;
+      ended_.push_back(process);
+    }
+    ended_.insert(ended_.end(), retirement.unborn.begin(), retirement.unborn.end());
     job().journal.release_through(*range.boundary);
     sweep_descriptions();
     if (status) job().first_process = nullptr;

@@ -5,33 +5,13 @@
 #include <ranges>
 
 #include "run/state/handoff.h"
+#include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/signal_harvest.h"
 #include "run/supervisor/undo/zygotes.h"
 
 namespace ahead::run {
 namespace {
-
-ProcessId id_of(const Process* process) { return ProcessId{reinterpret_cast<uint64_t>(process)}; }
-Process& process_of(ProcessId id) { return *reinterpret_cast<Process*>(id); }
-
-void add_history(Record& record, Dependents& dependents) {
-  const ProcessId by = id_of(record.process);
-  const auto affects = [&](Key key) { dependents.add_effect(by, record.at, key); };
-  for (const Key key : record.affects) {
-    if (key) affects(key);
-  }
-  if (auto* change = record.as<Change>())
-    for_each_changed_fact(change->mutation, change->plan, affects);
-  if (auto* birth = record.as<Birth>()) dependents.add_birth(by, record.at, id_of(birth->child));
-  if (auto* edge = record.as<Edge>()) dependents.add_dependency(by, record.at, edge->key);
-  if (auto* guesses = record.as<Guesses>()) {
-    guesses->for_each([&](BufferedGuess& guess) {
-      if (guess.from_overlay && !guess.undone())
-        dependents.add_dependency(by, guess.after, key_of(guess.guess()));
-    });
-  }
-}
 
 class Rollback {
  public:
@@ -77,15 +57,14 @@ class Rollback {
     }
   }
 
-  void undo(const CacheView& cache) REQUIRES_JOB_LOCK {
+  void undo_records(const CacheView& cache) REQUIRES_JOB_LOCK {
     for (Record* record : records_ | std::views::reverse) {
-      take_back(*record);
+      undo(*record);
       if (auto* guesses = record->as<Guesses>()) {
         guesses->for_each([&](BufferedGuess& guess) {
           if (is_undone(record->process, guess.after)) guess.ino = Ino::none;
         });
       } else if (is_undone(record->process, record->at)) {
-        record->undone = true;
         cancel(*record);
       }
     }
@@ -95,7 +74,7 @@ class Rollback {
     });
     job().journal.last_rollback = job().journal.tail();
     for (Record* record : records_) {
-      if (!record->undone) make_again(*record);
+      if (!record->undone) redo(*record);
     }
     job().overlay.drop_unchanged();
   }
@@ -163,35 +142,6 @@ class Rollback {
     return dying;
   }
 
-  // Offsets and sizes depend on what came before, so survivors are taken back too.
-  static void take_back(Record& record) REQUIRES_JOB_LOCK {
-    if (auto* move = record.as<Move>()) move->description->state = move->before;
-    if (auto* output = record.as<Output>()) job().sinks.take_back(*output);
-    const Writing* writing = as_writing(record);
-    if (!writing || !writing->description) return;
-    writing->description->state.offset = writing->offset_before;
-    writing->description->appended.version = 0;
-  }
-
-  static void make_again(Record& record) REQUIRES_JOB_LOCK {
-    if (auto* move = record.as<Move>()) move->description->state = move->after;
-    if (auto* output = record.as<Output>()) job().sinks.apply(*output);
-    if (auto* change = record.as<Change>()) job().overlay.apply(*change);
-  }
-
-  static void cancel(Record& record) REQUIRES_JOB_LOCK {
-    if (auto* change = record.as<Change>(); change && change->mutation.verb == Verb::lock)
-      job().locks.forget_owner(change->mutation.owner);
-    if (auto* output = record.as<Output>()) job().sinks.undo_naming(*output);
-    if (auto* hold = record.as<Holding>()) hold->description->remove_holder(*hold->holder);
-    if (auto* release = record.as<Release>()) release->description->add_holder(*release->holder);
-    if (auto* write = record.as<PipeWrite>()) write->pipe->undo_write(*write->piece);
-    if (auto* read = record.as<PipeRead>()) read->pipe->undo_read(read->from, read->bytes);
-    if (auto* birth = record.as<Birth>()) job().processes.undo_birth(*birth->child);
-    if (record.as<Exit>()) job().processes.undo_exit(*record.process);
-    if (auto* reap = record.as<Reap>()) job().processes.undo_reap(*reap->child);
-  }
-
   Checkpoints& checkpoints_;
   std::vector<Record*> records_;
   std::unordered_map<Process*, Rewind> rewinds_;
@@ -205,7 +155,7 @@ size_t roll_back(const BatchRange& unconfirmed, const std::vector<JournalStep>& 
   rollback.find_dependents(wrong);
   rollback.make_clones();
   rollback.kill_processes();
-  rollback.undo(cache);
+  rollback.undo_records(cache);
   return rollback.resume();
 }
 
