@@ -32,5 +32,5 @@ target_link_options(simulate-job PRIVATE
     -no-pie LINKER:--unresolved-symbols=ignore-all
     LINKER:--wrap=kill,--wrap=_ZN5ahead3run10unlock_jobEv
     LINKER:--wrap=_ZN5ahead3run11merge_writeERNS0_7ProcessERKNS_2fs8MutationEPNS0_11DescriptionE
-    LINKER:--wrap=_ZN5ahead3run16dead_temporariesERKNS0_7StretchERKSt6vectorINS0_5ClaimESaIS5_EE
+    LINKER:--wrap=_ZN5ahead3run16dead_temporariesERKNS0_10BatchRangeERKSt6vectorINS0_11JournalStepESaIS5_EE
     LINKER:--wrap=_ZN5ahead3run4Heap8allocateEm,--wrap=_ZN5ahead3run4Heap4freeEPvm)

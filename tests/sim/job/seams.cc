@@ -162,9 +162,11 @@ bool wrapped_merge(Process& actor, const Mutation& write, Description* through) 
 // So is leaving out a dead temporary's bytes.
 
 std::unordered_set<Ino> real_dead(const BatchRange&, const std::vector<JournalStep>&) asm(
-    "__real__ZN5ahead3run16dead_temporariesERKNS0_7StretchERKSt6vectorINS0_5ClaimESaIS5_EE");
+    "__real__ZN5ahead3run16dead_temporariesERKNS0_10BatchRangeERKSt6vectorINS0_11JournalStepESaIS5_"
+    "EE");
 std::unordered_set<Ino> wrapped_dead(const BatchRange&, const std::vector<JournalStep>&) asm(
-    "__wrap__ZN5ahead3run16dead_temporariesERKNS0_7StretchERKSt6vectorINS0_5ClaimESaIS5_EE");
+    "__wrap__ZN5ahead3run16dead_temporariesERKNS0_10BatchRangeERKSt6vectorINS0_11JournalStepESaIS5_"
+    "EE");
 
 std::unordered_set<Ino> wrapped_dead(const BatchRange& range,
                                      const std::vector<JournalStep>& all_steps) {
