@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <string.h>
+#include <sys/socket.h>
 
 #include <cerrno>
 
@@ -52,6 +54,31 @@ Status read_exactly(int fd, std::span<char> bytes) {
     if (got < 0 && !worth_retrying(fd, POLLIN)) return system_error("read");
   }
   return {};
+}
+
+long send_with_descriptor(int socket, std::string_view bytes, int fd, int flags) {
+  iovec part{const_cast<char*>(bytes.data()), bytes.size()};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof fd)] = {};
+  const msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  cmsghdr* rights = CMSG_FIRSTHDR(&message);
+  *rights = {.cmsg_len = CMSG_LEN(sizeof fd), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  memcpy(CMSG_DATA(rights), &fd, sizeof fd);
+  const ssize_t sent = ::sendmsg(socket, &message, flags | MSG_NOSIGNAL);
+  return sent < 0 ? -errno : sent;
+}
+
+long receive_with_descriptor(int socket, std::span<char> bytes, int& received, int flags) {
+  iovec part{bytes.data(), bytes.size()};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof received)];
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  received = -1;
+  const ssize_t got = ::recvmsg(socket, &message, flags | MSG_CMSG_CLOEXEC);
+  if (got < 0) return -errno;
+  if (const cmsghdr* rights = CMSG_FIRSTHDR(&message))
+    memcpy(&received, CMSG_DATA(rights), sizeof received);
+  return got;
 }
 
 }  // namespace ahead::inline base

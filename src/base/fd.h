@@ -41,4 +41,9 @@ Result<std::string> read_file(const std::string& path);
 Status write_all(int fd, std::string_view bytes);
 Status read_exactly(int fd, std::span<char> bytes);
 
+// Like send() and recv() on a Unix socket, but a descriptor goes along with the bytes. They return
+// a count or minus an errno. `received` is -1 if none came, and otherwise closes on execve.
+long send_with_descriptor(int socket, std::string_view bytes, int fd, int flags);
+long receive_with_descriptor(int socket, std::span<char> bytes, int& received, int flags);
+
 }  // namespace ahead::inline base

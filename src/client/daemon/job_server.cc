@@ -91,6 +91,9 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   if (hello.version != kLocalProtocolVersion || std::exchange(job->greeted, true)) {
     return job->send(JobRefused{"the client is of another version: restart it"});
   }
+  const Result<Fd> index = open_file(engine_.cache().index().path(), O_RDONLY);
+  if (!index || !job->socket->send_descriptor(index->get()))
+    return job->send(JobRefused{"the client has too many files open to start a job"});
   job->hello = std::move(hello);
   job->guards = engine_.held_locks().guards_of(job->status.pid);
   Link& link = engine_.link();
@@ -101,7 +104,6 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
     job->stream = StreamId{numbers->first};
     job->send(JobWelcome{.stream = *job->stream,
                          .user = engine_.user(),
-                         .index_path = engine_.cache().index().path(),
                          .segments_folder = engine_.cache().segments().folder(),
                          .clock_offset = link.timing().clock_offset(),
                          .round_trip = link.timing().round_trip(),

@@ -17,7 +17,7 @@ Result<std::unique_ptr<Conveyor>> Conveyor::open(const std::string& client_folde
   std::unique_ptr<Conveyor> conveyor(new Conveyor(std::move(*socket)));
   conveyor->send(std::move(hello));
   AHEAD_TRY(conveyor->receive_until([&] { return conveyor->inos_.count > 0; }));
-  const Result<Fd> index = open_file(conveyor->welcome_.index_path, O_RDONLY);
+  const Result<Fd> index = conveyor->socket_.open_index();
   AHEAD_TRY(index);
   void* mapped = mmap(nullptr, kIndexBytes, PROT_READ, MAP_SHARED, index->get(), 0);
   if (mapped == MAP_FAILED) return system_error("cannot map the client's cache");

@@ -39,12 +39,30 @@ Status DaemonSocket::send(const ToDaemon& message) {
   return {};
 }
 
-Result<ToJob> DaemonSocket::receive() {
+Result<uint32_t> DaemonSocket::receive_length() {
   uint32_t length = 0;
-  if (!read_exactly(socket_.get(), {reinterpret_cast<char*>(&length), sizeof length})) {
-    return daemon_gone();
+  while (length == 0) {
+    const std::span bytes(reinterpret_cast<char*>(&length), sizeof length);
+    int passed;
+    long got;
+    do {
+      got = receive_with_descriptor(socket_.get(), bytes, passed, 0);
+    } while (got == -EINTR);
+    if (passed >= 0) index_ = Fd(passed);
+    if (got <= 0 || !read_exactly(socket_.get(), bytes.subspan(got))) return daemon_gone();
   }
-  std::string bytes(length, '\0');
+  return length;
+}
+
+Result<Fd> DaemonSocket::open_index() const {
+  if (!index_) return Error{EMFILE, "the client daemon could not pass its cache to this process"};
+  return open_file("/proc/self/fd/" + std::to_string(index_.get()), O_RDONLY);
+}
+
+Result<ToJob> DaemonSocket::receive() {
+  const Result<uint32_t> length = receive_length();
+  AHEAD_TRY(length);
+  std::string bytes(*length, '\0');
   if (!read_exactly(socket_.get(), bytes)) return daemon_gone();
   std::optional<ToJob> message = decode<ToJob>(bytes);
   if (!message) return Error{ECONNABORTED, "the client daemon is of another version: restart it"};

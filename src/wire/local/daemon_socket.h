@@ -13,12 +13,17 @@ class DaemonSocket {
   Status send(const ToDaemon& message);
   // A JobRefused comes as an error.
   Result<ToJob> receive();
+  // The file to map for a CacheView, as a new description. Needs a JobWelcome to have come.
+  Result<Fd> open_index() const;
   int fd() const { return socket_.get(); }
 
  private:
   explicit DaemonSocket(Fd socket) : socket_(std::move(socket)) {}
 
+  Result<uint32_t> receive_length();
+
   Fd socket_;
+  Fd index_;
 };
 
 }  // namespace ahead::inline wire

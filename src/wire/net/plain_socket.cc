@@ -3,6 +3,7 @@
 #include <asio/write.hpp>
 
 #include "base/limits.h"
+#include "base/fd.h"
 
 namespace ahead::inline wire {
 namespace {
@@ -52,6 +53,13 @@ void PlainSocket::send(std::string_view message) {
   const uint32_t length = message.size();
   out_.append(reinterpret_cast<const char*>(&length), sizeof length).append(message);
   if (writing_.empty()) write();
+}
+
+bool PlainSocket::send_descriptor(int fd) {
+  constexpr char kNoLength[sizeof(uint32_t)] = {};
+  return unsent_bytes() == 0 &&
+         send_with_descriptor(socket_.native_handle(), {kNoLength, sizeof kNoLength}, fd,
+                              MSG_DONTWAIT) == sizeof kNoLength;
 }
 
 void PlainSocket::write() {

@@ -21,6 +21,8 @@ class PlainSocket : public std::enable_shared_from_this<PlainSocket> {
 
   void start(Handlers handlers);
   void send(std::string_view message);
+  // Sends an empty message that carries a descriptor. Nothing else may be waiting to be sent.
+  bool send_descriptor(int fd);
   size_t unsent_bytes() const { return out_.size() + writing_.size(); }
   void close();
 

@@ -19,7 +19,7 @@ namespace ahead::inline wire {
 inline constexpr char kMountType[] = "fuse.aheadfs";
 inline constexpr char kSocketName[] = "socket";
 // These messages carry the servers' batches and verdicts, so their version is part of this one.
-inline constexpr uint32_t kLocalProtocolVersion = 101 * kProtocolVersion + 2;
+inline constexpr uint32_t kLocalProtocolVersion = 101 * kProtocolVersion + 3;
 
 // The first message. Answered at once, from what the daemon knows.
 struct JobHello {
@@ -42,16 +42,17 @@ struct MoreInos {
   AHEAD_FIELDS()
 };
 
+// Before it comes an empty message that carries a descriptor of the cache's index. A path through
+// /proc would not do, since a job in another user or pid namespace cannot follow one.
 struct JobWelcome {
   StreamId stream{};  // its locks are released when the job's socket closes
   Identity user;
-  std::string index_path;       // the file to map for a CacheView
   std::string segments_folder;  // holds each ChunkPlace's segment, named by its decimal number
   Time clock_offset = 0;        // add to this machine's clock; 0 unless the skew is certain
   Time round_trip = 0;
   std::optional<Space> space;  // as of an earlier job
 
-  AHEAD_FIELDS(stream, user, index_path, segments_folder, clock_offset, round_trip, space)
+  AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space)
 };
 
 // A process found nothing in the cache, and waits until Supplied says that it is there.

@@ -41,7 +41,7 @@ bool join(int fd) {
 CommonLogs::CommonLogs(const JobClient& client) {
   for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
     if (!is_output_on_share(fd, client.mount.device)) continue;
-    if (!turn_) turn_ = Fd(::open(client.welcome.index_path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (auto index = client.socket.open_index(); index && !turn_) turn_ = std::move(*index);
     ::flock(turn_.get(), LOCK_EX);
     if (join(fd)) joined_.emplace_back(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
     ::flock(turn_.get(), LOCK_UN);

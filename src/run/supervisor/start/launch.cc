@@ -122,7 +122,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
                         const std::vector<int>& keep) {
   const RaisedLimit limits[] = {RaisedLimit(RLIMIT_NOFILE), RaisedLimit(RLIMIT_FSIZE)};
   AHEAD_TRY(hide(create_job_memory(), kJobFd));
-  AHEAD_TRY(hide(open_file(client.welcome.index_path, O_RDONLY), kIndexFd));
+  AHEAD_TRY(hide(client.socket.open_index(), kIndexFd));
   AHEAD_TRY(hide(open_file(sibling_program("ahead-runtime"), O_PATH), kRuntimeFd));
 
   auto notes = open_socket(kNotesFd), sinks = open_socket(kSinksFd);
