@@ -2,6 +2,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/program.h"
+#include <sys/mman.h>
 
 namespace ahead::run {
 namespace {
@@ -30,6 +31,10 @@ long change_core_limit(const rlimit* wanted, rlimit* before) {
   return give_if_wanted(before, old);
 }
 
-void allow_core_file() { sys(SYS_setrlimit, RLIMIT_CORE, &program().core_limit); }
+void allow_core_file() {
+  // The job's shared memory and the cache's index, which follows it, would add 4 GiB.
+  sys(SYS_madvise, kJobAddress, kJobBytes + job().settings.index_bytes, MADV_DONTDUMP);
+  sys(SYS_setrlimit, RLIMIT_CORE, &program().core_limit);
+}
 
 }  // namespace ahead::run
