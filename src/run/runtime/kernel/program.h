@@ -144,6 +144,7 @@ struct Program : ExecPersistentState {
   size_t timer_count;
   size_t interest_count;
   uint32_t epoll_sets;
+  bool has_exclusive_epoll;  // it has used EPOLLEXCLUSIVE
   size_t watched_count;
   uint64_t watched_bytes;
   size_t mapped_lock_count;

@@ -82,11 +82,29 @@ long claim(int epoll) {
   return shared == 1 ? hand_over_epoll(epoll) : shared;
 }
 
+// EPOLLEXCLUSIVE wakes one of the workers of a server such as nginx. The kernel counts only those
+// that sleep in epoll_wait itself, and would wake all who poll their sets as look_once() does.
+long sleep_in_kernel(int epoll, std::span<epoll_event> events, timespec* timeout,
+                     const uint64_t* mask) {
+  AHEAD_PASS(wait_until_committed("epoll"));
+  const Time start = read_clock();
+  uint64_t real_mask;
+  program().calls_outside++;
+  const long got = sleep_with_mask(
+      words(SYS_epoll_pwait2, epoll, events.data(), events.size(), timeout, &real_mask, 8),
+      real_mask, mask);
+  program().calls_outside--;
+  if (got == 0 && timeout && timeout->tv_sec < INT32_MAX)
+    *timeout = to_span(std::max<Time>(to_time(*timeout) - (read_clock() - start), 0));
+  return got;
+}
+
 // Returns how many events there are; perhaps 0 before the time is up.
 long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, const uint64_t* mask) {
   AHEAD_PASS(claim(epoll));
   AHEAD_PASS(tidy(epoll));
   const uint32_t set = descriptor(epoll).epoll_set;
+  if (!set && program().has_exclusive_epoll) return sleep_in_kernel(epoll, events, timeout, mask);
   pollfd fds[1 + kMaxInterests];
   PipeEdge edges[1 + kMaxInterests];
   fds[0] = {.fd = epoll, .events = POLLIN};
@@ -132,6 +150,10 @@ long sys_epoll_create1(int flags) {
 long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
   if (is_file(fd) || (descriptor(fd).kind == Kind::harmless && !is_random(fd))) return -EPERM;
   AHEAD_PASS(hand_over_epoll(fd));
+  if (operation != EPOLL_CTL_DEL && readable(event) && event->events & EPOLLEXCLUSIVE) {
+    AHEAD_PASS(hand_over_epoll(epoll));
+    program().has_exclusive_epoll = true;
+  }
   AHEAD_PASS(claim(epoll));
   AHEAD_PASS(tidy(epoll));
   const bool is_pipe = descriptor(fd).kind == Kind::pipe;
