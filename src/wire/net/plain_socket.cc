@@ -2,8 +2,8 @@
 
 #include <asio/write.hpp>
 
-#include "base/limits.h"
 #include "base/fd.h"
+#include "base/limits.h"
 
 namespace ahead::inline wire {
 namespace {

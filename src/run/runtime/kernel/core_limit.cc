@@ -1,8 +1,8 @@
 #include "run/runtime/kernel/core_limit.h"
 
+#include <sys/mman.h>
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/program.h"
-#include <sys/mman.h>
 
 namespace ahead::run {
 namespace {

@@ -41,6 +41,7 @@ struct Descriptor {
   bool cloexec = false;
   bool is_folder = false;
   bool holds_output = false;  // inherited, and any amount may be held for it
+  bool was_created = false;   // by the open() that it came from
   bool reads_signals = false;
   bool is_temporary = false;  // in the job's temporary folder
   bool in_epoll = false;      // its Interests still stand

@@ -21,6 +21,8 @@ namespace {
 using Kind = Descriptor::Kind;
 
 constexpr int kLargeFile = 0100000;  // the kernel reports it; libc's is 0
+constexpr int kDuplicateQuery = 1027,
+              kCreatedQuery = 1028;  // fcntl commands of Linux 6.10 and 6.12
 constexpr int kChangeableFlags = O_APPEND | O_NONBLOCK | O_NOATIME;
 
 // `copy` makes the real descriptor.
@@ -58,6 +60,8 @@ long get_status_flags(int fd) {
 long set_status_flags(int fd, int flags) {
   Descriptor& file = descriptor(fd);
   if (file.flags() & O_PATH) return -EBADF;
+  // Only the kernel sends SIGIO.
+  if (file.kind == Kind::pipe && flags & O_ASYNC) AHEAD_PASS(make_pipe_real(fd));
   if (file.is_ours())
     return set_flags(file, (file.flags() & ~kChangeableFlags) | (flags & kChangeableFlags));
   if (file.kind == Kind::harmless) return sys(SYS_fcntl, fd, F_SETFL, flags);
@@ -83,6 +87,20 @@ long count_unread(int fd, int* count) {
   AHEAD_PASS(current_offset(fd, offset));
   AHEAD_PASS(sys_fstat(fd, &status));
   return give(count, static_cast<int>(status.st_size - offset));
+}
+
+// Asks whether two descriptors have one description, or whether open() created the file. The kernel
+// only says whether it knows the question: for a file of ours it has a placeholder, or an unnamed
+// file.
+long answer_query(const SyscallArgs& call) {
+  const long answer = call_now(call);
+  const Descriptor& file = descriptor(static_cast<int>(call.arguments[0]));
+  if (call.arguments[1] == kCreatedQuery)
+    return file.is_ours() && answer >= 0 ? file.was_created : answer;
+  const Descriptor& other = descriptor(static_cast<int>(call.arguments[2]));
+  if (answer <= 0 || !file.is_ours() || &file == &other) return answer;
+  return file.shared ? file.shared == other.shared
+                     : file.dup_group && file.dup_group == other.dup_group;
 }
 
 bool only_asks(unsigned request) {
@@ -158,6 +176,9 @@ long sys_fcntl(int fd, int command, long argument) {
     case F_OFD_SETLK:
     case F_OFD_SETLKW:
       return lock_range(fd, command, reinterpret_cast<struct flock*>(argument));
+    case kDuplicateQuery:
+    case kCreatedQuery:
+      return answer_query(call);
     default:
       return pass(call, "f", "fcntl");
   }

@@ -11,6 +11,7 @@
 #include "run/runtime/mm/mapped_locks.h"
 #include "run/runtime/mm/shared_memory.h"
 #include "run/runtime/mm/watched.h"
+#include "run/runtime/syscalls/arguments.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
@@ -41,6 +42,7 @@ long follow_rule(const SyscallArgs& call) {
   const Rule* rule = rule_for(call.number);
   if (!rule) program().note_untracked_state();
   if (!rule) return call.number >= kFirstX32Call ? -ENOSYS : pass(call, "", "another system call");
+  AHEAD_PASS(check_arguments(call));
   if (rule->handle) return rule->handle(call);
   if (rule->treatment == refused) return -ENOSYS;
   return rule->treatment == waits ? pass(call, rule->roles, rule->name)

@@ -91,7 +91,7 @@ long sleep_in_kernel(int epoll, std::span<epoll_event> events, timespec* timeout
   uint64_t real_mask;
   program().calls_outside++;
   const long got = sleep_with_mask(
-      words(SYS_epoll_pwait2, epoll, events.data(), events.size(), timeout, &real_mask, 8),
+      syscall_args(SYS_epoll_pwait2, epoll, events.data(), events.size(), timeout, &real_mask, 8),
       real_mask, mask);
   program().calls_outside--;
   if (got == 0 && timeout && timeout->tv_sec < INT32_MAX)

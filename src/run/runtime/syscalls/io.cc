@@ -38,13 +38,11 @@ struct Transfer {
                             (with_flags && arguments[3] == -1);
     if (with_flags && arguments[5] & ~(RWF_HIPRI | RWF_DSYNC | RWF_SYNC)) return -EOPNOTSUPP;
     syncs = with_flags && arguments[5] & (RWF_DSYNC | RWF_SYNC);
-    if (!sequential && arguments[3] < 0) return -EINVAL;
     if (!sequential) offset = arguments[3];
     single = {reinterpret_cast<void*>(arguments[1]), static_cast<size_t>(arguments[2])};
-    if (!plain && single.iov_len > 1024) return -EINVAL;
     parts = plain ? std::span(&single, 1)
                   : std::span(static_cast<iovec*>(single.iov_base), single.iov_len);
-    return plain || readable(parts.data(), parts.size()) ? 0 : -EFAULT;
+    return 0;
   }
 
   iovec single;

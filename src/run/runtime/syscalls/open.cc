@@ -164,7 +164,11 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   if (target.present && exclusive) return -EEXIST;
   if (!target.present && !(flags & O_CREAT)) return -ENOENT;
   if (target.present && flags & O_DIRECTORY && !target.is_folder()) return -ENOTDIR;
-  return target.in_share ? open_in_share(target, flags, mode) : open_on_disk(target, flags, mode);
+  const bool creates = !target.present;
+  const long fd =
+      target.in_share ? open_in_share(target, flags, mode) : open_on_disk(target, flags, mode);
+  if (fd >= 0 && creates) program().descriptors[fd].was_created = true;
+  return fd;
 }
 
 }  // namespace ahead::run

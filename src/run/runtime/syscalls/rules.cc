@@ -24,14 +24,6 @@
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/syscalls/table.h"
 
-// Newer than Debian 12's headers.
-#define SYS_fchmodat2 452
-#define SYS_setxattrat 463
-#define SYS_getxattrat 464
-#define SYS_listxattrat 465
-#define SYS_removexattrat 466
-#define SYS_file_getattr 468
-#define SYS_file_setattr 469
 #include "run/runtime/mm/borrowed.h"
 
 namespace ahead::run {
@@ -181,8 +173,6 @@ constexpr Rule kRules[] = {
     STORES(timer_gettime), UNTRAPPED(timer_getoverrun),
 };
 // clang-format on
-
-constexpr size_t kCallLimit = 512;
 
 // By number: 1 plus the index in kRules.
 constexpr auto kIndex = [] {

@@ -3,7 +3,18 @@
 
 #include "run/runtime/kernel/waiting.h"
 
+// Newer than Debian 12's headers.
+#define SYS_fchmodat2 452
+#define SYS_setxattrat 463
+#define SYS_getxattrat 464
+#define SYS_listxattrat 465
+#define SYS_removexattrat 466
+#define SYS_file_getattr 468
+#define SYS_file_setattr 469
+
 namespace ahead::run {
+
+inline constexpr size_t kCallLimit = 512;  // above the number of every system call
 
 struct Rule {
   enum class Treatment : uint8_t {

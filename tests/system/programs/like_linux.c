@@ -1,0 +1,156 @@
+// Probes of system calls, each of which must print the same in a job as on local disk.
+// The only argument names the probe to run.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <poll.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define COUNT(array) (sizeof array / sizeof *array)
+#define CALL(name, ...) show(#name "(" #__VA_ARGS__ ")", syscall(SYS_##name, __VA_ARGS__))
+
+static const char* subject = "";
+static char buffer[256];
+
+static void show(const char* what, long result) {
+  if (result < 0) printf("%s %s: %s\n", subject, what, strerrorname_np(errno));
+  if (result >= 0) printf("%s %s: %ld\n", subject, what, result);
+}
+
+static int make_file(void) {
+  const int file = open("file", O_RDWR | O_CREAT, 0644);
+  write(file, "0123456789", 10);
+  return file;
+}
+
+// Calls with a fault, on each kind of descriptor.
+static void bad_descriptors(void) {
+  int ends[2];
+  pipe2(ends, O_NONBLOCK);
+  const int good = make_file();
+  const struct {
+    const char* name;
+    int fd;
+  } kinds[] = {{"file", good},
+               {"read-only", open("file", O_RDONLY)},
+               {"write-only", open("file", O_WRONLY)},
+               {"path", open("file", O_PATH)},
+               {"folder", open(".", O_RDONLY)},
+               {"reader", ends[0]},
+               {"writer", ends[1]},
+               {"closed", 700},
+               {"negative", -1}};
+  const struct iovec negative[] = {{buffer, 1}, {buffer, -1}}, one = {buffer, 1};
+  struct epoll_event event;
+  for (size_t i = 0; i < COUNT(kinds); i++) {
+    const long fd = kinds[i].fd;
+    subject = kinds[i].name;
+    CALL(writev, fd, negative, 2);
+    CALL(readv, fd, negative + 1, 1);
+    CALL(pwritev, fd, negative + 1, 1, 0L, 0L);
+    CALL(preadv2, fd, negative, 2, -1L, 0L, 0L);
+    CALL(preadv, fd, &one, 1, 0L, 0L);
+    CALL(pwritev, fd, &one, 1, -2L, 0L);
+    CALL(pwrite64, fd, buffer, 1L, 0L);
+    CALL(fadvise64, fd, 0L, 0L, 6);
+    CALL(fadvise64, fd, 0L, -1L, 0);
+    CALL(readahead, fd, 0L, 1L);
+    CALL(sync_file_range, fd, 0L, 1L, 8);
+    CALL(sync_file_range, fd, 1L, LONG_MAX, 0);
+    CALL(fallocate, fd, 0, 0L, 0L);
+    CALL(ioctl, fd, TCGETS, buffer);
+    CALL(mmap, 0L, 0L, PROT_READ, MAP_PRIVATE, good, 0L);
+    CALL(epoll_wait, fd, &event, 1, 100000);
+    CALL(sendfile, fd, good, 0L, 0L);
+    CALL(fcntl, fd, 1027, good);
+    CALL(fcntl, fd, 1028, 0L);
+  }
+  subject = "";
+  CALL(write, good, buffer, -1L);
+  CALL(pwrite64, good, buffer, 2L, LONG_MAX);
+  CALL(fallocate, good, FALLOC_FL_KEEP_SIZE, LONG_MAX, 2L);
+  CALL(flistxattr, kinds[3].fd, buffer, 10L);
+  CALL(lseek, good, 0L, SEEK_END);
+}
+
+static void bad_flags(void) {
+  struct statx status;
+  make_file();
+  CALL(statx, AT_FDCWD, "file", 1, 0, &status);
+  CALL(statx, AT_FDCWD, "file", AT_STATX_FORCE_SYNC | AT_STATX_DONT_SYNC, 0, &status);
+  CALL(statx, AT_FDCWD, "file", 0, 1u << 31, &status);
+  CALL(faccessat2, AT_FDCWD, "file", R_OK, 1);
+  CALL(fchownat, AT_FDCWD, "file", -1, -1, 1);
+  CALL(utimensat, AT_FDCWD, "file", 0L, 1);
+  CALL(execveat, AT_FDCWD, "/bin/true", (char*[]){"true", 0}, 0L, 1);
+  CALL(renameat2, AT_FDCWD, "absent", AT_FDCWD, "file", RENAME_EXCHANGE | RENAME_NOREPLACE);
+  CALL(wait4, -1, 0L, WEXITED, 0L);
+  CALL(wait4, INT_MIN, 0L, 0, 0L);
+  CALL(waitid, P_ALL, 0, 0L, WEXITED | 0x100, 0L);
+  CALL(tgkill, getpid(), 0, 0);
+  CALL(tkill, -1, 0);
+}
+
+static void exclusive_epoll(void) {
+  int work[2], ready[2], woken = 0;
+  pid_t waiters[3];
+  pipe(work), pipe(ready);
+  struct epoll_event event = {EPOLLIN | EPOLLET | EPOLLEXCLUSIVE};
+  for (size_t i = 0; i < COUNT(waiters); i++) {
+    if ((waiters[i] = fork())) continue;
+    const int set = epoll_create1(EPOLL_CLOEXEC);
+    epoll_ctl(set, EPOLL_CTL_ADD, work[0], &event);
+    const int refused = epoll_ctl(set, EPOLL_CTL_MOD, work[0], &event) < 0 && errno == EINVAL;
+    write(ready[1], "r", 1);
+    _exit(refused ? epoll_wait(set, &event, 1, 2500) : 50);
+  }
+  for (size_t i = 0; i < COUNT(waiters); i++) read(ready[0], buffer, 1);
+  usleep(700000);  // until all three are asleep
+  write(work[1], "w", 1);
+  for (int status; wait(&status) > 0;) woken += WEXITSTATUS(status);
+  show("woken", woken);
+}
+
+static void asynchronous_pipes(void) {
+  sigset_t wanted;
+  sigemptyset(&wanted);
+  sigaddset(&wanted, SIGIO);
+  sigprocmask(SIG_BLOCK, &wanted, 0);
+  for (int paired = 0, ends[2]; paired < 2; paired++) {
+    paired ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends);
+    CALL(fcntl, ends[0], F_SETFL, O_ASYNC);
+    CALL(fcntl, ends[0], F_GETFL);
+    CALL(fcntl, ends[0], F_SETOWN, getpid());
+    write(ends[1], "x", 1);
+    show("signal", sigtimedwait(&wanted, 0, &(struct timespec){10}));
+  }
+}
+
+int main(int count, char** arguments) {
+  static const struct {
+    const char* name;
+    void (*run)(void);
+  } probes[] = {{"bad_descriptors", bad_descriptors},
+                {"bad_flags", bad_flags},
+                {"exclusive_epoll", exclusive_epoll},
+                {"asynchronous_pipes", asynchronous_pipes}};
+  setbuf(stdout, 0);
+  alarm(60);
+  for (size_t i = 0; count == 2 && i < COUNT(probes); i++) {
+    if (strcmp(probes[i].name, arguments[1]) == 0) return probes[i].run(), 0;
+  }
+  return 2;
+}

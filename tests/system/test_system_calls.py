@@ -1,0 +1,38 @@
+"""System calls that the runtime answers by itself give the results, and the errors, that Linux gives."""
+import re
+from itertools import zip_longest
+from pathlib import Path
+
+import pytest
+from harness import BIN, local
+
+SOURCE = Path(__file__).with_name("programs") / "like_linux.c"
+PROBES = re.findall(r'\{"(\w+)", \1\}', SOURCE.read_text())
+
+
+@pytest.mark.parametrize("probe", PROBES)
+def test_a_probe_prints_the_same_as_on_local_disk(lab, probe):
+    client, program = lab.client("client", "2ms"), lab.scratch / "like_linux"
+    local(f"gcc -w -pthread {SOURCE} -o {program}; mkdir native in_job", lab.scratch)
+    expected = local(f"{program} {probe}", lab.scratch / "native").output.splitlines()
+    assert expected
+    for folder in ".", lab.scratch / "in_job":
+        seen = client.run(f"cd {folder}; {program} {probe}").output.splitlines()
+        differences = [f"{one} | {other}" for one, other in zip_longest(expected, seen) if one != other]
+        assert not differences, "\n".join(differences)
+
+
+@pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
+def test_a_core_file_leaves_out_the_memory_of_the_job(lab):
+    job = lab.client("client").run("ulimit -c unlimited; sh -c 'kill -ABRT $$' || stat -c %s core*")
+    assert 0 < int(job.output) < 32 << 20
+
+
+@pytest.mark.parametrize("namespaces", ["--user --map-current-user", "--user --map-root-user --pid --fork --mount-proc"])
+def test_a_job_runs_in_a_user_namespace(lab, namespaces):
+    if local(f"unshare {namespaces} true", status=None).status != 0:
+        pytest.skip("user namespaces are not allowed here")
+    client = lab.client("client", "5ms")
+    client.plain("echo old >file")
+    assert client.plain(f"unshare {namespaces} {BIN}/ahead run -- sh -c 'cat file; echo new >file'").output == "old\n"
+    assert client.plain("cat file").output == "new\n"
