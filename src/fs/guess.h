@@ -20,6 +20,8 @@ struct Guess {
   Ino ino{};              // for a name, its folder
   std::string_view name;  // for Aspect::name only
   uint64_t value = 0;     // the Ino that the name leads to, or the aspect's Version
+
+  bool operator==(const Guess&) const = default;
 };
 
 // Not for Aspect::name.

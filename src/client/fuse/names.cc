@@ -44,7 +44,7 @@ Status look_up_by_number(Request& request, const char* name) {
   uint64_t number = 0;
   if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(Ino{number})
-                                                 : request.walk().look_up(Ino{number});
+                                                       : request.walk().look_up(Ino{number});
   // ESTALE may also mean that a guess about the call's other path was wrong, as when the source of
   // a link has gained another link meanwhile. The kernel must then try again.
   const bool is_gone = !inode && inode.error().code == ESTALE &&

@@ -10,7 +10,14 @@ void GuessBuffer::write(const Guess& guess, Position after, bool from_overlay) {
       BufferedGuess{after,        guess.ino,    guess.value,
                     guess.aspect, from_overlay, static_cast<uint8_t>(guess.name.size())};
   guess.name.copy(entry->name(), guess.name.size());
+  newest_ = end;
   used_ = end + entry->bytes();
+}
+
+bool GuessBuffer::holds(Place place, const Guess& guess) const {
+  const auto number = static_cast<uint64_t>(place);
+  return open_since_ && number / kBytes == filled_since_ &&
+         reinterpret_cast<BufferedGuess*>(bytes_ + number % kBytes)->guess() == guess;
 }
 
 // A batch boundary closes the buffer and then reads it; we write it and then see whether it is
@@ -25,10 +32,11 @@ void GuessBuffer::add(Process& owner, const Guess& guess, bool from_overlay) {
   if (!bytes_) bytes_ = static_cast<char*>(job().heap.allocate(kBytes));
   if (!open_since_) {
     used_ = 0;
-    open_since_ = job().journal.tick();
+    open_since_ = filled_since_ = job().journal.tick();
   } else if (is_full()) {
     flush(owner);
     used_ = 0;
+    filled_since_ = job().journal.tick();
   }
   write(guess, job().journal.tail(), from_overlay);
 }

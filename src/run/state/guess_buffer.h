@@ -29,6 +29,13 @@ class alignas(64) GuessBuffer {
   // other.
   Position open_since() const { return open_since_; }
 
+  // Where a guess lies in the buffer: the buffer's `filled_since_`, and then an offset in the low
+  // bits. It is good until the buffer is next emptied.
+  enum class Place : uint64_t {};
+  Place newest() const { return Place{filled_since_ * kBytes + newest_}; }
+  // For its thread, without the job's lock: whether this very guess lies there, in the open batch.
+  bool holds(Place place, const Guess& guess) const;
+
   // For its thread, without the job's lock. False if it is closed or full. A batch boundary that
   // comes in between may take the guess all the same, which does no harm.
   bool try_to_add(const Guess& guess, Position after);
@@ -46,6 +53,8 @@ class alignas(64) GuessBuffer {
 
   std::atomic<Position> open_since_ = 0;
   std::atomic<uint32_t> used_ = 0;
+  uint32_t newest_ = 0;        // the offset of the last guess
+  Position filled_since_ = 0;  // when it was last emptied
   char* bytes_ = nullptr;
 };
 

@@ -66,6 +66,7 @@ struct Settings {
   uint64_t max_undo;  // but this follows the client's other jobs
   bool patches_code;
   uint64_t index_bytes;
+  uint64_t cookie_seed;  // see runtime/vfs/listing.h
   uint64_t signal_mask;  // for the first program
   dev_t device;          // of the mount
   Path temp_folder;      // private to the job, with a final slash
@@ -105,8 +106,18 @@ struct InoSupply {
 
 // See run/runtime/loader/patch.h.
 struct PatchedCode {
-  std::atomic<Key> key;
+  // A part of a file, as it was at one time.
+  struct Source {
+    FileId file;
+    Time changed;
+    uint64_t offset, length;
+
+    bool operator==(const Source&) const = default;
+  };
+
+  std::atomic<Key> key;          // a hash of the source; whoever sets it fills in the rest
   std::atomic<uint64_t> offset;  // in the job's memory; 0 if there is no copy
+  Source source;                 // set before `offset`
 };
 
 struct Job {

@@ -15,9 +15,12 @@ using Position = uint64_t;
 // an object in the job's memory. 0 names nothing.
 using Key = uint64_t;
 
+// These hashes only pick a slot, or say what may depend on what. They can be made to collide, so
+// whatever decides an answer must compare the keys themselves.
 constexpr uint64_t mix(uint64_t a, uint64_t b) {
   const auto product = __uint128_t{a ^ 0x9e3779b97f4a7c15} * (b ^ 0xd1b54a32d192ed03);
-  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+  // The operands are folded in, so that one that zeroes the product does not erase the other.
+  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64) ^ a ^ b;
 }
 
 inline uint64_t hash_text(std::string_view text, uint64_t seed = 0) {

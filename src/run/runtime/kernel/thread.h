@@ -104,11 +104,18 @@ struct Thread {
 
   uint32_t number;  // picks its GuessBuffer
   std::atomic<bool> in_lock_free_stat;
-  uint64_t recent_guesses[128];  // see files/memo.h
-  struct RecentFolder {
-    uint64_t stamp;
-    Ino folder;
-  } recent_folders[64];
+  // See vfs/memo.h.
+  GuessBuffer::Place recent_guesses[128];
+  struct RecentFolders {
+    Position since;
+    uint64_t folders_changed;
+    uint32_t used;  // of `text`, which holds the slots' paths
+    struct Slot {
+      Ino start, folder;
+      uint32_t offset, length;
+    } slots[64];
+    char text[4 * kKiB];
+  } recent_folders;
 };
 
 static_assert(offsetof(Thread, self) == THREAD_SELF && offsetof(Thread, stack_top) == THREAD_STACK);

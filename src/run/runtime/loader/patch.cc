@@ -56,12 +56,14 @@ long map_code(char* address, size_t length, int fd, uint64_t offset) {
   bool first = false;
   const Key key = mix(mix(FileId::of(file).key(), to_time(file.st_ctim)), mix(offset, length));
   PatchedCode* entry = find_entry(key, first);
+  const PatchedCode::Source source{FileId::of(file), to_time(file.st_ctim), offset, length};
   if (first) {
+    entry->source = source;
     AHEAD_PASS(map_from(fd, offset, address, length));
     make_copy(*entry, {reinterpret_cast<const uint8_t*>(address), length});
   }
-  const long patched =
-      entry && entry->offset ? map_from(kJobFd, entry->offset, address, length) : -ENOENT;
+  const bool has_copy = entry && entry->offset && entry->source == source;
+  const long patched = has_copy ? map_from(kJobFd, entry->offset, address, length) : -ENOENT;
   return patched >= 0 ? patched : map_from(fd, offset, address, length);
 }
 

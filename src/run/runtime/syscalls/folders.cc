@@ -10,6 +10,38 @@ namespace {
 
 constexpr size_t kNameAt = offsetof(dirent64, d_name);
 
+size_t size_of(const FolderEntry& entry) {
+  return (kNameAt + entry.listed->name().size() + 8) & ~size_t{7};
+}
+
+// An offset cannot tell apart names that have the same cookie, so they are returned together or
+// not at all, and only the last of them moves the offset on.
+long copy_entries(std::span<const FolderEntry> entries, std::span<char> buffer, uint64_t& offset) {
+  UserBuffer room(buffer);
+  size_t used = 0, good = 0;
+  auto next = std::ranges::upper_bound(entries, offset, {}, &FolderEntry::cookie);
+  while (next != entries.end()) {
+    size_t needed = used;
+    auto end = next;
+    for (; end != entries.end() && end->cookie == next->cookie; ++end) needed += size_of(*end);
+    if (needed > buffer.size()) return used > 0 ? static_cast<long>(used) : -EINVAL;
+    // The program's memory is tried a page at a time.
+    if (needed > good) good = std::max(room.fit(needed + kPage), 0L);
+    if (needed > good) return used > 0 ? static_cast<long>(used) : -EFAULT;
+    for (; next != end; used += size_of(*next++)) {
+      if (next + 1 == end) offset = end == entries.end() ? kLastCookie : next->cookie;
+      const std::string_view name = next->listed->name();
+      auto* entry = reinterpret_cast<dirent64*>(buffer.data() + used);
+      entry->d_ino = static_cast<uint64_t>(next->listed->ino);
+      entry->d_off = static_cast<off_t>(offset);
+      entry->d_reclen = size_of(*next);
+      entry->d_type = next->listed->type;
+      buffer[used + kNameAt + name.copy(&buffer[used + kNameAt], name.size())] = '\0';
+    }
+  }
+  return static_cast<long>(used);
+}
+
 // Each returns how many bytes it has filled, and moves `offset` on.
 long read_shared_folder(Ino folder, std::span<char> buffer, uint64_t& offset) {
   if (offset == kLastCookie) return 0;
@@ -21,25 +53,7 @@ long read_shared_folder(Ino folder, std::span<char> buffer, uint64_t& offset) {
   }
   std::span<const FolderEntry> entries;
   AHEAD_PASS(list_folder(folder, offset == 0, entries));
-  UserBuffer room(buffer);
-  size_t used = 0, good = 0;
-  auto next = std::ranges::upper_bound(entries, offset, {}, &FolderEntry::cookie);
-  for (; next != entries.end(); ++next) {
-    const std::string_view name = next->listed->name();
-    const size_t size = (kNameAt + name.size() + 8) & ~size_t{7};
-    if (used + size > buffer.size()) return used > 0 ? static_cast<long>(used) : -EINVAL;
-    // A page at a time.
-    if (used + size > good) good = std::max(room.fit(used + kPage), 0L);
-    if (used + size > good) return used > 0 ? static_cast<long>(used) : -EFAULT;
-    auto* entry = reinterpret_cast<dirent64*>(buffer.data() + used);
-    entry->d_ino = static_cast<uint64_t>(next->listed->ino);
-    entry->d_off = offset = next + 1 == entries.end() ? kLastCookie : next->cookie;
-    entry->d_reclen = size;
-    entry->d_type = next->listed->type;
-    buffer[used + kNameAt + name.copy(&buffer[used + kNameAt], name.size())] = '\0';
-    used += size;
-  }
-  return used;
+  return copy_entries(entries, buffer, offset);
 }
 
 long read_local_folder(int fd, std::span<char> buffer, uint64_t& offset) {

@@ -42,8 +42,8 @@ bool overlay_might_have(Ino folder, std::string_view name, Key key) {
 // A process that sees an effect of ours at this very moment finds us speculative already, so the
 // worst that can come of that is its being rolled back with us.
 bool guess_quickly(const Guess& guess, Key key, Position after) {
-  GuessMemo memo(key, guess.value);
-  if (memo.seen()) return true;
+  GuessMemo memo(key);
+  if (memo.has(guess)) return true;
   GuessBuffer* guesses = own_guesses();
   return guesses && actor().may_guess() && guesses->try_to_add(guess, after) && (memo.note(), true);
 }
@@ -51,14 +51,14 @@ bool guess_quickly(const Guess& guess, Key key, Position after) {
 long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   Process& me = actor();
   const Key key = key_of(guess);
-  if (!overlay_stamp && GuessMemo(key, guess.value).seen()) return 0;
+  if (!overlay_stamp && GuessMemo(key).has(guess)) return 0;
   if (!me.may_guess()) return need_checkpoint();
   me.guess(thread().number, guess, overlay_stamp != nullptr);
   if (overlay_stamp) {
     overlay_stamp->expire_makers_checkpoint(me);
     me.copies.learn(overlay_stamp->copies());
   } else {
-    GuessMemo(key, guess.value).note();
+    GuessMemo(key).note();
   }
   return 0;
 }

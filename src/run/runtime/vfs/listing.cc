@@ -53,7 +53,9 @@ class Builder {
     const bool dots = name == "." || name == "..";
     program().listing.count++;
     entries().front() = {
-        dots ? name.size() : std::clamp<uint64_t>(hash_text(name) >> 1, 3, kLastCookie - 1),
+        dots ? name.size()
+             : std::clamp<uint64_t>(hash_text(name, job().settings.cookie_seed) >> 1, 3,
+                                    kLastCookie - 1),
         &listed};
   }
 

@@ -5,7 +5,8 @@
 namespace ahead::run {
 
 // Names are listed in the order of a hash, which serves as the offset. So an offset stays good
-// while names come and go, and needs no state behind it.
+// while names come and go, and needs no state behind it. The hash has a secret seed, and a reader
+// must still allow for two names that have the same.
 struct FolderEntry {
   uint64_t cookie;
   const ListedName* listed;

@@ -1,5 +1,9 @@
-// What a thread has guessed in the open batch. A guess that repeats one there adds nothing, since a
-// batch is checked as one.
+// What a thread has already guessed in the open batch. A batch is checked as one, so a guess that
+// repeats one there adds nothing, and a compiler that looks up the same folders for every header
+// journals them once.
+//
+// Both tables are indexed by a hash, but a hit is always confirmed by comparing the whole key:
+// anybody who can create files can choose names whose hashes collide.
 #pragma once
 
 #include "run/runtime/kernel/program.h"
@@ -13,41 +17,62 @@ inline Position guessing_since() {
   return guesses ? guesses->open_since() : 0;
 }
 
+// Remembers where in the thread's buffer a guess lies, and compares against that copy.
 class GuessMemo {
  public:
-  GuessMemo(Key key, uint64_t value)
-      : stamp_(mix(key, mix(value, guessing_since()))),
-        slot_(thread().recent_guesses[key % std::size(thread().recent_guesses)]) {}
+  explicit GuessMemo(Key key)
+      : slot_(thread().recent_guesses[key % std::size(thread().recent_guesses)]) {}
 
-  bool seen() const { return slot_ == stamp_; }
-  // The buffer must have been open when this was made.
-  void note() { slot_ = stamp_; }
+  bool has(const Guess& guess) const {
+    const GuessBuffer* guesses = own_guesses();
+    return guesses && guesses->holds(slot_, guess);
+  }
+  // The guess must be the last that was added to the thread's buffer.
+  void note() { slot_ = own_guesses()->newest(); }
 
  private:
-  uint64_t stamp_;
-  uint64_t& slot_;
+  GuessBuffer::Place& slot_;
 };
 
-// The folder, one that the user may search, to which a path of plain folders has led.
+// The folder, one that the user may search, to which a path without symbolic links has led.
 class FolderMemo {
  public:
   FolderMemo(Ino start, std::string_view path)
       : since_(guessing_since()),
-        key_(key_of(start, path)),
-        stamp_(mix(key_, mix(since_, job().overlay.folders_changed()))),
-        slot_(thread().recent_folders[key_ % std::size(thread().recent_folders)]) {}
+        folders_changed_(job().overlay.folders_changed()),
+        start_(start),
+        path_(path),
+        table_(thread().recent_folders),
+        slot_(table_.slots[key_of(start, path) % std::size(table_.slots)]) {}
 
-  Ino recall() const { return slot_.stamp == stamp_ ? slot_.folder : Ino::none; }
+  Ino recall() const {
+    const bool matches = is_current() && slot_.start == start_ &&
+                         std::string_view(table_.text + slot_.offset, slot_.length) == path_;
+    return matches ? slot_.folder : Ino::none;
+  }
+
   // Every name on the way must have been guessed since this was made.
   void note(Ino folder) {
-    if (since_) slot_ = {stamp_, folder};
+    if (since_ == 0 || path_.size() > sizeof table_.text || recall() == folder) return;
+    if (!is_current() || path_.size() > sizeof table_.text - table_.used) {
+      std::ranges::fill(table_.slots, Thread::RecentFolders::Slot{});
+      table_.since = since_, table_.folders_changed = folders_changed_, table_.used = 0;
+    }
+    slot_ = {start_, folder, table_.used, static_cast<uint32_t>(path_.size())};
+    table_.used += path_.copy(table_.text + table_.used, path_.size());
   }
 
  private:
+  bool is_current() const {
+    return since_ != 0 && table_.since == since_ && table_.folders_changed == folders_changed_;
+  }
+
   Position since_;
-  Key key_;
-  uint64_t stamp_;
-  Thread::RecentFolder& slot_;
+  uint64_t folders_changed_;
+  Ino start_;
+  std::string_view path_;
+  Thread::RecentFolders& table_;
+  Thread::RecentFolders::Slot& slot_;
 };
 
 }  // namespace ahead::run

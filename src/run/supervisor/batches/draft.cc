@@ -9,25 +9,27 @@
 namespace ahead::run {
 namespace {
 
-// A set of hashes that never grows.
+// A set of guesses that never grows.
 class Seen {
  public:
   explicit Seen(size_t most) : slots_(std::bit_ceil(2 * most + 1)) {}
 
-  // False if it was there already.
-  bool add(uint64_t hash) {
-    for (size_t i = hash;; i++) {
-      uint64_t& slot = slots_[i & (slots_.size() - 1)];
-      if (slot == 0) {
-        slot = hash;
+  // False if it was there already. A version that the overlay predicted and the same version from
+  // the cache are two guesses, since they lie on either side of a change and one must be wrong.
+  bool add(BufferedGuess& added) {
+    const Guess guess = added.guess();
+    for (size_t i = mix(key_of(guess), guess.value);; i++) {
+      BufferedGuess*& slot = slots_[i & (slots_.size() - 1)];
+      if (!slot) {
+        slot = &added;
         return true;
       }
-      if (slot == hash) return false;
+      if (slot->guess() == guess && slot->from_overlay == added.from_overlay) return false;
     }
   }
 
  private:
-  std::vector<uint64_t> slots_;
+  std::vector<BufferedGuess*> slots_;
 };
 
 // Gives the file the same size and versions, which later guesses may have named.
@@ -64,9 +66,7 @@ std::vector<JournalStep> without_repeats(std::vector<JournalStep> all_steps,
   Seen seen(all_steps.size());
   std::erase_if(all_steps, [&](const JournalStep& step) {
     if (!step.guess || step.guess == spoiled) return false;
-    // The same version before a change and after it is two guesses, of which one is wrong.
-    BufferedGuess& guess = *step.guess;
-    return !seen.add(mix(mix(key_of(guess.guess()), guess.value), guess.from_overlay));
+    return !seen.add(*step.guess);
   });
   return all_steps;
 }

@@ -56,6 +56,7 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.max_undo = options.max_undo;
   settings.patches_code = !std::getenv("AHEAD_NO_FAST_PATH");
   settings.device = client.mount.device;
+  std::ignore = ::getentropy(&settings.cookie_seed, sizeof settings.cookie_seed);
   std::memcpy(&settings.signal_mask, &mask, sizeof settings.signal_mask);
   settings.temp_folder.assign(temp_folder.empty() ? "\n" : temp_folder + "/");
   if (struct stat folder; ::stat(temp_folder.c_str(), &folder) == 0)
