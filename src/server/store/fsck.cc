@@ -2,8 +2,6 @@
 
 #include <dirent.h>
 
-#include <set>
-
 #include "base/log.h"
 #include "fs/content/walk.h"
 
@@ -12,17 +10,24 @@ namespace {
 
 constexpr size_t kRowsAtOnce = 1000;
 constexpr uint64_t kBytesAtOnce = 16 * kMiB;
+constexpr size_t kMostRootedFolders = 1 << 20;
 
 }  // namespace
 
+bool Fsck::has_done_enough() const {
+  return rows_read_ >= kRowsAtOnce || findings_.content_bytes > kBytesAtOnce;
+}
+
 Findings Fsck::next() {
+  rows_read_ = 0;
+  check_more_content();
   const std::string from = std::exchange(cursor_, {});
-  size_t rows = 0;
   state_.scan(prefix_of(table_), from, [&](std::string_view key, std::string_view value) {
-    if (rows++ == kRowsAtOnce || findings_.content_bytes > kBytesAtOnce) {
+    if (has_done_enough()) {
       cursor_ = key;
       return false;
     }
+    rows_read_++;
     if (table_ == Table::names) {
       check_name(Ino{number_of(key)}, state_.parse<NameRow>(value).value_or(NameRow{}));
     } else if (const auto row = state_.parse<InodeRow>(value)) {
@@ -51,7 +56,9 @@ void Fsck::check_inode(const InodeRow& row) {
     check_homes(row);
   }
   if (inode.is_folder()) return check_folder(inode);
-  check_content(inode);
+  file_ = inode;
+  content_.emplace(inode.content, inode.size);
+  check_more_content();
 }
 
 void Fsck::check_homes(const InodeRow& row) {
@@ -63,14 +70,19 @@ void Fsck::check_homes(const InodeRow& row) {
     return expect(names == inode.links, inode.ino, "has the wrong number of links");
   }
   expect(names == 1 && row.lives_in(inode.parent), inode.ino, "has the wrong parent");
-  std::set<Ino> passed;
-  for (Ino at = inode.parent; at != Ino::root;) {
+  expect(leads_to_root(inode.parent), inode.ino, "cannot be reached from the root");
+}
+
+bool Fsck::leads_to_root(Ino folder) {
+  absl::flat_hash_set<Ino> passed;
+  for (Ino at = folder; at != Ino::root && !rooted_.contains(at); rows_read_++) {
     const auto above = state_.get(inode_key(at));
-    if (!above || above->inode.links == 0 || !passed.insert(at).second) {
-      return expect(false, inode.ino, "cannot be reached from the root");
-    }
+    if (!above || above->inode.links == 0 || !passed.insert(at).second) return false;
     at = above->inode.parent;
   }
+  if (rooted_.size() > kMostRootedFolders) rooted_.clear();
+  rooted_.insert(passed.begin(), passed.end());
+  return true;
 }
 
 void Fsck::check_folder(const Inode& folder) {
@@ -85,18 +97,21 @@ void Fsck::check_folder(const Inode& folder) {
          "has the wrong number of links");
 }
 
-void Fsck::check_content(const Inode& inode) {
-  TreeWalk walk(inode.content, inode.size);
-  while (const auto node = walk.next()) {
+void Fsck::check_more_content() {
+  while (content_ && !has_done_enough()) {
+    const auto node = content_->next();
+    if (!node) return content_.reset();
     const auto bytes = state_.read(chunk_key(node->hash));
     if (!bytes || hash_chunk(*bytes) != node->hash) {
-      return expect(false, inode.ino, concat("has lost its content at byte ", node->offset));
+      content_.reset();
+      return expect(false, file_.ino, concat("has lost its content at byte ", node->offset));
     }
+    rows_read_++;
     findings_.content_bytes += bytes->size();
     if (node->height > 0) {
-      walk.enter(*node, *bytes);
+      content_->enter(*node, *bytes);
     } else {
-      expect(node->offset + bytes->size() <= inode.size, inode.ino, "has content past its end");
+      expect(node->offset + bytes->size() <= file_.size, file_.ino, "has content past its end");
     }
   }
 }

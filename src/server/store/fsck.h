@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include "fs/content/walk.h"
 #include "server/store/state.h"
 
 namespace ahead::server {
@@ -17,7 +20,9 @@ class Fsck {
   void check_inode(const InodeRow& row);
   void check_homes(const InodeRow& row);
   void check_folder(const Inode& folder);
-  void check_content(const Inode& inode);
+  bool leads_to_root(Ino folder);
+  void check_more_content();
+  bool has_done_enough() const;
   void check_name(Ino folder, const NameRow& name);
   void expect(bool holds, Ino ino, std::string_view otherwise);
 
@@ -25,6 +30,12 @@ class Fsck {
   Table table_ = Table::inodes;  // then the names
   std::string cursor_;
   bool done_ = false;
+  // The file whose content is being checked. A large one takes many calls.
+  Inode file_;
+  std::optional<TreeWalk> content_;
+  // Folders that are known to lead to the root. Without them a deep tree would take quadratic time.
+  absl::flat_hash_set<Ino> rooted_;
+  size_t rows_read_ = 0;  // in this call
   uint64_t unmatched_homes_ = 0;
   Findings findings_;
 };

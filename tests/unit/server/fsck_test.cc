@@ -17,6 +17,50 @@ struct FsckTest : Rig {
   }
 };
 
+// Counts the rows that are read through it.
+struct CountingState final : State {
+  explicit CountingState(const State& state) : state(state) {}
+
+  std::optional<std::string> read(std::string_view key) const override {
+    reads++;
+    return state.read(key);
+  }
+  void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const override {
+    state.scan(prefix, from, visit);
+  }
+  bool sound() const override { return state.sound(); }
+  void report_damage(const Error& error) const override { state.report_damage(error); }
+
+  const State& state;
+  mutable size_t reads = 0;
+};
+
+TEST_F(FsckTest, ADeepTreeTakesAFewReadsForEachFolder) {
+  constexpr size_t kDepth = 2000;
+  std::vector<Step> steps;
+  for (Ino at = Ino::root; steps.size() < kDepth; at = Ino{ann.next}) {
+    steps.emplace_back(create(at, "d", ann.new_ino(), S_IFDIR | 0755));
+  }
+  ASSERT_TRUE(passes(ann, steps));
+  const CountingState counting(store->latest());
+  for (Fsck fsck(counting); !fsck.done();) EXPECT_TRUE(fsck.next().problems.empty());
+  EXPECT_LT(counting.reads, 10 * kDepth);
+}
+
+TEST_F(FsckTest, ALargeFileIsCheckedAPartAtATime) {
+  const Ino file = ann.new_ino();
+  const std::string bytes(20 * kMiB, 'x');
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "f", file), append(file, bytes)}));
+  ASSERT_TRUE(passes(ann, {append(file, bytes)}));
+  uint64_t checked = 0;
+  for (Fsck fsck(store->latest()); !fsck.done();) {
+    const Findings findings = fsck.next();
+    EXPECT_LT(findings.content_bytes, bytes.size());
+    checked += findings.content_bytes;
+  }
+  EXPECT_GE(checked, 2 * bytes.size());
+}
+
 TEST_F(FsckTest, RandomBatchesLeaveASoundShare) {
   std::mt19937 random(1);
   std::vector<Ino> folders = {Ino::root}, files = {Ino::none};
