@@ -70,12 +70,21 @@ inline constexpr size_t kMaxUncommittedBytes = 64 * kMiB;
 inline constexpr size_t kMaxLeasedInodes = 100'000;  // of one client
 inline constexpr size_t kMaxLeasedInodesInAll = 4'000'000;
 inline constexpr size_t kMaxLocksPerFile = 10'000;
+inline constexpr size_t kLocksPerFileOnAFullDisk = 64;
+inline constexpr size_t kMaxLockedFilesPerStream = 65'536;  // further locks get ENOLCK
+// A stream that ends or is fenced gives up its locks in steps, each of which rewrites this many.
+inline constexpr size_t kLocksReleasedAtOnce = 50'000;
 inline constexpr uint64_t kDiskReserveBytes = 1 * kGiB;  // with less free, writes get ENOSPC
 inline constexpr size_t kMaxStreamsPerSession = 100'000;
+inline constexpr size_t kMaxStreamsPerUser = 250'000;  // that have a row; further ones get EDQUOT
 inline constexpr int64_t kStreamLifetimeNanoseconds = kSecond * 30 * 86'400;  // if silent
 inline constexpr size_t kOrphansPerTick = 2'000;
 inline constexpr size_t kMaxUnansweredBytes = 8 * kMiB;  // of one client, which then has to wait
 inline constexpr size_t kMaxUnansweredBytesInAll = 256 * kMiB;
+// Of one user's large messages on all connections, half received or unanswered. More are not read.
+inline constexpr size_t kUserMessageBytes = 128 * kMiB;
+// One connection may go beyond that to finish its message. It is closed if it falls silent.
+inline constexpr int kOverdraftSilenceSeconds = 30;
 inline constexpr size_t kMaxFetchesAtOnce = 8;    // long answers to one client
 inline constexpr size_t kMaxUnvisited = 1 << 20;  // folders that a FetchTree remembers
 inline constexpr size_t kMaxWatches = 100'000;    // of one client
@@ -89,6 +98,13 @@ inline constexpr uint64_t kFlushAfterBytes = 64 * kMiB;  // bounds the log that 
 inline constexpr size_t kSendBacklogBytes = 4 * kMiB;  // senders of much data wait above this
 inline constexpr int kUnsentSocketBytes = 64 * kKiB;   // what an urgent message cannot overtake
 inline constexpr int kHandshakeSeconds = 60;           // three round trips of 10 s, with slack
+// Of connections that have yet to prove who they are. At this many, or when no more connections fit,
+// the address that has the most loses some, unless it has only a few and they are young.
+inline constexpr size_t kMaxHandshakes = 4096;
+inline constexpr size_t kFewHandshakes = 16;
+inline constexpr int kYoungHandshakeSeconds = 10;
+// A message up to this size is always read. A larger one counts against its user's memory.
+inline constexpr size_t kSmallMessageBytes = 160 * kKiB;
 inline constexpr size_t kMaxPeerConnections = 1024;
 inline constexpr size_t kReservedDescriptors = 6144;  // of a server: its store's, and its peers'
 

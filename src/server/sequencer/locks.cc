@@ -51,17 +51,21 @@ std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& wa
   return std::nullopt;
 }
 
+// From the end, since a stream that is taking many locks has just added one there.
+bool holds_any(const std::vector<Lock>& locks, StreamId stream) {
+  return std::any_of(locks.rbegin(), locks.rend(),
+                     [&](const Lock& lock) { return lock.stream == stream; });
+}
+
 void unlock(std::vector<Lock>& locks, const Lock& range) {
-  std::vector<Lock> left;
-  for (const Lock& held : locks) {
-    if (!same_owner(held, range) || !overlap(held, range)) {
-      left.push_back(held);
-      continue;
-    }
-    if (held.offset < range.offset) left.push_back(between(held, held.offset, range.offset));
-    if (end_of(range) < end_of(held)) left.push_back(between(held, end_of(range), end_of(held)));
-  }
-  locks = std::move(left);
+  std::vector<Lock> remnants;  // one owner's locks do not overlap, so there are two at most
+  std::erase_if(locks, [&](const Lock& held) {
+    if (!same_owner(held, range) || !overlap(held, range)) return false;
+    if (held.offset < range.offset) remnants.push_back(between(held, held.offset, range.offset));
+    if (end_of(range) < end_of(held)) remnants.push_back(between(held, end_of(range), end_of(held)));
+    return true;
+  });
+  locks.insert(locks.end(), remnants.begin(), remnants.end());
 }
 
 void add_lock(std::vector<Lock>& locks, Lock lock) {

@@ -13,6 +13,8 @@ Lock lock_of(SessionId session, StreamId stream, const Mutation& mutation);
 
 std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& wanted);
 
+bool holds_any(const std::vector<Lock>& locks, StreamId stream);
+
 // Takes `range` out of its owner's locks, which may split one.
 void unlock(std::vector<Lock>& locks, const Lock& range);
 

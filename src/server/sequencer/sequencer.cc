@@ -77,7 +77,7 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
     if (state_.store().sound()) options_.post({std::move(respond), std::move(reply)});
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
     caller->streams.erase(end->stream);
-    sessions_.end_stream(*caller, end->stream);
+    while (!sessions_.end_stream(*caller, end->stream)) close_entry();
     caller->waits_for = std::max(caller->waits_for, state_.take_seen());
   } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
     orphans_.keep(caller->user, open->inos);
@@ -147,11 +147,13 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
   conflicts = std::move(transaction.conflicts());
 
+  const bool first = conflicts.empty() && transaction.mutations() > 0 &&
+                     !state_.find(stream_key(batch.stream));
+  if (first && !sessions_.may_add_stream(caller)) conflicts = {{transaction.last_mutation(), EDQUOT}};
   if (conflicts.empty() && transaction.mutations() > 0) {
     AHEAD_TRY(transaction.finish());
-    const bool first = !state_.find(stream_key(batch.stream));
     record(caller, batch, transaction);
-    if (state_.keep()) {
+    if (state_.try_keep()) {
       if (first) sessions_.add_stream(caller, batch.stream);
       Change change = transaction.describe(judgement.verdict);
       for (const Inode& inode : judgement.verdict.inodes) read_leases_.changed(inode.ino);

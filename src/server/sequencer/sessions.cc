@@ -6,8 +6,13 @@ Sessions::Sessions(StateCache& state, Time lock_lease) : state_(state), lock_lea
   const State& store = state.store();
   store.scan(prefix_of(Table::streams), {}, [&](std::string_view key, std::string_view value) {
     const auto row = store.parse<StreamRow>(value);
-    if (row) sessions_[{row->uid, row->session}].streams.insert(StreamId{number_of(key)});
-    return row.has_value();
+    if (!row) return false;
+    const StreamId stream{number_of(key)};
+    sessions_[{row->uid, row->session}].streams.insert(stream);
+    stream_counts_[row->uid]++;
+    // The previous sequencer was half way through this one.
+    if (row->fenced && !row->locked.empty()) retiring_.emplace_back(stream, Fate::fenced);
+    return true;
   });
 }
 
@@ -32,59 +37,78 @@ void Sessions::disconnect(Caller& caller) {
   if (session->second.streams.empty()) sessions_.erase(session);
 }
 
-void Sessions::add_stream(const Caller& caller, StreamId stream) {
-  sessions_.at(id_of(caller)).streams.insert(stream);
+bool Sessions::may_add_stream(const Caller& caller) const {
+  const auto count = stream_counts_.find(caller.user.uid);
+  return count == stream_counts_.end() || count->second < kMaxStreamsPerUser;
 }
 
-void Sessions::end_stream(const Caller& caller, StreamId stream) {
+void Sessions::add_stream(const Caller& caller, StreamId stream) {
+  AHEAD_CHECK(sessions_.at(id_of(caller)).streams.insert(stream).second);
+  stream_counts_[caller.user.uid]++;
+}
+
+bool Sessions::end_stream(const Caller& caller, StreamId stream) {
   const StreamRow* const row = state_.find(stream_key(stream));
-  if (!row || row->uid != caller.user.uid) return;
-  sessions_.at({row->uid, row->session}).streams.erase(stream);
-  erase(stream);
+  size_t budget = kLocksReleasedAtOnce;
+  return !row || row->uid != caller.user.uid || retire(stream, Fate::erased, budget);
 }
 
 void Sessions::expire(Time now) {
-  // Looking at ten thousand takes milliseconds.
-  if (now < next_expiry_) return;
-  next_expiry_ = now + lock_lease_ / 30;
-  for (auto& [id, session] : sessions_) {
-    if (session.caller) session.note(session.caller->heard);
-    const Time silence = now - session.heard;
-    if (silence > lock_lease_ && !std::exchange(session.lapsed, true)) {
-      for (const StreamId stream : session.streams) fence(stream);
-    }
-    if (!session.caller && silence > kStreamLifetimeNanoseconds) {
-      for (const StreamId stream : std::exchange(session.streams, {})) erase(stream);
-    }
+  // Looking at ten thousand sessions takes milliseconds, so it is not done at every tick.
+  if (now >= next_expiry_ && retiring_.empty()) {
+    next_expiry_ = now + lock_lease_ / 30;
+    find_silent(now);
   }
+  for (size_t budget = kLocksReleasedAtOnce; budget > 0 && !retiring_.empty();) {
+    if (retire(retiring_.front().first, retiring_.front().second, budget)) retiring_.pop_front();
+  }
+}
+
+void Sessions::find_silent(Time now) {
   std::erase_if(sessions_, [](const auto& item) {
     return !item.second.caller && item.second.streams.empty();
   });
+  for (auto& [id, session] : sessions_) {
+    if (session.caller) session.note(session.caller->heard);
+    const Time silence = now - session.heard;
+    const bool forgotten = !session.caller && silence > kStreamLifetimeNanoseconds;
+    const bool lapses = silence > lock_lease_ && !std::exchange(session.lapsed, true);
+    if (!forgotten && !lapses) continue;
+    for (const StreamId stream : session.streams) {
+      retiring_.emplace_back(stream, forgotten ? Fate::erased : Fate::fenced);
+    }
+  }
 }
 
-void Sessions::release_locks(StreamId stream, StreamRow& row) {
-  for (const Ino ino : std::exchange(row.locked, {})) {
-    auto& held = state_.change(locks_key(ino));
+bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
+  constexpr size_t kCostOfARow = 16;  // in locks
+  const auto spend = [&](size_t locks) { budget -= std::min(budget, kCostOfARow + locks); };
+  spend(0);
+  const StreamRow* const found = state_.find(stream_key(stream));
+  if (!found || (fate == Fate::fenced && found->locked.empty())) return true;
+  const Id owner{found->uid, found->session};
+  const Session& session = sessions_.at(owner);
+  const bool is_back = session.caller && session.caller->heard > session.heard;
+  if (fate == Fate::fenced && is_back && !found->fenced) return true;
+
+  // It is fenced from the first step on, so that it writes nothing while it has only some locks.
+  std::optional<StreamRow>& row = state_.change(stream_key(stream));
+  row->fenced = true;
+  for (; !row->locked.empty() && budget > 0; row->locked.pop_back()) {
+    std::optional<LocksRow>& held = state_.change(locks_key(row->locked.back()));
+    spend(held ? held->locks.size() : 0);
     if (!held) continue;
     std::erase_if(held->locks, [&](const Lock& lock) { return lock.stream == stream; });
     if (held->locks.empty()) held.reset();
   }
-}
-
-void Sessions::fence(StreamId stream) {
-  const StreamRow* const found = state_.find(stream_key(stream));
-  if (!found || found->locked.empty()) return;
-  StreamRow& row = *state_.change(stream_key(stream));
-  release_locks(stream, row);
-  row.fenced = true;
+  const bool done = row->locked.empty();
+  if (done && fate == Fate::erased) {
+    row.reset();
+    AHEAD_CHECK(sessions_.at(owner).streams.erase(stream) == 1);
+    stream_counts_[owner.first]--;
+  }
   state_.keep();
-}
-
-void Sessions::erase(StreamId stream) {
-  auto& row = state_.change(stream_key(stream));
-  if (row) release_locks(stream, *row);
-  row.reset();
-  state_.keep();
+  return done;
 }
 
 }  // namespace ahead::server

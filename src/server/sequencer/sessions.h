@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -42,9 +43,13 @@ class Sessions {
   bool connect(const std::shared_ptr<Caller>& caller, Time now);
   void disconnect(Caller& caller);
 
+  bool may_add_stream(const Caller& caller) const;
   // Notes that the stream has a row.
   void add_stream(const Caller& caller, StreamId stream);
-  void end_stream(const Caller& caller, StreamId stream);
+  // Frees the stream's locks and erases its row. The rows of its locks may be more than one log
+  // entry can hold, so this does a bounded part, and returns false if it must be called again.
+  [[nodiscard]] bool end_stream(const Caller& caller, StreamId stream);
+  // Fences or erases the streams of silent sessions, likewise a bounded part at a time.
   void expire(Time now);
 
  private:
@@ -59,15 +64,20 @@ class Sessions {
     std::set<StreamId> streams;
   };
 
+  enum class Fate : uint8_t { fenced, erased };
+
   static Id id_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
-  void release_locks(StreamId stream, StreamRow& row);
-  void fence(StreamId stream);
-  void erase(StreamId stream);
+  void find_silent(Time now);
+  // Returns whether it is done. It counts the locks that it looks at off `budget`.
+  bool retire(StreamId stream, Fate fate, size_t& budget);
 
   StateCache& state_;
   const Time lock_lease_;
   Time next_expiry_ = 0;
+  // Invariant: a stream has a row exactly if it is in its session's set.
   std::map<Id, Session> sessions_;
+  absl::flat_hash_map<uint32_t, size_t> stream_counts_;  // by uid
+  std::deque<std::pair<StreamId, Fate>> retiring_;
 };
 
 }  // namespace ahead::server

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "fs/blocks.h"
 #include "server/sequencer/locks.h"
 #include "wire/protocol/steps.h"
 
@@ -83,8 +84,8 @@ int Transaction::make(const Mutation& mutation) {
   searched_ = nullptr;
   Plan planned;
   if (const int error = plan(*this, user_, mutation, planned)) return error;
+  if (disk_full_ && takes_room(mutation)) return ENOSPC;
   if (mutation.verb == Verb::lock) return lock(mutation);
-  if (disk_full_ && (mutation.verb == Verb::create || mutation.verb == Verb::write)) return ENOSPC;
   if (mutation.verb == Verb::create) {
     if (const int error = check_new_ino(mutation.ino)) return error;
   }
@@ -105,6 +106,33 @@ int Transaction::make(const Mutation& mutation) {
   return 0;
 }
 
+// Whatever could be repeated until the reserve is gone. People must still be able to tidy up, and
+// their tools lock, rename and truncate files to do that.
+bool Transaction::takes_room(const Mutation& mutation) {
+  switch (mutation.verb) {
+    case Verb::create:
+    case Verb::link:
+    case Verb::write:
+      return true;
+    case Verb::zero:
+      return mutation.length < kBlockBytes;  // it frees no block, and makes a new one
+    case Verb::set_xattrs: {
+      const XattrsRow* const old = state_.find(xattrs_key(mutation.ino));
+      return mutation.data.size() >= (old ? old->bytes.size() : 1);
+    }
+    case Verb::lock: {
+      const LocksRow* const held = state_.find(locks_key(mutation.ino));
+      return mutation.mode != F_UNLCK && held && held->locks.size() >= kLocksPerFileOnAFullDisk;
+    }
+    case Verb::remove:
+    case Verb::rename:
+    case Verb::set_attributes:
+    case Verb::resize:
+      return false;
+  }
+  return true;
+}
+
 int Transaction::check_new_ino(Ino ino) {
   const LeaseRow* const lease = state_.find(lease_key(static_cast<uint64_t>(ino)));
   return lease && lease->uid == user_.uid && !state_.find(ino) ? 0 : EINVAL;
@@ -114,6 +142,7 @@ int Transaction::lock(const Mutation& mutation) {
   const Lock wanted = lock_of(session_, batch_.stream, mutation);
   auto& row = state_.change(locks_key(mutation.ino));
   std::vector<Lock>& locks = row ? row->locks : row.emplace().locks;
+  const bool held_before = holds_any(locks, batch_.stream);
   if (mutation.mode == F_UNLCK) {
     unlock(locks, wanted);
   } else if (find_conflict(locks, wanted)) {
@@ -122,7 +151,14 @@ int Transaction::lock(const Mutation& mutation) {
     add_lock(locks, wanted);
   }
   if (locks.size() > kMaxLocksPerFile) return ENOLCK;
-  locked_[mutation.ino] = std::ranges::count(locks, batch_.stream, &Lock::stream) > 0;
+  const bool holds = holds_any(locks, batch_.stream);
+  locked_[mutation.ino] = holds;
+  if (holds && !held_before) {
+    const StreamRow* const stream = state_.find(stream_key(batch_.stream));
+    if (++newly_locked_ + (stream ? stream->locked.size() : 0) > kMaxLockedFilesPerStream) {
+      return ENOLCK;
+    }
+  }
   if (locks.empty()) row.reset();
   return 0;
 }

@@ -45,6 +45,7 @@ class Transaction final : private View {
 
   bool holds(const Guess& guess);
   int make(const Mutation& mutation);
+  bool takes_room(const Mutation& mutation);
   int check_new_ino(Ino ino);
   int lock(const Mutation& mutation);
   void touch(const Touch& touch, const Mutation& mutation);
@@ -68,6 +69,7 @@ class Transaction final : private View {
   absl::flat_hash_map<Ino, Draft> drafts_;
   absl::btree_map<std::pair<Ino, std::string_view>, NameRow> names_;
   absl::btree_map<Ino, bool> locked_;
+  size_t newly_locked_ = 0;
 };
 
 // Starts a removed inode's grace period afresh.

@@ -1,7 +1,10 @@
 // What the sequencer does at the limits in docs/protocol.md.
+#include <fcntl.h>
+
 #include <deque>
 
 #include "rig.h"
+#include "wire/protocol/xattrs.h"
 
 namespace ahead::server {
 namespace {
@@ -31,6 +34,85 @@ TEST_F(LimitTest, AResizeThatClaimsToAppendIsHeldToTheLargestSize) {
   const Verdict verdict = run(ann, {resize}).verdict;
   ASSERT_EQ(verdict.conflicts.size(), 1);
   EXPECT_EQ(verdict.conflicts[0].error, EFBIG);
+}
+
+// Files whose rows of locks are together more than one log entry can hold, and on each of which
+// Ann's stream holds one lock.
+struct ManyLocks : Rig {
+  ManyLocks() {
+    LocksRow row;
+    for (uint64_t owner = UINT64_MAX; row.locks.size() < kMaxLocksPerFile - 1; owner--) {
+      row.locks.push_back({.stream = bob.stream, .owner = owner, .offset = owner, .length = owner});
+    }
+    const std::string value = encode(row);
+    while (files.size() * value.size() <= kMaxEntryBytes) {
+      const Ino file = files.emplace_back(ann.new_ino());
+      EXPECT_TRUE(passes(ann, {create(Ino::root, std::to_string(files.size()), file)}));
+      EntryWriter entry;
+      entry.add({locks_key(file), value});
+      planted.push_back(entry.finish());
+    }
+    EXPECT_TRUE(store->apply(store->applied() + 1, planted));
+    take_over();
+    for (const Ino file : files) {
+      EXPECT_TRUE(passes(ann, {Mutation{.verb = Verb::lock, .ino = file, .mode = F_RDLCK}}));
+    }
+  }
+
+  size_t files_still_locked() {
+    return std::ranges::count_if(files, [&](Ino file) {
+      return store->latest().get(locks_key(file))->locks.size() == kMaxLocksPerFile;
+    });
+  }
+
+  std::vector<Ino> files;
+  std::vector<std::string> planted;
+};
+
+TEST_F(ManyLocks, AreAllFreedWhenTheirStreamEndsAndItMayEndTwice) {
+  send(ann, EndStream{ann.stream});
+  commit();
+  EXPECT_EQ(files_still_locked(), 0);
+  sequencer->disconnect(*ann.caller);
+  ann.caller = std::make_shared<Caller>(Caller{ann.identity});
+  ask<Welcome>(ann, Hello{.session = SessionId{2}, .connection = 1});
+  send(ann, EndStream{ann.stream});
+  commit();
+  EXPECT_FALSE(store->latest().get(stream_key(ann.stream)));
+}
+
+TEST_F(ManyLocks, AreFreedAFewAtEachTickAndAcrossAFailover) {
+  pass_time(61 * kSecond);
+  EXPECT_TRUE(store->latest().get(stream_key(ann.stream))->fenced);
+  EXPECT_GE(files_still_locked(), files.size() - 1 - kLocksReleasedAtOnce / kMaxLocksPerFile);
+  take_over();
+  for (size_t tick = 0; tick < files.size(); tick++) pass_time(1);
+  EXPECT_EQ(files_still_locked(), 0);
+}
+
+TEST_F(LimitTest, AFullDiskTakesOnlyWhatCannotFillIt) {
+  const Ino ino = ann.new_ino();
+  const std::string small = encode_xattrs({{"user.a", "1"}});
+  const std::string large = encode_xattrs({{"user.a", "12"}});
+  const auto set_xattrs = [&](std::string_view data) {
+    return Mutation{.verb = Verb::set_xattrs, .ino = ino, .data = data};
+  };
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "f", ino), append(ino, "data"), set_xattrs(large)}));
+  sequencer->tick(1, true);
+
+  EXPECT_EQ(error_of(ann, set_xattrs(large)), ENOSPC);
+  EXPECT_EQ(error_of(ann, set_xattrs(small)), 0);
+  EXPECT_EQ(error_of(ann, set_xattrs("")), 0);
+  EXPECT_EQ(error_of(ann, set_xattrs(small)), ENOSPC);
+  EXPECT_EQ(error_of(ann, {.verb = Verb::link, .ino = ino, .folder = Ino::root, .name = "g"}),
+            ENOSPC);
+  EXPECT_EQ(error_of(ann, {.verb = Verb::zero, .ino = ino, .length = 1}), ENOSPC);
+  for (uint64_t owner = 0; owner <= kLocksPerFileOnAFullDisk; owner++) {
+    EXPECT_EQ(error_of(ann, {.verb = Verb::lock, .ino = ino, .mode = F_RDLCK, .owner = owner}),
+              owner < kLocksPerFileOnAFullDisk ? 0 : ENOSPC);
+  }
+  EXPECT_EQ(error_of(ann, {.verb = Verb::resize, .ino = ino}), 0);
+  EXPECT_EQ(error_of(ann, remove(Ino::root, "f")), 0);
 }
 
 TEST_F(LimitTest, AStreamIsRememberedForThirtyDaysOfSilence) {

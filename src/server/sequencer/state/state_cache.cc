@@ -76,7 +76,7 @@ void StateCache::add_chunk(const Hash& hash, std::string bytes, const Hash& orig
   }
 }
 
-bool StateCache::keep() {
+bool StateCache::try_keep() {
   EntryWriter& rows = rows_;
   rows.clear();
   each_cache([&](auto& cache) { cache.write_changes(rows); });

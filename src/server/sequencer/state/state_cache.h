@@ -44,7 +44,9 @@ class StateCache {
   void add_chunk(const Hash& hash, std::string bytes, const Hash& origin);
 
   // Puts the tentative changes in the open entry. If they are too many, undoes them instead.
-  bool keep();
+  [[nodiscard]] bool try_keep();
+  // For a caller that has bounded its changes.
+  void keep() { AHEAD_CHECK(try_keep()); }
   void undo();
   // After keep(): puts a note for the change stream in the log.
   void announce(std::string_view change);
