@@ -98,8 +98,8 @@ inline constexpr uint64_t kFlushAfterBytes = 64 * kMiB;  // bounds the log that 
 inline constexpr size_t kSendBacklogBytes = 4 * kMiB;  // senders of much data wait above this
 inline constexpr int kUnsentSocketBytes = 64 * kKiB;   // what an urgent message cannot overtake
 inline constexpr int kHandshakeSeconds = 60;           // three round trips of 10 s, with slack
-// Of connections that have yet to prove who they are. At this many, or when no more connections fit,
-// the address that has the most loses some, unless it has only a few and they are young.
+// Of connections that have yet to prove who they are. At this many, or when no more connections
+// fit, the address that has the most loses some, unless it has only a few and they are young.
 inline constexpr size_t kMaxHandshakes = 4096;
 inline constexpr size_t kFewHandshakes = 16;
 inline constexpr int kYoungHandshakeSeconds = 10;

@@ -2,6 +2,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 
 #include "base/log.h"
 #include "server/log/stages.h"
@@ -51,6 +52,11 @@ ConnectionHandler::~ConnectionHandler() {
 
 Connection::Handlers ConnectionHandler::handlers(std::function<void()> on_close) {
   const auto self = shared_from_this();
+  memory_.emplace(services_.memory, caller_->user.uid, [weak = weak_from_this()] {
+    later(weak, [](ConnectionHandler& handler) {
+      if (!handler.paused_) handler.connection_->resume_reading();
+    });
+  });
   return {.on_message = [self](std::string bytes) { self->receive(std::move(bytes)); },
           .on_drained =
               [self] {
@@ -61,7 +67,8 @@ Connection::Handlers ConnectionHandler::handlers(std::function<void()> on_close)
               [self, on_close](const Error&) {
                 self->closed();
                 on_close();
-              }};
+              },
+          .may_hold = [self](size_t bytes) { return self->may_hold(bytes); }};
 }
 
 void ConnectionHandler::later(const std::weak_ptr<ConnectionHandler>& weak,
@@ -218,6 +225,7 @@ void ConnectionHandler::sequencer_stopped(const SequencerThread* sequencer) {
 
 void ConnectionHandler::closed() {
   closed_ = true;
+  memory_->hold_partial(0);
   admission_ = {};
   end_stream();
   if (!sequencer_) return;
@@ -228,17 +236,42 @@ void ConnectionHandler::closed() {
 }
 
 ConnectionHandler::Ticket ConnectionHandler::issue_ticket(size_t bytes) {
+  const ptrdiff_t budgeted = bytes > kSmallMessageBytes ? bytes : 0;
+  if (budgeted) memory_->add_unanswered(budgeted);
   bytes += kMessageOverheadBytes;
   unanswered_bytes_ += bytes;
   services_.counters.unanswered_bytes += bytes;
   regulate();
-  return {nullptr, [weak = weak_from_this(), bytes](void*) {
+  return {nullptr, [weak = weak_from_this(), bytes, budgeted](void*) {
             const auto self = weak.lock();
             if (!self) return;
+            if (budgeted) self->memory_->add_unanswered(-budgeted);
             self->unanswered_bytes_ -= bytes;
             self->services_.counters.unanswered_bytes -= bytes;
             if (self->paused_) later(weak, &ConnectionHandler::regulate);
           }};
+}
+
+bool ConnectionHandler::may_hold(size_t bytes) {
+  if (!memory_->hold_partial(bytes)) return false;
+  if (!watching_overdraft_) watch_overdraft();
+  return true;
+}
+
+// The user's other connections wait for this one's message, and its sender may be a laptop that
+// has been closed.
+void ConnectionHandler::watch_overdraft() {
+  watching_overdraft_ = memory_->has_overdraft();
+  if (!watching_overdraft_) return;
+  constexpr std::chrono::seconds kSilence(kOverdraftSilenceSeconds);
+  const auto timer = std::make_shared<asio::steady_timer>(connection_->io(), kSilence);
+  timer->async_wait([timer, weak = weak_from_this(), began = Clock::now()](std::error_code) {
+    later(weak, [began](ConnectionHandler& self) {
+      const bool silent = !self.paused_ && self.connection_->last_heard() < began + 1s;
+      if (silent && self.memory_->has_overdraft()) return self.close();
+      self.watch_overdraft();
+    });
+  });
 }
 
 void ConnectionHandler::regulate() {

@@ -62,6 +62,8 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
 
   Ticket issue_ticket(size_t bytes);
   void regulate();
+  bool may_hold(size_t bytes);
+  void watch_overdraft();
   // Runs `call` on the connection's thread, unless the connection has closed.
   static void later(const std::weak_ptr<ConnectionHandler>& self,
                     std::function<void(ConnectionHandler&)> call);
@@ -83,6 +85,8 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   absl::flat_hash_set<Ino> watched_;
   std::atomic<size_t> unanswered_bytes_ = 0;
   std::atomic<bool> paused_ = false;
+  std::optional<MemoryBudget::Account> memory_;  // from handlers() on
+  bool watching_overdraft_ = false;
 };
 
 }  // namespace ahead::server

@@ -211,9 +211,10 @@ class RunningServer final : public Server, private LogListener {
   const Alarms alarms_;
   std::shared_ptr<Tls> tls_;
   Counters counters_;
+  MemoryBudget memory_;
   ChangeStream changes_{store_, log_, counters_};
-  Services services_{
-      config_, store_, log_, counters_, changes_, readers_, [this] { return standing(); }};
+  Services services_{config_,  store_,   log_,    counters_,
+                     changes_, readers_, memory_, [this] { return standing(); }};
 
   std::mutex mutex_;
   Standing standing_{.guidance = {.trouble = "the server is starting"}};

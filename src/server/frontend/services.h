@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "server/frontend/config.h"
+#include "server/frontend/memory_budget.h"
 #include "server/frontend/reading/change_stream.h"
 #include "server/sequencer/thread/sequencer_thread.h"
 
@@ -23,6 +24,7 @@ struct Services {
   Counters& counters;
   ChangeStream& changes;
   asio::thread_pool& readers;
+  MemoryBudget& memory;
   std::function<Standing()> standing;
 };
 

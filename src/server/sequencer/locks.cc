@@ -62,7 +62,8 @@ void unlock(std::vector<Lock>& locks, const Lock& range) {
   std::erase_if(locks, [&](const Lock& held) {
     if (!same_owner(held, range) || !overlap(held, range)) return false;
     if (held.offset < range.offset) remnants.push_back(between(held, held.offset, range.offset));
-    if (end_of(range) < end_of(held)) remnants.push_back(between(held, end_of(range), end_of(held)));
+    if (end_of(range) < end_of(held))
+      remnants.push_back(between(held, end_of(range), end_of(held)));
     return true;
   });
   locks.insert(locks.end(), remnants.begin(), remnants.end());

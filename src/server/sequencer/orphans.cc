@@ -10,7 +10,8 @@ void Orphans::keep(const Identity& user, const std::vector<Ino>& inos) {
     const InodeRow* row = state_.find(ino);
     if (!row || !reach.reaches(*row)) continue;
     // With the removed folders above it, through which others than its owner reach it.
-    for (; row && row->inode.links == 0 && row->kept_since != state_.open_position(); row = state_.find(row->homes.front().folder)) {
+    for (; row && row->inode.links == 0 && row->kept_since != state_.open_position();
+         row = state_.find(row->homes.front().folder)) {
       begin_grace(state_, *state_.change(inode_key(row->inode.ino)));
     }
     // Only a chain of a million removed folders is too much, and its file then lapses.

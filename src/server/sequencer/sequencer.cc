@@ -147,9 +147,10 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
   conflicts = std::move(transaction.conflicts());
 
-  const bool first = conflicts.empty() && transaction.mutations() > 0 &&
-                     !state_.find(stream_key(batch.stream));
-  if (first && !sessions_.may_add_stream(caller)) conflicts = {{transaction.last_mutation(), EDQUOT}};
+  const bool first =
+      conflicts.empty() && transaction.mutations() > 0 && !state_.find(stream_key(batch.stream));
+  if (first && !sessions_.may_add_stream(caller))
+    conflicts = {{transaction.last_mutation(), EDQUOT}};
   if (conflicts.empty() && transaction.mutations() > 0) {
     AHEAD_TRY(transaction.finish());
     record(caller, batch, transaction);

@@ -33,6 +33,11 @@ class Connection {
     // EPROTO: a malformed or oversized message. ECANCELED: close().
     // The message is "<peer_address()>: <reason>".
     std::function<void(Error why)> on_close;
+    // Optional. Asked before the connection holds over kSmallMessageBytes of messages that it has
+    // yet to deliver, counted as they will be once decompressed. False pauses reading, and it is
+    // asked again after resume_reading(), which must then be called on this thread. It is also told
+    // when the number falls, and its answer is then ignored.
+    std::function<bool(size_t bytes)> may_hold;
   };
 
   virtual ~Connection() = default;
@@ -82,6 +87,7 @@ class Listener {
     // crowd of newcomers would hold up the connections that are open.
     std::function<void(std::function<void()>)> offload;
     // Further ones wait in the kernel, so that a crowd cannot take all the process's descriptors.
+    // Those that have not proved who they are may be closed to make room.
     size_t most_connections = SIZE_MAX;
   };
 

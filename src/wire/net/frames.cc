@@ -31,7 +31,24 @@ void FrameWriter::fill(std::string& out) {
   }
 }
 
-Result<std::optional<std::string>> FrameReader::take(std::string_view& input) {
+// It asks in steps of the small size, and not for each frame. A small message passes even while a
+// large one on the other lane is half received.
+bool FrameReader::reserve(size_t bytes, const MayHold& may_hold) {
+  if (!may_hold || bytes <= reserved_ + kSmallMessageBytes) return true;
+  held_back_ = !may_hold(bytes);
+  if (!held_back_) reserved_ = bytes;
+  return !held_back_;
+}
+
+void FrameReader::release(const MayHold& may_hold) {
+  if (reserved_ <= partial_bytes()) return;
+  reserved_ = partial_bytes();
+  may_hold(reserved_);
+}
+
+Result<std::optional<std::string>> FrameReader::take(std::string_view& input,
+                                                     const MayHold& may_hold) {
+  held_back_ = false;
   while (true) {
     for (; header_filled_ < header_.size() && !input.empty(); input.remove_prefix(1)) {
       header_[header_filled_++] = input.front();
@@ -46,14 +63,22 @@ Result<std::optional<std::string>> FrameReader::take(std::string_view& input) {
     if (payload.size() + piece.size() > kMaxMessageBytes) {
       return Error{EPROTO, "a message is too large"};
     }
+    if (!reserve(partial_bytes() + piece.size(), may_hold)) break;
     payload += piece;
     input.remove_prefix(piece.size());
     body_filled_ += piece.size();
     if (body_filled_ < length) break;
 
+    constexpr uint8_t kCompressedEnd = FrameFlags::kLast | FrameFlags::kCompressed;
+    if (may_hold && (flags & kCompressedEnd) == kCompressedEnd &&
+        !reserve(partial_bytes() + decompressed_size(payload), may_hold)) {
+      break;
+    }
+
     header_filled_ = body_filled_ = 0;
     if (!(flags & FrameFlags::kLast)) continue;
     std::string whole = std::exchange(payload, {});
+    release(may_hold);
     if (!(flags & FrameFlags::kCompressed)) return std::optional(std::move(whole));
     auto bytes = decompress_payload(whole);
     AHEAD_TRY(bytes);

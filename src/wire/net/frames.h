@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <list>
 #include <optional>
 
@@ -38,10 +39,21 @@ class FrameWriter {
 
 class FrameReader {
  public:
-  // Consumes `input` up to the end of the next message; all of it if it completes none.
-  Result<std::optional<std::string>> take(std::string_view& input);
+  using MayHold = std::function<bool(size_t bytes)>;  // as in Connection::Handlers
+
+  // Consumes `input` up to the end of the next message; all of it if it completes none, unless
+  // `may_hold` says no.
+  Result<std::optional<std::string>> take(std::string_view& input, const MayHold& may_hold = {});
+  // Whether `may_hold` stopped the last call. The next may yield a message even without input.
+  bool is_held_back() const { return held_back_; }
 
  private:
+  size_t partial_bytes() const { return partial_[0].size() + partial_[1].size(); }
+  bool reserve(size_t bytes, const MayHold& may_hold);
+  void release(const MayHold& may_hold);
+
+  size_t reserved_ = 0;  // the most that `may_hold` has agreed to
+  bool held_back_ = false;
   std::array<uint8_t, kFrameHeaderBytes> header_{};
   size_t header_filled_ = 0;
   size_t body_filled_ = 0;

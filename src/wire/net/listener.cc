@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <asio/post.hpp>
+#include <map>
 
 #include "base/log.h"
 #include "wire/net/acceptor.h"
@@ -12,6 +14,61 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMostStepsWaiting = 64;
 
+// The connections that have yet to prove who they are. Anybody who can reach the port can open
+// these, so they must not be able to use up the room that servers and users need. It is used on
+// the listener's thread only.
+class Handshakes {
+ public:
+  void add(const std::shared_ptr<TlsConnection>& connection, const asio::ip::address& source) {
+    if (all_.size() >= 2 * size_after_pruning_ + kFewHandshakes) prune();
+    all_.push_back({connection, source, Clock::now()});
+  }
+
+  bool are_too_many() {
+    if (all_.size() >= kMaxHandshakes) prune();
+    return all_.size() >= kMaxHandshakes;
+  }
+
+  // Closes the older half of those from the address that has the most, so that a stranger who keeps
+  // connecting only displaces his own. Returns that address, unless it has closed none.
+  std::optional<asio::ip::address> evict() {
+    prune();
+    std::map<asio::ip::address, size_t> counts;
+    for (const Handshake& handshake : all_) counts[handshake.source]++;
+    const auto most = std::ranges::max_element(counts, {}, [](auto& item) { return item.second; });
+    if (most == counts.end()) return std::nullopt;
+    const auto [source, count] = *most;
+    const auto old = Clock::now() - std::chrono::seconds(kYoungHandshakeSeconds);
+    size_t left = (count + 1) / 2;
+    const size_t closed = std::erase_if(all_, [&, source = source, count = count](Handshake& one) {
+      if (left == 0 || one.source != source) return false;
+      if (count <= kFewHandshakes && one.began > old) return false;
+      if (const auto connection = one.connection.lock()) connection->close();
+      left--;
+      return true;
+    });
+    return closed > 0 ? std::optional(source) : std::nullopt;
+  }
+
+ private:
+  struct Handshake {
+    std::weak_ptr<TlsConnection> connection;
+    asio::ip::address source;
+    Clock::time_point began;
+  };
+
+  void prune() {
+    std::erase_if(all_, [](const Handshake& handshake) {
+      const auto connection = handshake.connection.lock();
+      return !connection || !connection->is_opening();
+    });
+    size_after_pruning_ = all_.size();
+  }
+
+  std::vector<Handshake> all_;  // oldest first; some may have ended since the last prune()
+  size_t size_after_pruning_ = 0;
+};
+
 // Outlives the Listener for as long as a wait is pending.
 struct Accepting : std::enable_shared_from_this<Accepting> {
   Accepting(asio::io_context& io, std::shared_ptr<Tls> tls, Listener::Options options,
@@ -20,8 +77,7 @@ struct Accepting : std::enable_shared_from_this<Accepting> {
 
   void accept_next() {
     if (stopped) return;
-    if (*open >= options.most_connections)
-      return rest(concat("there are ", options.most_connections, " already"));
+    if (*open >= options.most_connections || handshakes.are_too_many()) return make_room();
     // Handshakes that have begun come first, or in a crowd all would end late.
     if (steps_waiting > kMostStepsWaiting) return pause_for(2ms);
     asio::io_context& home = options.place ? options.place() : io;
@@ -29,14 +85,25 @@ struct Accepting : std::enable_shared_from_this<Accepting> {
         home, [self = shared_from_this(), &home](std::error_code error, tcp::socket socket) {
           if (self->stopped) return;
           if (error) return self->rest(error.message());
-          asio::post(home, [self, connection = self->make_connection(home),
-                            socket = std::move(socket)]() mutable {
+          const auto connection = self->make_connection(home);
+          self->handshakes.add(connection, socket.remote_endpoint(error).address());
+          asio::post(home, [self, connection, socket = std::move(socket)]() mutable {
             connection->accept(
                 std::move(socket), [self](auto opened) { return self->admit(opened); },
                 self->offload());
           });
           self->accept_next();
         });
+  }
+
+  void make_room() {
+    const auto source = handshakes.evict();
+    if (!source) return rest(concat("there are ", open->load(), " already"));
+    if (const auto now = Clock::now(); now > quiet_until) {
+      log_warning("closing connections from ", *source, " that have not proved who they are");
+      quiet_until = now + 10s;
+    }
+    pause_for(5ms);  // they are closed on their own threads
   }
 
   std::shared_ptr<TlsConnection> make_connection(asio::io_context& home) {
@@ -82,6 +149,8 @@ struct Accepting : std::enable_shared_from_this<Accepting> {
   tcp::acceptor acceptor;
   asio::steady_timer pause{io};
   const uint16_t port = acceptor.local_endpoint().port();
+  Handshakes handshakes;
+  Clock::time_point quiet_until;  // so that a stranger cannot fill the log
   std::atomic<bool> stopped = false;
   std::atomic<size_t> steps_waiting = 0;
   const std::shared_ptr<std::atomic<size_t>> open = std::make_shared<std::atomic<size_t>>();

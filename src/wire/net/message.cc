@@ -85,6 +85,11 @@ Message::Message(std::string bytes) {
   payload_ = std::make_shared<const std::string>(std::move(smaller ? *smaller : bytes));
 }
 
+size_t decompressed_size(std::string_view payload) {
+  const std::vector<Piece> pieces = pieces_of(payload);
+  return pieces.empty() ? 0 : pieces.back().end;
+}
+
 Result<std::string> decompress_payload(std::string_view payload) {
   const Error malformed{EPROTO, "a compressed message is malformed or too large"};
   const std::vector<Piece> pieces = pieces_of(payload);

@@ -29,5 +29,7 @@ class Message {
 
 // The bytes of a compressed payload, which may come from anybody.
 Result<std::string> decompress_payload(std::string_view payload);
+// How many those will be; 0 if it is malformed.
+size_t decompressed_size(std::string_view payload);
 
 }  // namespace ahead::inline wire

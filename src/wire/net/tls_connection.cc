@@ -62,6 +62,7 @@ void TlsConnection::dial(const std::string& address, Handlers handlers) {
 }
 
 void TlsConnection::accept(Socket socket, Acceptor on_accept, Offload offload) {
+  if (stage_ == Stage::closed) return;
   offload_ = std::move(offload);
   socket_ = std::move(socket);
   on_accept_ = std::move(on_accept);
@@ -164,9 +165,10 @@ void TlsConnection::read() {
 }
 
 Status TlsConnection::deliver(std::string_view input) {
-  while (!input.empty() && wants_input()) {
-    auto message = reader_.take(input);
+  while ((!input.empty() || reader_.is_held_back()) && wants_input()) {
+    auto message = reader_.take(input, handlers_.may_hold);
     AHEAD_TRY(message);
+    if (reader_.is_held_back()) paused_ = true;
     if (*message && handlers_.on_message) handlers_.on_message(std::move(**message));
   }
   unread_ = input;
@@ -257,7 +259,7 @@ void TlsConnection::when_ready(Socket::wait_type readiness, Step step) {
 }
 
 void TlsConnection::fail(Error why) {
-  if (std::exchange(stage_, Stage::closed) == Stage::closed) return;
+  if (stage_.exchange(Stage::closed) == Stage::closed) return;
   std::error_code ignored;
   if (!offloaded_) socket_.close(ignored);  // else it closes when that step has ended
   deadline_.cancel();

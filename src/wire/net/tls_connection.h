@@ -25,6 +25,8 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   void dial(const std::string& address, Handlers handlers);
   void accept(Socket socket, Acceptor on_accept, Offload offload);
 
+  bool is_opening() const { return stage_ == Stage::opening; }
+
   void send(Message message, Lane lane) override;
   size_t queued_bytes() const override;
   void pause_reading() override { paused_ = true; }
@@ -70,7 +72,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   Handlers handlers_;
   Principal peer_;
   std::string peer_address_;
-  Stage stage_ = Stage::opening;
+  std::atomic<Stage> stage_ = Stage::opening;
 
   FrameReader reader_;
   std::string unread_;    // decrypted, and left over by a pause

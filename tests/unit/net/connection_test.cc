@@ -101,6 +101,56 @@ TEST_F(ConnectionTest, ConnectionsBeyondTheLimitWaitForOneToEnd) {
   run_until([&] { return accepted.size() == 2; });
 }
 
+TEST_F(ConnectionTest, AStrangersIdleSocketsMakeWayForAUser) {
+  constexpr size_t kRoom = 40;
+  listener = std::move(*Listener::open(io, server_tls,
+                                       {.address = "127.0.0.1:0",
+                                        .on_accept =
+                                            [&](auto connection) {
+                                              server.connection = connection;
+                                              return server.handlers();
+                                            },
+                                        .most_connections = kRoom}));
+  std::vector<asio::ip::tcp::socket> idle;
+  while (idle.size() < 2 * kRoom) {
+    idle.emplace_back(io).connect({asio::ip::make_address("127.0.0.1"), listener->port()});
+  }
+  connect(client, alice);
+  // Without eviction the user would get in only when the idle sockets time out.
+  const auto deadline = Clock::now() + std::chrono::seconds(kHandshakeSeconds / 2);
+  run_until([&] { return server.connection || Clock::now() > deadline; });
+  EXPECT_TRUE(server.connection);
+}
+
+TEST_F(ConnectionTest, ALargeMessageIsNotReadOrExpandedUntilItsReceiverHasRoom) {
+  bool has_room = false;
+  size_t held = 0, refusals = 0;
+  listener = std::move(
+      *Listener::open(io, server_tls, {.address = "127.0.0.1:0", .on_accept = [&](auto connection) {
+                                         server.connection = connection;
+                                         Connection::Handlers handlers = server.handlers();
+                                         handlers.may_hold = [&](size_t bytes) {
+                                           if (has_room) held = bytes;
+                                           refusals += !has_room;
+                                           return has_room;
+                                         };
+                                         return handlers;
+                                       }}));
+  connect();
+  for (const std::string& large : {noise(kMiB), std::string(kMaxMessageBytes, 'x')}) {
+    has_room = false, refusals = 0;
+    client.connection->send(noise(kUrgentBatchBytes));
+    client.connection->send(large);
+    run_until([&] { return refusals > 0; });
+    EXPECT_EQ(server.messages.size(), 1);
+    has_room = true;
+    server.connection->resume_reading();
+    run_until([&] { return server.messages.size() == 2; });
+    EXPECT_TRUE(std::exchange(server.messages, {})[1] == large);
+    EXPECT_EQ(held, 0);
+  }
+}
+
 TEST_F(ConnectionTest, MessagesOfEverySizeArriveInOrder) {
   const std::vector<std::string> sent = {
       "", "a", noise(16381), noise(16382), std::string(kMaxMessageBytes, 'x'), noise(3 * kMiB), ""};
