@@ -25,6 +25,7 @@ class ClusterLog final : public Log {
   void confirm(Epoch epoch, std::function<void()> done) override;
   void catch_up(std::function<void(bool)> done) override;
   bool has_room() const override;
+  FormatVersion common_version() const override { return context_.peers.view().common_version(); }
   void release(Position position) override;
 
   // For a follower's AskHead. It waits.

@@ -69,11 +69,20 @@ struct Node::Parts {
   std::optional<std::vector<ServerId>> revoked;
   std::shared_mutex log_mutex;
   ClusterLog* log = nullptr;
+  const Store* store = nullptr;  // that the log feeds
   std::vector<std::jthread> threads;
 
-  void set_log(ClusterLog* open) {
+  void set_log(ClusterLog* open, const Store* fed) {
     const std::lock_guard lock(log_mutex);
     log = open;
+    store = fed;
+  }
+
+  void publish_cluster_version() {
+    const std::shared_lock lock(log_mutex);
+    const auto share = store ? store->latest().get(share_key()) : std::nullopt;
+    if (share)
+      peers.publish([&](Report& self) { self.cluster_version = share->cluster_version(); });
   }
 
   Result<std::string> serve(const AskReport&) { return encode(peers.view().self); }
@@ -135,6 +144,7 @@ struct Node::Parts {
     while (rest(stop, kUpkeepInterval)) {
       std::ignore = trimmer.turn(stop);  // it fails while etcd does, which others report
       lender.take_back_abandoned();
+      publish_cluster_version();
     }
     return {};
   }
@@ -192,10 +202,10 @@ std::unique_ptr<Log> Node::open_log(Store& store) {
   parts_->lender.set_store(&store);
   store.mend_from([this](const Hash& hash) { return borrow_chunk(parts_->peers, hash); });
   auto log = std::make_unique<ClusterLog>(parts_->context, [this] {
-    parts_->set_log(nullptr);
+    parts_->set_log(nullptr, nullptr);
     parts_->lender.set_store(nullptr);
   });
-  parts_->set_log(log.get());
+  parts_->set_log(log.get(), &store);
   return log;
 }
 

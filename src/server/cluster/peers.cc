@@ -45,6 +45,14 @@ bool PeerView::majority_has_room() const {
   return majority([](const Report& voter) { return !voter.full; });
 }
 
+FormatVersion PeerView::common_version() const {
+  FormatVersion common = kNewestVersion;
+  for (const Member& member : membership().members) {
+    common = std::min(common, find(member.id) ? find(member.id)->newest_version : 0);
+  }
+  return common;
+}
+
 std::string PeerView::silent_servers() const {
   std::string text;
   for (const Member& member : membership().members) {
@@ -193,12 +201,16 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
   // The call borrows from these bytes.
   const auto bytes = std::make_shared<const std::string>(std::move(message));
   const auto call = decode<PeerCall>(*bytes);
-  if (!call) return connection->close();
-  if (call->version != kPeerProtocolVersion) {
-    const Error mismatch{EPROTO, concat("server ", config_.id, " speaks peer protocol ",
-                                        kPeerProtocolVersion, ", not ", call->version)};
-    return connection->send(encode(reply_with(call->id, mismatch)));
+  // Every version begins a call with these two, so one that we cannot read still gets its reason.
+  FormatVersion version = 0;
+  uint64_t id = 0;
+  Decoder{*bytes}(version, id);
+  if (version < kOldestVersion || (!call && version > kNewestVersion)) {
+    const Error mismatch{EPROTO, concat("server ", config_.id, " speaks versions ", kOldestVersion,
+                                        " to ", kNewestVersion, ", not ", version)};
+    return connection->send(encode(reply_with(id, mismatch)));
   }
+  if (!call) return connection->close();
   const bool wants_report = std::holds_alternative<AskReport>(call->request);
   std::unique_lock lock(mutex_);
   const auto serial = static_cast<uint64_t>(connection->peer().serial);

@@ -26,6 +26,8 @@ struct PeerView {
   bool majority(const std::function<bool(const Report&)>& agrees) const;
   bool hears_majority() const;
   bool majority_has_room() const;
+  // The newest version that every member understands, or 0 if one is silent.
+  FormatVersion common_version() const;
   // "2 and 3", for messages.
   std::string silent_servers() const;
 };

@@ -82,18 +82,20 @@ void ConnectionHandler::later(const std::weak_ptr<ConnectionHandler>& weak,
 }
 
 void ConnectionHandler::receive(std::string bytes) {
-  // A Hello of another version may not decode, so its version is looked at first.
-  uint32_t kind = 0, version = 0;
-  Decoder{bytes}(kind, version);
-  if (kind == 0 && version != kProtocolVersion) {
-    return refuse(
-        concat("the client speaks protocol ", version, " and the server ", kProtocolVersion), true);
-  }
   // Decoded, a list of tiny items is many times larger.
   if (bytes.size() > kMaxRequestBytes && bytes_beside_steps(bytes) > kMaxRequestBytes) {
     return refuse("a message is too large");
   }
   auto message = decode<ToServer>(bytes);
+  // A Hello from outside the versions that we know may not decode, but each begins the same way.
+  uint32_t kind = 0;
+  FormatVersion version = 0;
+  Decoder{bytes}(kind, version);
+  if (kind == 0 && (version < kOldestVersion || (version > kNewestVersion && !message))) {
+    return refuse(concat("the client speaks protocol ", version, " and the server ", kOldestVersion,
+                         " to ", kNewestVersion, ": upgrade whichever is older"),
+                  true);
+  }
   if (!message) return refuse("a message is malformed");
   dispatch(std::move(*message), issue_ticket(bytes.size()));
 }
@@ -191,7 +193,8 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
 }
 
 void ConnectionHandler::deliver(ToClient message) {
-  if (const auto* refusal = std::get_if<Refusal>(&message)) return refuse(refusal->reason);
+  if (const auto* refusal = std::get_if<Refusal>(&message))
+    return refuse(refusal->reason, refusal->final);
   if (auto* welcome = std::get_if<Welcome>(&message)) {
     welcome->now = wall_time().count();
     const uint32_t crowd = services_.counters.connections;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "wire/protocol/version.h"
 
 namespace ahead::server {
 
@@ -78,6 +79,9 @@ class Log {
 
   // False while so many disks are nearly full that nothing but removals should be appended.
   virtual bool has_room() const = 0;
+
+  // The newest version that every server is known to understand; 0 while one does not answer.
+  virtual FormatVersion common_version() const { return kNewestVersion; }
 
   // The store holds the entries up to `position` durably, so this server will not need them again.
   virtual void release(Position position) = 0;

@@ -1,5 +1,6 @@
 #include "server/sequencer/sequencer.h"
 
+#include "base/log.h"
 #include "server/sequencer/corrections.h"
 #include "server/sequencer/locks.h"
 #include "server/sequencer/transaction.h"
@@ -91,6 +92,12 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   const ShareRow* const share = state_.find(share_key());
   const InodeRow* const root = state_.find(Ino::root);
   if (!share || !root) return Refusal{.reason = "the server's store is damaged"};
+  if (hello.oldest_version > share->cluster_version()) {
+    return Refusal{.final = true,
+                   .reason = concat("the client speaks protocol ", hello.oldest_version,
+                                    " or later, and the servers ", share->cluster_version(),
+                                    ": upgrade every server first")};
+  }
   if (!sessions_.connect(caller, now_)) {
     return Refusal{.reason = "this client has made a newer connection"};
   }
@@ -99,7 +106,8 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
                  .user = caller->user,
                  .root = root->inode,
                  .lock_lease = options_.lock_lease,
-                 .orphan_grace = options_.orphan_grace};
+                 .orphan_grace = options_.orphan_grace,
+                 .version = std::min(hello.version, share->cluster_version())};
 }
 
 ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
@@ -246,6 +254,14 @@ void Sequencer::saved(Position position) {
   for (auto at = held_.begin(); at != held_.end() && at->first <= saved_; at = held_.erase(at)) {
     for (Answer& answer : at->second) options_.post(std::move(answer));
   }
+}
+
+void Sequencer::raise_version(FormatVersion common) {
+  const ShareRow* const share = state_.find(share_key());
+  if (!share || common <= share->cluster_version()) return;
+  log_info("every server understands version ", common, ", so the cluster moves to it");
+  state_.change(share_key())->raised_to = common;
+  AHEAD_CHECK(state_.keep());
 }
 
 void Sequencer::tick(Time elapsed, bool disk_full) {

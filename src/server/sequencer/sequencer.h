@@ -78,6 +78,8 @@ class Sequencer {
   void committed(Position position);
   // `elapsed` should leave out any time for which the server itself was paused.
   void tick(Time elapsed, bool disk_full);
+  // Raises the cluster version, for good, to one that every server understands.
+  void raise_version(FormatVersion common);
 
  private:
   void found_share();

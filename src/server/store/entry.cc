@@ -9,9 +9,9 @@ Result<Entry> Entry::parse(std::string_view bytes) {
   Entry entry;
   uint8_t format = 0;
   decode(format, entry.continued);
-  if (format != kStoreFormat) {
-    return Error{EPROTO, concat("an entry has format ", +format, ", and this program reads only ",
-                                +kStoreFormat)};
+  if (!is_readable_format(format)) {
+    return Error{EPROTO, concat("an entry has format ", +format,
+                                ", and this program reads at most ", +kStoreFormat)};
   }
   while (!decode.at_end()) {
     Row row;

@@ -13,7 +13,10 @@
 
 namespace ahead::server {
 
-inline constexpr uint8_t kStoreFormat = 2;
+// The framing of entries and of the store. Format 2, of release 0.1, is format 3 without tagged
+// fields. From 3 on it is the cluster version, in ShareRow, that says what the rows may hold.
+inline constexpr uint8_t kStoreFormat = 3;
+inline bool is_readable_format(uint8_t format) { return format == 2 || format == kStoreFormat; }
 
 // A key's first byte.
 enum class Table : char {
@@ -34,10 +37,14 @@ enum class Table : char {
 };
 
 struct ShareRow {
+  FormatVersion cluster_version() const { return std::max(raised_to, kFirstNegotiatedVersion); }
+
   ClusterId cluster{};
   uint64_t leases = 0;  // how many have been given
+  FormatVersion raised_to = 0;
 
   AHEAD_FIELDS(cluster, leases)
+  AHEAD_ADDED_FIELDS(raised_to)
 };
 
 // A folder that holds names of an inode.

@@ -28,6 +28,15 @@ void add_in_order(std::vector<Row>& rows, const Database& database, rocksdb::Wri
   }
 }
 
+// An older program would drop the members that it does not know from each row that it changed.
+Status check_cluster_version(const ShareRow& share) {
+  const FormatVersion version = share.cluster_version();
+  if (version >= kOldestVersion && version <= kNewestVersion) return {};
+  return Error{EPROTO,
+               concat("the cluster is at version ", version, ", and this program handles ",
+                      kOldestVersion, " to ", kNewestVersion, ": install a release that does")};
+}
+
 }  // namespace
 
 Store::Store(std::unique_ptr<Database> database)
@@ -41,12 +50,14 @@ Result<std::unique_ptr<Store>> Store::open(const std::string& folder, uint64_t c
   AHEAD_TRY(database);
   std::unique_ptr<Store> store(new Store(std::move(*database)));
   const std::string value = store->latest().read(progress_key()).value_or(encode(ProgressRow{}));
-  if (!value.starts_with(kStoreFormat)) {
-    return Error{EPROTO, concat(folder, " has format ", +value[0], ", and this program reads only ",
-                                +kStoreFormat)};
+  if (!is_readable_format(value[0])) {
+    return Error{EPROTO, concat(folder, " has format ", +value[0],
+                                ", and this program reads at most ", +kStoreFormat)};
   }
   const auto progress = store->latest().parse<ProgressRow>(value);
+  const auto share = store->latest().get(share_key());
   if (!store->latest().sound()) return Error{EIO, folder + " is damaged"};
+  if (share) AHEAD_TRY(check_cluster_version(*share));
   store->applied_ = progress->applied;
   store->continued_ = progress->continued;
   return store;
@@ -87,6 +98,13 @@ Status Store::apply(Position first, std::span<const std::string> entries,
     if (preview) preview(*entry);
     progress.continued = entry->continued;
     for (const Row& row : entry->rows) {
+      if (table_of(row.key) == Table::share && row.value) {
+        // This server was put back to an older release just as the cluster's version rose.
+        const Status usable =
+            check_cluster_version(decode<ShareRow>(*row.value).value_or(ShareRow{}));
+        if (!usable) database_->report_damage(usable.error());
+        AHEAD_TRY(usable);
+      }
       if (const auto patch = patch_for(row, *entry)) {
         batch.Put(database_->chunks(), patch_key(hash_of(row.key)), *patch);
       } else {

@@ -17,7 +17,8 @@
 namespace ahead::tools {
 namespace {
 
-using namespace cluster;
+using namespace server::cluster;
+using server::Position;
 
 constexpr uint16_t kDefaultClientPort = 7440;
 constexpr std::string_view kHowToStart =
@@ -84,41 +85,68 @@ Status init(const Arguments& arguments) {
   return {};
 }
 
-std::string state_of(const Report* report) {
+std::string state_of(const Report* report, Position head) {
   if (!report) return "down";
   if (!report->trouble.empty()) return "waiting: " + report->trouble;
   if (!report->store_open) return "copying a store";
   if (!report->votes) return "waiting: it does not vote yet";
-  return concat(report->leading ? "sequencer" : "follower",
+  return concat(report->leading ? "sequencer" : "follower", report->holds(head) ? "" : "; behind",
                 report->full ? "; disk nearly full" : "");
 }
 
+// A server that votes may still be copying a store, or far behind. It is no spare until it could
+// take over, and an operator who upgrades one server at a time waits for just that.
+bool could_take_over(const Report* report, Position head) {
+  return report && report->votes && report->holds(head);
+}
+
+void say_versions(const Survey& survey, const Report& sequencer) {
+  FormatVersion newest = 0;
+  for (const Member& member : survey.membership().members) {
+    if (const Report* report = survey.find(member.id))
+      newest = std::max(newest, report->newest_version);
+  }
+  if (sequencer.cluster_version == 0) return;  // it has only just started
+  std::cout << "The cluster is at version " << sequencer.cluster_version;
+  if (newest > sequencer.cluster_version) {
+    std::cout << ", and moves to " << newest << " once every server is upgraded and up";
+  }
+  std::cout << ".\n";
+}
+
 Status status(const Arguments& arguments) {
-  const auto survey = Survey::take(arguments.text("DIR"));
+  auto survey = Survey::take(arguments.text("DIR"));
   AHEAD_TRY(survey);
+  const auto head = survey->let_followers_reach_head();
+  AHEAD_TRY(head);
   const auto row = [](const auto& id, const auto& address, const auto& applied, const auto& state) {
     std::cout << std::left << std::setw(7) << id << ' ' << std::setw(24) << address << ' '
               << std::setw(12) << applied << ' ' << state << '\n';
   };
   row("server", "address", "applied", "state");
-  size_t voting = 0;
-  bool led = false;
+  size_t voting = 0, current = 0;
+  const Report* sequencer = nullptr;
+  const bool mixed = survey->has_mixed_versions();
   for (const Member& member : survey->membership().members) {
     const Report* report = survey->find(member.id);
     Address address = *Address::parse(member.address);
     address.port--;
     row(member.id, report ? report->client_address : address.text(),
-        report ? concat(report->applied) : "-", state_of(report));
+        report ? concat(report->applied) : "-",
+        state_of(report, *head) +
+            (report && mixed ? concat("; runs version ", report->newest_version) : ""));
     voting += report && report->votes;
-    led |= report && report->leading;
+    current += could_take_over(report, *head);
+    if (report && report->leading) sequencer = report;
   }
   const size_t needed = survey->membership().majority();
   if (voting < needed) {
     return Error{
         EAGAIN, concat("no majority: it has ", voting, " of the ", needed, " votes that it needs")};
   }
-  if (!led) return Error{EAGAIN, "there is no sequencer"};
-  std::cout << "Serving; " << voting - needed << " more may fail.\n";
+  if (!sequencer) return Error{EAGAIN, "there is no sequencer"};
+  say_versions(*survey, *sequencer);
+  std::cout << "Serving; " << current - std::min(current, needed) << " more may fail.\n";
   return {};
 }
 

@@ -7,7 +7,7 @@
 #include "server/cluster/peers/config.h"
 #include "tools/admin/cluster_folder.h"
 
-namespace ahead::tools::cluster {
+namespace ahead::tools {
 
 using namespace std::chrono_literals;
 
@@ -36,6 +36,26 @@ Result<Survey> Survey::take(const std::string& folder) {
   survey.caller_ = std::make_unique<Caller>(*tls);
   AHEAD_TRY(survey.refresh());
   return survey;
+}
+
+bool Survey::has_mixed_versions() const {
+  std::set<FormatVersion> versions;
+  for (const auto& [id, report] : reports_) versions.insert(report.newest_version);
+  return versions.size() > 1;
+}
+
+Result<server::Position> Survey::let_followers_reach_head() {
+  server::Position head = 0;
+  for (const auto& [id, report] : reports_) head = std::max(head, report.head);
+  const auto is_behind = [&](const auto& entry) {
+    return entry.second.votes && entry.second.store_open && !entry.second.holds(head);
+  };
+  for (const auto end = Clock::now() + 1s;
+       std::ranges::any_of(reports_, is_behind) && Clock::now() < end;) {
+    std::this_thread::sleep_for(50ms);
+    AHEAD_TRY(refresh());
+  }
+  return head;
 }
 
 template <class R>
@@ -77,4 +97,4 @@ Status Survey::refresh() {
   return std::ranges::includes(asked, addresses_) ? Status{} : refresh();
 }
 
-}  // namespace ahead::tools::cluster
+}  // namespace ahead::tools

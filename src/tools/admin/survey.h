@@ -5,7 +5,8 @@
 
 #include "server/cluster/peers/caller.h"
 
-namespace ahead::tools::cluster {
+namespace ahead::tools {
+
 using namespace server::cluster;
 
 // The running cluster, as reached with the server.toml files in a folder or its subfolders.
@@ -18,6 +19,12 @@ class Survey {
   const Report* find(ServerId id) const {
     return reports_.contains(id) ? &reports_.at(id) : nullptr;
   }
+
+  bool has_mixed_versions() const;
+
+  // Returns how far the log reaches now. Under load a healthy follower is always a little behind,
+  // so this asks again for a moment, until each server with a store has got that far.
+  Result<server::Position> let_followers_reach_head();
 
   // These return the new membership. They keep trying for a while, since an election may be on.
   Result<Membership> add(const std::string& peer_address);
@@ -35,4 +42,4 @@ class Survey {
   std::map<ServerId, Report> reports_;
 };
 
-}  // namespace ahead::tools::cluster
+}  // namespace ahead::tools

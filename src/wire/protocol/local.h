@@ -18,8 +18,9 @@ namespace ahead::inline wire {
 
 inline constexpr char kMountType[] = "fuse.aheadfs";
 inline constexpr char kSocketName[] = "socket";
-// These messages carry the servers' batches and verdicts, so their version is part of this one.
-inline constexpr uint32_t kLocalProtocolVersion = 101 * kProtocolVersion + 3;
+// A job reads its daemon's memory, so the two must match exactly; nothing is negotiated here. These
+// messages carry the servers' batches and verdicts, so their version is part of this one.
+inline constexpr uint32_t kLocalProtocolVersion = 101 * kNewestVersion + 3;
 
 // The first message. Answered at once, from what the daemon knows.
 struct JobHello {

@@ -9,22 +9,22 @@
 #include "wire/protocol/batch.h"
 #include "wire/protocol/facts.h"
 #include "wire/protocol/requests.h"
+#include "wire/protocol/version.h"
 
 namespace ahead::inline wire {
-
-inline constexpr uint32_t kProtocolVersion = 5;
 
 // Random, and new for each cluster, a restored one too. Drop a cache that came from another.
 enum class ClusterId : uint64_t {};
 
 // The first message but for Pings, which any server answers. Send no others until the Welcome.
 struct Hello {
-  uint32_t version = kProtocolVersion;
+  FormatVersion version = kNewestVersion;
   SessionId session{};
   // Rises with each attempt. It closes the earlier ones, whose late batches so never apply.
   uint64_t connection = 0;
+  FormatVersion oldest_version = kOldestVersion;
 
-  AHEAD_FIELDS(version, session, connection)
+  AHEAD_FIELDS(version, session, connection, oldest_version)
 };
 
 // Only the sequencer welcomes, and it closes its connections when it ceases to be one. What a
@@ -39,8 +39,10 @@ struct Welcome {
   Time orphan_grace = 0;  // a removed inode lasts this long after the latest KeepOpen
   // If not 0, it has this many connections: please take fetches and the change stream elsewhere.
   uint32_t crowd = 0;
+  // The lower of the client's version and the cluster's. Neither side sends anything newer.
+  FormatVersion version = 0;
 
-  AHEAD_FIELDS(cluster, epoch, user, now, root, lock_lease, orphan_grace, crowd)
+  AHEAD_FIELDS(cluster, epoch, user, now, root, lock_lease, orphan_grace, crowd, version)
 };
 
 // The last message of a connection, in place of a Welcome or later.

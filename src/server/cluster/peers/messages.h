@@ -9,8 +9,6 @@
 
 namespace ahead::server::cluster {
 
-inline constexpr uint32_t kPeerProtocolVersion = 3;
-
 // A server's disk carries a mark that only ever rises. Its peers remember the highest they saw.
 struct Sighting {
   ServerId id = 0;
@@ -52,6 +50,13 @@ struct Report {
 
   std::string trouble;  // what it waits for, if anything
 
+  FormatVersion newest_version = kNewestVersion;  // of its program
+  FormatVersion cluster_version = 0;              // as its store has it
+
+  // Whether its own disk has the whole share as of `position`, content included. One that votes may
+  // not: its etcd member runs while it copies a store.
+  bool holds(Position position) const { return store_open && applied >= position; }
+
   uint64_t mark_of(ServerId server) const {
     const auto seen = std::ranges::find(sightings, server, &Sighting::id);
     return seen == sightings.end() ? 0 : seen->mark;
@@ -59,7 +64,7 @@ struct Report {
 
   AHEAD_FIELDS(id, client_address, membership, trusted, founding, mark, sightings, tip_term,
                tip_index, admitted, member_made, member, votes, informed, epoch, leading, sequencer,
-               full, store_open, head, applied, released, trouble)
+               full, store_open, head, applied, released, trouble, newest_version, cluster_version)
 };
 
 struct Nothing {
@@ -172,7 +177,7 @@ using PeerRequest = std::variant<AskReport, PutBlob, GetBlob, GetChunk, LendSnap
                                  ReturnSnapshot, AddServer, RemoveServer, AskHead>;
 
 struct PeerCall {
-  uint32_t version = kPeerProtocolVersion;
+  FormatVersion version = kNewestVersion;  // the caller's
   uint64_t id = 0;
   PeerRequest request;
 

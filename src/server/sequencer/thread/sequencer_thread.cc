@@ -130,6 +130,7 @@ void SequencerThread::run(Sequencer& sequencer, Log& log, Counters& counters) {
     // Ticks that were missed are not made up: a server that was paused takes nobody's locks.
     if (start >= next_tick) {
       sequencer.tick(kTick.count(), !log.has_room());
+      sequencer.raise_version(log.common_version());
       next_tick = start + kTick;
       gauge_load();
     }

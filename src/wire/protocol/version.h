@@ -1,0 +1,22 @@
+// One number says which messages, steps and stored rows a program understands. It is what lets a
+// firm upgrade one server at a time, and its clients whenever they like: see docs/formats.md.
+//
+// The servers keep a cluster version in the store, and raise it once every one of them runs a
+// release that understands more. Until then nothing newer is stored, or promised to a client, so
+// any server can take over from any other.
+#pragma once
+
+#include <cstdint>
+
+namespace ahead::inline wire {
+
+using FormatVersion = uint32_t;
+
+// The first that could be negotiated, in release 0.2. A store from 0.1 counts as being at it.
+inline constexpr FormatVersion kFirstNegotiatedVersion = 6;
+
+// This program works with peers, clients and stores of any version between these two.
+inline constexpr FormatVersion kOldestVersion = 6;
+inline constexpr FormatVersion kNewestVersion = 6;
+
+}  // namespace ahead::inline wire
