@@ -74,6 +74,32 @@ def test_a_removal_that_would_stop_the_cluster_is_refused(lab):
     fresh_client(lab).plain("echo still > here")
 
 
+@pytest.mark.lab(servers=3, settings=['cluster.retained_log = "1MiB"'])
+def test_the_last_full_copies_are_not_removed_while_another_server_copies(lab):
+    client = fresh_client(lab)
+    lab.server(3, "kill")
+    checksum = client.plain("head -c 70M /dev/urandom | tee big | cksum").output
+    # Once the log has been trimmed, server 3 can only catch up by copying a store.
+    eventually(lambda: not any(list((data(lab, number) / "cluster/parcels").iterdir()) for number in (1, 2)))
+    # Nobody can lend a copy of its store while a file is in the place where it would freeze one.
+    lending = [data(lab, number) / "cluster/passing" for number in (1, 2)]
+    for folder in lending:
+        folder.rmdir()
+        folder.touch()
+    with server(lab.folder, 3):
+        eventually(lambda: state(lab.folder, 3) in ("copying a store", "follower; behind"))
+        assert "0 more may fail" in ahead("cluster", "status", lab.folder)
+        assert "full copy" in ahead("cluster", "remove", lab.folder, 1, status=1)
+
+        for folder in lending:
+            folder.unlink()
+            folder.mkdir()
+        await_spare(lab.folder, 1)
+        ahead("cluster", "remove", lab.folder, 1)
+        ahead("cluster", "remove", lab.folder, 2)
+        assert fresh_client(lab).plain("cksum <big").output == checksum
+
+
 @pytest.mark.lab(servers=3)
 def test_a_rolling_restart(lab):
     with load(lab):

@@ -1,5 +1,8 @@
 #include "server/cluster/reconfiguration.h"
 
+#include <thread>
+
+#include "base/clock.h"
 #include "base/log.h"
 
 namespace ahead::server::cluster {
@@ -14,6 +17,25 @@ Result<Membership> change_membership(const Context& context,
   auto membership = context.etcd_log.change_membership(change);
   if (membership) context.peers.learn(*membership);
   return membership;
+}
+
+PeerView view_with(const Context& context, const Membership& membership) {
+  PeerView view = context.peers.view();
+  view.self.membership = membership;
+  return view;
+}
+
+// A removed server's disk is lost to the cluster, so a majority of those that stay must have the
+// share on their own. Under load they reach `head` a few tens of milliseconds after it commits.
+Status await_full_copies(const Context& context, const Membership& staying, Position head) {
+  const auto has_copy = [&](const Report& voter) { return voter.holds(head); };
+  for (const auto end = Clock::now() + kCallTimeout; Clock::now() < end;) {
+    if (view_with(context, staying).majority(has_copy)) return {};
+    std::this_thread::sleep_for(20ms);
+  }
+  return Error{EAGAIN,
+               "too few of the servers that would stay have a full copy of the share; wait until "
+               "`ahead cluster status` shows none of them copying or behind"};
 }
 
 }  // namespace
@@ -48,13 +70,14 @@ Result<Membership> remove_server(const Context& context, ServerId id) {
   const std::string url = member ? etcd_peer_url(*member) : "";
   // This is asked only now: without the member, the others may have to hold an election, and
   // refusing then would leave the removal half done.
-  PeerView after = context.peers.view();
-  after.self.membership = control->membership;
-  AHEAD_TRY(unseat(after.self.membership));
+  Membership staying = control->membership;
+  AHEAD_TRY(unseat(staying));
+  const PeerView after = view_with(context, staying);
   if (!after.hears_majority())
     return Error{EINVAL, concat("without server ", id, ", those that are up are no majority")};
   if (!after.majority(&Report::votes))  // as during an election
     return Error{EAGAIN, concat("without server ", id, ", those that vote are no majority")};
+  if (member) AHEAD_TRY(await_full_copies(context, staying, control->head.position));
   // The member goes first, while its server still helps to make the majority that this needs.
   const auto drop_member = [&]() -> Status {
     if (!context.config.runs_member()) return {};

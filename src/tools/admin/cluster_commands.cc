@@ -178,10 +178,12 @@ Status remove(const Arguments& arguments) {
   if (survey->membership().voters() == 1 && survey->membership().votes(id)) {
     return Error{EINVAL, concat("server ", id, " is the last one")};
   }
-  AHEAD_TRY(survey->remove(id));
+  const auto left = survey->remove(id);
+  AHEAD_TRY(left);
   AHEAD_TRY(remove_tree(concat(arguments.text("DIR"), "/addresses/", id)));
   std::cout << "Server " << id
             << " is out of the cluster, and stops by itself. Its certificate is revoked.\n";
+  if (left->voters() < 3) std::cout << "The cluster now stops if any one server does.\n";
   return {};
 }
 
