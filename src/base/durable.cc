@@ -45,6 +45,25 @@ Status replace_file(const std::string& path, std::string_view bytes) {
   return Error{written.error().code, path + ": " + written.error().message};
 }
 
+Status make_whole_folder(const std::string& path,
+                         const std::function<Status(const std::string&)>& fill) {
+  std::error_code why;
+  stdfs::path target = stdfs::weakly_canonical(stdfs::absolute(path, why), why);
+  if (why) return system_error(path, why);
+  if (!target.has_filename()) target = target.parent_path();
+  if (stdfs::exists(target, why) &&
+      !(stdfs::is_directory(target, why) && stdfs::is_empty(target, why))) {
+    return Error{EEXIST, path + " exists, and is not empty"};
+  }
+  AHEAD_TRY(make_folder(target.parent_path()));
+  std::string draft = target.string() + ".unfinished-XXXXXX";
+  if (!::mkdtemp(draft.data())) return system_error(draft);
+  Status made = fill(draft);
+  if (made) made = rename_path(draft, target);
+  if (!made) std::ignore = remove_tree(draft);
+  return made;
+}
+
 Status rename_path(const std::string& from, const std::string& to) {
   if (::rename(from.c_str(), to.c_str()) != 0) return system_error(to);
   return sync_path(parent_of(to));

@@ -1,6 +1,7 @@
 // Changes to local files that survive a power loss once they return.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,12 @@ Status make_folder(const std::string& path);
 
 // A crash leaves the old bytes or the new, and perhaps a stray "`path`.new".
 Status replace_file(const std::string& path, std::string_view bytes);
+
+// Makes a private folder, which `fill` is given under another name. It appears at `path` only once
+// it is complete, so a command that was interrupted can simply be run again. Fails with EEXIST if
+// anything but an empty folder is there.
+Status make_whole_folder(const std::string& path,
+                         const std::function<Status(const std::string&)>& fill);
 
 Status rename_path(const std::string& from, const std::string& to);
 

@@ -203,3 +203,28 @@ def test_another_protocol_version_is_refused_by_name(lab):
     with connect(address_of(lab, 1), lab.client("client").folder / "credentials") as connection:
         connection.sendall(hello_of_version_99)
         assert b"the client speaks protocol 99 and the server" in connection.recv(1000)
+
+
+def test_an_older_copy_of_the_folder_revokes_certificates_that_it_never_saw(lab):
+    def works(name):
+        return "revoked" not in ahead(f"doctor --config {name}/client.toml", lab.scratch, status=None).output
+
+    def add(folder, out, ids="1002:1002"):
+        return ahead(f"user add {folder} bob --ids {ids} --out {out}", lab.scratch)
+
+    add(lab.folder, "first", "1002:1002:500")
+    local(f"mkdir offline; cp -a {lab.folder}/authority {lab.folder}/addresses offline", lab.scratch)
+    assert "bob can still act as 1002:1002:500" in add(lab.folder, "second").errors
+    assert works("first") and works("second")
+
+    assert "--unlisted" in ahead("user revoke offline bbo", lab.scratch, status=1).errors
+    ahead("user revoke offline bob", lab.scratch)
+    assert not works("first") and not works("second")
+    assert ahead(f"user list {lab.folder}").output.count("revoked") == 2
+
+    add(lab.folder, "third")
+    lab.server(1, "kill")
+    lab.server(1, "start")
+    assert works("third") and not works("second")
+    ahead("user revoke offline bob", lab.scratch)
+    assert not works("third")

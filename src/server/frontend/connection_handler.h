@@ -21,7 +21,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
 
   // Safe on any thread.
   void sequencer_stopped(const SequencerThread* sequencer);
-  Serial serial() const { return connection_->peer().serial; }
+  const Principal& peer() const { return connection_->peer(); }
   void close() { connection_->close(); }
 
  private:

@@ -85,8 +85,8 @@ class RunningServer final : public Server, private LogListener {
 
   Status open(std::shared_ptr<Tls> tls) {
     tls_ = std::move(tls);
-    store_.latest().scan(prefix_of(Table::revoked), {}, [this](std::string_view key, auto) {
-      shut_out(Serial{number_of(key)});
+    store_.latest().scan(prefix_of(Table::revoked), {}, [this](auto key, auto value) {
+      shut_out(revocation_in(key, value));
       return true;
     });
     auto listener = Listener::open(
@@ -153,11 +153,15 @@ class RunningServer final : public Server, private LogListener {
     ended->stop();
   }
 
-  void shut_out(Serial revoked) {
-    tls_->revoke(revoked);
+  void shut_out(const Revoke& order) {
+    if (order.name.empty()) {
+      tls_->revoke(Serial{order.serial});
+    } else {
+      tls_->revoke(order.name, order.generation);
+    }
     std::lock_guard lock(mutex_);
     for (const auto& handler : handlers_) {
-      if (handler->serial() == revoked) handler->close();
+      if (tls_->is_revoked(handler->peer())) handler->close();
     }
   }
 
@@ -168,7 +172,7 @@ class RunningServer final : public Server, private LogListener {
       changes.insert(changes.end(), entry.changes.begin(), entry.changes.end());
       // So nothing that was saved after a revocation can be sent to that user.
       for (const Row& row : entry.rows) {
-        if (table_of(row.key) == Table::revoked) shut_out(Serial{number_of(row.key)});
+        if (table_of(row.key) == Table::revoked) shut_out(revocation_in(row.key, *row.value));
       }
     });
     if (!applied) return step_down({.trouble = "its store is damaged"});

@@ -225,7 +225,9 @@ Reply Sequencer::lease(const Caller& caller, uint64_t id) {
 
 Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) {
   if (!caller.is_server) return {.id = id, .error = EACCES};
-  state_.change(revoked_key(order.serial)) = RevokedRow{};
+  if (order.name.size() > kMaxName) return {.id = id, .error = EINVAL};
+  auto& row = state_.change(revoked_key(order));
+  row = RevokedRow{std::max(order.generation, row ? row->generation : 0)};
   state_.keep();
   last_revocation_ = state_.open_position();
   return {.id = id};

@@ -111,9 +111,12 @@ struct LeaseRow {
   AHEAD_FIELDS(uid)
 };
 
-// Its key has the certificate's serial number.
+// Its key has a certificate's serial number, or else 0 and a user's name.
 struct RevokedRow {
+  uint32_t generation = 0;  // for a name: certificates of earlier generations are void
+
   AHEAD_FIELDS()
+  AHEAD_ADDED_FIELDS(generation)
 };
 
 struct StreamRow {
@@ -177,7 +180,13 @@ inline Key<InodeRow> inode_key(Ino ino) { return {Table::inodes, uint64_t(ino)};
 inline Key<XattrsRow> xattrs_key(Ino ino) { return {Table::xattrs, uint64_t(ino)}; }
 inline Key<LocksRow> locks_key(Ino ino) { return {Table::locks, uint64_t(ino)}; }
 inline Key<StreamRow> stream_key(StreamId id) { return {Table::streams, uint64_t(id)}; }
-inline Key<RevokedRow> revoked_key(uint64_t serial) { return {Table::revoked, serial}; }
+inline Key<RevokedRow> revoked_key(const Revoke& order) {
+  return {Table::revoked, order.name.empty() ? order.serial : 0, order.name};
+}
+inline Revoke revocation_in(std::string_view key, std::string_view value) {
+  const RevokedRow row = decode<RevokedRow>(value).value_or(RevokedRow{});
+  return {number_of(key), std::string(rest_of(key)), row.generation};
+}
 // Of the lease that holds this inode or stream number.
 inline Key<LeaseRow> lease_key(uint64_t number) { return {Table::leases, number / kLeaseInos}; }
 inline Key<NameRow> name_key(Ino folder, std::string_view name) {

@@ -56,9 +56,13 @@ Status write_server(const std::string& cluster, const Authority& authority, Serv
     for (const std::string& server : addresses) text += "  '" + server + "',\n";
     text += "]\n";
   }
-  AHEAD_TRY(replace_file(folder + "/server.toml", text));
-  std::cout << "Copy what is in " << folder << " to " << address.host << ":/var/lib/aheadfs.\n";
-  return {};
+  return replace_file(folder + "/server.toml", text);
+}
+
+void say_where_to_copy(const std::string& cluster, ServerId id,
+                       const std::vector<std::string>& addresses) {
+  std::cout << "Copy what is in " << cluster << "/server-" << id << " to "
+            << Address::parse(addresses[id - 1])->host << ":/var/lib/aheadfs.\n";
 }
 
 Status init(const Arguments& arguments) {
@@ -70,17 +74,17 @@ Status init(const Arguments& arguments) {
     if (std::ranges::count(addresses, *address)) return Error{EINVAL, word + " is given twice"};
     addresses.push_back(*address);
   }
-  AHEAD_TRY(make_folder(folder));
-  if (const auto names = list_folder(folder); !names || !names->empty()) {
-    return Error{EEXIST, folder + " is not empty"};
-  }
-  const Authority authority = Authority::create();
-  AHEAD_TRY(authority.save(folder + "/authority"));
-  for (ServerId id = 1; id <= addresses.size(); id++) {
-    AHEAD_TRY(write_server(folder, authority, id, addresses));
-    if (addresses.size() == 1) break;
-    AHEAD_TRY(replace_file(concat(folder, "/server-", id, "/data/", kFoundFile), ""));
-  }
+  AHEAD_TRY(make_whole_folder(folder, [&](const std::string& draft) -> Status {
+    const Authority authority = Authority::create();
+    AHEAD_TRY(authority.save(draft + "/authority"));
+    for (ServerId id = 1; id <= addresses.size(); id++) {
+      AHEAD_TRY(write_server(draft, authority, id, addresses));
+      if (addresses.size() == 1) break;
+      AHEAD_TRY(replace_file(concat(draft, "/server-", id, "/data/", kFoundFile), ""));
+    }
+    return {};
+  }));
+  for (ServerId id = 1; id <= addresses.size(); id++) say_where_to_copy(folder, id, addresses);
   std::cout << kHowToStart << "Keep " << folder << "/authority safe: it issues every credential.\n";
   return {};
 }
@@ -164,6 +168,7 @@ Status add(const Arguments& arguments) {
   for (const Member& member : membership->members) addresses[member.id - 1] = member.address;
   const ServerId id = std::ranges::find(membership->members, *address, &Member::address)->id;
   AHEAD_TRY(write_server(folder, *authority, id, addresses));
+  say_where_to_copy(folder, id, addresses);
   std::cout << kHowToStart
             << "It votes once it has caught up. Add it to the clients' list of servers.\n";
   return {};

@@ -1,5 +1,6 @@
 // `ahead user ...`. They work on the folder that `ahead cluster init` made.
 #include <algorithm>
+#include <charconv>
 #include <filesystem>
 #include <iomanip>
 #include <iostream>
@@ -23,8 +24,55 @@ std::string client_config(const std::vector<std::string>& servers) {
   return text + "]\ncredentials = 'credentials'\nmount = '~/share'\nfolder = '~/.cache/ahead'\n";
 }
 
+// What the servers have revoked. They know of revocations made from any copy of the folder.
+class Revocations {
+ public:
+  static Result<Revocations> ask(client::DirectLink& servers) {
+    auto reply = servers.ask(ListRevocations{});
+    AHEAD_TRY(reply);
+    Revocations known;
+    known.all_ = std::move(reply->revocations);
+    return known;
+  }
+
+  // Issuing and listing must work with the servers down, so they fall back on the folder alone.
+  static Revocations ask_if_up(const Arguments& arguments) {
+    const auto servers = reach_as_administrator(arguments);
+    auto known = servers ? ask(**servers) : servers.error();
+    if (known) return std::move(*known);
+    std::cerr << "The servers could not be asked what they have revoked (" << known.error().message
+              << "), so this goes by the folder alone.\n";
+    return {};
+  }
+
+  Generation generation_of(const std::string& name) const {
+    const auto found = std::ranges::find(all_, name, &Revoke::name);
+    return found == all_.end() ? 0 : found->generation;
+  }
+  bool cover(const Issued& one) const {
+    return one.revoked || one.generation < generation_of(one.name) ||
+           std::ranges::count(all_, static_cast<uint64_t>(one.serial), &Revoke::serial) > 0;
+  }
+
+ private:
+  std::vector<Revoke> all_;
+};
+
+// An administrator who takes somebody out of a group by issuing new credentials has not finished.
+void warn_of_other_identities(const std::vector<Issued>& issued, const Revocations& revoked,
+                              const std::string& name, const Identity& user) {
+  for (const Issued& one : issued) {
+    if (one.name != name || revoked.cover(one) || one.expires < wall_time().count()) continue;
+    if (format_identity(one.user) == format_identity(user)) continue;
+    const auto serial = static_cast<uint64_t>(one.serial);
+    std::cerr << name << " can still act as " << format_identity(one.user)
+              << " with an earlier certificate. To end that, revoke " << serial << ".\n";
+  }
+}
+
 Status add(const Arguments& arguments) {
-  const std::string name = arguments.text("NAME");
+  const std::string name = arguments.text("NAME"), authority = authority_of(arguments);
+  AHEAD_TRY(check_user_name(name));
   const std::string out = arguments.has("--out") ? arguments.text("--out") : name;
   if (std::error_code error; std::filesystem::exists(out, error)) {
     return Error{EEXIST, out + " exists: choose another folder with --out"};
@@ -36,35 +84,72 @@ Status add(const Arguments& arguments) {
   AHEAD_TRY(days);
   const auto servers = client_addresses(arguments);
   AHEAD_TRY(servers);
+  const auto issued = read_register(authority);
+  AHEAD_TRY(issued);
 
-  const auto credentials =
-      issue_and_register(authority_of(arguments), name, *user, std::chrono::days(*days));
+  // If the name was revoked from another copy of the folder, this one's generation is void.
+  const Revocations revoked = Revocations::ask_if_up(arguments);
+  AHEAD_TRY(raise_generation(authority, name, revoked.generation_of(name)));
+  const auto credentials = issue_and_register(authority, name, *user, std::chrono::days(*days));
   AHEAD_TRY(credentials);
-  AHEAD_TRY(credentials->save(out + "/credentials"));
-  AHEAD_TRY(replace_file(out + "/client.toml", client_config(*servers)));
+  AHEAD_TRY(make_whole_folder(out, [&](const std::string& folder) -> Status {
+    AHEAD_TRY(credentials->save(folder + "/credentials"));
+    return replace_file(folder + "/client.toml", client_config(*servers));
+  }));
   std::cout << "The folder " << out << " lets its holder act as " << name << " ("
             << format_identity(*user) << "). Give it to them alone, as ~/.config/ahead.\n";
+  warn_of_other_identities(*issued, revoked, name, *user);
   return {};
 }
 
-Status revoke(const Arguments& arguments) {
-  auto chosen = read_register(authority_of(arguments));
-  AHEAD_TRY(chosen);
-  const std::string name = arguments.text("NAME");
-  std::erase_if(*chosen, [&](const Issued& one) {
-    return one.name != name && concat(static_cast<uint64_t>(one.serial)) != name;
-  });
-  if (chosen->empty()) return Error{ENOENT, "no credentials were issued to " + name};
-  const auto sequencer = reach_as_administrator(arguments);
-  if (!sequencer) return Error{EIO, "nothing was revoked: " + sequencer.error().message};
+// Users' serial numbers are random, with 19 digits. A server's is its own small number, and
+// `ahead cluster remove` is the only safe way to revoke that.
+std::optional<uint64_t> as_user_serial(const std::string& word) {
+  uint64_t serial = 0;
+  const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), serial);
+  const bool is_number = error == std::errc() && end == word.data() + word.size();
+  return is_number && serial > UINT32_MAX ? std::optional(serial) : std::nullopt;
+}
 
-  for (Issued& one : *chosen) {
-    const auto serial = static_cast<uint64_t>(one.serial);
-    const auto reply = (*sequencer)->ask(Revoke{serial});
-    if (!reply) return Error{EIO, "it may not be revoked; try again: " + reply.error().message};
+Result<Revoke> order_to_revoke(const std::string& word, const std::string& authority,
+                               client::DirectLink& servers) {
+  if (const auto serial = as_user_serial(word)) return Revoke{.serial = *serial};
+  const auto here = read_generation(authority, word);
+  AHEAD_TRY(here);
+  const auto revoked = Revocations::ask(servers);
+  AHEAD_TRY(revoked);
+  return Revoke{.name = word, .generation = std::max(*here, revoked->generation_of(word)) + 1};
+}
+
+Status revoke(const Arguments& arguments) {
+  const std::string word = arguments.text("NAME"), authority = authority_of(arguments);
+  auto listed = read_register(authority);
+  AHEAD_TRY(listed);
+  std::erase_if(*listed, [&](const Issued& one) {
+    return one.name != word && static_cast<uint64_t>(one.serial) != as_user_serial(word);
+  });
+  // A mistyped name must not look like success.
+  if (listed->empty() && !arguments.has("--unlisted")) {
+    return Error{ENOENT, "this folder issued no credentials to " + word +
+                             "; if another copy of it did, add --unlisted"};
+  }
+  const auto servers = reach_as_administrator(arguments);
+  const auto order = servers ? order_to_revoke(word, authority, **servers) : servers.error();
+  if (!order) return Error{EIO, "nothing was revoked: " + order.error().message};
+  if (const auto reply = (*servers)->ask(*order); !reply) {
+    return Error{EIO, "it may not be revoked; try again: " + reply.error().message};
+  }
+
+  // Only now, so that no certificate is ever of a later generation than the servers know.
+  if (!order->name.empty()) AHEAD_TRY(raise_generation(authority, word, order->generation));
+  for (Issued& one : *listed) {
     one.revoked = true;
-    AHEAD_TRY(write_to_register(authority_of(arguments), one));
-    std::cout << "Revoked " << one.name << "'s certificate " << serial << ".\n";
+    AHEAD_TRY(write_to_register(authority, one));
+  }
+  if (order->name.empty()) {
+    std::cout << "Revoked certificate " << word << ".\n";
+  } else {
+    std::cout << "Revoked every certificate of " << word << "'s, wherever it was issued.\n";
   }
   return {};
 }
@@ -72,10 +157,11 @@ Status revoke(const Arguments& arguments) {
 Status list(const Arguments& arguments) {
   const auto all = read_register(authority_of(arguments));
   AHEAD_TRY(all);
+  const Revocations revoked = Revocations::ask_if_up(arguments);
   for (const Issued& one : *all) {
     std::cout << std::left << std::setw(17) << one.name + " " << static_cast<uint64_t>(one.serial)
               << "  " << std::setw(18)
-              << (one.revoked ? "revoked" : "until " + format_date(one.expires))
+              << (revoked.cover(one) ? "revoked" : "until " + format_date(one.expires))
               << format_identity(one.user) << "\n";
   }
   return {};
@@ -85,6 +171,7 @@ Status list(const Arguments& arguments) {
 
 std::vector<Command> user_commands() {
   const Parameter folder = {"DIR", "The folder that `ahead cluster init` made"};
+  const Parameter briefly = {"--patience TIME", "How long to look for the servers", "3s"};
   return {
       {"user", "Issue and revoke users' credentials"},
       {"user add",
@@ -93,15 +180,17 @@ std::vector<Command> user_commands() {
         {"NAME", "The user"},
         {"--ids IDS", "UID:GID:GROUP:...; by default, NAME's on this machine"},
         {"--days N", "How long they are valid", "730"},
-        {"--out FOLDER", "Where to write them; by default, ./NAME"}},
+        {"--out FOLDER", "Where to write them; by default, ./NAME"},
+        briefly},
        add},
       {"user revoke",
        "Shut a user out of every server, and end their connections",
        {folder,
         {"NAME", "The user, or one certificate's serial number"},
+        {"--unlisted", "Revoke it even if this copy of the folder never issued it"},
         {"--patience TIME", "How long to look for the sequencer", "30s"}},
        revoke},
-      {"user list", "Show every certificate issued to a user", {folder}, list},
+      {"user list", "Show the certificates that this folder has issued", {folder, briefly}, list},
   };
 }
 

@@ -16,7 +16,7 @@ int refuse_revoked(int valid, X509_STORE_CTX* check) {
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(check, SSL_get_ex_data_X509_STORE_CTX_idx()));
   const auto* tls = static_cast<Tls*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
   const auto peer = principal_of(X509_STORE_CTX_get_current_cert(check));
-  if (peer && !tls->is_revoked(peer->serial)) return 1;
+  if (peer && !tls->is_revoked(*peer)) return 1;
   X509_STORE_CTX_set_error(check, peer ? X509_V_ERR_CERT_REVOKED : X509_V_ERR_CERT_REJECTED);
   return 0;
 }
@@ -72,9 +72,16 @@ void Tls::revoke(Serial serial) {
   revoked_.insert(serial);
 }
 
-bool Tls::is_revoked(Serial serial) const {
+void Tls::revoke(const std::string& name, Generation generation) {
   const std::lock_guard lock(mutex_);
-  return revoked_.contains(serial);
+  generations_[name] = std::max(generations_[name], generation);
+}
+
+bool Tls::is_revoked(const Principal& peer) const {
+  const std::lock_guard lock(mutex_);
+  if (revoked_.contains(peer.serial)) return true;
+  const auto current = peer.is_server() ? generations_.end() : generations_.find(peer.name);
+  return current != generations_.end() && peer.generation < current->second;
 }
 
 }  // namespace ahead::inline wire

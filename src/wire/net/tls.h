@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -21,7 +22,9 @@ class Tls {
 
   // From now on the holder cannot connect, and a connection that it has delivers nothing more.
   void revoke(Serial serial);
-  bool is_revoked(Serial serial) const;
+  // Likewise for every certificate of this user's that is older than `generation`.
+  void revoke(const std::string& name, Generation generation);
+  bool is_revoked(const Principal& peer) const;
 
   ssl_ctx_st* context() const { return context_; }
 
@@ -32,6 +35,7 @@ class Tls {
   Principal self_;
   mutable std::mutex mutex_;
   std::set<Serial> revoked_;
+  std::map<std::string, Generation> generations_;
 };
 
 }  // namespace ahead::inline wire

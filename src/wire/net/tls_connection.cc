@@ -146,7 +146,7 @@ void TlsConnection::opened(Principal peer) {
 }
 
 void TlsConnection::read() {
-  if (tls_->is_revoked(peer_.serial)) return fail({EACCES, "its credentials have been revoked"});
+  if (tls_->is_revoked(peer_)) return fail({EACCES, "its credentials have been revoked"});
   if (auto delivered = deliver(std::exchange(unread_, {})); !delivered) {
     return fail(delivered.error());
   }
@@ -196,7 +196,7 @@ size_t TlsConnection::queued_bytes() const {
 }
 
 void TlsConnection::write() {
-  if (tls_->is_revoked(peer_.serial)) return fail({EACCES, "its credentials have been revoked"});
+  if (tls_->is_revoked(peer_)) return fail({EACCES, "its credentials have been revoked"});
   std::string record;
   while (session_.unflushed() < kSendBytes && take_record(record)) session_.write(record);
   if (auto flushed = session_.flush(); !flushed) {

@@ -128,11 +128,19 @@ struct LeaseInos {
 };
 
 // Only with a server's credentials, or else EACCES. Once answered it is in the log, from which
-// every server learns to refuse the certificate with this serial number, for good.
+// every server learns to refuse these certificates, for good: the one with this serial number or,
+// if there is a name, all of that user's from before `generation`.
 struct Revoke {
   uint64_t serial = 0;
+  std::string name;
+  uint32_t generation = 0;
 
-  AHEAD_FIELDS(serial)
+  AHEAD_FIELDS(serial, name, generation)
+};
+
+// Only for root. Answered with Reply::revocations.
+struct ListRevocations {
+  AHEAD_FIELDS()
 };
 
 // Only for root. As a FetchTree of the whole share at one moment, with Reply::all_xattrs.
@@ -186,9 +194,9 @@ struct LeaseRenewal {
 // any order, and may see batches that were sent after them. The session then watches what it was
 // told about.
 struct Request {
-  using Question =
-      std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent, FetchXattrs,
-                   TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases>;
+  using Question = std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent,
+                                FetchXattrs, TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup,
+                                CheckShare, RenewLeases, ListRevocations>;
 
   uint64_t id = 0;
   Question question;
@@ -217,9 +225,10 @@ struct Reply {
   std::optional<Findings> findings;
   std::vector<Digest> digests;
   std::optional<LeaseRenewal> renewal;
+  std::vector<Revoke> revocations;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
-               findings, digests, renewal)
+               findings, digests, renewal, revocations)
 };
 
 }  // namespace ahead::inline wire

@@ -38,6 +38,7 @@ struct Request {
   days lifetime;
   std::vector<Extension> extensions;
   uint64_t serial = random_serial();
+  Generation generation = 0;
 };
 
 bool add_field(X509_NAME* subject, int id, const std::string& text) {
@@ -54,7 +55,9 @@ Result<Certificate> draft(const Request& request, const PrivateKey& key) {
   X509_time_adj_ex(X509_getm_notBefore(x), -kBackdatedDays, 0, nullptr);
   X509_time_adj_ex(X509_getm_notAfter(x), static_cast<int>(request.lifetime.count()), 0, nullptr);
   if (!add_field(X509_get_subject_name(x), NID_commonName, request.name) ||
-      !add_field(X509_get_subject_name(x), NID_description, request.description)) {
+      !add_field(X509_get_subject_name(x), NID_description, request.description) ||
+      (request.generation > 0 &&
+       !add_field(X509_get_subject_name(x), NID_generationQualifier, concat(request.generation)))) {
     return openssl_error(EINVAL, "the name '" + request.name + "' cannot be used");
   }
   for (const auto& [id, value] : request.extensions) {
@@ -173,12 +176,13 @@ Result<Credentials> Authority::issue_administrator() const {
 }
 
 Result<Credentials> Authority::issue_user(const std::string& name, const Identity& user,
-                                          days lifetime) const {
+                                          days lifetime, Generation generation) const {
   return issue({servers_.certificate, users_.certificate}, users_,
                {.name = name,
                 .description = format_identity(user),
                 .lifetime = lifetime,
-                .extensions = {{NID_ext_key_usage, "clientAuth"}}});
+                .extensions = {{NID_ext_key_usage, "clientAuth"}},
+                .generation = generation});
 }
 
 }  // namespace ahead::inline wire

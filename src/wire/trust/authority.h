@@ -22,7 +22,8 @@ class Authority {
   // With a server's powers, for one command. It is never written down.
   Result<Credentials> issue_administrator() const;
   Result<Credentials> issue_user(const std::string& name, const Identity& user,
-                                 std::chrono::days lifetime = std::chrono::days(730)) const;
+                                 std::chrono::days lifetime = std::chrono::days(730),
+                                 Generation generation = 0) const;
 
   struct Signer {
     std::string certificate;

@@ -15,6 +15,10 @@ namespace ahead::inline wire {
 // the membership says which are revoked. Every other is random, and larger.
 enum class Serial : uint64_t {};
 
+// How many times a user's name had been revoked when a certificate was issued. Revoking the name
+// voids every certificate of an earlier generation, whether or not the revoker knows of it.
+using Generation = uint32_t;
+
 // What a verified certificate says of its holder.
 struct Principal {
   enum class Role : uint8_t { user, server };
@@ -24,6 +28,7 @@ struct Principal {
   Identity user;  // a server is root
   Serial serial{};
   Time expires = 0;
+  Generation generation = 0;
 
   bool is_server() const { return role == Role::server; }
 };

@@ -14,14 +14,15 @@ namespace {
 
 std::string register_folder(const std::string& authority) { return authority + "/issued/"; }
 
-// One line: serial, name, identity, expiry and standing.
+// One line: serial, name, identity, expiry, standing and, except from 0.1, generation.
 Result<Issued> read_entry(const std::string& path) {
   const auto line = read_file(path);
   AHEAD_TRY(line);
   Issued issued;
   uint64_t serial = 0;
   std::string identity, standing;
-  std::istringstream(*line) >> serial >> issued.name >> identity >> issued.expires >> standing;
+  std::istringstream(*line) >> serial >> issued.name >> identity >> issued.expires >> standing >>
+      issued.generation;
   const auto user = parse_identity(identity);
   if (!user || standing.empty()) return Error{EINVAL, path + " is malformed"};
   issued.user = *user;
@@ -30,24 +31,58 @@ Result<Issued> read_entry(const std::string& path) {
   return issued;
 }
 
-bool is_user_name(const std::string& name) {
-  return !name.empty() && name.front() != '.' && std::ranges::all_of(name, [](unsigned char c) {
-    return std::isalnum(c) || std::string_view("._-@").find(c) != std::string_view::npos;
-  });
+std::string generations_folder(const std::string& authority) { return authority + "/generations/"; }
+
+// The suffix keeps a user named "bob.new" apart from an unfinished write of bob's file.
+std::string generation_path(const std::string& authority, const std::string& name) {
+  return generations_folder(authority) + name + ".txt";
 }
 
 }  // namespace
 
+Status check_user_name(const std::string& name) {
+  const auto is_allowed = [](unsigned char c) {
+    return std::isalnum(c) || std::string_view("._-@").find(c) != std::string_view::npos;
+  };
+  constexpr size_t kLongestCommonName = 64;
+  if (!name.empty() && name.size() <= kLongestCommonName && name.front() != '.' &&
+      std::ranges::all_of(name, is_allowed)) {
+    return {};
+  }
+  return Error{EINVAL, "a user's name has only letters, digits and ._-@, and at most 64 of them"};
+}
+
+Result<Generation> read_generation(const std::string& authority_folder, const std::string& name) {
+  AHEAD_TRY(check_user_name(name));
+  const std::string path = generation_path(authority_folder, name);
+  const auto text = read_file(path);
+  if (!text && text.error().code == ENOENT) return Generation{0};
+  AHEAD_TRY(text);
+  if (Generation generation = 0; std::istringstream(*text) >> generation) return generation;
+  return Error{EINVAL, path + " is malformed"};
+}
+
+Status raise_generation(const std::string& authority_folder, const std::string& name,
+                        Generation generation) {
+  const auto known = read_generation(authority_folder, name);
+  AHEAD_TRY(known);
+  if (generation <= *known) return {};
+  AHEAD_TRY(make_folder(generations_folder(authority_folder)));
+  return replace_file(generation_path(authority_folder, name), concat(generation, "\n"));
+}
+
 Result<Credentials> issue_and_register(const std::string& authority_folder, const std::string& name,
                                        const Identity& user, std::chrono::days lifetime) {
-  if (!is_user_name(name)) return Error{EINVAL, "a user's name has only letters, digits and ._-@"};
+  const auto generation = read_generation(authority_folder, name);
+  AHEAD_TRY(generation);
   const auto authority = Authority::load(authority_folder);
   AHEAD_TRY(authority);
-  auto credentials = authority->issue_user(name, user, lifetime);
+  auto credentials = authority->issue_user(name, user, lifetime, *generation);
   AHEAD_TRY(credentials);
   const auto holder = credentials->holder();
   AHEAD_TRY(holder);
-  AHEAD_TRY(write_to_register(authority_folder, {name, user, holder->serial, holder->expires}));
+  AHEAD_TRY(write_to_register(authority_folder,
+                              {name, user, holder->serial, holder->expires, false, *generation}));
   return credentials;
 }
 
@@ -72,9 +107,10 @@ Status write_to_register(const std::string& authority_folder, const Issued& issu
   const std::string folder = register_folder(authority_folder);
   const auto serial = static_cast<uint64_t>(issued.serial);
   AHEAD_TRY(make_folder(folder));
-  return replace_file(concat(folder, serial),
-                      concat(serial, " ", issued.name, " ", format_identity(issued.user), " ",
-                             issued.expires, issued.revoked ? " revoked\n" : " valid\n"));
+  return replace_file(
+      concat(folder, serial),
+      concat(serial, " ", issued.name, " ", format_identity(issued.user), " ", issued.expires,
+             issued.revoked ? " revoked " : " valid ", issued.generation, "\n"));
 }
 
 }  // namespace ahead::inline wire

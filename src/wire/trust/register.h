@@ -1,5 +1,6 @@
-// What an authority has issued to users, so that it can be revoked by name. It is kept in the
-// authority's folder, with a file for each certificate.
+// What one copy of an authority's folder knows: the certificates that it has issued to users, a
+// file for each, and the generation that each revoked name has reached. An offline copy knows less
+// than the one in daily use, so only the servers can say what is revoked.
 #pragma once
 
 #include <chrono>
@@ -16,6 +17,7 @@ struct Issued {
   Serial serial{};
   Time expires = 0;
   bool revoked = false;
+  Generation generation = 0;
 };
 
 // Loads the authority, issues, and registers the certificate before anybody can have it.
@@ -25,5 +27,12 @@ Result<Credentials> issue_and_register(const std::string& authority_folder, cons
 // By name.
 Result<std::vector<Issued>> read_register(const std::string& authority_folder);
 Status write_to_register(const std::string& authority_folder, const Issued& issued);
+
+// The generation in which new certificates for `name` are issued. It never falls.
+Result<Generation> read_generation(const std::string& authority_folder, const std::string& name);
+Status raise_generation(const std::string& authority_folder, const std::string& name,
+                        Generation generation);
+
+Status check_user_name(const std::string& name);
 
 }  // namespace ahead::inline wire

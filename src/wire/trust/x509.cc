@@ -91,6 +91,7 @@ Result<Principal> principal_of(const X509* certificate) {
   if (issuer != kUsersAuthorityName || !user) return Error{EACCES, "the certificate names no user"};
   principal.role = Principal::Role::user;
   principal.user = *user;
+  std::istringstream(field(subject, NID_generationQualifier)) >> principal.generation;
   return principal;
 }
 

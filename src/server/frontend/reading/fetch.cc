@@ -92,6 +92,14 @@ void Fetch::begin(const FetchBackup&) {
   everything_ = true;
 }
 
+void Fetch::begin(const ListRevocations&) {
+  if (!user_.is_root()) return refuse(EACCES);
+  state_.scan(prefix_of(Table::revoked), {}, [this](auto key, auto value) {
+    reply_.revocations.push_back(revocation_in(key, value));
+    return true;
+  });
+}
+
 Reply Fetch::next() {
   bool more = true;
   // Only a listing that is whole within one Reply can become a Digest.

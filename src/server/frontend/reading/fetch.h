@@ -39,6 +39,7 @@ class Fetch {
   void begin(const FetchContent& question);
   void begin(const FetchXattrs& question);
   void begin(const FetchBackup& question);
+  void begin(const ListRevocations& question);
   void begin(const auto&) { refuse(EINVAL); }
   void refuse(int error) { reply_.error = error; }
 
