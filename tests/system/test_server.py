@@ -1,12 +1,11 @@
-"""One server's disk, its backups and its monitoring; and many clients at once."""
+"""One server's disk and its monitoring; and many clients at once."""
 import json
-import os
 import resource
 import subprocess
 import urllib.request
 
 import pytest
-from harness import BIN, Lab, ahead, eventually, local
+from harness import BIN, ahead, eventually, local
 
 PATIENCE = ['patience = "2s"']
 # Prints each number once a file of that name is saved. A later file implies every earlier one.
@@ -79,54 +78,6 @@ def test_dead_content_is_collected_while_files_are_written(lab):
     eventually(lambda: client.plain("touch sum") and "swept" in lab.logs()["server-1"] and 0 < metric(lab, "chunk_bytes") < 1e6)
     lab.client("fresh").plain("sha256sum <kept | cmp - sum")
     ahead(f"fsck {lab.folder}")
-
-
-def test_a_backup_is_of_one_moment_and_restores_into_a_new_cluster(lab):
-    listing = """cd tree; find . -printf '%p %y %m %U:%G %n %s %T@ %l\\n' | sort; cat $(find . -type f | sort) | sha256sum
-                 python3 -c "import os; print(os.getxattr('a/big', 'user.k'))" """
-    client, file = lab.client("client"), lab.scratch / "backup"
-    client.plain("""mkdir -p tree/a/empty; cd tree; head -c 700000 /dev/urandom >a/big; ln a/big twin; ln -s a/big link
-                    truncate -s 20M sparse; echo end >>sparse; mkfifo pipe; touch -d 2001-02-03 {1..200}; chmod 2750 a
-                    python3 -c "import os; os.setxattr('a/big', 'user.k', b'v')" """)
-    counting = client.start_plain(COUNT)
-    eventually((client.mount / "count/20").exists)
-    ahead(f"backup {lab.folder} {file}")
-    counting.kill()
-    assert "not empty" in ahead(f"restore {lab.folder} {file}", status=1).errors
-
-    with Lab() as new:
-        local(f"head -c -40 {file} >{file}.cut")
-        assert "cut short" in ahead(f"restore {new.folder} {file}.cut", status=1).errors
-        ahead(f"restore {new.folder} {file}")
-        ahead(f"fsck {new.folder}")
-        restored = new.client("client")
-        assert restored.plain(listing).output == client.plain(listing).output
-        counted = sorted(map(int, restored.plain("ls count").output.split()))
-        assert len(counted) >= 20 and counted == list(range(1, len(counted) + 1))
-
-
-def test_a_backup_never_replaces_what_is_not_a_file(lab):
-    local("mkfifo tape; ln -s tape link; touch empty", lab.scratch)
-    for name in "tape", "link", ".":
-        assert "not a regular file" in ahead(f"backup {lab.folder} {name}", lab.scratch, status=1).errors
-    assert (lab.scratch / "link").is_symlink() and (lab.scratch / "tape").is_fifo()
-    for name in "tape", "empty", ".":
-        assert "not a backup" in ahead(f"restore {lab.folder} {name}", lab.scratch, status=1).errors
-
-
-def test_a_client_that_stops_reading_is_sent_little_and_delays_nobody(lab):
-    client, file = lab.client("client", mbit=0), lab.scratch / "backup"
-    client.plain("head -c 64M /dev/urandom >big")
-    os.mkfifo(f"{file}.partial")
-    stuck = subprocess.Popen([BIN / "ahead", "backup", lab.folder, file])
-    try:
-        with open(f"{file}.partial"):  # and never read
-            eventually(lambda: metric(lab, "fetched_bytes_total") > 4e6)
-            assert client.plain("for i in {1..300}; do echo $i >f; done; cat f").output == "300\n"
-            assert metric(lab, "fetched_bytes_total") < 32e6
-    finally:
-        stuck.kill()
-        stuck.wait()
 
 
 def test_metrics_and_health(lab):

@@ -80,8 +80,8 @@ Result<Ino> DirectLink::lease() {
 }
 
 Status DirectLink::make(const Mutation& mutation) {
-  steps_.add(mutation);
-  return steps_.size() < kBatchTargetBytes ? refused_ : send_batch();
+  add(mutation);
+  return batch_is_full() ? send_batch() : refused_;
 }
 
 Status DirectLink::save() {

@@ -26,13 +26,15 @@ class DirectLink {
 
   // Mutations are sent in order without waiting. Once one is refused, every call fails.
   Status make(const Mutation& mutation);
+  // These are the parts of make(), for a caller that chooses which mutations pass together.
+  void add(const Mutation& mutation) { steps_.add(mutation); }
+  bool batch_is_full() const { return steps_.size() >= kBatchTargetBytes; }
+  Status send_batch();
   // Waits until they are all saved.
   Status save();
 
  private:
   DirectLink() = default;
-
-  Status send_batch();
 
   asio::io_context io_{1};
   std::optional<Link> link_;

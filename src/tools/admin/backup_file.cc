@@ -1,6 +1,7 @@
 #include "tools/admin/backup_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -19,6 +20,24 @@ struct Record {
   AHEAD_FIELDS(piece, checksum)
 };
 
+bool is_at(const Fd& file, const std::string& path) {
+  struct stat opened, named;
+  return ::fstat(file.get(), &opened) == 0 && ::lstat(path.c_str(), &named) == 0 &&
+         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+}
+
+// Whoever made a file may still have it open, so one that is already there is never written to:
+// in a folder such as /var/tmp, another user would get a copy of the whole share.
+Result<Fd> create_private_file(const std::string& path) {
+  const Error busy{EBUSY, path + " is being written by another backup"};
+  const auto left_over = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  if (left_over && ::flock(left_over->get(), LOCK_EX | LOCK_NB) != 0) return busy;
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT) return system_error("removing " + path);
+  auto file = open_file(path, O_WRONLY | O_CREAT | O_EXCL | O_APPEND, 0600);
+  if (file && ::flock(file->get(), LOCK_EX | LOCK_NB) != 0) return busy;
+  return file;
+}
+
 }  // namespace
 
 Result<BackupWriter> BackupWriter::create(const std::string& path) {
@@ -26,22 +45,39 @@ Result<BackupWriter> BackupWriter::create(const std::string& path) {
   if (struct stat status; ::lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
     return Error{EINVAL, path + " is not a regular file"};
   }
-  auto file = open_file(path + ".partial", O_WRONLY | O_CREAT | O_TRUNC);
-  AHEAD_TRY(file);
-  AHEAD_TRY(write_all(file->get(), kHeading));
   BackupWriter writer;
   writer.path_ = path;
+  auto file = create_private_file(writer.partial_path());
+  AHEAD_TRY(file);
   writer.file_ = std::move(*file);
+  AHEAD_TRY(writer.restart());
   return writer;
+}
+
+BackupWriter::~BackupWriter() {
+  if (file_ && is_at(file_, partial_path())) ::unlink(partial_path().c_str());
+}
+
+Status BackupWriter::restart() {
+  bytes_ = 0;
+  if (::ftruncate(file_.get(), 0) != 0) return system_error(partial_path());
+  return write_all(file_.get(), kHeading);
 }
 
 Status BackupWriter::add(const BackupPiece& piece) {
   const std::string bytes = encode(piece);
-  AHEAD_TRY(write_all(file_.get(), encode(Record{bytes, hash_chunk(bytes)})));
-  bytes_ += bytes.size();
-  if (!piece.last) return {};
-  if (::fsync(file_.get()) != 0) return system_error("writing " + path_);
-  return rename_path(path_ + ".partial", path_);
+  const std::string record = encode(Record{bytes, hash_chunk(bytes)});
+  bytes_ += record.size();
+  return write_all(file_.get(), record);
+}
+
+Status BackupWriter::finish(const std::string& keep_old_as) {
+  if (::fsync(file_.get()) != 0) return system_error("writing " + partial_path());
+  if (!is_at(file_, partial_path())) {
+    return Error{ESTALE, "somebody has moved or replaced " + partial_path()};
+  }
+  if (!keep_old_as.empty()) AHEAD_TRY(rename_path(path_, keep_old_as));
+  return rename_path(partial_path(), path_);
 }
 
 Result<BackupReader> BackupReader::open(const std::string& path) {
@@ -63,17 +99,38 @@ Result<BackupReader> BackupReader::open(const std::string& path) {
   return reader;
 }
 
+Result<BackupPiece> BackupReader::next_piece(Decoder& records) const {
+  Record record;
+  records(record);
+  auto piece = decode<BackupPiece>(record.piece);
+  if (!records.ok() || !piece || hash_chunk(record.piece) != record.checksum) {
+    return Error{EIO, path_ + " is damaged or cut short"};
+  }
+  return std::move(*piece);
+}
+
+Result<BackupPiece> BackupReader::first_piece() const {
+  Decoder records(pieces_);
+  return next_piece(records);
+}
+
 Status BackupReader::each_piece(const std::function<Status(const BackupPiece&)>& take) const {
-  for (Decoder decoder(pieces_);;) {
-    Record record;
-    decoder(record);
-    const auto piece = decode<BackupPiece>(record.piece);
-    if (!decoder.ok() || !piece || hash_chunk(record.piece) != record.checksum) {
-      return Error{EIO, path_ + " is damaged or cut short"};
-    }
+  for (Decoder records(pieces_);;) {
+    const auto piece = next_piece(records);
+    AHEAD_TRY(piece);
     AHEAD_TRY(take(*piece));
     if (piece->last) return {};
   }
+}
+
+Hash BackupReader::fingerprint() const {
+  Hash all;
+  for (Decoder records(pieces_); !records.at_end();) {
+    Record record;
+    records(record);
+    all = hash_chunk(encode(all) + encode(record.checksum));
+  }
+  return all;
 }
 
 }  // namespace ahead::tools

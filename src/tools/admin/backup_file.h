@@ -17,21 +17,36 @@ struct BackupPiece {
   std::vector<Names> pages;
   std::vector<XattrsOf> xattrs;
   bool last = false;
+  // These are in the first piece only. A backup from 0.1 has neither.
+  ClusterId cluster{};
+  std::vector<Revoke> revocations;
 
   AHEAD_FIELDS(chunks, inodes, pages, xattrs, last)
+  AHEAD_ADDED_FIELDS(cluster, revocations)
 };
 
-// Nothing is at `path` until the last piece is durable.
+// Writes to "`path`.partial", so nothing is at `path` until the whole backup is durable.
 class BackupWriter {
  public:
   static Result<BackupWriter> create(const std::string& path);
+  BackupWriter(BackupWriter&&) = default;
+  BackupWriter& operator=(BackupWriter&&) = default;
+  ~BackupWriter();
 
+  // Throws away all that has been added.
+  Status restart();
   Status add(const BackupPiece& piece);
   uint64_t bytes() const { return bytes_; }
+  // Puts it at `path`. What was there is renamed to `keep_old_as`, unless that is empty.
+  Status finish(const std::string& keep_old_as);
 
  private:
+  BackupWriter() = default;
+
+  std::string partial_path() const { return path_ + ".partial"; }
+
   std::string path_;
-  Fd file_;
+  Fd file_;  // locked, against a second backup to the same path
   uint64_t bytes_ = 0;
 };
 
@@ -41,8 +56,14 @@ class BackupReader {
 
   // The pieces borrow from the reader. Fails if one is damaged, or the last is missing.
   Status each_piece(const std::function<Status(const BackupPiece&)>& take) const;
+  Result<BackupPiece> first_piece() const;
+  uint64_t bytes() const { return pieces_.size(); }
+  // Tells it from any other backup.
+  Hash fingerprint() const;
 
  private:
+  Result<BackupPiece> next_piece(Decoder& records) const;
+
   std::string path_;
   std::shared_ptr<void> mapping_;
   std::string_view pieces_;

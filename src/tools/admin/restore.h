@@ -5,8 +5,13 @@
 
 namespace ahead::tools {
 
-// Makes the backup's tree in an empty share, by ordinary mutations. It first reads the whole file,
-// so a damaged one changes nothing. Returns how many names it made.
-Result<uint64_t> restore(const BackupReader& backup, client::DirectLink& link);
+// Makes the backup's tree in an empty share by ordinary mutations, or carries on where an earlier
+// restore of it stopped. It first reads the whole file, so a damaged one changes nothing. Before
+// any file is back it revokes what the backup lists and `also_revoked`, since a cluster that keeps
+// the old authority must not let those users in again. Returns how many names the tree has.
+Result<uint64_t> restore(const BackupReader& backup, const std::vector<Revoke>& also_revoked,
+                         client::DirectLink& link);
+
+Result<bool> has_unfinished_restore(client::DirectLink& link);
 
 }  // namespace ahead::tools
