@@ -32,18 +32,41 @@ def test_a_tree_comes_back_as_it_went(lab):
     local("chmod -R u+w .", lab.scratch)
 
 
-def test_an_access_list_is_left_out_without_opening_the_file_to_its_group(lab):
-    client, file = lab.client("client"), lab.scratch / "tree/plan"
-    local("mkdir tree; echo secret >tree/plan", lab.scratch)
-    owner, one_user, group, mask, others = (1, 6, -1), (2, 6, 4242), (4, 0, -1), (16, 6, -1), (32, 0, -1)
-    entries = b"".join(struct.pack("<HHi", *entry) for entry in (owner, one_user, group, mask, others))
+def set_access_list(path, kind, named_user, group, mask, others):
+    entries = (1, 6, -1), (2, named_user, 4242), (4, group, -1), (16, mask, -1), (32, others, -1)
+    packed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
     try:
-        os.setxattr(file, "system.posix_acl_access", struct.pack("<I", 2) + entries)
+        os.setxattr(path, f"system.posix_acl_{kind}", packed)
     except OSError as why:
         pytest.skip(f"local disk takes no access lists: {why}")
-    assert file.stat().st_mode & 0o777 == 0o660
-    assert "plan: its access list is left out" in ahead(f"import tree {client.mount}", lab.scratch).errors
-    assert client.plain("stat -c %a plan").output == "600\n"
+
+
+def test_access_lists_are_left_out_with_a_warning_and_let_nobody_in(lab):
+    client, tree = lab.client("client"), lab.scratch / "tree"
+    local("mkdir -p tree/team; echo secret | tee tree/granted >tree/denied", lab.scratch)
+    set_access_list(tree / "granted", "access", named_user=6, group=0, mask=6, others=0)
+    set_access_list(tree / "denied", "access", named_user=0, group=4, mask=4, others=4)
+    set_access_list(tree / "team", "default", named_user=7, group=5, mask=7, others=0)
+    assert local("stat -c %a granted denied", tree).output == "660\n644\n"
+    done = ahead(f"import tree {client.mount}", lab.scratch)
+    assert "Left out access lists (ACLs), which the share cannot hold: 2" in done.errors
+    assert f"Left out default access lists (ACLs), which the share cannot hold: 1, the first at {tree}/team" in done.errors
+    assert "but for what was left out" in done.output
+    assert client.plain("stat -c %a granted denied").output == "600\n600\n"
+
+
+def test_an_import_opens_nothing_that_was_closed(lab):
+    client = lab.client("client")
+    client.plain("mkdir -p project/rtl; echo same >project/key; : >project/log; chmod 2770 project project/rtl; chmod 600 project/key")
+    local("umask 022; mkdir -p vendor/rtl; echo ip >vendor/rtl/ip.v; echo same >vendor/key; echo theirs >vendor/log", lab.scratch)
+    modes = "stat -c %a project project/rtl project/key"
+    errors = ahead(f"import vendor {client.mount}/project", lab.scratch, 1).errors
+    for name in "rtl", "key":
+        assert f"project/{name}: it exists, and the source's owner or mode would let more people in" in errors
+    assert "log: it exists and differs" in errors
+    assert client.plain(f"{modes}; cat project/rtl/ip.v project/log").output == "2770\n2770\n600\nip\n"
+    ahead(f"import --overwrite vendor {client.mount}/project", lab.scratch)
+    assert client.plain(modes).output == "2770\n755\n644\n"
 
 
 @pytest.mark.parametrize("verb", ["import", "export"])
@@ -62,6 +85,7 @@ def test_an_interrupted_transfer_resumes(lab, verb):
     ahead(words, lab.scratch)
     assert sum(slow.wire_bytes()) - before < size * 0.8
     assert local("cksum < to/big", copy).output == checksum
+    assert local("stat -c %a to to/big", copy).output == local("stat -c %a from from/big", source).output
 
 
 def test_what_differs_is_reported_and_kept(lab):

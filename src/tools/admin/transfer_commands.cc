@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <iostream>
 
@@ -21,6 +23,14 @@ Result<std::string> resolved(const std::string& path) {
   return (real.has_filename() ? real : real.parent_path()).string();
 }
 
+Status make_destination(const std::string& path) {
+  std::error_code error;
+  stdfs::create_directories(stdfs::path(path).parent_path(), error);
+  if (error) return system_error(path, error);
+  if (::mkdir(path.c_str(), kUnfinishedFolder) != 0 && errno != EEXIST) return system_error(path);
+  return stdfs::is_directory(path, error) ? Status() : Error{ENOTDIR, path + " is not a folder"};
+}
+
 Status copy_tree(const Arguments& arguments, Direction direction) {
   const TransferOptions options = {.overwrite = arguments.has("--overwrite"),
                                    .verify_only = arguments.has("--verify-only")};
@@ -39,15 +49,19 @@ Status copy_tree(const Arguments& arguments, Direction direction) {
       ShareTree::open(inward ? *to : *from, inward ? "ahead import" : "ahead export");
   AHEAD_TRY(share);
   LocalTree local(inward ? *from : *to);
-  if (!options.verify_only) stdfs::create_directories(*to, error);
-  if (error) return system_error(*to, error);
+  if (!options.verify_only) AHEAD_TRY(make_destination(*to));
 
   const Result<TransferReport> report =
       inward ? transfer(local, **share, options) : transfer(**share, local, options);
   AHEAD_TRY(report);
+  for (const auto& [what, omitted] : report->left_out) {
+    std::cerr << "Left out " << what << ", which the share cannot hold: " << omitted.entries
+              << ", the first at " << omitted.first_path << "\n";
+  }
   std::cout << "Verified " << report->total.entries << " entries, "
-            << format_size(report->total.bytes) << "; copied " << format_size(report->bytes_copied)
-            << ".\n";
+            << format_size(report->total.bytes)
+            << (report->left_out.empty() ? "" : ", but for what was left out") << "; copied "
+            << format_size(report->bytes_copied) << ".\n";
   if (report->owners_changed > 0) {
     std::cout << report->owners_changed << " are now yours: only root can keep other owners.\n";
   }
@@ -60,8 +74,11 @@ Command command(std::string name, std::string summary, Direction direction) {
   return {std::move(name),
           std::move(summary),
           {{"FROM", inward ? local : shared},
-           {"TO", (inward ? shared : local) + ", made if need be, to hold what FROM holds"},
-           {"--overwrite", "Replace files that exist and differ"},
+           {"TO", (inward ? shared : local) +
+                      " to hold what FROM holds; if it exists, it keeps its owner and mode"},
+           {"--overwrite",
+            "Replace files that differ, and owners and modes inside TO even if that lets more "
+            "people in"},
            {"--verify-only", "Only compare"}},
           [direction](const Arguments& arguments) { return copy_tree(arguments, direction); }};
 }

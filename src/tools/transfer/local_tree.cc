@@ -25,15 +25,37 @@ Status checked(int result, const std::string& path) {
   return result < 0 ? Status(system_error(path)) : Status();
 }
 
-std::optional<uint32_t> listed_group_rights(const std::string& path) {
+// With an access list, the mode's group bits are the list's mask. And a list can deny: one that
+// names bob with no rights keeps him from a file that all others may read. Without the list he
+// counts as one of the group or of the others, so neither may keep more than any named entry gave.
+uint32_t mode_safe_without_access_list(const std::string& path, uint32_t mode) {
   std::string list(XATTR_SIZE_MAX, '\0');
   const ssize_t size = lgetxattr(path.c_str(), "system.posix_acl_access", list.data(), list.size());
+  const uint32_t mask = mode >> 3 & 7;
+  uint32_t group = 7, others = 7;
   posix_acl_xattr_entry entry{};
   for (ssize_t at = sizeof(posix_acl_xattr_header); at < size; at += sizeof entry) {
     list.copy(reinterpret_cast<char*>(&entry), sizeof entry, at);
-    if (entry.e_tag == ACL_GROUP_OBJ) return entry.e_perm;
+    if (entry.e_tag == ACL_GROUP_OBJ || entry.e_tag == ACL_USER) group &= entry.e_perm;
+    if (entry.e_tag == ACL_GROUP || entry.e_tag == ACL_USER) others &= entry.e_perm & mask;
   }
-  return std::nullopt;
+  return 07700 | group << 3 | others;
+}
+
+void note_what_is_left_out(TreeEntry& entry) {
+  std::string names(XATTR_LIST_MAX, '\0');
+  const ssize_t length = llistxattr(entry.path.c_str(), names.data(), names.size());
+  for (const char* at = names.data(); at < names.data() + length; at += strlen(at) + 1) {
+    const std::string_view name = at;
+    if (name == "system.posix_acl_access") {
+      entry.left_out.push_back("access lists (ACLs)");
+      entry.safe_mode = mode_safe_without_access_list(entry.path, entry.inode.mode);
+    } else if (name == "system.posix_acl_default") {
+      entry.left_out.push_back("default access lists (ACLs)");
+    } else if (!name.starts_with(kXattrPrefix)) {
+      entry.left_out.push_back("the attribute " + std::string(name));
+    }
+  }
 }
 
 Result<TreeEntry> entry_at(std::string path) {
@@ -48,8 +70,9 @@ Result<TreeEntry> entry_at(std::string path) {
                        .atime = to_time(status.st_atim),
                        .mtime = to_time(status.st_mtim),
                        .has_xattrs = llistxattr(path.c_str(), nullptr, 0) > 0};
-  const auto group_rights = inode.has_xattrs ? listed_group_rights(path) : std::nullopt;
-  return TreeEntry{std::move(path), inode, status.st_dev, group_rights};
+  TreeEntry entry{std::move(path), inode, status.st_dev};
+  if (inode.has_xattrs) note_what_is_left_out(entry);
+  return entry;
 }
 
 Result<TreeEntries> list_one(const TreeEntry& folder) {

@@ -48,9 +48,9 @@ class Pass {
     const Result<TreeEntry> source = from_.top(), copy = to_.top();
     AHEAD_TRY(source);
     AHEAD_TRY(copy);
-    // A folder that was made for us by somebody else keeps its own attributes.
+    // A folder that was there before keeps its own owner and mode: it may be a project's wall.
     folders_.push_back({*source, *copy});
-    if (user_.owns(copy->inode)) unfinished_folders_.push_back(folders_.back());
+    if (is_unfinished(copy->inode)) unfinished_folders_.push_back(folders_.back());
     while (!folders_.empty()) AHEAD_TRY(visit_folders(take_group(folders_)));
     // Last, and deepest first: filling a folder changes its time, and its mode may forbid it.
     for (auto folder = unfinished_folders_.rbegin(); folder != unfinished_folders_.rend();
@@ -98,7 +98,7 @@ class Pass {
 
   Status visit(const TreeEntry& source, const TreeEntry& folder, const TreeEntry* present) {
     if (is_device(source.inode)) {
-      if (!options_.verify_only) progress_.warn(source.path + ": a device, left out");
+      leave_out("devices", source);
       return {};
     }
     const auto linked = first_links_.find({source.device, source.inode.ino});
@@ -134,12 +134,12 @@ class Pass {
     return {};
   }
 
-  // An interrupted transfer leaves such files, and adding to one loses nothing.
+  // An interrupted transfer leaves the start of a file. Any other shorter file merely differs.
   Result<bool> is_start_of(const TreeEntry& copy, const TreeEntry& source) {
     const Inode &part = copy.inode, &whole = source.inode;
     if ((part.mode ^ whole.mode) & S_IFMT) return false;
     if (!whole.is_file() && !whole.is_symlink()) return true;
-    const bool may_grow = whole.is_file() && !options_.verify_only;
+    const bool may_grow = whole.is_file() && is_unfinished(part) && !options_.verify_only;
     if (may_grow ? part.size > whole.size : part.size != whole.size) return false;
     const Result<Hash> has = to_.root_of(copy, part.size), needs = from_.root_of(source, part.size);
     AHEAD_TRY(has);
@@ -159,7 +159,9 @@ class Pass {
     const Inode& model = source.inode;
     const Result<std::string> target = model.is_symlink() ? from_.target_of(source) : std::string();
     AHEAD_TRY(target);
-    const uint32_t rights = model.is_symlink() ? 0777 : model.is_folder() ? 0700 : 0600;
+    const uint32_t rights = model.is_symlink()  ? 0777
+                            : model.is_folder() ? kUnfinishedFolder
+                                                : kUnfinishedFile;
     return to_.create(folder, source.name(), (model.mode & S_IFMT) | rights, *target);
   }
 
@@ -182,14 +184,17 @@ class Pass {
     return entry.inode.has_xattrs ? read_xattrs(tree.reach(entry)) : Xattrs{};
   }
 
-  // Without its owner or group, a file must not keep the privilege of either. Without its access
-  // list, its group must not gain the rights of those whom the list named.
+  void leave_out(const std::string& what, const TreeEntry& source) {
+    LeftOut& omitted = report_.left_out[what];
+    if (omitted.entries++ == 0) omitted.first_path = source.path;
+  }
+
+  // What the copy can have. Without its owner or group, a file must not keep the privilege of
+  // either, and the group that it gets instead must have no more rights than anybody had.
   Inode attainable(const TreeEntry& source, const Inode& copy) {
     Inode wanted = source.inode;
-    if (source.group_rights) {
-      wanted.mode &= ~S_IRWXG | *source.group_rights << 3;
-      if (!options_.verify_only) progress_.warn(source.path + ": its access list is left out");
-    }
+    wanted.mode &= S_IFMT | source.safe_mode;
+    for (const std::string& what : source.left_out) leave_out(what, source);
     const bool loses_uid = !user_.is_root() && wanted.uid != copy.uid;
     const bool loses_gid = !user_.is_root() && !user_.in_group(wanted.gid);
     if (loses_uid) {
@@ -198,10 +203,17 @@ class Pass {
     }
     if (loses_gid) {
       wanted.gid = user_.gid;
-      wanted.mode &= ~S_ISGID;
+      wanted.mode &= ~S_ISGID & (~S_IRWXG | (wanted.mode & S_IRWXO) << 3);
     }
     report_.owners_changed += loses_uid || loses_gid;
     return wanted;
+  }
+
+  static bool lets_more_people_in(const Inode& has, const Inode& wanted) {
+    if (has.is_symlink() || is_unfinished(has)) return false;
+    const bool adds_rights = wanted.mode & ~has.mode & (S_ISUID | S_ISGID | S_IRWXG | S_IRWXO);
+    const bool ends_stickiness = has.mode & ~wanted.mode & S_ISVTX;
+    return adds_rights || ends_stickiness || has.uid != wanted.uid || has.gid != wanted.gid;
   }
 
   Status match_attributes(const Pair& pair, bool written = false) {
@@ -217,6 +229,11 @@ class Pass {
     }
     if (same && !pair.is_new && !written && !has.is_folder()) return {};
     if (!user_.owns(has)) return Error{EPERM, pair.copy.path + ": it belongs to another user"};
+    if (!options_.overwrite && !pair.is_new && lets_more_people_in(has, wanted)) {
+      return Error{EEXIST, pair.copy.path +
+                               ": it exists, and the source's owner or mode would let "
+                               "more people in; --overwrite would change them"};
+    }
     if (!same_xattrs) AHEAD_TRY(to_.set_xattrs(pair.copy, *xattrs));
     return to_.set_attributes(pair.copy, wanted);
   }

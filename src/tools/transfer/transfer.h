@@ -2,20 +2,30 @@
 // already knows, so neither resuming nor verifying moves a file's bytes over the link.
 #pragma once
 
+#include <map>
+
 #include "tools/transfer/progress.h"
 #include "tools/transfer/tree.h"
 
 namespace ahead::tools {
 
 struct TransferOptions {
-  bool overwrite = false;    // replace a file that differs, which is otherwise a problem
+  // Replace a file that differs, and give what exists the source's owner and mode even where that
+  // lets more people in. Each is otherwise a problem.
+  bool overwrite = false;
   bool verify_only = false;  // change nothing
+};
+
+struct LeftOut {
+  uint64_t entries = 0;
+  std::string first_path;
 };
 
 struct TransferReport {
   Amount total;
   uint64_t bytes_copied = 0;
   uint64_t owners_changed = 0;  // entries whose owner or group the user may not give them
+  std::map<std::string, LeftOut> left_out;  // by what it is, as in TreeEntry
 };
 
 // Fails unless everything was copied and then found equal. It never removes what only `to` has.

@@ -17,14 +17,26 @@ struct TreeEntry {
   std::string path;  // absolute
   Inode inode;       // on local disk, only what stat shows, and `has_xattrs`
   dev_t device = 0;
-  // If it has an access list: the group's own rights. The mode then shows the list's mask instead.
-  std::optional<uint32_t> group_rights;
+  // What the share cannot hold, such as "access lists (ACLs)", in words for the user.
+  std::vector<std::string> left_out;
+  // The mode bits that are safe to keep without its access list.
+  uint32_t safe_mode = 07777;
 
   std::string_view name() const { return std::string_view(path).substr(path.rfind('/') + 1); }
   std::string path_of(std::string_view child) const { return std::filesystem::path(path) / child; }
 };
 
 using TreeEntries = std::vector<TreeEntry>;
+
+// A transfer makes each file and folder private and sticky, which no real one has reason to be, and
+// gives it its true mode only when it is complete. So a later run can tell what an interrupted one
+// left unfinished from what was there before, whose owner and mode are somebody's decision.
+inline constexpr uint32_t kUnfinishedFile = S_ISVTX | 0600, kUnfinishedFolder = S_ISVTX | 0700;
+
+inline bool is_unfinished(const Inode& inode) {
+  // A folder that is made in a setgid folder inherits that bit.
+  return (inode.mode & 01777) == (inode.is_folder() ? kUnfinishedFolder : kUnfinishedFile);
+}
 
 // An error with this code ends the transfer. Any other concerns one entry.
 inline constexpr int kTransferBroken = ECONNABORTED;
