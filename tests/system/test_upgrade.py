@@ -1,0 +1,111 @@
+"""Upgrades: from what 0.1 left on disk, and one server at a time to a later release. See docs/formats.md."""
+import re
+import subprocess
+from pathlib import Path
+
+import next_release
+import pytest
+from cluster_rig import ahead, await_spare, fresh_client, load, log
+from harness import BIN, Client, eventually, local
+from harness.writer import Writer
+
+RELEASES = Path(__file__).parent / "releases"
+DESCRIBE = """cd project; find . -printf '%p %y %m %T@ %l' ! -type d -printf ' %n %s' , -printf '\n' | sort
+    cat $(find . -type f | sort) | sha256sum; /usr/bin/python3 -c 'import os; print(os.getxattr("private", "user.note"))'"""
+
+
+def check_holds_what_was_filled(lab):
+    local(f"mkdir model; cd model; sh {RELEASES}/fill.sh", lab.scratch)
+    client = lab.client("client", user="1001:1001")
+    assert client.plain(DESCRIBE).output == local(DESCRIBE, lab.scratch / "model").output
+    assert client.plain("stat -c %u:%g project/private").output == "1001:1001\n"
+    client.run("echo more >>project/rtl/long; mv project/rtl/f1 project/moved; rm project/twin")
+    assert fresh_client(lab, user="1001:1001").plain("tail -1 project/link; cat project/moved").output == "more\n1\n"
+    return client
+
+
+def test_a_store_and_log_from_0_1_open_with_everything_in_them(lab):
+    lab.server(1, "wipe")
+    local(f"tar -xf {RELEASES}/0.1.tar.xz --no-same-owner data", lab.folder / "server-1")
+    lab.server(1, "start")
+    client = check_holds_what_was_filled(lab)
+    assert client.plain("cat late; rm x").output == "late\n"
+    ahead("fsck", lab.folder)
+    # The folder has no word of this revocation; only the old store has.
+    (lab.folder / "authority/issued/7000000000000000001").write_text("7000000000000000001 gone 1002:1002 0 valid\n")
+    assert re.search("gone .* revoked", ahead("user", "list", lab.folder))
+
+
+def test_a_backup_from_0_1_is_restored_though_it_holds_a_symlink_to_a_nul(lab):
+    local(f"tar -xf {RELEASES}/0.1.tar.xz --no-same-owner backup", lab.scratch)
+    assert "Left out the symlink 'x'" in ahead("restore", lab.folder, lab.scratch / "backup")
+    check_holds_what_was_filled(lab)
+    ahead("fsck", lab.folder)
+    assert "a backup from 0.1" in ahead("backup", lab.folder, lab.scratch / "backup", status=1)
+
+
+@pytest.fixture(scope="module")
+def next_programs():
+    return next_release.build()
+
+
+def cluster_version(lab):
+    found = re.search(r"at version (\d+)", ahead("cluster", "status", lab.folder, status=None))
+    return found and int(found[1])
+
+
+def has_new_rows(lab):
+    return lab.on_server_disk(next_release.NEWS)
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=3, seconds=400)
+def test_servers_are_upgraded_one_at_a_time_under_load(next_programs, lab):
+    def next_lab(verb, *words):
+        subprocess.run([next_programs / "ahead-lab", verb, lab.folder, *map(str, words)], check=True)
+
+    def restart(server, upgraded):
+        lab.server(server, "stop")
+        next_lab("server", server, "start") if upgraded else lab.server(server, "start")
+        await_spare(lab.folder, 1)
+        work.goes_on()
+        new_writer.goes_on()
+
+    def lead(server, upgraded):
+        while (leader := lab.leader()) != server:
+            restart(leader, leader in upgraded)
+
+    eventually(lambda: cluster_version(lab))
+    old_version = cluster_version(lab)
+    with load(lab) as work:
+        next_lab("client", "early", "--rtt", "10ms")
+        new_writer = Writer(Client(lab, "early"), ahead=False, rest=0.04)
+
+        # Old and new clients each work with an old and with a new sequencer, whose followers are of both kinds.
+        restart(1, upgraded=True)
+        restart(2, upgraded=True)
+        eventually(lambda: f"moves to {old_version + 1} once every" in ahead("cluster", "status", lab.folder, status=None))
+        for sequencer in 1, 3:
+            lead(sequencer, upgraded={1, 2})
+            work.goes_on()
+            new_writer.goes_on()
+
+        # Until the last one is new, nothing new is stored, and a server can go back.
+        restart(1, upgraded=False)
+        restart(3, upgraded=True)
+        eventually(lambda: cluster_version(lab))
+        assert cluster_version(lab) == old_version and not has_new_rows(lab)
+
+        restart(1, upgraded=True)
+        eventually(lambda: cluster_version(lab) == old_version + 1 and has_new_rows(lab))
+        work.goes_on()
+
+        # From then on the older release refuses to run, and harms nothing.
+        lab.server(2, "stop")
+        subprocess.run([BIN / "ahead-lab", "server", lab.folder, "2", "start"], capture_output=True)
+        eventually(lambda: f"the cluster is at version {old_version + 1}" in log(lab, 2))
+        restart(2, upgraded=True)
+
+        new_writer.finish()
+        new_writer.check(fresh_client(lab))
+    ahead("fsck", lab.folder)
