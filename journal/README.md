@@ -65,6 +65,8 @@ three entries below are the place to start.
 | [cluster-failover](cluster-failover.md) | Who becomes the sequencer, and how long do clients wait? |
 | [cluster-old-disks](cluster-old-disks.md) | What stops a server that has forgotten writes from erasing them? |
 | [connections](connections.md) | How do TLS, priorities and compression fit on one connection? |
+| [formats](formats.md) | How can a message or a row change while the firm keeps working? |
+| [administration](administration.md) | What could a slip of an administrator's lose or open, and what stops it? |
 | [credentials](credentials.md) | Why are there two authorities, and how is a user revoked? |
 
 ## Finding out whether it works
