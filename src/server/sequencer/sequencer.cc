@@ -263,7 +263,7 @@ void Sequencer::raise_version(FormatVersion common) {
   if (!share || common <= share->cluster_version()) return;
   log_info("every server understands version ", common, ", so the cluster moves to it");
   state_.change(share_key())->raised_to = common;
-  AHEAD_CHECK(state_.keep());
+  state_.keep();
 }
 
 void Sequencer::tick(Time elapsed, bool disk_full) {
