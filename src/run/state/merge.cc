@@ -53,6 +53,7 @@ bool merge_write(Process& actor, const Mutation& write, Description* through) {
   if (!last || last->at != node->stamp.at()) return false;
   if (!extend(*last, *node, write, through) && (through || !replace(actor, *node, write)))
     return false;
+  actor.effects++;
   node->now.mtime = node->now.ctime = last->mutation.time = write.time;
   return true;
 }

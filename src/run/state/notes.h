@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include "fs/inode.h"
+#include "run/state/lock.h"
 
 namespace ahead::run {
 
@@ -45,13 +46,47 @@ struct Note {
 
   Kind kind{};
 
-  pid_t asker = 0;        // whose Process::answer gets the reply
+  pid_t asker = 0;        // whose Process::answers get the reply
+  uint32_t thread = 0;    // its Thread::number
   uint64_t question = 0;  // unique in the job
   pid_t child = 0;
   pid_t group = 0;
   int signal = 0;
   LockRange lock;
   Miss miss;
+};
+
+// The supervisor's answers to one process. Only the thread that holds the Program's lock needs its
+// answer whole. The others have missed the cache and yielded (runtime/kernel/stall.h), and need
+// only be told when to look again. Threads whose numbers share a bit may be told too early.
+class Answers {
+ public:
+  // By the holder of the Program's lock, before it asks.
+  void expect(uint32_t thread, uint64_t question) {
+    expected_ = question;
+    come_ &= ~bit_for(thread);
+    errors_ &= ~bit_for(thread);
+  }
+  void give(const Note& note, int error, const LockRange& conflict) REQUIRES_JOB_LOCK {
+    if (note.question == expected_) last = {note.question, error, conflict};
+    if (error) errors_ |= bit_for(note.thread);
+    come_ |= bit_for(note.thread);
+    arrived.notify();
+  }
+  bool has_come(uint32_t thread) const { return come_ & bit_for(thread); }
+  bool was_error(uint32_t thread) const { return errors_ & bit_for(thread); }
+
+  struct {
+    uint64_t question = 0;
+    int error = 0;
+    LockRange conflict;
+  } last;  // that was expected
+  EventCount arrived;
+
+ private:
+  static uint64_t bit_for(uint32_t thread) { return uint64_t{1} << thread % 64; }
+
+  std::atomic<uint64_t> expected_ = 0, come_ = 0, errors_ = 0;
 };
 
 // Never blocks: -EAGAIN if the socket is full.

@@ -77,6 +77,7 @@ void Process::depend_through(Position position) {
 }
 
 void Process::note_effect(const Record& record) {
+  effects++;
   if (first_effect == 0) first_effect = record.at;
 }
 

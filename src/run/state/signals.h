@@ -17,6 +17,10 @@ inline constexpr uint64_t kFaults =
     kMemoryFaults | bit_of(SIGFPE) | bit_of(SIGILL) | bit_of(SIGTRAP);
 inline constexpr uint64_t kTimerSignals = bit_of(SIGALRM) | bit_of(SIGVTALRM) | bit_of(SIGPROF);
 
+// What a user or a batch system sends to get rid of a command, or to get the prompt back.
+inline constexpr uint64_t kInterrupts =
+    bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGQUIT) | bit_of(SIGTERM) | bit_of(SIGTSTP);
+
 inline bool names_sender(const siginfo_t& info) {
   return info.si_code <= 0 && info.si_code != SI_TIMER;
 }

@@ -64,15 +64,10 @@ Want to_want(const Note& note) {
           std::string(path.substr(std::min(slash + 1, path.size())))};
 }
 
-void answer(pid_t asker, uint64_t question, int error, const LockRange& conflict = {}) {
+void answer(const Note& note, int error, const LockRange& conflict = {}) {
   const JobLock lock;
-  Process* process = job().processes.find(asker);
-  // A process that has been rolled back may have asked something newer.
-  if (!process || process->answer.question > question) return;
-  process->answer.question = question;
-  process->answer.error = error;
-  process->answer.conflict = conflict;
-  process->answer.event_count.notify();
+  if (Process* process = job().processes.find(note.asker))
+    process->answers.give(note, error, conflict);
 }
 
 }  // namespace
@@ -80,27 +75,26 @@ void answer(pid_t asker, uint64_t question, int error, const LockRange& conflict
 void Questions::hear() {
   for (Note note; ::recv(notes_.get(), &note, sizeof note, MSG_DONTWAIT) == sizeof note;) {
     if (note.kind == Note::Kind::miss) {
-      askers_[note.question] = note.asker;
+      open_[note.question] = note;
       send_(to_want(note));
     } else if (note.kind == Note::Kind::test_lock) {
-      askers_[note.question] = note.asker;
+      open_[note.question] = note;
       send_(to_ask_lock(note));
     } else if (note.kind == Note::Kind::signal_group) {
-      answer(note.asker, note.question, signal_group(note));
+      answer(note, signal_group(note));
     } else if (note.kind == Note::Kind::set_group) {
-      answer(note.asker, note.question, set_group(note));
+      answer(note, set_group(note));
     }
   }
 }
 
 void Questions::pass_back(const Supplied& supplied) {
-  if (const auto asker = askers_.extract(supplied.id))
-    answer(asker.mapped(), supplied.id, supplied.error);
+  if (const auto asked = open_.extract(supplied.id)) answer(asked.mapped(), supplied.error);
 }
 
 void Questions::pass_back(const LockReport& report) {
-  if (const auto asker = askers_.extract(report.id))
-    answer(asker.mapped(), report.id, report.error, to_range(report.conflict));
+  if (const auto asked = open_.extract(report.id))
+    answer(asked.mapped(), report.error, to_range(report.conflict));
 }
 
 }  // namespace ahead::run

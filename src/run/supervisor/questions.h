@@ -17,7 +17,7 @@ class Questions {
 
   int fd() const { return notes_.get(); }
   // How many the daemon has yet to answer.
-  size_t open() const { return askers_.size(); }
+  size_t open() const { return open_.size(); }
 
   // Takes every note that has come.
   void hear();
@@ -27,7 +27,7 @@ class Questions {
  private:
   Fd notes_;
   std::function<void(ToDaemon)> send_;
-  std::unordered_map<uint64_t, pid_t> askers_;  // by question
+  std::unordered_map<uint64_t, Note> open_;  // by question
 };
 
 }  // namespace ahead::run

@@ -85,9 +85,7 @@ class Supervisor final : private Outside {
   void answer(const Note& note) {
     const JobLock lock;
     Process* process = job().processes.find(note.asker);
-    if (!process || process->answer.question > note.question) return;
-    process->answer.question = note.question;
-    process->answer.event_count.notify();
+    if (process) process->answers.give(note, 0, {});
   }
 
   void plan_cut() {

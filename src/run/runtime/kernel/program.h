@@ -114,6 +114,9 @@ struct Program : ExecPersistentState {
   pid_t supervisor;  // spares a clone that parks from mapping the job's memory
   CacheView cache;
   Mutex lock;
+  std::atomic<int> contenders;          // threads that sleep until they get the lock
+  std::atomic<const void*> stalled_on;  // the futex on which its holder sleeps; see kernel/stall.h
+  std::atomic<int> ending_signal;       // one that has come, and that is to end the process
   std::atomic<bool> forbids_lock_free_stats;  // until the lock is released
   uint32_t threads_made;
   List<Thread> threads;

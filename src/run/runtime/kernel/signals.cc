@@ -11,6 +11,7 @@
 #include "run/runtime/mm/watched.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/vfs/cwd.h"
+#include "run/runtime/kernel/stall.h"
 
 namespace ahead::run {
 
@@ -57,6 +58,13 @@ SignalAction wrapped(int signal, const SignalAction& action) {
   return {entry, (action.flags | SA_SIGINFO) & ~SA_RESETHAND, action.restorer, kAllSignals};
 }
 
+void raise_with_default_action(int signal) {
+  release_all_robust_mutexes();
+  const SignalAction none{};
+  install_action(signal, &none);
+  sys(SYS_tgkill, program().real_pid, thread().real_tid, signal);
+}
+
 // The signal comes again as we leave. The Program's lock is kept, so no other thread is inside
 // then.
 void die_of(int signal) {
@@ -66,13 +74,31 @@ void die_of(int signal) {
     retry_on_restart([] { return enter_real_cwd(); });
     allow_core_file();
   }
-  release_all_robust_mutexes();
-  const SignalAction none{};
-  install_action(signal, &none);
-  sys(SYS_tgkill, program().real_pid, thread().real_tid, signal);
+  raise_with_default_action(signal);
+}
+
+// The thread that gets such a signal may have to wait for the lock of one that is stalled, so it
+// leaves word for that one.
+void note_ending(int signal) {
+  if (bit_of(signal) & endings_that_need_no_care()) program().ending_signal = signal;
 }
 
 }  // namespace
+
+uint64_t endings_that_need_no_care() {
+  const Program& mine = program();
+  if (mine.endings_caught != kCommonEndings) return 0;  // it may have stores to write first
+  uint64_t endings = 0;
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM})
+    endings |= is_default(mine.actions[signal]) ? bit_of(signal) : 0;
+  return endings;
+}
+
+void end_by_signal(int signal) {
+  raise_with_default_action(signal);
+  set_signal_mask(~bit_of(signal));
+  __builtin_trap();
+}
 
 extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
@@ -82,7 +108,9 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
   }
   log_signal(*info, how_met(signal));
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
+  note_ending(signal);
   me.interrupted = true;
+  me.got_control_c = signal == SIGINT && info->si_code == SI_KERNEL;
   me.restarts = me.program->actions[signal].flags & SA_RESTART;
   if (!std::exchange(me.masked, true)) me.fast_frame.mask = frame->mask;
   frame->mask = kAllSignals;
@@ -104,6 +132,7 @@ extern "C" [[gnu::used]] void end_sleep(Frame* frame) {
 extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
   log_signal(*info, how_met(signal));
+  note_ending(signal);
   enter_runtime(*frame);
   if (permit_store(signal, *info)) {
     leave_runtime();
@@ -272,7 +301,7 @@ void lock_program() {
   block_signals();
   prepare_for_nested_signals();
   set_signal_mask(~bit_of(kFreezeSignal));
-  program().lock.acquire(1);
+  contend_for_program();
   set_signal_mask(kAllSignals);
 }
 

@@ -30,6 +30,10 @@ inline constexpr uint64_t kAllEndings =
     ~(kReservedSignals | bit_of(SIGKILL) | bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) |
       bit_of(SIGTTOU) | bit_of(SIGCONT) | bit_of(SIGCHLD) | bit_of(SIGURG) | bit_of(SIGWINCH));
 void catch_endings(uint64_t endings);
+// Those of them that the program has no handler for, if all that is left to do for them is
+// end_by_signal(). That needs the Program's lock, and not the job's.
+uint64_t endings_that_need_no_care();
+[[noreturn]] void end_by_signal(int signal);
 
 // Before any signal is unblocked inside the runtime.
 void prepare_for_nested_signals();

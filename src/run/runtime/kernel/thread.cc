@@ -207,7 +207,7 @@ void forget_other_threads() {
     mine.threads.remove(other);
     mine.ended_threads.push(other);
   }
-  mine.calls_outside = 0;
+  mine.calls_outside = mine.contenders = mine.ending_signal = 0;
 }
 
 // A thread says that it is in a lock-free stat and then reads the flag, so one of us sees the

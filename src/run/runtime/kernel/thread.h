@@ -51,7 +51,18 @@ struct Need {
   Kind kind{};
   const char* reason = nullptr;
   EventCount::Ticket ticket{};
+  Position until = 0;  // if it is known: what must have been released
   Miss miss;
+};
+
+// See kernel/stall.h.
+struct Stall {
+  bool may_yield;
+  bool has_yielded;
+  uint8_t lost_waits;       // how often this call has had to wait all over again
+  uint32_t effects_before;  // Process::effects when the call began
+  Time since;               // when the call first stalled; 0 if it has not
+  Need need;                // at which it yielded
 };
 
 struct Thread {
@@ -81,6 +92,7 @@ struct Thread {
   char* scratch;
 
   bool restarts;  // the signal that waits has SA_RESTART
+  bool got_control_c;  // it is a SIGINT from the terminal
   bool alternate_stack_off;
   bool blocks_faults;
   bool may_block_faults_unseen;                // by returning from a handler
@@ -101,6 +113,7 @@ struct Thread {
   } frozen;
   void* refused_store;  // see permit_store()
   Need need;
+  Stall stall;
 
   uint32_t number;  // picks its GuessBuffer
   std::atomic<bool> in_lock_free_stat;

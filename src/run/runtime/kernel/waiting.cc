@@ -7,6 +7,7 @@
 #include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/mm/borrowed.h"
+#include "run/runtime/kernel/stall.h"
 
 namespace ahead::run {
 
@@ -19,19 +20,8 @@ long need(Need::Kind kind, const char* reason = nullptr, EventCount::Ticket tick
   needed.kind = kind;
   needed.reason = reason;
   needed.ticket = ticket;
+  needed.until = 0;
   return kAgain;
-}
-
-// A wait of our own making. A signal that kills or stops still does; handlers must wait their turn.
-void stall(EventCount::Ticket ticket, const char* reason) {
-  Waits::Reason& account = job().statistics.waits[reason];
-  const Time start = read_clock();
-  process().waiting_for = &account;
-  set_signal_mask(program_mask() | program().caught | kReservedSignals);
-  sys(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain);
-  set_signal_mask(kAllSignals);
-  process().waiting_for = nullptr;
-  account.total += read_clock() - start;
 }
 
 // Other threads may enter the runtime, and so take a checkpoint, while this lives.
@@ -118,7 +108,7 @@ long satisfy_need() {
       return kRestart;
     }
     case Need::Kind::progress:
-      stall(ticket, needed.reason);
+      return stall(ticket, needed.reason);
   }
   return 0;
 }
@@ -137,7 +127,7 @@ long admit_attempt() {
 
 long await_verdict() {
   if (!thread().waits_at_end) return 0;
-  thread().waits_at_end = false;
+  thread().waits_at_end = thread().stall.may_yield = false;
   return retry_until_ready([]() -> long {
     const JobLock lock;
     Process& me = actor();
@@ -151,13 +141,19 @@ long wait_until_committed(const char* reason, Position also) {
   AHEAD_PASS(await_verdict());
   Process& me = actor();
   const auto done = [&] { return std::max(me.horizon, also) <= job().journal.released; };
-  if (done() && !me.checkpoint && me.start_was_seen) return 0;
-  return retry_until_ready([&]() -> long {
-    const JobLock lock;
-    me.expire_checkpoint();
-    if (me.checkpoint) job().journal.ask_to_close_batch(Journal::Urgency::due);
-    return done() ? 0 : need_progress(reason);
-  });
+  if (!done() || me.checkpoint || !me.start_was_seen) {
+    AHEAD_PASS(retry_until_ready([&]() -> long {
+      const JobLock lock;
+      me.expire_checkpoint();
+      if (me.checkpoint) job().journal.ask_to_close_batch(Journal::Urgency::due);
+      if (done()) return 0;
+      need_progress(reason);
+      thread().need.until = std::max(me.horizon, also);
+      return kAgain;
+    }));
+  }
+  thread().stall.may_yield = false;
+  return 0;
 }
 
 long wait_until_files_committed(const char* reason) {
@@ -171,7 +167,10 @@ long wait_until_files_committed(const char* reason) {
 
 long ask_supervisor(Note note, const char* reason) {
   note.asker = process().pid;
+  note.thread = thread().number;
   note.question = ++job().questions;
+  if (note.kind != Note::Kind::miss) thread().stall.may_yield = false;
+  process().answers.expect(note.thread, note.question);
   while (send_note(note) == -EAGAIN) {
     pollfd room{.fd = kNotesFd, .events = POLLOUT};
     sys(SYS_poll, &room, 1, -1);
@@ -180,11 +179,11 @@ long ask_supervisor(Note note, const char* reason) {
     EventCount::Ticket ticket;
     {
       const JobLock lock;
-      auto& answer = process().answer;
-      if (answer.question == note.question) return -answer.error;
-      ticket = answer.event_count.prepare_wait();
+      Answers& answers = process().answers;
+      if (answers.last.question == note.question) return -answers.last.error;
+      ticket = answers.arrived.prepare_wait();
     }
-    stall(ticket, reason);
+    AHEAD_PASS(stall(ticket, reason));
   }
 }
 

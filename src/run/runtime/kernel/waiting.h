@@ -2,6 +2,7 @@
 //
 // A call is made of attempts. An attempt runs under the lock and never blocks: if it lacks
 // something, it says what with a need_ function, and is run again once that has been seen to.
+// Any wait may return kRestart instead, to let a signal or another thread in: see kernel/stall.h.
 #pragma once
 
 #include "run/runtime/kernel/program.h"
@@ -68,8 +69,9 @@ long with_job_lock(auto attempt) {
 // if not. Every call ends so; one that changes private state must do it before that, too.
 long await_verdict();
 
-// Runs a whole call of the runtime's own.
+// Runs a whole call of the runtime's own, or the rest of a call that can no longer start over.
 long retry_on_restart(auto call) {
+  thread().stall.may_yield = false;
   for (;;) {
     const long result = call();
     if (await_verdict() == 0 && result != kRestart) return result;

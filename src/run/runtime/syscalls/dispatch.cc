@@ -16,6 +16,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/lock_free_stat.h"
+#include "run/runtime/kernel/stall.h"
 
 extern "C" const char __executable_start[];
 
@@ -84,13 +85,15 @@ class Filter {
 
 }  // namespace
 
-long dispatch(const SyscallArgs& call) {
+static long run_call(const SyscallArgs& call) {
   notice_real_pipes();
   if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;
   const StoringCall storing(call);
   if (program().borrowed_count > 0) tend_loans(call);
   if (program().mapped_lock_count > 0) end_unmapped_locks();
+  begin_call();
   const long result = follow_rule(call);
+  thread().stall.may_yield = false;
   if (await_verdict() < 0 || result == kRestart) return kRestart;
   if (actor().refusal.is_fresh) actor().refusal = {};
   follow_writes();
@@ -99,6 +102,8 @@ long dispatch(const SyscallArgs& call) {
     retry_on_restart([] { return wait_until_committed("a mapped file"); });
   return result;
 }
+
+long dispatch(const SyscallArgs& call) { return end_call(call, run_call(call)); }
 
 extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
   enter_runtime(*frame);

@@ -117,7 +117,7 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
   const LockRange wanted{file.ino, owner ? owner->opened_at : 0, lock.mode, lock.offset,
                          lock.length};
   AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
-  return describe(process().answer.conflict, by_process, range);
+  return describe(process().answers.last.conflict, by_process, range);
 }
 
 // A process can be checkpointed again once it has freed all that it locked.

@@ -128,6 +128,7 @@ Thread* lend_thread() {
   copy.executable_path.assign(mine.executable_path.text());
   std::copy_n(mine.descriptors, mine.descriptor_end, copy.descriptors);
   new (&copy.lock) Mutex;
+  copy.contenders = copy.ending_signal = 0;
   copy.threads = copy.ended_threads = {};
   copy.threads.push(*spawn);
   copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};

@@ -1,0 +1,189 @@
+#include "run/runtime/kernel/stall.h"
+
+#include <linux/futex.h>
+
+#include <climits>
+
+#include "run/runtime/kernel/signals.h"
+
+namespace ahead::run {
+
+extern "C" long guarded_syscall(const SyscallArgs* call);
+
+namespace {
+
+// Handlers wait for this long, so that on a working link no call is started over on their account.
+constexpr Time kPatienceWithSignals = 150 * kMillisecond;
+// After one lost wait. It covers a round trip on all but the worst links.
+constexpr Time kFirstPatienceWithThreads = 250 * kMillisecond;
+constexpr uint8_t kMostLostWaits = 8;
+
+// Shows the wait in `ahead status` and counts it for `--explain`.
+class AccountedWait {
+ public:
+  explicit AccountedWait(const char* reason) : account_(job().statistics.waits[reason]) {
+    process().waiting_for = &account_;
+  }
+  AccountedWait(const AccountedWait&) = delete;
+  ~AccountedWait() {
+    process().waiting_for = nullptr;
+    account_.total += read_clock() - start_;
+  }
+
+ private:
+  Waits::Reason& account_;
+  const Time start_ = read_clock();
+};
+
+bool may_yield() {
+  const Thread& me = thread();
+  return me.stall.may_yield && !me.waits_at_end && me.stall.effects_before == actor().effects;
+}
+
+Time patience_with_threads() {
+  const uint8_t lost = thread().stall.lost_waits;
+  return lost == 0 ? 0 : kFirstPatienceWithThreads << (lost - 1);
+}
+
+// Sleeps with `wanted` unblocked as far as the program allows, besides the signals that it does not
+// catch. True if one of them came; it has been put back, and comes again as we leave the runtime.
+bool sleep_until(EventCount::Ticket ticket, Time longest, uint64_t wanted) {
+  Thread& me = thread();
+  const timespec timeout = to_span(longest);
+  const SyscallArgs sleep =
+      syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &timeout);
+  const uint64_t mask = program_mask() | (program().caught & ~wanted) | kReservedSignals;
+  if (wanted) prepare_for_nested_signals();
+  const bool earlier = std::exchange(me.interrupted, false);
+  set_signal_mask(mask);
+  guarded_syscall(&sleep);
+  set_signal_mask(kAllSignals);
+  const bool came = me.interrupted;
+  me.interrupted |= earlier;
+  return came;
+}
+
+// Whether Linux itself could have blocked in this call, so that the program expects EINTR.
+bool is_slow(const SyscallArgs& call) {
+  constexpr long kOnStreams[] = {SYS_read, SYS_readv, SYS_write, SYS_writev};
+  constexpr long kOthers[] = {SYS_wait4,   SYS_waitid,   SYS_accept,  SYS_accept4, SYS_connect,
+                              SYS_sendmsg, SYS_recvfrom, SYS_recvmsg, SYS_sendto,  SYS_recvmmsg};
+  if (std::ranges::count(kOnStreams, call.number) > 0)
+    return !is_file(static_cast<int>(call.arguments[0]));
+  return std::ranges::count(kOthers, call.number) > 0;
+}
+
+// SA_RESTART does not apply to these.
+bool is_never_restarted(const SyscallArgs& call) {
+  constexpr long kPolls[] = {SYS_poll,       SYS_ppoll,       SYS_select,      SYS_pselect6,
+                             SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2};
+  return std::ranges::count(kPolls, call.number) > 0;
+}
+
+// A call on a file just starts over after a handler, as it does on local disk. But the handlers of
+// Python and bash only set a flag, so Ctrl-C would do nothing until the link came back. It fails
+// the call with EINTR, as on an NFS mount with `intr`.
+long result_for_signal(const SyscallArgs& call) {
+  const Thread& me = thread();
+  if (is_never_restarted(call)) return -EINTR;
+  const bool cannot_fail = call.number == SYS_getppid;
+  return !me.restarts && !cannot_fail && (me.got_control_c || is_slow(call)) ? -EINTR : kRestart;
+}
+
+// What the call was waiting for when it yielded. Returns false, and a ticket, if it is still to
+// come.
+bool is_met(const Need& need, EventCount::Ticket& ticket) {
+  const JobLock lock;
+  if (need.kind == Need::Kind::cache) {
+    ticket = process().answers.arrived.prepare_wait();
+    return process().answers.has_come(thread().number);
+  }
+  if (need.until == 0) {
+    ticket = need.ticket;
+    return *static_cast<const uint32_t*>(ticket.word) != ticket.value;
+  }
+  ticket = job().journal.progress.prepare_wait();
+  return job().journal.released >= need.until;
+}
+
+void finish_wait(const Need need) {
+  const AccountedWait accounted(need.reason);
+  const Position released = job().journal.released;
+  for (EventCount::Ticket ticket; !is_met(need, ticket);) {
+    const long slept =
+        sleep_in(syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
+    // Not all that a call waits for is announced.
+    const bool looks_again = slept == -ETIMEDOUT && need.until == 0;
+    if (thread().interrupted || looks_again) break;
+  }
+  // What has been fetched stays in the cache, but an error or a verdict is of no use afterwards.
+  const bool lost = need.kind == Need::Kind::cache ? process().answers.was_error(thread().number)
+                                                   : job().journal.released != released;
+  Stall& state = thread().stall;
+  state.lost_waits = std::min<uint8_t>(state.lost_waits + lost, kMostLostWaits);
+}
+
+}  // namespace
+
+long stall(EventCount::Ticket ticket, const char* reason) {
+  Program& mine = program();
+  Stall& state = thread().stall;
+  const AccountedWait accounted(reason);
+  const bool yields = may_yield();
+  const Time now = read_clock();
+  if (!yields || state.since == 0) state.since = now;
+  const Time waited = now - state.since;
+
+  // A contender counts itself and then reads this, so one of us sees the other.
+  mine.stalled_on = ticket.word;
+  const Time left_for_threads = patience_with_threads() - waited;
+  bool gives_way = yields && mine.contenders > 0 && left_for_threads <= 0;
+  if (!gives_way) {
+    const Time left_for_signals = kPatienceWithSignals - waited;
+    const uint64_t handled = yields ? mine.caught & kInterrupts : 0;
+    Time longest = to_time(kLookAgain);
+    if (handled && left_for_signals > 0) longest = left_for_signals;
+    if (yields && mine.is_threaded() && left_for_threads > 0)
+      longest = std::min(longest, left_for_threads);
+    const uint64_t wanted = (left_for_signals > 0 ? 0 : handled) | endings_that_need_no_care();
+    gives_way = !mine.ending_signal && sleep_until(ticket, longest, wanted) && yields;
+  }
+  mine.stalled_on = nullptr;
+  if (mine.ending_signal) end_by_signal(mine.ending_signal);
+  if (!gives_way) return 0;
+  state.has_yielded = true;
+  state.may_yield = false;
+  state.need = thread().need;
+  state.need.ticket = ticket;
+  state.need.reason = reason;
+  return kRestart;
+}
+
+long end_yielded_call(const SyscallArgs& call) {
+  Thread& me = thread();
+  if (!me.interrupted) finish_wait(me.stall.need);
+  return me.interrupted ? result_for_signal(call) : kRestart;
+}
+
+// The wake-up is lost if it comes just before the holder sleeps, so it is repeated.
+void contend_for_program() {
+  Program& mine = program();
+  mine.contenders++;
+  Time pause = kMillisecond;
+  do {
+    if (const void* word = mine.stalled_on) sys(SYS_futex, word, FUTEX_WAKE, INT_MAX);
+    pause = std::min(4 * pause, kSecond);
+  } while (!mine.lock.acquire(1, pause));
+  mine.contenders--;
+}
+
+long call_unlocked(const SyscallArgs& call) {
+  const long* a = call.arguments;
+  const bool unlocks = program().is_threaded() && !thread().waits_at_end;
+  if (unlocks) unlock_program();
+  const long result = raw_syscall(call.number, a[0], a[1], a[2], a[3], a[4], a[5]);
+  if (unlocks) lock_program();
+  return result;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,51 @@
+// A stall is a wait of the runtime's own making: for the server, for held output to leave, or for
+// room. The program never asked to block there, and on a cut link it may last for minutes. So it
+// must hold up neither the process's other threads nor a Ctrl-C.
+//
+// A stalled thread is in the middle of a call, and holds the Program's lock. It cannot simply let
+// go, because the call has pointers into descriptors and listings that other threads may close. It
+// yields instead: the wait returns kRestart, the call unwinds, and the thread finishes its wait at
+// the top, with no lock and with the program's own signal mask. Then the call starts over. A thread
+// yields only when another wants the lock or an interrupt has a handler, so most stalls cost
+// nothing extra. Threads that miss the cache thus wait for their answers side by side.
+//
+// Invariants:
+// - A call yields only while it has done nothing that starting over would do twice: it has made no
+//   effect, has not been through wait_until_committed(), and is not in retry_on_restart().
+// - A call that has only a Checkpoint::Kind::call never yields. A rollback would take back what the
+//   other threads had put in the journal, and not what they had in memory.
+// - Every call ends. One that starts over may guess again and need the same wait again, so each
+//   time that happens it holds out against the other threads for twice as long.
+#pragma once
+
+#include "run/runtime/kernel/waiting.h"
+
+namespace ahead::run {
+
+// Sleeps until the ticket's event count changes, or for a while. 0, or kRestart if it has yielded.
+long stall(EventCount::Ticket ticket, const char* reason);
+
+// A call may yield from here until Stall::may_yield is cleared.
+inline void begin_call() {
+  Stall& state = thread().stall;
+  state.may_yield = true;
+  state.effects_before = actor().effects;
+}
+long end_yielded_call(const SyscallArgs& call);
+// Once the call has unwound. Returns what the program is to get.
+inline long end_call(const SyscallArgs& call, long result) {
+  Stall& state = thread().stall;
+  state.since = 0;
+  if (std::exchange(state.has_yielded, false) && result == kRestart) return end_yielded_call(call);
+  if (result != kRestart) state.lost_waits = 0;
+  return result;
+}
+
+// Takes the Program's lock from a thread that may be stalled with it.
+void contend_for_program();
+
+// A slow call that changes nothing that the runtime knows of, such as fsync of a local file. Other
+// threads run meanwhile, so the caller must not rely on what it knew of any descriptor before.
+long call_unlocked(const SyscallArgs& call);
+
+}  // namespace ahead::run
