@@ -10,6 +10,7 @@
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/signal_harvest.h"
+#include "run/supervisor/start/terminal.h"
 
 namespace ahead::run {
 namespace {
@@ -184,10 +185,10 @@ void Supervisor::send_full_batches() {
 void Supervisor::keep_house(Time now) {
   next_housekeeping_ = now + kHousekeeping;
   pipeline_.cool(now);
-  if (trouble_since_ && now - trouble_since_ > kTroubleWorthTelling &&
-      pipeline_.open_guesses() + questions_.open() > 0) {
-    tell_user("waiting: " + trouble_);
-    trouble_since_ = 0;
+  if (trouble_since_ && pipeline_.open_guesses() + questions_.open() > 0) {
+    if (now - trouble_since_ > kTroubleWorthTelling && !std::exchange(told_of_trouble_, true))
+      tell_user("waiting: " + trouble_);
+    give_up_if_told_to(now);
   }
   if (status_ == kRunning) send(AskLink{});
   send([&] {
@@ -243,7 +244,8 @@ void Supervisor::hear_daemon() {
     asked_for_inos_ = false;
   } else if (const auto* link = std::get_if<LinkReport>(&*message)) {
     round_trip_ = link->round_trip;
-    if (link->trouble != trouble_) trouble_since_ = link->trouble.empty() ? 0 : read_clock();
+    told_of_trouble_ &= link->trouble == trouble_;
+    trouble_since_ = link->trouble.empty() ? 0 : trouble_since_ ?: read_clock();
     trouble_ = link->trouble;
     if (link->space) {
       const JobLock lock;
@@ -272,13 +274,35 @@ void Supervisor::receive_sinks() {
 }
 
 void Supervisor::hear_front() {
-  int signal;
+  FrontSignal signal;
   if (::read(front_.get(), &signal, sizeof signal) != sizeof signal) {
+    restore_terminal(::getpid());
     leave_logs();
     end_supervisor(125);
   }
+  if (bit_of(signal.number) & kInterrupts) told_to_end_ = {signal.number, read_clock()};
   const JobLock lock;
-  if (Process* first = job().first_process) first->send(signal);
+  if (job().first_process && signal.is_for_command) job().first_process->send(signal.number);
+}
+
+// `timeout` or a batch system sends one SIGTERM, and expects the job to end. While no server
+// answers, the command's end cannot be confirmed, nor can a handler that cleans up get very far.
+// So after a grace that covers a failover, the job is abandoned. A command that lives on after
+// Ctrl-C, as an editor or an interpreter does, has chosen to.
+void Supervisor::give_up_if_told_to(Time now) {
+  constexpr Time kGraceIfEnded = kSecond, kGraceForHandlers = 8 * kSecond;
+  const auto [signal, told_at] = told_to_end_;
+  if (!signal || !front_) return;
+  const Time waited = now - std::max(told_at, trouble_since_);
+  const bool is_recent = told_at > trouble_since_ - kGraceForHandlers;
+  const bool has_ended = [] {
+    const JobLock lock;
+    return !job().first_process || job().first_process->state != Process::State::running;
+  }();
+  const bool is_overdue =
+      has_ended ? waited > kGraceIfEnded : signal == SIGTERM && waited > kGraceForHandlers;
+  if (is_recent && is_overdue)
+    abandon_job(std::string(::strsignal(signal)) + ", with " + trouble_, 128 + signal);
 }
 
 void Supervisor::leave_logs() {

@@ -13,6 +13,12 @@
 
 namespace ahead::run {
 
+// What `ahead run` tells its supervisor of a signal that it has got.
+struct FrontSignal {
+  int number;
+  bool is_for_command;  // false if it came from the terminal, which has told the command itself
+};
+
 class Supervisor {
  public:
   // `front` is a socket to `ahead run`, which sends signals to pass on, and gets the command's
@@ -33,6 +39,7 @@ class Supervisor {
 
   void hear_daemon();
   void hear_front();
+  void give_up_if_told_to(Time now);
   void leave_logs();
   void receive_sinks();
   void send(ToDaemon message);
@@ -67,7 +74,12 @@ class Supervisor {
   Time next_reminder_ = 0;
   bool asked_for_inos_ = true;
   std::string trouble_;
-  Time trouble_since_ = 0;  // 0 once the user has been told
+  Time trouble_since_ = 0;  // 0 while the servers answer
+  bool told_of_trouble_ = false;
+  struct {
+    int signal = 0;
+    Time at = 0;
+  } told_to_end_;  // by a signal to `ahead run`
 
   static constexpr int kRunning = -1;
   std::atomic<int> status_ = kRunning;

@@ -59,7 +59,7 @@ std::optional<std::string> read_cached(const CacheView&, const Hash&) { return s
 SignalHarvest::SignalHarvest(Process& process) : process_(process) {}
 uint64_t SignalHarvest::finish() { return 0; }
 
-void abandon_job(const std::string& why) { sim::fail_with("the job was abandoned: " + why); }
+void abandon_job(const std::string& why, int) { sim::fail_with("the job was abandoned: " + why); }
 
 Worker::Worker() = default;
 

@@ -12,6 +12,7 @@
 #include "run/supervisor/start/common_logs.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/supervisor.h"
+#include "run/supervisor/start/terminal.h"
 
 namespace ahead::run {
 namespace {
@@ -148,7 +149,7 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
 
 // Empty if the supervisor ended without a status.
 std::optional<int> await_status(const Fd& supervisor, const Signals& signals, CommonLogs& logs) {
-  // When no server answers, the command's end cannot be confirmed either.
+  // For a user who will not wait even for the command to clean up, or for its output to be read.
   constexpr int kInterruptsToGiveUp = 3;
   Time last_interrupt = 0;
   for (int interrupts = 0;;) {
@@ -164,11 +165,13 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Co
     if (!sources[1].revents) continue;
     const signalfd_siginfo info = signals.next();
     const int signal = static_cast<int>(info.ssi_signo);
-    if (needs_passing_on(info)) ::send(supervisor.get(), &signal, sizeof signal, MSG_NOSIGNAL);
+    const FrontSignal news{signal, needs_passing_on(info)};
+    if (signal != SIGCHLD) ::send(supervisor.get(), &news, sizeof news, MSG_NOSIGNAL);
     if (signal != SIGINT && signal != SIGTERM) continue;
     const Time now = read_clock();
     interrupts = now - std::exchange(last_interrupt, now) < kSecond ? interrupts + 1 : 1;
     if (interrupts == kInterruptsToGiveUp) {
+      restore_terminal(0);
       tell_user("giving up on the job; what it had not shown may not be saved");
       return signal;
     }
@@ -190,6 +193,7 @@ Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
     return system_error("socketpair");
   Fd ours(ends[0]), theirs(ends[1]);
+  save_terminal();
   const pid_t supervisor = ::fork();
   if (supervisor < 0) return system_error("fork");
   if (supervisor == 0)
@@ -197,13 +201,16 @@ Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals
               std::move(logs), start);
   theirs = Fd();
 
-  if (const std::optional<int> status = await_status(ours, signals, logs)) return *status;
+  const std::optional<int> status = await_status(ours, signals, logs);
+  if (!status || WIFSIGNALED(*status)) restore_terminal(supervisor);
+  if (status) return *status;
   logs.seek_to_end();
   logs.leave();
   temp.remove();
   int ending = 0;
   ::waitpid(supervisor, &ending, 0);
-  if (WIFEXITED(ending)) return ending;  // it has said why
+  // It has said why. If that was a signal to us, we end as the command would have.
+  if (WIFEXITED(ending)) return WEXITSTATUS(ending) > 128 ? WEXITSTATUS(ending) - 128 : ending;
   return Error{EIO, std::string("the job's supervisor died (") + ::strsignal(WTERMSIG(ending)) +
                         "); what the job had not shown may not be saved"};
 }

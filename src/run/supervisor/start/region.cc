@@ -1,4 +1,5 @@
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/start/terminal.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -90,9 +91,10 @@ void end_supervisor(int status) {
   ::_exit(status);
 }
 
-void abandon_job(const std::string& why) {
+void abandon_job(const std::string& why, int status) {
+  restore_terminal(::getpid());  // first, or the message would go with an editor's screen
   tell_user(why + ". The job has been ended; what it had not shown may not be saved.");
-  end_supervisor(125);
+  end_supervisor(status);
 }
 
 }  // namespace ahead::run

@@ -34,7 +34,7 @@ std::optional<std::string> read_cached(const CacheView& cache, const Hash& chunk
 // Removes the job's temporary folder, if it is empty, and exits.
 [[noreturn]] void end_supervisor(int status);
 // Ends the job at once. Every process dies with the supervisor, and held output is dropped.
-[[noreturn]] void abandon_job(const std::string& why);
+[[noreturn]] void abandon_job(const std::string& why, int status = 125);
 // Tells the user something, ahead of any held output.
 void tell_user(const std::string& line);
 

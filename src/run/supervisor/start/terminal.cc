@@ -1,0 +1,79 @@
+#include "run/supervisor/start/terminal.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <termios.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <filesystem>
+#include <optional>
+
+#include "base/fd.h"
+
+namespace ahead::run {
+namespace {
+
+struct Saved {
+  termios modes;
+  pid_t foreground;
+};
+
+std::optional<Saved> saved;
+
+// It is opened only when it is needed, since the supervisor may outlive the terminal's session.
+Fd open_terminal() { return Fd(::open("/dev/tty", O_RDWR | O_NOCTTY | O_NONBLOCK | O_CLOEXEC)); }
+
+// A shell in the job gives the terminal to groups of its own. Their leaders may be dead by now.
+bool is_group_of_job(pid_t group, pid_t supervisor) {
+  const std::string folder = "/proc/" + std::to_string(group);
+  std::error_code error;
+  const auto program = std::filesystem::read_symlink(folder + "/exe", error);
+  if (error == std::errc::no_such_file_or_directory || program.filename() == "ahead-runtime")
+    return true;
+  const auto status = read_file(folder + "/status");
+  return status && status->find("\nPPid:\t" + std::to_string(supervisor) + "\n") != status->npos;
+}
+
+// What a full-screen program turns on, and no mode of the kernel's covers: the alternate screen
+// (left without moving the cursor, in case it was not in use), a hidden cursor, colours, the
+// application keypad, mouse reports and bracketed paste.
+void leave_full_screen(int terminal) {
+  const std::string_view kind = std::getenv("TERM") ?: "dumb";
+  if (kind == "dumb") return;
+  std::ignore = write_all(terminal,
+                          "\33[?1047l\33[?25h\33[0m\33[?1l\33>"
+                          "\33[?1000l\33[?1002l\33[?1004l\33[?1006l\33[?2004l\r\n");
+}
+
+}  // namespace
+
+void save_terminal() {
+  // In `ahead run make | less` the modes are less's, and must stay if make is interrupted.
+  struct stat output;
+  if (::fstat(STDOUT_FILENO, &output) == 0 && S_ISFIFO(output.st_mode)) return;
+  const Fd terminal = open_terminal();
+  Saved now{.foreground = ::getpgrp()};
+  if (::tcgetpgrp(terminal.get()) == now.foreground && ::tcgetattr(terminal.get(), &now.modes) == 0)
+    saved = now;
+}
+
+void restore_terminal(pid_t supervisor) {
+  const Fd terminal = saved ? open_terminal() : Fd();
+  const pid_t foreground = ::tcgetpgrp(terminal.get());
+  termios now;
+  if (foreground < 0 || ::tcgetattr(terminal.get(), &now) < 0) return;
+  if (foreground != saved->foreground && !is_group_of_job(foreground, supervisor)) return;
+  // The caller is in the background, where these calls would stop it.
+  sigset_t stop;
+  sigemptyset(&stop);
+  sigaddset(&stop, SIGTTOU);
+  ::pthread_sigmask(SIG_BLOCK, &stop, nullptr);
+  ::tcsetpgrp(terminal.get(), saved->foreground);
+  ::tcsetattr(terminal.get(), TCSANOW, &saved->modes);
+  if (saved->modes.c_lflag & ~now.c_lflag & ICANON) leave_full_screen(terminal.get());
+}
+
+}  // namespace ahead::run

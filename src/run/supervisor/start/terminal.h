@@ -1,0 +1,16 @@
+// A job that is killed leaves its editor or shell no time to put the terminal back as it found it.
+// `ahead run` and its supervisor each can, so that it is done whichever of them dies.
+#pragma once
+
+#include <sys/types.h>
+
+namespace ahead::run {
+
+// Notes the modes of the terminal, if there is one and the caller is in its foreground.
+void save_terminal();
+
+// After the job has ended in a way that its programs did not choose. It does nothing if somebody
+// else has taken the terminal since, as the user's own shell does when `ahead run` is stopped.
+void restore_terminal(pid_t supervisor);
+
+}  // namespace ahead::run
