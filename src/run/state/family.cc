@@ -38,7 +38,7 @@ void clear_job_status(Process& process) {
 
 }  // namespace
 
-pid_t GroupNames::translate(pid_t id, pid_t Name::*from, pid_t Name::*to) const {
+pid_t IdPairs::translate(pid_t id, pid_t Name::*from, pid_t Name::*to) const {
   for (uint32_t age = 1; age <= std::min<size_t>(count_, std::size(names_)); age++) {
     const Name& name = names_[(count_ - age) % std::size(names_)];
     if (name.*from == id) return name.*to;
@@ -62,6 +62,12 @@ Process* Processes::find_real(pid_t real_pid) {
     return &process;
   }
   return nullptr;
+}
+
+pid_t Processes::known_pid(pid_t real_pid) {
+  if (const Process* process = find_real(real_pid)) return process->pid;
+  const pid_t known = resumed_.known(real_pid);
+  return find(known) ? known : real_pid;
 }
 
 Birth& Processes::record_birth(Process* actor) {
@@ -130,6 +136,7 @@ void Processes::set_real_pid(Process& process, pid_t real_pid) {
   if (process.real_pid) by_real_pid_.remove(process);
   process.real_pid = real_pid;
   if (real_pid) by_real_pid_.add(real_pid, process);
+  if (real_pid) resumed_.add(process.pid, real_pid);
 }
 
 void Processes::let_batch_close(Process& child) {

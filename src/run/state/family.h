@@ -7,10 +7,9 @@ namespace ahead::run {
 
 struct Birth;
 
-// The kernel names a process group by its leader's real pid, and the program by the pid that it
-// knows. They differ for a leader that was rolled back before it made the group. The newest such
-// are kept.
-class GroupNames {
+// Pairs of an id that the job's programs know and the one that the kernel has, or had, for the same
+// thing. The newest are kept. An id that is in no pair is the same for both.
+class IdPairs {
  public:
   void add(pid_t known, pid_t real) { names_[count_++ % std::size(names_)] = {known, real}; }
   pid_t real(pid_t known) const { return translate(known, &Name::known, &Name::real); }
@@ -32,6 +31,8 @@ class Processes {
   Process* find(pid_t pid) const REQUIRES_JOB_LOCK { return by_pid_.find(pid); }
   // Also finds a newborn whose parent has not returned from clone.
   Process* find_real(pid_t real_pid) REQUIRES_JOB_LOCK;
+  // The pid by which the job knows a process that has, or once had, this real one.
+  pid_t known_pid(pid_t real_pid) REQUIRES_JOB_LOCK;
   // Needs no lock.
   void touch_real(pid_t real_pid) const { by_real_pid_.touch(real_pid); }
 
@@ -68,7 +69,9 @@ class Processes {
   void for_each(auto visit) const REQUIRES_JOB_LOCK { by_pid_.for_each(visit); }
   uint32_t count() const { return count_; }
 
-  GroupNames groups;
+  // The kernel names a process group by its leader's real pid, which differs from the known one if
+  // the leader was rolled back before it made the group.
+  IdPairs groups;
   Process* guessing;  // those with buffered guesses
   uint32_t spawning;
   // A vfork child cannot take a checkpoint, and would have to wait for the server if a batch
@@ -88,6 +91,7 @@ class Processes {
   void enter_state(Process& process, Process::State state);
   void drop_newborn(const Process& process) REQUIRES_JOB_LOCK;
 
+  IdPairs resumed_;  // the kernel may still give these, as the maker of a socket
   List<Newborn> newborns_;
   uint32_t count_;
   Table<Process, &Process::by_pid> by_pid_;

@@ -145,7 +145,7 @@ struct Process {
   Position horizon = 0;  // it may affect the world once this is released
   Copies copies;
   Position last_record = 0;
-  uint32_t effects = 0;  // a count, which is only compared
+  uint32_t effects = 0;       // a count, which is only compared
   Position first_effect = 0;  // since its checkpoint
   // The last process to see an effect of its, which effect, and the last that any other has seen.
   const Process* seer = nullptr;

@@ -19,8 +19,10 @@ int set_group(const Note& note) {
   Process* child = job().processes.find(note.child);
   if (!child || !child->parent || child->parent->pid != note.asker) return ESRCH;
   if (!child->real_pid) return 0;
+  const pid_t session = ::getsid(child->real_pid);
+  if (session != ::getsid(child->parent->real_pid)) return EPERM;
   // We cannot reach into a session that the job has made. Shells have the child move itself too.
-  if (::getsid(child->real_pid) != ::getsid(0)) return 0;
+  if (session != ::getsid(0)) return 0;
   if (::setpgid(child->real_pid, note.group) < 0) return errno;
   for (Checkpoint* kept = child->checkpoint; kept; kept = kept->earlier) {
     if (kept->pid > 0) ::setpgid(kept->pid, note.group ?: child->real_pid);

@@ -9,8 +9,8 @@
 #include "run/supervisor/loans.h"
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/start/region.h"
-#include "run/supervisor/undo/signal_harvest.h"
 #include "run/supervisor/start/terminal.h"
+#include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
 namespace {

@@ -1,5 +1,6 @@
 #include "run/runtime/checkpoint/timers.h"
 
+#include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 
 namespace ahead::run {
@@ -65,7 +66,7 @@ long sys_timer_create(clockid_t clock, const sigevent* given, int* id) {
   }
   const bool saved = can_be_saved(clock, event);
 
-  AHEAD_PASS(sys(SYS_timer_create, clock, given ? &event : nullptr, id));
+  AHEAD_PASS(sys(SYS_timer_create, real_clock(clock), given ? &event : nullptr, id));
   const int signal = event.sigev_notify == SIGEV_NONE ? 0 : event.sigev_signo;
   if (signal) process().raised |= bit_of(signal);
   // A number is skipped after a failure, and numbers go on through execve.

@@ -1,6 +1,7 @@
 #include "run/runtime/checkpoint/usage.h"
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 namespace {
@@ -15,15 +16,23 @@ Time to_time(const timeval& time) { return time.tv_sec * kSecond + time.tv_usec 
 // A negative clock is that of a process or thread: the complement of its id, above three bits.
 constexpr int kIdShift = 3, kOfThread = 4;
 
+clockid_t with_id(clockid_t clock, pid_t id) {
+  return static_cast<clockid_t>(~static_cast<unsigned>(id) << kIdShift) |
+         (clock & ((1 << kIdShift) - 1));
+}
+
 // Makes `clock` one that the kernel knows, and returns what to add to it.
 Time translate(clockid_t& clock) {
   const pid_t id = ~(clock >> kIdShift);
   const Thread* named = clock >= 0 || id == 0 ? &thread() : find_thread(id);
   const bool of_thread = clock >= 0 ? clock == CLOCK_THREAD_CPUTIME_ID : clock & kOfThread;
+  if (!named && !of_thread) {
+    const JobLock lock;
+    const Process* other = job().processes.find(id);
+    if (other && other->real_pid) clock = with_id(clock, other->real_pid);
+  }
   if (!named || (clock >= 0 && !of_thread && clock != CLOCK_PROCESS_CPUTIME_ID)) return 0;
-  const auto real = static_cast<unsigned>(of_thread ? named->real_tid : program().real_pid);
-  if (clock < 0)
-    clock = static_cast<clockid_t>(~real << kIdShift) | (clock & ((1 << kIdShift) - 1));
+  if (clock < 0) clock = with_id(clock, of_thread ? named->real_tid : program().real_pid);
   return of_thread ? named->used_before : processor_time(program().used_before);
 }
 
@@ -73,6 +82,11 @@ rusage own_usage() {
   sys(SYS_getrusage, RUSAGE_SELF, &usage);
   add_usage(usage, program().used_before);
   return usage;
+}
+
+clockid_t real_clock(clockid_t clock) {
+  translate(clock);
+  return clock;
 }
 
 long sys_clock_gettime(clockid_t clock, timespec* time) {

@@ -17,6 +17,8 @@ struct Footprint {
 };
 Footprint footprint();
 
+// A clock of processor time has the id of its process or thread in its number.
+clockid_t real_clock(clockid_t clock);
 long sys_clock_gettime(clockid_t clock, timespec* time);
 long sys_getrusage(int who, rusage* usage);
 long sys_times(tms* times);

@@ -5,13 +5,13 @@
 #include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/core_limit.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/stall.h"
 #include "run/runtime/kernel/waiting.h"
 #include "run/runtime/mm/borrowed.h"
 #include "run/runtime/mm/guarded.h"
 #include "run/runtime/mm/watched.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/vfs/cwd.h"
-#include "run/runtime/kernel/stall.h"
 
 namespace ahead::run {
 
@@ -75,6 +75,22 @@ void die_of(int signal) {
     allow_core_file();
   }
   raise_with_default_action(signal);
+}
+
+// A handler wants an alternate stack that could not be written when the program set it. If it can
+// be by now, the signal comes again there. Otherwise it turns into SIGSEGV, as the kernel has it.
+void try_unwritable_stack(siginfo_t& info, Frame& frame) {
+  Thread& me = thread();
+  if (use_alternate_stack(me.unwritable_stack) == 0 && me.unwritable_stack.ss_size == 0)
+    return queue_signal(info, true);
+  receive_signal(info.si_signo, info);
+  constexpr uint64_t kSegv = bit_of(SIGSEGV);
+  if (info.si_signo == SIGSEGV || (frame.mask | program().ignored) & kSegv) {
+    const SignalAction none{};
+    set_action(SIGSEGV, &none, nullptr);
+    frame.mask &= ~kSegv;
+  }
+  queue_signal({.si_signo = SIGSEGV, .si_code = SI_KERNEL}, true);
 }
 
 // The thread that gets such a signal may have to wait for the lock of one that is stalled, so it
@@ -148,14 +164,20 @@ extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame*
     leave_runtime();
     return nullptr;
   }
+  if (action.flags & SA_ONSTACK && me.unwritable_stack.ss_size > 0) {
+    try_unwritable_stack(*info, *frame);
+    leave_runtime();
+    return nullptr;
+  }
   if (!receive_signal(signal, *info) || is_ignored(action)) {
     leave_runtime();
     return nullptr;
   }
   follow_writes();
   if (action.flags & SA_RESETHAND) {
-    const SignalAction none{};
-    set_action(signal, &none, nullptr);
+    SignalAction reset = action;
+    reset.handler = nullptr;
+    set_action(signal, &reset, nullptr);
   }
   me.handler_mask =
       real_mask(frame->mask | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal)));
@@ -202,11 +224,7 @@ bool receive_signal(int signal, siginfo_t& info) {
   } else if (from_outside(info, program().real_pid)) {
     if (!take_logged_signal(info)) return false;
     const JobLock lock;
-
-    if (const Process* sender =
-            names_sender(info) ? job().processes.find_real(info.si_pid) : nullptr) {
-      info.si_pid = sender->pid;
-    }
+    if (names_sender(info)) info.si_pid = job().processes.known_pid(info.si_pid);
   } else if (names_sender(info)) {
     info.si_pid = process().pid;
   }
@@ -289,6 +307,24 @@ void prepare_for_nested_signals() {
   const stack_t off{.ss_flags = SS_DISABLE};
   sys(SYS_sigaltstack, &off, 0);
   me.alternate_stack_off = true;
+}
+
+// Returning from the trap installs what the frame holds.
+long use_alternate_stack(stack_t stack) {
+  Thread& me = thread();
+  AHEAD_PASS(sys(SYS_sigaltstack, &stack, 0));
+  sys(SYS_sigaltstack, 0, &stack);
+  const bool usable =
+      stack.ss_size == 0 || writable(static_cast<char*>(stack.ss_sp) + stack.ss_size - 1);
+  me.unwritable_stack = usable ? stack_t{} : stack;
+  if (!usable) {
+    stack = {.ss_flags = SS_DISABLE};
+    sys(SYS_sigaltstack, &stack, 0);
+  }
+  me.frame->alternate_stack = stack;
+  me.alternate_stack = stack.ss_sp;
+  me.alternate_bytes = stack.ss_size;
+  return 0;
 }
 
 void deliver_under_mask(uint64_t mask) {

@@ -35,6 +35,9 @@ void catch_endings(uint64_t endings);
 uint64_t endings_that_need_no_care();
 [[noreturn]] void end_by_signal(int signal);
 
+// As sigaltstack. The runtime's own traps come on that stack too, so one that cannot be written is
+// kept from the kernel until a handler wants it.
+long use_alternate_stack(stack_t stack);
 // Before any signal is unblocked inside the runtime.
 void prepare_for_nested_signals();
 // The deferred signal's handler runs as if under `mask`, and the program's own comes back after it.

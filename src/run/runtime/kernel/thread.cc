@@ -172,6 +172,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.inside = child.interrupted = child.masked = child.in_lock_free_stat = false;
   child.alternate_stack = frame.alternate_stack.ss_sp;
   child.alternate_bytes = frame.alternate_stack.ss_size;
+  child.unwritable_stack = {};
   child.mask_after_handler.reset();
   child.may_block_faults_unseen = false;
   note_signal_mask(child, frame.mask);

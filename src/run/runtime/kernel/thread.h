@@ -91,8 +91,9 @@ struct Thread {
   int* clear_tid;
   char* scratch;
 
-  bool restarts;  // the signal that waits has SA_RESTART
-  bool got_control_c;  // it is a SIGINT from the terminal
+  bool restarts;             // the signal that waits has SA_RESTART
+  bool got_control_c;        // it is a SIGINT from the terminal
+  stack_t unwritable_stack;  // see use_alternate_stack()
   bool alternate_stack_off;
   bool blocks_faults;
   bool may_block_faults_unseen;                // by returning from a handler

@@ -6,8 +6,8 @@
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/signals.h"
-#include "run/runtime/mm/borrowed.h"
 #include "run/runtime/kernel/stall.h"
+#include "run/runtime/mm/borrowed.h"
 
 namespace ahead::run {
 

@@ -12,6 +12,7 @@
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/held.h"
 
@@ -105,7 +106,7 @@ long answer_query(const SyscallArgs& call) {
 
 bool only_asks(unsigned request) {
   constexpr unsigned kTcgets2 = 0x802c542a;
-  for (const unsigned asking : {TCGETS, TIOCGWINSZ, TIOCGSID, TIOCOUTQ, FIONREAD}) {
+  for (const unsigned asking : {TCGETS, TIOCGWINSZ, TIOCOUTQ, FIONREAD}) {
     if (request == asking) return true;
   }
   return request == kTcgets2;
@@ -179,6 +180,11 @@ long sys_fcntl(int fd, int command, long argument) {
     case kDuplicateQuery:
     case kCreatedQuery:
       return answer_query(call);
+    case F_GETOWN:
+    case F_GETOWN_EX:
+    case F_SETOWN:
+    case F_SETOWN_EX:
+      return signal_owner(fd, command, argument);
     default:
       return pass(call, "f", "fcntl");
   }
@@ -200,7 +206,7 @@ long sys_ioctl(int fd, unsigned request, long argument) {
   if (request == FIONREAD && descriptor(fd).is_ours()) return count_unread(fd, number);
   if (request == FICLONE || request == FICLONERANGE) return -EOPNOTSUPP;
   if (kind == Kind::share || kind == Kind::pipe) return -ENOTTY;
-  if (request == TIOCGPGRP) {
+  if (request == TIOCGPGRP || request == TIOCGSID) {
     AHEAD_PASS(call_now(call));
     *number = known_group(*number);
     return 0;

@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/stall.h"
 #include "run/runtime/loader/sites.h"
 #include "run/runtime/mm/borrowed.h"
 #include "run/runtime/mm/guarded.h"
@@ -16,7 +17,6 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/lock_free_stat.h"
-#include "run/runtime/kernel/stall.h"
 
 extern "C" const char __executable_start[];
 

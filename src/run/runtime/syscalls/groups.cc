@@ -1,7 +1,7 @@
 #include "run/runtime/syscalls/groups.h"
 
 #include "run/runtime/syscalls/pass.h"
-#include "run/runtime/syscalls/signals.h"
+#include "run/runtime/syscalls/process_ids.h"
 
 namespace ahead::run {
 namespace {

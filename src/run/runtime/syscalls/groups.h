@@ -9,7 +9,7 @@ long sys_setpgid(pid_t pid, pid_t group);
 long sys_getpgid(pid_t pid);
 long sys_setsid();
 
-// See GroupNames.
+// See Processes::groups.
 pid_t real_group(pid_t group);
 pid_t known_group(pid_t real);
 

@@ -12,6 +12,7 @@
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/poll.h"
+#include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/signals.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/path.h"

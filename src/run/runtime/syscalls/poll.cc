@@ -1,5 +1,6 @@
 #include "run/runtime/syscalls/poll.h"
 
+#include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/pass.h"
@@ -191,7 +192,8 @@ long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeva
 long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
   if (!readable(time)) return -EFAULT;
   timespec rest = *time;
-  const long result = sleep_in(syscall_args(SYS_clock_nanosleep, clock, flags, &rest, &rest));
+  const long result =
+      sleep_in(syscall_args(SYS_clock_nanosleep, real_clock(clock), flags, &rest, &rest));
   if (result == -EINTR && !(flags & TIMER_ABSTIME)) AHEAD_PASS(give_if_wanted(left, rest));
   return result;
 }

@@ -276,14 +276,6 @@ long sys_ptrace() {
   return -EPERM;
 }
 
-long sys_setpriority(const SyscallArgs& call) {
-  const auto who = static_cast<pid_t>(call.arguments[1]);
-  if (static_cast<int>(call.arguments[0]) != PRIO_PROCESS)
-    return pass(call, "", "changing another process");
-  return who == 0 || find_thread(who) ? pass_at_once(call, "-i")
-                                      : pass(call, "-i", "changing another process");
-}
-
 long sys_set_own(const SyscallArgs& call) {
   const auto pid = static_cast<pid_t>(call.arguments[0]);
   return pid == 0 || find_thread(pid) ? pass_at_once(call, "i")

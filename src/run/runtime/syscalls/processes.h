@@ -19,8 +19,6 @@ long sys_ptrace();
 // A call that sets something of the process that its first argument names, 0 being the caller.
 long sys_set_own(const SyscallArgs& call);
 
-long sys_setpriority(const SyscallArgs& call);
-
 long sys_wait4(pid_t pid, int* status, int options, rusage* usage);
 long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage);
 

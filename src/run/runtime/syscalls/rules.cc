@@ -25,6 +25,7 @@
 #include "run/runtime/syscalls/table.h"
 
 #include "run/runtime/mm/borrowed.h"
+#include "run/runtime/syscalls/process_ids.h"
 
 namespace ahead::run {
 namespace {
@@ -131,7 +132,7 @@ constexpr Rule kRules[] = {
     // Sockets.
     HARMLESS(socket, ""), OWN(undoable, socketpair), OWN(waits, setsockopt),
     BY(waits, shutdown, sys_use_socket), BY(waits, sendmmsg, sys_use_socket),
-    STORES(getsockname), STORES(getpeername), STORES(getsockopt),
+    STORES(getsockname), STORES(getpeername), OWN(harmless, getsockopt),
     BY(waits, bind, sys_use_address), BY(waits, connect, sys_use_address), OWN(undoable, sendto),
     OWN(waits, sendmsg), BY(waits, accept, sys_receive), BY(waits, accept4, sys_receive),
     BY(undoable, recvfrom, sys_receive), BY(waits, recvmsg, sys_receive), BY(waits, recvmmsg, sys_receive),
@@ -140,12 +141,15 @@ constexpr Rule kRules[] = {
     OWN(undoable, fork), OWN(undoable, vfork), OWN(undoable, clone), REFUSED(clone3),
     OWN(undoable, execve), OWN(undoable, execveat), OWN(undoable, exit), OWN(undoable, exit_group),
     OWN(undoable, wait4), OWN(undoable, waitid), OWN(harmless, getpid), OWN(harmless, gettid),
-    OWN(undoable, getppid), OWN(harmless, getpgid), OWN(harmless, getpgrp), HARMLESS(getsid, "i"),
+    OWN(undoable, getppid), OWN(harmless, getpgid), OWN(harmless, getpgrp), OWN(harmless, getsid),
     OWN(waits, setpgid), OWN(waits, setsid), OWN(harmless, set_tid_address), OWN(harmless, prctl),
     OWN(harmless, arch_prctl), OWN(harmless, getrusage), OWN(harmless, times),
     OWN(harmless, futex), UNTRAPPED(set_robust_list), UNTRAPPED(sched_yield), STORES(getcpu),
     OWN(harmless, getrlimit), OWN(harmless, setrlimit), OWN(harmless, prlimit64),
-    UNTRAPPED(personality), UNTRAPPED(getpriority), OWN(harmless, setpriority), UNTRAPPED(ioprio_get),
+    UNTRAPPED(personality), BY(harmless, getpriority, sys_priority), BY(harmless, setpriority, sys_priority),
+    BY(harmless, ioprio_get, sys_priority), BY(harmless, ioprio_set, sys_priority),
+    HARMLESS(get_robust_list, "i"), HARMLESS(sched_rr_get_interval, "i"), WAITS(sched_setattr, "i"),
+    WAITS(migrate_pages, "i"), WAITS(move_pages, "i"), WAITS(kcmp, "ii"),
     UNTRAPPED(sched_get_priority_max), UNTRAPPED(sched_get_priority_min),
     HARMLESS(sched_getaffinity, "i"), HARMLESS(sched_getparam, "i"), HARMLESS(sched_getscheduler, "i"),
     HARMLESS(sched_getattr, "i"), BY(harmless, sched_setaffinity, sys_set_own),
@@ -156,7 +160,7 @@ constexpr Rule kRules[] = {
 
     // Users, and the machine.
     UNTRAPPED(getuid), UNTRAPPED(geteuid), UNTRAPPED(getgid), UNTRAPPED(getegid), STORES(getresuid),
-    STORES(getresgid), STORES(getgroups), STORES(capget), OWN(harmless, setuid),
+    STORES(getresgid), STORES(getgroups), OWN(harmless, capget), OWN(harmless, setuid),
     OWN(harmless, setreuid), OWN(harmless, setresuid), UNTRAPPED(setgid), UNTRAPPED(setregid),
     UNTRAPPED(setresgid), UNTRAPPED(setgroups), STORES(uname), STORES(sysinfo), STORES(getrandom),
 
@@ -167,7 +171,7 @@ constexpr Rule kRules[] = {
     OWN(harmless, signalfd4),
     OWN(waits, kill), OWN(waits, tgkill), OWN(waits, tkill), WAITS(rt_sigqueueinfo, "i"),
     WAITS(rt_tgsigqueueinfo, "ii"), OWN(harmless, nanosleep), OWN(harmless, clock_nanosleep),
-    STORES(time), STORES(gettimeofday), OWN(harmless, clock_gettime), STORES(clock_getres),
+    STORES(time), STORES(gettimeofday), OWN(harmless, clock_gettime), OWN(harmless, clock_getres),
     STORES(getitimer), BY(harmless, alarm, sys_set_timer), BY(harmless, setitimer, sys_set_timer),
     OWN(harmless, timer_create), OWN(harmless, timer_delete), STORES(timer_settime),
     STORES(timer_gettime), UNTRAPPED(timer_getoverrun),

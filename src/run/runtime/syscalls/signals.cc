@@ -153,19 +153,14 @@ long read_signals(const SyscallArgs& call) {
   return bytes;
 }
 
-// Returning from the trap installs what the frame holds.
 long sys_sigaltstack(const stack_t* stack, stack_t* old) {
-  Frame& frame = *thread().frame;
-  stack_t before = frame.alternate_stack;
+  Thread& me = thread();
+  Frame& frame = *me.frame;
+  stack_t before = me.unwritable_stack.ss_size ? me.unwritable_stack : frame.alternate_stack;
   const bool in_use = static_cast<size_t>(frame[REG_RSP] - as_word(before.ss_sp)) < before.ss_size;
   before.ss_flags = in_use ? SS_ONSTACK : before.ss_size ? 0 : SS_DISABLE;
-  if (stack) {
-    if (in_use) return -EPERM;
-    AHEAD_PASS(sys(SYS_sigaltstack, stack, 0));
-    sys(SYS_sigaltstack, 0, &frame.alternate_stack);
-    thread().alternate_stack = frame.alternate_stack.ss_sp;
-    thread().alternate_bytes = frame.alternate_stack.ss_size;
-  }
+  if (stack && !readable(stack)) return -EFAULT;
+  if (stack) AHEAD_PASS(in_use ? -EPERM : use_alternate_stack(*stack));
   return give_if_wanted(old, before);
 }
 
@@ -182,22 +177,6 @@ long sys_tgkill(pid_t pid, pid_t tid, int signal) {
   if (ours) return signal_self(ours->real_tid, signal);
   if (pid == process().pid) return -ESRCH;
   return pass(syscall_args(SYS_tgkill, pid, tid, signal), "ii", "a signal");
-}
-
-long translate_pid(long& id) {
-  const auto pid = static_cast<pid_t>(id);
-  if (pid <= 0) return 0;
-  if (const Thread* ours = find_thread(pid)) {
-    id = ours->real_tid;
-    return 0;
-  }
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Process* named = job().processes.find(pid);
-    if (!named) return 0;
-    if (!named->life.observe(actor())) return need_checkpoint();
-    id = named->real_pid;
-    return id ? 0 : -ESRCH;
-  });
 }
 
 }  // namespace ahead::run

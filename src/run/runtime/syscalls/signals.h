@@ -17,7 +17,4 @@ long sys_sigaltstack(const stack_t* stack, stack_t* old);
 long sys_kill(pid_t pid, int signal);
 long sys_tgkill(pid_t pid, pid_t tid, int signal);
 
-// Turns the id of a process or thread of the job into the real one.
-long translate_pid(long& id);
-
 }  // namespace ahead::run

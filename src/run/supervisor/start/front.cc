@@ -11,8 +11,8 @@
 #include "run/supervisor/ending.h"
 #include "run/supervisor/start/common_logs.h"
 #include "run/supervisor/start/region.h"
-#include "run/supervisor/supervisor.h"
 #include "run/supervisor/start/terminal.h"
+#include "run/supervisor/supervisor.h"
 
 namespace ahead::run {
 namespace {

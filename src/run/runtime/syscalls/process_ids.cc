@@ -1,0 +1,119 @@
+#include "run/runtime/syscalls/process_ids.h"
+
+#include <linux/capability.h>
+#include <linux/ioprio.h>
+#include <sys/socket.h>
+
+#include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/groups.h"
+#include "run/runtime/syscalls/pass.h"
+
+namespace ahead::run {
+namespace {
+
+long translate(pid_t& id) {
+  long wide = id;
+  AHEAD_PASS(translate_pid(wide));
+  id = static_cast<pid_t>(wide);
+  return 0;
+}
+
+}  // namespace
+
+long translate_pid(long& id) {
+  const auto pid = static_cast<pid_t>(id);
+  if (pid <= 0) return 0;
+  if (const Thread* ours = find_thread(pid)) {
+    id = ours->real_tid;
+    return 0;
+  }
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Process* named = job().processes.find(pid);
+    if (!named) return 0;
+    if (!named->life.observe(actor())) return need_checkpoint();
+    id = named->real_pid;
+    return id ? 0 : -ESRCH;
+  });
+}
+
+pid_t known_pid(pid_t real) {
+  for (const Thread& ours : program().threads) {
+    if (ours.real_tid == real) return ours.tid;
+  }
+  const JobLock lock;
+  return job().processes.known_pid(real);
+}
+
+long sys_priority(const SyscallArgs& call) {
+  const bool of_io = call.number == SYS_ioprio_get || call.number == SYS_ioprio_set;
+  const bool sets = call.number == SYS_setpriority || call.number == SYS_ioprio_set;
+  const int kind = static_cast<int>(call.arguments[0]) - (of_io ? IOPRIO_WHO_PROCESS : 0);
+  const auto who = static_cast<pid_t>(call.arguments[1]);
+  SyscallArgs real = call;
+  if (kind == PRIO_PGRP) real.arguments[1] = real_group(who);
+  const std::string_view roles = kind == PRIO_PROCESS ? "-i" : "";
+  const bool is_own = kind == PRIO_PROCESS && (who == 0 || find_thread(who));
+  if (call.number == SYS_ioprio_set) program().note_untracked_state();
+  return sets && !is_own ? pass(real, roles, "changing another process")
+                         : pass_at_once(real, roles);
+}
+
+// The kernel writes into the header if it does not know the version there.
+long sys_capget(const SyscallArgs& call) {
+  auto* given = reinterpret_cast<__user_cap_header_struct*>(call.arguments[0]);
+  if (!readable(given)) return -EFAULT;
+  __user_cap_header_struct header = *given;
+  AHEAD_PASS(translate(header.pid));
+  const long result = sys(SYS_capget, &header, call.arguments[1]);
+  if (header.version != given->version) AHEAD_PASS(give(&given->version, header.version));
+  return result;
+}
+
+long sys_clock_getres(clockid_t clock, timespec* resolution) {
+  return sys(SYS_clock_getres, real_clock(clock), resolution);
+}
+
+long sys_getsid(pid_t pid) {
+  AHEAD_PASS(translate(pid));
+  const long session = sys(SYS_getsid, pid);
+  return session < 0 ? session : known_group(static_cast<pid_t>(session));
+}
+
+long sys_getsockopt(const SyscallArgs& call) {
+  AHEAD_PASS(call_now(call));
+  const long* a = call.arguments;
+  const bool names_peer =
+      static_cast<int>(a[1]) == SOL_SOCKET && static_cast<int>(a[2]) == SO_PEERCRED;
+  if (names_peer && *reinterpret_cast<const socklen_t*>(a[4]) >= sizeof(pid_t)) {
+    pid_t& peer = reinterpret_cast<ucred*>(a[3])->pid;
+    peer = known_pid(peer);
+  }
+  return 0;
+}
+
+long signal_owner(int fd, int command, long argument) {
+  auto* extended = reinterpret_cast<f_owner_ex*>(argument);
+  f_owner_ex owner{};
+  if (command == F_GETOWN || command == F_GETOWN_EX) {
+    AHEAD_PASS(sys(SYS_fcntl, fd, F_GETOWN_EX, &owner));
+    const bool is_group = owner.type == F_OWNER_PGRP;
+    if (owner.pid) owner.pid = is_group ? known_group(owner.pid) : known_pid(owner.pid);
+    if (command == F_GETOWN_EX) return give(extended, owner);
+    return is_group ? sys(SYS_fcntl, fd, F_GETOWN) : owner.pid;  // libc asks in the other way
+  }
+  if (command == F_SETOWN_EX && !readable(extended)) return -EFAULT;
+  const auto id = static_cast<pid_t>(argument);
+  if (command == F_SETOWN && id == INT32_MIN) return -EINVAL;
+  owner = command == F_SETOWN_EX ? *extended
+          : id < 0               ? f_owner_ex{F_OWNER_PGRP, -id}
+                                 : f_owner_ex{F_OWNER_PID, id};
+  if (owner.type == F_OWNER_PGRP) {
+    owner.pid = real_group(owner.pid);
+  } else {
+    AHEAD_PASS(translate(owner.pid));
+  }
+  return pass(syscall_args(SYS_fcntl, fd, F_SETOWN_EX, &owner), "f", "fcntl");
+}
+
+}  // namespace ahead::run
