@@ -88,6 +88,7 @@ inline constexpr int kOverdraftSilenceSeconds = 30;
 inline constexpr size_t kMaxFetchesAtOnce = 8;    // long answers to one client
 inline constexpr size_t kMaxUnvisited = 1 << 20;  // folders that a FetchTree remembers
 inline constexpr size_t kMaxWatches = 100'000;    // of one client
+inline constexpr size_t kMaxHandles = 32 * 1024;  // a connection remembers up to twice as many
 inline constexpr size_t kMaxRanges = 64 * 1024;   // in one FetchContent
 inline constexpr size_t kMaxQueuedChangeBytes = 16 * kMiB;
 inline constexpr uint64_t kChangeBytesPerSecond = 64 * kMiB;  // to all clients together

@@ -46,6 +46,9 @@ struct Inode {
   Version content_version = 0;  // counts changes of the bytes, or of a folder's names
   Hash content;                 // root of the tree in fs/blocks.h; a symlink's is its target
   bool has_xattrs = false;
+  // The server's signature of `ino` and `version`, or 0. It is sent to clients and never stored:
+  // see server/store/handles.h.
+  uint32_t signature = 0;
 
   bool is_folder() const { return S_ISDIR(mode); }
   bool is_file() const { return S_ISREG(mode); }

@@ -138,7 +138,7 @@ class Siege {
     }
     const auto request = inventor.make<Request>();
     if (Sequencer::answers(request)) return overhear(send(intruder_, request));
-    Fetch fetch(share_, intruder_.caller->user, request.question);
+    Fetch fetch(share_, intruder_.caller->user, *intruder_.caller->handles, request.question);
     for (Reply reply{.more = true}; reply.more;) overhear(reply = fetch.next());
   }
 

@@ -12,7 +12,7 @@
 namespace ahead::client {
 namespace {
 
-constexpr uint32_t kSnapshotFormat = 2;
+constexpr uint32_t kSnapshotFormat = 3;
 
 // The file holds a checksum of this, this, and the index's bytes.
 struct Snapshot {

@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "wire/local/cache_layout.h"
+#include "wire/protocol/facts.h"
 
 namespace ahead::client {
 
@@ -33,6 +34,9 @@ class Index {
   // The last version known, even if it has since been forgotten.
   std::optional<Inode> last_known(Ino ino) const;
   Ino home_of(Ino ino) const;  // a folder that it was in, or Ino::none
+  void set_home(Ino ino, Ino folder);
+  // For the inode and the folders above it, as they were last known.
+  std::vector<SignedHandle> handles_for(Ino ino) const;
 
   // Each of these does nothing unless the folder's inode has been put. A version is the folder's
   // content_version. put_listing() is false if the listing is too large to keep.
@@ -96,7 +100,6 @@ class Index {
   Ref new_entry(const NameFact& name, Version seen_at);
   ListedName known(Ref names, std::string_view name) const;
   void set_name(layout::Node& folder, const NameFact& name, Version seen_at);
-  void set_home(Ino ino, Ino folder);
   void set_listed(layout::Node& folder, std::optional<Version> version);
 
   Fd file_;

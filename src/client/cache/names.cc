@@ -48,6 +48,18 @@ Ino Index::home_of(Ino ino) const {
   return !found ? Ino::none : found->inode.is_folder() ? found->inode.parent : found->home;
 }
 
+std::vector<SignedHandle> Index::handles_for(Ino ino) const {
+  std::vector<SignedHandle> handles;
+  // A stale cache can hold a cycle.
+  for (size_t depth = 0; depth < kMaxPath && ino != Ino::root; depth++, ino = home_of(ino)) {
+    const Node* found = node(ino);
+    if (!found) break;
+    const Inode& inode = found->inode;
+    if (inode.signature != 0) handles.push_back({ino, inode.version, inode.signature});
+  }
+  return handles;
+}
+
 // What the name leads to, and the latest version at which that is known to have been so.
 ListedName Index::known(Ref names, std::string_view name) const {
   const NameTable& table = at<NameTable>(names);

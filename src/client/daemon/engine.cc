@@ -37,6 +37,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                  .discover_servers = config.discover_servers,
                  .server_has =
                      [&cache](const Hash& hash) { return bool(cache.view().find_chunk(hash)); },
+                 .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
                  .packer = &packer_}),
       office_(io, config.office_cache),
       route_(link_, office_, cache),
@@ -181,6 +182,7 @@ void Engine::serve_takers() {
 
 void Engine::hold(Ino ino) {
   held_[ino]++;
+  cache_.index().mark_used(ino);
   if (!keeping_open_) keep_open_later();
 }
 
@@ -193,8 +195,11 @@ void Engine::release(Ino ino) {
 void Engine::keep_open() {
   if (held_.empty()) return;
   std::vector<Ino> inos;
-  for (const auto& [ino, count] : held_) inos.push_back(ino);
-  in_pieces(inos, [&](auto piece) { link_.tell(KeepOpen{std::move(piece)}); });
+  for (const auto& [ino, count] : held_) {
+    inos.push_back(ino);
+    cache_.index().mark_used(ino);  // or the index would drop a removed file, and its handle
+  }
+  in_pieces(inos, [&](auto piece) { link_.keep_open(std::move(piece)); });
   keep_open_later();
 }
 

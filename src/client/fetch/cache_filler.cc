@@ -105,6 +105,18 @@ void CacheFiller::take(const Batch& batch, BlockHashes& hashes, Judgement& judge
   judgement.facts.inodes.insert(judgement.facts.inodes.end(), verdict.inodes.begin(),
                                 verdict.inodes.end());
   std::ignore = take(judgement.facts);  // whoever wants what had no room will hear of it
+  if (std::ranges::count(verdict.inodes, 0u, &Inode::links) > 0) note_homes_of_unnamed(batch);
+}
+
+// A file that mkstemp makes and unlink removes at once is in no listing. But after a reconnect the
+// server may want handles for the folders above it.
+void CacheFiller::note_homes_of_unnamed(const Batch& batch) {
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const auto* mutation = std::get_if<Mutation>(step);
+    if (mutation && mutation->verb == Verb::create && index_.home_of(mutation->ino) == Ino::none) {
+      index_.set_home(mutation->ino, mutation->folder);
+    }
+  }
 }
 
 // Works out the chunks that the server did, so that they need never be downloaded. Starting from

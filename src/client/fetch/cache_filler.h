@@ -39,6 +39,7 @@ class CacheFiller {
   void take_changes(const Names& changes);
   void catch_up(Names& listing) const;
   void keep_written(const Batch& batch, BlockHashes& hashes);
+  void note_homes_of_unnamed(const Batch& batch);
   void forget(const Guess& wrong);
 
   Cache& cache_;

@@ -24,7 +24,7 @@ Link::Link(asio::io_context& io, Options options)
       options_(std::move(options)),
       session_([this](std::string message,
                       Lane lane) { current_->connection->send(std::move(message), lane); },
-               options_.server_has, std::bind_front(&Link::send_bulk, this)),
+               options_.server_has, std::bind_front(&Link::send_bulk, this), options_.handles_for),
       timer_(io),
       replica_(
           io, {options_.tls, options_.servers, timing_, std::bind_front(&Link::ask_sequencer, this),
@@ -48,8 +48,45 @@ void Link::send_bulk(std::function<std::string()> make) {
 }
 
 void Link::ask(Request::Question question, Lane lane, Session::OnReply on_reply) {
-  if (replica_.takes(question)) return replica_.ask(std::move(question), lane, std::move(on_reply));
-  ask_sequencer(std::move(question), lane, std::move(on_reply));
+  route(std::make_shared<Asking>(std::move(question), lane, std::move(on_reply)));
+}
+
+void Link::route(const std::shared_ptr<Asking>& asking) {
+  Session::OnReply take = std::bind_front(&Link::on_reply, this, asking);
+  if (replica_.takes(asking->question)) {
+    return replica_.ask(asking->question, asking->lane, std::move(take));
+  }
+  ask_sequencer(asking->question, asking->lane, std::move(take));
+}
+
+void Link::on_reply(const std::shared_ptr<Asking>& asking, Reply reply) {
+  // A request is sent again after a reconnect, to a server that has seen none of its handles.
+  if (std::exchange(asking->presented_to, welcomes_) != welcomes_) {
+    asking->presented = {};
+    asking->missing.clear();
+  }
+  std::erase_if(reply.facts.gone, [&](Ino ino) {
+    const bool again = asking->presented.could_help(ino, options_.handles_for);
+    if (again) asking->missing.push_back(ino);
+    return again;
+  });
+  if (reply.more) return asking->on_reply(std::move(reply));
+
+  if (reply.error == ESTALE && asking->found_some) reply.error = 0;
+  std::ranges::copy(std::exchange(reply.unvisited, {}), std::back_inserter(asking->unvisited));
+  if (asking->missing.empty() || (reply.error != 0 && reply.error != ESTALE)) {
+    reply.unvisited = std::move(asking->unvisited);
+    return asking->on_reply(std::move(reply));
+  }
+  asking->found_some = std::exchange(reply.error, 0) == 0;
+  reply.more = true;
+  asking->on_reply(std::move(reply));
+  for (const PresentHandles& message : asking->presented.take()) {
+    tell(message);
+    replica_.tell(message);
+  }
+  asking->question = narrowed_to(std::move(asking->question), std::exchange(asking->missing, {}));
+  route(asking);
 }
 
 void Link::ask_sequencer(Request::Question question, Lane lane, Session::OnReply on_reply) {
@@ -63,6 +100,14 @@ void Link::tell(const ToServer& message) {
 
 void Link::watch(std::vector<Ino> folders) {
   if (!replica_.watch(folders)) tell(Watch{std::move(folders)});
+}
+
+// The server does not answer this, so the handles cannot wait for a refusal.
+void Link::keep_open(std::vector<Ino> inos) {
+  PresentedHandles handles;
+  for (const Ino ino : inos) handles.could_help(ino, options_.handles_for);
+  for (const PresentHandles& message : handles.take()) tell(message);
+  tell(KeepOpen{std::move(inos)});
 }
 
 void Link::measure_round_trip() {
@@ -176,6 +221,7 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   if (current_) close(*current_);
   current_ = &line;
   epoch_ = welcome.epoch;
+  welcomes_++;
   const bool spreads = options_.spreads && options_.servers.size() > 1;
   replica_.begin(line.server->address, {welcome.cluster, session_id_}, spreads ? welcome.crowd : 0);
   if (const Status accepted = options_.on_welcome(welcome); !accepted) {

@@ -31,6 +31,7 @@ class Link {
     std::function<void()> on_trouble;  // trouble() has changed
     bool discover_servers = true;      // go to a sequencer that is not among `servers`
     Session::ServerHas server_has;
+    HandlesFor handles_for;
     Packer* packer = nullptr;  // without one, the link's thread makes large messages too
     bool spreads = true;       // leave a crowded sequencer's fetches and changes to another server
   };
@@ -44,6 +45,8 @@ class Link {
   // Sends a message that has no answer, if there is a sequencer.
   void tell(const ToServer& message);
   void watch(std::vector<Ino> folders);
+  // Keeps these inodes for another grace period, if they have been removed.
+  void keep_open(std::vector<Ino> inos);
   void measure_round_trip();
   // Fails all work, now and from now on.
   void stop(Error why);
@@ -74,6 +77,20 @@ class Link {
     bool open = false, said_hello = false, closed = false;
   };
 
+  // A request, which is made again for any inodes with which handles could help.
+  struct Asking {
+    Request::Question question;
+    Lane lane{};
+    Session::OnReply on_reply;
+    PresentedHandles presented;
+    uint64_t presented_to = 0;  // which of the sequencer's connections, by `welcomes_`
+    std::vector<Ino> missing;   // from the present answer
+    std::vector<Ino> unvisited;
+    bool found_some = false;
+  };
+
+  void route(const std::shared_ptr<Asking>& asking);
+  void on_reply(const std::shared_ptr<Asking>& asking, Reply reply);
   void send_bulk(std::function<std::string()> make);
   void ask_sequencer(Request::Question question, Lane lane, Session::OnReply on_reply);
   void dial_server(Server& server);
@@ -109,6 +126,7 @@ class Link {
   uint64_t epoch_ = 0;
   SessionId session_id_{};
   uint64_t hellos_ = 0;
+  uint64_t welcomes_ = 0;
 
   Clock::time_point awaited_since_;  // the last answer, or when the session began to wait
   Clock::time_point last_contact_;   // with a sequencer

@@ -39,6 +39,10 @@ class Replica {
   // Whether to ask() this now. If only a connection is lacking, one is begun for next time.
   bool takes(const Request::Question& question);
   void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
+  // Sends a message that has no answer, if there is a connection.
+  void tell(const ToServer& message) {
+    if (open_) send(message);
+  }
   // The session now watches these. Returns whether the sequencer need not be told.
   bool watch(const std::vector<Ino>& folders);
 

@@ -145,6 +145,8 @@ void Session::receive(Judgement judgement) {
              stream.open.front().sendings == 1 && stream.open.front().content->deduplicated) {
     stream.obsolete = std::exchange(stream.sent, 0) - 1;
     stream.deduplicates = false;
+  } else if (present_handles(stream.open.front(), judgement)) {
+    stream.obsolete = std::exchange(stream.sent, 0) - 1;
   } else {
     if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;
     finish_first(stream, std::move(judgement));
@@ -155,6 +157,17 @@ void Session::receive(Judgement judgement) {
   advance(id);
   // Its later batches may have been skipped, and made more.
   for (const StreamId other : std::exchange(held_back_, {})) advance(other);
+}
+
+// That includes a batch that was applied before a reconnect. Sending it again changes nothing, and
+// the job needs to hear how it left its files.
+bool Session::present_handles(OpenBatch& open, const Judgement& judgement) {
+  if (judgement.facts.gone.empty()) return false;
+  if (!open.presented) open.presented = std::make_unique<PresentedHandles>();
+  for (const Ino ino : judgement.facts.gone) open.presented->could_help(ino, handles_for_);
+  const std::vector<PresentHandles> messages = open.presented->take();
+  for (const PresentHandles& message : messages) send_(to_server(message), Lane::urgent);
+  return !messages.empty();
 }
 
 void Session::ask(Request::Question question, Lane lane, OnReply on_reply) {
@@ -181,7 +194,10 @@ void Session::connected() {
 
 void Session::disconnected() {
   connected_ = false;
-  for (auto& [id, stream] : streams_) stream.sent = stream.obsolete = stream.last_bulk = 0;
+  for (auto& [id, stream] : streams_) {
+    stream.sent = stream.obsolete = stream.last_bulk = 0;
+    for (OpenBatch& open : stream.open) open.presented.reset();
+  }
 }
 
 void Session::give_up(const Error& why) {

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "base/result.h"
+#include "client/link/handles.h"
 #include "fs/content/block_hashes.h"
 #include "wire/net/message.h"
 #include "wire/protocol/messages.h"
@@ -29,10 +30,12 @@ class Session {
   // Whether a chunk is likely to be on the server, and so need not be sent. Called by `make` too.
   using ServerHas = std::function<bool(const Hash&)>;
 
-  explicit Session(Send send, ServerHas server_has = {}, SendBulk send_bulk = {})
+  explicit Session(Send send, ServerHas server_has = {}, SendBulk send_bulk = {},
+                   HandlesFor handles_for = {})
       : send_(std::move(send)),
         send_bulk_(std::move(send_bulk)),
-        server_has_(std::move(server_has)) {}
+        server_has_(std::move(server_has)),
+        handles_for_(std::move(handles_for)) {}
 
   // `hashes` keeps those that are worked out for it, and may be used until `done` returns.
   std::shared_ptr<const Batch> submit(Batch batch, OnJudgement done,
@@ -73,6 +76,7 @@ class Session {
     uint64_t after = 0;
     OnJudgement done;
     int sendings = 0;
+    std::unique_ptr<PresentedHandles> presented;  // null unless a verdict has called for some
   };
 
   struct Stream {
@@ -102,12 +106,15 @@ class Session {
   void advance(StreamId id);
   size_t bulk_bytes() const;  // of the large batches that are on their way
   void send_batch(Stream& stream, OpenBatch& open);
+  // Presents handles for what the verdict found missing. Returns whether to send the batch again.
+  bool present_handles(OpenBatch& open, const Judgement& judgement);
   void finish_first(Stream& stream, Result<Judgement> outcome);
   void send_ending(Ending& ending);
 
   Send send_;
   SendBulk send_bulk_;
   ServerHas server_has_;
+  HandlesFor handles_for_;
   bool connected_ = false;
   std::map<StreamId, Stream> streams_;
   std::vector<StreamId> held_back_;  // by kBulkWindowBytes

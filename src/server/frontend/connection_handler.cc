@@ -114,6 +114,9 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
     end_stream();
   } else if (const auto* watched = std::get_if<Watch>(&message)) {
     watch(watched->folders);
+  } else if (const auto* presented = std::get_if<PresentHandles>(&message)) {
+    caller_->handles->load_secret(services_.store.latest());
+    caller_->handles->present(presented->handles);
   } else if (!welcomed_) {
     return refuse("a message came before the welcome");
   } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
@@ -205,6 +208,8 @@ void ConnectionHandler::deliver(ToClient message) {
   if (auto* judgement = std::get_if<Judgement>(&message)) {
     admission_.leave(judgement->verdict.stream, judgement->verdict.id);
     add_small_contents(services_.store.latest(), judgement->facts);
+    caller_->handles->sign(judgement->facts.inodes);
+    caller_->handles->sign(judgement->verdict.inodes);
     if (subscribed_) watch(folders_told(*judgement));
   }
   std::string bytes = encode(message);

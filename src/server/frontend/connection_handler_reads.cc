@@ -39,7 +39,9 @@ void ConnectionHandler::run_fetches() {
 // On a reader's thread.
 void ConnectionHandler::read_reply(JobRef job) {
   const Request& request = job->request;
-  if (!job->answer) job->answer = begin_answer(services_.store, caller_->user, request.question);
+  if (!job->answer) {
+    job->answer = begin_answer(services_.store, caller_->user, *caller_->handles, request.question);
+  }
   Reply reply = job->answer();
   if (!services_.store.latest().sound()) return close();
   reply.id = request.id;
@@ -75,7 +77,7 @@ void ConnectionHandler::subscribe(const Subscribe& wish, Ticket ticket) {
 void ConnectionHandler::begin_stream(SessionId session) {
   if (watcher_) return;
   subscribed_ = true;
-  watcher_.reset(new ChangeStream::Watcher{connection_, session});
+  watcher_.reset(new ChangeStream::Watcher{connection_, session, caller_->handles});
   watched_.insert(Ino::root);
   services_.changes.watch(watcher_, {watched_.begin(), watched_.end()});
 }

@@ -1,5 +1,7 @@
 #include "server/frontend/server.h"
 
+#include <openssl/rand.h>
+
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <random>
@@ -33,6 +35,12 @@ struct Loop {
 ClusterId random_cluster_id() {
   std::random_device random;
   return ClusterId{uint64_t{random()} << 32 | random() | 1};
+}
+
+Hash random_secret() {
+  Hash secret;
+  AHEAD_CHECK(RAND_priv_bytes(secret.bytes.data(), secret.bytes.size()) == 1);
+  return secret;
 }
 
 Inode new_root(const ServerConfig& config) {
@@ -195,7 +203,8 @@ class RunningServer final : public Server, private LogListener {
                                      .lock_lease = config_.lock_lease.count(),
                                      .orphan_grace = config_.orphan_grace.count(),
                                      .cluster = random_cluster_id(),
-                                     .root = new_root(config_)};
+                                     .root = new_root(config_),
+                                     .secret = random_secret()};
     auto sequencer = std::make_shared<SequencerThread>(options, store_, log_, counters_);
     std::lock_guard lock(mutex_);
     standing_ = {std::move(sequencer)};

@@ -10,11 +10,12 @@ namespace {
 
 class Corrections {
  public:
-  Corrections(StateCache& state, const Identity& user, Facts& facts)
+  Corrections(StateCache& state, const Caller& caller, Facts& facts)
       : state_(state),
-        user_(user),
+        user_(caller.user),
+        handles_(*caller.handles),
         facts_(facts),
-        reach_(user, [&state](Ino ino) { return state.find(ino); }) {}
+        reach_(reach_of(caller, state)) {}
 
   // Returns who last changed what the step is about, if the user may know.
   uint32_t tell(const Guess& guess) {
@@ -24,9 +25,10 @@ class Corrections {
   }
 
   uint32_t tell(const Mutation& mutation) {
-    if (mutation.ino != Ino::none) tell_inode(mutation.ino);
+    // The names come first, since knowing one may be what puts the inode within reach.
     if (mutation.folder != Ino::none) tell_name(mutation.folder, mutation.name);
     if (mutation.to_folder != Ino::none) tell_name(mutation.to_folder, mutation.to_name);
+    if (mutation.ino != Ino::none) tell_inode(mutation.ino);
     return 0;
   }
 
@@ -36,7 +38,8 @@ class Corrections {
   const InodeRow* tell_inode(Ino ino) {
     const InodeRow* row = state_.find(ino);
     if (row && !reach_.reaches(*row)) row = nullptr;
-    if (full() || !told_.insert(ino).second) return row;
+    // What is out of reach is always told, since the client may have a handle for it.
+    if ((row && full()) || !told_.emplace(ino, row != nullptr).second) return row;
     if (row) {
       facts_.inodes.push_back(shown_to(user_, row->inode));
     } else {
@@ -55,21 +58,28 @@ class Corrections {
                             .kind = Names::Kind::some,
                             .version = folder->inode.content_version,
                             .names = {{std::string(name), row.ino, row.type}}});
-    if (found) tell_inode(row.ino);
+    const InodeRow* const child = found ? state_.find(row.ino) : nullptr;
+    if (!child) return;
+    if (passage_through(user_, folder->inode) == Passage::search_only) {
+      reach_.note_named(row.ino);
+      handles_.add(row.ino, child->inode.version);
+    }
+    tell_inode(row.ino);
   }
 
   StateCache& state_;
   const Identity& user_;
+  Handles& handles_;
   Facts& facts_;
   Reach reach_;
-  absl::flat_hash_set<Ino> told_;
+  absl::flat_hash_set<std::pair<Ino, bool>> told_;  // and whether it was within reach
 };
 
 }  // namespace
 
-void explain_conflicts(StateCache& state, const Identity& user, const Batch& batch,
+void explain_conflicts(StateCache& state, const Caller& caller, const Batch& batch,
                        Judgement& judgement) {
-  Corrections corrections(state, user, judgement.facts);
+  Corrections corrections(state, caller, judgement.facts);
   StepReader reader(batch.steps);
   uint32_t index = 0;
   for (Conflict& conflict : judgement.verdict.conflicts) {
@@ -80,9 +90,9 @@ void explain_conflicts(StateCache& state, const Identity& user, const Batch& bat
   }
 }
 
-void explain_repeat(StateCache& state, const Identity& user, const Batch& batch,
+void explain_repeat(StateCache& state, const Caller& caller, const Batch& batch,
                     Judgement& judgement) {
-  Corrections corrections(state, user, judgement.facts);
+  Corrections corrections(state, caller, judgement.facts);
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
     if (const auto* mutation = std::get_if<Mutation>(&*step)) corrections.tell(*mutation);

@@ -4,12 +4,12 @@
 
 namespace ahead::server {
 
-void Orphans::keep(const Identity& user, const std::vector<Ino>& inos) {
-  Reach reach(user, [this](Ino ino) { return state_.find(ino); });
+void Orphans::keep(const Caller& caller, const std::vector<Ino>& inos) {
+  Reach reach = reach_of(caller, state_);
   for (const Ino ino : inos) {
     const InodeRow* row = state_.find(ino);
     if (!row || !reach.reaches(*row)) continue;
-    // With the removed folders above it, through which others than its owner reach it.
+    // With the removed folders above it, through which it is reached.
     for (; row && row->inode.links == 0 && row->kept_since != state_.open_position();
          row = state_.find(row->homes.front().folder)) {
       begin_grace(state_, *state_.change(inode_key(row->inode.ino)));

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "server/sequencer/state/state_cache.h"
+#include "server/sequencer/sessions.h"
 
 namespace ahead::server {
 
@@ -12,7 +12,7 @@ class Orphans {
  public:
   Orphans(StateCache& state, Time grace) : state_(state), grace_(grace) {}
 
-  void keep(const Identity& user, const std::vector<Ino>& inos);
+  void keep(const Caller& caller, const std::vector<Ino>& inos);
   // Does a bounded amount of work.
   void collect(Time now);
 

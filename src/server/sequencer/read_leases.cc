@@ -11,14 +11,14 @@ constexpr auto kForgetAfter = std::chrono::minutes(1);
 
 LeaseRenewal ReadLeases::renew(const Caller& caller, const RenewLeases& question,
                                Clock::time_point now) {
-  const auto [found, is_new] = holders_.try_emplace(&caller);
-  Holder& holder = found->second;
-  const bool full = holder.inos.size() + question.inodes.size() > kMaxLeasedInodes;
-  if (full) release(holder);
+  Holder& holder = holders_[&caller];
+  const size_t most = std::max(holder.inos.size(), holder.folders_above.size());
+  if (most + question.inodes.size() > kMaxLeasedInodes) release(holder);
   holder.until = now + std::chrono::nanoseconds(kReadLeaseNanoseconds);
-  LeaseRenewal answer{.afresh = is_new || full, .broken = std::exchange(holder.broken, {})};
+  LeaseRenewal answer{.afresh = std::exchange(holder.forgotten, false),
+                      .broken = std::exchange(holder.broken, {})};
 
-  Reach reach(caller.user, [this](Ino ino) { return state_.find(ino); });
+  Reach reach = reach_of(caller, state_);
   for (const auto& [ino, version] : question.inodes) {
     const bool has_room =
         promises_.size() < kMaxLeasedInodesInAll && holder.inos.size() < kMaxLeasedInodes;
@@ -31,6 +31,9 @@ LeaseRenewal ReadLeases::renew(const Caller& caller, const RenewLeases& question
       answer.broken.push_back(ino);
     }
   }
+  reach.for_each_open_folder([&](Ino folder) {
+    if (holder.folders_above.insert(folder).second) walls_.emplace(folder, &holder);
+  });
   return answer;
 }
 
@@ -41,6 +44,14 @@ void ReadLeases::changed(Ino ino) {
     state_.hold_until(holder.until);
     holder.inos.erase(ino);
     holder.broken.push_back(ino);
+  }
+}
+
+void ReadLeases::wall_changed(Ino folder) {
+  for (;;) {
+    const auto wall = walls_.lower_bound({folder, nullptr});
+    if (wall == walls_.end() || wall->first != folder) return;
+    release(*wall->second);
   }
 }
 
@@ -63,6 +74,8 @@ void ReadLeases::disconnect(const Caller& caller) {
 void ReadLeases::release(Holder& holder) {
   state_.hold_until(holder.until);
   for (const Ino ino : std::exchange(holder.inos, {})) promises_.erase({ino, &holder});
+  for (const Ino folder : std::exchange(holder.folders_above, {})) walls_.erase({folder, &holder});
+  holder.forgotten = true;
 }
 
 }  // namespace ahead::server

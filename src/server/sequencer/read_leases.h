@@ -19,6 +19,9 @@ class ReadLeases {
   LeaseRenewal renew(const Caller& caller, const RenewLeases& question, Clock::time_point now);
   // Holds back the open entry until no promise about the inode is in force.
   void changed(Ino ino);
+  // Ends every promise to those who reached something through this folder. Or a user whom it now
+  // shuts out would go on hearing which files behind it have changed.
+  void wall_changed(Ino folder);
   // Forgets callers that have long stopped asking.
   void expire(Clock::time_point now);
   void disconnect(const Caller& caller);
@@ -28,6 +31,8 @@ class ReadLeases {
     Clock::time_point until;
     absl::flat_hash_set<Ino> inos;
     std::vector<Ino> broken;  // since its last question
+    absl::flat_hash_set<Ino> folders_above;
+    bool forgotten = true;  // and it has yet to be told so
   };
 
   void release(Holder& holder);
@@ -35,6 +40,7 @@ class ReadLeases {
   StateCache& state_;
   absl::node_hash_map<const Caller*, Holder> holders_;
   absl::btree_set<std::pair<Ino, Holder*>> promises_;
+  absl::btree_set<std::pair<Ino, Holder*>> walls_;  // each holder's `folders_above`
 };
 
 }  // namespace ahead::server

@@ -16,6 +16,11 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
       sessions_(state_, options.lock_lease),
       orphans_(state_, options.orphan_grace) {
   if (!state_.find(share_key())) found_share();
+  if (const ShareRow* const share = state_.find(share_key());
+      share->secret.empty() && !options.secret.empty()) {
+    state_.change(share_key())->secret = options.secret;
+    state_.keep();
+  }
 }
 
 void Sequencer::found_share() {
@@ -81,7 +86,7 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
     while (!sessions_.end_stream(*caller, end->stream)) close_entry();
     caller->waits_for = std::max(caller->waits_for, state_.take_seen());
   } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
-    orphans_.keep(caller->user, open->inos);
+    orphans_.keep(*caller, open->inos);
   }
   if (state_.open_bytes() >= kEntryTargetBytes) close_entry();
 }
@@ -101,6 +106,7 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   if (!sessions_.connect(caller, now_)) {
     return Refusal{.reason = "this client has made a newer connection"};
   }
+  caller->handles->set_secret(share->secret);
   return Welcome{.cluster = share->cluster,
                  .epoch = static_cast<uint64_t>(options_.epoch),
                  .user = caller->user,
@@ -126,7 +132,7 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
   Caller::Latest& latest = caller.streams[batch.stream];
   Judgement judgement{.verdict = {batch.stream, batch.id, Outcome::passed}, .busy = busy_};
   if (batch.id <= applied) {
-    explain_repeat(state_, caller.user, batch, judgement);
+    explain_repeat(state_, caller, batch, judgement);
     add_alone(counters_.batches_repeated, 1);
   } else if ((stream && stream->fenced) || lost_a_guard(caller, batch)) {
     judgement.fenced = true;
@@ -150,7 +156,7 @@ bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
 }
 
 Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement) {
-  Transaction transaction(state_, caller.user, caller.session, batch, disk_full_);
+  Transaction transaction(state_, caller, batch, disk_full_);
   if (!transaction.run()) return Error{EPROTO, "a batch is malformed"};
   std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
   conflicts = std::move(transaction.conflicts());
@@ -166,6 +172,7 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
       if (first) sessions_.add_stream(caller, batch.stream);
       Change change = transaction.describe(judgement.verdict);
       for (const Inode& inode : judgement.verdict.inodes) read_leases_.changed(inode.ino);
+      for (const Ino folder : transaction.changed_walls()) read_leases_.wall_changed(folder);
       change.author = caller.session;
       state_.announce(encode(change));
       judgement.facts.names = std::move(change.names);
@@ -173,15 +180,16 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
       conflicts = {{transaction.last_mutation(), E2BIG}};
     }
   }
+  if (!conflicts.empty()) state_.undo();
+  transaction.grant_handles(*caller.handles);
   if (conflicts.empty()) {
     add_alone(counters_.batches_passed, 1);
     add_alone(counters_.guesses_confirmed, transaction.guesses());
     add_alone(counters_.mutations_confirmed, transaction.mutations());
     return {};
   }
-  state_.undo();
   judgement.verdict.outcome = Outcome::failed;
-  explain_conflicts(state_, caller.user, batch, judgement);
+  explain_conflicts(state_, caller, batch, judgement);
   add_alone(counters_.batches_failed, 1);
   add_alone(counters_.conflicts, conflicts.size());
   return {};
@@ -207,8 +215,10 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
 
 Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& test) {
   const InodeRow* const row = state_.find(test.ino);
-  if (!row) return {.id = id, .error = ESTALE};
-  if (!Reach(caller.user, [this](Ino ino) { return state_.find(ino); }).reaches(*row)) {
+  if (!row || !reach_of(caller, state_).reaches(*row)) {
+    return {.id = id, .error = ESTALE, .facts = {.gone = {test.ino}}};
+  }
+  if (!may_read_content(caller.user, row->inode) && !caller.user.may(W_OK, row->inode)) {
     return {.id = id, .error = EACCES};
   }
   const LocksRow* const held = state_.find(locks_key(test.ino));

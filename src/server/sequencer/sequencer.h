@@ -29,6 +29,7 @@ class Sequencer {
     // For a share that is new.
     ClusterId cluster{};
     Inode root;
+    Hash secret;  // random; also for a share from a release that kept none
     // Every answer goes through this, in order.
     std::function<void(Answer&&)> post = [](Answer&& answer) {
       answer.respond(std::move(answer.message));

@@ -9,12 +9,13 @@
 #include <set>
 
 #include "server/sequencer/state/state_cache.h"
+#include "server/store/access.h"
 
 namespace ahead::server {
 
 using Respond = std::function<void(ToClient)>;
 
-// One connection, as the sequencer knows it. Its owner sets the first two, and touches nothing
+// One connection, as the sequencer knows it. Its owner sets the first three, and touches nothing
 // else.
 struct Caller {
   // The ids of a stream's last batches on this connection to pass, and not to.
@@ -25,6 +26,7 @@ struct Caller {
 
   Identity user;
   bool is_server = false;
+  std::shared_ptr<Handles> handles = std::make_shared<Handles>();
   SessionId session{};
   uint64_t connection = 0;
   bool current = false;  // it has been welcomed, and has been neither replaced nor refused
@@ -33,6 +35,11 @@ struct Caller {
   absl::flat_hash_map<StreamId, Latest> streams;
   Position waits_for = 0;  // the entry that all its later answers wait for
 };
+
+// What the caller can reach, going by every change so far, even a tentative one.
+inline Reach reach_of(const Caller& caller, StateCache& state) {
+  return {caller.user, *caller.handles, [&state](Ino ino) { return state.find(ino); }};
+}
 
 // Which connection speaks for each session, and what becomes of a silent session's streams.
 class Sessions {

@@ -16,14 +16,14 @@ void begin_grace(StateCache& state, InodeRow& row) {
   state.change(orphan_key(row.kept_since, row.inode.ino)) = OrphanRow{row.inode.ino};
 }
 
-Transaction::Transaction(StateCache& state, const Identity& user, SessionId session,
-                         const Batch& batch, bool disk_full)
+Transaction::Transaction(StateCache& state, const Caller& caller, const Batch& batch,
+                         bool disk_full)
     : state_(state),
-      user_(user),
-      session_(session),
+      user_(caller.user),
+      session_(caller.session),
       batch_(batch),
       disk_full_(disk_full),
-      reach_(user, [&state](Ino ino) { return state.find(ino); }) {}
+      reach_(reach_of(caller, state)) {}
 
 bool Transaction::run() {
   StepReader reader(batch_.steps);
@@ -43,14 +43,19 @@ bool Transaction::run() {
   return !reader.malformed();
 }
 
+const InodeRow* Transaction::reach(Ino ino) {
+  const InodeRow* const row = state_.find(ino);
+  return row && reach_.reaches(*row) ? row : nullptr;
+}
+
 bool Transaction::holds(const Guess& guess) {
   if (guess.aspect != Aspect::name) {
-    const InodeRow* const row = state_.find(guess.ino);
-    return row && version_of(row->inode, guess.aspect) == guess.value && reach_.reaches(*row);
+    const InodeRow* const row = reach(guess.ino);
+    return row && version_of(row->inode, guess.aspect) == guess.value;
   }
   if (!searched_ || searched_->inode.ino != guess.ino) {
-    const InodeRow* const folder = state_.find(guess.ino);
-    if (!folder || !reach_.searches(*folder)) return false;
+    const InodeRow* const folder = reach(guess.ino);
+    if (!folder || !folder->inode.is_folder() || !user_.may(X_OK, folder->inode)) return false;
     searched_ = folder;
   }
   Ino found = searched_->inode.parent;
@@ -59,16 +64,17 @@ bool Transaction::holds(const Guess& guess) {
 }
 
 int Transaction::get(Ino ino, Aspect, Inode& inode) {
-  const InodeRow* const row = state_.find(ino);
+  const InodeRow* const row = reach(ino);
   if (!row) return ESTALE;
-  if (!reach_.reaches(*row)) return EACCES;
   inode = row->inode;
   return 0;
 }
 
+// The caller has made sure that the user may search the folder.
 int Transaction::find(Ino folder, std::string_view name, Ino& found) {
   const NameRow* const row = name.size() > kMaxName ? nullptr : state_.find(name_key(folder, name));
   found = row ? row->ino : Ino::none;
+  if (row) reach_.note_named_in((searched_ ? searched_ : state_.find(folder))->inode, found);
   return 0;
 }
 
@@ -83,6 +89,8 @@ int Transaction::make(const Mutation& mutation) {
   mutations_++;
   searched_ = nullptr;
   Plan planned;
+  // A user who has lost access to a file can still let go of their locks on it.
+  if (mutation.verb == Verb::lock && mutation.mode == F_UNLCK) return lock(mutation);
   if (const int error = plan(*this, user_, mutation, planned)) return error;
   if (disk_full_ && takes_room(mutation)) return ENOSPC;
   if (mutation.verb == Verb::lock) return lock(mutation);
@@ -177,7 +185,16 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
   edit(inode, touch, mutation);
   if (mutation.is_append()) append_ends_.push_back(inode.size);
   row.changed_by = user_.uid;
-  if (inode.links > 0) return;
+  const bool renamed = touch.role == Touch::Role::named;
+  if (inode.is_folder() && inode.links > 0 && (renamed || touch.changes_access)) {
+    changed_walls_.push_back(inode.ino);
+  }
+  if (inode.links > 0) {
+    if (renamed) row.named_at = inode.version;
+    return;
+  }
+  // A program may remove a colleague's file and go on reading it, all within one batch.
+  if (renamed && !user_.owns(inode)) reach_.note_named(inode.ino);
   if (created) row.homes = {{mutation.folder}};
   if (created || touch.links < 0) begin_grace(state_, row);
 }
@@ -187,6 +204,7 @@ void Transaction::add_home(Ino ino, Ino folder) {
   InodeRow& row = *state_.change(inode_key(ino));
   if (!row.lives_in(folder)) row.homes.push_back({folder});
   std::ranges::find(row.homes, folder, &Home::folder)->names++;
+  reach_.note_named_in(state_.find(folder)->inode, ino);
 }
 
 void Transaction::set_name(Ino folder, std::string_view name, Ino ino) {
@@ -214,6 +232,12 @@ Status Transaction::finish() {
     state_.change(inode_key(ino))->inode.content = *root;
   }
   return {};
+}
+
+void Transaction::grant_handles(Handles& handles) {
+  for (const Ino ino : reach_.named()) {
+    if (const InodeRow* const row = state_.find(ino)) handles.add(ino, row->inode.version);
+  }
 }
 
 Change Transaction::describe(Verdict& verdict) {

@@ -6,8 +6,7 @@
 #include "fs/content/draft.h"
 #include "fs/rules.h"
 #include "server/sequencer/change.h"
-#include "server/sequencer/state/state_cache.h"
-#include "server/store/access.h"
+#include "server/sequencer/sessions.h"
 
 namespace ahead::server {
 
@@ -15,8 +14,7 @@ namespace ahead::server {
 class Transaction final : private View {
  public:
   // With `disk_full`, mutations that need more room are refused.
-  Transaction(StateCache& state, const Identity& user, SessionId session, const Batch& batch,
-              bool disk_full);
+  Transaction(StateCache& state, const Caller& caller, const Batch& batch, bool disk_full);
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   bool run();
@@ -32,6 +30,11 @@ class Transaction final : private View {
 
   // After finish(): tells what the batch did. The verdict gets its inodes.
   Change describe(Verdict& verdict);
+  // Folders whose mode, owner or place the batch changed, which may put others out of reach.
+  const std::vector<Ino>& changed_walls() const { return changed_walls_; }
+  // Once its changes have been kept or undone: lets later batches and fetches use by number what
+  // this one has named.
+  void grant_handles(Handles& handles);
 
  private:
   struct Touched {
@@ -43,6 +46,8 @@ class Transaction final : private View {
   int find(Ino folder, std::string_view name, Ino& found) override;
   int parent_of(Ino folder, Ino& parent) override;
 
+  // Null if it is missing or out of reach.
+  const InodeRow* reach(Ino ino);
   bool holds(const Guess& guess);
   int make(const Mutation& mutation);
   bool takes_room(const Mutation& mutation);
@@ -70,6 +75,7 @@ class Transaction final : private View {
   absl::btree_map<std::pair<Ino, std::string_view>, NameRow> names_;
   absl::btree_map<Ino, bool> locked_;
   size_t newly_locked_ = 0;
+  std::vector<Ino> changed_walls_;
 };
 
 // Starts a removed inode's grace period afresh.

@@ -3,30 +3,87 @@
 #include <absl/container/inlined_vector.h>
 #include <unistd.h>
 
-#include <algorithm>
+#include <ranges>
 
 namespace ahead::server {
+namespace {
+
+// A typical batch touches about this many folders, counting those above them.
+constexpr size_t kUsualFolders = 28;
+
+}  // namespace
+
+Passage passage_through(const Identity& user, const Inode& folder) {
+  if (user.owns(folder) || user.may(R_OK | X_OK, folder)) return Passage::listable;
+  return user.may(X_OK, folder) ? Passage::search_only : Passage::closed;
+}
 
 bool Reach::reaches(const InodeRow& row) {
-  return at_hand(row.inode) ||
-         std::ranges::any_of(row.homes, [this](Home home) { return searches(home.folder); });
+  return user_.is_root() || row.inode.ino == Ino::root || way_to(row) != Ino::none;
 }
 
 bool Reach::searches(const InodeRow& folder) {
   return folder.inode.is_folder() && user_.may(X_OK, folder.inode) && reaches(folder);
 }
 
-bool Reach::searches(Ino folder) {
-  absl::InlinedVector<Ino, 16> passed;
-  while (folder == Ino::none || place_of(folder) != folder) {
-    const InodeRow* const row = rows_(folder);
-    if (!row || !user_.may(X_OK, row->inode)) return false;
-    passed.push_back(folder);
-    if (at_hand(row->inode)) break;
-    folder = row->inode.parent;
+Ino Reach::way_to(const InodeRow& row) {
+  // Reading other rows may end the life of this one.
+  const Ino ino = row.inode.ino;
+  const Version named_at = row.named_at;
+  const Homes homes = row.homes;
+  if (row.inode.links == 0 && !user_.owns(row.inode) && !knows_name(ino, 0)) return Ino::none;
+  for (const Home& home : homes) {
+    const Passage passage = passage_to_children_of(home.folder);
+    if (passage == Passage::listable) return home.folder;
+    if (passage == Passage::search_only && knows_name(ino, named_at)) return home.folder;
   }
-  for (; !passed.empty(); passed.pop_back()) place_of(passed.back()) = passed.back();
-  return true;
+  return Ino::none;
+}
+
+void Reach::note_named(Ino ino) {
+  if (named_.insert(ino).second) closed_.clear();
+}
+
+bool Reach::knows_name(Ino ino, Version named_at) const {
+  return named_.contains(ino) || handles_.holds(ino, named_at);
+}
+
+// Climbs until it meets the root or a folder that it knows, and then works its way back down.
+Passage Reach::passage_to_children_of(Ino folder) {
+  struct Level {
+    Ino folder{};
+    Version named_at = 0;
+    Passage passage{};
+  };
+  absl::InlinedVector<Level, 16> levels;
+  Passage above = Passage::listable;
+  for (Ino at = folder;;) {
+    if (const auto known = open_.find(at); known != open_.end()) {
+      above = known->second;
+      break;
+    }
+    const InodeRow* const row = closed_.contains(at) ? nullptr : rows_(at);
+    if (!row) {
+      above = Passage::closed;
+      break;
+    }
+    levels.push_back({at, row->named_at, passage_through(user_, row->inode)});
+    if (at == Ino::root || levels.back().passage == Passage::closed) break;
+    at = row->inode.parent;
+  }
+
+  if (open_.empty()) open_.reserve(kUsualFolders);
+  for (const Level& level : levels | std::views::reverse) {
+    const bool reached = above == Passage::listable || (above == Passage::search_only &&
+                                                        knows_name(level.folder, level.named_at));
+    above = reached ? level.passage : Passage::closed;
+    if (above == Passage::closed) {
+      closed_.insert(level.folder);
+    } else {
+      open_.emplace(level.folder, above);
+    }
+  }
+  return above;
 }
 
 bool may_read_content(const Identity& user, const Inode& inode) {

@@ -1,33 +1,76 @@
-// What a user may learn. Inode numbers are easy to guess, so one is of use only to its owner and to
-// those who could have walked to it: the folders above one of its names must let them search.
+// What a user may reach by inode number. Every fetch, guess, mutation, lock, lease and notification
+// names inodes by number, and numbers are easy to guess, so each of them asks Reach first.
+//
+// A number is good for exactly what a path would be good for now:
+//
+//  1. Every folder above one of the inode's names, up to the root, lets the user search it. Owning
+//     a folder counts as having every right to it, since its owner could chmod it. Owning something
+//     further down counts for nothing: an engineer who has left a project still owns files in it.
+//  2. The user could have found each name on the way. Where a folder can be searched but not listed
+//     (mode 0711), the name is the secret. The connection must then have looked that name up, or
+//     hold a handle for the inode that is no older than the name (see handles.h).
+//  3. A removed inode has no name. It is kept for those who have it open, so it needs a handle or
+//     ownership, and its last folder must still pass the first two rules.
+//
+// Whatever is out of reach is answered exactly as if it did not exist.
+//
+// No decision outlasts the request or batch for which it was made, and a handle grants no right.
+// So a chmod, a move, or a change in the user's groups takes effect with the next message.
 #pragma once
 
-#include <array>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 
-#include "server/store/schema.h"
+#include "server/store/handles.h"
 
 namespace ahead::server {
 
-// Remembers the folders that it has found open, so it must not outlive one request or batch.
+// What a user can do with a folder that they have reached.
+enum class Passage : uint8_t { closed, search_only, listable };
+Passage passage_through(const Identity& user, const Inode& folder);
+
+// Remembers what it has found out about folders, so it must not outlive one request or batch. The
+// batch's own mutations cannot close a folder to its user, so what it found open stays open.
 class Reach {
  public:
   // Null if there is no such inode. A row need last only until the next call.
   using Rows = std::function<const InodeRow*(Ino)>;
 
-  Reach(const Identity& user, Rows rows) : user_(user), rows_(std::move(rows)) {}
+  Reach(const Identity& user, const Handles& handles, Rows rows)
+      : user_(user), handles_(handles), rows_(std::move(rows)) {}
 
   bool reaches(const InodeRow& row);
+  // Whether the user may look up names in it.
   bool searches(const InodeRow& folder);
+  // The first folder with a name of the inode through which the user reaches it, or Ino::none.
+  Ino way_to(const InodeRow& row);
+
+  // The user has given a name of the inode, and so needs no handle for it.
+  void note_named(Ino ino);
+  // The same, for a name that was found in `folder`. It does nothing if that can be listed.
+  void note_named_in(const Inode& folder, Ino ino) {
+    if (passage_through(user_, folder) == Passage::search_only) note_named(ino);
+  }
+  // The caller gives the connection handles for these, once their rows are no longer tentative.
+  const absl::flat_hash_set<Ino>& named() const { return named_; }
+
+  // Calls `visit` with each folder on which a positive answer has depended.
+  void for_each_open_folder(const auto& visit) const {
+    for (const auto& [folder, passage] : open_) visit(folder);
+  }
 
  private:
-  bool at_hand(const Inode& inode) const { return user_.owns(inode) || inode.ino == Ino::root; }
-  bool searches(Ino folder);
-  Ino& place_of(Ino folder) { return open_[static_cast<uint64_t>(folder) % open_.size()]; }
+  Passage passage_to_children_of(Ino folder);
+  bool knows_name(Ino ino, Version named_at) const;
 
   const Identity& user_;
+  const Handles& handles_;
   Rows rows_;
-  std::array<Ino, 61> open_{};  // each at its number's place, until another takes it
+  absl::flat_hash_map<Ino, Passage> open_;  // folders that the user reaches, and may search
+  absl::flat_hash_set<Ino> closed_;         // so that a deep tree behind a wall is climbed once
+  absl::flat_hash_set<Ino> named_;
 };
 
 // As in NFS, an owner may always read, and so may one who may run it.

@@ -42,9 +42,10 @@ struct ShareRow {
   ClusterId cluster{};
   uint64_t leases = 0;  // how many have been given
   FormatVersion raised_to = 0;
+  Hash secret;  // from which the servers derive keys; no client ever sees it
 
   AHEAD_FIELDS(cluster, leases)
-  AHEAD_ADDED_FIELDS(raised_to)
+  AHEAD_ADDED_FIELDS(raised_to, secret)
 };
 
 // A folder that holds names of an inode.
@@ -75,8 +76,12 @@ struct InodeRow {
   uint32_t changed_by = 0;
   Homes homes;              // once removed, its last, with no names
   Position kept_since = 0;  // once removed, when its grace period began
+  // Its version when it was last moved, linked, or lost one of several names. An older handle does
+  // not show that its holder knows where it is now.
+  Version named_at = 0;
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)
+  AHEAD_ADDED_FIELDS(named_at)
 };
 
 struct NameRow {

@@ -49,8 +49,11 @@ struct Verdict {
   std::vector<Inode> inodes;
   // Passed: where each append ended, in order. Empty if the batch had been judged before.
   std::vector<uint64_t> append_ends;
-
-  AHEAD_FIELDS(stream, id, outcome, conflicts, inodes, append_ends)
 };
+
+void fields_of(MaybeConst<Verdict> auto& v, auto& visit) {
+  visit(v.stream, v.id, v.outcome, v.conflicts, v.inodes, v.append_ends);
+  visit_signatures(v.inodes, visit);
+}
 
 }  // namespace ahead::inline wire

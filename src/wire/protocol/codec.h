@@ -38,6 +38,10 @@ void fields_of(MaybeConst<Inode> auto& i, auto& visit) {
   visit(i.ino, i.parent, i.mode, i.uid, i.gid, i.links, i.size, i.atime, i.mtime, i.ctime,
         i.version, i.access_version, i.content_version, i.content, i.has_xattrs);
 }
+// For a message that tells inodes to a client, to follow the inodes themselves.
+void visit_signatures(auto& inodes, auto& visit) {
+  for (auto& inode : inodes) visit(inode.signature);
+}
 void fields_of(MaybeConst<Identity> auto& user, auto& visit) {
   visit(user.uid, user.gid, user.group_count, user.groups);
   visit.require(user.group_count <= kMaxGroups);

@@ -51,8 +51,20 @@ struct Facts {
   std::vector<Inode> inodes;
   std::vector<Names> names;
   std::vector<Ino> gone;  // no longer there, or out of this user's reach: forget them
+};
 
-  AHEAD_FIELDS(chunks, inodes, names, gone)
+void fields_of(MaybeConst<Facts> auto& facts, auto& visit) {
+  visit(facts.chunks, facts.inodes, facts.names, facts.gone);
+  visit_signatures(facts.inodes, visit);
+}
+
+// Shows that a server has told this client of the inode: see server/store/handles.h.
+struct SignedHandle {
+  Ino ino{};
+  Version version = 0;
+  uint32_t signature = 0;
+
+  AHEAD_FIELDS(ino, version, signature)
 };
 
 }  // namespace ahead::inline wire

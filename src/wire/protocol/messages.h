@@ -125,6 +125,14 @@ struct KeepOpen {
   AHEAD_FIELDS(inos)
 };
 
+// For inodes that have come back as `gone`, and the folders above them. Any server takes these, and
+// they count for all later messages on that connection. Unanswered.
+struct PresentHandles {
+  std::vector<SignedHandle> handles;
+
+  AHEAD_FIELDS(handles)
+};
+
 // Watches folders that the client has cached from earlier. Unanswered.
 struct Watch {
   std::vector<Ino> folders;
@@ -157,7 +165,7 @@ struct Changes {
 
 // Hello and Refusal keep their places and first fields in every version.
 using ToServer = std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch,
-                              DeduplicatedBatch, Subscribe, Unsubscribe>;
+                              DeduplicatedBatch, Subscribe, Unsubscribe, PresentHandles>;
 using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes>;
 
 }  // namespace ahead::inline wire

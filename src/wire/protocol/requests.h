@@ -15,7 +15,7 @@ namespace ahead::inline wire {
 // A symlink's target always comes with its inode.
 
 // Those that are missing or out of reach come back as `gone`. If that is all of them, the Reply
-// has the error ESTALE or EACCES.
+// has the error ESTALE.
 struct FetchInodes {
   std::vector<Ino> inos;
   uint64_t content_up_to = 0;

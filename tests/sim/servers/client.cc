@@ -8,6 +8,16 @@ namespace {
 constexpr std::string_view kNames[] = {"a", "b", "c", "d", "e", "f"};
 constexpr Time kPatience = 400 * kMillisecond;
 
+// These clients read their view from the history and fetch nothing, so they get here the handles
+// that a fetch would have brought. They need them for colleagues' files that have been removed.
+std::vector<SignedHandle> handles_for(Ino ino) {
+  Handles signer;
+  signer.set_secret(kShareSecret);
+  Inode inode{.ino = ino};
+  signer.sign({&inode, 1});
+  return {{ino, inode.version, inode.signature}};
+}
+
 }  // namespace
 
 Client::Client(SessionId id, std::deque<Server>& servers, History& history)
@@ -19,7 +29,7 @@ Client::Client(SessionId id, std::deque<Server>& servers, History& history)
             if (lane == Lane::bulk) count("batches in the bulk lane");
             wires_.back().up.send(std::move(message), lane);
           },
-          [](const Hash&) { return percent(70); }) {
+          [](const Hash&) { return percent(70); }, {}, handles_for) {
   keep_doing(150 * kMillisecond, [this] { keep_alive(); });
   keep_doing(one_of({20 * kMillisecond, 80 * kMillisecond}), [this] { work(); });
 }

@@ -48,7 +48,8 @@ int Model::make(StreamId stream, const Mutation& mutation) {
     return names_version++, 0;
   }
 
-  if (!files.contains(mutation.ino)) return ESTALE;
+  const bool unlocks = mutation.verb == Verb::lock && mutation.mode == F_UNLCK;
+  if (!files.contains(mutation.ino) && !unlocks) return ESTALE;
   if (mutation.verb == Verb::lock) {
     const bool taken = locks.contains(mutation.ino) && locks.at(mutation.ino) != stream;
     if (taken) return mutation.mode == F_UNLCK ? 0 : EAGAIN;

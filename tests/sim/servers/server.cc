@@ -49,7 +49,8 @@ void Server::lead(Epoch epoch, Position last) {
                                         .cache_bytes = one_of({uint64_t{0}, kMiB}),
                                         .lock_lease = kLockLease,
                                         .orphan_grace = kOrphanGrace,
-                                        .root = root},
+                                        .root = root,
+                                        .secret = kShareSecret},
                      store_, log_, counters_);
 }
 
@@ -83,6 +84,9 @@ void Server::receive(Guest& guest, ToServer message) {
     if (now() >= paused_until_) reply(guest, Pong{});
     inbox_.push_back({&guest, std::move(message)});
     return wake();
+  } else if (const auto* presented = std::get_if<PresentHandles>(&message)) {
+    count("presentations of handles");
+    return expect(guest.caller->handles->present(presented->handles), "a handle was refused");
   } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
     count("batches deduplicated");
     message = restore_duplicates(*deduplicated, [this](const Hash& hash) -> Result<std::string> {

@@ -9,6 +9,8 @@
 namespace ahead::sim {
 using namespace server;
 
+inline const Hash kShareSecret = hash_chunk("the secret of the share");
+
 // Drives a real Sequencer as server/frontend/connection_handler.cc and
 // server/sequencer/thread/sequencer_thread.cc do, but without threads.
 class Server final : private LogListener {

@@ -25,8 +25,11 @@ struct FetchTest : Rig {
              FetchTree{{kRoot, sub}, 99, kMiB}, FetchContent{file, hash, {{0, 99}}}}) {
       told += encode(fetch(bob, question));
     }
-    Notification notification(store->latest(), sub, {}, {{file, true}}, kMiB);
-    if (const Message* message = notification.for_user(bob.identity)) told += message->payload();
+    Notification notification(store->latest(), sub);
+    if (notification.may_hear(bob.identity, *bob.caller->handles)) {
+      notification.fill({}, {{file, true}}, kMiB);
+      told += notification.for_user(bob.identity, *bob.caller->handles)->payload();
+    }
     return told.find("secret") != told.npos || told.find(bytes_of(hash)) != told.npos;
   }
 
@@ -40,7 +43,7 @@ TEST_F(FetchTest, NumbersAndHashesGrantNothing) {
   run(ann, {chmod(file, 0666), chmod(top, 0700)});
   EXPECT_FALSE(leaks());
   EXPECT_FALSE(passes(bob, {name_is(sub, "file", file)}));
-  EXPECT_EQ(error_of(bob, append(file, "x")), EACCES);
+  EXPECT_EQ(error_of(bob, append(file, "x")), ESTALE);
 
   run(ann, {Mutation{.verb = Verb::link, .ino = file, .folder = kRoot, .name = "open"}});
   EXPECT_TRUE(leaks());

@@ -81,7 +81,8 @@ struct Rig : testing::Test {
                                          .cache_bytes = 0,
                                          .lock_lease = 60 * kSecond,
                                          .orphan_grace = 600 * kSecond,
-                                         .root = root},
+                                         .root = root,
+                                         .secret = hash_chunk("secret of the share")},
                       store->latest(), log, counters);
     connect(ann);
     connect(bob);
@@ -136,7 +137,7 @@ struct Rig : testing::Test {
 
   // All the replies as one.
   Reply fetch(const User& user, const Request::Question& question) {
-    Fetch fetch(store->latest(), user.identity, question);
+    Fetch fetch(store->latest(), user.identity, *user.caller->handles, question);
     const auto join = [](auto& all, auto& more) {
       all.insert(all.end(), more.begin(), more.end());
     };

@@ -116,6 +116,7 @@ TEST_F(SequencerTest, RemovedFilesLastWhileKeptOpenAndAreThenSwept) {
                    create(kRoot, "b", closed), append(closed, "closed"), remove(kRoot, "b"),
                    create(kRoot, "", linked),
                    Mutation{.verb = Verb::link, .ino = linked, .folder = kRoot, .name = "c"}}));
+  bob.caller->handles->add(open, 0);
   for (int minute = 0; minute < 12; minute++) {
     EXPECT_TRUE(minute > 10 || row(closed));
     send(bob, KeepOpen{{open}});
@@ -135,6 +136,7 @@ TEST_F(SequencerTest, AnOpenFileOutlastsItsFolderForOthersThanItsOwner) {
   rmdir.flags = Mutation::kFolder;
   ASSERT_TRUE(passes(ann, {create(kRoot, "release", folder, S_IFDIR | 0755),
                            create(folder, "tool", tool), remove(folder, "tool"), rmdir}));
+  bob.caller->handles->add(tool, 0);
   for (int minute = 0; minute < 30; minute++) {
     send(bob, KeepOpen{{tool}});
     pass_time(60 * kSecond);

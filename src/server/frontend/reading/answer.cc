@@ -5,13 +5,14 @@
 
 namespace ahead::server {
 
-Answer begin_answer(const Store& store, const Identity& user, const Request::Question& question) {
+Answer begin_answer(const Store& store, const Identity& user, Handles& handles,
+                    const Request::Question& question) {
   if (std::holds_alternative<FetchSpace>(question)) {
     return [&store] { return Reply{.space = store.space()}; };
   }
   const auto snapshot = store.snapshot();
   if (!std::holds_alternative<CheckShare>(question)) {
-    return [snapshot, fetch = std::make_shared<Fetch>(*snapshot, user, question)] {
+    return [snapshot, fetch = std::make_shared<Fetch>(*snapshot, user, handles, question)] {
       return fetch->next();
     };
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/store/handles.h"
 #include "server/store/store.h"
 
 namespace ahead::server {
@@ -8,6 +9,7 @@ namespace ahead::server {
 using Answer = std::function<Reply()>;
 
 // For a question that the sequencer does not answer. It reads the store as it is now.
-Answer begin_answer(const Store& store, const Identity& user, const Request::Question& question);
+Answer begin_answer(const Store& store, const Identity& user, Handles& handles,
+                    const Request::Question& question);
 
 }  // namespace ahead::server

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "server/frontend/reading/notification.h"
-
 namespace ahead::server {
 namespace {
 
@@ -166,9 +164,15 @@ void ChangeStream::announce_due(Clock::time_point now) {
 }
 
 uint64_t ChangeStream::announce(const State& state, Ino folder, News& news) {
+  // Anybody can ask to watch any number. Those who may not hear the news must not even be told that
+  // they have missed some.
+  Notification notification(state, folder);
   std::vector<Watcher*> audience;
   for (Watcher* const watcher : audiences_.at(folder)) {
-    if (watcher->session != news.sole_author) audience.push_back(watcher);
+    if (watcher->session != news.sole_author &&
+        notification.may_hear(watcher->connection->peer().user, *watcher->handles)) {
+      audience.push_back(watcher);
+    }
   }
   if (audience.empty()) return 0;
 
@@ -180,11 +184,12 @@ uint64_t ChangeStream::announce(const State& state, Ino folder, News& news) {
     // Resting as long as if it had been sent keeps a folder that is this hot from sending scraps.
     return std::min(least * audience.size(), kFolderChangeBytesPerSecond);
   }
-  Notification notification(state, folder, std::move(news.names), news.inodes,
-                            std::min<uint64_t>(allowed - least, kReplyTargetBytes));
+  notification.fill(std::move(news.names), news.inodes,
+                    std::min<uint64_t>(allowed - least, kReplyTargetBytes));
   uint64_t cost = 0;
   for (Watcher* const watcher : audience) {
-    const Message* const message = notification.for_user(watcher->connection->peer().user);
+    const Message* const message =
+        notification.for_user(watcher->connection->peer().user, *watcher->handles);
     if (!message) continue;
     if (watcher->connection->queued_bytes() >= 2 * kSendBacklogBytes) {
       note_missed(watcher);

@@ -9,8 +9,10 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "server/frontend/reading/notification.h"
 #include "server/sequencer/change.h"
 #include "server/sequencer/counters.h"
+#include "server/store/handles.h"
 #include "server/store/store.h"
 #include "wire/net/connection.h"
 
@@ -25,6 +27,7 @@ class ChangeStream {
   struct Watcher {
     std::shared_ptr<Connection> connection;
     SessionId session{};
+    std::shared_ptr<Handles> handles;
     // The stream's own.
     std::vector<Ino> folders;
   };

@@ -15,8 +15,13 @@ constexpr size_t kMostRemembered = 64 * 1024;
 
 }  // namespace
 
-Fetch::Fetch(const State& state, const Identity& user, const Request::Question& question)
-    : state_(state), user_(user), reach_(user_, [this](Ino ino) { return folder_row(ino); }) {
+Fetch::Fetch(const State& state, const Identity& user, Handles& handles,
+             const Request::Question& question)
+    : state_(state),
+      user_(user),
+      handles_(handles),
+      reach_(user_, handles, [this](Ino ino) { return folder_row(ino); }) {
+  handles_.load_secret(state_);
   std::visit([this](const auto& asked) { begin(asked); }, question);
 }
 
@@ -39,8 +44,10 @@ void Fetch::begin(const FetchPath& question) {
                                   .kind = Names::Kind::some,
                                   .version = at->inode.content_version,
                                   .names = {{name, found.ino, found.type}}});
+    const Passage passage = passage_through(user_, at->inode);
     at = found.ino == Ino::none ? std::nullopt : state_.get(inode_key(found.ino));
     if (!at) return;
+    if (passage == Passage::search_only) handles_.add(at->inode.ino, at->inode.version);
     if (&name == &question.names.back()) return tell_with_content(at->inode);
     tell(at->inode);
   }
@@ -106,11 +113,12 @@ Reply Fetch::next() {
   const auto target = [&] { return (digests_ && listing_ ? 8 : 1) * kReplyTargetBytes; };
   while (more && reply_bytes_ < target()) more = state_.sound() && step();
   read_wanted_chunks();
+  handles_.sign(reply_.facts.inodes);
   if (digests_) reply_.digests = take_digests(reply_.facts);
   reply_.more = more;
   if (!more) {
     reply_.unvisited.assign(unvisited_.begin(), unvisited_.end());
-    if (refusal_ && !found_any_) reply_.error = refusal_;
+    if (missed_any_ && !found_any_) reply_.error = ESTALE;
   }
   if (sent_.size() > kMostRemembered) sent_.clear();
   folders_.clear();
@@ -197,7 +205,7 @@ void Fetch::step_inodes() {
       found_any_ = true;
       tell_with_content(rows[i]->inode);
     } else {
-      refusal_ = rows[i] ? EACCES : ESTALE;
+      missed_any_ = true;
       reply_.facts.gone.push_back(inos[i]);
       count(sizeof(Ino));
     }
@@ -250,7 +258,7 @@ std::optional<InodeRow> Fetch::open(Ino ino) {
     tell(row->inode);
     return row;
   }
-  reply_.error = row ? EACCES : ESTALE;
+  reply_.error = ESTALE;
   reply_.facts.gone.push_back(ino);
   return std::nullopt;
 }

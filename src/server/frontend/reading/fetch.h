@@ -16,7 +16,8 @@ namespace ahead::server {
 // and can wait for a slow client. Send a Reply only if the state is still sound.
 class Fetch {
  public:
-  Fetch(const State& state, const Identity& user, const Request::Question& question);
+  Fetch(const State& state, const Identity& user, Handles& handles,
+        const Request::Question& question);
 
   Reply next();
 
@@ -63,6 +64,7 @@ class Fetch {
 
   const State& state_;
   const Identity user_;
+  Handles& handles_;
   absl::node_hash_map<Ino, std::optional<InodeRow>> folders_;  // those that `reach_` has asked for
   Reach reach_;
 
@@ -81,7 +83,7 @@ class Fetch {
   std::deque<Ino> unvisited_;
 
   absl::flat_hash_set<Hash, std::hash<Hash>> sent_;
-  int refusal_ = 0;  // why inodes were not found
+  bool missed_any_ = false;
   bool found_any_ = false;
   Reply reply_;
   size_t reply_bytes_ = 0;

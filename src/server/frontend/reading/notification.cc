@@ -8,51 +8,68 @@
 
 namespace ahead::server {
 
-Notification::Notification(const State& state, Ino folder, Names names,
-                           const absl::btree_map<Ino, bool>& inodes, uint64_t content_budget)
-    : state_(state), names_(std::move(names)) {
-  for (auto row = state.get(inode_key(folder)); row;
-       row = state.get(inode_key(row->inode.parent))) {
-    path_.push_back(row->inode);
-    if (row->inode.ino == Ino::root) break;
-  }
+const InodeRow* Notification::folder_row(Ino ino) {
+  const auto [at, added] = folders_.try_emplace(ino);
+  if (added) at->second = state_.get(inode_key(ino));
+  return at->second ? &*at->second : nullptr;
+}
 
+bool Notification::may_hear(const Identity& user, const Handles& handles) {
+  const InodeRow* const row = folder_row(folder_);
+  return row && user.may(R_OK, row->inode) &&
+         Reach(user, handles, [this](Ino ino) { return folder_row(ino); }).searches(*row);
+}
+
+void Notification::fill(Names names, const absl::btree_map<Ino, bool>& inodes,
+                        uint64_t content_budget) {
+  names_ = std::move(names);
   std::ranges::reverse(names_.names);
   std::ranges::stable_sort(names_.names, {}, &Name::name);
   names_.names.erase(std::ranges::unique(names_.names, {}, &Name::name).begin(),
                      names_.names.end());
 
   for (const auto& [ino, content_changed] : inodes) {
-    const auto row = state.get(inode_key(ino));
+    const auto row = state_.get(inode_key(ino));
     // It may since have moved to where this folder's watchers cannot look.
-    if (!row || (ino != folder && !row->lives_in(folder))) continue;
+    if (!row || (ino != folder_ && !row->lives_in(folder_))) continue;
     Item& item = items_.emplace_back(Item{row->inode});
     const Inode& inode = item.inode;
     if (!content_changed || inode.links == 0 || inode.content.empty()) continue;
     if (inode.size > std::min(kSmallContentBytes, content_budget)) continue;
     content_budget -= inode.size;
-    if (auto bytes = state.chunk(inode.content)) item.content = std::move(*bytes);
+    if (auto bytes = state_.chunk(inode.content)) item.content = std::move(*bytes);
   }
 }
 
-const Message* Notification::for_user(const Identity& user) {
-  if (path_.empty() || !user.may(R_OK, path_[0]) || !state_.sound()) return nullptr;
-  for (const Inode& above : path_) {
-    if (!user.may(X_OK, above)) return nullptr;
-    if (user.owns(above)) break;
+const Message* Notification::for_user(const Identity& user, Handles& handles) {
+  if (!state_.sound()) return nullptr;
+  std::vector<Shown> shown;
+  for (const auto& [inode, content] : items_) {
+    // Telling of a removed file would hand out a handle for it, even for an O_TMPFILE.
+    if (inode.links == 0 && !user.owns(inode) && !handles.holds(inode.ino, 0)) {
+      shown.push_back(Shown::as_gone);
+    } else {
+      shown.push_back(may_read_content(user, inode) ? Shown::content : Shown::attributes);
+    }
   }
-  std::vector<bool> readable;
-  for (const Item& item : items_) readable.push_back(may_read_content(user, item.inode));
-  if (const auto made = editions_.find(readable); made != editions_.end()) return &made->second;
+  if (const auto made = editions_.find(shown); made != editions_.end()) return &made->second;
 
   Changes changes;
   if (!names_.names.empty()) changes.facts.names = {names_};
-  for (const Item& item : items_) {
-    changes.facts.inodes.push_back(shown_to(user, item.inode));
-    if (item.content.empty() || !may_read_content(user, item.inode)) continue;
-    changes.facts.chunks.push_back({ChunkKind::whole, item.content});
+  for (size_t i = 0; i < items_.size(); i++) {
+    const auto& [inode, content] = items_[i];
+    if (shown[i] == Shown::as_gone) {
+      changes.facts.gone.push_back(inode.ino);
+      continue;
+    }
+    changes.facts.inodes.push_back(shown_to(user, inode));
+    if (shown[i] == Shown::content && !content.empty()) {
+      changes.facts.chunks.push_back({ChunkKind::whole, content});
+    }
   }
-  return &editions_.emplace(readable, encode(ToClient{std::move(changes)})).first->second;
+  handles.load_secret(state_);
+  handles.sign(changes.facts.inodes);
+  return &editions_.emplace(shown, encode(ToClient{std::move(changes)})).first->second;
 }
 
 }  // namespace ahead::server

@@ -1,35 +1,44 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <map>
 
-#include "server/store/state.h"
+#include "server/store/handles.h"
 #include "wire/net/message.h"
 
 namespace ahead::server {
 
-// One folder's changes, as the Changes message that each user may see.
+// One folder's changes, as the Changes message that each user may see. Users who are shown the same
+// share one message.
 class Notification {
  public:
-  // `inodes` says whether the content of each changed. Sends at most `content_budget` of those.
-  Notification(const State& state, Ino folder, Names names,
-               const absl::btree_map<Ino, bool>& inodes, uint64_t content_budget);
+  Notification(const State& state, Ino folder) : state_(state), folder_(folder) {}
 
-  // Null if the user could not list the folder.
-  const Message* for_user(const Identity& user);
+  // Whether the user could list the folder, and look at what is in it.
+  bool may_hear(const Identity& user, const Handles& handles);
+
+  // `inodes` says whether the content of each changed. Sends at most `content_budget` of those.
+  void fill(Names names, const absl::btree_map<Ino, bool>& inodes, uint64_t content_budget);
+  // For a user who may_hear() it. Null if the store is damaged.
+  const Message* for_user(const Identity& user, Handles& handles);
 
  private:
   struct Item {
     Inode inode;
     std::string content;
   };
+  enum class Shown : uint8_t { as_gone, attributes, content };
+
+  const InodeRow* folder_row(Ino ino);
 
   const State& state_;
-  std::vector<Inode> path_;  // the folder, then those above it
+  const Ino folder_;
+  absl::node_hash_map<Ino, std::optional<InodeRow>> folders_;  // it, and those above it
   Names names_;
   std::vector<Item> items_;
-  std::map<std::vector<bool>, Message> editions_;  // by which items' contents may be read
+  std::map<std::vector<Shown>, Message> editions_;  // by how each item is shown
 };
 
 }  // namespace ahead::server

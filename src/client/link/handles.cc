@@ -1,0 +1,46 @@
+#include "client/link/handles.h"
+
+#include <utility>
+
+namespace ahead::client {
+namespace {
+
+constexpr size_t kHandlesPerMessage = 10'000;
+
+}  // namespace
+
+bool PresentedHandles::could_help(Ino ino, const HandlesFor& handles_for) {
+  if (ino == Ino::none || !handles_for || tried_.contains(ino)) return false;
+  if (trying_.contains(ino)) return true;
+  const std::vector<SignedHandle> handles = handles_for(ino);
+  if (handles.empty()) return false;
+  trying_.insert(ino);
+  for (const SignedHandle& handle : handles) {
+    if (covered_.insert(handle.ino).second) unsent_.push_back(handle);
+  }
+  return true;
+}
+
+std::vector<PresentHandles> PresentedHandles::take() {
+  std::vector<PresentHandles> messages;
+  for (const SignedHandle& handle : std::exchange(unsent_, {})) {
+    if (messages.empty() || messages.back().handles.size() == kHandlesPerMessage) {
+      messages.emplace_back();
+    }
+    messages.back().handles.push_back(handle);
+  }
+  tried_.merge(trying_);
+  covered_.clear();
+  return messages;
+}
+
+Request::Question narrowed_to(Request::Question question, std::vector<Ino> inos) {
+  if (auto* const inodes = std::get_if<FetchInodes>(&question)) {
+    inodes->inos = std::move(inos);
+  } else if (auto* const tree = std::get_if<FetchTree>(&question)) {
+    tree->folders = std::move(inos);
+  }
+  return question;
+}
+
+}  // namespace ahead::client
