@@ -17,20 +17,14 @@ target_link_libraries(simulate-servers ahead_client ahead_server)
 # Each seed's process is forked, which is slower the more libraries are loaded.
 target_link_options(simulate-servers PRIVATE LINKER:--as-needed)
 
-# The runtime and the supervisor are compiled again, over the simulated kernel.
-set(src ${CMAKE_SOURCE_DIR}/src/run)
-file(GLOB real CONFIGURE_DEPENDS ${src}/state/*.cc ${src}/runtime/*/*.cc ${src}/supervisor/batches/*.cc)
-list(FILTER real EXCLUDE REGEX "/runtime/(arch/|kernel/check\\.cc|loader/|checkpoint/(zygote|kernel_state|restart))")
-foreach(part account record_rules output/releaser undo/checkpoints undo/zygotes undo/rollback)
-  list(APPEND real ${src}/supervisor/${part}.cc)
-endforeach()
+# All of src/run is compiled again, over the simulated kernel. job/seams.cc stands in for the
+# runtime's own libc and assertions, and for the view of the cache.
+set(src ${CMAKE_SOURCE_DIR}/src)
+file(GLOB_RECURSE real CONFIGURE_DEPENDS ${src}/run/*.cc ${src}/run/*.S ${src}/wire/local/*.cc)
+list(FILTER real EXCLUDE REGEX "/(arch/libc|kernel/check|local/cache_view)\\.cc$")
 ahead_simulator(job ${real})
-target_compile_definitions(simulate-job PRIVATE AHEAD_SIMULATED_KERNEL)
+# The runtime's entry point gives way to the simulator's.
+target_compile_definitions(simulate-job PRIVATE
+    AHEAD_SIMULATED_KERNEL $<$<COMPILE_LANGUAGE:ASM>:_start=unused_start>)
 target_link_libraries(simulate-job ahead_protocol)
-# Loading programs, signals and threads are left out, and with them the runtime's assembly.
-target_link_options(simulate-job PRIVATE
-    -no-pie LINKER:--unresolved-symbols=ignore-all
-    LINKER:--wrap=kill,--wrap=_ZN5ahead3run10unlock_jobEv
-    LINKER:--wrap=_ZN5ahead3run11merge_writeERNS0_7ProcessERKNS_2fs8MutationEPNS0_11DescriptionE
-    LINKER:--wrap=_ZN5ahead3run16dead_temporariesERKNS0_10BatchRangeERKSt6vectorINS0_11JournalStepESaIS5_EE
-    LINKER:--wrap=_ZN5ahead3run4Heap8allocateEm,--wrap=_ZN5ahead3run4Heap4freeEPvm)
+target_link_options(simulate-job PRIVATE -no-pie)

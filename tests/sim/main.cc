@@ -46,6 +46,7 @@ void fix_addresses(char** arguments) {
   simulate();
   count("fingerprint", fingerprint());
   trace("passed");
+  remove_scratch_folder(::getpid());
   ::_exit(0);
 }
 
@@ -61,7 +62,9 @@ int run_seeds(uint64_t first, uint64_t seeds, size_t jobs) {
       continue;
     }
     int status = 0;
-    const uint64_t seed = running.extract(::wait(&status)).mapped();
+    const pid_t ended = ::wait(&status);
+    const uint64_t seed = running.extract(ended).mapped();
+    if (WIFSIGNALED(status)) remove_scratch_folder(ended);
     if (WIFSIGNALED(status)) std::printf("seed %lu: %s\n", seed, ::strsignal(WTERMSIG(status)));
     std::fflush(stdout);
     failed += status != 0;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <filesystem>
 #include <map>
 #include <random>
 
@@ -19,6 +20,12 @@ struct World {
 } world;
 
 void note(uint64_t value) { world.fingerprint = (world.fingerprint ^ value) * 0x100000001b3; }
+
+// In memory if possible, which is quicker and never gives an inode's number to another.
+std::string scratch_folder_of(pid_t pid) {
+  static const char* const parent = ::access("/dev/shm", W_OK) == 0 ? "/dev/shm" : "/tmp";
+  return concat(parent, "/ahead-simulation-", pid);
+}
 
 }  // namespace
 
@@ -61,14 +68,32 @@ void Channel::send(Time delay, Event event) {
   after(free_at_ - now(), std::move(event));
 }
 
+std::string scratch_folder() {
+  static const std::string folder = [] {
+    const std::string path = scratch_folder_of(::getpid());
+    remove_scratch_folder(::getpid());
+    expect(::mkdir(path.c_str(), 0700) == 0, "cannot make ", path);
+    return std::filesystem::canonical(path).string();
+  }();
+  return folder;
+}
+
+void remove_scratch_folder(pid_t seeds_process) {
+  std::error_code absent;
+  std::filesystem::remove_all(scratch_folder_of(seeds_process), absent);
+}
+
 bool tracing() { return world.tracing; }
 
 void write_trace(const std::string& line) {
+  const OnHost on_host;
   std::printf("%12.6f  %s\n", static_cast<double>(now()) / kSecond, line.c_str());
   std::fflush(stdout);
 }
 
 void fail_with(const std::string& why) {
+  const OnHost on_host;
+  remove_scratch_folder(::getpid());
   std::printf("seed %lu: %s\n", world.seed, why.c_str());
   std::fflush(stdout);
   ::_exit(1);

@@ -55,6 +55,24 @@ class Channel {
 // Adds to a total over all seeds. `name` must be a literal.
 void count(const char* name, uint64_t amount = 1);
 
+// A folder for this seed alone, made on first use and removed when the seed ends.
+std::string scratch_folder();
+void remove_scratch_folder(pid_t seeds_process);
+
+// While this is set, the job simulator's kernel gets every system call instead of the real one.
+inline volatile char traps_system_calls = false;
+
+// Lets the simulator's own code reach the real kernel.
+class OnHost {
+ public:
+  OnHost() { traps_system_calls = false; }
+  OnHost(const OnHost&) = delete;
+  ~OnHost() { traps_system_calls = before_; }
+
+ private:
+  const char before_ = traps_system_calls;
+};
+
 bool tracing();
 void write_trace(const std::string& line);
 void trace(const auto&... pieces) {

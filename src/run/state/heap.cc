@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "run/state/job.h"
+#include "run/state/probes.h"
 
 namespace ahead::run {
 namespace {
@@ -30,6 +31,12 @@ void* Heap::carve(size_t bytes) {
 
 void* Heap::allocate(size_t bytes) {
   AHEAD_CHECK_JOB_LOCKED();
+  void* block = find_block(bytes);
+  probe::block_allocated(block, bytes);
+  return block;
+}
+
+void* Heap::find_block(size_t bytes) {
   const int index = size_class(bytes);
   if (Block* block = free_[index]) {
     free_[index] = block->next;
@@ -51,6 +58,7 @@ void Heap::touch_next(size_t bytes) const {
 
 void Heap::free(void* block, size_t bytes) {
   AHEAD_CHECK_JOB_LOCKED();
+  probe::block_freed(block, bytes);
   Block*& first = free_[size_class(bytes)];
   first = new (block) Block{first};
 }

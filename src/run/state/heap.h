@@ -34,6 +34,7 @@ class Heap {
     Block* next;
   };
 
+  void* find_block(size_t bytes);
   void* carve(size_t bytes);
 
   Block* free_[32];

@@ -9,6 +9,7 @@
 
 #include "run/state/job.h"
 #include "run/state/notes.h"
+#include "run/state/probes.h"
 
 namespace ahead::run {
 namespace {
@@ -107,10 +108,12 @@ void Wakeups::send() const {
 void unlock_job() {
   AHEAD_CHECK_JOB_LOCKED();
   Job& shared = job();
+  probe::job_unlocking();
   shared.journal.publish();
   Wakeups& pending = shared.wakeups;
   if (!pending.futex_count && !pending.thread_count && !pending.supervisor && !pending.parent) {
-    return shared.lock.release();
+    shared.lock.release();
+    return probe::job_unlocked();
   }
   const Wakeups due = pending;
   pending.futex_count = pending.thread_count = pending.parent = 0;
@@ -119,6 +122,7 @@ void unlock_job() {
   shared.lock.release();
   due.send();
   count_down(shared.waking);
+  probe::job_unlocked();
 }
 
 void await_child_signal(pid_t parent) { await_zero(child_signals(parent)); }

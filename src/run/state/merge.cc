@@ -1,6 +1,7 @@
 #include "run/state/merge.h"
 
 #include "run/state/job.h"
+#include "run/state/probes.h"
 
 namespace ahead::run {
 namespace {
@@ -24,6 +25,7 @@ bool extend(Change& last, Overlay::Node& node, const Mutation& write,
   if (!follows || patch.length + size > kMaxRecordData) return false;
   char* const end = const_cast<char*>(patch.data) + patch.length;
   if (!job().journal.extend(last, end, size)) return false;
+  probe::write_merging({patch.data, patch.length}, patch.length, write.data);
   write.data.copy(end, size);
   node.body.extend_newest(size);
   last.mutation.data = {patch.data, patch.length};
@@ -39,6 +41,7 @@ bool replace(const Process& actor, Overlay::Node& node, const Mutation& write) R
   const Change* holder = companion(patch, actor);
   if (!holder || holder->appends || holder->description) return false;
   char* const bytes = const_cast<char*>(holder->patch.data) + (write.offset - holder->patch.offset);
+  probe::write_merging({patch->data, patch->length}, write.offset - patch->offset, write.data);
   write.data.copy(bytes, write.data.size());
   return true;
 }

@@ -17,7 +17,10 @@ namespace ahead::run {
 #ifdef AHEAD_SIMULATED_KERNEL  // see docs/simulator.md
 long raw_syscall(long number, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0,
                  long f = 0);
+uint64_t read_cycle_counter();
 #else
+inline uint64_t read_cycle_counter() { return __builtin_ia32_rdtsc(); }
+
 inline long raw_syscall(long number, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0,
                         long f = 0) {
   register long r10 asm("r10") = d;

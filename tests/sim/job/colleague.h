@@ -11,7 +11,7 @@ class Colleague {
 
  private:
   void act();
-  Ino create(const std::string& name);
+  Ino create(const std::string& path);
   int lock(uint32_t mode);
 
   Share& share_;

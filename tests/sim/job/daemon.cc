@@ -1,34 +1,120 @@
 #include "sim/job/daemon.h"
 
-#include "sim/job/witness.h"
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
 #include "wire/protocol/steps.h"
 
 namespace ahead::sim {
+namespace {
 
 using Outcome = Verdict::Outcome;
 
-Daemon::Daemon(Share& share) : share_(share) {
+constexpr char kIndexFile[] = "/client/index", kSegmentFile[] = "/client/0";
+
+bool is_left_out(const Mutation& mutation) {
+  return mutation.verb == Verb::write && mutation.data == std::string_view("\0", 1);
+}
+
+// In an empty message, as JobWelcome says.
+void pass_index(int socket) {
+  const Result<Fd> index = open_file(host_path(kIndexFile), O_RDONLY);
+  uint32_t length = 0;
+  iovec bytes{&length, sizeof length};
+  struct {
+    size_t length;
+    int level, type, fd;
+  } rights{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS, index->get()};
+  const msghdr message{
+      .msg_iov = &bytes, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
+  ::sendmsg(socket, &message, 0);
+}
+
+}  // namespace
+
+Daemon::Daemon(Share& share, Files& files)
+    : share_(share), files_(files), listener_(::socket(AF_UNIX, SOCK_STREAM, 0)) {
   instance_ = this;
+  put_file(kIndexFile, std::string(kPage, '\0'));
+  put_file(kSegmentFile, "");
+  const Result<Fd> folder = open_file(host_path(kClientFolder), O_PATH);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  concat("/proc/self/fd/", folder->get(), "/", kSocketName).copy(address.sun_path, 100);
+  expect(::bind(listener_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0 &&
+             ::listen(listener_.get(), 1) == 0,
+         "the daemon cannot listen");
+  files_.watch(listener_.get(), [this] {
+    socket_ = Fd(::accept(listener_.get(), nullptr, nullptr));
+    files_.watch(socket_.get(), [this] { return hear(); });
+    return false;
+  });
   if (percent(40))
     keep_doing(one_of({5 * kMillisecond, 50 * kMillisecond}) + 4 * latency_, [this] { evict(); });
+}
+
+// Messages are so small that each arrives whole.
+bool Daemon::hear() {
+  for (uint32_t length;;) {
+    const ssize_t got = ::recv(socket_.get(), &length, sizeof length, MSG_DONTWAIT);
+    if (got <= 0) return got < 0;
+    std::string bytes(length, '\0');
+    expect(::recv(socket_.get(), bytes.data(), length, MSG_DONTWAIT) == length, "half a message");
+    after(0, [this, bytes] { handle(decode<ToDaemon>(bytes).value()); });
+  }
+}
+
+void Daemon::handle(const ToDaemon& message) {
+  const bool is_hello = std::holds_alternative<JobHello>(message);
+  if (is_hello) {
+    pass_index(socket_.get());
+    send(JobWelcome{.stream = kJobStream,
+                    .user = kUser,
+                    .segments_folder = kClientFolder,
+                    .round_trip = round_trip()});
+  }
+  if (is_hello || std::holds_alternative<MoreInos>(message)) {
+    const uint64_t count = one_of({3, 1000});
+    send(InoRange{std::exchange(next_ino_, next_ino_ + count), count});
+  }
+  if (std::holds_alternative<AskLink>(message)) send(LinkReport{.round_trip = round_trip()});
+  if (const auto* batch = std::get_if<Batch>(&message)) submit(*batch);
+  if (const auto* want = std::get_if<Want>(&message)) fetch(*want);
+}
+
+void Daemon::send(const ToJob& message) {
+  const std::string bytes = encode(message);
+  const uint32_t length = bytes.size();
+  const std::string frame = std::string(reinterpret_cast<const char*>(&length), 4) + bytes;
+  ::send(socket_.get(), frame.data(), frame.size(), MSG_DONTWAIT);
+  files_.announce_change();
 }
 
 void Daemon::evict() {
   const auto drop_one = [](auto& items) {
     if (!items.empty() && percent(50)) items.erase(std::next(items.begin(), below(items.size())));
   };
-  drop_one(inodes), drop_one(names), drop_one(listing), drop_one(chunks);
+  drop_one(cache.inodes), drop_one(cache.names), drop_one(cache.listings), drop_one(cache.chunks);
 }
 
-void Daemon::submit(Batch batch, std::function<void(const Verdict&)> done) {
+void Daemon::submit(const Batch& batch) {
+  LeftOut left_out;
+  for (StepReader reader(batch.steps); const auto step = reader.next();) {
+    const auto* write = std::get_if<Mutation>(&*step);
+    if (!write || !is_left_out(*write)) continue;
+    auto& known = history().left_out;
+    expect(!known.empty() && known.front().first == write->ino, "a write lost its bytes");
+    left_out.push_back(known.front().second);
+    known.pop_front();
+  }
   up_.send(delay_of(latency_), [=, this] {
     Facts facts;
-    const Verdict verdict = judge(batch, facts);
-    answer(std::move(facts), [=] { done(verdict); });
+    const Verdict verdict = judge(batch, left_out, facts);
+    answer(std::move(facts), [=, this] { send(verdict); });
   });
 }
 
-Verdict Daemon::judge(const Batch& batch, Facts& facts) {
+Verdict Daemon::judge(const Batch& batch, LeftOut left_out, Facts& facts) {
   Verdict verdict{batch.stream, batch.id, Outcome::skipped};
   if (batch.after != 0 && batch.after != last_passed_) return verdict;
   const Share before = share_;
@@ -41,38 +127,35 @@ Verdict Daemon::judge(const Batch& batch, Facts& facts) {
 
   StepReader reader(batch.steps);
   for (uint32_t index = 0; const auto step = reader.next(); index++) {
-    const bool objected = std::ranges::count(verdict.conflicts, index, &Conflict::step) > 0;
+    const bool conflicts = std::ranges::count(verdict.conflicts, index, &Conflict::step) > 0;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
-      if (objected) {
-        if (guess->aspect == Aspect::name) {
-          add(guess->name, facts);
-        } else {
-          add(guess->ino, facts);
-        }
-      }
-      trace("    ", objected ? "WRONG" : "right", " guess: aspect ", int(guess->aspect), " of ",
+      if (conflicts && guess->aspect == Aspect::name) add(guess->ino, guess->name, facts);
+      if (conflicts && guess->aspect != Aspect::name) add(guess->ino, facts);
+      trace("    ", conflicts ? "WRONG" : "right", " guess: aspect ", int(guess->aspect), " of ",
             uint64_t(guess->ino), " ", guess->name, " is ", guess->value);
       continue;
     }
     const Mutation& mutation = std::get<Mutation>(*step);
-    trace("    ", objected ? "REFUSED " : "", "verb ", int(mutation.verb), " of ",
+    trace("    ", conflicts ? "REFUSED " : "", "verb ", int(mutation.verb), " of ",
           uint64_t(mutation.ino), " ", mutation.name, " ", mutation.to_name, mutation.data);
-    if (!passed && !objected) continue;
+    if (conflicts && mutation.verb == Verb::write) count("writes that the servers refused");
+    if (!passed && !conflicts) continue;
     if (passed && mutation.verb == Verb::write) {
       std::string bytes(mutation.data);
-      if (bytes == std::string(1, '\0')) {
-        auto& unsent = witness().unsent[mutation.ino];
-        expect(
-            !before.has(mutation.ino) && share_.inode(mutation.ino).links == 0 && !unsent.empty(),
-            "a file that outlives its batch was sent without its bytes");
-        bytes = unsent.front(), unsent.pop_front();
+      if (is_left_out(mutation)) {
+        expect(!before.has(mutation.ino) && share_.inode(mutation.ino).links == 0,
+               "a file that outlives its batch was sent without its bytes");
+        bytes = left_out.front(), left_out.pop_front();
         count("writes to dead temporaries left out");
       }
-      for (const auto& write : witness().writes_in(bytes)) saved_writes_.insert(write);
+      for (const auto& write : history().writes_in(bytes))
+        saved_writes_.emplace(write, history().tick());
     }
     add(mutation.ino, facts);
-    for (const std::string_view name : {mutation.name, mutation.to_name}) {
-      if (!name.empty()) add(name, facts), add(before.find(name), facts), add(Ino::root, facts);
+    for (const auto& [folder, name] : {std::pair(mutation.folder, mutation.name),
+                                       std::pair(mutation.to_folder, mutation.to_name)}) {
+      if (name.empty()) continue;
+      add(folder, name, facts), add(before.find(folder, name), facts), add(folder, facts);
     }
   }
   for (const auto& [ino, inode] : facts.inodes) {
@@ -81,14 +164,15 @@ Verdict Daemon::judge(const Batch& batch, Facts& facts) {
   return verdict;
 }
 
-void Daemon::fetch(const Miss& miss, Event done) {
-  count(miss.fresh ? "contended facts asked of the server" : "cache misses");
+void Daemon::fetch(const Want& want) {
+  count(want.fresh ? "contended facts asked of the server" : "cache misses");
   up_.send(delay_of(latency_), [=, this] {
     Facts facts;
-    add(miss.ino, facts);
-    if (miss.kind == Miss::Kind::name) add(std::string_view(miss.path, miss.path_length), facts);
-    if (miss.kind == Miss::Kind::content) facts.chunks.insert(Share::place_of(miss.root).first);
-    answer(std::move(facts), done);
+    add(want.ino, facts);
+    if (want.kind == Want::Kind::name) add(want.ino, want.name, facts);
+    if (want.kind == Want::Kind::content) facts.chunks.insert(Share::place_of(want.root).first);
+    const int error = share_.has(want.ino) ? 0 : ESTALE;
+    answer(std::move(facts), [=, this] { send(Supplied{want.id, error}); });
   });
 }
 
@@ -96,38 +180,48 @@ void Daemon::change(const Mutation& given, std::function<void(int)> done) {
   up_.send(delay_of(latency_), [this, done, mutation = given, name = std::string(given.name),
                                 to_name = std::string(given.to_name)]() mutable {
     mutation.name = name, mutation.to_name = to_name;
-    const Ino involved[] = {Ino::root, share_.find(name), share_.find(to_name)};
+    if (mutation.verb == Verb::create) mutation.ino = Ino{next_ino_++};
+    const Ino involved[] = {mutation.folder, mutation.to_folder, share_.find(mutation.folder, name),
+                            share_.find(mutation.to_folder, to_name)};
     const int error = share_.make(kJobStream, mutation);
     Facts facts;
-    add(name, facts), add(to_name, facts);
+    add(mutation.folder, name, facts), add(mutation.to_folder, to_name, facts);
     for (const Ino ino : involved) add(ino, facts);
     answer(std::move(facts), [=] { done(error); });
   });
 }
 
-void Daemon::hint(const std::string& name) {
+void Daemon::hint(std::string_view path) {
   Facts facts;
-  add(name, facts);
+  const auto [folder, name] = share_.place_of(path);
+  add(folder, name, facts);
   answer(std::move(facts), [] {});
 }
 
 void Daemon::add(Ino ino, Facts& facts) const {
   if (!share_.has(ino)) return;
   const Inode& inode = facts.inodes[ino] = share_.inode(ino);
-  if (ino == Ino::root) facts.listing[inode.content_version] = share_.names();
   if (!inode.content.empty()) facts.chunks.insert(Share::place_of(inode.content).first);
+  if (!inode.is_folder()) return;
+  Facts::Listing& listing = facts.listings[ino] = {inode.content_version};
+  for (const auto& [place, leads_to] : share_.names()) {
+    if (place.first == ino && leads_to != Ino::none)
+      listing.entries[place.second] = share_.inode(leads_to);
+  }
 }
 
-void Daemon::add(std::string_view name, Facts& facts) const {
-  add(facts.names[std::string(name)] = share_.find(name), facts);
+void Daemon::add(Ino folder, std::string_view name, Facts& facts) const {
+  if (share_.has(folder))
+    add(facts.names[{folder, std::string(name)}] = share_.find(folder, name), facts);
 }
 
 void Daemon::answer(Facts facts, Event done) {
   down_.send(delay_of(latency_), [this, facts = std::move(facts), done = std::move(done)] {
-    for (const auto& [ino, inode] : facts.inodes) inodes[ino] = inode;
-    for (const auto& [name, ino] : facts.names) names[name] = ino;
-    if (!facts.listing.empty()) listing = facts.listing;
-    chunks.insert(facts.chunks.begin(), facts.chunks.end());
+    for (const auto& [ino, inode] : facts.inodes) cache.inodes[ino] = inode;
+    for (const auto& [place, ino] : facts.names) cache.names[place] = ino;
+    for (const auto& [ino, listing] : facts.listings) cache.listings[ino] = listing;
+    cache.chunks.insert(facts.chunks.begin(), facts.chunks.end());
+    if (!facts.chunks.empty()) put_file(kSegmentFile, Share::segment());
     to_job_.send(delay_of(200 * kMicrosecond), done);
   });
 }

@@ -1,61 +1,72 @@
-// Stands in for the client's daemon, and keeps the promises of wire/protocol/local.h and no others:
-// each fact in its cache goes stale by itself, and may be evicted at any time.
+// Stands in for the client's daemon. It speaks wire/protocol/local.h on a real socket, and keeps
+// that file's promises and no others: each fact in its cache goes stale by itself, and may be
+// evicted at any time.
 #pragma once
 
 #include <set>
 
-#include "run/state/notes.h"
-#include "sim/job/share.h"
-#include "sim/world.h"
+#include "sim/job/files.h"
+#include "sim/job/history.h"
+#include "wire/protocol/local.h"
 
 namespace ahead::sim {
-using namespace run;
 
 inline constexpr StreamId kJobStream{1}, kOtherStream{2};
 
 class Daemon {
  public:
-  explicit Daemon(Share& share);
+  struct Facts {
+    struct Listing {
+      Version version = 0;
+      std::map<std::string, Inode> entries;
+    };
+
+    std::map<Ino, Inode> inodes;
+    Share::Names names;
+    std::map<Ino, Listing> listings;
+    std::set<uint64_t> chunks;  // by offset
+  };
+
+  Daemon(Share& share, Files& files);
   static Daemon& instance() { return *instance_; }
 
   Time round_trip() const { return 2 * latency_; }
-  void submit(Batch batch, std::function<void(const Verdict&)> done);
-  void fetch(const Miss& miss, Event done);
+  // A call on the plain mount.
   void change(const Mutation& mutation, std::function<void(int error)> done);
-  // The change stream tells of this name and its file.
-  void hint(const std::string& name);
-  // Once the job has heard of every batch that has been judged by now.
-  void after_verdicts(Event event) { answer({}, std::move(event)); }
+  // The change stream tells of this path's name and its file.
+  void hint(std::string_view path);
+  uint64_t last_passed() const { return last_passed_; }
 
-  // The bytes of every write of the job that the servers have applied.
-  const std::multiset<std::string>& saved_writes() const { return saved_writes_; }
+  // The bytes of every write of the job that the servers have applied, and when they did.
+  const std::multimap<std::string, Time>& saved_writes() const { return saved_writes_; }
 
-  std::map<Ino, Inode> inodes;
-  Share::Names names;
-  std::map<Version, Share::Names> listing;  // at most one
-  std::set<uint64_t> chunks;                // by offset
+  Facts cache;
 
  private:
-  struct Facts {
-    std::map<Ino, Inode> inodes;
-    Share::Names names;
-    std::map<Version, Share::Names> listing;
-    std::set<uint64_t> chunks;
-  };
+  // The programs' bytes for each write of a batch that was sent without them.
+  using LeftOut = std::deque<std::string>;
 
-  Verdict judge(const Batch& batch, Facts& facts);
+  bool hear();
+  void handle(const ToDaemon& message);
+  void send(const ToJob& message);
+  void submit(const Batch& batch);
+  Verdict judge(const Batch& batch, LeftOut left_out, Facts& facts);
+  void fetch(const Want& want);
   void add(Ino ino, Facts& facts) const;
-  void add(std::string_view name, Facts& facts) const;
+  void add(Ino folder, std::string_view name, Facts& facts) const;
   // The cache shows the facts a little before the job hears.
   void answer(Facts facts, Event done);
   void evict();
 
   static inline Daemon* instance_;
   Share& share_;
+  Files& files_;
+  Fd listener_, socket_;
   const Time latency_ = one_of({200 * kMicrosecond, 3 * kMillisecond, 30 * kMillisecond});
   Channel up_, down_, to_job_;
   uint64_t last_passed_ = 0;
-  std::multiset<std::string> saved_writes_;
+  uint64_t next_ino_ = 1000;
+  std::multimap<std::string, Time> saved_writes_;
 };
 
 }  // namespace ahead::sim

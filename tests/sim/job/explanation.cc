@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <unordered_set>
 
-#include "sim/job/program.h"
 #include "sim/job/waiting_run.h"
+#include "sim/job/workload.h"
 
 namespace ahead::sim {
 namespace {
@@ -26,10 +26,10 @@ uint64_t by_end(const Call& call) { return call.kind == Call::Kind::exit ? call.
 
 class Search {
  public:
-  explicit Search(const Share& share) : share_(share) {
-    for (auto& [life, calls] : witness().survivors()) tracks_.push_back({life, std::move(calls)});
-    tracks_.push_back({kColleague, witness().colleague});
-    for (const std::string& line : witness().lines) {
+  explicit Search(const FinalContent& final_content) : final_content_(final_content) {
+    for (auto& [life, calls] : history().survivors()) tracks_.push_back({life, std::move(calls)});
+    tracks_.push_back({kColleague, history().colleague});
+    for (const std::string& line : history().lines) {
       expect(lines_.emplace(line, lines_.size() + 1).second, "a line was shown twice: ", line);
     }
     size_t prints = 0;
@@ -120,14 +120,13 @@ class Search {
   }
 
   bool ends_right(const WaitingRun& run) const {
-    const auto agrees = [&](const char* name) {
-      const Ino ino = share_.find(name);
-      return ino == Ino::none ? !run.content_of(name)
-                              : run.content_of(name) == share_.bytes_of(ino);
+    const auto agree = [&](const auto& names) {
+      return std::ranges::all_of(
+          names, [&](const char* name) { return run.content_of(name) == final_content_(name); });
     };
-    return std::ranges::all_of(kReplacedNames, agrees) &&
-           std::ranges::all_of(kAppendedNames, agrees) &&
-           std::ranges::all_of(kBystanderNames, agrees);
+    return agree(kReplacedNames) && agree(kAppendedNames) && agree(kBystanderNames) &&
+           agree(kPrivateNames) && agree(kLocalNames) &&
+           agree(std::array{kFullOnShare, kFullOnDisk});
   }
 
   void note_obstacle(const std::vector<Track*>& choices, size_t depth) {
@@ -136,7 +135,7 @@ class Search {
     for (const Track* track : choices) furthest_.emplace_back(track->life, track->next());
   }
 
-  const Share& share_;
+  const FinalContent& final_content_;
   std::vector<Track> tracks_;
   std::map<std::string, size_t> lines_;
   Tactic tactic_;
@@ -148,8 +147,8 @@ class Search {
 
 }  // namespace
 
-void demand_explanation(const Share& share) {
-  Search search(share);
+void demand_explanation(const FinalContent& final_content) {
+  Search search(final_content);
   if (search.succeeds({true, by_journal}) || search.succeeds({true, by_end})) {
     return count("jobs explained in real-time order");
   }

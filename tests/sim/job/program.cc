@@ -10,12 +10,14 @@
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/syscalls/table.h"
+#include "sim/job/history.h"
 #include "sim/job/kernel.h"
-#include "sim/job/witness.h"
+#include "sim/job/workload.h"
 
 namespace ahead::sim {
 namespace {
 
+using namespace run;
 using Kind = Call::Kind;
 
 // No two writes have the same bytes, so one that should have been undone is known wherever it ends
@@ -23,13 +25,19 @@ using Kind = Call::Kind;
 struct Text {
   static Text unique(std::string_view suffix = {}) {
     Text text;
-    text.size = concat("<", witness().tick(), ">", suffix).copy(text.bytes, sizeof text.bytes);
+    text.size = concat("<", history().tick(), ">", suffix).copy(text.bytes, sizeof text.bytes);
     return text;
   }
   std::string str() const { return {bytes, size}; }
 
   char bytes[48];
   size_t size = 0;
+};
+
+struct PathFor {
+  explicit PathFor(const char* name) { path_of(name).copy(text, sizeof text - 1); }
+
+  char text[64] = {};
 };
 
 std::string sorted_names(std::span<const char> entries) {
@@ -48,17 +56,24 @@ class Script {
  public:
   // Starts the bystanders, if any, before it has guessed anything.
   [[noreturn]] void run_first() {
-    expect(!witness().has_bystanders, "the bystanders' birth was undone");
+    expect(!history().has_bystanders, "the bystanders' birth was undone");
     if (percent(50)) {
       const long pid = fork();
       bystander_ = pid == 0;
-      witness().has_bystanders |= pid >= 0;
+      history().has_bystanders |= pid >= 0;
+      last_child_ = {};  // a signal would tie their fate to ours
     }
     run();
   }
 
  private:
   enum class Use : uint8_t { none, read, read_write, append, lock, pipe_in, pipe_out };
+  enum class Place : uint8_t { share, private_folder, local_disk };
+  struct Relative {
+    Life life;
+    pid_t pid;
+  };
+
   static constexpr int kDeepest = 3;
 
   [[noreturn]] void run() {
@@ -69,32 +84,56 @@ class Script {
     const long status = below(256);
     begin_call();
     note({.kind = Kind::exit, .argument = status});
-    witness().calls.back().end = INT64_MAX;
+    history().calls.back().end = INT64_MAX;
     invoke(SYS_exit_group, status);
     fail_with("a process outlived its exit");
   }
 
   void act() {
     if (percent(30)) Kernel::instance().sleep(delay_of(2 * kMillisecond));
-    while (has_busy_log() && !bystander_ && percent(50)) visit_an_appended_file(kAppendedNames[0]);
+    while (workload().busy_log && !bystander_ && percent(50))
+      visit_an_appended_file(kAppendedNames[0]);
+    if (!bystander_ && percent(25)) meet_the_outside();
     const uint64_t choice = below(100);
-    if (choice < 12) return open(own_name());
+    if (choice < 12) return open(name_in(some_place()));
     if (choice < 52) return use_a_descriptor();
     if (choice < 60) return change_a_name();
     if (choice < 62 && !bystander_) return list();
-    if (choice < 64) return look_up(own_name());
+    if (choice < 64) return look_up(name_in(some_place()));
     if (choice < 70) return print();
     if (choice < 74) return void(wait(percent(50) ? WNOHANG : 0));
     if (choice < 86)
-      return bystander_ ? open(own_name()) : visit_an_appended_file(one_of(kAppendedNames));
+      return bystander_ ? open(name_in(some_place()))
+                        : visit_an_appended_file(one_of(kAppendedNames));
     if (choice < 89) return bystander_ ? print() : lock();
     if (depth_ == kDeepest || forks_ >= 4 - depth_) return;
     if (choice < 95) return start_pipeline();
     if (fork() == 0) run();
   }
 
-  const char* own_name() const {
-    return bystander_ ? one_of(kBystanderNames) : one_of(kReplacedNames);
+  void meet_the_outside() {
+    const Workload& has = workload();
+    if (has.subfolders && percent(50)) change_a_folder();
+    if (has.signals) percent(50) ? signal_a_relative() : take_a_signal();
+    if (has.full_disk && percent(30)) fill(kFullOnDisk);
+    if (has.refused_writes && percent(30)) fill(kFullOnShare);
+    if (has.broken_pipe && percent(50)) send();
+  }
+
+  Place some_place() const {
+    if (!bystander_ && workload().local_files && percent(40)) return Place::local_disk;
+    if (!bystander_ && workload().private_files && percent(40)) return Place::private_folder;
+    return Place::share;
+  }
+
+  // The last name of each place is in its subfolder.
+  const char* name_in(Place place) const {
+    if (bystander_) return one_of(kBystanderNames);
+    const auto draw = [](auto& names) {
+      return names[below(names.size() - !workload().subfolders)];
+    };
+    if (place == Place::share) return draw(kReplacedNames);
+    return draw(place == Place::local_disk ? kLocalNames : kPrivateNames);
   }
 
   void open(const char* name) {
@@ -105,14 +144,14 @@ class Script {
   }
 
   int open(const char* name, int flags, Use use) {
-    const int fd = static_cast<int>(invoke(SYS_openat, AT_FDCWD, name, flags, 0666));
+    const int fd = static_cast<int>(invoke(SYS_openat, AT_FDCWD, PathFor(name).text, flags, 0666));
     note({.kind = Kind::open,
           .name = name,
           .argument = flags,
           .result = fd,
-          .ino = descriptor(fd).ino});
+          .ino = fd >= 0 && is_on_share(name) ? descriptor(fd).ino : Ino::none});
     if (fd >= 0 && flags & O_TRUNC) note({.kind = Kind::truncate, .fd = fd});
-    if (fd >= 0) uses_[fd] = use;
+    if (fd >= 0) uses_[fd] = use, is_on_share_[fd] = is_on_share(name);
     return fd;
   }
 
@@ -121,7 +160,7 @@ class Script {
     for (int fd = 0; fd < kFewDescriptors; fd++) {
       if (uses_[fd] != Use::none) open_ones[count++] = fd;
     }
-    if (count == 0) return open(own_name());
+    if (count == 0) return open(name_in(some_place()));
     const int fd = open_ones[below(count)];
     const Use use = uses_[fd];
     if (use == Use::lock || percent(10)) return close(fd);
@@ -146,7 +185,7 @@ class Script {
     } else {
       read_whole(fd);
     }
-    if (!appends || has_busy_log() || percent(70)) close(fd);
+    if (!appends || workload().busy_log || percent(70)) close(fd);
   }
 
   // As stdio does. The read need be no fresher than the fstat.
@@ -155,29 +194,73 @@ class Script {
     const Time start = start_;
     if (percent(50)) Kernel::instance().sleep(delay_of(2 * kMillisecond));
     read(fd, 4096);
-    witness().calls.back().start = start;
+    history().calls.back().start = start;
   }
 
   void change_a_name() {
-    const char *name = own_name(), *to_name = own_name();
+    const Place place = some_place();
+    const char *name = name_in(place), *to_name = name_in(place);
     if (percent(50)) {
-      const long result = invoke(SYS_unlinkat, AT_FDCWD, name, 0);
+      const long result = invoke(SYS_unlinkat, AT_FDCWD, PathFor(name).text, 0);
       return note({.kind = Kind::unlink, .name = name, .result = result});
     }
-    const long result = invoke(SYS_renameat2, AT_FDCWD, name, AT_FDCWD, to_name, 0);
+    const long result =
+        invoke(SYS_renameat2, AT_FDCWD, PathFor(name).text, AT_FDCWD, PathFor(to_name).text, 0);
     note({.kind = Kind::rename, .name = name, .to_name = to_name, .result = result});
   }
 
+  void change_a_folder() {
+    const char* name = std::array{"d", "/private/d", "/local/d"}[int(some_place())];
+    if (percent(65)) {
+      const long result = invoke(SYS_mkdirat, AT_FDCWD, PathFor(name).text, 0777);
+      return note({.kind = Kind::make_folder, .name = name, .result = result});
+    }
+    const long result = invoke(SYS_unlinkat, AT_FDCWD, PathFor(name).text, AT_REMOVEDIR);
+    note({.kind = Kind::remove_folder, .name = name, .result = result});
+  }
+
+  // The second or third write finds no room.
+  void fill(const char* name) {
+    const int fd = open(name, O_RDWR, Use::read_write);
+    for (int writes = 1 + below(3); writes > 0; writes--) write(fd);
+    close(fd);
+  }
+
+  void send() {
+    const Text text = Text::unique("\n");
+    const long result = invoke(SYS_write, kBreakingPipeFd, text.bytes, text.size);
+    note({.kind = Kind::send, .bytes = text.str(), .result = result});
+  }
+
+  void signal_a_relative() {
+    const Relative target = percent(50) ? parent_ : last_child_;
+    if (target.pid == 0) return;
+    const long result = invoke(SYS_kill, target.pid, SIGUSR1);
+    note({.kind = Kind::signal, .argument = target.life, .result = result});
+  }
+
+  void take_a_signal() {
+    const uint64_t wanted = bit_of(SIGUSR1);
+    const timespec at_once{};
+    const long result = invoke(SYS_rt_sigtimedwait, &wanted, nullptr, &at_once, sizeof wanted);
+    if (result > 0) count("signals taken");
+    note({.kind = Kind::take_signal, .result = result});
+  }
+
   void look_up(const char* name) {
-    const long result = invoke(SYS_access, name, F_OK);
+    const long result = invoke(SYS_access, PathFor(name).text, F_OK);
     note({.kind = Kind::look_up, .name = name, .result = result});
   }
 
   void list() {
     alignas(dirent64) char entries[1024];
-    const long fd = invoke(SYS_openat, AT_FDCWD, ".", O_RDONLY | O_DIRECTORY, 0);
+    const char* name = std::array{"", "/private", "/local"}[int(some_place())];
+    const long fd =
+        invoke(SYS_openat, AT_FDCWD, PathFor(*name ? name : ".").text, O_RDONLY | O_DIRECTORY, 0);
     const long size = invoke(SYS_getdents64, fd, entries, sizeof entries);
-    note({.kind = Kind::list, .bytes = sorted_names({entries, size_t(std::max(size, 0L))})});
+    note({.kind = Kind::list,
+          .name = name,
+          .bytes = sorted_names({entries, size_t(std::max(size, 0L))})});
     invoke(SYS_close, fd);
   }
 
@@ -205,10 +288,12 @@ class Script {
 
   long fork() {
     forks_++;
-    const Life life = witness().tick();
+    const Life life = history().tick();
     const long pid = invoke(SYS_clone, SIGCHLD, 0, 0, 0, 0);
     if (pid > 0) note({.kind = Kind::fork, .argument = life, .result = pid});
+    if (pid > 0) last_child_ = {life, static_cast<pid_t>(pid)};
     if (pid != 0) return pid;
+    parent_ = {life_, std::exchange(pid_, process().pid)}, last_child_ = {};
     life_ = life, last_call_ = -1, forks_ = 0, depth_++;
     // As a program that has just been loaded does.
     if (percent(50)) checkpoint_in_advance(true);
@@ -233,7 +318,7 @@ class Script {
     const Text text = Text::unique();
     const long result = invoke(SYS_write, fd, text.bytes, text.size);
     note({.kind = Kind::write, .fd = fd, .bytes = text.str(), .result = result});
-    if (uses_[fd] != Use::pipe_out) last_write_ = text;
+    if (uses_[fd] != Use::pipe_out && is_on_share_[fd] && result > 0) last_write_ = text;
   }
 
   void size(int fd) {
@@ -245,7 +330,7 @@ class Script {
   void duplicate(int fd) {
     const long copy = invoke(SYS_dup, fd);
     note({.kind = Kind::dup, .fd = fd, .result = copy});
-    uses_[copy] = uses_[fd];
+    uses_[copy] = uses_[fd], is_on_share_[copy] = is_on_share_[fd];
   }
 
   void close(int fd) {
@@ -262,7 +347,7 @@ class Script {
   }
 
   void begin_call() {
-    start_ = witness().tick();
+    start_ = history().tick();
     Kernel::instance().note_place(2 * job().journal.tail() + 1);
   }
 
@@ -284,45 +369,31 @@ class Script {
   }
 
   void note(Call call) {
-    call.start = start_, call.end = witness().tick(), call.previous = last_call_;
+    call.start = start_, call.end = history().tick(), call.previous = last_call_;
     call.likely_place = Kernel::instance().place();
     trace("process ", life_, ": ", describe(call));
-    witness().last_calls[life_] = last_call_ = static_cast<int>(witness().calls.size());
-    witness().calls.push_back(std::move(call));
+    history().last_calls[life_] = last_call_ = static_cast<int>(history().calls.size());
+    history().calls.push_back(std::move(call));
   }
 
   Life life_ = 0;
   int last_call_ = -1;
   Time start_ = 0;  // of the current call
   pid_t real_pid_ = program().real_pid;
+  pid_t pid_ = process().pid;
+  Relative parent_{}, last_child_{};
   int depth_ = 0;
   int forks_ = 0;
   bool bystander_ = false;
   Text last_write_;
   Use uses_[kFewDescriptors] = {};
+  bool is_on_share_[kFewDescriptors] = {};
 };
 
 }  // namespace
 
-bool has_busy_log() {
-  static const bool has = percent(25);
-  return has;
-}
-
 void run_first_program() {
-  Frame frame{};
-  thread().frame = &frame;
-  Program& mine = program();
-  mine.process = mine.actor = job().first_process;
-  mine.cwd = Ino::root;
-  mine.supervisor = job().settings.supervisor;
-  begin_child();
-  OwnedFd output(1);
-  install(output, {.kind = Descriptor::Kind::inherited,
-                   .holds_output = true,
-                   .own = {.flags = O_WRONLY},
-                   .id = {1, 1}});
-  checkpoint_in_advance(true);
+  leave_runtime();
   Script().run_first();
 }
 

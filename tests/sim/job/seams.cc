@@ -1,92 +1,85 @@
-// Everything that the simulator puts in place of the real thing. CMakeLists.txt leaves the real
-// ones out, or has the linker wrap them.
-#include "sim/job/seams.h"
-
+// Every definition that the simulator puts in place of the system's own or libc's. CMakeLists.txt
+// leaves out the two files whose definitions these replace; all the rest of src/run is linked, and
+// a symbol that is missing or defined twice is an error.
 #include <dirent.h>
+#include <dlfcn.h>
+#include <pthread.h>
 
-#include "run/runtime/kernel/waiting.h"
-#include "run/supervisor/batches/temporaries.h"
-#include "run/supervisor/output/outputs.h"
-#include "run/supervisor/output/worker.h"
-#include "run/supervisor/start/region.h"
-#include "run/supervisor/undo/signal_harvest.h"
+#include "run/state/job.h"
+#include "run/state/probes.h"
 #include "sim/job/daemon.h"
+#include "sim/job/history.h"
 #include "sim/job/kernel.h"
-#include "sim/job/witness.h"
+#include "sim/job/program.h"
+#include "wire/local/cache_view.h"
 
-namespace ahead::run {
+using ahead::run::job;
+using ahead::sim::Daemon;
+using ahead::sim::history;
+using ahead::sim::Kernel;
 
-using sim::Daemon;
-using sim::expect;
-using sim::Kernel;
+// The door to the kernel.
 
-// The kernel.
-
-long raw_syscall(long number, long a, long b, long c, long d, long e, long f) {
-  return Kernel::instance().call(number, std::array{a, b, c, d, e, f});
+long ahead::run::raw_syscall(long number, long a, long b, long c, long d, long e, long f) {
+  return Kernel::instance().call(number, {a, b, c, d, e, f});
 }
 
-extern "C" long guarded_syscall(const SyscallArgs* call) {
-  return Kernel::instance().call(call->number, call->arguments);
+uint64_t ahead::run::read_cycle_counter() { return sim::now(); }
+
+// In place of runtime/kernel/check.cc, so that a seed's failure is reported in one way.
+void ahead::check_failed(const char* condition, const char* file, int line) {
+  sim::fail_with(concat("internal error at ", file, ":", line, ": ", condition));
 }
 
-extern "C" bool try_touch(uintptr_t, bool) { return true; }
+// What libc does without a system call, or with one that a simulated thread cannot make.
+extern "C" {
 
-extern "C" int __wrap_kill(pid_t pid, int signal) {
-  return sys(SYS_kill, pid, signal) < 0 ? -1 : 0;
+int clock_gettime(clockid_t, timespec* time) noexcept {
+  return *time = ahead::run::to_span(ahead::sim::now()), 0;
 }
 
-void real_unlock_job() asm("__real__ZN5ahead3run10unlock_jobEv");
-void wrapped_unlock_job() asm("__wrap__ZN5ahead3run10unlock_jobEv");
+// The supervisor's tuning would make every copy of a process's memory fault in fresh pages.
+int mallopt(int, int) noexcept { return 1; }
 
-void wrapped_unlock_job() {
-  const Journal& journal = job().journal;
-  if (journal.published() != journal.tail()) Kernel::instance().note_place(2 * journal.tail());
-  real_unlock_job();
-  Kernel::instance().maybe_preempt();
+pid_t fork() noexcept {
+  if (!ahead::sim::traps_system_calls)
+    return reinterpret_cast<decltype(&fork)>(::dlsym(RTLD_NEXT, "fork"))();
+  return Kernel::instance().fork_from_supervisor();
 }
 
-// The supervisor's processes and threads.
-
-in_supervisor::JobLock::JobLock() {
-  expect(job().lock.try_acquire(job().settings.supervisor), "the job's lock was never released");
+char* mkdtemp(char* pattern) noexcept {
+  for (char* letter = pattern + std::strlen(pattern); *--letter == 'X';)
+    *letter = static_cast<char>('a' + ahead::sim::below(26));
+  return ::mkdir(pattern, 0700) == 0 ? pattern : nullptr;
 }
 
-void await_death(pid_t) {}
-
-std::optional<std::string> read_cached(const CacheView&, const Hash&) { return std::nullopt; }
-
-SignalHarvest::SignalHarvest(Process& process) : process_(process) {}
-uint64_t SignalHarvest::finish() { return 0; }
-
-void abandon_job(const std::string& why, int) { sim::fail_with("the job was abandoned: " + why); }
-
-Worker::Worker() = default;
-
-void Worker::post(std::function<void()> task) {
-  static sim::Channel thread;
-  thread.send(sim::delay_of(kMillisecond), std::move(task));
+int pthread_create(pthread_t* thread, const pthread_attr_t*, void* (*main)(void*),
+                   void* argument) noexcept {
+  // Until libc has seen a second thread, it unlocks a mutex without waking those who wait for it.
+  [[maybe_unused]] static const int once = [] {
+    const ahead::sim::OnHost on_host;
+    pthread_t real;
+    const auto create = decltype(&pthread_create)(::dlsym(RTLD_NEXT, "pthread_create"));
+    create(
+        &real, nullptr, [](void* nothing) { return nothing; }, nullptr);
+    return ::pthread_join(real, nullptr);
+  }();
+  Kernel::instance().create_thread(main, argument);
+  return *thread = 1, 0;
 }
 
-Status carry_out(std::span<Output* const> outputs) {
-  for (const Output* output : outputs) sim::show_output({output->patch.data, output->patch.length});
-  return {};
-}
+int pthread_detach(pthread_t) noexcept { return 0; }
 
-}  // namespace ahead::run
+}  // extern "C"
 
-// The cache.
+// In place of wire/local/cache_view.cc.
 namespace ahead::inline wire {
-using run::job;
-using sim::Daemon;
-using sim::Kernel;
-
 namespace {
 
 auto between_preemptions(auto look) {
   Kernel::instance().maybe_preempt();
   Kernel::instance().note_place(2 * job().journal.tail() + 1);
-  const auto found = look(Daemon::instance());
+  const auto found = look(Daemon::instance().cache);
   Kernel::instance().maybe_preempt();
   return found;
 }
@@ -94,119 +87,83 @@ auto between_preemptions(auto look) {
 }  // namespace
 
 bool CacheView::find_inode(Ino ino, Inode& inode) const {
-  return between_preemptions([&](const Daemon& daemon) {
-    return daemon.inodes.contains(ino) && (inode = daemon.inodes.at(ino), true);
+  return between_preemptions([&](const Daemon::Facts& cache) {
+    return cache.inodes.contains(ino) && (inode = cache.inodes.at(ino), true);
   });
 }
 
-std::optional<Ino> CacheView::find_name(Ino, std::string_view name) const {
-  return between_preemptions([&](const Daemon& daemon) {
-    const auto found = daemon.names.find(name);
-    return found == daemon.names.end() ? std::nullopt : std::optional(found->second);
+std::optional<Ino> CacheView::find_name(Ino folder, std::string_view name) const {
+  return between_preemptions([&](const Daemon::Facts& cache) {
+    const auto found = cache.names.find({folder, std::string(name)});
+    return found == cache.names.end() ? std::nullopt : std::optional(found->second);
   });
 }
 
-std::optional<Listing> CacheView::list(Ino, std::span<char> buffer) const {
-  return between_preemptions([&](const Daemon& daemon) -> std::optional<Listing> {
-    if (daemon.listing.empty()) return std::nullopt;
-    const auto& [version, names] = *daemon.listing.begin();
-    Listing listing{version};
-    for (const auto& [name, ino] : names) {
-      if (ino == Ino::none) continue;
-      auto* listed = new (&buffer[listing.bytes]) ListedName{ino, DT_REG, uint8_t(name.size())};
-      name.copy(reinterpret_cast<char*>(listed + 1), name.size());
-      listing.bytes += listed->bytes();
+std::optional<Version> CacheView::listed_version(Ino folder) const {
+  return between_preemptions([&](const Daemon::Facts& cache) {
+    const auto found = cache.listings.find(folder);
+    return found == cache.listings.end() ? std::nullopt : std::optional(found->second.version);
+  });
+}
+
+std::optional<Listing> CacheView::list(Ino folder, std::span<char> buffer) const {
+  return between_preemptions([&](const Daemon::Facts& cache) -> std::optional<Listing> {
+    if (!cache.listings.contains(folder)) return std::nullopt;
+    Listing listing{cache.listings.at(folder).version};
+    for (const auto& [name, inode] : cache.listings.at(folder).entries) {
+      const ListedName listed{inode.ino, uint8_t(IFTODT(inode.mode)), uint8_t(name.size())};
+      const size_t at = std::exchange(listing.bytes, listing.bytes + listed.bytes());
+      if (listing.bytes <= buffer.size())
+        name.copy(reinterpret_cast<char*>(new (&buffer[at]) ListedName(listed) + 1), name.size());
     }
     return listing;
   });
 }
 
 std::optional<ChunkPlace> CacheView::find_chunk(const Hash& hash, Ino) const {
-  return between_preemptions([&](const Daemon& daemon) {
+  return between_preemptions([&](const Daemon::Facts& cache) {
     const auto [offset, length] = sim::Share::place_of(hash);
     const ChunkPlace place{.length = length, .offset = offset};
-    return daemon.chunks.contains(offset) ? std::optional(place) : std::nullopt;
+    return cache.chunks.contains(offset) ? std::optional(place) : std::nullopt;
   });
 }
 
 }  // namespace ahead::inline wire
 
-namespace ahead::run {
+// See run/state/probes.h.
+namespace ahead::run::probe {
 
-// Merging is real, but watched, since it leaves one mutation to stand for several writes.
+void command_starting() { sim::run_first_program(); }
 
-bool real_merge(Process&, const Mutation&, Description*) asm(
-    "__real__ZN5ahead3run11merge_writeERNS0_7ProcessERKNS_2fs8MutationEPNS0_11DescriptionE");
-bool wrapped_merge(Process&, const Mutation&, Description*) asm(
-    "__wrap__ZN5ahead3run11merge_writeERNS0_7ProcessERKNS_2fs8MutationEPNS0_11DescriptionE");
-
-bool wrapped_merge(Process& actor, const Mutation& write, Description* through) {
-  std::map<const Patch*, std::string> before;
-  const Overlay::Node* node = job().overlay.find(write.ino);
-  for (const Patch* patch = node ? node->body.newest() : nullptr; patch;
-       patch = patch->link.previous) {
-    if (patch->verb == Verb::write) before[patch].assign(patch->data, patch->length);
-  }
-  if (!real_merge(actor, write, through)) return false;
-  sim::count("writes merged");
-  for (const auto& [patch, old] : before) {
-    const std::string now(patch->data, patch->length);
-    if (now == old) continue;
-    std::vector<std::string> writes = sim::witness().writes_in(old);
-    if (now.find(write.data) != now.npos) writes.emplace_back(write.data);
-    sim::witness().merged[now] = writes;
-  }
-  return true;
+void job_unlocking() {
+  const Journal& journal = job().journal;
+  if (journal.published() != journal.tail()) Kernel::instance().note_place(2 * journal.tail());
 }
 
-// So is leaving out a dead temporary's bytes.
+void job_unlocked() { Kernel::instance().maybe_preempt(); }
 
-std::unordered_set<Ino> real_dead(const BatchRange&, const std::vector<JournalStep>&) asm(
-    "__real__ZN5ahead3run16dead_temporariesERKNS0_10BatchRangeERKSt6vectorINS0_11JournalStepESaIS5_"
-    "EE");
-std::unordered_set<Ino> wrapped_dead(const BatchRange&, const std::vector<JournalStep>&) asm(
-    "__wrap__ZN5ahead3run16dead_temporariesERKNS0_10BatchRangeERKSt6vectorINS0_11JournalStepESaIS5_"
-    "EE");
-
-std::unordered_set<Ino> wrapped_dead(const BatchRange& range,
-                                     const std::vector<JournalStep>& all_steps) {
-  std::unordered_set<Ino> dead = real_dead(range, all_steps);
-  for (const Ino file : dead) sim::witness().unsent.erase(file);
-  for (const JournalStep& step : all_steps) {
-    if (!step.change) continue;
-    const Mutation& write = step.change->mutation;
-    if (write.verb == Verb::write && !write.is_append() && dead.contains(write.ino))
-      sim::witness().unsent[write.ino].emplace_back(write.data);
-  }
-  return dead;
+void block_allocated(void* block, size_t bytes) {
+  sim::expect(history().blocks.emplace(block, bytes).second, "a block was handed out twice");
 }
 
-// The job's heap is real, but watched. What is freed is overwritten, so that a late use shows.
-
-void* real_allocate(Heap*, size_t) asm("__real__ZN5ahead3run4Heap8allocateEm");
-void* wrapped_allocate(Heap*, size_t) asm("__wrap__ZN5ahead3run4Heap8allocateEm");
-void real_free(Heap*, void*, size_t) asm("__real__ZN5ahead3run4Heap4freeEPvm");
-void wrapped_free(Heap*, void*, size_t) asm("__wrap__ZN5ahead3run4Heap4freeEPvm");
-
-namespace {
-
-std::map<void*, size_t> blocks;
-
-}  // namespace
-
-void* wrapped_allocate(Heap* heap, size_t bytes) {
-  void* block = real_allocate(heap, bytes);
-  expect(blocks.emplace(block, bytes).second, "a block was handed out twice");
-  return block;
-}
-
-void wrapped_free(Heap* heap, void* block, size_t bytes) {
-  const auto known = blocks.extract(block);
-  expect(known && known.mapped() == bytes, "a block was freed twice, or with another size");
+// It is overwritten, so that a late use shows.
+void block_freed(void* block, size_t bytes) {
+  const auto known = history().blocks.extract(block);
+  sim::expect(known && known.mapped() == bytes, "a block was freed twice, or with another size");
   std::memset(block, 0xdb, bytes);
-  real_free(heap, block, bytes);
 }
 
-}  // namespace ahead::run
+void batch_sending(uint64_t id, uint64_t end) { history().batch_ends[id] = end; }
 
-size_t ahead::sim::blocks_in_use() { return run::blocks.size(); }
+void write_merging(std::string_view patch, size_t offset, std::string_view bytes) {
+  sim::count("writes merged");
+  std::vector<std::string> writes = history().writes_in(std::string(patch));
+  writes.emplace_back(bytes);
+  history().merged[std::string(patch).replace(offset, bytes.size(), bytes)] = writes;
+}
+
+void write_left_out(Ino file, std::string_view bytes) {
+  history().left_out.emplace_back(file, bytes);
+}
+
+}  // namespace ahead::run::probe

@@ -29,7 +29,8 @@ std::vector<Conflict> Share::run(const Batch& batch) {
 }
 
 bool Share::holds(const Guess& guess) const {
-  if (guess.aspect == Aspect::name) return find(guess.name) == Ino{guess.value};
+  if (guess.aspect == Aspect::name)
+    return has(guess.ino) && find(guess.ino, guess.name) == Ino{guess.value};
   return has(guess.ino) && version_of(inode(guess.ino), guess.aspect) == guess.value;
 }
 
@@ -37,12 +38,15 @@ int Share::make(StreamId stream, const Mutation& mutation) {
   Plan planned;
   if (const int error = plan(*this, kUser, mutation, planned)) return error;
   if (mutation.verb == Verb::lock) return lock(stream, mutation);
+  if (mutation.ino == kFullIno && mutation.offset + mutation.data.size() > kRoom) return ENOSPC;
   if (mutation.changes_bytes()) inodes_.at(mutation.ino).content = new_content(mutation);
   for (const Touch& touch : std::span(planned.touches, planned.touch_count)) {
     edit(inodes_[touch.ino], touch, mutation);
   }
-  if (planned.sets_name) names_[std::string(mutation.name)] = planned.name_leads_to;
-  if (planned.sets_to_name) names_[std::string(mutation.to_name)] = planned.to_name_leads_to;
+  if (planned.sets_name)
+    names_[{mutation.folder, std::string(mutation.name)}] = planned.name_leads_to;
+  if (planned.sets_to_name)
+    names_[{mutation.to_folder, std::string(mutation.to_name)}] = planned.to_name_leads_to;
   return 0;
 }
 
@@ -83,9 +87,21 @@ std::string_view Share::bytes_of(Ino ino) const {
   return std::string_view(segment()).substr(offset, length);
 }
 
-Ino Share::find(std::string_view name) const {
-  const auto found = names_.find(name);
+Ino Share::find(Ino folder, std::string_view name) const {
+  if (name == "..") return Ino::root;  // folders are one deep
+  const auto found = names_.find({folder, std::string(name)});
   return found == names_.end() ? Ino::none : found->second;
+}
+
+Ino Share::find(std::string_view path) const {
+  const auto [folder, name] = place_of(path);
+  return find(folder, name);
+}
+
+std::pair<Ino, std::string_view> Share::place_of(std::string_view path) const {
+  const std::string_view folder = folder_of(path);
+  if (folder.empty()) return {Ino::root, path};
+  return {find(folder), path.substr(folder.size() + 1)};
 }
 
 int Share::get(Ino ino, Aspect, Inode& found) { return has(ino) ? found = inode(ino), 0 : ESTALE; }

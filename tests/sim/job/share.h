@@ -4,11 +4,12 @@
 #include <optional>
 
 #include "fs/rules.h"
+#include "sim/job/workload.h"
 #include "wire/protocol/batch.h"
 
 namespace ahead::sim {
 
-// Stands in for the servers, which have a simulator of their own: one folder, in memory.
+// Stands in for the servers, which have a simulator of their own: the real file rules, in memory.
 class Share final : private View {
  public:
   Share();
@@ -17,8 +18,12 @@ class Share final : private View {
   std::vector<Conflict> run(const Batch& batch);
   int make(StreamId stream, const Mutation& mutation);
 
-  Ino find(std::string_view name) const;
-  using Names = std::map<std::string, Ino, std::less<>>;
+  using Names = std::map<std::pair<Ino, std::string>, Ino>;  // by folder and name
+
+  Ino find(Ino folder, std::string_view name) const;
+  Ino find(std::string_view path) const;
+  // The folder that a path's last name is in, or Ino::none; and that name.
+  std::pair<Ino, std::string_view> place_of(std::string_view path) const;
 
   // Those that have been removed lead to Ino::none.
   const Names& names() const { return names_; }
@@ -32,7 +37,9 @@ class Share final : private View {
 
  private:
   int get(Ino ino, Aspect, Inode& inode) override;
-  int find(Ino, std::string_view name, Ino& found) override { return found = find(name), 0; }
+  int find(Ino folder, std::string_view name, Ino& found) override {
+    return found = find(folder, name), 0;
+  }
   int parent_of(Ino, Ino& parent) override { return parent = Ino::root, 0; }
 
   bool holds(const Guess& guess) const;

@@ -3,16 +3,23 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <csignal>
 #include <ranges>
 
-#include "sim/job/program.h"
+#include "sim/job/workload.h"
 
 namespace ahead::sim {
 
 using Kind = Call::Kind;
 
 WaitingRun::WaitingRun()
-    : names_{{kLockName, Id(kLockIno)}}, files_{{Id(kLockIno), ""}}, processes_{{0, {}}} {}
+    : names_{{kLockName, Id(kLockIno)},
+             {kFullOnShare, Id(kFullIno)},
+             {kFullOnDisk, kFullLocalFile},
+             {"/local", kFolder},
+             {"/private", kFolder}},
+      files_{{Id(kLockIno), ""}, {Id(kFullIno), ""}, {kFullLocalFile, ""}, {kFolder, ""}},
+      processes_{{0, {}}} {}
 
 bool WaitingRun::make(Life life, const Call& call, size_t line) {
   Process& process = processes_.at(life);
@@ -42,11 +49,10 @@ bool WaitingRun::make(Life life, const Call& call, size_t line) {
       return lock_ == kNobody ? lock_ = id(), call.result == 0 : call.result == -EAGAIN;
     case Kind::look_up:
       return call.result == (names_.contains(call.name) ? 0 : -ENOENT);
-    case Kind::list: {
-      std::string listing = ". .. ";
-      for (const auto& [name, file] : names_) listing += name + " ";
-      return call.bytes == listing;
-    }
+    case Kind::list:
+      return call.bytes == listing(call.name);
+    case Kind::make_folder:
+    case Kind::remove_folder:
     case Kind::unlink:
     case Kind::rename:
       return change_name(call) == call.result;
@@ -57,7 +63,7 @@ bool WaitingRun::make(Life life, const Call& call, size_t line) {
       return true;
     case Kind::fork:
       for (const auto& [fd, held] : process.descriptors) descriptions_.at(held).holders++;
-      processes_[call.argument] = {life, call.result, process.descriptors, {}, process.line};
+      processes_[call.argument] = {life, call.result, process.descriptors, {}, false, process.line};
       return born_.insert(call.argument).second;
     case Kind::wait:
       return wait(life, call);
@@ -66,6 +72,12 @@ bool WaitingRun::make(Life life, const Call& call, size_t line) {
       return process.status = call.argument, true;
     case Kind::print:
       return std::exchange(process.line, line) < line && call.result == long(call.bytes.size());
+    case Kind::signal:
+      return signal(call);
+    case Kind::take_signal:
+      return call.result == (std::exchange(process.has_signal, false) ? SIGUSR1 : -EAGAIN);
+    case Kind::send:  // the witness checks it
+      return true;
     default:
       return false;
   }
@@ -74,7 +86,7 @@ bool WaitingRun::make(Life life, const Call& call, size_t line) {
 bool WaitingRun::make_as_colleague(const Call& call) {
   switch (call.kind) {
     case Kind::replace:
-      return files_[names_[call.name] = Id(call.ino)] = call.bytes, true;
+      return files_[names_[call.name] = Id(call.ino)] = call.bytes, has_folder_for(call.name);
     case Kind::append:
       files_[Id(call.ino)] += call.bytes;
       return names_.try_emplace(call.name, Id(call.ino)).first->second == Id(call.ino);
@@ -88,10 +100,10 @@ bool WaitingRun::make_as_colleague(const Call& call) {
 }
 
 bool WaitingRun::is_private(Life life, const Call& call) const {
-  constexpr Kind kAlways[] = {Kind::list,  Kind::dup,  Kind::look_up, Kind::size,
-                              Kind::print, Kind::pipe, Kind::fork,    Kind::wait};
+  constexpr Kind kAlways[] = {Kind::list, Kind::dup,  Kind::look_up, Kind::size, Kind::print,
+                              Kind::pipe, Kind::fork, Kind::wait,    Kind::send};
   if (call.result < 0 || std::ranges::count(kAlways, call.kind)) return true;
-  if (call.kind == Kind::open) return files_.contains(Id(call.ino));
+  if (call.kind == Kind::open) return is_on_share(call.name) && files_.contains(Id(call.ino));
   if (call.kind != Kind::read && call.kind != Kind::seek && call.kind != Kind::close) return false;
   const Description& used = descriptions_.at(processes_.at(life).descriptors.at(call.fd));
   if (call.kind == Kind::close) return !used.is_pipe && used.object != Id(kLockIno);
@@ -103,7 +115,10 @@ long WaitingRun::open(Process& process, const Call& call) {
   const bool present = names_.contains(call.name);
   if (present && call.argument & O_EXCL) return -EEXIST;
   if (!present && !(call.argument & O_CREAT)) return -ENOENT;
-  const Id file = Id(call.ino);
+  if (!has_folder_for(call.name)) return -ENOENT;
+  const Id file = is_on_share(call.name) ? Id(call.ino)
+                  : present              ? names_.at(call.name)
+                                         : -call.start;
   if (present ? names_.at(call.name) != file : !files_.emplace(file, "").second) return -ESTALE;
   names_[call.name] = file;
   process.descriptors[int(call.result)] = call.start;
@@ -142,6 +157,8 @@ long WaitingRun::write(const Process& process, Description& to, const std::strin
   } else {
     std::string& file = files_.at(to.object);
     const size_t start = to.flags & O_APPEND ? file.size() : to.offset;
+    const bool is_full = to.object == Id(kFullIno) || to.object == kFullLocalFile;
+    if (is_full && start + bytes.size() > kRoom) return -ENOSPC;
     to.offset = start + bytes.size();
     file.resize(std::max(file.size(), to.offset));
     file.replace(start, bytes.size(), bytes);
@@ -166,8 +183,31 @@ bool WaitingRun::wait(Life life, const Call& call) {
   return true;
 }
 
+// A process that has ended may or may not have been reaped by somebody outside this model.
+bool WaitingRun::signal(const Call& call) {
+  const auto target = processes_.find(call.argument);
+  if (target == processes_.end() || target->second.status) return true;
+  return target->second.has_signal = true, call.result == 0;
+}
+
+bool WaitingRun::has_folder_for(const std::string& name) const {
+  return folder_of(name).empty() || names_.contains(std::string(folder_of(name)));
+}
+
+std::string WaitingRun::listing(const std::string& folder) const {
+  std::string text = ". .. ";
+  for (const auto& [name, file] : names_) {
+    if (folder_of(name) == folder && (is_on_share(name) || !folder.empty()))
+      text += name.substr(name.rfind('/') + 1) + " ";
+  }
+  return text;
+}
+
 long WaitingRun::change_name(const Call& call) {
-  if (!names_.contains(call.name)) return -ENOENT;
+  if (call.kind == Kind::make_folder)
+    return names_.emplace(call.name, kFolder).second ? 0 : -EEXIST;
+  if (!names_.contains(call.name) || !has_folder_for(call.to_name)) return -ENOENT;
+  if (call.kind == Kind::remove_folder && listing(call.name) != ". .. ") return -ENOTEMPTY;
   const Id file = names_.extract(call.name).mapped();
   if (call.kind == Kind::rename) names_[call.to_name] = file;
   return 0;
@@ -195,7 +235,7 @@ uint64_t WaitingRun::hash() const {
   for (const auto& [id, it] : descriptions_) {
     add(it.object, it.offset, it.is_pipe ? pipes_.at(it.object).bytes : files_.at(it.object));
   }
-  for (const auto& [life, process] : processes_) add(process.line);
+  for (const auto& [life, process] : processes_) add(process.line, process.has_signal);
   return sum;
 }
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <set>
 
-#include "sim/job/witness.h"
+#include "sim/job/history.h"
 
 namespace ahead::sim {
 
@@ -25,9 +25,11 @@ class WaitingRun {
   uint64_t hash() const;
 
  private:
-  // A file is named by its inode number, and the rest by the start of the call that made them.
+  // A file of the share is named by its inode number. The rest are named by the start of the call
+  // that made them, which for a local file is negated.
   using Id = Time;
   static constexpr Id kNobody = INT64_MAX, kColleague = INT64_MIN;
+  static constexpr Id kFolder = 0, kFullLocalFile = INT64_MIN;
 
   struct Description {
     Id object = 0;
@@ -45,6 +47,7 @@ class WaitingRun {
     long pid = 0;
     std::map<int, Id> descriptors;
     std::optional<long> status;
+    bool has_signal = false;
     size_t line = 0;  // the last that is known to have been printed before now
   };
 
@@ -52,7 +55,10 @@ class WaitingRun {
   bool read(Process& process, Description& from, const Call& call);
   long write(const Process& process, Description& to, const std::string& bytes);
   bool wait(Life life, const Call& call);
+  bool has_folder_for(const std::string& name) const;
+  std::string listing(const std::string& folder) const;
   long change_name(const Call& call);
+  bool signal(const Call& call);
   void release(Id description);
 
   std::map<std::string, Id> names_;

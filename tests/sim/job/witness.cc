@@ -1,36 +1,145 @@
 #include "sim/job/witness.h"
 
-#include <algorithm>
+#include <fcntl.h>
+
+#include <filesystem>
 
 namespace ahead::sim {
+namespace {
 
-std::string describe(const Call& call) {
-  constexpr const char* kKinds[] = {
-      "open", "dup",     "close",   "read",   "write",     "seek",     "truncate", "size",
-      "lock", "look_up", "list",    "unlink", "rename",    "pipe",     "fork",     "wait",
-      "exit", "print",   "replace", "append", "take_lock", "drop_lock"};
-  std::string bytes = call.bytes;
-  std::ranges::replace_if(
-      bytes, [](char c) { return c < ' '; }, '_');
-  return concat(kKinds[int(call.kind)], "(", call.fd < 0 ? "" : concat(call.fd, " "), call.name,
-                " ", call.to_name, " ", call.argument, " \"", bytes, "\") = ", call.result, "  [",
-                call.start, ", ", call.end, "] @", call.likely_place);
+using Kind = Call::Kind;
+
+// A program's write is "<NUMBER>". One that has been partly overwritten no longer counts.
+std::vector<std::string> whole_writes_in(std::string_view bytes) {
+  std::vector<std::string> writes;
+  for (size_t at = 0; (at = bytes.find('<', at)) != bytes.npos; at++) {
+    const size_t end = bytes.find_first_not_of("0123456789", at + 1);
+    if (end != bytes.npos && bytes[end] == '>') writes.emplace_back(bytes.substr(at, end + 1 - at));
+  }
+  return writes;
 }
 
-std::map<Life, std::vector<Call>> Witness::survivors() const {
-  std::map<Life, std::vector<Call>> lives;
-  for (std::vector<Life> left{0}; !left.empty();) {
-    const Life life = left.back();
-    left.pop_back();
-    expect(last_calls.contains(life), "a child was born and never ran");
-    std::vector<Call>& own = lives[life];
-    for (int at = last_calls.at(life); at >= 0; at = calls[at].previous) {
-      own.push_back(calls[at]);
-      if (calls[at].kind == Call::Kind::fork) left.push_back(calls[at].argument);
+}  // namespace
+
+Witness::Witness(Files& files, const Daemon& daemon) : files_(files), daemon_(daemon) {
+  std::filesystem::create_directory(host_path("/local"));
+  put_file(kFullOnDisk, "");
+  files_.limit_size(kFullOnDisk, kRoom);
+  if (!workload().broken_pipe) return;
+  after(delay_of(20 * kMillisecond), [this] {
+    trace("the inherited pipe's reader goes away");
+    broken_at_ = history().tick();
+    files_.unwatch(breaking_pipe_.get());
+    breaking_pipe_ = Fd();
+    files_.announce_change();
+  });
+}
+
+std::shared_ptr<Fd> Witness::listen(Fd& reader, std::function<void(std::string_view)> heard) {
+  int ends[2];
+  expect(::pipe(ends) == 0, "cannot make a pipe");
+  reader = Fd(ends[0]);
+  files_.watch(ends[0], [fd = ends[0], heard] {
+    char bytes[64 * kKiB];
+    std::string_view text(bytes, std::max(0L, ::read(fd, bytes, sizeof bytes)));
+    if (text.empty()) return false;
+    for (size_t end; !text.empty(); text.remove_prefix(end)) {
+      end = std::min(text.find('\n'), text.size() - 1) + 1;
+      heard(text.substr(0, end));
     }
-    std::ranges::reverse(own);
+    return true;
+  });
+  return std::make_shared<Fd>(ends[1]);
+}
+
+DescriptorTable Witness::descriptors() {
+  DescriptorTable table{.current_folder = kMount};
+  table.add({std::make_shared<Fd>(::open("/dev/null", O_RDONLY))});
+  table.add({listen(output_, [this](std::string_view line) { hear_output(line); })});
+  table.add({listen(errors_, [](std::string_view line) { fail_with(concat("it says: ", line)); })});
+  table.add({listen(breaking_pipe_, [this](std::string_view line) { received_.emplace(line); })},
+            kBreakingPipeFd);
+  return table;
+}
+
+// A line names its process's last write to the share.
+void Witness::hear_output(std::string_view line) {
+  trace("shown: ", line.substr(0, line.size() - 1));
+  const size_t start = line.find('>') + 1;
+  const std::string write(line.substr(start, line.size() - 1 - start));
+  expect(write.empty() || daemon_.saved_writes().contains(write),
+         "a line was shown before an earlier write was saved");
+  history().lines.emplace_back(line);
+}
+
+void Witness::look_at_disk() {
+  if (!workload().local_files && !workload().full_disk) return;
+  const auto look = [this](const char* name) {
+    if (::access(host_path(name).c_str(), F_OK) < 0) return;
+    if (names_on_disk_.insert(name).second) trace("on local disk: ", name);
+    const Result<std::string> bytes = read_file(host_path(name));
+    for (const std::string& write : whole_writes_in(bytes ? *bytes : "")) {
+      if (writes_on_disk_.try_emplace(write, history().tick()).second)
+        trace("on local disk: ", write, " in ", name);
+    }
+  };
+  std::ranges::for_each(kLocalNames, look);
+  look(kFullOnDisk);
+  look("/local/d");
+}
+
+void Witness::check_nothing_strayed() const {
+  auto saved = daemon_.saved_writes();
+  auto on_disk = writes_on_disk_;
+  auto received = received_;
+  auto names = names_on_disk_;
+  names.erase(kFullOnDisk);
+  const auto erase_one = [](auto& items, const std::string& key) {
+    if (const auto found = items.find(key); found != items.end()) items.erase(found);
+  };
+  for (const auto& [life, calls] : history().survivors()) {
+    for (const Call& call : calls) {
+      if (call.result < 0) continue;
+      if (call.kind == Kind::write) erase_one(saved, call.bytes), on_disk.erase(call.bytes);
+      if (call.kind == Kind::send) erase_one(received, call.bytes);
+      if (call.kind == Kind::rename) names.erase(call.to_name);
+      if (call.kind == Kind::make_folder || (call.kind == Kind::open && call.argument & O_CREAT))
+        names.erase(call.name);
+    }
   }
-  return lives;
+  expect(saved.empty(), "the servers applied a write twice, or one that came of a wrong guess");
+  expect(on_disk.empty(), "a write that came of a wrong guess was seen on local disk");
+  expect(names.empty(), "a name that came of a wrong guess was seen on local disk");
+  expect(received.empty(), "a write left through a pipe twice, or came of a wrong guess");
+}
+
+// Had each call waited, nobody could have seen a write before the same process's earlier ones.
+void Witness::check_order(const std::vector<Call>& calls) const {
+  Time last_saved = 0, last_on_disk = 0;
+  for (const Call& call : calls) {
+    if (call.kind == Kind::send) {
+      expect(call.result > 0 ? call.start < broken_at_
+                             : call.result == -EPIPE && broken_at_ < call.end,
+             "a write to the pipe that breaks got a wrong result: ", describe(call));
+      if (call.result < 0) count("writes to a broken pipe");
+    }
+    if (call.kind != Kind::write) continue;
+    if (const auto saved = daemon_.saved_writes().find(call.bytes);
+        saved != daemon_.saved_writes().end()) {
+      expect(last_on_disk < saved->second, call.bytes, " was saved before an earlier local write");
+      last_saved = std::max(last_saved, saved->second);
+    } else if (const auto seen = writes_on_disk_.find(call.bytes); seen != writes_on_disk_.end()) {
+      expect(last_saved < seen->second, call.bytes,
+             " was on disk before an earlier write was saved");
+      last_on_disk = std::max(last_on_disk, seen->second);
+    }
+  }
+}
+
+void Witness::check() const {
+  count("writes seen on local disk", writes_on_disk_.size());
+  check_nothing_strayed();
+  for (const auto& [life, calls] : history().survivors()) check_order(calls);
 }
 
 }  // namespace ahead::sim

@@ -1,81 +1,37 @@
-// What the simulated programs asked and were told. The record lies outside their memory, and each
-// call names the one before it, so a rollback leaves behind a branch that nothing leads to.
+// Somebody outside the job, who reads its output and keeps looking at local disk. With the daemon's
+// record of what the servers saved, this is all that the world has seen of the job.
 #pragma once
 
-#include <deque>
-#include <map>
-#include <vector>
+#include <set>
 
-#include "sim/world.h"
+#include "sim/job/daemon.h"
 
 namespace ahead::sim {
 
-struct Call {
-  enum class Kind : uint8_t {
-    open,      // name, argument: its flags
-    dup,       // fd
-    close,     // fd
-    read,      // fd, argument: how much; bytes
-    write,     // fd, bytes
-    seek,      // fd, argument: where to, or -1 to ask
-    truncate,  // fd
-    size,      // fd
-    lock,      // fd
-    look_up,   // name
-    list,      // bytes: the names in order, each with a space after it
-    unlink,    // name
-    rename,    // name, to_name
-    pipe,      // fd, argument: the end for writing
-    fork,      // argument: the child's Life
-    wait,      // argument: the status; with WNOHANG it may give 0
-    exit,      // argument: the status
-    print,     // bytes
-    // By a colleague, each at one moment.
-    replace,  // name, bytes
-    append,   // name, bytes
-    take_lock,
-    drop_lock,
-  };
+class Witness {
+ public:
+  Witness(Files& files, const Daemon& daemon);
 
-  Kind kind{};
-  int fd = -1;
-  std::string name, to_name;
-  long argument = 0;
-  std::string bytes;
-  long result = 0;
-  Ino ino{};                  // that was opened, or that the colleague wrote
-  Time start = 0, end = 0;    // in Witness::tick()s
-  uint64_t likely_place = 0;  // twice a position in the journal; it only guides the search
-  int previous = -1;
+  // What `ahead run` inherits.
+  DescriptorTable descriptors();
+  void look_at_disk();
+  // At the end: fails if anything was seen that came of a wrong guess, twice, or out of order.
+  void check() const;
+
+ private:
+  // Returns the end for writing.
+  std::shared_ptr<Fd> listen(Fd& reader, std::function<void(std::string_view line)> heard);
+  void hear_output(std::string_view line);
+  void check_nothing_strayed() const;
+  void check_order(const std::vector<Call>& calls) const;
+
+  Files& files_;
+  const Daemon& daemon_;
+  Fd output_, errors_, breaking_pipe_;
+  Time broken_at_ = INT64_MAX;
+  std::multiset<std::string> received_;         // through the pipe that breaks
+  std::map<std::string, Time> writes_on_disk_;  // and when each was first seen
+  std::set<std::string> names_on_disk_;
 };
-
-std::string describe(const Call& call);
-
-// Names one program's run, from its fork to its exit. The first is 0.
-using Life = long;
-
-struct Witness {
-  Time tick() { return ++ticks; }
-  // The calls that stand, of every process that stands.
-  std::map<Life, std::vector<Call>> survivors() const;
-  // The programs' writes that a mutation with these bytes stands for.
-  std::vector<std::string> writes_in(const std::string& bytes) const {
-    return merged.contains(bytes) ? merged.at(bytes) : std::vector{bytes};
-  }
-
-  Time ticks = 0;
-  std::vector<Call> calls;
-  std::map<Life, int> last_calls;
-  std::vector<Call> colleague;
-  std::vector<std::string> lines;  // of the job's output
-  std::map<std::string, std::vector<std::string>> merged;
-  std::map<Ino, std::deque<std::string>> unsent;  // what the writes to a dead temporary held
-  bool has_bystanders = false;
-};
-
-inline Witness& witness() {
-  static Witness one;
-  return one;
-}
 
 }  // namespace ahead::sim

@@ -146,9 +146,14 @@ static_assert(offsetof(Thread, awaited) == THREAD_AWAITED);
 static_assert(offsetof(siginfo_t, si_code) == SIGNAL_CODE && SI_TKILL == FROM_THREAD);
 static_assert(offsetof(Frame, mask) == FRAME_MASK);
 
+// The first thread's stack, Thread and Program.
+extern "C" char first_memory[];
+
+// The input is never read. It stops the compiler from moving this above the system call that sets
+// %gs, which it is free to do with an instruction that depends on nothing.
 inline Thread& thread() {
   Thread* current;
-  asm("mov %%gs:0, %0" : "=r"(current));
+  asm("mov %%gs:0, %0" : "=r"(current) : "m"(first_memory[0]));
   return *current;
 }
 

@@ -11,6 +11,7 @@
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/copies.h"
 #include "run/runtime/vfs/cwd.h"
+#include "run/state/probes.h"
 
 namespace ahead::run {
 namespace {
@@ -155,6 +156,7 @@ void start_first_program(const InitialStack& stack) {
 
   adopt_cwd();
 
+  probe::command_starting();
   const char* command = stack.arguments[1];
   const long error = search_and_execute(command, stack);
   complain(command, error == -ENOENT   ? ": command not found"

@@ -9,7 +9,7 @@ namespace {
 class PlainFolder {
  public:
   PlainFolder(int base, std::string_view folder) {
-    uint64_t seed = mix(__builtin_ia32_rdtsc() >> 31, job().plain_folders_generation);
+    uint64_t seed = mix(read_cycle_counter() >> 31, job().plain_folders_generation);
     if (!folder.starts_with('/')) {
       if (base != AT_FDCWD) return;
       seed = mix(seed, cwd_hash());

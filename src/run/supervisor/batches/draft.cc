@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "run/state/probes.h"
 #include "run/supervisor/start/region.h"
 #include "wire/protocol/steps.h"
 
@@ -36,6 +37,7 @@ class Seen {
 Mutation hollow(Mutation mutation) {
   if (mutation.verb != Verb::write || mutation.is_append() || mutation.data.empty())
     return mutation;
+  probe::write_left_out(mutation.ino, mutation.data);
   mutation.offset += mutation.data.size() - 1;
   static constexpr char kZero = 0;
   mutation.data = {&kZero, 1};

@@ -1,5 +1,6 @@
 #include "run/supervisor/batches/pipeline.h"
 
+#include "run/state/probes.h"
 #include "run/supervisor/batches/blame.h"
 #include "run/supervisor/batches/rewrites.h"
 #include "run/supervisor/batches/temporaries.h"
@@ -67,6 +68,7 @@ void Pipeline::send(Pending& batch) {
   Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id),
                 encode_steps(steps, batch.spoiled, dead)};
   batch.flight = {.sent = read_clock(), .steps = steps.size(), .bytes = message.steps.size()};
+  probe::batch_sending(batch.id, batch.range.boundary->at);
   parts_.send(std::move(message));
 }
 

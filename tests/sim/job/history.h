@@ -1,0 +1,89 @@
+// What the simulated programs asked and were told. The record lies outside their memory, and each
+// call names the one before it, so a rollback leaves behind a branch that nothing leads to.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "sim/world.h"
+
+namespace ahead::sim {
+
+struct Call {
+  enum class Kind : uint8_t {
+    open,           // name, argument: its flags
+    dup,            // fd
+    close,          // fd
+    read,           // fd, argument: how much; bytes
+    write,          // fd, bytes
+    seek,           // fd, argument: where to, or -1 to ask
+    truncate,       // fd
+    size,           // fd
+    lock,           // fd
+    look_up,        // name
+    list,           // name: the folder; bytes: the names in order, each with a space after it
+    unlink,         // name
+    rename,         // name, to_name
+    pipe,           // fd, argument: the end for writing
+    fork,           // argument: the child's Life
+    wait,           // argument: the status; with WNOHANG it may give 0
+    exit,           // argument: the status
+    print,          // bytes
+    make_folder,    // name
+    remove_folder,  // name
+    signal,         // argument: the Life that it is for
+    take_signal,    // without waiting
+    send,           // bytes, into the pipe that breaks
+    // By a colleague, each at one moment.
+    replace,  // name, bytes
+    append,   // name, bytes
+    take_lock,
+    drop_lock,
+  };
+
+  Kind kind{};
+  int fd = -1;
+  std::string name, to_name;
+  long argument = 0;
+  std::string bytes;
+  long result = 0;
+  Ino ino{};                  // on the share, that was opened or that the colleague wrote
+  Time start = 0, end = 0;    // in History::tick()s
+  uint64_t likely_place = 0;  // twice a position in the journal; it only guides the search
+  int previous = -1;
+};
+
+std::string describe(const Call& call);
+
+// Names one program's run, from its fork to its exit. The first is 0.
+using Life = long;
+
+struct History {
+  Time tick() { return ++ticks; }
+  // The calls that stand, of every process that stands.
+  std::map<Life, std::vector<Call>> survivors() const;
+  // The programs' writes that a mutation with these bytes stands for.
+  std::vector<std::string> writes_in(const std::string& bytes) const {
+    return merged.contains(bytes) ? merged.at(bytes) : std::vector{bytes};
+  }
+
+  Time ticks = 0;
+  std::vector<Call> calls;
+  std::map<Life, int> last_calls;
+  std::vector<Call> colleague;
+  std::vector<std::string> lines;  // of the job's output
+  std::map<std::string, std::vector<std::string>> merged;
+  // The writes that were encoded without their bytes, until the daemon gets their batch.
+  std::deque<std::pair<Ino, std::string>> left_out;
+  std::map<uint64_t, uint64_t> batch_ends;  // by id: positions in the journal
+  std::map<void*, size_t> blocks;           // of the job's heap, that are in use
+  bool has_bystanders = false;
+};
+
+inline History& history() {
+  static History one;
+  return one;
+}
+
+}  // namespace ahead::sim
