@@ -1,7 +1,6 @@
 #include "run/runtime/syscalls/process_ids.h"
 
 #include <linux/capability.h>
-#include <linux/ioprio.h>
 #include <sys/socket.h>
 
 #include "run/runtime/checkpoint/usage.h"
@@ -46,9 +45,10 @@ pid_t known_pid(pid_t real) {
 }
 
 long sys_priority(const SyscallArgs& call) {
+  constexpr int kIoPriorityOfProcess = 1;  // <linux/ioprio.h> does not compile as C++
   const bool of_io = call.number == SYS_ioprio_get || call.number == SYS_ioprio_set;
   const bool sets = call.number == SYS_setpriority || call.number == SYS_ioprio_set;
-  const int kind = static_cast<int>(call.arguments[0]) - (of_io ? IOPRIO_WHO_PROCESS : 0);
+  const int kind = static_cast<int>(call.arguments[0]) - (of_io ? kIoPriorityOfProcess : 0);
   const auto who = static_cast<pid_t>(call.arguments[1]);
   SyscallArgs real = call;
   if (kind == PRIO_PGRP) real.arguments[1] = real_group(who);
