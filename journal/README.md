@@ -56,6 +56,7 @@ three entries below are the place to start.
 | Entry | The question |
 |---|---|
 | [server-validation](server-validation.md) | How are guesses checked, on more data than fits in memory? |
+| [times](times.md) | How is an edit that is saved late kept newer than what was built meanwhile? |
 | [server-storage](server-storage.md) | Where does content live, and how is it collected and backed up? |
 | [server-scale](server-scale.md) | What was the bottleneck under 2,400 clients, from each fix to the next? |
 | [server-latency](server-latency.md) | Where did a server's milliseconds go, and what caused its stalls? |

@@ -24,8 +24,9 @@ void set_attributes(Inode& inode, const Mutation& mutation) {
     inode.mode = (inode.mode & S_IFMT) | (mutation.mode & 07777);
   if (mutation.has(Mutation::kSetUid)) inode.uid = mutation.uid;
   if (mutation.has(Mutation::kSetGid)) inode.gid = mutation.gid;
-  if (mutation.has(Mutation::kSetAtime)) inode.atime = now ? mutation.time : mutation.atime;
-  if (mutation.has(Mutation::kSetMtime)) inode.mtime = now ? mutation.time : mutation.mtime;
+  if (mutation.has(Mutation::kSetAtime)) inode.atime = now ? inode.ctime : mutation.atime;
+  if (mutation.has(Mutation::kSetMtime))
+    inode.mtime = now || mutation.has(Mutation::kMtimeIsNow) ? inode.ctime : mutation.mtime;
 }
 
 void resize_for(Inode& inode, const Mutation& mutation) {
@@ -44,13 +45,15 @@ void edit(Inode& inode, const Touch& touch, const Mutation& mutation) {
   }
   inode.version++;
   inode.access_version += touch.changes_access;
-  inode.ctime = mutation.time;
+  // Two clients' changes may be saved in another order than that of their times. A file's times
+  // still only rise, or `make` and backup programs would miss the second change.
+  inode.ctime = std::max(mutation.time, inode.ctime + (inode.ctime < INT64_MAX));
   inode.links += touch.links;
   inode.size += touch.names;
   if (touch.parent != Ino::none) inode.parent = touch.parent;
   if (touch.role == Touch::Role::folder || mutation.changes_bytes()) {
     inode.content_version++;
-    inode.mtime = mutation.time;
+    inode.mtime = inode.ctime;
   }
   if (touch.role != Touch::Role::subject) return;
   resize_for(inode, mutation);

@@ -36,11 +36,12 @@ struct Mutation {
     kFlock = 1 << 10,       // flock locks and fcntl locks do not conflict with each other
     kMapped = 1 << 11,      // a lock on part of a file that its owner has mapped for writing
     kOnlyTests = 1 << 12,   // a lock that is refused as any other, but not taken
+    kMtimeIsNow = 1 << 13,  // as in `touch -m`, which only the owner may do
   };
 
   Verb verb{};
   uint32_t flags = 0;
-  Time time = 0;  // chosen by the client, so that what a program saw stays true
+  Time time = 0;  // the client's guess: see server/sequencer/timestamps.h
   Ino ino{};
   Ino folder{};
   std::string_view name;

@@ -67,8 +67,11 @@ class Daemon final : public Client {
   std::string index_path() const override { return cache_->index().path(); }
 
   bool is_leased(std::span<const Guess> guesses) override {
-    return engine_.lease_holder().covers(guesses);
+    if (!engine_.lease_holder().covers(guesses)) return false;
+    for (const Guess& guess : guesses) report_read(guess);
+    return true;
   }
+  void report_read(const Guess& guess) override { engine_.read_reporter().note(guess); }
   HeldLocks& held_locks() override { return engine_.held_locks(); }
   void hear_of_names(std::function<void(const Names&)> hear) override {
     call<bool>([&](auto done) {
@@ -114,9 +117,8 @@ class Daemon final : public Client {
 
   Status want(Want want) override {
     return call<Status>([&](auto done) {
-      engine_.demand_fetcher().want(std::move(want), [this, done](int error) {
-        done(error ? engine_.explain(error) : Status());
-      });
+      engine_.want(std::move(want),
+                   [this, done](int error) { done(error ? engine_.explain(error) : Status()); });
     });
   }
 

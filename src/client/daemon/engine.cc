@@ -50,8 +50,17 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       prefetcher_(fetcher_, user_),
       demand_fetcher_(fetcher_, prefetcher_),
       lease_holder_(io, link_, fetcher_),
+      read_reporter_(io, link_, cache.view()),
       keep_open_timer_(io),
       save_timer_(io) {}
+
+void Engine::want(Want want, DemandFetcher::Done done) {
+  if (!want.fresh) return demand_fetcher_.want(std::move(want), std::move(done));
+  demand_fetcher_.want(want, [this, want, done = std::move(done)](int error) {
+    if (!error) read_reporter_.note(want);
+    done(error);
+  });
+}
 
 Status Engine::on_welcome(const Welcome& welcome) {
   log_info("connected to ", link_.sequencer());

@@ -6,6 +6,7 @@
 #include "client/daemon/config.h"
 #include "client/daemon/held_locks.h"
 #include "client/daemon/lease_holder.h"
+#include "client/daemon/read_reporter.h"
 #include "client/fetch/demand_fetcher.h"
 #include "client/fetch/office_route.h"
 
@@ -19,6 +20,8 @@ class Engine {
 
   // A job's batch adds to its `usage`. The mount's has none.
   void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done);
+  // Gets what a waiting program wants into the cache.
+  void want(Want want, DemandFetcher::Done done);
   // Numbers for inodes and streams. `count` is far below kLeaseInos.
   void take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done);
   void hold(Ino ino);
@@ -36,6 +39,7 @@ class Engine {
   const Link& link() const { return link_; }
   Cache& cache() { return cache_; }
   LeaseHolder& lease_holder() { return lease_holder_; }
+  ReadReporter& read_reporter() { return read_reporter_; }
   HeldLocks& held_locks() { return held_locks_; }
   Fetcher& fetcher() { return fetcher_; }
   Prefetcher& prefetcher() { return prefetcher_; }
@@ -73,6 +77,7 @@ class Engine {
   Prefetcher prefetcher_;
   DemandFetcher demand_fetcher_;
   LeaseHolder lease_holder_;
+  ReadReporter read_reporter_;
   HeldLocks held_locks_;
   std::function<void(const Names&)> hear_;
   std::function<void()> hear_of_gap_;

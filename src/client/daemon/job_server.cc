@@ -1,6 +1,7 @@
 #include "client/daemon/job_server.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <bit>
 
 #include "base/clock.h"
@@ -16,6 +17,15 @@ std::optional<ucred> peer_of(int socket) {
   socklen_t size = sizeof peer;
   if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) < 0) return std::nullopt;
   return peer;
+}
+
+// A job's runtime reads the kernel's clock. The daemon's may be another, if a preloaded library has
+// shifted it, as libfaketime and `ahead-lab client --skew` do.
+Time clock_offset_for_jobs(const Link& link) {
+  timespec kernel{};
+  ::syscall(SYS_clock_gettime, CLOCK_REALTIME, &kernel);
+  const Time shift = wall_time().count() - (kernel.tv_sec * kSecond + kernel.tv_nsec);
+  return link.timing().clock_offset() + (std::abs(shift) > kSecond / 2 ? shift : 0);
 }
 
 }  // namespace
@@ -105,7 +115,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
     job->send(JobWelcome{.stream = *job->stream,
                          .user = engine_.user(),
                          .segments_folder = engine_.cache().segments().folder(),
-                         .clock_offset = link.timing().clock_offset(),
+                         .clock_offset = clock_offset_for_jobs(link),
                          .round_trip = link.timing().round_trip(),
                          .space = space_});
     share_undo();
@@ -144,7 +154,7 @@ void JobServer::handle(const JobPtr& job, Want want) {
     engine_.prefetcher().survey(job->hello.folder);
   }
   const uint64_t id = want.id;
-  engine_.demand_fetcher().want(std::move(want), [this, job, id](int error) {
+  engine_.want(std::move(want), [this, job, id](int error) {
     if (error == EIO) return job->send(JobRefused{engine_.explain(error).message});
     job->send(Supplied{id, error});
   });
@@ -169,7 +179,8 @@ void JobServer::handle(const JobPtr& job, AskLink) {
                        .bytes_sent = link.bytes_sent() - job->sent_before,
                        .bytes_received = link.bytes_received() - job->received_before,
                        .trouble = link.trouble(),
-                       .space = std::exchange(job->space, {})});
+                       .space = std::exchange(job->space, {}),
+                       .clock_offset = clock_offset_for_jobs(link)});
 }
 
 void JobServer::handle(const JobPtr& tool, AskStatus) {

@@ -34,7 +34,10 @@ Result<Inode> inode_to_show(Request& request, Ino ino) {
   return request.walk().confirmed(ino);
 }
 
-Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info*) {
+Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
+  // The sequencer may yet give an unsaved write a later time, so `stat` waits for it, as on NFS.
+  // The kernel names a file when it asks only on behalf of a read or a seek.
+  if (!file && node != kByInodeNode) request.mount.handles.drain(ino_of(node));
   if (node != kByInodeNode) return reply_attributes(request, inode_to_show(request, ino_of(node)));
   const struct stat status = by_inode_status();
   request.reply(fuse_reply_attr, &status, 0.0);
@@ -50,6 +53,7 @@ Mutation attribute_change(Ino ino, const struct stat& wanted, int which, Time no
                    flag_if(FUSE_SET_ATTR_GID, Mutation::kSetGid) |
                    flag_if(FUSE_SET_ATTR_ATIME, Mutation::kSetAtime) |
                    flag_if(FUSE_SET_ATTR_MTIME, Mutation::kSetMtime) |
+                   flag_if(FUSE_SET_ATTR_MTIME_NOW, Mutation::kMtimeIsNow) |
                    ((which & kBothNow) == kBothNow ? Mutation::kTimesAreNow : 0u),
           .ino = ino,
           .mode = wanted.st_mode,

@@ -54,6 +54,7 @@ Status take_snapshot(Request& request, Handle& handle) {
   if (folder->links == 0) return Error{ENOENT};
   Result<std::vector<char>> names = share.listing(*folder);
   AHEAD_TRY(names);
+  share.client().report_read(guess_about(*folder, Aspect::content));
   handle.snapshot = {folder->parent, std::move(*names)};
   return {};
 }

@@ -210,7 +210,8 @@ void Link::on_pong(Line& line, const Pong& pong) {
   }
   if (!line.said_hello) return;
   hint_.clear();
-  timing_.add_sample(nanoseconds(Clock::now()) - pong.sent, wall_time().count(), pong.now);
+  const Time our_now = wall_time().count();  // first, so that it lies within the round trip
+  timing_.add_sample(nanoseconds(Clock::now()) - pong.sent, our_now, pong.now);
   if (&line == current_ && !session_.waiting()) last_contact_ = Clock::now();
 }
 

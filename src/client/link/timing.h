@@ -1,7 +1,9 @@
 // What pings tell of the link and of this machine's clock.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <cstdlib>
 
 #include "fs/inode.h"
 
@@ -16,21 +18,21 @@ class Timing {
     round_trip_ = known == 0 || round_trip < known ? round_trip : (known + round_trip) / 2;
 
     const Time least = server_now - our_now, most = least + round_trip;
-    const auto within = [&](Time offset, Time margin) {
-      return least - margin <= offset && offset <= most + margin;
-    };
-    if (within(clock_offset_, clock_offset_ == 0 ? kIgnoredSkew : kJitter)) return;
-    clock_offset_ = within(0, kIgnoredSkew) ? 0 : least + round_trip / 2;
+    if (least - kTolerance <= clock_offset_ && clock_offset_ <= most + kTolerance) return;
+    const Time smallest = std::clamp<Time>(0, least, most);
+    clock_offset_ = std::abs(smallest) < kSmallSkew ? smallest : least + round_trip / 2;
   }
 
   Time round_trip() const { return round_trip_; }
   Time clock_offset() const { return clock_offset_; }
 
  private:
-  // Programs compare files' times with this machine's clock, and make complains of one in the
-  // future. So a small or doubtful skew is better left alone.
-  static constexpr Time kIgnoredSkew = 250 * kMillisecond;
-  static constexpr Time kJitter = 10 * kMillisecond;
+  // The corrected clock never contradicts a sample. So a file that is written after this client has
+  // heard of another's is the newer of the two, and none arrives with a time in the server's
+  // future. But programs compare files' times with this machine's own clock, and `make` complains
+  // of one in the future. So a small skew is corrected only as far as it is certain.
+  static constexpr Time kSmallSkew = 250 * kMillisecond;
+  static constexpr Time kTolerance = kMillisecond;
 
   std::atomic<Time> round_trip_ = 0;
   std::atomic<Time> clock_offset_ = 0;

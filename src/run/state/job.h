@@ -62,8 +62,8 @@ struct Settings {
   size_t job_size;  // tells the runtime that it was built with this supervisor
   pid_t supervisor;
   Identity user;
-  Time clock_offset;
-  uint64_t max_undo;  // but this follows the client's other jobs
+  std::atomic<Time> clock_offset;  // and this follows the daemon's estimate
+  uint64_t max_undo;               // but this follows the client's other jobs
   bool patches_code;
   uint64_t index_bytes;
   uint64_t cookie_seed;  // see runtime/vfs/listing.h

@@ -46,6 +46,9 @@ constexpr Key key_of(Ino ino, Aspect aspect) {
 // Not a fact that is guessed, but one that can be contended.
 constexpr Key key_of_locks(Ino ino) { return mix(static_cast<uint64_t>(ino), UINT8_MAX); }
 
+// Nor is this: the times of the job's unconfirmed changes, which the sequencer keeps moving on.
+inline Key key_of_own_times() { return key_of_locks(Ino::none); }
+
 inline Key key_of(const Guess& guess) {
   return guess.aspect == Aspect::name ? key_of(guess.ino, guess.name)
                                       : key_of(guess.ino, guess.aspect);

@@ -244,6 +244,7 @@ void Supervisor::hear_daemon() {
     asked_for_inos_ = false;
   } else if (const auto* link = std::get_if<LinkReport>(&*message)) {
     round_trip_ = link->round_trip;
+    job().settings.clock_offset = link->clock_offset;
     told_of_trouble_ &= link->trouble == trouble_;
     trouble_since_ = link->trouble.empty() ? 0 : trouble_since_ ?: read_clock();
     trouble_ = link->trouble;

@@ -37,6 +37,7 @@ void Sequencer::take_office(Clock::time_point now) {
 bool Sequencer::answers(const Request& request) {
   return std::holds_alternative<TestLock>(request.question) ||
          std::holds_alternative<RenewLeases>(request.question) ||
+         std::holds_alternative<ReportReads>(request.question) ||
          std::holds_alternative<LeaseInos>(request.question) ||
          std::holds_alternative<Revoke>(request.question);
 }
@@ -156,7 +157,8 @@ bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
 }
 
 Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement) {
-  Transaction transaction(state_, caller, batch, disk_full_);
+  BatchStamper stamper(timestamps_, batch.stream);
+  Transaction transaction(state_, stamper, caller, batch, disk_full_);
   if (!transaction.run()) return Error{EPROTO, "a batch is malformed"};
   std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
   conflicts = std::move(transaction.conflicts());
@@ -169,6 +171,7 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     AHEAD_TRY(transaction.finish());
     record(caller, batch, transaction);
     if (state_.try_keep()) {
+      stamper.commit();
       if (first) sessions_.add_stream(caller, batch.stream);
       Change change = transaction.describe(judgement.verdict);
       for (const Inode& inode : judgement.verdict.inodes) read_leases_.changed(inode.ino);
@@ -210,7 +213,22 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   const auto& [id, question, bulk] = request;
   if (const auto* test = std::get_if<TestLock>(&question)) return test_lock(caller, id, *test);
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
+  if (const auto* report = std::get_if<ReportReads>(&question))
+    return note_reads(caller, id, *report);
   return lease(caller, id);
+}
+
+// A read that is noted can cost its file's next writer a rollback, so it must have been possible.
+Reply Sequencer::note_reads(const Caller& caller, uint64_t id, const ReportReads& report) {
+  if (report.reads.size() > kMaxReadsPerReport) return {.id = id, .error = EINVAL};
+  Reach reach = reach_of(caller, state_);
+  for (const auto& [ino, name, time] : report.reads) {
+    const InodeRow* const row = state_.find(ino);
+    if (row && reach.reaches(*row) && (name.empty() || caller.user.may(X_OK, row->inode)))
+      timestamps_.note_reported_read(ino, name, time);
+  }
+  state_.take_seen();  // the reply tells nothing, so it need wait for no entry
+  return {.id = id};
 }
 
 Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& test) {
@@ -282,6 +300,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   sessions_.expire(now_);
   orphans_.collect(now_);
   read_leases_.expire(clock_);
+  timestamps_.expire();
 }
 
 }  // namespace ahead::server

@@ -62,6 +62,8 @@ class Sequencer {
   // before handle(), and again by next_due().
   void take_office(Clock::time_point now);
   void set_clock(Clock::time_point now) { state_.set_clock(clock_ = now); }
+  // Just after set_clock(). Without it, mutations keep the times that their clients gave them.
+  void set_time_of_day(Time now) { timestamps_.set_clock(clock_, now); }
   Clock::time_point next_due() const { return state_.next_due(); }
 
   // Whether many callers wait for their turn, which verdicts then say.
@@ -91,6 +93,7 @@ class Sequencer {
   void record(const Caller& caller, const Batch& batch, const Transaction& transaction);
   Reply reply_to(const Caller& caller, const Request& request);
   Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
+  Reply note_reads(const Caller& caller, uint64_t id, const ReportReads& report);
   Reply lease(const Caller& caller, uint64_t id);
   Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
   void answer(Caller& caller, Respond respond, ToClient&& message);
@@ -101,6 +104,7 @@ class Sequencer {
   Sessions sessions_;
   Orphans orphans_;
   ReadLeases read_leases_{state_};
+  Timestamps timestamps_;
   Clock::time_point clock_;
   Time now_ = 0;  // since this term began
   bool disk_full_ = false;

@@ -16,9 +16,10 @@ void begin_grace(StateCache& state, InodeRow& row) {
   state.change(orphan_key(row.kept_since, row.inode.ino)) = OrphanRow{row.inode.ino};
 }
 
-Transaction::Transaction(StateCache& state, const Caller& caller, const Batch& batch,
-                         bool disk_full)
+Transaction::Transaction(StateCache& state, BatchStamper& stamper, const Caller& caller,
+                         const Batch& batch, bool disk_full)
     : state_(state),
+      stamper_(stamper),
       user_(caller.user),
       session_(caller.session),
       batch_(batch),
@@ -35,6 +36,7 @@ bool Transaction::run() {
       continue;
     }
     last_mutation_ = index;
+    stamper_.look_ahead(reader);
     if (const int error = make(std::get<Mutation>(*step))) {
       conflicts_.push_back({index, error});
       break;
@@ -51,7 +53,9 @@ const InodeRow* Transaction::reach(Ino ino) {
 bool Transaction::holds(const Guess& guess) {
   if (guess.aspect != Aspect::name) {
     const InodeRow* const row = reach(guess.ino);
-    return row && version_of(row->inode, guess.aspect) == guess.value;
+    if (!row || version_of(row->inode, guess.aspect) != guess.value) return false;
+    stamper_.note_read(guess, row->inode);
+    return true;
   }
   if (!searched_ || searched_->inode.ino != guess.ino) {
     const InodeRow* const folder = reach(guess.ino);
@@ -60,7 +64,9 @@ bool Transaction::holds(const Guess& guess) {
   }
   Ino found = searched_->inode.parent;
   if (guess.name != "..") find(guess.ino, guess.name, found);
-  return found == Ino{guess.value};
+  if (found != Ino{guess.value}) return false;
+  stamper_.note_read(guess, searched_->inode);
+  return true;
 }
 
 int Transaction::get(Ino ino, Aspect, Inode& inode) {
@@ -85,19 +91,20 @@ int Transaction::parent_of(Ino folder, Ino& parent) {
   return 0;
 }
 
-int Transaction::make(const Mutation& mutation) {
+int Transaction::make(const Mutation& proposed) {
   mutations_++;
   searched_ = nullptr;
   Plan planned;
   // A user who has lost access to a file can still let go of their locks on it.
-  if (mutation.verb == Verb::lock && mutation.mode == F_UNLCK) return lock(mutation);
-  if (const int error = plan(*this, user_, mutation, planned)) return error;
-  if (disk_full_ && takes_room(mutation)) return ENOSPC;
-  if (mutation.verb == Verb::lock) return lock(mutation);
-  if (mutation.verb == Verb::create) {
-    if (const int error = check_new_ino(mutation.ino)) return error;
+  if (proposed.verb == Verb::lock && proposed.mode == F_UNLCK) return lock(proposed);
+  if (const int error = plan(*this, user_, proposed, planned)) return error;
+  if (disk_full_ && takes_room(proposed)) return ENOSPC;
+  if (proposed.verb == Verb::lock) return lock(proposed);
+  if (proposed.verb == Verb::create) {
+    if (const int error = check_new_ino(proposed.ino)) return error;
   }
 
+  const Mutation mutation = stamper_.stamp(proposed, planned);
   for (int i = 0; i < planned.touch_count; i++) touch(planned.touches[i], mutation);
   if (mutation.verb == Verb::set_xattrs) {
     auto& xattrs = state_.change(xattrs_key(mutation.ino));
@@ -182,7 +189,7 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
     drafts_.try_emplace(touch.ino, inode.content, inode.size).first->second.apply(mutation);
   }
   if (inode.links == 0 && touch.links > 0) row.homes.clear();
-  edit(inode, touch, mutation);
+  stamper_.edit(inode, touch, mutation);
   if (mutation.is_append()) append_ends_.push_back(inode.size);
   row.changed_by = user_.uid;
   const bool renamed = touch.role == Touch::Role::named;

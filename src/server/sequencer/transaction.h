@@ -7,6 +7,7 @@
 #include "fs/rules.h"
 #include "server/sequencer/change.h"
 #include "server/sequencer/sessions.h"
+#include "server/sequencer/timestamps.h"
 
 namespace ahead::server {
 
@@ -14,7 +15,8 @@ namespace ahead::server {
 class Transaction final : private View {
  public:
   // With `disk_full`, mutations that need more room are refused.
-  Transaction(StateCache& state, const Caller& caller, const Batch& batch, bool disk_full);
+  Transaction(StateCache& state, BatchStamper& stamper, const Caller& caller, const Batch& batch,
+              bool disk_full);
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   bool run();
@@ -49,7 +51,7 @@ class Transaction final : private View {
   // Null if it is missing or out of reach.
   const InodeRow* reach(Ino ino);
   bool holds(const Guess& guess);
-  int make(const Mutation& mutation);
+  int make(const Mutation& proposed);
   bool takes_room(const Mutation& mutation);
   int check_new_ino(Ino ino);
   int lock(const Mutation& mutation);
@@ -58,6 +60,7 @@ class Transaction final : private View {
   void set_name(Ino folder, std::string_view name, Ino ino);
 
   StateCache& state_;
+  BatchStamper& stamper_;
   const Identity& user_;
   const SessionId session_;
   const Batch& batch_;

@@ -122,8 +122,9 @@ struct LinkReport {
   uint64_t bytes_received = 0;
   std::string trouble;         // why the servers do not answer; empty while they do
   std::optional<Space> space;  // if the servers have told of it since the last report
+  Time clock_offset = 0;       // as in JobWelcome
 
-  AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble, space)
+  AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble, space, clock_offset)
 };
 
 // The job cannot go on, as when no server has answered for too long.

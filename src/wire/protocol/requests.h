@@ -190,13 +190,29 @@ struct LeaseRenewal {
   AHEAD_FIELDS(afresh, broken)
 };
 
+// Tells the sequencer what programs have read without a guess: see server/sequencer/timestamps.h.
+// The Reply is empty.
+struct ReportReads {
+  struct Read {
+    Ino ino{};
+    std::string name;  // in the folder `ino`; if empty, the file's content or the folder's listing
+    Time time = 0;
+
+    AHEAD_FIELDS(ino, name, time)
+  };
+
+  std::vector<Read> reads;
+
+  AHEAD_FIELDS(reads)
+};
+
 // The answer shows everything that was saved before the request arrived. Requests are answered in
 // any order, and may see batches that were sent after them. The session then watches what it was
 // told about.
 struct Request {
   using Question = std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent,
                                 FetchXattrs, TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup,
-                                CheckShare, RenewLeases, ListRevocations>;
+                                CheckShare, RenewLeases, ListRevocations, ReportReads>;
 
   uint64_t id = 0;
   Question question;

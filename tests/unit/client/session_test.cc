@@ -152,7 +152,9 @@ TEST(Timing, CorrectsOnlyACertainSkew) {
   timing.add_sample(8 * kSecond, 100 * kSecond, 93 * kSecond);
   EXPECT_EQ(timing.clock_offset(), 0);
   timing.add_sample(kSecond / 1000, 100 * kSecond, 100 * kSecond + kSecond / 10);
-  EXPECT_EQ(timing.clock_offset(), 0);
+  EXPECT_EQ(timing.clock_offset(), kSecond / 10);
+  timing.add_sample(kSecond / 10, 100 * kSecond, 100 * kSecond - kSecond / 5);
+  EXPECT_EQ(timing.clock_offset(), -kSecond / 10);
   timing.add_sample(2 * kSecond, 100 * kSecond, 399 * kSecond);
   EXPECT_EQ(timing.clock_offset(), 300 * kSecond);
   timing.add_sample(8 * kSecond, 200 * kSecond, 499 * kSecond);

@@ -100,6 +100,7 @@ long sys_utimensat(int base, const char* path, const timespec* times, int flags)
   if (!now) {
     touch.atime = clamped(times[0]);
     touch.mtime = clamped(times[1]);
+    if (times[1].tv_nsec == UTIME_NOW) touch.flags |= Mutation::kMtimeIsNow;
   }
   return change(touch, {&target}, "setting times on local disk", [&] {
     return syscall_args(SYS_utimensat, target.base, target.path, times, target.at_flags());

@@ -17,6 +17,18 @@ bool is_behind_contended_name(Ino file) {
   return slot.file == file && job().contended.has(slot.name);
 }
 
+// While others keep looking at what the job changes, the sequencer gives those changes later times
+// than the overlay shows.
+bool has_doubtful_times(Ino ino) {
+  return job().contended.has(key_of_own_times()) && job().overlay.might_have(ino);
+}
+
+Position last_change_of(Ino ino) {
+  const JobLock lock;
+  const Overlay::Node* node = job().overlay.find(ino);
+  return node ? node->stamp.at() : 0;
+}
+
 long need_inode(Ino ino) { return need_cached({.kind = Miss::Kind::inode, .ino = ino}); }
 
 // A change to one aspect does not tie those who rely on another to its maker.
@@ -126,6 +138,8 @@ bool read_folder_unguessed(Ino ino, Inode& inode) {
 
 long read_and_guess(Ino ino, Aspect aspect, Inode& inode) {
   const Key key = key_of(ino, aspect);
+  if (aspect == Aspect::attributes && has_doubtful_times(ino))
+    AHEAD_PASS(wait_until_committed("the time of a file that others watch", last_change_of(ino)));
   const bool contended = must_ask(key) || is_behind_contended_name(ino);
   if (contended) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
   // All that we depend on is committed, so any change that the overlay still has can count as later

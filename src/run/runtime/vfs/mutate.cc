@@ -75,7 +75,6 @@ long take_refusal(const Mutation& mutation) REQUIRES_JOB_LOCK {
 Time share_time() { return read_clock(CLOCK_REALTIME) + job().settings.clock_offset; }
 
 long mutate(Mutation& mutation, bool insist) {
-  mutation.time = share_time();
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (OwnLocks::Held* held =
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
@@ -102,6 +101,7 @@ long mutate(Mutation& mutation, bool insist) {
     if (!actor().may_guess()) return need_checkpoint();
     AHEAD_PASS(adopt_inodes(planned));
     if (mutation.verb == Verb::create) job().inos.current.next++;
+    mutation.time = share_time();
     Change& change = record_change(actor(), mutation, planned);
     change.is_guess = true;
     change.empties = empties;
@@ -113,10 +113,7 @@ long mutate(Mutation& mutation, bool insist) {
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
   const bool appends = file.flags() & O_APPEND || (!offset && file.follows_end());
   Description* through = offset ? nullptr : file.shared;
-  Mutation write{.verb = Verb::write,
-                 .flags = appends ? Mutation::kAppend : 0u,
-                 .time = share_time(),
-                 .ino = file.ino};
+  Mutation write{.verb = Verb::write, .flags = appends ? Mutation::kAppend : 0u, .ino = file.ino};
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
   AHEAD_PASS(await_verdict());
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
@@ -133,6 +130,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     AHEAD_PASS(-plan(view, job().settings.user, write, planned));
     AHEAD_PASS(put_behind_copies(write));
     actor().bytes_written += bytes.size();
+    write.time = share_time();
     if (merge_write(actor(), write, through)) return 0;
     const bool comparable = file.validated.in_overlay || !job().overlay.find(file.ino);
     AHEAD_PASS(adopt_inodes(planned));

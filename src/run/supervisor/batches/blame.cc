@@ -36,6 +36,13 @@ class Namer {
   std::unordered_map<Ino, Guess> names_;
 };
 
+// Nobody else can have changed a file whose creation is unconfirmed, so it is the time that was
+// wrong. Each retry makes a new inode, whose own facts would never become contended.
+bool was_restamped(const Guess& wrong) REQUIRES_JOB_LOCK {
+  const Overlay::Node* node = job().overlay.find(wrong.ino);
+  return wrong.aspect == Aspect::attributes && node && node->saved.ino == Ino::none;
+}
+
 // With no wrong guess before it, the server's refusal is the true result of the call.
 void blame_refusal(const JournalStep& step, std::span<const JournalStep> earlier, int error,
                    const Namer& namer, Blame& blame) {
@@ -86,6 +93,8 @@ Blame find_blame(const Verdict& verdict, const std::vector<JournalStep>& steps,
     } else {
       if (!stale.contains(key_of(guess))) blame.stale_facts.push_back(key_of(guess));
       stale.emplace(key_of(guess), step.guess);
+      if (was_restamped(guess) && std::ranges::count(blame.stale_facts, key_of_own_times()) == 0)
+        blame.stale_facts.push_back(key_of_own_times());
     }
     if (blame.causes.size() == kMostCauses) continue;
     const std::string file =

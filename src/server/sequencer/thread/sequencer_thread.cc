@@ -123,6 +123,7 @@ void SequencerThread::run(Sequencer& sequencer, Log& log, Counters& counters) {
     }
     const Clock::time_point start = Clock::now();
     sequencer.set_clock(start);
+    sequencer.set_time_of_day(wall_time().count());
     sequencer.committed(committed);
     sequencer.saved(saved);
     dispatcher_->dispatch();

@@ -1,0 +1,45 @@
+# The time on a saved file
+
+**The problem.** A client gives a change its time when the program makes the call, so that `stat` needs no round trip.
+An independent audit put an edit behind a 40 MB upload. A colleague's `make` rightly built from the old source
+meanwhile. The edit was then saved with its first time, looked older than the object, and was never compiled.
+
+Three things must hold together. A source that changes is newer than whatever was built from its old content. A time
+that a program has seen stays true, since git and ninja write such times down. And a build that nobody disturbs pays
+nothing.
+
+| Option | Outcome |
+|---|---|
+| The server stamps every change as it saves it | Not built. `make` asks for the time of each object that it has just made, which would be a round trip each |
+| Refuse a time that is older than some bound | Not built. No bound is both above a 10 s link's delay and below a 2 ms `cp` |
+| Times follow the order of the log | Not built. With 600 builds, every change would be older than somebody else's |
+| A change is late if another client has *written* anything since | Not built. The object may be on the colleague's local disk, where no server sees it |
+| A change is late if another stream has *read* what it changes since, and is then refused | Not built. Under a header that builds read all the time, every retry would be late again |
+| The same, but the sequencer gives it the present time | Chosen: `server/sequencer/timestamps.h` |
+
+This is timestamp ordering, with a table of read times as in CockroachDB. It needed no new kind of guess. A restamped
+change adds one more to its inodes' versions, so a program that saw the first time has guessed those attributes wrongly,
+and is rolled back. An edit whose time nobody looked at is simply saved. The stream's later changes are moved along with
+it, or the editor's own object would be older than its source.
+
+**The other direction** needs nothing. An object that is saved late keeps its early time, so a source that was edited
+meanwhile is the newer. If the edit is saved before the read is confirmed, the build is rolled back. If it falls between
+a compiler's read and its write, the object is stale on a local disk too.
+
+## What the rule had to cover
+
+- **Reads that are not guesses.** A miss on the mount and a contended fact are fetched afresh, perhaps from a follower,
+  and a read lease answers with no message at all. The daemon reports those afterwards, and nobody waits for that.
+- **Renames.** Editors write a new file and rename it over the source. Only the rename is late, so it takes its whole
+  batch with it. If the write was in an earlier batch that had itself waited over 250 ms, the rename touches the file.
+  That is the one case in which a time that was seen can change. We judged a needless rebuild better than a missed one.
+- **Folders.** We first meant to count every look at a folder. But each `cd`, and the start of each job, asks for its
+  attributes, and would have rolled back a colleague who makes files there. Only a listing counts.
+- **A new sequencer** knows of no reads, so all that was stamped before it took office is late. A failover therefore
+  costs a build one rollback if it has just looked at its own output.
+- **A watcher** that lists a folder without pause makes every new file there late, and each retry has a new inode number,
+  which never counts as contended. After two such failures the job waits for its changes before it shows their times.
+- **The mount** saves writes in the background, so `stat` of a file with unsaved writes now waits for them, as on NFS.
+- **Clocks.** Skews under 250 ms used to be left alone, which was time enough to hide an edit. A client now never lets
+  its times contradict a ping, and the sequencer restamps what lies in the future. What remains is a skew too small for
+  a ping to show, of at most the link's delay.

@@ -1,0 +1,41 @@
+// Tells the sequencer of reads that it has not seen as guesses: answers that were fetched afresh,
+// or given under a read lease. It needs to know of them to give a late edit a time that is newer
+// than whatever was built from the old content (server/sequencer/timestamps.h). Nobody waits for a
+// report, and as in Nagle's algorithm reads gather while one is on its way.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "client/link/link.h"
+#include "fs/guess.h"
+#include "wire/local/cache_view.h"
+#include "wire/protocol/local.h"
+
+namespace ahead::client {
+
+// Any thread may call it.
+class ReadReporter {
+ public:
+  ReadReporter(asio::io_context& io, Link& link, CacheView cache)
+      : io_(io), link_(link), cache_(cache), timer_(io) {}
+
+  void note(const Guess& guess);
+  // A fresh answer to this is now in the cache.
+  void note(const Want& want);
+
+ private:
+  void add(Ino ino, std::string_view name = {});
+  void send();
+
+  asio::io_context& io_;
+  Link& link_;
+  const CacheView cache_;
+  asio::steady_timer timer_;
+
+  std::mutex mutex_;  // for the rest
+  std::map<std::pair<Ino, std::string>, Time> unsent_;
+  bool sending_ = false;
+};
+
+}  // namespace ahead::client

@@ -1,0 +1,77 @@
+#include "server/sequencer/read_times.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "base/result.h"
+
+namespace ahead::server {
+namespace {
+
+constexpr size_t kNotesPerFlush = 64;
+
+// Never 0, which is the tag of an empty entry.
+uint32_t tag_of(ReadTimes::Fact fact) { return static_cast<uint64_t>(fact) >> 32 | 1; }
+
+}  // namespace
+
+ReadTimes::Fact ReadTimes::fact_of(Ino ino, std::string_view name) {
+  return Fact{absl::Hash<std::pair<Ino, std::string_view>>()({ino, name})};
+}
+
+// calloc leaves the pages untouched, so a small share never pays for most of the table.
+ReadTimes::ReadTimes(size_t buckets, Time start)
+    : start_(start),
+      mask_(buckets - 1),
+      buckets_(static_cast<Bucket*>(std::calloc(buckets, sizeof(Bucket))), &std::free) {
+  AHEAD_CHECK(buckets_ && (buckets & mask_) == 0);
+}
+
+Time ReadTimes::Entry::last_read(StreamId except) const {
+  const bool is_only_reader = reader == except && reader != StreamId{};
+  return is_only_reader ? latest - Time{others_before} * kMicrosecond : latest;
+}
+
+void ReadTimes::Entry::add(StreamId by, Time at) {
+  const StreamId newest = at >= latest ? by : reader;
+  const Time by_others = std::max(last_read(newest), by == newest ? 0 : at);
+  latest = std::max(latest, at);
+  reader = newest;
+  others_before = std::min<Time>((latest - by_others) / kMicrosecond, UINT32_MAX);
+}
+
+void ReadTimes::note(Fact fact, StreamId reader, Time at) {
+  const Bucket& bucket = bucket_of(fact);
+  __builtin_prefetch(&bucket.entries[0], 1);
+  __builtin_prefetch(&bucket.entries[3].tag, 1);
+  notes_.push_back({fact, reader, at});
+  if (notes_.size() == kNotesPerFlush) flush();
+}
+
+void ReadTimes::flush() {
+  for (const auto& [fact, reader, at] : notes_) {
+    Bucket& bucket = bucket_of(fact);
+    Entry* entry = std::ranges::find(bucket.entries, tag_of(fact), &Entry::tag);
+    if (entry == std::end(bucket.entries)) {
+      entry = std::ranges::min_element(bucket.entries, {}, &Entry::latest);
+      const Entry victim = *entry;
+      // The fact may have had an entry before, so it starts with all that has been evicted.
+      *entry = bucket.evicted;
+      entry->tag = tag_of(fact);
+      bucket.evicted.add(StreamId{}, victim.last_read(victim.reader));
+      bucket.evicted.add(victim.reader, victim.latest);
+    }
+    entry->add(reader, at);
+  }
+  notes_.clear();
+}
+
+Time ReadTimes::last_read(Fact fact, StreamId except) const {
+  const Bucket& bucket = bucket_of(fact);
+  const Entry* entry = std::ranges::find(bucket.entries, tag_of(fact), &Entry::tag);
+  const Entry& known = entry == std::end(bucket.entries) ? bucket.evicted : *entry;
+  return std::max(start_, known.last_read(except));
+}
+
+}  // namespace ahead::server

@@ -1,0 +1,98 @@
+// Decides the time that each mutation leaves on the files that it changes.
+//
+// A client chooses a mutation's time when the program makes the call, so that `stat` needs no round
+// trip. The mutation may be saved seconds later, behind a large upload. If a colleague's `make`
+// has built an object from the old source meanwhile, the edit would look older than that object,
+// and would never be compiled.
+//
+// So the client's time is a guess, checked as in timestamp ordering (Reed, 1978). A mutation is
+// *late* if another stream has read something that it changes, after the mutation's time. A late
+// mutation is not refused but *restamped* with the present time. That adds one more to the version
+// of each inode that it touches, so a program that has seen the first time has made a wrong guess
+// about those attributes, and is rolled back as for any other.
+//
+// Invariants:
+//  - No mutation has a time earlier than another stream's read of the state before it.
+//  - The times of a stream never go back. Whatever follows a restamped mutation, and was stamped
+//    before it was saved, is restamped too: an object stays newer than its source.
+//  - No mutation has a time that is more than a moment in the future.
+//
+// Everything here runs on the sequencer's thread. See journal/times.md for the alternatives.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "base/clock.h"
+#include "fs/rules.h"
+#include "server/sequencer/read_times.h"
+#include "wire/protocol/steps.h"
+
+namespace ahead::server {
+
+class Timestamps {
+ public:
+  // Until the first call, every mutation keeps its time, as restoring a backup needs. What an
+  // earlier sequencer knew of reads is lost, so everything counts as read at the first call.
+  void set_clock(Clock::time_point steady, Time time_of_day);
+  // A read that was answered without a guess, at `time_of_day`. An empty name stands for the inode.
+  void note_reported_read(Ino ino, std::string_view name, Time time_of_day);
+  // Drops what can no longer matter. It is called often, and seldom does any work.
+  void expire();
+
+ private:
+  friend class BatchStamper;
+
+  // The last write of a file, if it was saved long after its time. See BatchStamper::edit.
+  struct DelayedWrite {
+    StreamId stream{};
+    Time mtime = 0;
+    Time saved = 0;
+  };
+
+  // Reads are kept by the steady clock, so that setting the time of day back cannot put them all
+  // into the future.
+  Time to_steady(Time time_of_day) const { return steady_ - (now_ - time_of_day); }
+
+  std::optional<ReadTimes> reads_;
+  Time now_ = 0;
+  Time steady_ = 0;
+  Time next_expiry_ = 0;
+  // The time of a stream's last mutation, for as long as its mutations are being restamped.
+  absl::flat_hash_map<StreamId, Time> floors_;
+  absl::flat_hash_map<Ino, DelayedWrite> delayed_writes_;
+};
+
+// Follows one batch through its steps.
+class BatchStamper {
+ public:
+  BatchStamper(Timestamps& timestamps, StreamId stream);
+  BatchStamper(const BatchStamper&) = delete;
+  ~BatchStamper();
+
+  // The guess has held. `inode` is its subject, or for a name its folder.
+  void note_read(const Guess& guess, const Inode& inode);
+  // Before each mutation. `rest` has the steps that follow it.
+  void look_ahead(const StepReader& rest);
+  // Returns the mutation with the time that it is to have.
+  Mutation stamp(const Mutation& mutation, const Plan& plan);
+  // As edit() in fs/rules.h, for the mutation that was stamped last.
+  void edit(Inode& inode, const Touch& touch, const Mutation& stamped);
+  // The batch has passed.
+  void commit();
+
+ private:
+  bool was_read_since(Time time, Ino ino, std::string_view name = {}) const;
+  bool publishes_late(const Mutation& mutation) const;
+  bool is_late(const Mutation& mutation, const Plan& plan) const;
+
+  Timestamps& all_;
+  const StreamId stream_;
+  std::optional<Time> floor_;
+  bool looked_ahead_ = false;
+  Time proposed_ = 0;  // by the client, for the last mutation
+  bool publishes_late_ = false;
+};
+
+}  // namespace ahead::server

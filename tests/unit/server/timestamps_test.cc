@@ -1,0 +1,161 @@
+#include <map>
+#include <random>
+
+#include "server/rig.h"
+
+namespace ahead::server {
+namespace {
+
+constexpr Time kStart = 1'700'000'000 * kSecond;
+
+// Ann edits a source over a slow link, and Bob builds from it beside the servers.
+struct TimestampsTest : Rig {
+  TimestampsTest() {
+    set_time(0);
+    EXPECT_TRUE(passes(ann, {at(0, create(Ino::root, "source", source, S_IFREG | 0666))}));
+  }
+
+  void set_time(double seconds, Time error = 0) {
+    sequencer->set_clock(Clock::time_point(std::chrono::nanoseconds(time(seconds) - kStart / 2)));
+    sequencer->set_time_of_day(time(seconds) + error);
+  }
+  static Time time(double seconds) { return kStart + static_cast<Time>(seconds * kSecond); }
+  static Mutation at(double seconds, Mutation mutation) {
+    mutation.time = time(seconds);
+    return mutation;
+  }
+  Time mtime(Ino ino) { return row(ino)->inode.mtime; }
+  Guess attributes(Ino ino, Version more = 0) {
+    return {.aspect = Aspect::attributes, .ino = ino, .value = row(ino)->inode.version + more};
+  }
+  void bob_builds(double seconds) {
+    set_time(seconds);
+    EXPECT_TRUE(passes(bob, {name_is(Ino::root, "source", source), attributes(source),
+                             at(seconds, create(Ino::root, "object", object))}));
+  }
+  static Mutation rename_over_source() {
+    return {.verb = Verb::rename,
+            .folder = Ino::root,
+            .name = "new",
+            .to_folder = Ino::root,
+            .to_name = "source"};
+  }
+
+  const Ino source = ann.new_ino(), other = ann.new_ino(), object = bob.new_ino();
+};
+
+TEST_F(TimestampsTest, AnEditThatNobodyHasOvertakenKeepsItsTime) {
+  bob_builds(1);
+  set_time(9);
+  EXPECT_TRUE(passes(ann, {attributes(source)}));
+  EXPECT_TRUE(passes(ann, {at(2, append(source, "x")), attributes(source, 1)}));
+  EXPECT_EQ(mtime(source), time(2));
+}
+
+TEST_F(TimestampsTest, ALateEditIsNewerThanWhatWasBuiltMeanwhile) {
+  bob_builds(2);
+  set_time(4);
+  EXPECT_TRUE(passes(ann, {attributes(source)}));
+  EXPECT_TRUE(passes(ann, {at(1, append(source, "x"))}));
+  EXPECT_GT(mtime(source), mtime(object));
+}
+
+TEST_F(TimestampsTest, HavingSeenTheFirstTimeIsAWrongGuess) {
+  bob_builds(2);
+  set_time(4);
+  EXPECT_FALSE(passes(ann, {at(1, append(source, "x")), attributes(source, 1)}));
+}
+
+TEST_F(TimestampsTest, WhatFollowsALateEditStaysNewerUntilTheStreamHasCaughtUp) {
+  bob_builds(2);
+  set_time(4);
+  EXPECT_TRUE(passes(ann, {at(1, append(source, "x"))}));
+  set_time(6);
+  connect(ann);
+  EXPECT_TRUE(passes(ann, {at(1.5, create(Ino::root, "other", other))}));
+  EXPECT_GT(mtime(other), mtime(source));
+  EXPECT_TRUE(passes(ann, {at(5, append(other, "x")), attributes(other, 1)}));
+}
+
+TEST_F(TimestampsTest, ALateRenameTakesTheWritesBeforeItAlong) {
+  bob_builds(2);
+  set_time(4);
+  EXPECT_TRUE(passes(ann, {at(1, create(Ino::root, "new", other)), at(1, rename_over_source())}));
+  EXPECT_GT(mtime(other), mtime(object));
+}
+
+TEST_F(TimestampsTest, ALateRenameTouchesAFileThatWaitedInTheSameQueue) {
+  bob_builds(2);
+  set_time(4);
+  EXPECT_TRUE(passes(ann, {at(1, create(Ino::root, "new", other))}));
+  EXPECT_TRUE(passes(ann, {at(1.1, rename_over_source())}));
+  EXPECT_GT(mtime(other), mtime(object));
+}
+
+TEST_F(TimestampsTest, ALateRenameKeepsTheTimeOfAFileThatWasSavedBefore) {
+  set_time(0.5);
+  EXPECT_TRUE(passes(ann, {at(0.1, create(Ino::root, "new", other))}));
+  bob_builds(2);
+  set_time(4);
+  EXPECT_TRUE(passes(ann, {at(1, rename_over_source())}));
+  EXPECT_EQ(mtime(other), time(0.1));
+}
+
+TEST_F(TimestampsTest, AReportedReadCountsAsAGuessDoes) {
+  set_time(3);
+  ask<Reply>(bob, Request{1, ReportReads{{{source, "", time(2)}}}});
+  set_time(4);
+  EXPECT_TRUE(passes(ann, {at(1, append(source, "x"))}));
+  EXPECT_EQ(mtime(source), time(4));
+}
+
+TEST_F(TimestampsTest, ANewSequencerAssumesThatEverythingWasRead) {
+  take_over();
+  set_time(4);
+  EXPECT_TRUE(passes(ann, {at(1, append(source, "x"))}));
+  EXPECT_EQ(mtime(source), time(4));
+}
+
+TEST_F(TimestampsTest, NoTimeLiesInTheFutureOrGoesBack) {
+  set_time(4);
+  EXPECT_TRUE(passes(ann, {at(1000, append(source, "x"))}));
+  EXPECT_EQ(mtime(source), time(4));
+  EXPECT_TRUE(passes(bob, {at(3, append(source, "x"))}));
+  EXPECT_GT(mtime(source), time(4));
+}
+
+TEST_F(TimestampsTest, SettingTheServersClockBackDoesNotMakeEverythingLate) {
+  bob_builds(2);
+  set_time(4, -300 * kSecond);
+  EXPECT_TRUE(passes(ann, {at(-297, append(source, "x"))}));
+  EXPECT_EQ(mtime(source), time(-297));
+}
+
+TEST(ReadTimes, AFullTableErrsOnlyTowardsLaterTimes) {
+  ReadTimes table(4, 0);
+  std::map<std::pair<Ino, StreamId>, Time> truth;
+  std::mt19937 random(1);
+  for (Time now = kSecond; now < 20 * kSecond; now += kMillisecond) {
+    const Ino ino{random() % 40};
+    const StreamId reader{random() % 3};
+    const Time at = now - random() % kSecond;
+    table.note(ReadTimes::fact_of(ino), reader, at);
+    table.flush();
+    truth[{ino, reader}] = std::max(truth[{ino, reader}], at);
+    const Ino asked{random() % 40};
+    for (const StreamId other : {StreamId{0}, StreamId{2}}) {
+      ASSERT_GE(table.last_read(ReadTimes::fact_of(asked), StreamId{1}), (truth[{asked, other}]));
+    }
+  }
+}
+
+TEST(ReadTimes, AStreamsOwnReadsNeverCountEvenOnceEvicted) {
+  ReadTimes table(1, 0);
+  for (uint64_t ino = 0; ino < 100; ino++)
+    table.note(ReadTimes::fact_of(Ino{ino}), StreamId{1}, 60 * kSecond + ino);
+  table.flush();
+  EXPECT_LT(table.last_read(ReadTimes::fact_of(Ino{3}), StreamId{1}), kSecond);
+}
+
+}  // namespace
+}  // namespace ahead::server
