@@ -1,7 +1,6 @@
 """`ahead run` itself: running ahead, one order, locks, and how a job ends."""
 import os
 import resource
-import shutil
 import signal
 import subprocess
 
@@ -193,21 +192,6 @@ def test_a_background_process_outlives_the_command(lab):
 def test_another_processes_pipe_can_be_written_through_proc(lab):
     script = "(me=$BASHPID; echo first; sh -c \"echo second >/proc/$me/fd/1\" >/dev/null; echo third) | cat"
     assert lab.client("office", rtt="20ms").run(script).output == "first\nsecond\nthird\n"
-
-
-def test_a_debugger_says_what_to_do(lab):
-    client, debug = lab.client("client"), "gdb -nx -batch -ex run /bin/true"
-    assert "--wait" in client.run(debug, status=None).errors
-    assert "exited normally" in client.run(debug, "--wait").output
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a program away")
-def test_a_setuid_program_says_what_to_do(lab):
-    client, program = lab.client("client"), shutil.copy("/usr/bin/id", lab.scratch)
-    os.chown(program, 1234, 0)
-    os.chmod(program, 0o4755)
-    assert "--wait" in client.run(f"{program} -u", status=126).errors
-    assert client.run(f"{program} -u", "--wait").output == local(f"{program} -u").output
 
 
 def test_the_table_of_system_calls_is_current():

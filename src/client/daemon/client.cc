@@ -35,7 +35,7 @@ class Daemon final : public Client {
       : folder_(std::move(folder)),
         cache_(std::move(cache)),
         engine_(io_, config, std::move(tls), *cache_, [this] { jobs_.report_trouble(); }),
-        jobs_(io_, engine_, config.folder + "/history", config.max_undo),
+        jobs_(io_, engine_, config),
         thread_([this] {
           pthread_setname_np(pthread_self(), "ahead-engine");
           const auto keep_running = asio::make_work_guard(io_);

@@ -21,6 +21,14 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
   file->read_size("max_undo", config.max_undo);
   file->read("discover_servers", config.discover_servers);
   file->read("patience", config.patience);
+  file->read("plain_programs", config.plain_programs);
+  size_t listed_bytes = 0;
+  for (const std::string& name : config.plain_programs) {
+    listed_bytes += name.size() + 1;
+    if (name.empty() || name.find('/') != name.npos)
+      file->reject("plain_programs", "must each be a program's name, without its folder");
+  }
+  if (listed_bytes >= kMaxPath) file->reject("plain_programs", "is too long");
   if (config.servers.empty()) file->reject("servers", "must name at least one server");
   if (!std::ranges::all_of(config.servers, Address::is_valid)) {
     file->reject("servers", "must each be \"host:port\"");

@@ -22,7 +22,9 @@ struct ClientConfig {
   uint64_t max_undo = kDefaultClientMaxUndo;
   std::chrono::seconds patience{300};  // how long work waits for a server before it fails
   bool discover_servers = true;  // off where `servers` are tunnels, which must not be bypassed
-  std::string mount;             // where the share appears
+  // Names of programs that a job starts on the plain mount, besides those that it knows.
+  std::vector<std::string> plain_programs;
+  std::string mount;  // where the share appears
 };
 
 }  // namespace ahead::client

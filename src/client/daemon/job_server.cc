@@ -117,7 +117,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                          .segments_folder = engine_.cache().segments().folder(),
                          .clock_offset = clock_offset_for_jobs(link),
                          .round_trip = link.timing().round_trip(),
-                         .space = space_});
+                         .space = space_,
+                         .plain_programs = plain_programs_});
     share_undo();
     job->send(InoRange{numbers->first + 1, numbers->count - 1});
     if (!link.trouble().empty()) handle(job, AskLink{});

@@ -12,10 +12,11 @@ namespace ahead::client {
 
 class JobServer {
  public:
-  JobServer(asio::io_context& io, Engine& engine, std::string history_folder, uint64_t max_undo)
+  JobServer(asio::io_context& io, Engine& engine, const ClientConfig& config)
       : engine_(engine),
-        max_undo_(max_undo),
-        history_(std::move(history_folder)),
+        max_undo_(config.max_undo),
+        plain_programs_(config.plain_programs),
+        history_(config.folder + "/history"),
         acceptor_(io),
         retry_(io) {}
 
@@ -59,6 +60,7 @@ class JobServer {
 
   Engine& engine_;
   const uint64_t max_undo_;
+  const std::vector<std::string> plain_programs_;
   AccessHistory history_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;

@@ -155,6 +155,23 @@ void Processes::end_vfork(Process& child) {
   child.copies = parent.copies;
 }
 
+void Processes::leave_job(Process& process, pid_t launcher) {
+  AHEAD_CHECK(!process.is_outside && !process.speculative());
+  process.is_outside = true;
+  process.relay_pid = process.real_pid;
+  set_real_pid(process, launcher);
+  outside++;
+}
+
+Process* Processes::find_relayed(pid_t relay_pid) const {
+  Process* found = nullptr;
+  if (outside == 0) return found;
+  for_each([&](Process& process) {
+    if (process.relay_pid == relay_pid) found = &process;
+  });
+  return found;
+}
+
 void Processes::enter_state(Process& process, State state) {
   if (process.parent) {
     list_for(*process.parent, process.state).remove(process);
@@ -166,6 +183,10 @@ void Processes::enter_state(Process& process, State state) {
 void Processes::exit(Process& process, int status) {
   end_vfork(process);
   set_real_pid(process, 0);
+  if (std::exchange(process.is_outside, false)) {
+    outside--;
+    job().calls_on_mount++;  // it may have written any file
+  }
   for (const Hold& hold : process.holds) hold.description->release(process, process);
   Exit& record = job().journal.append<Exit>(&process);
   process.note_effect(record);

@@ -45,6 +45,10 @@ class Processes {
   // it.
   void name(Process& newborn) REQUIRES_JOB_LOCK;
   void set_real_pid(Process& process, pid_t real_pid) REQUIRES_JOB_LOCK;
+  // The launcher of a plain program takes the place of its real process, which becomes its relay.
+  void leave_job(Process& process, pid_t launcher) REQUIRES_JOB_LOCK;
+  // The process for which this real one is the relay, or null.
+  Process* find_relayed(pid_t relay_pid) const REQUIRES_JOB_LOCK;
   // A vfork child stops borrowing its parent's memory and place in the journal.
   void end_vfork(Process& child) REQUIRES_JOB_LOCK;
   // It will guess no more before that.
@@ -74,6 +78,7 @@ class Processes {
   IdPairs groups;
   Process* guessing;  // those with buffered guesses
   uint32_t spawning;
+  std::atomic<uint32_t> outside;  // how many are running plain programs
   // A vfork child cannot take a checkpoint, and would have to wait for the server if a batch
   // boundary ended the service of its parent's. So a batch boundary lets those that are under way
   // finish, and new ones wait for it.

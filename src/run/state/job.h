@@ -37,7 +37,8 @@ inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint, or
 inline constexpr uint64_t kReservedSignals =
     bit_of(SIGSYS) | bit_of(kWakeSignal) | bit_of(kFreezeSignal);
 
-// A system call that only the runtime knows, and answers with 0.
+// A system call that only the runtime knows, and answers with 0. If its first argument is not zero,
+// the process's next execve leaves the job: that is `ahead run --wait` inside one.
 inline constexpr long kInsideJobCall = 0xa4ead;
 
 struct Path {
@@ -73,6 +74,7 @@ struct Settings {
   FileId temp_folder_id;
   Path mount;
   Path segments;
+  Path plain_programs;  // names from the configuration, each followed by a slash
 };
 
 // Facts that keep changing under the job's guesses, and are asked of the server instead.

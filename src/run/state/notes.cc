@@ -5,6 +5,16 @@
 #include "run/state/job.h"
 
 namespace ahead::run {
+namespace {
+
+// A control message with one descriptor.
+struct Rights {
+  size_t length;
+  int level, type;
+  int fd;
+};
+
+}  // namespace
 
 long send_note(const Note& note) {
   return std::min(0L,
@@ -12,15 +22,29 @@ long send_note(const Note& note) {
 }
 
 long send_sink(Sink* sink, int fd) {
-  iovec bytes{&sink, sizeof sink};
-  struct {
-    size_t length;
-    int level, type;
-    int fd;
-  } rights{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS, fd};
+  return send_descriptor(kSinksFd, &sink, sizeof(Sink*), fd, MSG_DONTWAIT);
+}
+
+long send_note_with(const Note& note, int fd) {
+  return send_descriptor(kNotesFd, &note, sizeof note, fd, 0);
+}
+
+long send_descriptor(int socket, const void* bytes, size_t size, int fd, int flags) {
+  iovec part{const_cast<void*>(bytes), size};
+  Rights rights{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS, fd};
   const msghdr message{
-      .msg_iov = &bytes, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
-  return std::min(0L, sys(SYS_sendmsg, kSinksFd, &message, MSG_DONTWAIT | MSG_NOSIGNAL));
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
+  return std::min(0L, sys(SYS_sendmsg, socket, &message, flags | MSG_NOSIGNAL));
+}
+
+long receive_descriptor(int socket, void* bytes, size_t size) {
+  iovec part{bytes, size};
+  Rights rights{.fd = -ENOMSG};
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
+  const long got = sys(SYS_recvmsg, socket, &message, 0);
+  if (got != static_cast<long>(size)) return got < 0 ? got : -ECONNRESET;
+  return message.msg_flags & MSG_CTRUNC ? -EMFILE : rights.fd;
 }
 
 }  // namespace ahead::run

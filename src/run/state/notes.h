@@ -42,6 +42,8 @@ struct Note {
     set_group,     // a question: only the real parent may move `child` to `group`
     signal_group,  // a question: the asker is in `group`, and must not die with the lock
     test_lock,     // a question: what stands in the way of `lock`
+
+    start_launcher,  // on the socket that comes with this; see runtime/loader/plain_program.h
   };
 
   Kind kind{};
@@ -93,5 +95,16 @@ class Answers {
 long send_note(const Note& note);
 // The same, on a socket that wakes nobody, since this is done under the job's lock.
 long send_sink(Sink* sink, int fd);
+// Sends a descriptor along with the note, and blocks while the socket is full.
+long send_note_with(const Note& note, int fd);
+
+// A message of a fixed size that carries one descriptor. The first returns 0 or an error. The
+// second blocks, and returns the descriptor, -ENOMSG if the message came without one, or another
+// error.
+long send_descriptor(int socket, const void* bytes, size_t size, int fd, int flags);
+long receive_descriptor(int socket, void* bytes, size_t size);
+
+// With this argument, the runtime's program is the launcher of a plain program.
+inline constexpr char kLauncherOption[] = "--launch-plain-program";
 
 }  // namespace ahead::run

@@ -107,6 +107,9 @@ struct Process {
   List<Process> former_children;  // reaped, which can still be undone
   pid_t pid = 0;
   pid_t real_pid = 0;  // 0 while no real process stands behind it
+  // It runs a plain program, which has no runtime: see runtime/loader/plain_program.h.
+  bool is_outside = false;
+  pid_t relay_pid = 0;  // its former real process, which passes outsiders' signals on
   pid_t group = 0;
   State state{};
   int status = 0;      // as wait() gives it

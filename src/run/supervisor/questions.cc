@@ -1,6 +1,7 @@
 #include "run/supervisor/questions.h"
 
 #include <fcntl.h>
+#include <spawn.h>
 #include <sys/socket.h>
 
 #include "run/supervisor/start/region.h"
@@ -29,6 +30,20 @@ int set_group(const Note& note) {
   }
   job().processes.note_group(*child);
   return 0;
+}
+
+// If this fails, the process that asked finds its socket closed, and says so.
+void start_launcher(const Fd& socket) {
+  const char* const arguments[] = {"ahead-runtime", kLauncherOption, nullptr};
+  const std::string program = "/proc/self/fd/" + std::to_string(kRuntimeFd);
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  pid_t launcher;
+  if (::posix_spawn_file_actions_adddup2(&actions, socket.get(), STDIN_FILENO) == 0) {
+    ::posix_spawn(&launcher, program.c_str(), &actions, nullptr, const_cast<char**>(arguments),
+                  nullptr);
+  }
+  ::posix_spawn_file_actions_destroy(&actions);
 }
 
 AskLock to_ask_lock(const Note& note) {
@@ -75,8 +90,13 @@ void answer(const Note& note, int error, const LockRange& conflict = {}) {
 }  // namespace
 
 void Questions::hear() {
-  for (Note note; ::recv(notes_.get(), &note, sizeof note, MSG_DONTWAIT) == sizeof note;) {
-    if (note.kind == Note::Kind::miss) {
+  Note note;
+  const std::span bytes(reinterpret_cast<char*>(&note), sizeof note);
+  for (int fd; receive_with_descriptor(notes_.get(), bytes, fd, MSG_DONTWAIT) == sizeof note;) {
+    const Fd passed(fd);
+    if (note.kind == Note::Kind::start_launcher) {
+      start_launcher(passed);
+    } else if (note.kind == Note::Kind::miss) {
       open_[note.question] = note;
       send_(to_want(note));
     } else if (note.kind == Note::Kind::test_lock) {

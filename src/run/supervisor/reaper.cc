@@ -26,6 +26,14 @@ void record(Process& process, int status, const rusage& usage) REQUIRES_JOB_LOCK
   job().processes.exit(process, status);
 }
 
+// A relay passes on every other signal itself. It exits only after the process that it stands for.
+void pass_on_from_relay(pid_t relay, int signal, bool has_ended) REQUIRES_JOB_LOCK {
+  Process* relayed = job().processes.find_relayed(relay);
+  if (!relayed) return;
+  if (has_ended) relayed->relay_pid = 0;
+  if (signal == SIGKILL || signal == SIGSTOP) relayed->send(signal);
+}
+
 void reap(pid_t pid, Checkpoints& checkpoints) {
   // The pid must not be freed for reuse while the job's tables still have it.
   const JobLock lock;
@@ -38,6 +46,8 @@ void reap(pid_t pid, Checkpoints& checkpoints) {
     if (WIFSIGNALED(status)) job().lock.wake_everybody();
   } else if (WIFEXITED(status) || WIFSIGNALED(status)) {
     checkpoints.note_death(pid, WIFSIGNALED(status));
+  } else if (WIFSTOPPED(status)) {
+    pass_on_from_relay(pid, WSTOPSIG(status), false);
   }
 }
 
@@ -46,6 +56,7 @@ bool is_forgotten(const siginfo_t& death, Checkpoints& checkpoints) {
   if (death.si_code != CLD_EXITED && death.si_code != CLD_KILLED) return false;
   const JobLock lock;
   if (job().processes.find_real(death.si_pid)) return false;
+  pass_on_from_relay(death.si_pid, death.si_code == CLD_KILLED ? death.si_status : 0, true);
   checkpoints.note_death(death.si_pid, death.si_code == CLD_KILLED);
   return true;
 }

@@ -16,9 +16,11 @@ std::vector<Command> delegated_commands() {
   };
   std::vector<Parameter> run = job;
   run.push_back({"COMMAND...", "The program and its arguments, after --"});
+  auto shell = job;
+  shell.push_back({"[SHELL...]", "The shell and its arguments; otherwise $SHELL"});
   return {
       {"run", "Run a command ahead of the server, from a folder on the share", run},
-      {"shell", "Start your shell, and all that it runs, ahead of the server", job},
+      {"shell", "Start your shell, and all that it runs, ahead of the server", shell},
       {"client",
        "Run your client daemon, and mount the share",
        {{"--config FILE", "Its TOML file", client::ClientConfig::kUsualFile}}},

@@ -54,7 +54,8 @@ Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
     if (!joined) words = words.subspan(1);
   }
   options.command.assign(words.begin(), words.end());
-  if (command == "shell") {
+  // `ahead shell tcsh` names the shell, and `ahead shell -- -l` has options for the usual one.
+  if (command == "shell" && (options.command.empty() || options.command[0].starts_with('-'))) {
     const char* shell = std::getenv("SHELL");
     options.command.insert(options.command.begin(), shell && *shell ? shell : "/bin/sh");
   }

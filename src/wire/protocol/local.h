@@ -51,9 +51,10 @@ struct JobWelcome {
   std::string segments_folder;  // holds each ChunkPlace's segment, named by its decimal number
   Time clock_offset = 0;        // add to this machine's clock; 0 unless the skew is certain
   Time round_trip = 0;
-  std::optional<Space> space;  // as of an earlier job
+  std::optional<Space> space;               // as of an earlier job
+  std::vector<std::string> plain_programs;  // from the client's configuration
 
-  AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space)
+  AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, plain_programs)
 };
 
 // A process found nothing in the cache, and waits until Supplied says that it is there.

@@ -12,13 +12,6 @@ namespace {
 // More would be copied for too long under the job's lock.
 constexpr size_t kMostStringBytes = 64 * kKiB;
 
-// The kernel lays them end to end.
-std::string_view strings_on(const InitialStack& stack) {
-  const char* const* end = reinterpret_cast<const char* const*>(stack.auxiliary) - 1;
-  const std::string_view last = end == stack.environment ? end[-2] : end[-1];
-  return {stack.arguments[0], last.end() + 1};
-}
-
 void start_again(Handoff& handoff) {
   const std::span<const char*> words = scratch<const char*>(handoff.string_bytes + 2);
   size_t count = 0;
@@ -42,7 +35,7 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
   if (actor().may_guess()) return;
   uint64_t pending = 0;
   sys(SYS_rt_sigpending, &pending, sizeof pending);
-  const std::string_view strings = stack.top[0] > 0 ? strings_on(stack) : "";
+  const std::string_view strings = stack.strings();
   const bool copyable = !pending && !strings.empty() && strings.size() <= kMostStringBytes;
   const std::optional<Key> state = copyable ? kernel_state(launch.program_fd) : std::nullopt;
   if (!state) return checkpoint_in_advance(true);

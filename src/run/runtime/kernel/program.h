@@ -87,6 +87,7 @@ struct ExecPersistentState {
   bool took_local_locks = false;
   bool has_interval_timers = false;
   bool leads_session = false;
+  bool asked_for_no_new_privileges = false;  // the kernel cannot tell: the filter needs that too
   bool has_borrowed = false;     // so a reminder of its loans may come, even after execve
   bool touches_outside = false;  // outsiders can tell when its descriptors close
   uint64_t ignored = 0;          // signals
@@ -134,6 +135,7 @@ struct Program : ExecPersistentState {
   bool borrows_memory;  // a vfork child
   bool unclonable;      // it has something that a clone would not get right
   bool had_shared_memory;
+  bool leaves_at_exec;     // see kInsideJobCall
   int mappings_under_way;  // held, though the kernel does not list them yet
   // Around its shared mappings for which mprotect is not trapped.
   struct Span {

@@ -5,6 +5,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/loader/elf.h"
+#include "run/runtime/loader/plain_detection.h"
 #include "run/runtime/mm/borrowed.h"
 #include "run/runtime/mm/mapped_locks.h"
 #include "run/runtime/mm/shared_memory.h"
@@ -24,6 +25,7 @@ constexpr int kMaxInterpreters = 4;
 void handed_over(Program& mine, Launch& launch, auto move) {
   move(static_cast<ExecPersistentState*>(&mine), sizeof(ExecPersistentState));
   move(&launch.program_fd, sizeof launch.program_fd);
+  move(&launch.is_plain, sizeof launch.is_plain);
   move(&launch.signal_mask, sizeof launch.signal_mask);
   move(&launch.again, sizeof launch.again);
   for (Path* path : {&launch.name, &mine.cwd_path, &mine.executable_path}) {
@@ -34,27 +36,14 @@ void handed_over(Program& mine, Launch& launch, auto move) {
   move(mine.descriptors, mine.descriptor_end * sizeof(Descriptor));
 }
 
-long refuse_privileged(const Target& target) {
-  const struct stat& status = target.status;
-  const bool changes_user = status.st_mode & S_ISUID && status.st_uid != sys(SYS_geteuid);
-  const bool changes_group = (status.st_mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP) &&
-                             sys(SYS_geteuid) != 0 && status.st_gid != sys(SYS_getegid);
-  if (!changes_user && !changes_group) return 0;
-  complain(target.path,
-           " is setuid or setgid and cannot run ahead; start it outside `ahead run`, or with "
-           "`ahead run --wait`");
-  return -EPERM;
+long require_executable(Target& target) {
+  const mode_t mode = target.in_share ? target.inode.mode : target.status.st_mode;
+  if (!S_ISREG(mode)) return S_ISLNK(mode) ? -ELOOP : -EACCES;
+  return target.in_share ? require(X_OK, target) : require_local(X_OK, target, AT_EACCESS);
 }
 
 long open_program(Target& target) {
-  if (target.in_share) {
-    if (!target.inode.is_file()) return target.inode.is_symlink() ? -ELOOP : -EACCES;
-    AHEAD_PASS(require(X_OK, target));
-    return open_shared(target, O_RDONLY);
-  }
-  if (!S_ISREG(target.status.st_mode)) return -EACCES;
-  AHEAD_PASS(require_local(X_OK, target, AT_EACCESS));
-  return open_local_file(target, O_RDONLY);
+  return target.in_share ? open_shared(target, O_RDONLY) : open_local_file(target, O_RDONLY);
 }
 
 // The arguments, with room in front for the interpreters of scripts.
@@ -99,7 +88,6 @@ class Arguments {
 
 long start(const Target& target, Launch& launch, const char* const* arguments,
            const char* const* environment) {
-  if (!target.in_share) AHEAD_PASS(refuse_privileged(target));
   AHEAD_PASS(await_verdict());
   Program& mine = program();
   const SharedFile old_file = mine.executable;
@@ -122,6 +110,25 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
   return error;
 }
 
+// The kernel will look the program up again, in another process. There /proc/self/exe and the
+// descriptor that fexecve was given would mean something else.
+long start_plain(Target& target, const char* name, int fd, const char* const* arguments,
+                 const char* const* environment) {
+  Launch launch;
+  launch.program_fd = fd;
+  launch.is_plain = true;
+  Path& path = launch.name;
+  path.assign(name);
+  const bool is_own = path.text().starts_with("/proc/") || path.text().starts_with("/dev/fd/");
+  if (is_own && target.in_share) set_path_by_inode(path, target.inode.ino);
+  if (is_own && !target.in_share) {
+    path.assign(target.path);
+    const long length = sys(SYS_readlink, target.path, path.bytes, kMaxPath - 1);
+    if (length > 0) path.cut_to(length);
+  }
+  return start(target, launch, arguments, environment);
+}
+
 }  // namespace
 
 long sys_execveat(int base, const char* path, const char* const* given,
@@ -140,22 +147,29 @@ long sys_execveat(int base, const char* path, const char* const* given,
     }
   }
   Arguments arguments(given);
+  // A listed script, such as valgrind's, takes its interpreter out of the job.
+  bool plain = program().leaves_at_exec;
   for (const char* name = launch.name.c_str();; name = arguments.list()[0]) {
+    AHEAD_PASS(require_executable(target));
+    plain |= is_listed_as_plain(name, target);
     const long fd = open_program(target);
+    // Only the kernel can load a program that may be run but not read.
+    if (fd == -EACCES) return start_plain(target, name, -1, arguments.list(), environment);
     AHEAD_PASS(fd);
     launch.program_fd = static_cast<int>(fd);
     char buffer[kHeadBytes];
     long result = read_at(launch.program_fd, buffer, 0);
     const std::string_view head(buffer, std::max(result, 0L));
-    const std::optional<Shebang> script = parse_shebang(head);
-    if (script) {
+    if (const std::optional<Shebang> script = parse_shebang(head)) {
       result = arguments.interpose(*script, name);
     } else if (parse_elf(head)) {
-      result = start(target, launch, arguments.list(), environment);
+      result = plain || carries_privileges(target, launch.program_fd)
+                   ? start_plain(target, name, launch.program_fd, arguments.list(), environment)
+                   : start(target, launch, arguments.list(), environment);
     } else if (result >= 0) {
-      if (head.starts_with("\177ELF\1"))
-        complain(name, " is a 32-bit program and cannot run ahead; use `ahead run --wait`");
-      result = -ENOEXEC;
+      result = is_foreign_program(name, head)
+                   ? start_plain(target, name, launch.program_fd, arguments.list(), environment)
+                   : -ENOEXEC;
     }
     sys_close(launch.program_fd);
     AHEAD_PASS(result);

@@ -11,7 +11,8 @@ long sys_execveat(int base, const char* path, const char* const* arguments,
 
 // What the old program leaves for the new one's runtime.
 struct Launch {
-  int program_fd;
+  int program_fd;         // -1 for a plain program that cannot be read
+  bool is_plain = false;  // see plain_program.h
   uint64_t signal_mask;
   // If it is started again in a rollback: what a clone would have kept.
   struct Again {

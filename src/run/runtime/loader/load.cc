@@ -89,6 +89,13 @@ InitialStack::InitialStack(long* top)
   auxiliary = reinterpret_cast<long*>(end);
 }
 
+std::string_view InitialStack::strings() const {
+  if (*top == 0) return {};
+  const char* const* end = reinterpret_cast<const char* const*>(auxiliary) - 1;
+  const std::string_view last = end == environment ? end[-2] : end[-1];
+  return {arguments[0], last.end() + 1};
+}
+
 void load_and_enter(const Launch& launch, const InitialStack& stack) {
   Loaded main, linker;
   long result = load(launch.program_fd, main);

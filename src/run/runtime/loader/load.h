@@ -7,6 +7,8 @@ namespace ahead::run {
 // What the kernel puts on a new program's stack.
 struct InitialStack {
   explicit InitialStack(long* top);
+  // The arguments and the environment, which the kernel lays end to end. Empty without arguments.
+  std::string_view strings() const;
 
   long* top;
   const char** arguments;

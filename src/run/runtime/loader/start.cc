@@ -7,6 +7,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/loader/first.h"
 #include "run/runtime/loader/load.h"
+#include "run/runtime/loader/plain_program.h"
 #include "run/runtime/syscalls/table.h"
 
 namespace ahead::run {
@@ -24,6 +25,8 @@ bool attach_to_job(Program& mine) {
 }
 
 [[noreturn]] void run_alone(const InitialStack& stack) {
+  if (stack.top[0] == 2 && std::string_view(stack.arguments[1]) == kLauncherOption)
+    launch_plain_program();
   if (stack.top[0] == 2 && std::string_view(stack.arguments[1]) == "--list-calls") {
     print_table();
     sys(SYS_exit_group, 0);
@@ -64,6 +67,7 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
     plan_redelivery();
     start_redelivery();
   }
+  if (launch.is_plain) leave_job(launch, stack);
   checkpoint_before_loading(launch, stack);
   load_and_enter(launch, stack);
 }

@@ -39,7 +39,10 @@ bool only_copies_pinned(const SyscallArgs& call) {
 }
 
 long follow_rule(const SyscallArgs& call) {
-  if (call.number == kInsideJobCall) return 0;
+  if (call.number == kInsideJobCall) {
+    program().leaves_at_exec = call.arguments[0] != 0;
+    return 0;
+  }
   const Rule* rule = rule_for(call.number);
   if (!rule) program().note_untracked_state();
   if (!rule) return call.number >= kFirstX32Call ? -ENOSYS : pass(call, "", "another system call");

@@ -255,6 +255,12 @@ long sys_prctl(const SyscallArgs& call) {
     case PR_SET_SECCOMP:
     case PR_SET_SYSCALL_USER_DISPATCH:
       return -EINVAL;
+    case PR_SET_NO_NEW_PRIVS:
+      AHEAD_PASS(call_now(call));
+      program().asked_for_no_new_privileges = true;
+      return 0;
+    case PR_GET_NO_NEW_PRIVS:
+      return std::min(call_now(call), 0L) ?: program().asked_for_no_new_privileges;
     case PR_SET_NAME:
     case PR_GET_NAME:
     case PR_CAPBSET_READ:
@@ -271,8 +277,9 @@ long sys_arch_prctl(const SyscallArgs& call) {
 
 long sys_ptrace() {
   complain(
-      "debuggers and tracers cannot run ahead; start them outside `ahead run`, or with `ahead run "
-      "--wait`");
+      "debuggers and tracers cannot run ahead; start this one with `ahead run --wait`, or name it "
+      "in "
+      "the client's `plain_programs`");
   return -EPERM;
 }
 

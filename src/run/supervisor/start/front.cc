@@ -218,10 +218,7 @@ Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals
 }  // namespace
 
 Result<int> run_job(const JobOptions& options) {
-  if (sys(kInsideJobCall) == 0) {
-    if (options.wait) return Error{EINVAL, "--wait cannot be used inside a job that runs ahead"};
-    execute(options.command);
-  }
+  if (sys(kInsideJobCall, options.wait) == 0) execute(options.command);
   const Time start = read_clock();
   fill_standard_descriptors();
   auto client = JobClient::connect(options);

@@ -62,6 +62,8 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   if (struct stat folder; ::stat(temp_folder.c_str(), &folder) == 0)
     settings.temp_folder_id = FileId::of(folder);
   settings.mount.assign(client.mount.point);
+  for (const std::string& name : client.welcome.plain_programs)
+    settings.plain_programs.append(name + "/");
   settings.segments.assign(client.welcome.segments_folder + "/");
 }
 
@@ -151,7 +153,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   job().processes.name(first);
 
   std::set<int> kept(keep.begin(), keep.end());
-  kept.insert({STDERR_FILENO, kNotesFd, kIndexFd, notes->get(), sinks->get()});
+  kept.insert({STDERR_FILENO, kNotesFd, kIndexFd, kRuntimeFd, notes->get(), sinks->get()});
   close_all_but(std::move(kept));
   ::setpgid(0, 0);
   if (::chdir("/") < 0) return system_error("/");

@@ -1,0 +1,22 @@
+// Which programs cannot run under the filter, and so leave the job (plain_program.h).
+//
+// Privileges and foreign formats can be told from the file. That a program will call ptrace or
+// unshare cannot: Python and Perl import such functions and hardly ever use them. So tracers and
+// sandboxes are known by their names, to which the client's configuration may add.
+#pragma once
+
+#include "run/runtime/vfs/path.h"
+
+namespace ahead::run {
+
+// By the name that execve was given, or by that of the file that this leads to.
+bool is_listed_as_plain(std::string_view path, const Target& file);
+
+// Whether it is setuid or setgid, or has file capabilities. `fd` is open on it.
+bool carries_privileges(const Target& file, int fd);
+
+// Whether the kernel could run a file that is neither a script nor an x86-64 program: it is a
+// 32-bit program, or binfmt_misc has an interpreter for it. `head` is its first bytes.
+bool is_foreign_program(std::string_view path, std::string_view head);
+
+}  // namespace ahead::run
