@@ -24,7 +24,8 @@ struct Hello {
   uint64_t connection = 0;
   FormatVersion oldest_version = kOldestVersion;
 
-  AHEAD_FIELDS(version, session, connection, oldest_version)
+  AHEAD_FIELDS(version, session, connection)
+  AHEAD_ADDED_FIELDS(oldest_version)
 };
 
 // Only the sequencer welcomes, and it closes its connections when it ceases to be one. What a

@@ -15,7 +15,8 @@ TEST(Codec, TheBytesAreAsDocumented) {
   EXPECT_EQ(encode(std::vector{1, 2}), "\2\1\2");
   EXPECT_EQ(encode(std::optional<int>()), "\0"s);
   EXPECT_EQ(encode(Hash{}), "\0"s);
-  EXPECT_EQ(encode(ToServer{Hello{7, SessionId{8}, 9, 6}}), "\0\7\x08\x09\6"s);
+  EXPECT_EQ(encode(ToServer{Hello{7, SessionId{8}, 9, 0}}), "\0\7\x08\x09"s);
+  EXPECT_EQ(encode(ToServer{Hello{7, SessionId{8}, 9, 6}}), "\0\7\x08\x09\0\0\1\6"s);
 }
 
 TEST(Codec, ExtremesComeBack) {
