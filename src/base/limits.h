@@ -146,8 +146,14 @@ inline constexpr size_t kMaxTimers =
 inline constexpr size_t kMaxInterests = 256;  // of its pipes in epoll sets; further ones turn real
 inline constexpr size_t kMaxInheritedOutputs = 32;  // on the share; further ones wait on the mount
 inline constexpr uint32_t kMaxOwnLocks = 1024;  // that a job remembers; the server knows them all
-inline constexpr size_t kMaxGates = 8;  // batches that wait for a copy to leave; then processes do
-inline constexpr size_t kMaxRecentReadings = 1024;  // of a program, that its next write may pass on
+inline constexpr size_t kMaxBarriers = 8;  // batches that wait for local effects; then processes do
+inline constexpr uint64_t kMaxGuessedOutput = 4 * kMiB;    // held for one pipe, socket or terminal
+inline constexpr size_t kMaxTroubledStreams = 64;          // remembered as slow or broken
+inline constexpr uint64_t kMaxReservedBytes = 512 * kMiB;  // on one local disk, for held writes
+// A process up to this size takes a checkpoint just so that a write to the share can fail.
+inline constexpr uint64_t kCheapCheckpointBytes = 128 * kMiB;
+// A larger one does so only when the servers are this close to refusing writes.
+inline constexpr uint64_t kShareRoomMargin = 2 * kGiB;
 inline constexpr uint32_t kMaxSinks = 900;
 inline constexpr int kMaxDescriptors = 65536;
 

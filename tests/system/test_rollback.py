@@ -199,7 +199,7 @@ def test_a_local_copy_that_cannot_be_written_keeps_the_original(lab):
     stale = Stale(lab, f"""mkdir {lab.scratch}/there; {PAUSE}; read v <calm; echo $v >{lab.scratch}/there/copy; rm calm""", change=":")
     (lab.scratch / "there").rmdir()
     stale.office.link("--heal")
-    assert "cannot create" in stale.job.finish(125).errors
+    assert "copy: No such file or directory" in stale.job.finish(1).errors
     assert stale.centre.plain("cat calm").output == "calm\n"
 
 

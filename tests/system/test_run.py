@@ -1,6 +1,5 @@
 """`ahead run` itself: running ahead, one order, locks, and how a job ends."""
 import os
-import resource
 import signal
 import subprocess
 
@@ -162,13 +161,6 @@ def test_bad_input_gets_a_message_and_a_status(lab):
     lab.server("all", "kill")
     job.tell()
     assert job.finish(125).output == "" and "server" in job.errors
-
-
-def test_held_output_that_does_not_fit_on_local_disk_fails_the_job(lab):
-    stale = Stale(lab, f"{PAUSE}; cat calm >/dev/null; seq 10000 >{lab.scratch}/file; echo saved")
-    resource.prlimit(supervisor_of(stale.job), resource.RLIMIT_FSIZE, (4096, 4096))
-    stale.office.link("--heal")
-    assert stale.job.finish(125).output == "" and "cannot write held output" in stale.job.errors
 
 
 def test_status_and_streams_are_the_commands_own(lab):

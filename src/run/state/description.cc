@@ -35,6 +35,8 @@ void Description::release(Process& actor, Process& holder) {
   if (holders > 0) return;
   for (const bool is_flock : {false, true}) {
     if (!locks[is_flock].taken) continue;
+    // The lock has protected what every earlier holder did to local files, not only the last.
+    actor.antecedents.learn({.effect = released.antecedents().effect});
     locks[is_flock].unlock = &record_change(actor,
                                             {.verb = Verb::lock,
                                              .flags = is_flock ? Mutation::kFlock : 0u,
@@ -60,6 +62,7 @@ void Description::add_holder(Process& holder) {
   holders++;
   // A release has been undone, so the description was not closed after all.
   for (auto& [taken, unlock] : locks) {
+    AHEAD_CHECK(!unlock || !unlock->is_saved);
     if (unlock) unlock->undone = true;
     unlock = nullptr;
   }

@@ -94,7 +94,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   child.group = parent.group;
 
   child.horizon = actor.horizon;
-  child.copies = actor.copies;
+  child.antecedents = actor.antecedents;
   child.reaps_automatically = parent.reaps_automatically;
   for (const Hold& hold : parent.holds) {
     const Pipe* pipe = hold.description->pipe;
@@ -152,7 +152,7 @@ void Processes::end_vfork(Process& child) {
   Process& parent = *child.parent;
   parent.expire_checkpoint(child, job().journal.tail());
   child.horizon = std::max(child.horizon, parent.horizon);
-  child.copies = parent.copies;
+  child.antecedents.learn(parent.antecedents);
 }
 
 void Processes::leave_job(Process& process, pid_t launcher) {

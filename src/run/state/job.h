@@ -15,6 +15,7 @@
 #include "run/state/own_locks.h"
 #include "run/state/records.h"
 #include "run/state/statistics.h"
+#include "run/state/streams.h"
 
 namespace ahead::run {
 
@@ -160,7 +161,8 @@ struct Job {
     Time asked;
     bool is_from_daemon;
     struct statfs answer;
-  } space;  // of the share
+  } space;                    // of the share
+  Time writes_refused_until;  // the servers have refused a write, so until then each one waits
   // Local names that the kernel is changing for a process, by its real pid. They may not be held.
   struct {
     std::atomic<pid_t>& changer_of(std::string_view name) {
@@ -195,7 +197,8 @@ struct Job {
   OwnLocks locks;
   Overlay overlay;
   Sinks sinks;
-  Readings readings;
+  TroubledStreams streams;
+  DiskReserves reserves;
 };
 
 inline Job& job() { return *reinterpret_cast<Job*>(kJobAddress); }

@@ -74,8 +74,10 @@ Record& Journal::close_batch() {
   }
   Boundary& record = append<Boundary>(nullptr);
   record.mid_spawn = job().processes.spawning > 0;
-  record.gates = std::exchange(open_gates_, {});
-  if (record.gates.last()) gates_[gate_count_++ % kMaxGates] = record.gates.last();
+  record.barrier = std::exchange(open_barrier_, 0);
+  if (record.barrier) barriers_[barrier_count_++ % kMaxBarriers] = record.barrier;
+  record.last_effect = last_effect;
+  for (size_t i = 0; i < kMaxDiskReserves; i++) record.room_taken[i] = job().reserves.each[i].taken;
   last_boundary_ = record.at;
   open_bytes_ = open_guess_bytes_ = rewritten_bytes_ = 0;
   scratch_file = Ino::none;
@@ -95,18 +97,27 @@ void Journal::release_through(Record& boundary) {
     first_segment_ = spent.next;
     job().bulk.destroy(spent);
   }
-  if (last_awaited_ > released) job().wakeups.supervisor = true;
+  for (size_t i = 0; i < kMaxDiskReserves; i++)
+    job().reserves.each[i].returned = boundary.as<Boundary>()->room_taken[i];
   released = boundary.at;
   progress.notify();
 }
 
-void Journal::raise_gate(Gate gate, bool is_firm) {
-  (is_firm ? open_gates_.firm : open_gates_.unless_rewritten).raise(gate);
-  last_awaited_ = std::max(last_awaited_, gate.released);
+bool Journal::close_batch_that_holds(Position position) {
+  if (position <= last_boundary_) return false;
+  close_batch();
+  ask_to_close_batch(Urgency::due);  // which wakes the supervisor to send it
+  return true;
 }
 
-bool Journal::has_too_many_gates() const {
-  return open_gates_.last() == 0 && gates_[gate_count_ % kMaxGates] > released;
+void Journal::raise_barrier(Position effect) {
+  AHEAD_CHECK(effect <= last_boundary_);
+  open_barrier_ = std::max(open_barrier_, effect);
+  last_barrier_ = std::max(last_barrier_, effect);
+}
+
+bool Journal::has_too_many_barriers() const {
+  return barriers_[barrier_count_ % kMaxBarriers] > confirmed;
 }
 
 void Journal::ask_to_close_batch(Urgency urgency) {

@@ -1,13 +1,14 @@
 // Everything that a job has guessed or done and the world does not know yet, in causal order.
 //
-//   released <= confirmed <= last boundary <= tail
+//   released <= confirmed <= passed <= last boundary <= tail
 //
-// A boundary closes a batch. Once the server has passed it, it is confirmed and can no longer be
-// undone; once its held output has left, it is released and its records are freed.
+// A boundary closes a batch. Once the server has passed it, the supervisor makes those of its
+// outside effects that may fail (run/state/effects.h). Then it is confirmed and can no longer be
+// undone. Once the rest of its held output has left, it is released and its records are freed.
 #pragma once
 
 #include "run/state/containers.h"
-#include "run/state/copies.h"
+#include "run/state/effects.h"
 #include "run/state/lock.h"
 
 namespace ahead::run {
@@ -70,15 +71,15 @@ class Journal {
 
   // Moves every process's buffered guesses in, and closes the batch.
   Record& close_batch() REQUIRES_JOB_LOCK;
-  // Frees what precedes this cut.
+  // Frees what precedes this boundary.
   void release_through(Record& boundary) REQUIRES_JOB_LOCK;
 
-  // Of the open batch. It must not wait for anything of its own.
-  void raise_gate(Gate gate, bool is_firm);
-  bool has_too_many_gates() const;
-  // Held output that came after this never reached an inherited stream's reader.
-  Position lost_after() const { return first_lost_ - 1; }
-  void note_lost(Position output) { first_lost_ = first_lost_ ? first_lost_.load() : output; }
+  // Closes the open batch if this position is in it, and then returns true.
+  bool close_batch_that_holds(Position position) REQUIRES_JOB_LOCK;
+  // The open batch is not to be sent until this effect, of an earlier batch, has been made.
+  void raise_barrier(Position effect) REQUIRES_JOB_LOCK;
+  bool has_barriers() const { return last_barrier_ > confirmed; }
+  bool has_too_many_barriers() const;
 
   // Asks the supervisor for a batch boundary: in its own time, or now because somebody waits.
   void ask_to_close_batch(Urgency urgency) REQUIRES_JOB_LOCK;
@@ -105,17 +106,16 @@ class Journal {
   Position last_change = 0;  // of the share
   Position last_local = 0;   // of a local file
   Position last_sent = 0;    // of a stream that the job opened itself
-  Position last_at_risk =
-      0;  // of output to an inherited file, or to a stream that was full or broken
   Position last_rollback = 0;
-  Position last_destruction = 0;  // of a file of the share that may have been the only copy
-  Copies announced;               // what those who have changed the share knew of
+  std::atomic<Position> last_in_flight;  // on standard output or error
+  Position last_effect = 0;  // on the outside, that is made before its batch is confirmed
   // These two concern the open batch, and only when it is closed.
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept
   bool is_awaited = false;  // it has held output, closes a stream or changes a lock
   EventCount progress;      // notified when either of the next two rises
   alignas(64) std::atomic<Position> confirmed;
   std::atomic<Position> released;
+  std::atomic<Position> passed;  // outside effects up to here may be under way
 
  private:
   struct Segment;
@@ -131,12 +131,11 @@ class Journal {
   uint64_t open_bytes_;
   uint64_t open_guess_bytes_;
   uint64_t rewritten_bytes_;  // since the last batch boundary, over bytes that were not saved yet
-  Gates open_gates_;
-  Position last_awaited_;      // by any gate
-  Position gates_[kMaxGates];  // what the latest wait for
-  uint64_t gate_count_;
-  std::atomic<Position> first_lost_;  // 0 if none is
-  Record* oldest_;                    // the last batch boundary to be released
+  Position open_barrier_;
+  Position last_barrier_;
+  Position barriers_[kMaxBarriers];  // those of the latest closed batches that have one
+  uint64_t barrier_count_;
+  Record* oldest_;  // the last batch boundary to be released
   Record* newest_;
   Segment* first_segment_;
   Segment* last_segment_;

@@ -47,6 +47,14 @@ const Process* Process::may_hear_from() const {
   return newborn && starts_over ? seer : nullptr;
 }
 
+bool Process::may_risk_effect() const { return may_guess() && last_irreversible < checkpoint->at; }
+
+bool Process::may_join_group() const { return may_guess() && effect_group > checkpoint->at; }
+
+bool Process::awaits_effects() const {
+  return std::max(antecedents.effect, antecedents.lock) > job().journal.confirmed;
+}
+
 Position Process::merges_after() const {
   return std::max(job().journal.last_boundary(), checkpoint ? checkpoint->at : 0);
 }
@@ -79,6 +87,24 @@ void Process::depend_through(Position position) {
 void Process::note_effect(const Record& record) {
   effects++;
   if (first_effect == 0) first_effect = record.at;
+}
+
+void Process::note_outside_effect(Output& output, Risk risk) {
+  output.risk = risk;
+  if (risk != Risk::none && risk != Risk::unguarded) {
+    if (risk != Risk::testable || !may_join_group()) {
+      AHEAD_CHECK(may_risk_effect());
+      antecedents.risk = output.at;
+      group_stream_bytes = 0;
+      if (risk != Risk::check) effect_group = output.at;
+    }
+    output.group = risk == Risk::check ? output.at : effect_group;
+    depend_through(output.at);
+  }
+  if (risk != Risk::none) antecedents.effect = job().journal.last_effect = output.at;
+  if (risk != Risk::check) last_irreversible = output.at;
+  note_effect(output);
+  horizon = output.at;
 }
 
 GuessBuffer* Process::guesses_of(uint32_t thread) {

@@ -15,6 +15,7 @@ namespace ahead::run {
 
 struct Description;
 struct Handoff;
+struct Output;
 class Pipe;
 
 // A place to go back to: a parked clone or, for a process that cannot be cloned, the start of the
@@ -68,6 +69,15 @@ struct Process {
   // A checkpoint that only one child has come after still serves to hear from that child. If the
   // news is wrong the child starts over anyway, and nobody can tell that it is also born again.
   const Process* may_hear_from() const;
+  // Its checkpoint also serves for an outside effect that may fail, its own or one that it hears
+  // of. That takes more than a guess does: see run/state/effects.h.
+  bool may_risk_effect() const;
+  // A testable effect can share the checkpoint of its last.
+  bool may_join_group() const;
+  // True if it may depend on an outside effect that has not been made yet, or on a lock on the
+  // share that has not been granted. What it reads on local disk may then be read too early. Needs
+  // no lock.
+  bool awaits_effects() const;
   // What it has done since this position is sent, and undone, exactly when a new effect would be.
   Position merges_after() const;
   // True if it can be rolled back only when `other` is.
@@ -77,6 +87,7 @@ struct Process {
   void expire_checkpoint(const Process& seer, Position effect) REQUIRES_JOB_LOCK;
   void depend_through(Position position) REQUIRES_JOB_LOCK;
   void note_effect(const Record& record) REQUIRES_JOB_LOCK;
+  void note_outside_effect(Output& output, Risk risk) REQUIRES_JOB_LOCK;
 
   // Needs may_guess().
   void guess(uint32_t thread, const Guess& guess, bool from_overlay) REQUIRES_JOB_LOCK;
@@ -146,7 +157,13 @@ struct Process {
 
   // Its place in the journal.
   Position horizon = 0;  // it may affect the world once this is released
-  Copies copies;
+  Antecedents antecedents;
+  Position last_irreversible = 0;   // its last change to the share, or effect on the outside
+  Position effect_group = 0;        // the first effect of its latest group
+  uint64_t group_stream_bytes = 0;  // how much that group writes to pipes, sockets and terminals
+  // An effect has failed, so it makes the next few directly, and gets the kernel's own answer.
+  uint32_t effects_to_wait_for = 0;
+  std::atomic<int> sync_error = 0;  // of the fsync that it was rolled back for
   Position last_record = 0;
   uint32_t effects = 0;       // a count, which is only compared
   Position first_effect = 0;  // since its checkpoint

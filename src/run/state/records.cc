@@ -1,5 +1,7 @@
 #include "run/state/records.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "run/state/job.h"
@@ -32,6 +34,11 @@ void Writing::begin() {
 Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan,
                       Description* through) {
   Journal& journal = job().journal;
+  // A process has seen to the first already, unless this is the release of a lock as it closes.
+  if (const Position effect = actor.antecedents.effect; effect > journal.confirmed) {
+    journal.close_batch_that_holds(effect);
+    journal.raise_barrier(effect);
+  }
   const size_t strings = mutation.name.size() + mutation.to_name.size() + mutation.data.size();
   Change& change = journal.append<Change>(&actor, strings);
   change.mutation = mutation;
@@ -55,8 +62,8 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   if (through) change.write_through(*through);
 
   actor.note_effect(change);
-  actor.horizon = journal.last_change = change.at;
-  journal.announced.learn(actor.copies);
+  actor.horizon = actor.last_irreversible = journal.last_change = change.at;
+  if (mutation.verb == Verb::lock && mutation.mode != F_UNLCK) actor.antecedents.lock = change.at;
   job().overlay.apply(change);
   if (mutation.verb == Verb::lock) job().locks.apply(change);
   journal.is_awaited |= mutation.verb == Verb::lock;

@@ -4,6 +4,7 @@
 
 #include "run/state/pipe.h"
 #include "run/state/process.h"
+#include "run/state/reserves.h"
 #include "run/state/sinks.h"
 
 namespace ahead::run {
@@ -14,8 +15,10 @@ struct RecordOf : Record {
 };
 
 struct Boundary : RecordOf<Record::Kind::boundary> {
-  bool mid_spawn;  // some vfork child still borrows its parent's memory
-  Gates gates;
+  bool mid_spawn;        // some vfork child still borrows its parent's memory
+  Position barrier;      // its batch is not sent until this has been confirmed
+  Position last_effect;  // Journal::last_effect, when it was closed
+  uint64_t room_taken[kMaxDiskReserves];
 };
 
 // BufferedGuesses follow it. They belong where they were made, which is earlier in the same batch.
@@ -63,13 +66,15 @@ struct Change : Writing {
 
   Mutation mutation;
   Plan plan;
-  std::optional<Version> empties;  // this saved content, behind Gates::unless_rewritten
   bool is_guess;  // its process has a checkpoint to go back to, should the server refuse it
+  bool is_saved;  // the server has committed it, and the overlay has let go of it
 };
 
 // What a refusal of this mutation is remembered by. On its way back to the refused call a process
-// may repeat others on the same file, which must not get the error.
+// may repeat others on the same file, which must not get the error. Writes are all alike, since the
+// file may have been made anew on the way, with another inode number.
 inline Key refusal_key(const Mutation& mutation) {
+  if (mutation.verb == Verb::write) return 1;
   const Key subject = mutation.verb <= Verb::rename ? key_of(mutation.folder, mutation.name)
                                                     : static_cast<Key>(mutation.ino);
   return mix(mix(subject, static_cast<uint64_t>(mutation.verb)),
@@ -93,11 +98,14 @@ struct Output : Writing {
   };
 
   Action action;
-  Sink* sink;  // null for a removal
+  Risk risk;
+  bool is_sync;    // the kernel reports its error only once, so the program is given ours
+  bool is_made;    // by the supervisor, which may have to stop in the middle of a batch
+  Position group;  // the first effect of its group, if it is a guess
+  Sink* sink;      // null for a removal
   Time time;
   uint64_t size_before;
   Time time_before;
-  int open_flags;  // of a creation
   struct {
     LocalName* name;
     Sink* file_before;

@@ -157,10 +157,6 @@ void Sinks::undo_naming(const Output& output) {
   if (name->at <= job().journal.released) drop(*name);
 }
 
-bool Sinks::is_broken(FileId id) const {
-  return std::find(broken_, broken_ + kMaxBroken, id) != broken_ + kMaxBroken;
-}
-
 void Sinks::drop(LocalName& name) {
   files_dropped++;
   names_.remove(name);

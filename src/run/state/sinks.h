@@ -48,10 +48,8 @@ struct Sink {
   // A process changed the file itself as another began to hold writes for it. Nobody uses what the
   // job knows of it any more.
   bool outdated = false;
-  bool is_inherited = false;
-  int fd = -1;  // the supervisor's, once it has arrived
-  // An outsider made a file of the same name first. Its descriptor gets every write as well.
-  int diverted_to = -1;
+  bool is_standard = false;  // the job's standard output or error
+  int fd = -1;               // the supervisor's, once it has arrived
   Loan* loan = nullptr;
   Position last_use = 0;
   Position created_at = 0;
@@ -123,24 +121,17 @@ class Sinks {
       if (name.at <= released) drop(name);
     }
     for (Sink& sink : all_) {
-      sink.outdated &= sink.diverted_to < 0;  // such a one stays for good
-      if (sink.last_use > released || sink.fd < 0 || sink.diverted_to >= 0 || sink.loan) continue;
+      if (sink.last_use > released || sink.fd < 0 || sink.loan) continue;
       close(sink);
       drop(sink);
     }
   }
-
-  // A stream whose reader has gone is written directly, so that the writer finds out.
-  bool is_broken(FileId id) const;
-  void set_broken(FileId id) { broken_[broken_count_++ % kMaxBroken] = id; }
 
   EventCount arrivals;
   // Rises just before a file or name is forgotten, after which only the kernel knows what was held.
   std::atomic<uint64_t> files_dropped;
 
  private:
-  static constexpr int kMaxBroken = 8;
-
   static constexpr size_t kFolderSlots = 128;
 
   static size_t slot_of(FileId folder) { return folder.key() % kFolderSlots; }
@@ -151,8 +142,6 @@ class Sinks {
   List<Sink> all_;
   List<LocalName> all_names_;
   uint32_t count_;
-  uint32_t broken_count_;
-  FileId broken_[kMaxBroken];
   std::atomic<uint32_t> folders_[kFolderSlots];  // how many names each has
   Table<Sink> sinks_;
   Table<LocalName> names_;

@@ -8,6 +8,14 @@ namespace ahead::run {
 
 Process* WriterStamp::maker() const { return at_ > job().journal.confirmed ? by_ : nullptr; }
 
+// The last maker's count as they are now, not as they were: a later effect of its own may share a
+// checkpoint with this one, and take this one with it if it fails.
+Antecedents WriterStamp::antecedents() const {
+  Antecedents all = earlier_;
+  if (const Process* process = maker()) all.learn(process->antecedents);
+  return all;
+}
+
 void WriterStamp::expire_makers_checkpoint(const Process& observer) const {
   Process* process = maker();
   if (process && process != &observer) process->expire_checkpoint(observer, at_);
@@ -23,9 +31,9 @@ void WriterStamp::affect(Record& record) {
     other_ = alone && !lost_track ? before : nullptr;
     others_at_ = at_;
   }
+  if (before) earlier_.learn(before->antecedents);
   by_ = record.process;
   at_ = record.at;
-  copies_.learn(by_->copies);
   record.affects[record.affects[0] != 0] = key();
 }
 
@@ -51,6 +59,12 @@ bool WriterStamp::observe(Process& observer) {
     needs_checkpoint |= observer.may_hear_from() != one;
   }
   if (needs_checkpoint && !observer.may_guess()) return false;
+  const Antecedents learned = antecedents();
+  const bool takes_new_risk = learned.risk > std::max(observer.antecedents.risk, confirmed);
+  if (depends && takes_new_risk && !observer.may_risk_effect()) {
+    observer.expire_checkpoint();
+    return false;
+  }
   expire_makers_checkpoint(observer);
   if (depends) {
     Edge& edge = journal.append<Edge>(&observer);
@@ -64,7 +78,8 @@ bool WriterStamp::observe(Process& observer) {
     if (process) observer.horizon = std::max(observer.horizon, process->horizon);
     if (others) observer.horizon = std::max(observer.horizon, other_->horizon);
   }
-  observer.copies.learn(copies_);
+  // A risk counts as taken only with the checkpoint for it.
+  observer.antecedents.learn({learned.effect, depends ? learned.risk : 0, learned.lock});
   return true;
 }
 

@@ -18,8 +18,8 @@ class WriterStamp {
   // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
   void expire_makers_checkpoint(const Process& observer) const REQUIRES_JOB_LOCK;
 
-  // The held output that its makers knew of.
-  const Copies& copies() const { return copies_; }
+  // Those of all who have affected the object.
+  Antecedents antecedents() const;
   Position at() const { return at_; }
   // Null once the effect is confirmed.
   Process* maker() const;
@@ -35,7 +35,7 @@ class WriterStamp {
   // Who last came to depend on the object, and when: it depends on all effects before that already.
   const Process* knower_ = nullptr;
   Position known_at_ = 0;
-  Copies copies_;
+  Antecedents earlier_;  // of the makers before the last
 };
 
 }  // namespace ahead::run

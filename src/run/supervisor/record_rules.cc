@@ -1,5 +1,7 @@
 #include "run/supervisor/record_rules.h"
 
+#include <utility>
+
 namespace ahead::run {
 namespace {
 
@@ -69,10 +71,15 @@ struct Rules<Change> {
   // The overlay is not taken back change by change. A rollback resets it, between undo and redo.
   static void undo(Change& change) REQUIRES_JOB_LOCK { restore_offset(change); }
   static void cancel(Change& change) REQUIRES_JOB_LOCK {
+    AHEAD_CHECK(!change.is_saved);
     if (change.mutation.verb == Verb::lock) job().locks.forget_owner(change.mutation.owner);
   }
-  static void redo(Change& change) REQUIRES_JOB_LOCK { job().overlay.apply(change); }
+  // A rollback for an outside effect comes after the server has committed the batch's changes.
+  static void redo(Change& change) REQUIRES_JOB_LOCK {
+    change.is_saved ? change.begin() : job().overlay.apply(change);
+  }
   static void confirm(Change& change, Confirmation& batch) REQUIRES_JOB_LOCK {
+    if (std::exchange(change.is_saved, true)) return;
     if (change.mutation.is_append()) {
       std::span<const uint64_t>& ends = batch.append_ends;
       change.append_end = ends.empty() ? Description::kEndLost : ends.front();
@@ -89,7 +96,10 @@ struct Rules<Output> {
     job().sinks.take_back(output);
     restore_offset(output);
   }
-  static void cancel(Output& output) REQUIRES_JOB_LOCK { job().sinks.undo_naming(output); }
+  static void cancel(Output& output) REQUIRES_JOB_LOCK {
+    AHEAD_CHECK(!output.is_made || output.risk == Risk::check);
+    job().sinks.undo_naming(output);
+  }
   static void redo(Output& output) REQUIRES_JOB_LOCK { job().sinks.apply(output); }
   static void retire(Output& output, Retirement&) REQUIRES_JOB_LOCK {
     job().sinks.retire(output);

@@ -44,11 +44,15 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
       logs_(std::move(logs)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       account_{.start = start},
-      releaser_({.command_ended =
+      outside_(std::move(launched.reserve_places), spool_folder_of(client_.welcome)),
+      releaser_(outside_,
+                {.command_ended =
                      [this](int status) { status_ = status, ::eventfd_write(wake_.get(), 1); },
-                 .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); }}),
+                 .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); },
+                 .attempt_ended = [this] { ::eventfd_write(wake_.get(), 1); }}),
       pipeline_({client_.welcome.stream, options.chaos, launched.cache, checkpoints_, releaser_,
-                 account_, [this](Batch batch) { send(std::move(batch)); }},
+                 outside_.spool(), account_, [this](Batch batch) { send(std::move(batch)); },
+                 [this] { receive_sinks(); }},
                 *launched.first_boundary),
       round_trip_(client_.welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
@@ -73,8 +77,8 @@ void Supervisor::run() {
     const Time now = read_clock();
     close_batch_if_due(now);
     send_full_batches();
-    // After the boundary, so that every descriptor that its output needs has arrived.
     receive_sinks();
+    outside_.reserves().grow_as_wanted();
     pipeline_.advance();
     if (job().loans.any() && now >= std::min(next_reminder_, next_housekeeping_)) {
       remind_holders(now >= next_housekeeping_);
@@ -185,6 +189,7 @@ void Supervisor::send_full_batches() {
 void Supervisor::keep_house(Time now) {
   next_housekeeping_ = now + kHousekeeping;
   pipeline_.cool(now);
+  outside_.reserves().drop_idle();
   if (trouble_since_ && pipeline_.open_guesses() + questions_.open() > 0) {
     if (now - trouble_since_ > kTroubleWorthTelling && !std::exchange(told_of_trouble_, true))
       tell_user("waiting: " + trouble_);

@@ -6,6 +6,7 @@
 #include <poll.h>
 
 #include "run/supervisor/batches/pipeline.h"
+#include "run/supervisor/output/outside.h"
 #include "run/supervisor/questions.h"
 #include "run/supervisor/start/common_logs.h"
 #include "run/supervisor/start/huge_pages.h"
@@ -59,6 +60,7 @@ class Supervisor {
   Worker sender_;
   Worker killer_;
   HugePages huge_pages_{Fd(kIndexFd)};
+  Outside outside_;
   Releaser releaser_;
   Pipeline pipeline_;
 

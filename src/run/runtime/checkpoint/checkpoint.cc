@@ -149,6 +149,13 @@ long take_checkpoint() {
   return 0;
 }
 
+bool checkpoint_is_cheap() {
+  if (!can_be_cloned()) return false;
+  const uint64_t bytes = footprint().bytes;
+  return bytes * (program().is_threaded() ? kCostOfThreads : 1) <= kCheapCheckpointBytes &&
+         bytes + kProcessCost <= job().settings.max_undo / 2;
+}
+
 void checkpoint_while_idle() {
   program().forked_lately = false;
   if (!actor().speculative() || program().is_threaded() || thread().waits_at_end) return;

@@ -7,6 +7,9 @@ namespace ahead::run {
 // Makes may_guess() true. After a rollback this returns a second time, in the clone, with kRestart.
 long take_checkpoint();
 
+// Whether one could be taken without waiting, and often without slowing the process much.
+bool checkpoint_is_cheap();
+
 // One that may be needed soon and is cheap now: taken only if that means no waiting.
 // A program that has not been loaded yet has next to no memory.
 void checkpoint_in_advance(bool before_loading);

@@ -40,8 +40,10 @@ struct Descriptor {
   Kind kind{};
   bool cloexec = false;
   bool is_folder = false;
-  bool holds_output = false;  // inherited, and any amount may be held for it
   bool was_created = false;   // by the open() that it came from
+  bool holds_output = false;  // inherited, and output may be held for it
+  bool is_standard = false;   // the same, as the job's standard output or error
+  uint16_t stream_type = 0;   // S_IFMT, if it holds output
   bool reads_signals = false;
   bool is_temporary = false;  // in the job's temporary folder
   bool in_epoll = false;      // its Interests still stand

@@ -156,9 +156,7 @@ struct Program : ExecPersistentState {
   size_t borrowed_count;
   uint64_t borrowed_bytes;
   uint64_t writes_followed;
-  size_t reading_count;
-  Position temp_horizon;  // its last held write in the job's temporary folder
-  uint64_t caught;        // signals that have a handler
+  uint64_t caught;  // signals that have a handler
   uint64_t endings_caught;
   struct {
     Key name;
@@ -191,9 +189,8 @@ struct Program : ExecPersistentState {
 
   // The rest is large, and touched sparsely.
   SignalAction actions[65];
-  Path cwd_path;                     // in the share; a hint until it is checked
-  Path executable_path;              // on local disk
-  Ino readings[kMaxRecentReadings];  // see files/copies.h
+  Path cwd_path;         // in the share; a hint until it is checked
+  Path executable_path;  // on local disk
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
   Borrowed borrowed[kMaxBorrowedMappings];

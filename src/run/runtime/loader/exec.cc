@@ -11,7 +11,6 @@
 #include "run/runtime/mm/shared_memory.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/open.h"
-#include "run/runtime/vfs/copies.h"
 #include "run/runtime/vfs/local.h"
 #include "run/state/handoff.h"
 
@@ -222,9 +221,6 @@ bool receive_handoff(Launch& launch) {
   close_kept_file();
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     if (mine.descriptors[fd].cloexec) forget(fd);
-    if (const Descriptor& file = descriptor(fd);
-        file.kind == Descriptor::Kind::share && file.may_read())
-      note_reading(file.ino);
   }
   return true;
 }

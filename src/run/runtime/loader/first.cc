@@ -3,13 +3,13 @@
 #include <asm/termbits.h>
 #include <dirent.h>
 #include <sys/ioctl.h>
+#include <unistd.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/core_limit.h"
 #include "run/runtime/syscalls/limits.h"
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/table.h"
-#include "run/runtime/vfs/copies.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/state/probes.h"
 
@@ -70,13 +70,14 @@ void adopt(int fd) {
   const bool is_output = S_ISREG(status.stx_mode) && adopted.may_write() &&
                          job().inherited_output_count < kMaxInheritedOutputs;
   const bool in_share = adopted.id.device == job().settings.device;
-  if (in_share && adopted.may_read()) note_reading(Ino{adopted.id.inode});
   if (in_share && (is_output || adopted.is_folder)) {
     adopt_from_share(fd, adopted);
   } else if (adopted.is_folder) {
     adopted.kind = Kind::local;
   } else {
     adopted.holds_output = can_hold_output(fd, brief);
+    adopted.is_standard = adopted.holds_output && (fd == STDOUT_FILENO || fd == STDERR_FILENO);
+    adopted.stream_type = status.stx_mode & S_IFMT;
   }
   OwnedFd kept(fd);
   install(kept, adopted);

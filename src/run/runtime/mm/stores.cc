@@ -4,7 +4,6 @@
 
 #include "run/runtime/kernel/waiting.h"
 #include "run/runtime/vfs/content.h"
-#include "run/runtime/vfs/copies.h"
 #include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/mutate.h"
@@ -29,15 +28,16 @@ long write_part(Borrowed& mapping, size_t start, size_t end) {
   };
   if (Sink* sink = mapping.loan->sink) {
     return with_job_lock([&]() REQUIRES_JOB_LOCK {
-      hold_write(*sink, bytes_within(sink->status.st_size), offset, false, nullptr);
-      return note_local_copy(false), 0;
+      hold_write(*sink, bytes_within(sink->status.st_size), offset, false, nullptr,
+                 Risk::unguarded);
+      return 0;
     });
   }
   Inode inode;
   AHEAD_PASS(read_unguessed(mapping.ino, inode));
   if (offset >= inode.size) return 0;
   Descriptor file{.ino = mapping.ino, .validated = mapping.validated};
-  const long result = write_share(file, bytes_within(inode.size), offset);
+  const long result = write_share(file, bytes_within(inode.size), offset, false);
   mapping.validated = file.validated;
   return result;
 }

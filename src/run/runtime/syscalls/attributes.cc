@@ -7,6 +7,7 @@
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/pass.h"
+#include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/local.h"
 
 namespace ahead::run {
@@ -182,7 +183,7 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
 // On the share it returns at once: nobody can learn that it has returned until the write is saved.
 long sys_fsync(int fd) {
   const Descriptor& file = descriptor(fd);
-  if (file.kind == Kind::local) return sync_local(fd, file);
+  if (file.kind == Kind::local) return take_sync_error() ?: sync_local(fd, file);
   if (file.kind == Kind::share && !job().overlay.is_mapped(file.ino))
     return file.flags() & O_PATH ? -EBADF : 0;
   if (file.kind == Kind::harmless || file.kind == Kind::pipe) return sys(SYS_fsync, fd);

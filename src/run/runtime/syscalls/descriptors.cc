@@ -14,7 +14,7 @@
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/status.h"
-#include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
 namespace {
@@ -217,6 +217,10 @@ long sys_ioctl(int fd, unsigned request, long argument) {
   }
   if (request == FIONREAD) AHEAD_PASS(await_held_streams());
   if (only_asks(request) || kind == Kind::harmless) return call_now(call);
+  if (kind != Kind::local) {  // a terminal's new modes must not apply to earlier output
+    AHEAD_PASS(wait_until_committed("ioctl"));
+    if (const long waited = await_backlog(fd); waited != -EAGAIN) AHEAD_PASS(waited);
+  }
   return pass(call, kind == Kind::local ? "f" : "", "ioctl");
 }
 

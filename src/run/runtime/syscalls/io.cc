@@ -13,10 +13,11 @@
 #include "run/runtime/syscalls/signals.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/content.h"
-#include "run/runtime/vfs/copies.h"
+#include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
+#include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
 namespace {
@@ -98,8 +99,6 @@ long keep_to_size_limit(int fd, std::span<const char>& bytes, Offset offset) {
 
 long write_part(int fd, std::span<const char> bytes, Offset offset) {
   Descriptor& file = descriptor(fd);
-  // One byte in a pipe is a token, as make's are.
-  if (file.is_temporary || (file.kind == Kind::pipe && bytes.size() > 1)) pass_on_readings();
   if (file.kind == Kind::pipe) return offset ? -ESPIPE : write_pipe(fd, bytes);
   if (program().size_limit) AHEAD_PASS(keep_to_size_limit(fd, bytes, offset));
   if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));
@@ -140,7 +139,10 @@ long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) 
     return good > 0 ? write_part(fd, piece.first(good), at) : -EFAULT;
   };
   const long written = in_pieces(fd, parts, transfer.offset, write);
-  if (written > 0 && transfer.syncs && is_file(fd))
+  // The supervisor may have a local file open through another, ordinary descriptor.
+  const bool syncs =
+      transfer.syncs || (descriptor(fd).kind == Kind::local && descriptor(fd).flags() & O_DSYNC);
+  if (written > 0 && syncs && is_file(fd))
     AHEAD_PASS(retry_on_restart([&] { return sys_fsync(fd); }));
   return written;
 }
@@ -175,6 +177,8 @@ long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
 
 long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   const FileId id = stream.id;
+  AHEAD_PASS(wait_until_committed("writing outside"));
+  AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0])));
   const long written = pass(call, "", "writing outside");
   if (written <= 0 || !job().sinks.might_have(id)) return written;
   // Others have output held for it, and stream_offset() counts from there.
@@ -182,6 +186,30 @@ long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   Sink* sink = job().sinks.find(id);
   if (sink && sink->kind == Sink::Kind::stream) sink->saved_size += written;
   return written;
+}
+
+// Holds as much as can be held, and leaves the rest to the kernel.
+long write_stream(const SyscallArgs& call, std::span<const char> bytes) {
+  const int fd = static_cast<int>(call.arguments[0]);
+  const long held = hold_stream_write(fd, descriptor(fd), bytes);
+  if (held == kMustWait) return write_stream_now(call, descriptor(fd));
+  AHEAD_PASS(held);
+  AHEAD_PASS(await_verdict());
+  size_t done = held;
+  while (done < bytes.size()) {
+    const std::span<const char> rest = bytes.subspan(done);
+    long more = hold_stream_write(fd, descriptor(fd), rest);
+    if (more == kMustWait) {
+      more =
+          write_stream_now(syscall_args(SYS_write, fd, rest.data(), rest.size()), descriptor(fd));
+      return static_cast<long>(done) + std::max(more, 0L);
+    }
+    // Part of it is done, so after a rollback only the rest starts over.
+    if (await_verdict() < 0 || more == kRestart) continue;
+    if (more < 0) break;
+    done += more;
+  }
+  return static_cast<long>(done);
 }
 
 long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count) {
@@ -263,8 +291,7 @@ long sys_write(const SyscallArgs& call) {
   if (to.is_ours()) return write_ours(fd, {&whole, 1}, transfer);
   const bool holdable =
       !transfer.offset && !transfer.syncs && bytes.size() <= kLargestWrite && !program().size_limit;
-  const long held = holdable ? hold_stream_write(fd, to, bytes) : -EWOULDBLOCK;
-  return held == -EWOULDBLOCK ? write_stream_now(call, to) : held;
+  return holdable ? write_stream(call, bytes) : write_stream_now(call, to);
 }
 
 long sys_sendfile(int to, int from, int64_t* offset, size_t count) {

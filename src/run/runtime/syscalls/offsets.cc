@@ -3,8 +3,8 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/facts.h"
-#include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/holes.h"
+#include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
 namespace {

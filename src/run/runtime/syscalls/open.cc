@@ -5,7 +5,6 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
-#include "run/runtime/vfs/copies.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
 
@@ -32,7 +31,6 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
   constexpr int kOnlyForOpen =
       O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY | O_TMPFILE | O_NOFOLLOW | O_DIRECT;
   AHEAD_PASS(await_verdict());
-  if (!is_folder && !(flags & (O_PATH | O_WRONLY))) note_reading(file.ino);
   return install(placeholder, {.kind = Kind::share,
                                .cloexec = (flags & O_CLOEXEC) != 0,
                                .is_folder = is_folder,

@@ -16,6 +16,7 @@
 #include "run/runtime/syscalls/signals.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/path.h"
+#include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
 namespace {

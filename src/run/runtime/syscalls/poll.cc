@@ -5,7 +5,7 @@
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
-#include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
 namespace {

@@ -133,7 +133,7 @@ Thread* lend_thread() {
   copy.threads.push(*spawn);
   copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
   copy.start_afresh();
-  copy.timer_count = copy.mapped_lock_count = copy.reading_count = 0;
+  copy.timer_count = copy.mapped_lock_count = 0;
   std::copy_n(mine.interests, mine.interest_count, copy.interests);
   copy.borrows_memory = true;
   spawn->number = thread().number;  // we sleep while it guesses for us

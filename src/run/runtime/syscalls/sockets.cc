@@ -13,7 +13,8 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/vfs/cwd.h"
-#include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/effects.h"
+#include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
 namespace {
@@ -90,6 +91,13 @@ long require_socket(int fd) {
   return is_hidden(fd) ? -EBADF : descriptor(fd).is_ours() ? -ENOTSOCK : 0;
 }
 
+// For a call that sends, or that must not overtake what has been sent.
+long use_socket(const SyscallArgs& call, bool nonblocking) {
+  AHEAD_PASS(wait_until_committed("a socket"));
+  AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0]), nonblocking));
+  return pass(call, "", "a socket");
+}
+
 // Null if the supervisor can take no more descriptors just now.
 Sink* open_feed(int fd) REQUIRES_JOB_LOCK {
   struct stat status;
@@ -137,7 +145,7 @@ long sys_setsockopt(const SyscallArgs& call) {
 
 long sys_use_socket(const SyscallArgs& call) {
   AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
-  return pass(call, "", "a socket");
+  return use_socket(call, false);
 }
 
 long sys_memfd_create(const char* name, unsigned flags) {
@@ -171,11 +179,13 @@ long sys_sendto(const SyscallArgs& call) {
                                                 : -EFAULT;
   AHEAD_PASS(require_socket(fd));
   AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5]), true));
-  if (as_write && !is_committed() && descriptor(fd).kind == Descriptor::Kind::outside) {
+  // One of this size is held whole or not at all.
+  if (as_write && bytes.size() <= kAtomicWrite && !is_committed() &&
+      descriptor(fd).kind == Descriptor::Kind::outside) {
     const long held = hold_stream_write(fd, descriptor(fd), bytes);
-    if (held != -EWOULDBLOCK) return held;
+    if (held != kMustWait) return held;
   }
-  return pass(call, "", "a socket");
+  return use_socket(call, a[3] & MSG_DONTWAIT);
 }
 
 long sys_sendmsg(int fd, const msghdr* message, int flags) {
@@ -190,7 +200,8 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
   if (readable_bytes(copy.msg_control, copy.msg_controllen) < copy.msg_controllen) return -EFAULT;
   copy.msg_control = memcpy(control, copy.msg_control, copy.msg_controllen);
   long result = make_all_passable({control, copy.msg_controllen}, to_close, closing);
-  if (result == 0) result = pass(syscall_args(SYS_sendmsg, fd, &copy, flags), "", "a socket");
+  if (result == 0)
+    result = use_socket(syscall_args(SYS_sendmsg, fd, &copy, flags), flags & MSG_DONTWAIT);
   for (const int real : std::span(to_close, closing)) sys(SYS_close, real);
   return result;
 }

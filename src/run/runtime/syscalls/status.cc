@@ -7,7 +7,6 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/content.h"
-#include "run/runtime/vfs/copies.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
@@ -193,7 +192,6 @@ long sys_readlinkat(int base, const char* path, char* buffer, int size) {
       find(base, path, AT_SYMLINK_NOFOLLOW | (base == AT_FDCWD ? 0 : AT_EMPTY_PATH), target));
   if (!S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode))
     return *path ? -EINVAL : -ENOENT;
-  if (target.in_share) note_reading(target.inode.ino);
   if (target.in_share || target.own_link != Target::OwnLink::none)
     return read_link(target, {buffer, static_cast<size_t>(size)});
   return *path ? sys(SYS_readlinkat, target.base, target.path, buffer, size)

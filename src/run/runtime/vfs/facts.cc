@@ -68,7 +68,6 @@ long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   me.guess(thread().number, guess, overlay_stamp != nullptr);
   if (overlay_stamp) {
     overlay_stamp->expire_makers_checkpoint(me);
-    me.copies.learn(overlay_stamp->copies());
   } else {
     GuessMemo(key).note();
   }

@@ -2,7 +2,7 @@
 #include <sys/uio.h>
 
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/vfs/copies.h"
+#include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/local.h"
 
@@ -28,7 +28,7 @@ long notice_outsiders(Sink& sink, const Target& target) REQUIRES_JOB_LOCK {
   Journal& journal = job().journal;
   // Our own writes may be leaving just now.
   if (journal.released != target.released) return kRestart;
-  if (journal.confirmed > journal.released) return need_progress("held output", journal.progress);
+  if (journal.passed > journal.released) return need_progress("held output", journal.progress);
   sink.outdated = true;
   return 0;
 }
@@ -54,6 +54,13 @@ long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
     sink->body.lay_over(part, offset);
     return part.size();
   });
+}
+
+Risk risk_for(const Target& target, Risk outside) {
+  const bool is_private =
+      descriptor(target.fd).is_temporary ||
+      std::string_view(target.path).starts_with(job().settings.temp_folder.text());
+  return is_private ? Risk::none : outside;
 }
 
 bool must_hold(const Descriptor& file) {
@@ -204,11 +211,13 @@ long hold_attributes(Target& target, AttributeChange change) {
       (!writable && !job().sinks.might_have(id)) || status.st_uid != sys(SYS_geteuid))
     return kUseMount;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    const Risk risk = risk_for(target, Risk::testable);
+    AHEAD_PASS(admit_effect(risk));
     Sink* sink = job().sinks.find(id);
     if (!sink && writable) AHEAD_PASS(find_sink(target.fd, id, Sink::Kind::file, sink));
     if (!sink || sink->kind != Sink::Kind::file) return kUseMount;
     const std::string_view bytes(reinterpret_cast<const char*>(&change), sizeof change);
-    job().sinks.apply(hold(Output::Action::set_attributes, sink, bytes));
+    job().sinks.apply(hold(Output::Action::set_attributes, sink, bytes, risk));
     return 0;
   });
 }
@@ -238,49 +247,60 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
   const bool appends = file.flags() & O_APPEND;
   Description* through = offset ? nullptr : file.shared;
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  const long held = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
+    Risk risk = Risk::testable;
+    if (file.is_temporary) AHEAD_PASS(reserve_room(file.id, bytes.size(), risk));
+    AHEAD_PASS(admit_effect(risk));
     Sink* sink;
     AHEAD_PASS(find_sink(fd, file.id, Sink::Kind::file, sink));
-    hold_write(*sink, bytes, start, appends, through);
-    // The supervisor may have the file open through another, ordinary descriptor.
-    if (file.flags() & O_DSYNC) hold(Output::Action::sync, sink);
-    note_local_copy(file.is_temporary);
+    hold_write(*sink, bytes, start, appends, through, risk);
     return 0;
-  }));
+  });
+  if (held == kMustWait) {
+    AHEAD_PASS(wait_until_files_committed("writing a local file"));
+    return write_now(fd, file, bytes, offset);
+  }
+  AHEAD_PASS(held);
   if (!offset && !through) set_own_offset(file, start + bytes.size());
   return bytes.size();
 }
 
 long resize_local(int fd, const Descriptor& file, uint64_t size) {
-  if (!must_hold(file)) {
-    AHEAD_PASS(wait_until_committed("writing a local file"));
-    const long result = sys(SYS_ftruncate, fd, size);
-    note_direct_change(file.id);
-    return result;
-  }
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  const auto hold_resize = [&]() REQUIRES_JOB_LOCK -> long {
+    const Risk risk = file.is_temporary ? Risk::none : Risk::testable;
+    AHEAD_PASS(admit_effect(risk));
     Sink* sink;
     AHEAD_PASS(find_sink(fd, file.id, Sink::Kind::file, sink));
-    Output& output = hold(Output::Action::patch, sink);
+    Output& output = hold(Output::Action::patch, sink, {}, risk);
     output.patch = {.verb = Verb::resize, .offset = size};
     job().sinks.apply(output);
     return 0;
-  });
+  };
+  if (must_hold(file)) {
+    if (const long held = with_job_lock(hold_resize); held != kMustWait) return held;
+    AHEAD_PASS(wait_until_files_committed("writing a local file"));
+  }
+  AHEAD_PASS(wait_until_committed("writing a local file"));
+  const long result = sys(SYS_ftruncate, fd, size);
+  note_direct_change(file.id);
+  return result;
 }
 
 long sync_local(int fd, const Descriptor& file) {
   if (!must_hold(file)) return sys(SYS_fsync, fd);
-  if (!file.may_write()) {
-    AHEAD_PASS(wait_until_files_committed("fsync"));
-    return sys(SYS_fsync, fd);
-  }
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  const auto hold_sync = [&]() REQUIRES_JOB_LOCK -> long {
+    const Risk risk = file.is_temporary ? Risk::none : Risk::decisive;
+    AHEAD_PASS(admit_effect(risk));
     Sink* sink;
     AHEAD_PASS(find_sink(fd, file.id, Sink::Kind::file, sink));
-    hold(Output::Action::sync, sink);
+    hold(Output::Action::sync, sink, {}, risk).is_sync = true;
     return 0;
-  });
+  };
+  const long held = file.may_write() ? with_job_lock(hold_sync) : kMustWait;
+  if (held != kMustWait) return held;
+  AHEAD_PASS(wait_until_files_committed("fsync"));
+  return sys(SYS_fsync, fd);
 }
 
 }  // namespace ahead::run

@@ -3,7 +3,7 @@
 #include <dirent.h>
 #include <cstdio>
 #include "run/runtime/mm/borrowed.h"
-#include "run/runtime/vfs/copies.h"
+#include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/local.h"
 
@@ -227,7 +227,9 @@ long open_local_file(Target& target, int flags) {
     // count.
     if (target.held) AHEAD_PASS(add_held_writes(target));
     if (!target.held || target.status.st_size > 0) {
-      AHEAD_PASS(resize_local(opened.get(), {.id = FileId::of(target.status)}, 0));
+      AHEAD_PASS(resize_local(
+          opened.get(),
+          {.is_temporary = is_temporary(target.path), .id = FileId::of(target.status)}, 0));
     }
   }
   AHEAD_PASS(await_verdict());
@@ -253,17 +255,20 @@ long create_local_file(Target& target, int flags, mode_t mode) {
   if (unnamed.get() == -EOPNOTSUPP) return create_now(target, flags, mode, temporary);
   AHEAD_PASS(unnamed.get());
   AHEAD_PASS(sys(SYS_fstat, unnamed.get(), &target.status));
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  const long held = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    const Risk risk = temporary ? Risk::none : Risk::decisive;
     AHEAD_PASS(confirm_name(target, folder));
+    AHEAD_PASS(admit_effect(risk));
     Sink* sink;
     AHEAD_PASS(find_sink(unnamed.get(), FileId::of(target.status), Sink::Kind::file, sink));
     sink->status.st_nlink = 1;
-    Output& output = hold(Output::Action::create, sink, absolute.text());
-    output.open_flags = flags;
+    Output& output = hold(Output::Action::create, sink, absolute.text(), risk);
     sink->created_at = output.at;
     job().sinks.name(output, folder.id(), target.name);
     return 0;
-  }));
+  });
+  if (held == kMustWait) return create_now(target, flags, mode, temporary);
+  AHEAD_PASS(held);
   AHEAD_PASS(await_verdict());
   return install_file(unnamed, target.status, flags, temporary);
 }
@@ -319,15 +324,17 @@ long hold_rename(Target& from, Target& to, unsigned flags) {
     AHEAD_PASS(confirm_name(to, entered));
     Sink* file = sinks.find(id);
     if (!file || file->kind != Sink::Kind::file) return kUseMount;
+    const Risk risk = temporary ? Risk::none : Risk::decisive;
+    AHEAD_PASS(admit_effect(risk));
     // A held name's status comes from here.
     file->status.st_mode = from.status.st_mode;
     file->status.st_nlink = from.status.st_nlink;
     file->status.st_uid = from.status.st_uid, file->status.st_gid = from.status.st_gid;
-    Output& vacated = hold(Output::Action::vacate, nullptr);
+    Output& vacated =
+        hold(Output::Action::vacate, nullptr, {}, temporary ? Risk::none : Risk::check);
     sinks.name(vacated, left.id(), from.name);
     if (to.present) sinks.note_removal(vacated, to.status);
-    sinks.name(hold(Output::Action::rename, file, paths.text()), entered.id(), to.name);
-    note_local_copy(temporary);
+    sinks.name(hold(Output::Action::rename, file, paths.text(), risk), entered.id(), to.name);
     return 0;
   });
 }
@@ -337,19 +344,22 @@ long remove_local_file(Target& target) {
   Path absolute;
   const bool sure_to_succeed = may_change_name(target, folder) &&
                                absolute_local_path(target.base, target.path, absolute) == 0;
-  if (!sure_to_succeed || (is_committed() && !target.held)) {
-    AHEAD_PASS(sure_to_succeed ? wait_until_committed("unlink")
-                               : wait_until_files_committed("unlink"));
-    job().plain_folders_generation += S_ISLNK(target.status.st_mode);
-    return change_now(std::array{&target}, syscall_args(SYS_unlinkat, target.base, target.path, 0));
-  }
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  const auto hold_removal = [&]() REQUIRES_JOB_LOCK -> long {
+    const Risk risk = is_temporary(absolute.text()) ? Risk::none : Risk::decisive;
     AHEAD_PASS(confirm_name(target, folder));
-    Output& output = hold(Output::Action::remove, nullptr, absolute.text());
+    AHEAD_PASS(admit_effect(risk));
+    Output& output = hold(Output::Action::remove, nullptr, absolute.text(), risk);
     job().sinks.name(output, folder.id(), target.name);
     job().sinks.note_removal(output, target.status);
     return 0;
-  });
+  };
+  const bool is_direct = sure_to_succeed && is_committed() && !target.held;
+  if (sure_to_succeed && !is_direct) {
+    if (const long held = with_job_lock(hold_removal); held != kMustWait) return held;
+  }
+  AHEAD_PASS(is_direct ? wait_until_committed("unlink") : wait_until_files_committed("unlink"));
+  job().plain_folders_generation += S_ISLNK(target.status.st_mode);
+  return change_now(std::array{&target}, syscall_args(SYS_unlinkat, target.base, target.path, 0));
 }
 
 }  // namespace ahead::run

@@ -1,7 +1,8 @@
 #include "run/runtime/vfs/mutate.h"
 
+#include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/mm/borrowed.h"
-#include "run/runtime/vfs/copies.h"
+#include "run/runtime/vfs/effects.h"
 #include "run/state/merge.h"
 
 namespace ahead::run {
@@ -31,9 +32,7 @@ class GuessingView final : public View {
   bool insist_;
 };
 
-// A write guesses nothing, since open() has checked the right to make it. So a writer needs no new
-// checkpoint at every batch boundary, and a write that the server refuses all the same ends the
-// job.
+// A write relies on no fact, since open() has checked the right to make it.
 class TrustingView final : public View {
  public:
   int get(Ino ino, Aspect, Inode& inode) override REQUIRES_JOB_LOCK {
@@ -70,6 +69,21 @@ long take_refusal(const Mutation& mutation) REQUIRES_JOB_LOCK {
   return 0;
 }
 
+// A write is a guess too, that the servers will have room for it, and so needs a checkpoint. But a
+// simulator of 20 GB cannot fork at every batch of its trace, nor wait for each write. So a process
+// for which `would_fork` is false goes without while the servers have plenty of room.
+long guard_write(const Mutation& write, bool would_fork) REQUIRES_JOB_LOCK {
+  AHEAD_PASS(take_refusal(write));
+  Process& me = actor();
+  if (read_clock() < job().writes_refused_until && !thread().cautious) {
+    if (me.speculative()) return need_progress("a change that was refused");
+    thread().cautious = true;
+    me.expire_checkpoint();
+  }
+  const bool needs_checkpoint = would_fork || thread().cautious || !share_has_room();
+  return me.may_guess() || !needs_checkpoint ? 0 : need_checkpoint();
+}
+
 }  // namespace
 
 Time share_time() { return read_clock(CLOCK_REALTIME) + job().settings.clock_offset; }
@@ -96,27 +110,28 @@ long mutate(Mutation& mutation, bool insist) {
     AHEAD_PASS(-plan(just_asked ? static_cast<View&>(trusting) : view, job().settings.user,
                      mutation, planned));
     if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;
-    std::optional<Version> empties;
-    AHEAD_PASS(put_behind_copies(mutation, planned, empties));
+    AHEAD_PASS(admit_change());
     if (!actor().may_guess()) return need_checkpoint();
     AHEAD_PASS(adopt_inodes(planned));
     if (mutation.verb == Verb::create) job().inos.current.next++;
     mutation.time = share_time();
     Change& change = record_change(actor(), mutation, planned);
     change.is_guess = true;
-    change.empties = empties;
     actor().depend_through(change.at);
     return 0;
   });
 }
 
-long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
+long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset,
+                 bool can_fail) {
   const bool appends = file.flags() & O_APPEND || (!offset && file.follows_end());
   Description* through = offset ? nullptr : file.shared;
   Mutation write{.verb = Verb::write, .flags = appends ? Mutation::kAppend : 0u, .ino = file.ino};
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
   AHEAD_PASS(await_verdict());
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  constexpr long kIsForkCheap = -1010;  // finding out takes system calls, so not under the lock
+  std::optional<bool> would_fork;
+  const auto attempt = [&]() REQUIRES_JOB_LOCK -> long {
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     // Another process has changed its description since the call began.
     if (through && (appends ? !(file.flags() & O_APPEND) && !file.follows_end()
@@ -128,7 +143,10 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     write.offset = through && !appends ? through->state.offset : start;
     write.data = {bytes.data(), bytes.size()};
     AHEAD_PASS(-plan(view, job().settings.user, write, planned));
-    AHEAD_PASS(put_behind_copies(write));
+    AHEAD_PASS(admit_change());
+    if (can_fail && !would_fork && !actor().may_guess()) return kIsForkCheap;
+    if (can_fail) AHEAD_PASS(guard_write(write, would_fork.value_or(true)));
+    const bool is_guess = can_fail && actor().may_guess();
     actor().bytes_written += bytes.size();
     write.time = share_time();
     if (merge_write(actor(), write, through)) return 0;
@@ -139,11 +157,20 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
       write.offset = appends ? 0 : start + done;
       write.data = {bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData)};
-      record_change(actor(), write, planned, through);
+      Change& change = record_change(actor(), write, planned, through);
+      change.is_guess = is_guess;
+      if (is_guess) actor().depend_through(change.at);
     }
     if (up_to_date && !thread().waits_at_end) file.validated = {inode.content_version, true};
     return 0;
-  }));
+  };
+  long result = with_job_lock(attempt);
+  if (result == kIsForkCheap) {
+    would_fork = checkpoint_is_cheap();
+    result = with_job_lock(attempt);
+  }
+  AHEAD_PASS(result);
+  AHEAD_PASS(await_verdict());
   if (!offset && !through) set_own_offset(file, start + bytes.size());
   return bytes.size();
 }

@@ -1,14 +1,21 @@
 #include "run/supervisor/batches/pipeline.h"
 
 #include "run/state/probes.h"
-#include "run/supervisor/batches/blame.h"
-#include "run/supervisor/batches/rewrites.h"
 #include "run/supervisor/batches/temporaries.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/rollback.h"
 
 namespace ahead::run {
+namespace {
+
+// After a failed group of effects, its process makes at most this many directly. Once it has waited
+// for one it is committed, and makes the others directly anyway until it next guesses.
+constexpr size_t kMostEffectsToWaitFor = 16;
+
+const Boundary& end_of(const BatchRange& range) { return *range.boundary->as<Boundary>(); }
+
+}  // namespace
 
 void Pipeline::collect(Position boundary) {
   for (Record* record = last_boundary_; record->at < boundary;) {
@@ -25,18 +32,47 @@ void Pipeline::admit(Position boundary) {
 }
 
 void Pipeline::advance() {
-  send_ready();
-  confirm_passed();
+  do {
+    send_ready();
+  } while (!pending_.empty() && advance_oldest());
+}
+
+// False if it has to wait.
+bool Pipeline::advance_oldest() {
+  Pending& batch = pending_.front();
+  if (batch.state == Pending::State::failed) return undo_failed_batch(batch), true;
+  if (batch.state != Pending::State::passed) return false;
+  parts_.receive_sinks();
+  job().journal.passed = batch.range.boundary->at;
+  if (!failed_effect_ && attempt_effects(batch)) {
+    confirm(batch);
+    pending_.pop_front();
+    sent_--;
+    return true;
+  }
+  if (!failed_effect_) return false;
+  const auto next = std::ranges::find_if(
+      pending_, [](const Pending& one) { return one.state != Pending::State::passed; });
+  if (next != pending_.end() && next->state == Pending::State::sent) return false;
+  undo_failed_effect(*std::exchange(failed_effect_, std::nullopt));
+  return true;
+}
+
+// True once all of the batch's effects that could fail have been made.
+bool Pipeline::attempt_effects(const Pending& batch) {
+  if (end_of(batch.range).last_effect <= batch.range.after->at) return true;
+  if (!std::exchange(is_attempting_, true)) parts_.releaser.attempt(batch.range);
+  const std::optional<Releaser::Outcome> outcome = parts_.releaser.take_outcome();
+  if (!outcome) return false;
+  is_attempting_ = false;
+  if (outcome->failed) failed_effect_ = outcome;
+  return !outcome->failed;
 }
 
 void Pipeline::send_ready() {
-  for (; sent_ < pending_.size(); sent_++) {
-    Pending& batch = pending_[sent_];
-    if (!batch.gate) batch.gate = gate_of(batch.range, parts_.cache);
-    if (batch.gate->released > job().journal.released) return;
-    if (batch.gate->delivered > job().journal.lost_after())
-      abandon_job("the output's reader has gone, so files that it may have copied are being kept");
-    send(batch);
+  for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
+    if (end_of(pending_[sent_].range).barrier > job().journal.confirmed) return;
+    send(pending_[sent_]);
   }
 }
 
@@ -60,10 +96,14 @@ void Pipeline::send(Pending& batch) {
   if (batch.guesses == 0) parts_.account.guesses += all_steps.size();
   batch.guesses = all_steps.size();
   batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(all_steps) : nullptr;
-  batch.passed = all_steps.empty();
-  batch.id = batch.passed ? 0 : ++last_id_;
-  if (batch.passed) return;
-  const std::unordered_set<Ino> dead = dead_temporaries(batch.range, all_steps);
+  batch.state = all_steps.empty() ? Pending::State::passed : Pending::State::sent;
+  parts_.spool.add(batch.range);
+  if (all_steps.empty()) return;
+  batch.id = ++last_id_;
+  // A failed effect could bring back a process that has such a file open, after it is committed.
+  const bool may_revive = end_of(batch.range).last_effect > job().journal.confirmed;
+  const std::unordered_set<Ino> dead =
+      may_revive ? std::unordered_set<Ino>() : dead_temporaries(batch.range, all_steps);
   const std::vector<JournalStep> steps = without_repeats(std::move(all_steps), batch.spoiled);
   Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id),
                 encode_steps(steps, batch.spoiled, dead)};
@@ -76,30 +116,22 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   // One that was sent before a rollback is no longer known.
   const auto batch = std::ranges::find(pending_, verdict.id, &Pending::id);
   if (batch == pending_.end()) return;
-  if (verdict.outcome == Verdict::Outcome::skipped)
-    abandon_job("the server skipped a batch for no reason");
-  batch->flight.answered = read_clock();
-  batch->flight.passed = batch->passed = verdict.outcome == Verdict::Outcome::passed;
-  parts_.account.add(batch->flight);
-  if (batch->passed) {
-    batch->verdict = verdict;
-    if (unanswered_id_ == verdict.id) unanswered_id_ = 0;
+  if (verdict.outcome == Verdict::Outcome::skipped) {
+    if (!has_failed_batch_) abandon_job("the server skipped a batch for no reason");
     return;
   }
-  confirm_passed();
-  fail(pending_.front(), verdict, round_trip);
-  unanswered_id_ = sent_ = 0;
-  for (Pending& survivor : pending_)
-    survivor = {.range = survivor.range, .may_be_spoiled = false, .guesses = survivor.guesses};
-  send_ready();
+  round_trip_ = round_trip;
+  batch->flight.answered = read_clock();
+  batch->flight.passed = verdict.outcome == Verdict::Outcome::passed;
+  parts_.account.add(batch->flight);
+  batch->verdict = verdict;
+  batch->state = batch->flight.passed ? Pending::State::passed : Pending::State::failed;
+  has_failed_batch_ |= !batch->flight.passed;
+  if (unanswered_id_ == verdict.id) unanswered_id_ = 0;
+  advance();
 }
 
-void Pipeline::confirm_passed() {
-  for (; !pending_.empty() && pending_.front().passed; pending_.pop_front(), sent_--)
-    confirm(pending_.front());
-}
-
-void Pipeline::confirm(const Pending& batch) {
+void Pipeline::confirm(Pending& batch) {
   const std::vector<Record*> records =
       records_to_confirm(*batch.range.after, *batch.range.boundary);
   Confirmation confirmation{.append_ends = batch.verdict.append_ends};
@@ -116,22 +148,65 @@ void Pipeline::confirm(const Pending& batch) {
   parts_.releaser.release(batch.range, std::move(lingering));
 }
 
-void Pipeline::fail(const Pending& batch, const Verdict& verdict, Time round_trip) {
+void Pipeline::undo_failed_batch(const Pending& batch) {
   const Time start = read_clock();
   const std::vector<JournalStep> steps = without_repeats(steps_in(batch.range), batch.spoiled);
   const JobLock lock;
-  collect(job().journal.close_batch().at);
-  const BatchRange unconfirmed{batch.range.after, last_boundary_};
-  Blame blame = find_blame(verdict, steps, batch.spoiled, steps_in(unconfirmed));
-  for (const Key fact : blame.stale_facts) contention_.note_failure(fact, start, round_trip);
+  const BatchRange unconfirmed = close_unconfirmed();
+  Blame blame = find_blame(batch.verdict, steps, batch.spoiled, steps_in(unconfirmed));
+  for (const Key fact : blame.stale_facts) contention_.note_failure(fact, start, round_trip_);
   for (const JournalStep& step : blame.wrong) {
     if (!blame.stale_facts.empty() && step.guess &&
         step.process->rollback_count >= kRollbacksUntilBackOff)
       step.process->back_off_for = kBackOffFacts;
   }
+  undo(unconfirmed, std::move(blame), start);
+}
+
+void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
+  const Time start = read_clock();
+  Output& failed = *outcome.failed;
+  Blame blame{.wrong = {{.at = failed.at, .process = failed.process}},
+              .causes = {{describe_target(failed),
+                          std::string("was refused: ") + std::strerror(outcome.error)}}};
+  const JobLock lock;
+  failed.process->effects_to_wait_for = std::min(outcome.group_size, kMostEffectsToWaitFor);
+  if (failed.is_sync) failed.process->sync_error = outcome.error;
+  save_passed_changes();
+  undo(close_unconfirmed(), std::move(blame), start);
+}
+
+// A rollback lays the unsaved changes over the cache again, which has these already.
+void Pipeline::save_passed_changes() {
+  for (Pending& batch : pending_) {
+    if (batch.state != Pending::State::passed) return;
+    Confirmation confirmation{.append_ends = batch.verdict.append_ends};
+    for_each_record(*batch.range.after, *batch.range.boundary,
+                    [&](Record& record) REQUIRES_JOB_LOCK {
+                      if (record.as<Change>()) run::confirm(record, confirmation);
+                    });
+    for (const Inode& inode : std::exchange(batch.verdict.inodes, {})) job().overlay.confirm(inode);
+  }
+}
+
+BatchRange Pipeline::close_unconfirmed() {
+  collect(job().journal.close_batch().at);
+  return {pending_.front().range.after, last_boundary_};
+}
+
+void Pipeline::undo(const BatchRange& unconfirmed, Blame blame, Time start) {
   parts_.account.wrong_guesses += blame.wrong.size();
   const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints);
   parts_.account.add({start, read_clock(), processes, std::move(blame.causes)});
+
+  for (sent_ = 0; sent_ < pending_.size() && pending_[sent_].state == Pending::State::passed;)
+    sent_++;
+  for (size_t i = sent_; i < pending_.size(); i++) {
+    Pending& survivor = pending_[i];
+    survivor = {.range = survivor.range, .may_be_spoiled = false, .guesses = survivor.guesses};
+  }
+  unanswered_id_ = 0;
+  has_failed_batch_ = false;
 }
 
 uint64_t Pipeline::open_guesses() const {

@@ -1,11 +1,20 @@
-// The job's batches, from their boundary to their verdict. They are pipelined, each passes whole or
-// not at all, and after a failure whatever survives the rollback is sent again.
+// The job's batches, from their boundary to their confirmation. They are pipelined, each passes
+// whole or not at all, and after a failure whatever survives the rollback is sent again.
+//
+//   unsent -> sent -> passed -> (its outside effects are made) -> confirmed
+//                  -> failed -> (rollback) -> unsent
+//
+// A batch with a barrier is not sent until the effects that it follows from have been confirmed.
+// Only the oldest batch ever leads to a rollback, so none runs while an effect is being made. One
+// for a failed effect first waits for the verdicts on all that has been sent, since it must know
+// which changes the server has committed.
 #pragma once
 
 #include <deque>
 #include <random>
 
 #include "run/supervisor/account.h"
+#include "run/supervisor/batches/blame.h"
 #include "run/supervisor/batches/contention.h"
 #include "run/supervisor/output/releaser.h"
 #include "run/supervisor/undo/checkpoints.h"
@@ -22,19 +31,21 @@ class Pipeline {
     CacheView cache;
     Checkpoints& checkpoints;
     Releaser& releaser;
+    Spool& spool;
     Account& account;
     std::function<void(Batch)> send;
+    // Takes in the descriptors that processes have sent for their held output.
+    std::function<void()> receive_sinks;
   };
 
   // `first_boundary` opens the journal.
   Pipeline(Parts parts, Record& first_boundary)
       : parts_(std::move(parts)), last_boundary_(&first_boundary) {}
 
-  // Takes on the batches up to this cut, which is the newest.
+  // Takes on the batches up to this boundary, which is the newest.
   void admit(Position boundary);
   void judge(const Verdict& verdict, Time round_trip);
-  // Sends the batches whose gates have opened, and passes the leading ones that need nothing more
-  // of the server.
+  // Does whatever has become possible: sends, confirms or rolls back.
   void advance();
   void cool(Time now) { contention_.cool(now); }
 
@@ -43,11 +54,12 @@ class Pipeline {
 
  private:
   struct Pending {
+    enum class State : uint8_t { unsent, sent, passed, failed };
+
     BatchRange range;
+    State state = State::unsent;
     uint64_t id = 0;  // 0 if it has no steps, or is not on its way
     bool may_be_spoiled = true;
-    std::optional<Gate> gate;  // once it is next to be sent
-    bool passed = false;
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;
     Verdict verdict;
@@ -58,9 +70,15 @@ class Pipeline {
   void send_ready();
   void send(Pending& batch);
   const BufferedGuess* choose_to_spoil(const std::vector<JournalStep>& all_steps);
-  void confirm_passed();
-  void confirm(const Pending& batch);
-  void fail(const Pending& batch, const Verdict& verdict, Time round_trip);
+  bool advance_oldest();
+  bool attempt_effects(const Pending& batch);
+  void confirm(Pending& batch);
+  void undo_failed_batch(const Pending& batch);
+  void undo_failed_effect(const Releaser::Outcome& outcome);
+  void save_passed_changes() REQUIRES_JOB_LOCK;
+  BatchRange close_unconfirmed() REQUIRES_JOB_LOCK;
+  // Rolls back, and has every batch that the server has not passed sent again.
+  void undo(const BatchRange& unconfirmed, Blame blame, Time start) REQUIRES_JOB_LOCK;
 
   Parts parts_;
   Record* last_boundary_;
@@ -68,6 +86,10 @@ class Pipeline {
   size_t sent_ = 0;  // of those
   uint64_t last_id_ = 0;
   uint64_t unanswered_id_ = 0;  // the last one sent, until it is answered
+  bool has_failed_batch_ = false;
+  bool is_attempting_ = false;  // the oldest batch's effects
+  std::optional<Releaser::Outcome> failed_effect_;
+  Time round_trip_ = 0;
   Contention contention_;
   std::mt19937_64 random_{std::random_device()()};
 };

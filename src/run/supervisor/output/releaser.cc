@@ -1,30 +1,72 @@
 #include "run/supervisor/output/releaser.h"
 
-#include "run/supervisor/output/outputs.h"
+#include <unordered_map>
+
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
 
+void Releaser::attempt(BatchRange range) {
+  worker_.post([this, range] {
+    const Outcome outcome = make_effects(range);
+    {
+      const std::lock_guard lock(mutex_);
+      AHEAD_CHECK(!outcome_);
+      outcome_ = outcome;
+    }
+    events_.attempt_ended();
+  });
+}
+
+std::optional<Releaser::Outcome> Releaser::take_outcome() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(outcome_, std::nullopt);
+}
+
 void Releaser::release(BatchRange range, std::vector<pid_t> lingering) {
   worker_.post([this, range, lingering = std::move(lingering)] {
     for (const pid_t pid : lingering) await_death(pid);
-    let_out(range);
+    const Outcome outcome = make_effects(range);
+    AHEAD_CHECK(!outcome.failed);
     retire(range);
   });
 }
 
-void Releaser::let_out(const BatchRange& range) {
+Releaser::Outcome Releaser::make_effects(const BatchRange& range) {
   std::vector<Output*> outputs;
+  std::unordered_map<Position, std::vector<Output*>> groups;
   for_each_record(*range.after, *range.boundary, [&](Record& record) {
-    if (auto* output = record.as<Output>()) outputs.push_back(output);
+    auto* output = record.as<Output>();
+    if (!output || output->is_made) return;
+    AHEAD_CHECK(!output->sink || output->sink->fd >= 0);
+    outputs.push_back(output);
+    if (output->group) groups[output->group].push_back(output);
   });
-  if (const Status written = carry_out(outputs); !written) abandon_job(written.error().message);
+  Outcome outcome;
+  for (Output* output : outputs) {
+    const bool is_first_of_group = output->group == output->at;
+    int error = is_first_of_group ? outside_.test(groups[output->group]) : 0;
+    if (error == 0) error = outside_.make(*output);
+    if (error != 0 && is_first_of_group) {
+      outcome = {output, error, groups[output->group].size()};
+      break;
+    }
+    // It had passed its test, or had room reserved, so this is a failing disk or the like. Nothing
+    // that follows from it has been sent.
+    if (error != 0)
+      abandon_job("cannot write held output to " + describe_target(*output) + ": " +
+                  std::strerror(error));
+    output->is_made = true;
+  }
+  outside_.flush();
+  return outcome;
 }
 
 void Releaser::retire(const BatchRange& range) {
   const std::vector<Record*> records = records_to_retire(*range.after, *range.boundary);
   std::optional<int> status;
+  const Position end = range.boundary->at;
   std::vector<Fd> closing;
   bool all_ended;
   {
@@ -55,8 +97,10 @@ void Releaser::retire(const BatchRange& range) {
     all_ended = job().processes.count() == 0;
   }
   closing.clear();
-  if (status) events_.command_ended(*status);
-  if (all_ended) events_.job_ended();
+  outside_.when_drained(end, [this, status, all_ended] {
+    if (status) events_.command_ended(*status);
+    if (all_ended) events_.job_ended();
+  });
 }
 
 }  // namespace ahead::run

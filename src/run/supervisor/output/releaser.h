@@ -1,35 +1,54 @@
-// Lets confirmed output out, in the journal's order, and then frees the records. A slow reader
-// holds up only this thread, and through the cap the job.
+// Makes a batch's outside effects, in the journal's order, and then frees its records. That may
+// block on a disk, so it has a thread of its own.
+//
+// A batch with effects that may fail is first attempted, between the server's verdict and its
+// confirmation: see run/state/effects.h. Any other batch's output leaves after its confirmation.
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <optional>
-#include <unordered_set>
 
 #include "base/fd.h"
 #include "run/supervisor/batches/draft.h"
+#include "run/supervisor/output/outside.h"
 #include "run/supervisor/output/worker.h"
 
 namespace ahead::run {
 
 class Releaser {
  public:
-  // Called on its thread.
+  // Called on any thread but the main one.
   struct Events {
     std::function<void(int status)> command_ended;
     std::function<void()> job_ended;
+    std::function<void()> attempt_ended;  // take_outcome() has something to give
   };
 
-  explicit Releaser(Events events) : events_(std::move(events)) {}
+  struct Outcome {
+    Output* failed = nullptr;  // the first effect of its group; none of that has been made
+    int error = 0;
+    size_t group_size = 0;
+  };
+
+  Releaser(Outside& outside, Events events) : outside_(outside), events_(std::move(events)) {}
+
+  // Makes the batch's effects up to the first that fails. After the rollback, another attempt goes
+  // on from there. There is one at a time.
+  void attempt(BatchRange range);
+  std::optional<Outcome> take_outcome();
 
   // `lingering` are killed checkpoints that must be gone first.
   void release(BatchRange range, std::vector<pid_t> lingering);
 
  private:
-  void let_out(const BatchRange& range);
+  Outcome make_effects(const BatchRange& range);
   void retire(const BatchRange& range);
 
+  Outside& outside_;
   Events events_;
+  std::mutex mutex_;
+  std::optional<Outcome> outcome_;
   std::vector<Process*> ended_;
   Worker worker_;
 };

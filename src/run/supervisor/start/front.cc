@@ -202,7 +202,10 @@ Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals
   theirs = Fd();
 
   const std::optional<int> status = await_status(ours, signals, logs);
-  if (!status || WIFSIGNALED(*status)) restore_terminal(supervisor);
+  if (!status || WIFSIGNALED(*status)) {
+    restore_terminal(supervisor);
+    mention_spool(spool_folder_of(client.welcome));
+  }
   if (status) return *status;
   logs.seek_to_end();
   logs.leave();

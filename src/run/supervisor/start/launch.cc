@@ -139,6 +139,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   auto cache = map_cache();
   AHEAD_TRY(cache);
   fill_settings(options, client, temp_folder, mask);
+  std::vector<ReservePlace> reserve_places = find_reserve_places(kJobFd);
 
   // The new process needs the lock first thing, and so finds itself named.
   const JobLock lock;
@@ -157,7 +158,8 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   close_all_but(std::move(kept));
   ::setpgid(0, 0);
   if (::chdir("/") < 0) return system_error("/");
-  return Launched{&first_boundary, *cache, std::move(*notes), std::move(*sinks)};
+  return Launched{&first_boundary, *cache, std::move(*notes), std::move(*sinks),
+                  std::move(reserve_places)};
 }
 
 void execute(std::vector<std::string> command) {

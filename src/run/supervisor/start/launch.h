@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "run/state/job.h"
+#include "run/supervisor/output/reserves.h"
 #include "run/supervisor/start/client.h"
 #include "wire/local/cache_view.h"
 
@@ -13,6 +14,7 @@ struct Launched {
   CacheView cache;
   Fd notes;
   Fd sinks;
+  std::vector<ReservePlace> reserve_places;
 };
 
 // Sets up the job's memory, and starts its first process with the caller's descriptors and this

@@ -70,18 +70,6 @@ bool is_dead(pid_t child) {
   return ::waitid(P_PID, child, &info, WEXITED | WNOWAIT | WNOHANG) < 0 || info.si_pid != 0;
 }
 
-std::optional<std::string> read_cached(const CacheView& cache, const Hash& chunk) {
-  const std::optional<ChunkPlace> place = cache.find_chunk(chunk);
-  if (!place) return std::nullopt;
-  const std::string segments(job().settings.segments.text());
-  const auto segment = open_file(segments + std::to_string(place->segment), O_RDONLY);
-  std::string bytes(place->length, '\0');
-  if (!segment || ::pread(segment->get(), bytes.data(), bytes.size(),
-                          static_cast<off_t>(place->offset)) != place->length)
-    return std::nullopt;
-  return bytes;
-}
-
 void tell_user(const std::string& line) {
   std::ignore = write_all(STDERR_FILENO, "ahead: " + line + "\n");
 }

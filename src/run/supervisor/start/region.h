@@ -28,9 +28,6 @@ class HOLDS_JOB_LOCK JobLock {
 void await_death(pid_t child);
 bool is_dead(pid_t child);
 
-// Empty if the client's cache lacks it.
-std::optional<std::string> read_cached(const CacheView& cache, const Hash& chunk);
-
 // Removes the job's temporary folder, if it is empty, and exits.
 [[noreturn]] void end_supervisor(int status);
 // Ends the job at once. Every process dies with the supervisor, and held output is dropped.

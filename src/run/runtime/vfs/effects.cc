@@ -1,0 +1,58 @@
+#include "run/runtime/vfs/effects.h"
+
+namespace ahead::run {
+
+long admit_effect(Risk risk) {
+  if (risk == Risk::none || risk == Risk::unguarded) return 0;
+  Process& me = actor();
+  if (me.effects_to_wait_for > 0) {
+    me.effects_to_wait_for--;
+    return kMustWait;
+  }
+  if (me.may_risk_effect() || (risk == Risk::testable && me.may_join_group())) return 0;
+  me.expire_checkpoint();
+  return need_checkpoint();
+}
+
+long admit_change() {
+  Journal& journal = job().journal;
+  const Position effect = actor().antecedents.effect;
+  if (effect <= journal.confirmed) return 0;
+  // Each barrier takes a round trip to pass. Without a bound, Ctrl-C in a loop that alternates
+  // local and shared writes would take minutes to be confirmed.
+  if (journal.has_too_many_barriers()) return need_progress("local effects before a change");
+  return journal.close_batch_that_holds(effect) ? need_nothing() : 0;
+}
+
+long reserve_room(FileId file, uint64_t bytes, Risk& risk) {
+  DiskReserves& reserves = job().reserves;
+  const bool is_certain = file.device == reserves.memory_device ||
+                          (file.device == job().settings.device && share_has_room());
+  risk = is_certain ? Risk::none : Risk::testable;
+  DiskReserve* reserve = reserves.find(file.device);
+  if (is_certain || !reserve) return 0;
+  // A file's last block is only partly used.
+  const uint64_t cost = bytes + (reserve->last_inode == file.inode ? 0 : kPage);
+  const uint64_t needed = reserve->in_use() + cost;
+  if (2 * needed > reserve->reserved && !reserve->cannot_grow && reserve->wanted < needed) {
+    reserve->wanted = needed;
+    job().wakeups.supervisor = true;
+  }
+  if (needed > reserve->reserved)
+    return reserve->cannot_grow ? 0 : need_progress("reserving local room", reserves.changes);
+  reserve->taken += cost;
+  reserve->last_inode = file.inode;
+  risk = Risk::none;
+  return 0;
+}
+
+bool share_has_room() {
+  const struct statfs& space = job().space.answer;
+  const bool is_known = space.f_blocks > 0;
+  return read_clock() >= job().writes_refused_until &&
+         (!is_known || space.f_bavail * space.f_bsize >= kDiskReserveBytes + kShareRoomMargin);
+}
+
+long take_sync_error() { return -actor().sync_error.exchange(0); }
+
+}  // namespace ahead::run

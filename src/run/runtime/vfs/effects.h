@@ -1,0 +1,31 @@
+// A process's part in the rule for the outside, which run/state/effects.h explains.
+#pragma once
+
+#include "run/runtime/kernel/waiting.h"
+
+namespace ahead::run {
+
+// What admit_effect() gives for a call that must wait until its process is committed, and then be
+// left to the kernel.
+inline constexpr long kMustWait = kUseMount;
+
+// Comes before an effect is journaled, in the same attempt, and sees to its checkpoint. After a
+// rollback for an effect that failed it gives kMustWait, so that the program learns the truth.
+long admit_effect(Risk risk) REQUIRES_JOB_LOCK;
+
+// Comes before a change to the share is journaled. If the change follows from an effect in the open
+// batch, that batch is closed and the attempt starts again.
+long admit_change() REQUIRES_JOB_LOCK;
+
+// Sets `risk` for a write to a private file or to the job's log: none if room has been reserved for
+// it, and otherwise testable.
+long reserve_room(FileId file, uint64_t bytes, Risk& risk) REQUIRES_JOB_LOCK;
+
+// Whether the servers have so much room that a write will not be refused for want of it.
+bool share_has_room() REQUIRES_JOB_LOCK;
+
+// The error of a held fsync that this process was rolled back for, or 0. The kernel reports an
+// error of write-back only once, and the supervisor has had it.
+long take_sync_error();
+
+}  // namespace ahead::run

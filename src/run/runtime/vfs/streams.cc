@@ -1,0 +1,172 @@
+#include "run/runtime/vfs/streams.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/vfs/effects.h"
+#include "run/runtime/vfs/held.h"
+
+namespace ahead::run {
+namespace {
+
+// What the kernel says of a stream just before a write.
+struct Stream {
+  FileId id;
+  mode_t type = 0;
+  bool is_inherited = false;
+  bool is_standard = false;  // the job's own standard output or error
+  bool takes_messages = false;
+  StreamBuffer buffer;
+};
+
+// Whether a stream that the job has opened itself can be told by its inode, and written by the
+// supervisor. Devices such as /dev/ptmx are one inode for many streams.
+bool can_hold_for(int fd, const struct stat& status) {
+  const long flags = sys(SYS_fcntl, fd, F_GETFL);
+  if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || flags & O_DIRECT) return false;
+  if (S_ISSOCK(status.st_mode)) {
+    sockaddr_storage peer;
+    socklen_t length = sizeof peer;
+    return sys(SYS_getpeername, fd, &peer, &length) == 0;
+  }
+  constexpr dev_t kPseudoTerminals = 136;
+  return S_ISFIFO(status.st_mode) ||
+         (S_ISCHR(status.st_mode) && (status.st_rdev >> 8 & 0xfff) == kPseudoTerminals);
+}
+
+long examine(int fd, const Descriptor& descriptor, Stream& stream) {
+  stream = {descriptor.id, descriptor.stream_type, descriptor.holds_output, descriptor.is_standard};
+  if (stream.is_inherited && !descriptor.may_write()) return -EBADF;
+  if (!stream.is_inherited) {
+    struct stat status;
+    AHEAD_PASS(sys(SYS_fstat, fd, &status));
+    if (!can_hold_for(fd, status)) return kMustWait;
+    stream.id = FileId::of(status);
+    stream.type = status.st_mode;
+  }
+  if (S_ISREG(stream.type)) return 0;
+  // An inherited stream may be full for a moment because the supervisor is writing to it.
+  pollfd state{.fd = fd, .events = POLLOUT};
+  sys(SYS_poll, &state, 1, 0);
+  if (state.revents & ~POLLOUT) return kMustWait;
+  if (!state.revents && !(stream.is_inherited && job().sinks.might_have(stream.id)))
+    return kMustWait;
+  stream.takes_messages = takes_messages(fd, stream.type);
+  stream.buffer = StreamBuffer::of(fd, stream.type);
+  return stream.buffer.capacity > 0 ? 0 : kMustWait;
+}
+
+// Decides how a write of `size` bytes to anything but a file is treated.
+long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
+  Journal& journal = job().journal;
+  const TroubledStream* trouble = job().streams.find(stream.id);
+  if (trouble && (trouble->is_broken || trouble->backlog > 0)) return kMustWait;
+  const Sink* sink = job().sinks.find(stream.id);
+  const uint64_t held = (sink ? sink->held_bytes : 0) + size;
+  const bool is_terminal = S_ISCHR(stream.type);
+  const uint64_t room =
+      is_terminal && stream.is_standard ? kMaxGuessedOutput : stream.buffer.room();
+  if (stream.is_standard && !stream.takes_messages && held <= room) {
+    // A talkative make would otherwise fill the pipe before its batch is even sent.
+    if (sink && sink->last_use > journal.last_boundary() && held > room / 2 &&
+        held - size <= room / 2)
+      journal.ask_to_close_batch(Journal::Urgency::urgent);
+    risk = Risk::none;
+    return 0;
+  }
+  // Beyond its room, the guess is that the reader will have made more. That is not worth trying if
+  // the reader is in the job and so waits for this very output, or if it has been slow. Nor is it
+  // while barriers are waiting: they delay all output, so make would guess every line from then on.
+  const bool may_exceed = stream.is_inherited && !is_terminal && !stream.takes_messages &&
+                          held <= kMaxGuessedOutput && !journal.has_barriers() &&
+                          !(trouble && read_clock() < trouble->slow_until);
+  if (held > room && !may_exceed) return kMustWait;
+  const Process& me = actor();
+  const bool fills_group =
+      me.may_join_group() && me.group_stream_bytes + size > stream.buffer.capacity;
+  risk = stream.takes_messages || fills_group ? Risk::decisive : Risk::testable;
+  return 0;
+}
+
+long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Risk risk = Risk::testable;
+    if (!S_ISREG(stream.type)) {
+      AHEAD_PASS(assess(stream, bytes.size(), risk));
+    } else if (stream.id.device == job().settings.device && !share_has_room()) {
+      return kMustWait;  // a file on the mount cannot be given blocks beforehand
+    } else if (stream.is_standard) {
+      AHEAD_PASS(reserve_room(stream.id, bytes.size(), risk));
+    }
+    AHEAD_PASS(admit_effect(risk));
+    Sink* sink;
+    AHEAD_PASS(find_sink(fd, stream.id, Sink::Kind::stream, sink));
+    program().has_held_output |= stream.is_inherited;
+    sink->is_standard |= stream.is_standard;
+    hold_write(*sink, bytes, 0, false, nullptr, risk);
+    if (risk != Risk::none && !S_ISREG(stream.type)) actor().group_stream_bytes += bytes.size();
+    if (risk == Risk::none) job().journal.last_in_flight = job().journal.tail();
+    if (!stream.is_inherited) job().journal.last_sent = job().journal.tail();
+    return bytes.size();
+  });
+}
+
+}  // namespace
+
+long hold_stream_write(int fd, const Descriptor& descriptor, std::span<const char> bytes) {
+  Stream stream;
+  AHEAD_PASS(examine(fd, descriptor, stream));
+  if (bytes.empty() || !readable(bytes.data(), bytes.size())) return kMustWait;
+  if (stream.takes_messages && bytes.size() > kMaxRecordData) return kMustWait;
+  const bool is_whole =
+      S_ISREG(stream.type) || stream.takes_messages || (S_ISCHR(stream.type) && stream.is_standard);
+  const uint64_t most = is_whole ? bytes.size() : std::max(stream.buffer.capacity, kAtomicWrite);
+  return hold_part(fd, stream, bytes.first(std::min<uint64_t>(bytes.size(), most)));
+}
+
+long await_backlog(int fd, bool nonblocking) {
+  if (!job().streams.has_backlog()) return 0;
+  struct stat status;
+  if (sys(SYS_fstat, fd, &status) < 0) return 0;
+  nonblocking |= (sys(SYS_fcntl, fd, F_GETFL) & O_NONBLOCK) != 0;
+  return retry_until_ready([&]() -> long {
+    const JobLock lock;
+    const TroubledStream* trouble = job().streams.find(FileId::of(status));
+    if (!trouble || trouble->backlog == 0) return 0;
+    return nonblocking ? -EAGAIN : need_event(job().streams.drained);
+  });
+}
+
+long await_held_streams() {
+  return job().journal.last_sent > job().journal.released
+             ? wait_until_committed("held output to a socket, FIFO or terminal")
+             : 0;
+}
+
+long stream_offset(int fd, const Descriptor& stream) {
+  const long offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
+  if (offset < 0 || !job().sinks.might_have(stream.id)) return offset;
+  // It asks where its own output ended, and an outsider may yet write before that.
+  if (program().has_held_output)
+    return wait_until_committed("where an append ended") ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Sink* sink = job().sinks.find(stream.id);
+    if (!sink || sink->kind != Sink::Kind::stream) return sys(SYS_lseek, fd, 0, SEEK_CUR);
+    return sink->stamp.observe(actor()) ? static_cast<long>(sink->saved_size + sink->held_bytes)
+                                        : need_checkpoint();
+  });
+}
+
+long hold_append_mode(int fd, Descriptor& stream) {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Sink* sink;
+    AHEAD_PASS(find_sink(fd, stream.id, Sink::Kind::stream, sink));
+    hold(Output::Action::append_from_now, sink);
+    return 0;
+  }));
+  stream.own.flags |= O_APPEND;
+  return 0;
+}
+
+}  // namespace ahead::run

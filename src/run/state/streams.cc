@@ -1,0 +1,70 @@
+#include "run/state/streams.h"
+
+#include <fcntl.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include "run/state/job.h"
+
+namespace ahead::run {
+namespace {
+
+int socket_option(int fd, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  sys(SYS_getsockopt, fd, SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+}  // namespace
+
+TroubledStream* TroubledStreams::find(FileId id) const {
+  for (TroubledStream& stream : all_) {
+    if (stream.id == id) return &stream;
+  }
+  return nullptr;
+}
+
+TroubledStream& TroubledStreams::find_or_add(FileId id) {
+  if (TroubledStream* known = find(id)) return *known;
+  for (TroubledStream& oldest : all_) {
+    if (count_ < kMaxTroubledStreams) break;
+    if (oldest.backlog > 0) continue;
+    all_.remove(oldest);
+    job().heap.destroy(oldest);
+    count_--;
+  }
+  TroubledStream& added = job().heap.make<TroubledStream>();
+  added.id = id;
+  all_.push(added);
+  count_++;
+  return added;
+}
+
+void TroubledStreams::add_backlog(FileId id, int64_t bytes) {
+  TroubledStream& stream = find_or_add(id);
+  AHEAD_CHECK(bytes >= 0 || stream.backlog >= static_cast<uint64_t>(-bytes));
+  stream.backlog += bytes;
+  backlog_ += bytes;
+  if (stream.backlog == 0) drained.notify();
+}
+
+StreamBuffer StreamBuffer::of(int fd, mode_t type) {
+  int unread = 0;
+  if (S_ISFIFO(type)) {
+    sys(SYS_ioctl, fd, FIONREAD, &unread);
+    return {static_cast<uint64_t>(std::max(0L, sys(SYS_fcntl, fd, F_GETPIPE_SZ))),
+            static_cast<uint64_t>(unread)};
+  }
+  if (!S_ISSOCK(type)) return {.capacity = kAtomicWrite};
+  // Half of a socket's buffer is for the kernel's own bookkeeping.
+  sys(SYS_ioctl, fd, SIOCOUTQ, &unread);
+  return {static_cast<uint64_t>(socket_option(fd, SO_SNDBUF)) / 2, static_cast<uint64_t>(unread)};
+}
+
+bool takes_messages(int fd, mode_t type) {
+  return S_ISSOCK(type) && socket_option(fd, SO_TYPE) != SOCK_STREAM;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,46 @@
+#include "run/supervisor/output/outside.h"
+
+namespace ahead::run {
+namespace {
+
+bool is_for_stream(const Output* output) {
+  return output->sink && output->sink->kind == Sink::Kind::stream;
+}
+
+}  // namespace
+
+std::string describe_target(Output& output) {
+  if (!output.sink || output.action == Output::Action::create) return output.data();
+  char path[kMaxPath];
+  const std::string link = "/proc/self/fd/" + std::to_string(output.sink->fd);
+  return {path, static_cast<size_t>(std::max(0L, ::readlink(link.c_str(), path, sizeof path)))};
+}
+
+int Outside::test(std::span<Output* const> group) {
+  std::vector<Output*> for_streams, local;
+  for (Output* output : group) (is_for_stream(output) ? for_streams : local).push_back(output);
+  return streams_.test(for_streams) ?: local_.test(local);
+}
+
+int Outside::make(Output& output) {
+  if (is_for_stream(&output)) return streams_.make(output);
+  // Nobody can tell whether a line of the log or a compiler's temporary file came first.
+  if (output.risk != Risk::none) streams_.flush();
+  const int error = local_.make(output);
+  const bool had_room = output.risk == Risk::none && (error == ENOSPC || error == EDQUOT);
+  return had_room && reserves_.give_up() ? local_.make(output) : error;
+}
+
+void Outside::flush() {
+  local_.flush();
+  streams_.flush();
+}
+
+void Outside::when_drained(Position position, std::function<void()> done) {
+  streams_.when_drained([this, position, done = std::move(done)] {
+    spool_.forget_through(position);
+    done();
+  });
+}
+
+}  // namespace ahead::run

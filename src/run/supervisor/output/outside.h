@@ -1,0 +1,47 @@
+// The supervisor's door to everything outside the job but the share: streams and local disks. The
+// rule for using it is in run/state/effects.h, and the releaser applies it.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "run/supervisor/output/local_effects.h"
+#include "run/supervisor/output/reserves.h"
+#include "run/supervisor/output/spool.h"
+#include "run/supervisor/output/streams.h"
+
+namespace ahead::run {
+
+class Outside {
+ public:
+  Outside(std::vector<ReservePlace> places, std::string spool_folder)
+      : reserves_(std::move(places)), streams_(reserves_), spool_(std::move(spool_folder)) {}
+
+  // These are called on the releaser's thread, in the journal's order, without the job's lock. The
+  // first two return 0 or an errno.
+
+  // Before any of a group is made: whether its testable effects will all work.
+  int test(std::span<Output* const> group);
+  // If the first of a group fails, it must have changed nothing.
+  int make(Output& output);
+  // Ends a run of calls to make(), which may have gathered several writes into one.
+  void flush();
+  // Everything up to this position has been made. Calls `done`, on any thread, once the streams
+  // that were full have taken their part of it too.
+  void when_drained(Position position, std::function<void()> done);
+
+  // These are for the main thread.
+  Reserves& reserves() { return reserves_; }
+  Spool& spool() { return spool_; }
+
+ private:
+  Reserves reserves_;
+  Streams streams_;
+  LocalEffects local_;
+  Spool spool_;
+};
+
+// What an effect was made on, for a message.
+std::string describe_target(Output& output);
+
+}  // namespace ahead::run

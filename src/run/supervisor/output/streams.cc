@@ -1,0 +1,197 @@
+#include "run/supervisor/output/streams.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+
+#include <thread>
+
+#include "run/supervisor/output/local_effects.h"
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+// Every other output of the job waits meanwhile, so a reader gets this long to take something, and
+// the readers of one batch this long in all.
+constexpr Time kPatience = 200 * kMillisecond, kPatienceForBatch = kSecond;
+// For so long after that, writes beyond the stream's room are not guessed.
+constexpr Time kSlowFor = 5 * kSecond;
+
+bool is_file(const Sink& sink) { return S_ISREG(sink.status.st_mode); }
+
+// The count written, or -1 with errno set: EOPNOTSUPP if the kernel cannot promise not to block.
+// The description is shared with outsiders, so O_NONBLOCK must not be set on it.
+ssize_t write_without_blocking(const Sink& sink, std::string_view bytes) {
+  if (S_ISSOCK(sink.status.st_mode))
+    return ::send(sink.fd, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (!S_ISFIFO(sink.status.st_mode)) return errno = EOPNOTSUPP, -1;
+  const iovec all{const_cast<char*>(bytes.data()), bytes.size()};
+  return ::pwritev2(sink.fd, &all, 1, -1, RWF_NOWAIT);
+}
+
+// What was on its way is lost, as it would have been in the kernel's buffer, and the next writer is
+// left to find out.
+void note_broken(FileId stream) {
+  const JobLock lock;
+  job().streams.find_or_add(stream).is_broken = true;
+}
+
+}  // namespace
+
+int Streams::test(std::span<Output* const> group) {
+  std::map<const Sink*, uint64_t> bytes;
+  for (const Output* output : group) bytes[output->sink] += output->patch.length;
+  if (!bytes.empty()) write_gathered(false);
+  for (const auto& [sink, count] : bytes) {
+    if (!is_file(*sink)) {
+      if (const int error = await_room(*sink, count)) return error;
+    } else if (sink->id.device != job().settings.device) {
+      struct stat status;
+      if (::fstat(sink->fd, &status) < 0) return errno;
+      const bool appends = ::fcntl(sink->fd, F_GETFL) & O_APPEND;
+      const off_t start = appends ? status.st_size : ::lseek(sink->fd, 0, SEEK_CUR);
+      if (const int error = allocate_blocks(sink->fd, start, promised_[sink] += count))
+        return error;
+    }
+  }
+  return 0;
+}
+
+// No call waits for a given amount of room in a pipe, so this looks again and again.
+int Streams::await_room(const Sink& sink, uint64_t bytes) {
+  const mode_t type = sink.status.st_mode;
+  const Time start = read_clock();
+  Time last_progress = start;
+  uint64_t unread = UINT64_MAX;
+  for (Time now = start;; now = read_clock()) {
+    pollfd state{.fd = sink.fd, .events = POLLOUT};
+    ::poll(&state, 1, 0);
+    if (state.revents & ~POLLOUT) return EPIPE;
+    const StreamBuffer buffer = StreamBuffer::of(sink.fd, type);
+    const bool has_backlog = [&] {
+      const std::lock_guard lock(mutex_);
+      return busy_writer_of(sink.id) != nullptr;
+    }();
+    if (state.revents && !has_backlog && buffer.room() >= std::min(bytes, buffer.capacity)) {
+      waited_ += now - start;
+      return 0;
+    }
+    if (buffer.unread < std::exchange(unread, buffer.unread)) last_progress = now;
+    if (now - last_progress > kPatience || waited_ + now - start > kPatienceForBatch) break;
+    std::this_thread::sleep_for(std::chrono::nanoseconds(20 * kMicrosecond + (now - start) / 8));
+  }
+  const JobLock lock;
+  waited_ = 0;
+  job().streams.find_or_add(sink.id).slow_until = read_clock() + kSlowFor;
+  return EAGAIN;
+}
+
+int Streams::make(Output& output) {
+  Sink& sink = *output.sink;
+  const bool is_first_of_group = output.group == output.at;
+  if (&sink != gathered_for_ || gathered_.size() > kMiB || is_first_of_group) write_gathered(false);
+  if (output.action == Output::Action::append_from_now) {
+    write_gathered(false);
+    ::fcntl(sink.fd, F_SETFL, ::fcntl(sink.fd, F_GETFL) | O_APPEND);
+    return 0;
+  }
+  if (const auto promised = promised_.find(&sink); promised != promised_.end() && output.group)
+    promised->second -= std::min(promised->second, output.patch.length);
+  gathered_for_ = &sink;
+  gathered_.append(output.patch.data, output.patch.length);
+  // Each datagram is the first of a group, so it is sent by itself.
+  return is_first_of_group ? write_gathered(true) : 0;
+}
+
+void Streams::flush() { write_gathered(false); }
+
+// Gives an error only if it `may_refuse`, and then has written nothing.
+int Streams::write_gathered(bool may_refuse) {
+  const Sink* sink = std::exchange(gathered_for_, nullptr);
+  std::string bytes = std::exchange(gathered_, {});
+  if (!sink) return 0;
+  if (is_file(*sink)) return write_to_file(*sink, bytes);
+  if (const std::lock_guard lock(mutex_); !busy_writer_of(sink->id)) {
+    const ssize_t written = write_without_blocking(*sink, bytes);
+    const int error = written < 0 && errno != EOPNOTSUPP ? errno : 0;
+    if (error && may_refuse) return error;
+    if (error && error != EAGAIN) return note_broken(sink->id), 0;
+    bytes.erase(0, std::max<ssize_t>(written, 0));
+  }
+  return bytes.empty() ? 0 : write_in_background(*sink, std::move(bytes));
+}
+
+// There is room for it, either in a reserve or in blocks that test() has allocated.
+int Streams::write_to_file(const Sink& sink, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = ::write(sink.fd, bytes.data(), bytes.size());
+    const int error = written < 0 ? errno : 0;
+    if (error && !((error == ENOSPC || error == EDQUOT) && reserves_.give_up()))
+      abandon_job(std::string("cannot write the job's output: ") + std::strerror(error));
+    bytes.remove_prefix(std::max<ssize_t>(written, 0));
+  }
+  return 0;
+}
+
+// Usually the write is over at once, and then it is not counted as a backlog.
+int Streams::write_in_background(const Sink& sink, std::string bytes) {
+  struct Task {
+    Fd fd;  // the sink may be gone before a backlog is
+    std::string bytes;
+    bool is_done = false, is_backlog = false;
+  };
+  const auto size = static_cast<int64_t>(bytes.size());
+  const auto task =
+      std::make_shared<Task>(Task{Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0)), std::move(bytes)});
+  if (!task->fd) abandon_job("the supervisor has too many files open");
+
+  std::unique_lock lock(mutex_);
+  Writer* writer = busy_writer_of(sink.id);
+  const Time patience = writer ? 0 : kPatience;
+  if (!writer) {
+    const auto idle = std::ranges::find(writers_, 0, &Writer::unfinished);
+    writer = idle == writers_.end() ? &writers_.emplace_back() : &*idle;
+    writer->stream = sink.id;
+  }
+  writer->unfinished++;
+  writer->thread.post([this, task, writer, size, stream = sink.id] {
+    if (!write_all(task->fd.get(), task->bytes)) note_broken(stream);
+    task->fd = Fd();
+    const std::lock_guard done(mutex_);
+    task->is_done = true;
+    writer->unfinished--;
+    finished_.notify_all();
+    if (!task->is_backlog) return;
+    const JobLock job_lock;
+    job().streams.add_backlog(stream, -size);
+  });
+  if (finished_.wait_for(lock, std::chrono::nanoseconds(patience), [&] { return task->is_done; }))
+    return 0;
+  task->is_backlog = true;
+  const JobLock job_lock;
+  job().streams.add_backlog(sink.id, size);
+  return 0;
+}
+
+// Needs mutex_.
+Streams::Writer* Streams::busy_writer_of(FileId stream) {
+  for (Writer& writer : writers_) {
+    if (writer.unfinished > 0 && writer.stream == stream) return &writer;
+  }
+  return nullptr;
+}
+
+void Streams::when_drained(std::function<void()> done) {
+  waited_ = 0;
+  promised_.clear();
+  // Whoever lets go of this last makes the call.
+  const std::shared_ptr<void> caller(nullptr, [done = std::move(done)](void*) { done(); });
+  const std::lock_guard lock(mutex_);
+  for (Writer& writer : writers_) {
+    if (writer.unfinished > 0) writer.thread.post([caller] {});
+  }
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,56 @@
+// Writes held output to terminals, pipes, sockets and inherited files, without ever waiting long
+// for a reader. A guessed write that finds no room fails, and its process makes it again by itself.
+// Output that can no longer be taken back, and finds that another writer has used up its room,
+// becomes that stream's backlog, which a thread of its own writes while the job goes on.
+//
+// Lock order: mutex_, then the job's lock.
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <map>
+#include <mutex>
+#include <span>
+
+#include "run/supervisor/output/reserves.h"
+#include "run/supervisor/output/worker.h"
+
+namespace ahead::run {
+
+// See Outside for what each call must do.
+class Streams {
+ public:
+  explicit Streams(Reserves& reserves) : reserves_(reserves) {}
+
+  int test(std::span<Output* const> group);
+  int make(Output& output);
+  void flush();
+  void when_drained(std::function<void()> done);
+
+ private:
+  // A thread for writes that may block. It serves one stream at a time.
+  struct Writer {
+    FileId stream;
+    int unfinished = 0;
+    Worker thread;
+  };
+
+  int await_room(const Sink& sink, uint64_t bytes);
+  int write_gathered(bool may_refuse);
+  int write_to_file(const Sink& sink, std::string_view bytes);
+  int write_in_background(const Sink& sink, std::string bytes);
+  Writer* busy_writer_of(FileId stream);
+
+  Reserves& reserves_;
+  Sink* gathered_for_ = nullptr;
+  std::string gathered_;
+  // Of files: bytes for which test() has found room, and which have not been made yet.
+  std::map<const Sink*, uint64_t> promised_;
+  Time waited_ = 0;  // for readers, in this batch
+
+  std::mutex mutex_;
+  std::condition_variable finished_;
+  std::list<Writer> writers_;
+};
+
+}  // namespace ahead::run

@@ -1,0 +1,277 @@
+"""An effect on the outside is a guess: if it fails, the program gets the error from that very call, and no change to
+the share that follows from it is made before it."""
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BIN, PYTHON, Job, eventually, local
+from harness.stale import PAUSE, Stale, await_rest, proc_file, processes, supervisor_of
+
+MAKE = "mkdir dir; echo small >dir/small; for n in 1 2 3; do head -c 300000 /dev/urandom >dir/$n; done"
+SUMS = "md5sum dir/*"
+OWN_MOUNTS = "unshare -m" if os.geteuid() == 0 else "unshare -rm"
+
+
+def run_ahead_of_cut_link(lab, script, redirection="", before=":", small_disk=None, flags=""):
+    """Everything is cached, and nothing can be confirmed before the job has gone as far as it can.
+
+    With `small_disk`, $SMALL is a file system of that size, which only the job sees. The script stops at an error."""
+    office = lab.client("office")
+    office.run(MAKE)
+    sums = office.run(f"ls -la . dir >/dev/null; {SUMS}").output
+    (lab.scratch / "script").write_text(f"echo ready >&3; read; [ -d dir ]; {script}")
+    (lab.scratch / "small").mkdir()
+    launcher = []
+    if small_disk:
+        launcher, mount = OWN_MOUNTS.split(), f"mount -t tmpfs -o size={small_disk} small {lab.scratch}/small"
+        if local(f"{OWN_MOUNTS} {mount}", status=None).status != 0:
+            pytest.skip("needs a mount namespace")
+        before = f"{mount}; {before}"
+    command = f"{BIN}/ahead run --stats {lab.scratch}/stats {flags} -- bash -eo pipefail {lab.scratch}/script"
+    job = lab.adopt(Job(f"{before}; exec {command} 3>&1 {redirection}", office.mount, launcher, lab.scratch / "stats",
+                        {"SMALL": str(lab.scratch / "small"), "LOCAL": str(lab.scratch)}, subprocess.PIPE))
+    assert job.read_line() == "ready\n", job.errors
+    office.link("--cut"), job.tell(), await_rest(job)
+    return office, job, sums
+
+
+DESTROYERS = {
+    "tar": "tar --remove-files -cf - dir/[123]",
+    "mv": "mv dir/1 $SMALL",
+    "removal": "cat dir/* | cat; rm dir/1",
+    "truncation": "cat dir/*; : >dir/1",
+    "replacement": "cat dir/*; echo new >new; mv new dir/1",
+    "rewrite of a small file": "cat dir/*; echo SMALL >dir/small",
+    "rewrite beside a removal": "cat dir/*; echo small >dir/small; rm dir/1",
+    "temporary copy": "cp dir/1 $TMPDIR; rm dir/1",
+    "temporary copy through a pipe": "cat <dir/1 | cat >$TMPDIR/1; : >dir/1",
+    "overwrite": "cat dir/*; echo new 1<>dir/1",
+    "told by a file": "(cat dir/* && : >done || : >failed) & until [ -e done ]; do [ ! -e failed ]; done; rm dir/1",
+    "a new file with the bytes of a removed one": "cp dir/small a; cp a b; rm a; cat b dir/1; rm b dir/small",
+}
+
+
+@pytest.mark.parametrize("how", DESTROYERS)
+def test_nothing_is_destroyed_if_the_local_disk_refuses_the_copy(lab, how):
+    script = DESTROYERS[how].replace("]; done", "]; sleep 0.01; done")
+    office, job, sums = run_ahead_of_cut_link(lab, script, ">$SMALL/backup", "export TMPDIR=$SMALL", "100k")
+    office.link("--heal")
+    job.finish(status=None)
+    assert job.status in (1, 2) and ("No space left" in job.errors or "Wrote only" in job.errors), job.errors
+    assert lab.client("centre").plain(SUMS).output == sums
+
+
+@pytest.mark.parametrize("chaos", [0, 30])
+def test_a_write_to_a_full_disk_fails_at_the_call_that_does_not_fit(lab, chaos):
+    (lab.scratch / "fill.py").write_text("""
+import os
+os.mkdir("before")
+file, count = os.open(os.environ["SMALL"] + "/file", os.O_WRONLY | os.O_CREAT), 0
+try:
+    while count < 100:
+        os.stat(f"dir/{count % 3 + 1}")
+        assert os.write(file, bytes(4096)) == 4096
+        count += 1
+        if count % 10 == 0:
+            open("progress", "a").write(f"{count} ")
+except OSError as error:
+    print(error.strerror, count, os.fstat(file).st_size)""")
+    office, job, _ = run_ahead_of_cut_link(lab, f"{PYTHON} $LOCAL/fill.py", small_disk="100k", flags=f"--chaos {chaos}")
+    office.link("--heal")
+    assert job.finish().output == "No space left on device 25 102400\n"
+    assert job.stats["processes_rolled_back"] > 0
+    assert office.plain("cat progress").output == "10 20 "
+
+
+def test_a_failed_effect_leaves_the_saved_work_of_others_alone(lab):
+    """The bystander's appends are committed in the very batch whose effect fails."""
+    office, job, _ = run_ahead_of_cut_link(lab, """
+        (for n in {1..20}; do echo $n >>log; done; cat log >copy) &
+        cp dir/1 $SMALL 2>/dev/null && echo ok >status || echo failed >status; wait; cat status copy log""",
+                                           small_disk="100k")
+    office.link("--heal")
+    assert job.finish().output.split() == ["failed", *[str(n) for n in range(1, 21)] * 2]
+
+
+def test_a_log_on_a_disk_that_fills_up_has_its_room_reserved(lab):
+    office, job, _ = run_ahead_of_cut_link(lab, "cat dir/1; : >done", ">$SMALL/log", small_disk="8m")
+    small = Path(f"/proc/{job.process.pid}/root{lab.scratch}/small")
+    with open(small / "log", "rb") as log:
+        local(f"cat /dev/zero >{small}/filler", status=1)
+        office.link("--heal")
+        job.finish()
+        assert log.read() == (office.mount / "dir/1").read_bytes()
+    assert job.stats["processes_rolled_back"] == 0
+
+
+@pytest.mark.parametrize("flush", ["os.fsync(file)", "os.write(os.open(path, os.O_WRONLY | os.O_SYNC), b'x')",
+                                   "os.write(os.open(path, os.O_WRONLY | os.O_DSYNC), b'x')",
+                                   "os.pwritev(file, [b'x'], 0, os.RWF_SYNC)", "os.pwritev(file, [b'x'], 0, os.RWF_DSYNC)",
+                                   "os.write(file, b'x')"],
+                         ids=["fsync", "O_SYNC", "O_DSYNC", "RWF_SYNC", "RWF_DSYNC", "plain"])
+def test_the_error_of_a_held_sync_reaches_the_program(lab, flush):
+    """Only the supervisor's fsync fails, as the kernel reports an error of write-back only once."""
+    local("""echo '#include <errno.h>\nint fsync(int fd) { errno = EIO; return -1; }' | cc -shared -fPIC -xc -o shim.so -
+        : >file""", lab.scratch)
+    stale = Stale(lab, f"""{PAUSE}; LD_PRELOAD= {PYTHON} -c "import os; path = '{lab.scratch}/file'; open('calm').read()
+file = os.open(path, os.O_WRONLY); os.write(file, b'first')
+try: {flush}; open('synced', 'w')
+except OSError as error: print(error.strerror)" """, env={"LD_PRELOAD": str(lab.scratch / "shim.so")})
+    stale.office.link("--heal")
+    fails = flush != "os.write(file, b'x')"
+    assert stale.job.finish().output == ("Input/output error\n" if fails else "")
+    assert (stale.centre.mount / "synced").exists() != fails
+
+
+def test_a_flag_on_the_share_is_not_saved_before_the_local_data_behind_it(lab):
+    office, job, _ = run_ahead_of_cut_link(lab, "echo result >$LOCAL/data; : >done")
+    centre, supervisor = lab.client("centre"), supervisor_of(job)
+    os.kill(supervisor, signal.SIGSTOP)
+    sent = office.wire_bytes()[0]
+    office.link("--heal")
+    eventually(lambda: office.wire_bytes()[0] > sent)
+    office.plain("ls >/dev/null; : >behind")  # whatever the job has sent is saved by now
+    assert "done" not in os.listdir(centre.mount) and not (lab.scratch / "data").exists()
+    os.kill(supervisor, signal.SIGCONT)
+    job.finish()
+    assert "done" in os.listdir(centre.mount) and (lab.scratch / "data").read_text() == "result\n"
+
+
+@pytest.mark.parametrize("holder", ["flock 9; echo 1 >$LOCAL/count; exec 9<&-",
+                                    "flock 9; (echo 1 >$LOCAL/count; exec 9<&-; sleep 1) & sleep 0.2; exec 9<&-; wait"],
+                         ids=["by the writer", "by another holder"])
+def test_a_lock_on_the_share_is_not_released_before_the_local_write_that_it_protects(lab, holder):
+    office, job, _ = run_ahead_of_cut_link(lab, f"exec 9<dir/1; {holder}; exec -a reached-the-end sleep 100")
+    eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
+    os.kill(supervisor_of(job), signal.SIGSTOP)
+    office.link("--heal")
+    centre = lab.client("centre")
+    eventually(lambda: centre.plain("flock -n dir/1 true", status=None).status == 1, seconds=20)
+    waiter = centre.start_plain(f"flock dir/1 cat {lab.scratch}/count")
+    os.kill(supervisor_of(job), signal.SIGCONT)
+    assert waiter.finish().output == "1\n"
+
+
+def test_a_change_does_not_wait_for_effects_that_it_has_not_heard_of(lab):
+    office, job, _ = run_ahead_of_cut_link(lab, """(echo x >$LOCAL/data; sleep 100) &
+        sleep 0.1; : >independent; exec -a reached-the-end sleep 100""")
+    eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
+    await_rest(job)
+    os.kill(supervisor_of(job), signal.SIGSTOP)
+    office.link("--heal")
+    eventually((lab.client("centre").mount / "independent").exists)
+
+
+def test_a_writer_whose_reader_goes_is_told_within_a_pipeful(lab):
+    fifo = lab.scratch / "fifo"
+    os.mkfifo(fifo)
+    with open(os.open(fifo, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as reader:
+        office, job, sums = run_ahead_of_cut_link(lab, "cat dir/1 && rm dir/1 || echo $? >status", f">{fifo}")
+        office.link("--heal")
+        eventually(lambda: reader.read(1))
+        assert lab.client("centre").plain(SUMS).output == sums
+    job.finish()
+    assert office.plain(f"{SUMS}; cat status").output == f"{sums}{128 + signal.SIGPIPE}\n"
+
+
+def test_a_tiny_write_to_a_reader_that_had_gone_fails(lab):
+    script = "cp dir/small n; rm dir/small; echo other >x; cat n && mv x n"
+    office, job, _ = run_ahead_of_cut_link(lab, script, ">&4", before="exec 4> >(:); wait $!")
+    office.link("--heal")
+    job.finish(status=128 + signal.SIGPIPE)
+    assert lab.client("centre").plain("cat n").output == "small\n"
+
+
+@pytest.mark.parametrize("flood", ["cat dir/[123]", "(cat dir/[123]; rm dir/1)", "(echo line; cat dir/1)"],
+                         ids=["a guess", "before a removal", "in flight behind another writer"])
+def test_a_full_output_stops_no_other(lab, flood):
+    fifo = lab.scratch / "fifo"
+    os.mkfifo(fifo)
+    with open(os.open(fifo, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as reader:
+        script = f"{flood} & sleep 0.5; echo sign >&2; : >$LOCAL/sign; : >sign; wait"
+        office, job, _ = run_ahead_of_cut_link(lab, script, f">{fifo}")
+        expected = 900000
+        if "line" in flood:  # an outsider takes the room that the line was counting on
+            expected = int(local(f"dd if=/dev/zero of={fifo} bs=4k oflag=nonblock 2>&1 | awk -F+ '/out/ {{print $1}}'",
+                                 status=1).output) * 4096 + len("line\n") + 300000
+        office.link("--heal")
+        centre = lab.client("centre")
+        eventually(lambda: job.errors == "sign\n" and (lab.scratch / "sign").exists() and (centre.mount / "sign").exists())
+        assert (centre.mount / "dir/1").exists() and job.process.poll() is None
+        os.set_blocking(reader.fileno(), True)
+        assert len(reader.readall()) == expected
+    job.finish()
+
+
+@pytest.mark.parametrize("kind", ["SOCK_DGRAM", "SOCK_SEQPACKET", "SOCK_STREAM"])
+def test_a_socket_that_must_not_block_takes_as_much_as_it_says(lab, kind):
+    (lab.scratch / "fill.py").write_text(f"""
+import socket
+one, other = socket.socketpair(socket.AF_UNIX, socket.{kind})
+one.setblocking(False), other.setblocking(False), one.shutdown(socket.SHUT_RD)
+def until_blocked(move, count=0):
+    try:
+        while True:
+            open("guess", "w").close()
+            count += move()
+    except BlockingIOError:
+        return count
+print(until_blocked(lambda: one.send(bytes(700))) == until_blocked(lambda: len(other.recv(1 << 20))) > 0)""")
+    assert lab.client("office", "4ms").run(f"{PYTHON} {lab.scratch}/fill.py", timeout=60).output == "True\n"
+
+
+def test_output_that_removals_have_overtaken_outlives_the_job(lab):
+    office, job, sums = run_ahead_of_cut_link(lab, "tar --remove-files -cf - dir", ">$LOCAL/backup")
+    os.kill(supervisor_of(job), signal.SIGSTOP)
+    office.link("--heal")
+    centre = lab.client("centre")
+    eventually(lambda: not (centre.mount / "dir").exists())
+    os.kill(supervisor_of(job), signal.SIGKILL)
+    job.finish(status=125)
+    assert (lab.scratch / "backup").stat().st_size == 0
+    folder = job.errors.split("is kept in ")[1].split()[0]
+    assert local(f"cat {folder}/* | tar xf -; {SUMS}", lab.scratch).output == sums
+
+
+@pytest.mark.parametrize("chaos", ["0", "30"])
+@pytest.mark.parametrize("output", [">backup", "| cat >backup", "| (sleep 1; cat) >backup"])
+def test_an_archive_that_removes_its_files_is_whole(lab, output, chaos):
+    office = lab.client("office", "5ms")
+    sums = office.run(f"{MAKE}; for n in {{4..30}}; do seq ${{n}}000 >dir/$n; done; {SUMS}").output
+    assert office.plain(f"""{BIN}/ahead run --chaos {chaos} -- tar --remove-files -cf - dir {output.replace(">", f">{lab.scratch}/")}
+        [ ! -e dir ]; cd {lab.scratch}; tar xf backup; {SUMS}""").output == sums
+    assert not list(office.folder.rglob("cache/unwritten-*"))
+
+
+@pytest.mark.parametrize("redirection", ["", ">$LOCAL/log"], ids=["pipe", "file"])
+@pytest.mark.parametrize("step", ["expr $(cat n) + 1 >new; mv new n; cat n", "echo $i >t; cat t; rm t",
+                                  "echo $i >$TMPDIR/t; cat $TMPDIR/t >n; cat n"])
+def test_the_log_and_temporary_files_hold_up_neither_processes_nor_batches(lab, step, redirection):
+    """Barriers would stop the script after a few steps, and keep its last change from the server."""
+    office, job, _ = run_ahead_of_cut_link(
+        lab, f"echo 0 >n; for i in {{1..30}}; do {step}; done; : >done; exec -a reached-the-end sleep 100", redirection)
+    eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
+
+
+def test_many_writes_to_a_local_file_share_a_checkpoint(lab):
+    office, job, _ = run_ahead_of_cut_link(lab, "dd if=dir/1 of=$LOCAL/copy bs=100 status=none")
+    office.link("--heal")
+    assert job.finish().stats["checkpoints"] < 100 and not any("local" in wait for wait in job.stats["waits"])
+    assert (lab.scratch / "copy").read_bytes() == (office.mount / "dir/1").read_bytes()
+
+
+@pytest.mark.parametrize("chaos", [0, 30])
+def test_a_write_that_the_server_refuses_fails_at_its_call_and_the_script_cleans_up(lab, chaos):
+    """The file is out of reach once its folder has been closed."""
+    centre = lab.client("centre")
+    office = lab.client("office", user="4321:4321")
+    centre.plain("chmod 777 .; mkdir -m 777 dir; echo old >dir/file; chmod 666 dir/file")
+    job = office.start("""exec 4>>dir/file; mkdir lock; trap 'rmdir lock' EXIT; echo ready; read
+        echo new >&4 && : >written || echo handled""", "--chaos", str(chaos), stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    centre.plain("chmod 700 dir")
+    job.tell()
+    assert job.finish().output == "handled\n" and "echo: write error" in job.errors
+    assert centre.plain("ls; cat dir/file").output == "dir\nold\n"
