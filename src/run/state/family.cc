@@ -93,7 +93,8 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   child.parent = &parent;
   child.group = parent.group;
 
-  child.horizon = actor.horizon;
+  std::ranges::copy(parent.name, child.name);
+  child.horizon = child.horizon_at_birth = actor.horizon;
   child.antecedents = actor.antecedents;
   child.reaps_automatically = parent.reaps_automatically;
   for (const Hold& hold : parent.holds) {

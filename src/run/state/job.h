@@ -38,6 +38,10 @@ inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint, or
 inline constexpr uint64_t kReservedSignals =
     bit_of(SIGSYS) | bit_of(kWakeSignal) | bit_of(kFreezeSignal);
 
+// What the supervisor's other children call themselves, so that pgrep and killall, outside the job,
+// do not take them for the program that they were cloned from.
+inline constexpr char kParkedName[] = "ahead-parked", kRelayName[] = "ahead-relay";
+
 // A system call that only the runtime knows, and answers with 0. If its first argument is not zero,
 // the process's next execve leaves the job: that is `ahead run --wait` inside one.
 inline constexpr long kInsideJobCall = 0xa4ead;

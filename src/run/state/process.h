@@ -122,6 +122,8 @@ struct Process {
   bool is_outside = false;
   pid_t relay_pid = 0;  // its former real process, which passes outsiders' signals on
   pid_t group = 0;
+  char name[16] = {};        // of its program, for /proc to show while it is a zombie
+  uint64_t start_ticks = 0;  // as /proc first showed them
   State state{};
   int status = 0;      // as wait() gives it
   int job_status = 0;  // a stop or continue that wait() has not reported
@@ -172,6 +174,7 @@ struct Process {
   Position seer_saw = 0;
   Position others_saw = 0;
   Position born_at = 0;
+  Position horizon_at_birth = 0;
   uint64_t bytes_written = 0;   // to the share
   bool start_was_seen = false;  // what came before its checkpoint, by any but its parent
   bool has_own_dependencies = false;

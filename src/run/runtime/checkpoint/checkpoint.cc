@@ -114,11 +114,15 @@ long clone_for(pid_t& pid) {
 
 void park() {
   end_with_supervisor();
+  char name[sizeof Process::name];
+  sys(SYS_prctl, PR_GET_NAME, name);
+  sys(SYS_prctl, PR_SET_NAME, kParkedName);
   const uint64_t wake_signal = bit_of(kWakeSignal);
   do {
     sys(SYS_rt_sigtimedwait, &wake_signal, 0, 0, sizeof wake_signal);
   } while (process().real_pid != sys(SYS_getpid));
   program().real_pid = process().real_pid;
+  sys(SYS_prctl, PR_SET_NAME, name);
 }
 
 long take_checkpoint() {

@@ -1,6 +1,7 @@
 #include "run/runtime/checkpoint/zygote.h"
 
 #include <linux/futex.h>
+#include <sys/prctl.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/signals.h"
@@ -59,6 +60,7 @@ void make_wanted_clones(Zygote& zygote, GroupSignals& signals, void (*resume)(Ha
 
 [[noreturn]] void serve(Zygote& zygote, void (*resume)(Handoff&)) {
   end_with_supervisor();
+  sys(SYS_prctl, PR_SET_NAME, kParkedName);
   for (GroupSignals signals;;) {
     siginfo_t info;
     const long signal = sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals);

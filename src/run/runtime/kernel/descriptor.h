@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "run/runtime/kernel/proc_name.h"
 #include "run/state/job.h"
 
 namespace ahead::run {
@@ -53,7 +54,8 @@ struct Descriptor {
   Description* shared = nullptr;  // once it has been inherited, locked or appended to
   Description::State own;         // until then; using this takes no lock and is no effect
   uint64_t dup_group = 0;         // duplicates have the same, and keep `own` the same
-  FileId id;                      // local or inherited
+  ProcName proc;
+  FileId id;  // local or inherited
   Ino ino{};
   Ino folder{};  // where it was found
   ValidatedVersion validated;

@@ -83,6 +83,7 @@ struct ExecPersistentState {
   void note_untracked_state();
 
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
+  ProcName cwd_in_proc;
   mode_t umask = 0;
   bool took_local_locks = false;
   bool has_interval_timers = false;

@@ -123,7 +123,9 @@ void load_and_enter(const Launch& launch, const InitialStack& stack) {
     if (entry[0] == AT_BASE) entry[1] = linker.bias;
     if (entry[0] == AT_EXECFN) entry[1] = as_word(name);
   }
-  sys(SYS_prctl, PR_SET_NAME, name + (launch.name.text().rfind('/') + 1));
+  const std::string_view comm = launch.name.text().substr(launch.name.text().rfind('/') + 1);
+  process().name[comm.copy(process().name, sizeof process().name - 1)] = '\0';
+  sys(SYS_prctl, PR_SET_NAME, process().name);
   if (main.image.executable_stack) {
     sys(SYS_mprotect, as_word(top) / kPage * kPage, kPage,
         PROT_READ | PROT_WRITE | PROT_EXEC | PROT_GROWSDOWN);

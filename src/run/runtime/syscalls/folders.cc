@@ -4,6 +4,7 @@
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/proc_view.h"
 
 namespace ahead::run {
 namespace {
@@ -57,6 +58,7 @@ long read_shared_folder(Ino folder, std::span<char> buffer, uint64_t& offset) {
 }
 
 long read_local_folder(int fd, std::span<char> buffer, uint64_t& offset) {
+  if (descriptor(fd).proc.lists_ids()) return list_proc_folder(fd, buffer, offset);
   if (offset == 0) AHEAD_PASS(await_held_names(descriptor(fd).id));
   AHEAD_PASS(sys(SYS_lseek, fd, offset, SEEK_SET));
   const long used = sys(SYS_getdents64, fd, buffer.data(), buffer.size());

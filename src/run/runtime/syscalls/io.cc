@@ -17,6 +17,7 @@
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
+#include "run/runtime/vfs/proc_view.h"
 #include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
@@ -239,6 +240,7 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
 long read_at(int fd, std::span<char> bytes, uint64_t offset) {
   Descriptor& file = descriptor(fd);
   if (file.is_folder) return -EISDIR;
+  if (file.proc.is_text()) AHEAD_PASS(generate_proc_text(fd, offset));
   if (file.kind == Kind::local) return read_local(fd, file, bytes, offset);
   if (!job().overlay.is_mapped(file.ino))
     return read_share(file.ino, file.validated, bytes, offset);

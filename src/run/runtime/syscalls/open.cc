@@ -7,6 +7,7 @@
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
+#include "run/runtime/vfs/proc_view.h"
 
 namespace ahead::run {
 namespace {
@@ -166,6 +167,7 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   const long fd =
       target.in_share ? open_in_share(target, flags, mode) : open_on_disk(target, flags, mode);
   if (fd >= 0 && creates) program().descriptors[fd].was_created = true;
+  if (fd >= 0 && !target.in_share) note_proc_file(static_cast<int>(fd), target);
   return fd;
 }
 

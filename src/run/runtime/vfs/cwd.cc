@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/vfs/listing.h"
+#include "run/runtime/vfs/proc_view.h"
 
 namespace ahead::run {
 namespace {
@@ -46,6 +47,7 @@ long enter_folder(Target& folder, const char* path) {
     AHEAD_PASS(sys(SYS_fchdir, opened.get()));
     mine.cwd = Ino::none;
     mine.local_cwd = 0;
+    mine.cwd_in_proc = proc_name_of(folder);
     return 0;
   }
 
@@ -54,6 +56,7 @@ long enter_folder(Target& folder, const char* path) {
   if (mine.cwd == Ino::none && path && *path != '/') get_cwd(mine.cwd_path);
   if (path) follow_by_text(mine.cwd_path, path);
   mine.cwd = folder.inode.ino;
+  mine.cwd_in_proc = {};
   return 0;
 }
 

@@ -41,6 +41,8 @@ struct Target {
   // A link in /proc whose text only the runtime knows.
   enum class OwnLink : uint8_t { none, cwd, executable, descriptor, self } own_link{};
 
+  ProcName proc;
+
   Path buffers[2];
 };
 

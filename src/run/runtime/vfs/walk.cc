@@ -18,6 +18,8 @@ long Walk::start_at(int base) {
 long Walk::run(int base, std::string_view path) {
   rest_ = path;
   long result = path.starts_with('/') ? kGoOn : start_at(base);
+  const ProcName& in_view = base == AT_FDCWD ? program().cwd_in_proc : descriptor(base).proc;
+  if (in_view.is_folder() && !path.starts_with('/')) result = start_in_proc(in_view);
   bool slash = false;
   while (result == kGoOn) {
     if (const size_t end = rest_.find_last_not_of('/') + 1;

@@ -34,6 +34,7 @@ class Walk {
   long follow_local_link(std::string_view folder);
 
   // walk_proc.cc
+  long start_in_proc(const ProcName& folder);
   long in_proc();
   long in_own_proc(std::string_view path);
   long leave_to_kernel();

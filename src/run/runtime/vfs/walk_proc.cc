@@ -1,3 +1,4 @@
+#include "run/runtime/vfs/proc_view.h"
 #include "run/runtime/vfs/walk.h"
 
 namespace ahead::run {
@@ -59,23 +60,27 @@ long Walk::in_own_proc(std::string_view path) {
 long Walk::in_proc() {
   target_.in_share = false;
   target_.name = {};
+  target_.proc = {};
   std::string_view path = rest_.substr(sizeof "/proc");
   const std::string_view who = next_name(path);
   if (who == "self" && path.empty() && !follow_) target_.own_link = Target::OwnLink::self;
-  if (who == "self" || who == "thread-self") return in_own_proc(path);
+  if (who == "self" || who == "thread-self") {
+    target_.proc = name_in_own_folder(path, who != "self");
+    return in_own_proc(path);
+  }
+  const uint64_t pid = parse_decimal(who).value_or(0);
+  if (pid == 0 || pid > INT32_MAX) return leave_to_kernel();
+  Path real;
+  bool is_own;
+  AHEAD_PASS(locate_process(static_cast<pid_t>(pid), path, real, target_.proc, is_own));
+  AHEAD_PASS(go_on({real.text()}));
+  return is_own ? in_own_proc(rest_.substr(rest_.size() - path.size())) : leave_to_kernel();
+}
 
-  const std::optional<uint64_t> pid = parse_decimal(who);
-  if (!pid) return leave_to_kernel();
-  pid_t real_pid = static_cast<pid_t>(*pid);
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Process* named = job().processes.find(static_cast<pid_t>(*pid));
-    if (!named) return 0;
-    real_pid = named->real_pid;
-    return named->life.observe(actor()) ? 0 : need_checkpoint();
-  }));
-  AHEAD_PASS(go_on({"/proc/", Decimal(real_pid), path}));
-  if (real_pid != program().real_pid) return leave_to_kernel();
-  return in_own_proc(rest_.substr(rest_.size() - path.size()));
+[[gnu::noinline]] long Walk::start_in_proc(const ProcName& folder) {
+  Path start;
+  path_of(folder, start);
+  return go_on({start.text(), rest_});
 }
 
 }  // namespace ahead::run
