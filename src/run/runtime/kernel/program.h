@@ -104,10 +104,9 @@ struct ExecPersistentState {
   int signals_taken[kSignalLogSize] = {};  // see core/signal_log.h
 };
 
-struct Program : ExecPersistentState {
+// What a vfork child starts with a copy of, by plain assignment.
+struct SpawnInheritedState : ExecPersistentState {
   static constexpr int kSegmentFds = kHiddenFdEnd - kFirstSegmentFd;
-
-  bool is_threaded() const { return threads.first() != threads.last(); }
 
   Process* process;
   // Whose guesses and effects ours count as: the process's own, but in a vfork child its parent's.
@@ -115,17 +114,6 @@ struct Program : ExecPersistentState {
   pid_t real_pid;
   pid_t supervisor;  // spares a clone that parks from mapping the job's memory
   CacheView cache;
-  Mutex lock;
-  std::atomic<int> contenders;          // threads that sleep until they get the lock
-  std::atomic<const void*> stalled_on;  // the futex on which its holder sleeps; see kernel/stall.h
-  std::atomic<int> ending_signal;       // one that has come, and that is to end the process
-  std::atomic<bool> forbids_lock_free_stats;  // until the lock is released
-  uint32_t threads_made;
-  List<Thread> threads;
-  List<Thread> ended_threads;
-  struct {
-    std::atomic<uint32_t> awaited, round;
-  } freezing;
   uint64_t real_pipes_noticed;
   struct {
     uint64_t pages, faults;
@@ -187,9 +175,26 @@ struct Program : ExecPersistentState {
   } leaves;             // of the blocks around the last to be read
   uintptr_t stack_top;  // of the first thread
   int descriptor_end;
+  SignalAction actions[65];
+};
+
+// A vfork child gets only those of these members that lend_thread() names.
+struct Program : SpawnInheritedState {
+  bool is_threaded() const { return threads.first() != threads.last(); }
+
+  Mutex lock;
+  std::atomic<int> contenders;          // threads that sleep until they get the lock
+  std::atomic<const void*> stalled_on;  // the futex on which its holder sleeps; see kernel/stall.h
+  std::atomic<int> ending_signal;       // one that has come, and that is to end the process
+  std::atomic<bool> forbids_lock_free_stats;  // until the lock is released
+  uint32_t threads_made;
+  List<Thread> threads;
+  List<Thread> ended_threads;
+  struct {
+    std::atomic<uint32_t> awaited, round;
+  } freezing;
 
   // The rest is large, and touched sparsely.
-  SignalAction actions[65];
   Path cwd_path;         // in the share; a hint until it is checked
   Path executable_path;  // on local disk
   Timer timers[kMaxTimers];

@@ -122,13 +122,13 @@ Thread* lend_thread() {
   const Program& mine = program();
   Program& copy = *spawn->program;
   const auto listing = copy.listing;
-  memcpy(static_cast<void*>(&copy), &mine,
-         reinterpret_cast<const char*>(&mine.cwd_path) - reinterpret_cast<const char*>(&mine));
+  static_cast<SpawnInheritedState&>(copy) = mine;
   copy.cwd_path.assign(mine.cwd_path.text());
   copy.executable_path.assign(mine.executable_path.text());
   std::copy_n(mine.descriptors, mine.descriptor_end, copy.descriptors);
   new (&copy.lock) Mutex;
   copy.contenders = copy.ending_signal = 0;
+  copy.stalled_on = nullptr;
   copy.threads = copy.ended_threads = {};
   copy.threads.push(*spawn);
   copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
