@@ -13,6 +13,7 @@ set(freestanding
 target_compile_options(ahead-runtime PRIVATE ${freestanding})
 set_source_files_properties(arch/libc.cc PROPERTIES COMPILE_OPTIONS "-fno-lto;-ffreestanding")
 target_link_options(ahead-runtime PRIVATE
+    -Werror=frame-larger-than=61440 # less than STACK_GUARD_BYTES
     -O2 -flto=auto -fPIE -fno-sanitize=all -nostdlib -static -fuse-ld=bfd
     LINKER:-Ttext-segment=0x550400000000,--no-relax,--gc-sections
     LINKER:-z,noseparate-code,-z,norelro,-z,noexecstack)

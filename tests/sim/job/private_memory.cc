@@ -59,7 +59,7 @@ long map_private_memory(size_t bytes) {
 
 void unmap_private_memory(long address) { mappings.erase(reinterpret_cast<char*>(address)); }
 
-char* top_of_first_stack() { return first_memory + STACK_BYTES; }
+char* top_of_first_stack() { return first_memory + STACK_GUARD_BYTES + STACK_BYTES; }
 
 void start_runtime() {
   // The count of arguments, and then the arguments, environment and auxiliary vector.

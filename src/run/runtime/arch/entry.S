@@ -11,7 +11,7 @@
 // The kernel starts us in place of the program, on the stack that the program will get.
 FUNCTION(_start):
   mov %rsp, %rdi
-  lea first_memory + STACK_BYTES(%rip), %rsp
+  lea first_memory + STACK_GUARD_BYTES + STACK_BYTES(%rip), %rsp
   call start_runtime
 
 // enter_program(entry, stack, const uint64_t* mask)

@@ -18,5 +18,7 @@
 #define SIGNAL_CODE 8
 #define FROM_THREAD (-6)
 
+// Below each stack. No frame is as large, so none can step over it: see CMakeLists.txt.
+#define STACK_GUARD_BYTES 0x10000
 #define STACK_BYTES 0x30000
 #define RESTART_CALL (-1000)

@@ -20,11 +20,13 @@ namespace {
 // What a process uses most lies together, since every page table costs each fork and execve.
 // A Thread shares a page with the top of its stack. Zeros are a valid Program.
 struct Memory {
+  char guard[STACK_GUARD_BYTES];
   alignas(64) char stack[STACK_BYTES];
   alignas(64) char thread[sizeof(Thread)];
   alignas(64) char scratch[Thread::kScratchBytes];
 };
 struct MemoryWithProgram {
+  char guard[STACK_GUARD_BYTES];
   alignas(64) char stack[STACK_BYTES];
   alignas(64) char thread[sizeof(Thread)];
   alignas(64) char program[sizeof(Program)];
@@ -44,6 +46,9 @@ namespace {
 
 template <class Layout>
 Thread& lay_out(Layout& memory) {
+  // Without it an overflow would run on into the program's memory. It fails only for a process that
+  // has as many mappings as the kernel allows, and such a one is better off unguarded than dead.
+  sys(SYS_mprotect, memory.guard, sizeof memory.guard, PROT_NONE);
   auto& made = *reinterpret_cast<Thread*>(memory.thread);
   made.self = &made;
   made.stack_top = std::end(memory.stack);
