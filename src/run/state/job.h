@@ -138,9 +138,8 @@ struct Job {
   Failure failure;
   std::atomic<uint64_t> real_pipes;  // how many have turned real
   alignas(64) Mutex lock;
-  alignas(64) std::atomic<int> waking;  // how many have left the lock with wake-ups to send
-  Wakeups wakeups;
-  std::atomic<int> child_signals[64];  // on their way, by the parent's real pid
+  alignas(64) Wakeups wakeups;
+  WakeupsUnderWay wakeups_under_way;
   Journal journal;
   // A page fault under the lock holds everybody up. So what all processes use is kept close
   // together, where each can map it beforehand, apart from the journal and the bytes in pipes.

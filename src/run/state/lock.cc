@@ -16,29 +16,10 @@ namespace {
 
 void wake_all(const void* futex) { sys(SYS_futex, futex, FUTEX_WAKE, INT_MAX); }
 
-std::atomic<int>& child_signals(pid_t parent) {
-  return job().child_signals[parent % std::size(job().child_signals)];
-}
+// A sender that takes longer has been stopped or killed, or the machine is overloaded.
+constexpr Time kPatienceWithSenders = 200 * kMillisecond;
 
-// await_zero() may have written this sender off already.
-void count_down(std::atomic<int>& senders) {
-  if (senders-- <= 0) senders++;
-}
-
-void send_child_signal(pid_t parent) {
-  sys(SYS_kill, parent, SIGCHLD);
-  count_down(child_signals(parent));
-}
-
-// The sender may have been stopped or killed from outside, so this gives up in the end.
-void await_zero(std::atomic<int>& senders) {
-  if (senders <= 0) return;
-  const Time deadline = read_clock() + 200 * kMillisecond;
-  while (senders > 0) {
-    sys(SYS_sched_yield);
-    if (read_clock() > deadline) senders = 0;
-  }
-}
+void send_child_signal(pid_t parent) { sys(SYS_kill, parent, SIGCHLD); }
 
 void send_wake_signal(Wakeups::Thread to) { sys(SYS_tgkill, to.process, to.thread, kWakeSignal); }
 
@@ -93,7 +74,6 @@ void Wakeups::wake_thread(Thread thread) {
 }
 
 void Wakeups::signal_child_event(pid_t to) {
-  child_signals(to)++;
   if (const pid_t earlier = std::exchange(parent, to)) send_child_signal(earlier);
 }
 
@@ -105,28 +85,58 @@ void Wakeups::send() const {
   if (supervisor) send_note({.kind = Note::Kind::wake});
 }
 
-void unlock_job() {
+std::optional<WakeupsUnderWay::Receipt> WakeupsUnderWay::add(const Wakeups& wakeups) {
+  const size_t slot = std::find(serials_, serials_ + kSlots, 0) - serials_;
+  if (slot == kSlots) return std::nullopt;
+  slots_[slot] = wakeups;
+  serials_[slot].store(++last_serial_, std::memory_order_release);
+  return Receipt{slot, last_serial_};
+}
+
+void WakeupsUnderWay::remove(Receipt receipt) {
+  serials_[receipt.slot].compare_exchange_strong(receipt.serial, 0);
+}
+
+bool WakeupsUnderWay::is_empty() const { return std::count(serials_, serials_ + kSlots, 0) == kSlots; }
+
+void WakeupsUnderWay::flush(Time patience, pid_t parent) {
+  Time deadline = 0;
+  for (size_t slot = 0; slot < kSlots; slot++) {
+    const uint64_t serial = serials_[slot];
+    if (serial == 0 || (parent && slots_[slot].parent != parent)) continue;
+    if (deadline == 0) deadline = read_clock() + patience;
+    while (serials_[slot] == serial && read_clock() < deadline) sys(SYS_sched_yield);
+    // If the slot has been used again the copy may be torn, but then its serial has changed too.
+    const Wakeups owed = slots_[slot];
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (serials_[slot] != serial) continue;
+    owed.send();
+    remove({slot, serial});
+  }
+}
+
+// Its callers are destructors of JobLock, in which the analysis counts the lock as released.
+void unlock_job() AHEAD_LOCK_ANNOTATION(no_thread_safety_analysis) {
   AHEAD_CHECK_JOB_LOCKED();
   Job& shared = job();
   probe::job_unlocking();
   shared.journal.publish();
-  Wakeups& pending = shared.wakeups;
-  if (!pending.futex_count && !pending.thread_count && !pending.supervisor && !pending.parent) {
+  if (shared.wakeups.is_empty()) {
     shared.lock.release();
-    return probe::job_unlocked();
+  } else {
+    const Wakeups due = std::exchange(shared.wakeups, {});
+    const auto receipt = shared.wakeups_under_way.add(due);
+    if (!receipt) due.send();
+    shared.lock.release();
+    if (receipt) due.send(), shared.wakeups_under_way.remove(*receipt);
   }
-  const Wakeups due = pending;
-  pending.futex_count = pending.thread_count = pending.parent = 0;
-  pending.supervisor = false;
-  shared.waking++;
-  shared.lock.release();
-  due.send();
-  count_down(shared.waking);
   probe::job_unlocked();
 }
 
-void await_child_signal(pid_t parent) { await_zero(child_signals(parent)); }
+void await_child_signal(pid_t parent) {
+  job().wakeups_under_way.flush(kPatienceWithSenders, parent);
+}
 
-void await_wakeups() { await_zero(job().waking); }
+void await_wakeups() { job().wakeups_under_way.flush(kPatienceWithSenders); }
 
 }  // namespace ahead::run

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <optional>
 
 #include "run/state/sys.h"
 
@@ -60,11 +61,12 @@ struct Wakeups {
   struct Thread {
     pid_t process, thread;
   };
-  static constexpr int kMost = 48;
+  static constexpr int kMost = 8;  // of each kind; any more are sent at once
 
   void wake(const void* futex) REQUIRES_JOB_LOCK;
   void wake_thread(Thread thread) REQUIRES_JOB_LOCK;
   void signal_child_event(pid_t parent) REQUIRES_JOB_LOCK;
+  bool is_empty() const { return !futex_count && !thread_count && !supervisor && !parent; }
   void send() const;
 
   int futex_count;
@@ -75,12 +77,40 @@ struct Wakeups {
   Thread threads[kMost];
 };
 
+// The wake-ups that processes have left the lock with, and not finished sending. A sender may be
+// stopped or killed at any instruction, by a rollback or from outside, and make would sleep for ever
+// if its SIGCHLD went with it. So each leaves a copy here, which anybody may send in its place. One
+// that is then sent twice does no harm.
+class WakeupsUnderWay {
+ public:
+  struct Receipt {
+    size_t slot;
+    uint64_t serial;
+  };
+
+  // Empty if there is no room.
+  std::optional<Receipt> add(const Wakeups& wakeups) REQUIRES_JOB_LOCK;
+  // This and the rest need no lock.
+  void remove(Receipt receipt);
+  bool is_empty() const;
+  // Returns once those that are here now have been sent: all, or those with SIGCHLD for `parent`.
+  // After `patience`, it sends them itself.
+  void flush(Time patience, pid_t parent = 0);
+
+ private:
+  static constexpr size_t kSlots = 16;
+
+  uint64_t last_serial_;
+  std::atomic<uint64_t> serials_[kSlots];  // 0 for a free slot
+  Wakeups slots_[kSlots];
+};
+
 // Releases the job's lock, and sends the wake-ups.
 void unlock_job();
 // Before a parent that catches SIGCHLD learns of a child by waiting: the signal must not come
 // later.
 void await_child_signal(pid_t parent);
-// Before killing a process: it may still owe some.
+// Before killing or stopping a process, which may still owe some.
 void await_wakeups() REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

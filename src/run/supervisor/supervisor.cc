@@ -21,6 +21,7 @@ constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kS
 constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
 constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
 constexpr Time kLongestLinger = kSecond, kLingerStep = 10 * kMillisecond;
+constexpr Time kLongestWakeup = 5 * kMillisecond;
 constexpr Time kCalmAfterRollback = 5 * kSecond;
 
 // Of the whole machine, whatever else runs there.
@@ -187,6 +188,8 @@ void Supervisor::send_full_batches() {
 }
 
 void Supervisor::keep_house(Time now) {
+  // A process that was killed or stopped from outside may have owed some.
+  job().wakeups_under_way.flush(kLongestWakeup);
   next_housekeeping_ = now + kHousekeeping;
   pipeline_.cool(now);
   outside_.reserves().drop_idle();

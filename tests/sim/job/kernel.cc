@@ -183,7 +183,7 @@ void Kernel::wake_all(const void* key) {
 }
 
 void Kernel::maybe_preempt() {
-  const bool may = has_launched_ && job().lock.holder() == 0 && job().waking == 0;
+  const bool may = has_launched_ && job().lock.holder() == 0 && job().wakeups_under_way.is_empty();
   if (may && percent(preemption_percent_)) sleep(delay_of(500 * kMicrosecond));
 }
 
