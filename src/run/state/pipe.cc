@@ -36,7 +36,9 @@ void Pipe::close_feed() {
 }
 
 uint64_t Pipe::room() const {
-  const uint64_t capacity = partner      ? kSocketPairBytes
+  // Bytes that are confirmed and unread count towards no cap. So, as Linux does for a user who has
+  // very many, a job whose pipes have taken half of its memory gets small ones.
+  const uint64_t capacity = job().bulk.is_half_full() ? kAtomicWrite : partner ? kSocketPairBytes
                             : stretched_ ? kStretchedPipeBytes
                                          : kPipeBytes;
   return capacity - std::min(capacity, unread_);
