@@ -37,6 +37,7 @@ void Body::push(Patch& patch) {
 }
 
 void Body::remove(Patch& patch) {
+  AHEAD_CHECK(&patch == patches_.first() || &patch == newest());
   &patch == newest() ? index_.reset(0) : index_.remove_oldest(patch);
   patches_.remove(patch);
   count_--;
@@ -48,6 +49,7 @@ void Body::clear() {
 }
 
 void Body::extend_newest(uint64_t bytes) {
+  AHEAD_CHECK(newest() && newest()->verb == Verb::write);
   Patch& patch = *newest();
   patch.length += bytes;
   index_.add_newest(patch);

@@ -38,11 +38,15 @@ class List {
   bool empty() const { return !first_; }
 
   void push(T& item) {
+    AHEAD_CHECK(&item != last_ && &item != first_);
     item.link = {.previous = last_};
     (last_ ? last_->link.next : first_) = &item;
     last_ = &item;
   }
   void remove(T& item) {
+    // It is in this list, as far as its neighbours can tell.
+    AHEAD_CHECK((item.link.previous ? item.link.previous->link.next : first_) == &item);
+    AHEAD_CHECK((item.link.next ? item.link.next->link.previous : last_) == &item);
     (item.link.previous ? item.link.previous->link.next : first_) = item.link.next;
     (item.link.next ? item.link.next->link.previous : last_) = item.link.previous;
   }
@@ -96,15 +100,18 @@ class Table {
     const Key key = (item.*entry).key;
     T* head = first(key);
     uint64_t bits = 0;
+    bool was_there = false;
     for (T** link = &head; *link;) {
       Entry<T>& linked = (*link)->*entry;
       if (*link == &item) {
         *link = linked.next;
+        was_there = true;
       } else {
         bits |= bit_for(linked.key);
         link = &linked.next;
       }
     }
+    AHEAD_CHECK(was_there);
     set(key, head, bits);
   }
 

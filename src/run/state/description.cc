@@ -48,6 +48,7 @@ void Description::release(Process& actor, Process& holder) {
 }
 
 void Description::move(Process& actor, State to) {
+  AHEAD_CHECK(holders > 0);
   Move& record = record_use<Move>(*this, actor);
   record.before = state;
   if (to.flags != state.flags || to.follows_end != state.follows_end) flagged.affect(record);
@@ -69,12 +70,11 @@ void Description::add_holder(Process& holder) {
 }
 
 void Description::remove_holder(Process& holder) {
-  for (Hold& hold : holder.holds) {
-    if (hold.description != this) continue;
-    holder.holds.remove(hold);
-    job().heap.destroy(hold);
-    break;
-  }
+  Hold* hold = holder.holds.first();
+  while (hold && hold->description != this) hold = hold->link.next;
+  AHEAD_CHECK(hold && holders > 0);
+  holder.holds.remove(*hold);
+  job().heap.destroy(*hold);
   if (--holders > 0) return;
   if (pipe) pipe->announce();
   if (pipe && pipe->partner) pipe->partner->announce();

@@ -85,6 +85,7 @@ Birth& Processes::record_birth(Process* actor) {
 Process& Processes::create_first() { return *record_birth(nullptr).child; }
 
 Process& Processes::create_child(Process& parent, Process& actor) {
+  AHEAD_CHECK(parent.state == State::running);
   Birth& birth = record_birth(&actor);
   job().journal.charge(birth, kProcessCost);
   actor.note_effect(birth);
@@ -147,6 +148,7 @@ void Processes::let_batch_close(Process& child) {
 
 void Processes::end_vfork(Process& child) {
   if (!child.spawning) return;
+  AHEAD_CHECK(spawning > 0 && child.parent);
   child.spawning = false;
   spawning--;
   let_batch_close(child);
@@ -182,6 +184,7 @@ void Processes::enter_state(Process& process, State state) {
 }
 
 void Processes::exit(Process& process, int status) {
+  AHEAD_CHECK(process.state == State::running);
   end_vfork(process);
   set_real_pid(process, 0);
   if (std::exchange(process.is_outside, false)) {
@@ -213,6 +216,7 @@ void Processes::stop_or_continue(Process& process, int status) {
 }
 
 void Processes::reap(Process& parent, Process& child) {
+  AHEAD_CHECK(child.state == State::exited && child.parent);
   Reap& record = job().journal.append<Reap>(&parent);
   record.child = &child;
   parent.note_effect(record);
@@ -229,6 +233,7 @@ Process* Processes::adopter_above(const Process& process) {
 }
 
 void Processes::leave_orphans(Process& process) {
+  AHEAD_CHECK(process.state != State::running);
   process.adopts_orphans = false;
   Process* adopter = adopter_above(process);
   for (const State state : {State::running, State::exited}) {
@@ -247,6 +252,7 @@ void Processes::leave_orphans(Process& process) {
 }
 
 bool Processes::try_to_forget(Process& process) {
+  AHEAD_CHECK(process.state != State::running && process.holds.empty());
   if (process.last_record > job().journal.released || process.checkpoint) return false;
   for (const State state : {State::running, State::exited, State::reaped}) {
     List<Process>& orphans = list_for(process, state);
@@ -257,6 +263,7 @@ bool Processes::try_to_forget(Process& process) {
   }
   if (process.parent && (process.state != State::reaped || process.being_born)) return false;
   if (process.parent) process.parent->former_children.remove(process);
+  AHEAD_CHECK(!process.guessing && !process.real_pid);
   by_pid_.remove(process);
   process.free_buffers();
 
@@ -278,9 +285,11 @@ void Processes::undo_birth(Process& child) {
   enter_state(child, State::reaped);
 }
 
-void Processes::undo_exit(Process& process) { enter_state(process, State::running); }
+void Processes::undo_exit(Process& process) {
+  AHEAD_CHECK(process.state != State::running); enter_state(process, State::running); }
 
 void Processes::undo_reap(Process& child) {
+  AHEAD_CHECK(child.state == State::reaped);
   child.was_waited_for = false;
   enter_state(child, State::exited);
 }

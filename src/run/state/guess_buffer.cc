@@ -5,6 +5,7 @@
 namespace ahead::run {
 
 void GuessBuffer::write(const Guess& guess, Position after, bool from_overlay) {
+  AHEAD_CHECK(guess.name.size() <= kMaxName && !is_full());
   const uint32_t end = used_.load(std::memory_order_relaxed);
   auto* entry = new (bytes_ + end)
       BufferedGuess{after,        guess.ino,    guess.value,

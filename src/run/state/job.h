@@ -60,7 +60,9 @@ struct Path {
     return true;
   }
   bool assign(std::string_view text) { return length = 0, append(text); }
-  void cut_to(size_t size) { bytes[length = size] = '\0'; }
+  void cut_to(size_t size) {
+ AHEAD_CHECK(size < kMaxPath);
+ bytes[length = size] = '\0'; }
 };
 
 // Fixed before the first process starts.

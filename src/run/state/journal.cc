@@ -15,6 +15,7 @@ struct Journal::Segment {
 };
 
 void* Journal::reserve(size_t bytes) {
+  AHEAD_CHECK(bytes <= sizeof(Segment::bytes));
   bytes = (bytes + 7) & ~size_t{7};
   if (!last_segment_ || last_segment_->used + bytes > sizeof last_segment_->bytes) {
     auto* segment = static_cast<Segment*>(job().bulk.allocate(sizeof(Segment)));
@@ -42,6 +43,7 @@ void Journal::link(Record& record, size_t bytes) {
 
 bool Journal::extend(Record& record, const char* end, size_t bytes) {
   if (&record != newest_) return false;
+  AHEAD_CHECK(record.at > last_boundary_ && last_segment_->holds(&record));
   const size_t used = (end - last_segment_->bytes + bytes + 7) & ~size_t{7};
   if (used > sizeof last_segment_->bytes) return false;
   last_segment_->used = used;
@@ -90,6 +92,8 @@ Record& Journal::close_batch() {
 }
 
 void Journal::release_through(Record& boundary) {
+  AHEAD_CHECK(boundary.kind == Record::Kind::boundary);
+  AHEAD_CHECK(boundary.at > released && boundary.at <= confirmed);
   job().note_undo_peak();
   for (; oldest_ != &boundary; oldest_ = oldest_->next) bytes_ -= oldest_->cost;
   while (!first_segment_->holds(&boundary)) {

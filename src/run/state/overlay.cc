@@ -144,6 +144,10 @@ bool Overlay::map(Ino ino) {
   return true;
 }
 
-void Overlay::unmap(Ino ino) { *std::find(mapped_, mapped_ + kMaxMapped, ino) = Ino::none; }
+void Overlay::unmap(Ino ino) {
+  auto* slot = std::find(mapped_, mapped_ + kMaxMapped, ino);
+  AHEAD_CHECK(slot != mapped_ + kMaxMapped);
+  *slot = Ino::none;
+}
 
 }  // namespace ahead::run

@@ -99,6 +99,7 @@ void Pipe::add_piece(Process& actor, size_t capacity) {
 }
 
 void Pipe::write(Process& actor, std::span<const char> bytes) {
+  AHEAD_CHECK(nature == Nature::ours && writer_);
   const bool was_empty = unread_ == 0;
   changes++;
   written_ += bytes.size();
@@ -121,6 +122,7 @@ void Pipe::write(Process& actor, std::span<const char> bytes) {
 }
 
 void Pipe::drain(std::span<char> bytes) {
+  AHEAD_CHECK(bytes.size() <= unread_);
   unread_ -= bytes.size();
   while (!bytes.empty()) {
     while (cursor_.offset == cursor_.piece->size) cursor_ = {cursor_.piece->next, 0};
@@ -132,6 +134,7 @@ void Pipe::drain(std::span<char> bytes) {
 }
 
 void Pipe::read(Process& actor, std::span<char> bytes) {
+  AHEAD_CHECK(nature == Nature::ours && reader_);
   const bool was_full = room() < kAtomicWrite;
   PipeRead& record = job().journal.append<PipeRead>(&actor);
   record.pipe = this;
@@ -149,6 +152,8 @@ void Pipe::read(Process& actor, std::span<char> bytes) {
 }
 
 void Pipe::undo_write(Piece& piece) {
+// Whoever read these bytes depends on them, and has been undone first.
+  AHEAD_CHECK(piece.size <= unread_);
   unread_ -= piece.size;
   written_ -= piece.size;
   piece.size = 0;

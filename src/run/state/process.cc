@@ -19,6 +19,7 @@ void Checkpoint::leave_zygote() {
 
 void Checkpoint::set_cost(uint64_t bytes) {
   if (bytes < cost) job().note_undo_peak();
+  AHEAD_CHECK(cost <= job().checkpoint_bytes);
   const uint64_t change = bytes - std::exchange(cost, bytes);
   job().checkpoint_bytes += change;
   if (at > job().journal.last_boundary()) job().open_checkpoint_bytes += change;
@@ -78,6 +79,7 @@ void Process::expire_checkpoint(const Process& by, Position effect) {
 }
 
 void Process::depend_through(Position position) {
+  AHEAD_CHECK(checkpoint && checkpoint->at <= position);
   horizon = std::max(horizon, position);
   has_own_dependencies = true;
   if (is_copy_of_parent && parent) parent->child_checkpoints_due = kChildCheckpointsInARow;
@@ -85,6 +87,7 @@ void Process::depend_through(Position position) {
 }
 
 void Process::note_effect(const Record& record) {
+  AHEAD_CHECK(record.process == this);
   effects++;
   if (first_effect == 0) first_effect = record.at;
 }
@@ -113,6 +116,8 @@ GuessBuffer* Process::guesses_of(uint32_t thread) {
 }
 
 void Process::guess(uint32_t thread, const Guess& guess, bool from_overlay) {
+// Otherwise a wrong guess would have nowhere to go back to.
+  AHEAD_CHECK(may_guess());
   Journal& journal = job().journal;
   if (!guessing) {
     next_guessing = job().processes.guessing;
@@ -197,6 +202,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
 }
 
 void Process::remove_checkpoint(Checkpoint& removed) {
+  AHEAD_CHECK(removed.process == this);
   // An older one must not serve again: its effects may have been seen.
   if (checkpoint == &removed) expire_checkpoint();
   Checkpoint** link = &checkpoint;

@@ -60,6 +60,7 @@ class Uninherited {
 };
 
 bool clone_into(Checkpoint& checkpoint) {
+  AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
   Uninherited state;
   freeze_other_threads();
   const long pid = clone_for(checkpoint.pid);

@@ -42,6 +42,7 @@ void notice_real_pipes() {
 long install(OwnedFd& fd, const Descriptor& what) {
   AHEAD_PASS(fd.get());
   if (fd.get() >= kMaxDescriptors) return -EMFILE;
+  AHEAD_PASS(await_verdict());
   Program& mine = program();
   while (mine.descriptor_end <= fd.get()) mine.descriptors[mine.descriptor_end++] = {};
   mine.descriptors[fd.get()] = what;
@@ -55,6 +56,7 @@ void share_description(Descriptor& what) {
 }
 
 void set_own_offset(Descriptor& what, uint64_t offset) {
+  AHEAD_CHECK(!what.shared && !thread().waits_at_end);
   what.own.offset = offset;
   update_dup_group(what);
 }

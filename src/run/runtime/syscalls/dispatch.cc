@@ -80,7 +80,9 @@ class Filter {
   }
 
  private:
-  void add(sock_filter instruction) { instructions_[count_++] = instruction; }
+  void add(sock_filter instruction) {
+ AHEAD_CHECK(count_ < std::size(instructions_));
+ instructions_[count_++] = instruction; }
 
   sock_filter instructions_[512];
   unsigned short count_ = 0;
@@ -98,6 +100,7 @@ static long run_call(const SyscallArgs& call) {
   const long result = follow_rule(call);
   thread().stall.may_yield = false;
   if (await_verdict() < 0 || result == kRestart) return kRestart;
+  AHEAD_CHECK(result != kAgain && result != kUseMount);  // results that no program may see
   if (actor().refusal.is_fresh) actor().refusal = {};
   follow_writes();
   // Its next store may tell others of this call, through a file that they have mapped too.

@@ -63,6 +63,8 @@ void Checkpoints::discard(Checkpoint& checkpoint) {
 }
 
 void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
+  AHEAD_CHECK(checkpoint.kind == Checkpoint::Kind::clone && checkpoint.pid != 0);
+  AHEAD_CHECK(!checkpoint.process->real_pid);
   Process& process = *checkpoint.process;
   const pid_t pid = checkpoint.pid;
   process.handoff = std::exchange(checkpoint.start, nullptr);
@@ -81,6 +83,8 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
 }
 
 void Checkpoints::dismiss(pid_t pid) {
+// The caller kills it, and kill() takes the rest for whole groups.
+  AHEAD_CHECK(pid > 0);
   dismissed_.insert(pid);
   doomed_.push_back(pid);
 }
