@@ -73,6 +73,7 @@ struct Settings {
   std::atomic<Time> clock_offset;  // and this follows the daemon's estimate
   uint64_t max_undo;               // but this follows the client's other jobs
   bool patches_code;
+  bool checks_invariants;  // the dear ones, under --chaos: see supervisor/undo/invariants.h
   uint64_t index_bytes;
   uint64_t cookie_seed;  // see runtime/vfs/listing.h
   uint64_t signal_mask;  // for the first program

@@ -85,6 +85,8 @@ class Journal {
   void ask_to_close_batch(Urgency urgency) REQUIRES_JOB_LOCK;
   Urgency urgency() const { return urgency_; }
 
+  // The last boundary to be released. The rest follow it.
+  Record& oldest() const REQUIRES_JOB_LOCK { return *oldest_; }
   Position tail() const { return tail_; }
   // Needs no lock.
   void touch_tail() const { touch(__atomic_load_n(&newest_, __ATOMIC_RELAXED)); }

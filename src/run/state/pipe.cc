@@ -174,6 +174,18 @@ void Pipe::retire_read(const Piece* reached) {
   }
 }
 
+void Pipe::check_invariants() const {
+  uint64_t after_cursor = 0;
+  bool has_met_cursor = false;
+  for (const Piece* piece = oldest_; piece; piece = piece->next) {
+    AHEAD_CHECK(piece->size <= piece->capacity && (piece->next || piece == newest_));
+    has_met_cursor |= piece == cursor_.piece;
+    if (has_met_cursor) after_cursor += piece->size;
+  }
+  AHEAD_CHECK(has_met_cursor && cursor_.offset <= cursor_.piece->size);
+  AHEAD_CHECK(after_cursor - cursor_.offset == unread_ && unread_ <= written_);
+}
+
 void Pipe::announce() {
   changes++;
   event_count.notify();

@@ -83,6 +83,8 @@ class Pipe {
   void undo_read(Cursor from, uint32_t bytes) REQUIRES_JOB_LOCK;
   void retire_read(const Piece* reached) REQUIRES_JOB_LOCK;
 
+  void check_invariants() const REQUIRES_JOB_LOCK;
+
   // Wakes all who wait for it.
   void announce() REQUIRES_JOB_LOCK;
   uint64_t bit() const { return uint64_t{1} << mix(reinterpret_cast<uint64_t>(this), 0) % 64; }

@@ -15,6 +15,12 @@
 
 namespace ahead::run::probe {
 
+#ifdef AHEAD_SIMULATED_KERNEL
+inline constexpr bool kIsSimulated = true;
+#else
+inline constexpr bool kIsSimulated = false;
+#endif
+
 // The job's first process is ready to run its command. The simulator runs a random program instead.
 AHEAD_PROBE(command_starting())
 // Just before and after the job's lock is released.

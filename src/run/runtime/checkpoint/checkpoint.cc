@@ -150,7 +150,7 @@ long take_checkpoint() {
   }
   const JobLock lock;
   actor().add_checkpoint(Checkpoint::Kind::call, 0);
-  thread().waits_at_end = true;
+  begin_guessing_unprotected();
   return 0;
 }
 

@@ -114,6 +114,7 @@ struct Thread {
   } frozen;
   void* refused_store;  // see permit_store()
   Need need;
+  uint64_t private_state;  // its digest, as `waits_at_end` was set: see await_verdict()
   Stall stall;
 
   uint32_t number;  // picks its GuessBuffer

@@ -47,6 +47,22 @@ const char* reason_for(const Miss& miss) {
   return miss.kind == Miss::Kind::content ? "fetching content" : "fetching names";
 }
 
+// Of what the program can see and only a clone could bring back. Caches and hints are left out.
+uint64_t digest_private_state() {
+  const Program& mine = program();
+  uint64_t digest = mix(static_cast<uint64_t>(mine.cwd), mine.umask);
+  for (const uint64_t word : {mine.ignored, mine.size_limit.value_or(0), uint64_t{mine.timer_count},
+                              uint64_t{mine.interest_count}})
+    digest = mix(digest, word);
+  for (int fd = 0; fd < mine.descriptor_end; fd++) {
+    const Descriptor& open = mine.descriptors[fd];
+    if (!open.is_ours()) continue;
+    digest = mix(digest, mix(fd, open.cloexec));
+    digest = mix(digest, mix(open.own.offset, open.own.flags));
+  }
+  return digest;
+}
+
 }  // namespace
 
 void JobLock::sleep_for_lock() {
@@ -125,8 +141,14 @@ long admit_attempt() {
   return full ? need_progress("the cap on unconfirmed state") : 0;
 }
 
+void begin_guessing_unprotected() {
+  thread().waits_at_end = true;
+  if (job().settings.checks_invariants) thread().private_state = digest_private_state();
+}
+
 long await_verdict() {
   if (!thread().waits_at_end) return 0;
+  if (job().settings.checks_invariants) AHEAD_CHECK(thread().private_state == digest_private_state());
   thread().waits_at_end = thread().stall.may_yield = false;
   return retry_until_ready([]() -> long {
     const JobLock lock;

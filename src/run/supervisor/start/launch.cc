@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/program.h"
+#include "run/state/probes.h"
 #include "run/supervisor/start/region.h"
 #include "wire/protocol/space.h"
 
@@ -54,6 +55,7 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.user = client.welcome.user;
   settings.clock_offset = client.welcome.clock_offset;
   settings.max_undo = options.max_undo;
+  settings.checks_invariants = options.chaos > 0 || probe::kIsSimulated;
   settings.patches_code = !std::getenv("AHEAD_NO_FAST_PATH");
   settings.device = client.mount.device;
   std::ignore = ::getentropy(&settings.cookie_seed, sizeof settings.cookie_seed);

@@ -7,6 +7,7 @@
 #include "run/state/handoff.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/undo/invariants.h"
 #include "run/supervisor/undo/signal_harvest.h"
 #include "run/supervisor/undo/zygotes.h"
 
@@ -66,6 +67,7 @@ class Rollback {
         });
       } else if (is_undone(record->process, record->at)) {
         cancel(*record);
+        cancelled_.push_back(record);
       }
     }
     job().overlay.reset([&](Inode& saved) {
@@ -77,6 +79,7 @@ class Rollback {
       if (!record->undone) redo(*record);
     }
     job().overlay.drop_unchanged();
+    if (job().settings.checks_invariants) check_no_dependent_survives(cancelled_);
   }
 
   size_t resume() REQUIRES_JOB_LOCK {
@@ -104,6 +107,7 @@ class Rollback {
       }
     }
     job().journal.progress.notify();
+    if (job().settings.checks_invariants) check_invariants();
     return rewinds_.size();
   }
 
@@ -144,6 +148,7 @@ class Rollback {
 
   Checkpoints& checkpoints_;
   std::vector<Record*> records_;
+  std::vector<Record*> cancelled_;
   std::unordered_map<Process*, Rewind> rewinds_;
 };
 
