@@ -286,7 +286,9 @@ void Processes::undo_birth(Process& child) {
 }
 
 void Processes::undo_exit(Process& process) {
-  AHEAD_CHECK(process.state != State::running); enter_state(process, State::running); }
+  AHEAD_CHECK(process.state != State::running);
+  enter_state(process, State::running);
+}
 
 void Processes::undo_reap(Process& child) {
   AHEAD_CHECK(child.state == State::reaped);

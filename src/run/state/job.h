@@ -61,8 +61,9 @@ struct Path {
   }
   bool assign(std::string_view text) { return length = 0, append(text); }
   void cut_to(size_t size) {
- AHEAD_CHECK(size < kMaxPath);
- bytes[length = size] = '\0'; }
+    AHEAD_CHECK(size < kMaxPath);
+    bytes[length = size] = '\0';
+  }
 };
 
 // Fixed before the first process starts.

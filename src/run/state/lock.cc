@@ -97,7 +97,9 @@ void WakeupsUnderWay::remove(Receipt receipt) {
   serials_[receipt.slot].compare_exchange_strong(receipt.serial, 0);
 }
 
-bool WakeupsUnderWay::is_empty() const { return std::count(serials_, serials_ + kSlots, 0) == kSlots; }
+bool WakeupsUnderWay::is_empty() const {
+  return std::count(serials_, serials_ + kSlots, 0) == kSlots;
+}
 
 void WakeupsUnderWay::flush(Time patience, pid_t parent) {
   Time deadline = 0;

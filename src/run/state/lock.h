@@ -78,9 +78,9 @@ struct Wakeups {
 };
 
 // The wake-ups that processes have left the lock with, and not finished sending. A sender may be
-// stopped or killed at any instruction, by a rollback or from outside, and make would sleep for ever
-// if its SIGCHLD went with it. So each leaves a copy here, which anybody may send in its place. One
-// that is then sent twice does no harm.
+// stopped or killed at any instruction, by a rollback or from outside, and make would sleep for
+// ever if its SIGCHLD went with it. So each leaves a copy here, which anybody may send in its
+// place. One that is then sent twice does no harm.
 class WakeupsUnderWay {
  public:
   struct Receipt {

@@ -38,9 +38,10 @@ void Pipe::close_feed() {
 uint64_t Pipe::room() const {
   // Bytes that are confirmed and unread count towards no cap. So, as Linux does for a user who has
   // very many, a job whose pipes have taken half of its memory gets small ones.
-  const uint64_t capacity = job().bulk.is_half_full() ? kAtomicWrite : partner ? kSocketPairBytes
-                            : stretched_ ? kStretchedPipeBytes
-                                         : kPipeBytes;
+  const uint64_t capacity = job().bulk.is_half_full() ? kAtomicWrite
+                            : partner                 ? kSocketPairBytes
+                            : stretched_              ? kStretchedPipeBytes
+                                                      : kPipeBytes;
   return capacity - std::min(capacity, unread_);
 }
 
@@ -152,7 +153,7 @@ void Pipe::read(Process& actor, std::span<char> bytes) {
 }
 
 void Pipe::undo_write(Piece& piece) {
-// Whoever read these bytes depends on them, and has been undone first.
+  // Whoever read these bytes depends on them, and has been undone first.
   AHEAD_CHECK(piece.size <= unread_);
   unread_ -= piece.size;
   written_ -= piece.size;

@@ -116,7 +116,7 @@ GuessBuffer* Process::guesses_of(uint32_t thread) {
 }
 
 void Process::guess(uint32_t thread, const Guess& guess, bool from_overlay) {
-// Otherwise a wrong guess would have nowhere to go back to.
+  // Otherwise a wrong guess would have nowhere to go back to.
   AHEAD_CHECK(may_guess());
   Journal& journal = job().journal;
   if (!guessing) {

@@ -22,7 +22,7 @@ void WriterStamp::expire_makers_checkpoint(const Process& observer) const {
 }
 
 void WriterStamp::affect(Record& record) {
-// A record has room for two keys. A third would replace one, and hide a dependency.
+  // A record has room for two keys. A third would replace one, and hide a dependency.
   AHEAD_CHECK(record.process && !record.undone);
   AHEAD_CHECK(record.affects[1] == 0);
   // Only the last maker is remembered, so the one before counts as seen from now on.

@@ -362,7 +362,7 @@ void enter_runtime(Frame& frame) {
 void enter_runtime_fast() { enter(thread().fast_frame); }
 
 void leave_runtime() {
-// The program must not go on with an answer that may be wrong and cannot be taken back.
+  // The program must not go on with an answer that may be wrong and cannot be taken back.
   AHEAD_CHECK(!thread().waits_at_end);
   unlock_program();
   thread().inside = thread().masked = false;

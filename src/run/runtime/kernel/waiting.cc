@@ -148,7 +148,8 @@ void begin_guessing_unprotected() {
 
 long await_verdict() {
   if (!thread().waits_at_end) return 0;
-  if (job().settings.checks_invariants) AHEAD_CHECK(thread().private_state == digest_private_state());
+  if (job().settings.checks_invariants)
+    AHEAD_CHECK(thread().private_state == digest_private_state());
   thread().waits_at_end = thread().stall.may_yield = false;
   return retry_until_ready([]() -> long {
     const JobLock lock;

@@ -67,8 +67,9 @@ long with_job_lock(auto attempt) {
 
 // In a call that could take no checkpoint, waits to hear whether its guesses were right: kRestart
 // if not. Every call ends so; one that changes private state must do it before that, too.
-// Nothing would undo that change, and the call would start again from the wrong state. Under --chaos
-// and in the simulator, a call that forgets fails an assertion, even if its guesses were right.
+// Nothing would undo that change, and the call would start again from the wrong state. Under
+// --chaos and in the simulator, a call that forgets fails an assertion, even if its guesses were
+// right.
 long await_verdict();
 // From here until await_verdict(), the call guesses without a clone to go back to.
 void begin_guessing_unprotected();

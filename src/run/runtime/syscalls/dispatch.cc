@@ -81,8 +81,9 @@ class Filter {
 
  private:
   void add(sock_filter instruction) {
- AHEAD_CHECK(count_ < std::size(instructions_));
- instructions_[count_++] = instruction; }
+    AHEAD_CHECK(count_ < std::size(instructions_));
+    instructions_[count_++] = instruction;
+  }
 
   sock_filter instructions_[512];
   unsigned short count_ = 0;

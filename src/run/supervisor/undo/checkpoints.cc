@@ -83,7 +83,7 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
 }
 
 void Checkpoints::dismiss(pid_t pid) {
-// The caller kills it, and kill() takes the rest for whole groups.
+  // The caller kills it, and kill() takes the rest for whole groups.
   AHEAD_CHECK(pid > 0);
   dismissed_.insert(pid);
   doomed_.push_back(pid);

@@ -41,7 +41,8 @@ void check_journal(const ProcessSet& processes) REQUIRES_JOB_LOCK {
 }
 
 void check_children(const Process& parent, const List<Process>& children, State state) {
-  for (const Process& child : children) AHEAD_CHECK(child.parent == &parent && child.state == state);
+  for (const Process& child : children)
+    AHEAD_CHECK(child.parent == &parent && child.state == state);
 }
 
 void check_processes(const ProcessSet& processes) REQUIRES_JOB_LOCK {

@@ -1,5 +1,5 @@
-// What must be true of the job's shared state whenever its lock is free. A rollback rewrites more of
-// that state than anything else does, and a mistake in it would otherwise show much later, as a
+// What must be true of the job's shared state whenever its lock is free. A rollback rewrites more
+// of that state than anything else does, and a mistake in it would otherwise show much later, as a
 // wrong answer. These checks walk all of it, so they run only under --chaos and in the simulator.
 #pragma once
 
