@@ -51,9 +51,11 @@ static void bad_descriptors(void) {
                {"folder", open(".", O_RDONLY)},
                {"reader", ends[0]},
                {"writer", ends[1]},
+               {"device", open("/dev/zero", O_RDONLY)},
                {"closed", 700},
                {"negative", -1}};
   const struct iovec negative[] = {{buffer, 1}, {buffer, -1}}, one = {buffer, 1};
+  const int set = epoll_create1(EPOLL_CLOEXEC);
   struct epoll_event event;
   for (size_t i = 0; i < COUNT(kinds); i++) {
     const long fd = kinds[i].fd;
@@ -72,7 +74,10 @@ static void bad_descriptors(void) {
     CALL(sync_file_range, fd, 1L, LONG_MAX, 0);
     CALL(fallocate, fd, 0, 0L, 0L);
     CALL(ioctl, fd, TCGETS, buffer);
-    CALL(mmap, 0L, 0L, PROT_READ, MAP_PRIVATE, good, 0L);
+    CALL(mmap, 0L, 0L, PROT_READ, MAP_PRIVATE, fd, 0L);
+    CALL(accept, fd, 0L, 0L);
+    CALL(signalfd4, fd, buffer, 8L, 0);
+    CALL(epoll_ctl, set, EPOLL_CTL_DEL, fd, 0L);
     CALL(epoll_wait, fd, &event, 1, 100000);
     CALL(sendfile, fd, good, 0L, 0L);
     CALL(fcntl, fd, 1027, good);
@@ -80,6 +85,7 @@ static void bad_descriptors(void) {
   }
   subject = "";
   CALL(write, good, buffer, -1L);
+  CALL(mmap, 0L, 1L, PROT_READ, 0, good, 0L);
   CALL(pwrite64, good, buffer, 2L, LONG_MAX);
   CALL(fallocate, good, FALLOC_FL_KEEP_SIZE, LONG_MAX, 2L);
   CALL(flistxattr, kinds[3].fd, buffer, 10L);
@@ -97,6 +103,7 @@ static void bad_flags(void) {
   CALL(utimensat, AT_FDCWD, "file", 0L, 1);
   CALL(execveat, AT_FDCWD, "/bin/true", (char*[]){"true", 0}, 0L, 1);
   CALL(renameat2, AT_FDCWD, "absent", AT_FDCWD, "file", RENAME_EXCHANGE | RENAME_NOREPLACE);
+  CALL(mknodat, AT_FDCWD, "node", S_IFMT, 0);
   CALL(wait4, -1, 0L, WEXITED, 0L);
   CALL(wait4, INT_MIN, 0L, 0, 0L);
   CALL(waitid, P_ALL, 0, 0L, WEXITED | 0x100, 0L);

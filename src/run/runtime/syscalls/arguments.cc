@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
+#include <sys/mman.h>
 
 #include <array>
 #include <climits>
@@ -26,6 +27,7 @@ long only_flags(const long* flags, long known) { return as_int(flags) & ~known ?
 long not_all_flags(const long* flags, long clashing) {
   return (as_int(flags) & clashing) == clashing ? -EINVAL : 0;
 }
+long any_flag(const long* flags, long choices) { return as_int(flags) & choices ? 0 : -EINVAL; }
 long at_least(const long* number, long least) { return *number < least ? -EINVAL : 0; }
 long int_at_least(const long* number, long least) { return as_int(number) < least ? -EINVAL : 0; }
 long int_at_most(const long* number, long most) { return as_int(number) > most ? -EINVAL : 0; }
@@ -48,6 +50,23 @@ long open_file(const long* argument, long) {
   return file.kind == Kind::outside ? std::min(sys(SYS_fcntl, fd, F_GETFD), 0L) : 0;
 }
 
+// mmap's flags, and its descriptor.
+long mapped_file(const long* flags, long) {
+  return as_int(flags) & MAP_ANONYMOUS ? 0 : open_file(flags + 1, 0);
+}
+
+// A descriptor that must be of some special kind, and so cannot be a file or one of our pipes.
+long not_ours(const long* fd, long error) {
+  return descriptor(as_int(fd)).is_ours() ? open_file(fd, 0) ?: -error : 0;
+}
+
+long file_type(const long* mode, long) {
+  const int type = as_int(mode) & S_IFMT;
+  const bool can_be_made = type == 0 || S_ISREG(type) || S_ISFIFO(type) || S_ISSOCK(type) ||
+                           S_ISCHR(type) || S_ISBLK(type);
+  return can_be_made ? 0 : S_ISDIR(type) ? -EPERM : -EINVAL;
+}
+
 long not_pipe(const long* fd, long error) {
   return descriptor(as_int(fd)).kind == Kind::pipe ? -error : 0;
 }
@@ -55,27 +74,25 @@ long not_folder(const long* fd, long error) {
   return descriptor(as_int(fd)).is_folder ? -error : 0;
 }
 
-// The kernel judges the descriptors that the runtime leaves to it.
-long open_for_reading(const long* fd, long) {
-  const Descriptor& file = descriptor(as_int(fd));
-  return file.is_ours() && !file.may_read() ? -EBADF : 0;
-}
-long open_for_writing(const long* fd, long) {
-  const Descriptor& file = descriptor(as_int(fd));
-  return file.is_ours() && !file.may_write() ? -EBADF : 0;
+// A descriptor that is open for R_OK or for W_OK.
+long open_for(const long* argument, long right) {
+  const int fd = as_int(argument);
+  const long flags = descriptor(fd).is_ours() ? descriptor(fd).flags() : sys(SYS_fcntl, fd, F_GETFL);
+  const bool has_right = (flags & O_ACCMODE) != (right == R_OK ? O_WRONLY : O_RDONLY);
+  return flags >= 0 && !(flags & O_PATH) && has_right ? 0 : -EBADF;
 }
 
 // A descriptor, an array of iovecs, and their count. A length of -1 must not be taken for "all that
 // is mapped": writev would store the process's memory in the file.
-long io_vector(const long* call, long) {
+long io_vector(const long* call, long right) {
   const std::span parts(reinterpret_cast<const iovec*>(call[1]), static_cast<size_t>(call[2]));
   const auto is_negative = [](const iovec& part) { return part.iov_len > SSIZE_MAX; };
   const long error = parts.size() > IOV_MAX                    ? -EINVAL
                      : !readable(parts.data(), parts.size())   ? -EFAULT
                      : std::ranges::any_of(parts, is_negative) ? -EINVAL
                                                                : 0;
-  // A closed descriptor comes first, but looking for that would cost every call a system call.
-  return error ? open_file(call, 0) ?: error : 0;
+  // A bad descriptor comes first, but looking for that would cost every call a system call.
+  return error ? open_for(call, right) ?: error : 0;
 }
 
 // A buffer and its size, which must not reach into the kernel's half of the address space.
@@ -123,22 +140,22 @@ constexpr Signature kSignatures[] = {
     {SYS_write,    {{user_buffer, 1}}},
     {SYS_pread64,  {{at_least, 3, 0}, {not_pipe, 0, ESPIPE}, {user_buffer, 1}, {file_range, 2, EINVAL}}},
     {SYS_pwrite64, {{at_least, 3, 0}, {not_pipe, 0, ESPIPE}, {user_buffer, 1}, {file_range, 2, EINVAL}}},
-    {SYS_readv,    {{open_for_reading, 0}, {io_vector, 0}}},
-    {SYS_writev,   {{open_for_writing, 0}, {io_vector, 0}}},
-    {SYS_preadv,   {{at_least, 3, 0}, {not_pipe, 0, ESPIPE}, {open_for_reading, 0}, {io_vector, 0}}},
-    {SYS_pwritev,  {{at_least, 3, 0}, {not_pipe, 0, ESPIPE}, {open_for_writing, 0}, {io_vector, 0}}},
-    {SYS_preadv2,  {{at_least, 3, -1}, {seekable_unless_current, 0}, {open_for_reading, 0}, {io_vector, 0}}},
-    {SYS_pwritev2, {{at_least, 3, -1}, {seekable_unless_current, 0}, {open_for_writing, 0}, {io_vector, 0}}},
-    {SYS_sendfile, {{open_file, 1}, {open_file, 0}, {open_for_writing, 0}}},
+    {SYS_readv,    {{io_vector, 0, R_OK}}},
+    {SYS_writev,   {{io_vector, 0, W_OK}}},
+    {SYS_preadv,   {{at_least, 3, 0}, {not_pipe, 0, ESPIPE}, {io_vector, 0, R_OK}}},
+    {SYS_pwritev,  {{at_least, 3, 0}, {not_pipe, 0, ESPIPE}, {io_vector, 0, W_OK}}},
+    {SYS_preadv2,  {{at_least, 3, -1}, {seekable_unless_current, 0}, {io_vector, 0, R_OK}}},
+    {SYS_pwritev2, {{at_least, 3, -1}, {seekable_unless_current, 0}, {io_vector, 0, W_OK}}},
+    {SYS_sendfile, {{open_file, 1}, {open_for, 0, W_OK}}},
     {SYS_copy_file_range, {{open_file, 0}, {open_file, 2}}},
 
-    {SYS_fallocate, {{open_file, 0}, {at_least, 2, 0}, {at_least, 3, 1}, {open_for_writing, 0}, {file_range, 2, EFBIG}}},
+    {SYS_fallocate, {{open_file, 0}, {at_least, 2, 0}, {at_least, 3, 1}, {open_for, 0, W_OK}, {file_range, 2, EFBIG}}},
     {SYS_fadvise64, {{open_file, 0}, {not_pipe, 0, ESPIPE}, {at_least, 2, 0}, {int_at_least, 3, 0},
                      {int_at_most, 3, POSIX_FADV_NOREUSE}}},
-    {SYS_readahead, {{open_file, 0}, {open_for_reading, 0}, {not_pipe, 0, EINVAL}, {not_folder, 0, EINVAL}}},
+    {SYS_readahead, {{open_for, 0, R_OK}, {not_pipe, 0, EINVAL}, {not_folder, 0, EINVAL}}},
     {SYS_sync_file_range, {{open_file, 0}, {only_flags, 3, kSyncFlags}, {at_least, 1, 0}, {at_least, 2, 0},
                            {file_range, 1, EINVAL}}},
-    {SYS_mmap, {{nonzero, 1}}},
+    {SYS_mmap,      {{mapped_file, 3}, {nonzero, 1}, {any_flag, 3, MAP_TYPE}}},
 
     {SYS_ioctl,        {{open_file, 0}}},
     {SYS_fgetxattr,    {{open_file, 0}}},
@@ -153,9 +170,13 @@ constexpr Signature kSignatures[] = {
     {SYS_fchmodat2,  {{only_flags, 3, kPathFlags}}},
     {SYS_utimensat,  {{only_flags, 3, kPathFlags}}},
     {SYS_execveat,   {{only_flags, 4, kPathFlags}}},
+    {SYS_mknod,      {{file_type, 1}}},
+    {SYS_mknodat,    {{file_type, 2}}},
     {SYS_renameat2,  {{only_flags, 4, kRenameFlags}, {not_all_flags, 4, RENAME_EXCHANGE | RENAME_NOREPLACE},
                       {not_all_flags, 4, RENAME_EXCHANGE | RENAME_WHITEOUT}}},
 
+    {SYS_signalfd4,    {{not_ours, 0, EINVAL}}},
+    {SYS_epoll_ctl,    {{open_file, 0}, {open_file, 2}}},
     {SYS_epoll_wait,   {{epoll_set, 0}}},
     {SYS_epoll_pwait,  {{epoll_set, 0}}},
     {SYS_epoll_pwait2, {{epoll_set, 0}}},

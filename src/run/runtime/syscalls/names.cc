@@ -49,8 +49,6 @@ long sys_mkdirat(int base, const char* path, mode_t mode) {
 }
 
 long sys_mknodat(int base, const char* path, mode_t mode, unsigned device) {
-  if (S_ISDIR(mode)) return -EPERM;
-  if (S_ISLNK(mode)) return -EINVAL;
   Target target;
   AHEAD_PASS(find_vacancy(base, path, false, target));
   return change(creation(target, (mode & S_IFMT ? mode : mode | S_IFREG) & ~program().umask),

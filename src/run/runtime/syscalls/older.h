@@ -65,8 +65,10 @@ inline long sys_fchmod(int fd, mode_t mode) {
 inline long sys_fchown(int fd, uid_t uid, gid_t gid) {
   return usable(fd) ?: sys_fchownat(fd, "", uid, gid, AT_EMPTY_PATH);
 }
-inline long take_advice(int fd) {
-  return descriptor(fd).kind == Descriptor::Kind::pipe ? -ESPIPE : usable(fd);
+// The runtime has no use for advice about its own files.
+inline long take_advice(const SyscallArgs& call) {
+  const Descriptor& file = descriptor(static_cast<int>(call.arguments[0]));
+  return file.kind == Descriptor::Kind::pipe ? -ESPIPE : file.is_ours() ? 0 : call_now(call);
 }
 
 // A checkpoint needs every page, so MADV_DONTFORK is taken for a hint.

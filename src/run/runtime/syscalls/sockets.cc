@@ -88,7 +88,8 @@ bool is_paired(int fd) {
 // For a call that only the kernel can make.
 long require_socket(int fd) {
   if (is_paired(fd)) AHEAD_PASS(make_pipe_real(fd));
-  return is_hidden(fd) ? -EBADF : descriptor(fd).is_ours() ? -ENOTSOCK : 0;
+  if (is_hidden(fd) || descriptor(fd).flags() & O_PATH) return -EBADF;
+  return descriptor(fd).is_ours() ? -ENOTSOCK : 0;
 }
 
 // For a call that sends, or that must not overtake what has been sent.
