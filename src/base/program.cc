@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 
 #include <cstdlib>
@@ -38,6 +39,11 @@ size_t most_descriptors() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur;
+}
+
+uint64_t own_user_namespace() {
+  struct stat status;
+  return ::stat("/proc/self/ns/user", &status) == 0 ? status.st_ino : 0;
 }
 
 void run_in_background(const char* name) {

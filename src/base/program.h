@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,9 @@ std::vector<char*> pointers_to(std::vector<std::string>& words);
 // Lets this process open as many descriptors as its hard limit does.
 void allow_many_descriptors();
 size_t most_descriptors();
+
+// A number that is the same for all processes in one user namespace.
+uint64_t own_user_namespace();
 
 // Names this thread, and keeps it from taking the processor from the thread that wakes it.
 void run_in_background(const char* name);

@@ -36,3 +36,14 @@ def test_a_job_runs_in_a_user_namespace(lab, namespaces):
     client.plain("echo old >file")
     assert client.plain(f"unshare {namespaces} {BIN}/ahead run -- sh -c 'cat file; echo new >file'").output == "old\n"
     assert client.plain("cat file").output == "new\n"
+
+
+def test_a_user_namespace_renumbers_owners_as_it_does_on_the_mount(lab):
+    unshare = "unshare --map-user=4242 --map-group=4343"
+    if local(f"{unshare} true", status=None).status != 0:
+        pytest.skip("user namespaces are not allowed here")
+    client = lab.client("client", "5ms")
+    script = "sh -c ': >file; stat -c %u:%g file; chown 4242:4343 file && echo own; chown 7 file || echo unmapped; rm file' 2>&1"
+    expected = client.plain(f"{unshare} {script}").output
+    assert expected.startswith("4242:4343\nown\n")
+    assert client.plain(f"{unshare} {BIN}/ahead run -- {script}").output == expected

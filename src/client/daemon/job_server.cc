@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "base/program.h"
 
 namespace ahead::client {
 namespace {
@@ -118,7 +119,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                          .clock_offset = clock_offset_for_jobs(link),
                          .round_trip = link.timing().round_trip(),
                          .space = space_,
-                         .plain_programs = plain_programs_});
+                         .plain_programs = plain_programs_,
+                         .user_namespace = own_user_namespace()});
     share_undo();
     job->send(InoRange{numbers->first + 1, numbers->count - 1});
     if (!link.trouble().empty()) handle(job, AskLink{});

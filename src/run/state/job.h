@@ -10,6 +10,7 @@
 #include "run/state/failure.h"
 #include "run/state/family.h"
 #include "run/state/heap.h"
+#include "run/state/id_map.h"
 #include "run/state/loans.h"
 #include "run/state/overlay.h"
 #include "run/state/own_locks.h"
@@ -68,6 +69,14 @@ struct Path {
 
 // Fixed before the first process starts.
 struct Settings {
+  // What stat shows of a file of the share.
+  struct stat status_of(const Inode& inode) const {
+    struct stat status = to_stat(inode, device);
+    status.st_uid = users.to_inside(inode.uid);
+    status.st_gid = groups.to_inside(inode.gid);
+    return status;
+  }
+
   size_t job_size;  // tells the runtime that it was built with this supervisor
   pid_t supervisor;
   Identity user;
@@ -84,6 +93,7 @@ struct Settings {
   Path mount;
   Path segments;
   Path plain_programs;  // names from the configuration, each followed by a slash
+  IdMap users, groups;
 };
 
 // Facts that keep changing under the job's guesses, and are asked of the server instead.

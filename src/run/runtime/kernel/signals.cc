@@ -198,7 +198,7 @@ extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame*
 siginfo_t describe_child(pid_t pid, int status) {
   siginfo_t info{.si_signo = SIGCHLD};
   info.si_pid = pid;
-  info.si_uid = job().settings.user.uid;
+  info.si_uid = static_cast<uid_t>(sys(SYS_getuid));
   if (WIFCONTINUED(status)) {
     info.si_code = CLD_CONTINUED;
     info.si_status = SIGCONT;

@@ -2,10 +2,10 @@
 
 #include <linux/fs.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
-#include <sys/mman.h>
 
 #include <array>
 #include <climits>
@@ -77,7 +77,8 @@ long not_folder(const long* fd, long error) {
 // A descriptor that is open for R_OK or for W_OK.
 long open_for(const long* argument, long right) {
   const int fd = as_int(argument);
-  const long flags = descriptor(fd).is_ours() ? descriptor(fd).flags() : sys(SYS_fcntl, fd, F_GETFL);
+  const long flags =
+      descriptor(fd).is_ours() ? descriptor(fd).flags() : sys(SYS_fcntl, fd, F_GETFL);
   const bool has_right = (flags & O_ACCMODE) != (right == R_OK ? O_WRONLY : O_RDONLY);
   return flags >= 0 && !(flags & O_PATH) && has_right ? 0 : -EBADF;
 }

@@ -69,8 +69,11 @@ long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags) {
     return held;
   Mutation chown = setting(target, (uid == kUnchanged ? 0u : Mutation::kSetUid) |
                                        (gid == kUnchanged ? 0u : Mutation::kSetGid));
-  chown.uid = uid;
-  chown.gid = gid;
+  const auto share_uid = uid == kUnchanged ? uid : job().settings.users.to_outside(uid);
+  const auto share_gid = gid == kUnchanged ? gid : job().settings.groups.to_outside(gid);
+  if (!share_uid || !share_gid) return -EINVAL;
+  chown.uid = *share_uid;
+  chown.gid = *share_gid;
   return change(chown, {&target}, "chown on local disk", [&] {
     return syscall_args(SYS_fchownat, target.base, target.path, uid, gid, target.at_flags());
   });

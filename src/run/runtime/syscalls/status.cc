@@ -29,7 +29,7 @@ long get_status(Target& target) {
     return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);
   }
   AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::attributes, target.inode));
-  target.status = to_stat(target.inode, job().settings.device);
+  target.status = job().settings.status_of(target.inode);
   if (target.fd < 0) return 0;
   AHEAD_PASS(await_verdict());
   descriptor(target.fd).validated = {target.inode.content_version};

@@ -92,7 +92,7 @@ std::optional<long> try_lock_free_stat(const SyscallArgs& call) {
     return std::nullopt;
   if (has_writes_to_follow()) return std::nullopt;
   if (inode.ino == Ino::none) return -ENOENT;
-  return give(reinterpret_cast<struct stat*>(arguments[2]), to_stat(inode, job().settings.device));
+  return give(reinterpret_cast<struct stat*>(arguments[2]), job().settings.status_of(inode));
 }
 
 }  // namespace ahead::run

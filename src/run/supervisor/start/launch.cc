@@ -47,6 +47,17 @@ Result<Fd> open_socket(int theirs) {
   return ours;
 }
 
+// The file gives the numbers of the parent namespace, which is taken to be the daemon's.
+void read_id_map(const std::string& path, IdMap& map) {
+  const Result<std::string> text = read_file(path);
+  int used = 0;
+  for (const char* next = text ? text->c_str() : ""; map.count < IdMap::kMostRanges; next += used) {
+    auto& [inside, outside, count] = map.ranges[map.count];
+    if (std::sscanf(next, "%u %u %u%n", &inside, &outside, &count, &used) != 3) break;
+    map.count++;
+  }
+}
+
 void fill_settings(const JobOptions& options, const JobClient& client,
                    const std::string& temp_folder, const sigset_t& mask) {
   Settings& settings = job().settings;
@@ -66,6 +77,10 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.mount.assign(client.mount.point);
   for (const std::string& name : client.welcome.plain_programs)
     settings.plain_programs.append(name + "/");
+  if (client.welcome.user_namespace != own_user_namespace()) {
+    read_id_map("/proc/self/uid_map", settings.users);
+    read_id_map("/proc/self/gid_map", settings.groups);
+  }
   settings.segments.assign(client.welcome.segments_folder + "/");
 }
 
