@@ -25,6 +25,10 @@ inline constexpr size_t kMaxXattrBytes = 64 * kKiB;  // all of one file's togeth
 inline constexpr size_t kMaxEntryBytes = 64 * kMiB;
 inline constexpr uint64_t kLogSegmentBytes = 32 * kMiB;  // a local log's files
 
+// The store.
+inline constexpr size_t kMaxPatchDepth = 15;           // each costs a reader one more read
+inline constexpr size_t kMaxUnsharedPatches = 250'000;  // that it remembers, to delete them early
+
 // The cluster.
 inline constexpr size_t kInlineRecordBytes = 64 * kKiB;  // a larger log record goes beside etcd
 inline constexpr size_t kMaxRecordEntries = 4096;
@@ -58,6 +62,39 @@ inline constexpr uint64_t kLeaseInos = uint64_t{1} << 24;
 inline constexpr uint64_t kSmallContentBytes = 64 * kKiB;  // sent unasked with a changed inode
 inline constexpr int64_t kReadLeaseNanoseconds =
     10 * kMillisecond;  // the longest that a writer waits
+
+// What one batch may cost the sequencer: see docs/server.md, "Budgets". One that costs more gets
+// E2BIG. A client closes each batch at the targets, which are far enough below for that never to
+// happen to it (fs/batch_cost.h).
+inline constexpr uint64_t kMaxBatchWork = 2'500'000;  // a unit is about one look-up of a cached row
+inline constexpr uint64_t kBatchTargetWork = 1'000'000;
+inline constexpr uint64_t kMaxBatchContentBytes = 256 * kMiB;  // a write of a byte hashes its block
+inline constexpr uint64_t kBatchTargetContentBytes = 96 * kMiB;
+inline constexpr size_t kBatchTargetScatteredWrites = 1024;  // for a client that knows no more
+inline constexpr uint64_t kWorkPerStep = 16, kWorkPerChange = 4, kWorkPerChangedRow = 24;
+// Reading a row from the store costs the second. But a client cannot help it if the cache is too
+// small to keep what was prefetched, so for the rows that a step names it is charged only the first.
+inline constexpr uint64_t kWorkPerMiss = 8, kWorkPerColdRead = 50;
+inline constexpr uint64_t kWorkPerCopiedItem = 8;     // a lock, or a folder with a hard link
+inline constexpr uint64_t kItemsScannedPerWork = 8;
+
+// How the sequencer's thread is shared: see server/sequencer/thread/scheduler.h.
+inline constexpr int64_t kTimeSliceNanoseconds = 3 * kMillisecond;
+inline constexpr int64_t kLongestRestNanoseconds = 200 * kMillisecond;
+inline constexpr int64_t kActiveNanoseconds = kSecond;  // others are spared for so long after a call
+inline constexpr size_t kUserLogBytes = 4 * kMiB;       // of a user's entries, not yet applied
+inline constexpr size_t kRowsPrefetchedAtOnce = 8192;
+inline constexpr size_t kMaxPrefetchRounds = 32;  // each reads the next level of folders above
+inline constexpr size_t kInodesKeptOpenAtOnce = 4096;
+// Up to this much is hashed on the sequencer's thread if it needs no read, which takes no longer
+// than handing it over would.
+inline constexpr uint64_t kInlineContentBytes = 96 * kKiB;
+inline constexpr uint64_t kSmallContentJobBytes = 512 * kKiB;  // never waits behind a larger one
+inline constexpr size_t kSmallContentThreads = 8, kSmallContentJobsPerUser = 6;
+inline constexpr size_t kLargeContentThreads = 4, kLargeContentJobsPerUser = 2;
+inline constexpr uint64_t kMaxPendingChunkBytes = 1 * kGiB;  // confirmed, and not yet in the store
+// A user's first leases in an epoch have a row each, and later ones share a row among so many.
+inline constexpr uint64_t kSingleLeasesPerUser = 64, kLeasesPerExtent = 4096;
 
 // Servers.
 inline constexpr uint32_t kMaxBatchSteps = 1 << 19;
@@ -119,6 +156,8 @@ inline constexpr uint64_t kDefaultClientMaxUndo = 8 * kGiB;  // of all its jobs 
 inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the rest is for checkpoints
 inline constexpr uint64_t kMaxOpenBytes = 4 * kBatchTargetBytes;
 inline constexpr uint64_t kMaxOpenGuessBytes = 128 * kKiB;
+// Beside mutations. These are at most 40,000 guesses, which fit in the rest of kMaxBatchWork.
+inline constexpr uint64_t kMaxOpenMixedGuessBytes = 1280 * kKiB;
 inline constexpr uint64_t kMaxOpenRewrittenBytes = kMaxMessageBytes * 3 / 4;
 inline constexpr uint64_t kLargeOutputBytes = 512 * kKiB;  // its writer's exit closes the batch
 inline constexpr uint64_t kMaxRecordData = 64 * kKiB;

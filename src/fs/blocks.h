@@ -12,6 +12,7 @@ namespace ahead::inline fs {
 
 inline constexpr uint64_t kBlockBytes = 64 * kKiB;
 inline constexpr uint64_t kFanOut = 256;
+inline constexpr uint64_t kIndexChunkBytes = kFanOut * 32;  // of a full index chunk
 
 // How many bytes of the file a chunk at `height` covers. Leaves are at height 0.
 constexpr uint64_t span_at(int height) { return kBlockBytes << (8 * height); }

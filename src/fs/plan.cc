@@ -183,6 +183,7 @@ class Planner {
     for (size_t depth = 0; at != Ino::root && at != from.folder.ino; depth++) {
       if (at == from.inode.ino) return refusal;
       if (depth == kMaxPath) return ELOOP;
+      plan_.ancestors++;
       if (const int error = view_.parent_of(at, at)) return error;
     }
     return 0;

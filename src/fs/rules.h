@@ -46,6 +46,7 @@ struct Touch {
 struct Plan {
   Touch touches[4];  // each of a different inode
   uint8_t touch_count = 0;
+  uint16_t ancestors = 0;  // how many folders were walked through, to see that no cycle is made
   // What the mutation's names lead to afterwards. Ino::none removes a name.
   bool sets_name = false, sets_to_name = false;
   Ino name_leads_to{}, to_name_leads_to{};

@@ -147,7 +147,9 @@ Status OpenInode::write(Write write, const Guards& guards) {
   unsent_.guards.insert(guards.begin(), guards.end());
   budget_.spend(bytes);
   // As in Nagle's algorithm, writes gather only while an earlier batch is on its way.
-  if (unsent_.bytes >= kBatchTargetBytes || (sent_.empty() && !unfinished_)) send_unsent();
+  const bool is_full =
+      unsent_.bytes >= kBatchTargetBytes || unsent_.writes.size() >= kBatchTargetScatteredWrites;
+  if (is_full || (sent_.empty() && !unfinished_)) send_unsent();
   return {};
 }
 

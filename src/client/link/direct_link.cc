@@ -97,6 +97,7 @@ Status DirectLink::send_batch() {
     stream_ = StreamId{static_cast<uint64_t>(*first)};
   }
   batches_++;
+  cost_.begin_next_batch();
   link_->submit({*stream_, batches_, batches_ - 1, std::exchange(steps_, {}).finish()},
                 [this](const Batch&, Result<Judgement> judged) {
                   if (!refused_) return;

@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "client/link/link.h"
+#include "fs/batch_cost.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
@@ -27,8 +28,11 @@ class DirectLink {
   // Mutations are sent in order without waiting. Once one is refused, every call fails.
   Status make(const Mutation& mutation);
   // These are the parts of make(), for a caller that chooses which mutations pass together.
-  void add(const Mutation& mutation) { steps_.add(mutation); }
-  bool batch_is_full() const { return steps_.size() >= kBatchTargetBytes; }
+  void add(const Mutation& mutation) {
+ steps_.add(mutation);
+ cost_.add(mutation);
+}
+  bool batch_is_full() const { return steps_.size() >= kBatchTargetBytes || cost_.is_full(); }
   Status send_batch();
   // Waits until they are all saved.
   Status save();
@@ -43,6 +47,7 @@ class DirectLink {
   std::optional<StreamId> stream_;
   uint64_t batches_ = 0;
   StepWriter steps_;
+  BatchCost cost_;
   Status refused_;
 };
 

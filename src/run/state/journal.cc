@@ -54,11 +54,11 @@ bool Journal::extend(Record& record, const char* end, size_t bytes) {
 
 // A batch of nothing but guesses is closed sooner. That costs no checkpoints, and lets the server
 // check one part while the next is made. So is one of plain writes, unless they queue anyway. One
-// that is being rewritten stays open to take in more, but never more steps than a server allows.
+// that is being rewritten stays open to take in more, but never more than the server's budget allows.
 bool Journal::batch_is_full() const {
   if (open_guess_bytes_ == open_bytes_) return open_bytes_ >= kMaxOpenGuessBytes;
-  if (batch_is_being_rewritten())
-    return open_bytes_ >= kMaxOpenRewrittenBytes || open_guess_bytes_ >= kMaxOpenBytes;
+  if (cost.is_full() || open_guess_bytes_ >= kMaxOpenMixedGuessBytes) return true;
+  if (batch_is_being_rewritten()) return open_bytes_ >= kMaxOpenRewrittenBytes;
   const bool streams =
       job().open_checkpoint_bytes == 0 && bytes_ < kMaxJournalBytes / 4 && !batch_may_linger();
   return open_bytes_ >= (streams ? kBatchTargetBytes : kMaxOpenBytes);
@@ -82,6 +82,7 @@ Record& Journal::close_batch() {
   for (size_t i = 0; i < kMaxDiskReserves; i++) record.room_taken[i] = job().reserves.each[i].taken;
   last_boundary_ = record.at;
   open_bytes_ = open_guess_bytes_ = rewritten_bytes_ = 0;
+  cost.begin_next_batch();
   scratch_file = Ino::none;
   is_awaited = false;
   urgency_ = Urgency::idle;

@@ -7,6 +7,7 @@
 // undone. Once the rest of its held output has left, it is released and its records are freed.
 #pragma once
 
+#include "fs/batch_cost.h"
 #include "run/state/containers.h"
 #include "run/state/effects.h"
 #include "run/state/lock.h"
@@ -111,7 +112,8 @@ class Journal {
   Position last_rollback = 0;
   std::atomic<Position> last_in_flight;  // on standard output or error
   Position last_effect = 0;  // on the outside, that is made before its batch is confirmed
-  // These two concern the open batch, and only when it is closed.
+  // These three concern the open batch, and only when it is closed.
+  BatchCost cost;           // to the sequencer
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept
   bool is_awaited = false;  // it has held output, closes a stream or changes a lock
   EventCount progress;      // notified when either of the next two rises

@@ -16,6 +16,19 @@ bool is_kept(Ino file, const Change& change) {
   return std::ranges::find(touches, file, &Touch::ino) != touches.end();
 }
 
+// Once the overlay has the change.
+BatchCost::Context cost_context(const Change& change) {
+  BatchCost::Context context{.offset = change.patch.offset, .ancestors = change.plan.ancestors};
+  for (const Touch& touch : std::span(change.plan.touches, change.plan.touch_count)) {
+    if (touch.role == Touch::Role::folder) continue;
+    const Inode& inode = job().overlay.find(touch.ino)->now;
+    if (inode.is_folder()) continue;
+    context.size = inode.size;
+    if (inode.links > 1) context.links += inode.links;
+  }
+  return context;
+}
+
 }  // namespace
 
 void Writing::write_through(Description& through) {
@@ -65,6 +78,7 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   actor.horizon = actor.last_irreversible = journal.last_change = change.at;
   if (mutation.verb == Verb::lock && mutation.mode != F_UNLCK) actor.antecedents.lock = change.at;
   job().overlay.apply(change);
+  journal.cost.add(mutation, cost_context(change));
   if (mutation.verb == Verb::lock) job().locks.apply(change);
   journal.is_awaited |= mutation.verb == Verb::lock;
   if (is_kept(journal.scratch_file, change)) journal.scratch_file = Ino::none;

@@ -66,7 +66,8 @@ Status Conveyor::add(Mutation mutation, const std::string& path) {
   mutation.time = wall_time().count() + welcome_.clock_offset;
   steps_.add(mutation);
   paths_.push_back(path);
-  if (steps_.size() >= kBatchTargetBytes) send_batch();
+  cost_.add(mutation);
+  if (steps_.size() >= kBatchTargetBytes || cost_.is_full()) send_batch();
   return receive_until([&] { return sent_bytes_ < kTransferWindowBytes; });
 }
 
@@ -81,6 +82,7 @@ void Conveyor::send(const ToDaemon& message) {
 
 void Conveyor::send_batch() {
   const uint64_t after = sent_.empty() ? 0 : last_batch_;
+  cost_.begin_next_batch();
   sent_bytes_ += steps_.size();
   sent_.push_back({steps_.size(), std::exchange(paths_, {})});
   send(Batch{welcome_.stream, ++last_batch_, after, std::exchange(steps_, {}).finish()});

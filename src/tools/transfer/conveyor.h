@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "fs/batch_cost.h"
 #include "wire/local/cache_view.h"
 #include "wire/local/daemon_socket.h"
 #include "wire/protocol/steps.h"
@@ -55,6 +56,7 @@ class Conveyor {
   std::map<uint64_t, std::optional<int>> tickets_;  // each with its errno, once it is answered
 
   StepWriter steps_;
+  BatchCost cost_;
   std::vector<std::string> paths_;
   uint64_t last_batch_ = 0;
   std::deque<SentBatch> sent_;

@@ -1,0 +1,89 @@
+// Estimates what a batch will cost the sequencer, so that a client can close it in time.
+//
+// The sequencer runs each batch whole while everybody else waits, so it refuses one that is over
+// its budget. Bytes on the wire say little about that cost: a one-byte write makes the server hash
+// a 64 KiB block, a lock is compared with all the file's others, and moving a folder walks up to the
+// root. An honest program that does thousands of these is therefore given more batches, and is never
+// refused. The estimate errs on the high side. Freestanding, and valid when it is all zeros.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
+
+#include "fs/blocks.h"
+#include "fs/mutation.h"
+
+namespace ahead::inline fs {
+
+class BatchCost {
+ public:
+  // What the cost depends on, besides the mutation itself.
+  struct Context {
+    uint64_t offset = 0;     // where a write lands
+    uint64_t size = 0;       // of the file, afterwards
+    uint64_t ancestors = 0;  // how many folders plan() walked through
+    uint64_t links = 0;      // of the files that it touches, whose rows list a folder for each
+  };
+
+  void add(const Mutation& mutation, const Context& context) {
+    const auto [offset, size, ancestors, links] = context;
+    // A mutation looks up about a dozen rows, and changes up to three that no earlier one did.
+    constexpr uint64_t kLookUps = 16, kRows = 3;
+    work_ += kWorkPerStep + kLookUps + ancestors + links * (kWorkPerCopiedItem + 1);
+    work_ += (mutation.verb == Verb::write ? 1 : kRows) * (kWorkPerChange + kWorkPerChangedRow);
+    if (mutation.verb == Verb::lock) work_ += kMaxLocksPerFile / kItemsScannedPerWork;
+    if (!mutation.changes_bytes()) return;
+
+    const uint64_t block_bytes = std::min(size, kBlockBytes) + height_for(size) * kIndexChunkBytes;
+    if (mutation.verb != Verb::write) {
+      content_bytes_ += 2 * block_bytes;  // one at each end of what it clears
+      return;
+    }
+    const uint64_t end = offset + mutation.data.size();
+    for (uint64_t block = offset / kBlockBytes; block * kBlockBytes < end; block++) {
+      if (is_new(mutation.ino, block, block_bytes)) content_bytes_ += block_bytes;
+    }
+  }
+  // For a client that writes each file from its start, and does not count its hard links.
+  void add(const Mutation& mutation) {
+    constexpr uint64_t kManyLinks = 2000;
+    add(mutation, {.offset = mutation.offset,
+                   .size = mutation.offset + mutation.data.size(),
+                   .links = mutation.verb == Verb::link ? kManyLinks : 0});
+  }
+
+  bool is_full() const {
+    return work_ >= kBatchTargetWork || content_bytes_ >= kBatchTargetContentBytes;
+  }
+  void begin_next_batch() {
+    work_ = content_bytes_ = 0;
+    batch_++;
+  }
+
+ private:
+  // A database writes the same few blocks over and over, and each is hashed once for the batch. A
+  // block counts again whenever its cost has doubled, since its file may be growing.
+  bool is_new(Ino ino, uint64_t block, uint64_t bytes) {
+    const Block wanted{ino, block, batch_, static_cast<uint32_t>(std::bit_width(bytes))};
+    Block& slot = recent_[(static_cast<uint64_t>(ino) * 97 + block) % recent_.size()];
+    return std::exchange(slot, wanted) != wanted;
+  }
+
+  struct Block {
+    bool operator==(const Block&) const = default;
+
+    Ino ino{};
+    uint64_t number = 0;
+    uint32_t batch = 0;
+    uint32_t magnitude = 0;
+  };
+
+  uint64_t work_ = 0;
+  uint64_t content_bytes_ = 0;
+  uint32_t batch_ = 0;
+  std::array<Block, 1024> recent_{};
+};
+
+}  // namespace ahead::inline fs
