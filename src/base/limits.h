@@ -98,7 +98,6 @@ inline constexpr uint64_t kSingleLeasesPerUser = 64, kLeasesPerExtent = 4096;
 
 // Servers.
 inline constexpr uint32_t kMaxBatchSteps = 1 << 19;
-inline constexpr size_t kMaxBatchChunkBytes = 1 * kGiB;  // a write of one byte rewrites its block
 inline constexpr size_t kMaxRequestBytes = 2 * kMiB;     // any message, less a batch's steps
 inline constexpr size_t kMaxFactsPerVerdict = 50'000;
 inline constexpr size_t kEntryTargetBytes = 256 * kKiB;  // an entry is closed once it is this large

@@ -10,6 +10,7 @@
 #include "server/frontend/reading/fetch.h"
 #include "server/sequencer/corrections.h"
 #include "server/sequencer/sequencer.h"
+#include "server/store/patch.h"
 #include "server/store/entry.h"
 #include "server/store/fsck.h"
 
@@ -43,7 +44,12 @@ struct Share final : State, Log {
   bool has_room() const override { return true; }
   void append(Epoch, std::string bytes) override {
     for (const auto entry = Entry::parse(bytes); const auto& [key, value] : entry->rows) {
-      if (value) {
+      if (table_of(key) == Table::patches) {
+        const PatchRow patch = decode<PatchRow>(*value).value();
+        std::string patched = patch.base.empty() ? "" : *chunk(patch.base);
+        AHEAD_CHECK(lay_over(patch, patched));
+        rows[chunk_key(hash_of(key))] = std::move(patched);
+      } else if (value) {
         rows[std::string(key)] = *value;
       } else {
         rows.erase(std::string(key));

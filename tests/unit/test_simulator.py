@@ -20,7 +20,8 @@ def totals(output):
 
 @pytest.mark.parametrize("name, seeds, exercised", [
     ("servers", 400, ["batches failed", "batches recognised as repeats", "batches from zombies", "streams fenced",
-                      "messages to a deposed sequencer", "appends lost to an election", "server crashes"]),
+                      "messages to a deposed sequencer", "appends lost to an election", "server crashes",
+                      "content jobs", "batches that waited for a reserved file"]),
     ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused", "writes merged"]),
 ])
 def test_hundreds_of_seeds(name, seeds, exercised):

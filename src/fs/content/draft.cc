@@ -164,6 +164,31 @@ void Draft::cover(uint64_t start, Extent extent) {
   extents_.emplace_hint(next, start, extent);
 }
 
+uint64_t Draft::bytes_to_hash() const {
+  const int height = height_for(size_);
+  uint64_t total = std::max(height - height_for(old_size_), 0) * kIndexChunkBytes;
+  for (int level = 0; level <= height; level++) {
+    const uint64_t span = span_at(level);
+    uint64_t chunks = 0, next = 0;  // `next` is the first chunk that is yet to be counted
+    const auto count = [&](uint64_t first, uint64_t last) {
+      chunks += last + 1 - std::min(std::max(first, next), last + 1);
+      next = std::max(next, last + 1);
+    };
+    for (const auto& [start, extent] : extents_) {
+      if (start >= size_) {  // what a truncation cut off, perhaps in the middle of a chunk
+        count(size_ / span, size_ / span);
+      } else if (const uint64_t last = (std::min(extent.end, size_) - 1) / span; extent.bytes) {
+        count(start / span, last);
+      } else {  // the chunks within a hole are dropped unread
+        count(start / span, start / span);
+        count(last, last);
+      }
+    }
+    total += chunks * (level == 0 ? std::min(size_, kBlockBytes) : kIndexChunkBytes);
+  }
+  return total;
+}
+
 Result<Hash> Draft::finish(const ChunkSource& source, const ChunkSink& sink,
                            BlockHashes* known) const {
   return Builder(*this, source, sink, known)

@@ -22,6 +22,11 @@ class Draft {
   void resize(uint64_t size);
 
   uint64_t size() const { return size_; }
+  // About how many bytes finish() will hash, and not fewer.
+  uint64_t bytes_to_hash() const;
+  bool starts_as(const Draft& other) const {
+    return old_root_ == other.old_root_ && old_size_ == other.old_size_;
+  }
 
   // The new root. Reads only the old chunks that are partly kept, and fails only if `source` does.
   Result<Hash> finish(const ChunkSource& source, const ChunkSink& sink,

@@ -131,6 +131,8 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   } else if (auto* request = std::get_if<Request>(&message);
              request && !Sequencer::answers(*request)) {
     queue_fetch(std::move(*request), std::move(ticket));
+  } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
+    return keep_open(open->inos, ticket);
   } else {
     return to_sequencer(std::move(message), std::move(ticket));
   }
@@ -170,6 +172,15 @@ void ConnectionHandler::pass_on(Batch batch, Ticket ticket) {
   ticket = issue_ticket(bytes);  // it may have been deduplicated
   admission_.enter(stream, id, bytes,
                    [this, waiting, ticket] { to_sequencer(std::move(*waiting), ticket); });
+}
+
+// In parts, so that the sequencer can serve others in between.
+void ConnectionHandler::keep_open(std::span<const Ino> inos, const Ticket& ticket) {
+  while (!inos.empty()) {
+    const std::span part = inos.first(std::min(inos.size(), kInodesKeptOpenAtOnce));
+    to_sequencer(KeepOpen{{part.begin(), part.end()}}, ticket);
+    inos = inos.subspan(part.size());
+  }
 }
 
 void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {

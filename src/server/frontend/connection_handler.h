@@ -45,6 +45,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void greet(const Hello& hello, Ticket ticket);
   void pong(const Ping& ping);
   void pass_on(Batch batch, Ticket ticket);
+  void keep_open(std::span<const Ino> inos, const Ticket& ticket);
   void to_sequencer(ToServer message, Ticket ticket);
   void deliver(ToClient message);
   void refuse(const std::string& reason, bool final = false);

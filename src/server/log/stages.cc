@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array kNames = {"confirm", "queue", "pack",   "ship",
+constexpr std::array kNames = {"confirm", "queue", "content", "pack",   "ship",
                                "order",   "apply", "answer", "whole"};
 constexpr Clock::duration kFirstBound = 125us;  // each further one is twice the last
 constexpr size_t kBounds = 14;

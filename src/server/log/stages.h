@@ -11,6 +11,7 @@ namespace ahead::server {
 enum class Stage {
   confirm,  // a message waits for the log to confirm that this is the sequencer
   queue,    // it waits for its turn, and for its rows
+  content,  // a content job waits for a thread, and hashes the batch's blocks
   pack,     // entries wait for the log to take them
   ship,     // they wait for their blobs to reach a majority's disks, and for earlier entries
   order,    // etcd commits them

@@ -95,6 +95,8 @@ void explain_repeat(StateCache& state, const Caller& caller, const Batch& batch,
   Corrections corrections(state, caller, judgement.facts);
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
+    state.charge(kWorkPerStep);
+    if (state.is_over_budget()) break;  // so this is not the batch that passed
     if (const auto* mutation = std::get_if<Mutation>(&*step)) corrections.tell(*mutation);
   }
   judgement.verdict.inodes = std::exchange(judgement.facts.inodes, {});

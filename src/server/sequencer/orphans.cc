@@ -7,7 +7,7 @@ namespace ahead::server {
 void Orphans::keep(const Caller& caller, const std::vector<Ino>& inos) {
   Reach reach = reach_of(caller, state_);
   for (const Ino ino : inos) {
-    const InodeRow* row = state_.find(ino);
+    const InodeRow* row = state_.find_within_budget(ino);
     if (!row || !reach.reaches(*row)) continue;
     // With the removed folders above it, through which it is reached.
     for (; row && row->inode.links == 0 && row->kept_since != state_.open_position();

@@ -22,7 +22,7 @@ LeaseRenewal ReadLeases::renew(const Caller& caller, const RenewLeases& question
   for (const auto& [ino, version] : question.inodes) {
     const bool has_room =
         promises_.size() < kMaxLeasedInodesInAll && holder.inos.size() < kMaxLeasedInodes;
-    const InodeRow* const row = has_room ? state_.find(ino) : nullptr;
+    const InodeRow* const row = has_room ? state_.find_within_budget(ino) : nullptr;
     // One without a name is collected without a change.
     if (row && row->inode.version == version && row->inode.links > 0 && reach.reaches(*row)) {
       holder.inos.insert(ino);

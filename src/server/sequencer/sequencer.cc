@@ -48,48 +48,72 @@ bool Sequencer::is_doomed(const Caller& caller, const Batch& batch) {
          batch.after == found->second.refused && batch.after != found->second.passed;
 }
 
-std::vector<std::string> Sequencer::prepare(std::span<const Wants* const> batches) {
+std::vector<std::string> Sequencer::prepare(std::span<const Wants::Part> batches) {
   std::vector<std::string> missing;
   for (size_t i = 0; i < batches.size() + 2; i++) {
-    if (i < batches.size()) state_.warm(*batches[i], 0);
-    if (i - 1 < batches.size()) state_.warm(*batches[i - 1], 1);
-    if (i >= 2) state_.expect(*batches[i - 2], missing);
+    if (i < batches.size()) state_.warm(batches[i], 0);
+    if (i - 1 < batches.size()) state_.warm(batches[i - 1], 1);
+    if (i >= 2) state_.expect(batches[i - 2], missing);
   }
   return missing;
 }
 
 std::vector<std::string> Sequencer::land(std::span<const std::string> keys,
-                                         std::span<const std::optional<std::string>> values) {
+                                         std::span<const std::optional<std::string>> values, bool wants_more) {
   std::vector<std::string> missing;
-  for (size_t i = 0; i < keys.size(); i++) state_.land(keys[i], values[i], missing);
+  for (size_t i = 0; i < keys.size(); i++) {
+    state_.land(keys[i], values[i], wants_more ? &missing : nullptr);
+  }
   return missing;
 }
 
 void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
                        Respond respond) {
+  for (std::shared_ptr<ContentJob> job;;) {
+    const Progress progress = try_handle(caller, message, respond, job);
+    if (progress.kind == Progress::Kind::done) return;
+    AHEAD_CHECK(progress.kind != Progress::Kind::file_reserved);
+    if (job) job->run();
+  }
+}
+
+Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
+                                          const ToServer& message, Respond& respond,
+                                          std::shared_ptr<ContentJob>& job) {
+  Attempt attempt{.prepared = std::exchange(job, nullptr), .job = job};
+  if (attempt.prepared) {
+    for (const auto& [ino, draft] : attempt.prepared->drafts()) AHEAD_CHECK(reserved_.erase(ino));
+  }
   state_.take_seen();
+  state_.reset_budget();
   if (const auto* hello = std::get_if<Hello>(&message)) {
     caller->dismiss = [this, respond](ToClient why) { options_.post({respond, std::move(why)}); };
-    return answer(*caller, std::move(respond), greet(caller, *hello));
+    answer(*caller, std::move(respond), greet(caller, *hello));
+    return {};
   }
-  if (!caller->current) return;
+  if (!caller->current) return {};
   caller->heard = now_;
   if (const auto* batch = std::get_if<Batch>(&message)) {
-    answer(*caller, std::move(respond), judge(*caller, *batch));
+    ToClient judgement = judge(*caller, *batch, attempt);
+    if (attempt.progress.kind != Progress::Kind::done) return attempt.progress;
+    answer(*caller, std::move(respond), std::move(judgement));
   } else if (const auto* request = std::get_if<Request>(&message)) {
-    const auto* renew = std::get_if<RenewLeases>(&request->question);
-    if (!renew) return answer(*caller, std::move(respond), reply_to(*caller, *request));
-    // It tells of nothing that is yet to commit, so it waits for nothing.
-    Reply reply{.id = request->id, .renewal = read_leases_.renew(*caller, *renew, clock_)};
-    if (state_.store().sound()) options_.post({std::move(respond), std::move(reply)});
+    if (const auto* renew = std::get_if<RenewLeases>(&request->question)) {
+      // It tells of nothing that is yet to commit, so it waits for nothing.
+      Reply reply{.id = request->id, .renewal = read_leases_.renew(*caller, *renew, clock_)};
+      if (state_.store().sound()) options_.post({std::move(respond), std::move(reply)});
+    } else {
+      answer(*caller, std::move(respond), reply_to(*caller, *request));
+    }
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
     caller->streams.erase(end->stream);
-    while (!sessions_.end_stream(*caller, end->stream)) close_entry();
+    if (!sessions_.end_stream(*caller, end->stream)) attempt.progress = {Progress::Kind::unfinished};
     caller->waits_for = std::max(caller->waits_for, state_.take_seen());
   } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
     orphans_.keep(*caller, open->inos);
   }
   if (state_.open_bytes() >= kEntryTargetBytes) close_entry();
+  return attempt.progress;
 }
 
 ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& hello) {
@@ -117,14 +141,15 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
                  .version = std::min(hello.version, share->cluster_version())};
 }
 
-ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
+ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) {
   const auto refuse = [&](const std::string& why) {
     state_.undo();
     sessions_.disconnect(caller);
     return Refusal{.reason = why};
   };
-  const LeaseRow* const lease = state_.find(lease_key(static_cast<uint64_t>(batch.stream)));
-  if (!lease || lease->uid != caller.user.uid) return refuse("that stream is not this user's");
+  if (!is_leased_to(state_, static_cast<uint64_t>(batch.stream), caller.user.uid)) {
+    return refuse("that stream is not this user's");
+  }
   if (caller.streams.size() > kMaxStreamsPerSession) return refuse("too many streams");
   if (batch.guards.size() > kMaxStreamsPerSession) return refuse("too many guards");
 
@@ -142,8 +167,10 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch) {
   } else if (batch.after != 0 && batch.after != std::max(applied, latest.passed)) {
     judgement.verdict.outcome = Outcome::skipped;
     add_alone(counters_.batches_skipped, 1);
-  } else if (const Status tried = try_batch(caller, batch, judgement); !tried) {
+  } else if (const Status tried = try_batch(caller, batch, judgement, attempt); !tried) {
     return refuse(tried.error().message);
+  } else if (attempt.progress.kind != Progress::Kind::done) {
+    return {};
   }
   (judgement.verdict.outcome == Outcome::passed ? latest.passed : latest.refused) = batch.id;
   return judgement;
@@ -156,7 +183,7 @@ bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
   });
 }
 
-Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement) {
+Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement, Attempt& attempt) {
   BatchStamper stamper(timestamps_, batch.stream);
   Transaction transaction(state_, stamper, caller, batch, disk_full_);
   if (!transaction.run()) return Error{EPROTO, "a batch is malformed"};
@@ -167,8 +194,16 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
       conflicts.empty() && transaction.mutations() > 0 && !state_.find(stream_key(batch.stream));
   if (first && !sessions_.may_add_stream(caller))
     conflicts = {{transaction.last_mutation(), EDQUOT}};
+  if (conflicts.empty() && !transaction.drafts().empty()) {
+    const Status finished = finish_content(transaction, attempt);
+    if (!finished && finished.error().code != E2BIG) return finished;
+    if (!finished) conflicts = {{transaction.last_mutation(), E2BIG}};
+    if (attempt.progress.kind != Progress::Kind::done) {
+      state_.undo();
+      return {};
+    }
+  }
   if (conflicts.empty() && transaction.mutations() > 0) {
-    AHEAD_TRY(transaction.finish());
     record(caller, batch, transaction);
     if (state_.try_keep()) {
       stamper.commit();
@@ -192,9 +227,39 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     return {};
   }
   judgement.verdict.outcome = Outcome::failed;
-  explain_conflicts(state_, caller, batch, judgement);
+  state_.reset_budget();
+  if (conflicts.back().error != E2BIG) explain_conflicts(state_, caller, batch, judgement);
   add_alone(counters_.batches_failed, 1);
   add_alone(counters_.conflicts, conflicts.size());
+  return {};
+}
+
+Status Sequencer::finish_content(Transaction& transaction, Attempt& attempt) {
+  if (attempt.prepared && attempt.prepared->fits(transaction.drafts())) {
+    // These files still have the contents that the job could not read, so that was damage.
+    if (!attempt.prepared->status()) state_.store().report_damage(attempt.prepared->status().error());
+    AHEAD_TRY(attempt.prepared->status());
+    transaction.finish(*attempt.prepared);
+    return {};
+  }
+  for (const auto& [ino, draft] : transaction.drafts()) {
+    if (const auto reserved = reserved_.find(ino); reserved != reserved_.end()) {
+      attempt.progress = {Progress::Kind::file_reserved, reserved->second};
+      return {};
+    }
+  }
+
+  auto job =
+      std::make_shared<ContentJob>(transaction.take_drafts(), state_.pending_chunks(), state_.store());
+  if (job->bytes_to_hash() > kMaxBatchContentBytes) return Error{E2BIG};
+  if (job->bytes_to_hash() <= options_.inline_content_bytes && job->run_from_memory()) {
+    transaction.finish(*job);
+    return {};
+  }
+  for (const auto& [ino, draft] : job->drafts()) reserved_.emplace(ino, job.get());
+  add_alone(counters_.content_jobs, 1);
+  attempt.job = std::move(job);
+  attempt.progress = {Progress::Kind::needs_content};
   return {};
 }
 
@@ -215,7 +280,8 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
   if (const auto* report = std::get_if<ReportReads>(&question))
     return note_reads(caller, id, *report);
-  return lease(caller, id);
+  const std::optional<Ino> lease = number_leases_.grant(caller.user.uid);
+  return {.id = id, .error = lease ? 0 : ENOSPC, .lease = lease};
 }
 
 // A read that is noted can cost its file's next writer a rollback, so it must have been possible.
@@ -241,14 +307,6 @@ Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& te
   }
   const LocksRow* const held = state_.find(locks_key(test.ino));
   return {.id = id, .conflict = held ? find_conflict(held->locks, test.wanted) : std::nullopt};
-}
-
-Reply Sequencer::lease(const Caller& caller, uint64_t id) {
-  // The first range is nobody's: it holds the root.
-  const uint64_t first = ++state_.change(share_key())->leases * kLeaseInos;
-  state_.change(lease_key(first)) = LeaseRow{caller.user.uid};
-  state_.keep();
-  return {.id = id, .lease = Ino{first}};
 }
 
 Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) {

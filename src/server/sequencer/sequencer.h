@@ -3,6 +3,7 @@
 #include <map>
 
 #include "server/sequencer/counters.h"
+#include "server/sequencer/number_leases.h"
 #include "server/sequencer/orphans.h"
 #include "server/sequencer/read_leases.h"
 #include "server/sequencer/sessions.h"
@@ -20,10 +21,25 @@ class Sequencer {
     ToClient message;
   };
 
+  // How far try_handle() got. Unless it is done, the message must be given again, and its stream's
+  // later ones must wait for that.
+  struct Progress {
+    enum class Kind : uint8_t {
+      done,
+      unfinished,     // it has done a part, and stopped to let others have a turn
+      needs_content,  // run the job first
+      file_reserved,  // wait until the batch of the job `obstacle` has been given again
+    };
+
+    Kind kind = Kind::done;
+    const ContentJob* obstacle = nullptr;
+  };
+
   struct Options {
     Epoch epoch{};
     Position last = 0;  // the store has every entry up to here
     uint64_t cache_bytes = 64 * kMiB;
+    uint64_t inline_content_bytes = kInlineContentBytes;
     Time lock_lease = 0;
     Time orphan_grace = 0;
     // For a share that is new.
@@ -41,15 +57,21 @@ class Sequencer {
   // Takes Hello, Batch, EndStream, KeepOpen, a Request for which answers(), and Ping as a sign of
   // life. `respond` is called at most once, except that a Hello's may be given a Refusal later.
   // A Welcome's `now` is left to it.
+  // `job` starts out null, and is kept with the message from one call to the next.
+  Progress try_handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
+                      Respond& respond, std::shared_ptr<ContentJob>& job);
+  // For a driver that never uses try_handle(), and does not mind how long this takes.
   void handle(const std::shared_ptr<Caller>& caller, const ToServer& message, Respond respond);
   // Optional, and needs no confirmation: makes it quicker to handle these batches later. It returns
   // the keys of missing rows. The driver reads them from the store, at any time and on any thread,
-  // and gives them to land(), which may return more. Meanwhile it may handle anything.
-  std::vector<std::string> prepare(std::span<const Wants* const> batches);
+  // and gives them to land(), which may return more if `wants_more`. Meanwhile it may handle
+  // anything.
+  std::vector<std::string> prepare(std::span<const Wants::Part> batches);
   std::vector<std::string> land(std::span<const std::string> keys,
-                                std::span<const std::optional<std::string>> values);
+                                std::span<const std::optional<std::string>> values,
+                                bool wants_more = true);
   // Shortly before it handles the batch.
-  void warm(const Wants& wants, size_t step) { state_.warm(wants, step); }
+  void warm(const Wants& wants, size_t step) { state_.warm(wants.part(), step); }
   // Whether the batch follows one that did not pass, so that handling it costs next to nothing.
   static bool is_doomed(const Caller& caller, const Batch& batch);
   static bool answers(const Request& request);
@@ -72,8 +94,16 @@ class Sequencer {
   // Sends what has been handled to the log. The fewer the calls, the larger the groups.
   void close_entry() { state_.close_entry(); }
   Position last_closed() const { return state_.open_position() - 1; }
+  // The last entry that holds anything, though it may still be open.
+  Position last_written() const {
+    return last_closed() + (state_.open_bytes() > EntryWriter::kHeadBytes);
+  }
   // The log is behind: handle nothing more for now.
-  bool congested() const { return state_.uncommitted_bytes() >= kMaxUncommittedBytes; }
+  bool congested() const {
+    return state_.uncommitted_bytes() >= kMaxUncommittedBytes ||
+           state_.pending_chunks().bytes() >= kMaxPendingChunkBytes;
+  }
+  uint64_t bytes_logged() const { return state_.bytes_logged(); }
   // Optional: the log has the entries up to `position` for good, so answers need not wait for the
   // store.
   void saved(Position position);
@@ -85,16 +115,25 @@ class Sequencer {
   void raise_version(FormatVersion common);
 
  private:
+  // One call of try_handle().
+  struct Attempt {
+    std::shared_ptr<ContentJob> prepared;  // the job that the previous call handed out
+    std::shared_ptr<ContentJob>& job;      // the one that this call hands out
+    Progress progress;
+  };
+
   void found_share();
   ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
-  ToClient judge(Caller& caller, const Batch& batch);
+  ToClient judge(Caller& caller, const Batch& batch, Attempt& attempt);
   bool lost_a_guard(const Caller& caller, const Batch& batch);
-  Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement);
+  Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement, Attempt& attempt);
+  // Gives the transaction its new contents, or else says in `attempt` what they wait for. E2BIG if
+  // they are over the budget.
+  Status finish_content(Transaction& transaction, Attempt& attempt);
   void record(const Caller& caller, const Batch& batch, const Transaction& transaction);
   Reply reply_to(const Caller& caller, const Request& request);
   Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
   Reply note_reads(const Caller& caller, uint64_t id, const ReportReads& report);
-  Reply lease(const Caller& caller, uint64_t id);
   Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
   void answer(Caller& caller, Respond respond, ToClient&& message);
 
@@ -105,6 +144,8 @@ class Sequencer {
   Orphans orphans_;
   ReadLeases read_leases_{state_};
   Timestamps timestamps_;
+  NumberLeases number_leases_{state_};
+  absl::flat_hash_map<Ino, const ContentJob*> reserved_;  // the files of the jobs that are out
   Clock::time_point clock_;
   Time now_ = 0;  // since this term began
   bool disk_full_ = false;

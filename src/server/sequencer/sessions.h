@@ -34,11 +34,14 @@ struct Caller {
   Respond dismiss;
   absl::flat_hash_map<StreamId, Latest> streams;
   Position waits_for = 0;  // the entry that all its later answers wait for
+  // For the Scheduler: it had better wait until this time, and until this entry is saved.
+  Clock::time_point rests_until;
+  Position rests_through = 0;
 };
 
 // What the caller can reach, going by every change so far, even a tentative one.
 inline Reach reach_of(const Caller& caller, StateCache& state) {
-  return {caller.user, *caller.handles, [&state](Ino ino) { return state.find(ino); }};
+  return {caller.user, *caller.handles, [&state](Ino ino) { return state.find_within_budget(ino); }};
 }
 
 // Which connection speaks for each session, and what becomes of a silent session's streams.

@@ -7,6 +7,7 @@
 
 #include "fs/blocks.h"
 #include "server/sequencer/locks.h"
+#include "server/sequencer/number_leases.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::server {
@@ -28,8 +29,12 @@ Transaction::Transaction(StateCache& state, BatchStamper& stamper, const Caller&
 
 bool Transaction::run() {
   StepReader reader(batch_.steps);
+  uint32_t last_step = 0;
   for (uint32_t index = 0; const auto step = reader.next(); index++) {
     if (index == kMaxBatchSteps) return false;
+    state_.charge(kWorkPerStep);
+    if (state_.is_over_budget()) break;
+    last_step = index;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
       guesses_++;
       if (!holds(*guess)) conflicts_.push_back({index});
@@ -42,12 +47,20 @@ bool Transaction::run() {
       break;
     }
   }
+  if (state_.is_over_budget()) give_up(last_step);
   return !reader.malformed();
 }
 
 const InodeRow* Transaction::reach(Ino ino) {
   const InodeRow* const row = state_.find(ino);
   return row && reach_.reaches(*row) ? row : nullptr;
+}
+
+// What was found out about the last step may only be the effect of the budget's end. Earlier wrong
+// guesses are true, and reason enough to fail.
+void Transaction::give_up(uint32_t step) {
+  if (!conflicts_.empty() && conflicts_.back().step == step) conflicts_.pop_back();
+  if (conflicts_.empty()) conflicts_.push_back({mutations_ > 0 ? last_mutation_ : step, E2BIG});
 }
 
 bool Transaction::holds(const Guess& guess) {
@@ -149,14 +162,14 @@ bool Transaction::takes_room(const Mutation& mutation) {
 }
 
 int Transaction::check_new_ino(Ino ino) {
-  const LeaseRow* const lease = state_.find(lease_key(static_cast<uint64_t>(ino)));
-  return lease && lease->uid == user_.uid && !state_.find(ino) ? 0 : EINVAL;
+  return is_leased_to(state_, static_cast<uint64_t>(ino), user_.uid) && !state_.find(ino) ? 0 : EINVAL;
 }
 
 int Transaction::lock(const Mutation& mutation) {
   const Lock wanted = lock_of(session_, batch_.stream, mutation);
   auto& row = state_.change(locks_key(mutation.ino));
   std::vector<Lock>& locks = row ? row->locks : row.emplace().locks;
+  state_.charge(locks.size() / kItemsScannedPerWork);
   const bool held_before = holds_any(locks, batch_.stream);
   if (mutation.mode == F_UNLCK) {
     unlock(locks, wanted);
@@ -184,8 +197,10 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
   InodeRow& row = created ? slot.emplace() : *slot;
   Inode& inode = row.inode;
   Touched& touched = touched_.try_emplace(touch.ino, Touched{inode.content_version}).first->second;
+  state_.charge(row.homes.size() / kItemsScannedPerWork);
   touched.only_its_names &= touch.role == Touch::Role::folder;
   if (created ? !mutation.data.empty() : mutation.changes_bytes()) {
+    touched.content = true;
     drafts_.try_emplace(touch.ino, inode.content, inode.size).first->second.apply(mutation);
   }
   if (inode.links == 0 && touch.links > 0) row.homes.clear();
@@ -226,19 +241,10 @@ void Transaction::set_name(Ino folder, std::string_view name, Ino ino) {
   names_[{folder, name}] = row.value_or(NameRow{});
 }
 
-Status Transaction::finish() {
-  const ChunkSource source = [this](const Hash& hash) { return state_.chunk(hash); };
-  const ChunkSink sink = [this](const Hash& hash, Chunk chunk, const Hash& origin) {
-    // Small files are most of what is read, so each stays one read.
-    state_.add_chunk(hash, std::move(chunk.bytes),
-                     chunk.kind == ChunkKind::whole ? Hash{} : origin);
-  };
-  for (const auto& [ino, draft] : drafts_) {
-    const auto root = draft.finish(source, sink);
-    AHEAD_TRY(root);
-    state_.change(inode_key(ino))->inode.content = *root;
-  }
-  return {};
+void Transaction::finish(ContentJob& job) {
+  AHEAD_CHECK(job.status());
+  for (const auto& [ino, root] : job.roots()) state_.change(inode_key(ino))->inode.content = root;
+  state_.set_chunks(job.take_chunks());
 }
 
 void Transaction::grant_handles(Handles& handles) {
@@ -259,7 +265,7 @@ Change Transaction::describe(Verdict& verdict) {
     // Or all who watch /home would hear of every file made at the top of anybody's home.
     if (touched.only_its_names) continue;
     for (const Home& home : row.homes) {
-      change.inodes.push_back({home.folder, ino, drafts_.contains(ino)});
+      change.inodes.push_back({home.folder, ino, touched.content});
     }
   }
   for (const auto& [place, row] : names_) {

@@ -3,9 +3,9 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "fs/content/draft.h"
 #include "fs/rules.h"
 #include "server/sequencer/change.h"
+#include "server/sequencer/content_job.h"
 #include "server/sequencer/sessions.h"
 #include "server/sequencer/timestamps.h"
 
@@ -20,8 +20,11 @@ class Transaction final : private View {
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   bool run();
-  // Once there is no conflict: works out the new contents. Only a damaged store makes it fail.
-  Status finish();
+  // Once there is no conflict: the changes to the files' contents, for a ContentJob.
+  const Drafts& drafts() const { return drafts_; }
+  Drafts take_drafts() { return std::move(drafts_); }
+  // Takes the results of a job that has run.
+  void finish(ContentJob& job);
 
   std::vector<Conflict>& conflicts() { return conflicts_; }
   uint32_t guesses() const { return guesses_; }
@@ -42,6 +45,7 @@ class Transaction final : private View {
   struct Touched {
     Version content_version = 0;  // before the batch
     bool only_its_names = true;
+    bool content = false;
   };
 
   int get(Ino ino, Aspect relied_on, Inode& inode) override;
@@ -50,6 +54,7 @@ class Transaction final : private View {
 
   // Null if it is missing or out of reach.
   const InodeRow* reach(Ino ino);
+  void give_up(uint32_t step);
   bool holds(const Guess& guess);
   int make(const Mutation& proposed);
   bool takes_room(const Mutation& mutation);
@@ -74,7 +79,7 @@ class Transaction final : private View {
   uint32_t last_mutation_ = 0;
   absl::btree_map<Ino, Touched> touched_;
   std::vector<uint64_t> append_ends_;
-  absl::flat_hash_map<Ino, Draft> drafts_;
+  Drafts drafts_;
   absl::btree_map<std::pair<Ino, std::string_view>, NameRow> names_;
   absl::btree_map<Ino, bool> locked_;
   size_t newly_locked_ = 0;

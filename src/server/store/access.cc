@@ -30,12 +30,16 @@ Ino Reach::way_to(const InodeRow& row) {
   // Reading other rows may end the life of this one.
   const Ino ino = row.inode.ino;
   const Version named_at = row.named_at;
-  const Homes homes = row.homes;
+  const size_t homes = row.homes.size();
   if (row.inode.links == 0 && !user_.owns(row.inode) && !knows_name(ino, 0)) return Ino::none;
-  for (const Home& home : homes) {
-    const Passage passage = passage_to_children_of(home.folder);
-    if (passage == Passage::listable) return home.folder;
-    if (passage == Passage::search_only && knows_name(ino, named_at)) return home.folder;
+  for (size_t index = 0; index < homes; index++) {
+    // Asking again is cheaper than copying a list of 65,000 hard links, and counts as work done.
+    const InodeRow* const again = index == 0 ? &row : rows_(ino);
+    if (!again || index >= again->homes.size()) break;
+    const Ino folder = again->homes[index].folder;
+    const Passage passage = passage_to_children_of(folder);
+    if (passage == Passage::listable) return folder;
+    if (passage == Passage::search_only && knows_name(ino, named_at)) return folder;
   }
   return Ino::none;
 }

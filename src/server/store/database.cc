@@ -164,13 +164,16 @@ std::unique_ptr<State> Database::state(bool frozen) {
   return std::make_unique<DatabaseState>(*this, frozen);
 }
 
+Result<std::string> Database::read_content(std::string_view key,
+                                           const rocksdb::ReadOptions& options) const {
+  std::string value;
+  const rocksdb::Status status = db_->Get(options, chunks(), key, &value);
+  if (status.ok()) return value;
+  return status.IsNotFound() ? Error{ENOENT} : Error{EIO, status.ToString()};
+}
+
 Result<Assembled> Database::assemble(const Hash& hash, const rocksdb::ReadOptions& options) const {
-  return server::assemble(hash, [&](std::string_view key) -> Result<std::string> {
-    std::string value;
-    const rocksdb::Status status = db_->Get(options, chunks(), key, &value);
-    if (status.ok()) return value;
-    return status.IsNotFound() ? Error{ENOENT} : Error{EIO, status.ToString()};
-  });
+  return server::assemble(hash, [&](std::string_view key) { return read_content(key, options); });
 }
 
 Status Database::write(rocksdb::WriteBatch& batch) {

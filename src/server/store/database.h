@@ -24,7 +24,9 @@ class Database {
   }
 
   std::unique_ptr<State> state(bool frozen);
-  // Reports no damage, and mends none.
+  // These two report no damage, and mend none. ENOENT if the row or the chunk is absent.
+  Result<std::string> read_content(std::string_view key,
+                                   const rocksdb::ReadOptions& options = {}) const;
   Result<Assembled> assemble(const Hash& hash, const rocksdb::ReadOptions& options = {}) const;
   Status write(rocksdb::WriteBatch& batch);
   uint64_t property(rocksdb::ColumnFamilyHandle* family, const std::string& name) const;

@@ -19,9 +19,7 @@ Result<Entry> Entry::parse(std::string_view bytes) {
     decode.require(row.key.size() >= KeyBytes::kHeadBytes);
     if (decode.ok() && table_of(row.key) == Table::changes) {
       entry.changes.push_back(row.value.value_or(""));
-    } else if (decode.ok() && table_of(row.key) == Table::origins) {
-      entry.origins[hash_of(row.key)] = child_of(row.value.value_or(""), 0);
-    } else {
+    } else if (decode.ok() && table_of(row.key) != Table::origins) {
       entry.rows.push_back(row);
     }
   }

@@ -1,11 +1,10 @@
-// A log entry is a list of rows to put or erase, so applying one decides nothing, and every server
-// ends up the same.
+// A log entry is a list of rows to put or erase, so applying one decides nothing that a reader can
+// see, and every server ends up the same.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "server/store/schema.h"
@@ -24,7 +23,6 @@ struct Entry {
   bool continued = false;  // it has chunks that only a later entry will refer to
   std::vector<Row> rows;
   std::vector<std::string_view> changes;   // for the change stream, and not for the store
-  std::unordered_map<Hash, Hash> origins;  // what some of its chunks were made from
 
   static Result<Entry> parse(std::string_view bytes);
 };

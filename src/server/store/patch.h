@@ -1,6 +1,7 @@
-// A small write makes a whole new block, and new index chunks above it. The store keeps each as its
-// differences from the chunk that it replaced. Every server chooses that for itself, and readers of
-// a State never see it.
+// A small write makes a whole new block, and new index chunks above it. Appending 100 bytes would
+// so cost about 40 KB of log and of disk. Instead, the log carries each such chunk as a patch: its
+// differences from the chunk that it replaced. The store keeps it that way too (chunk_writer.h).
+// Readers of a State never see a patch.
 #pragma once
 
 #include "server/store/schema.h"
@@ -15,7 +16,7 @@ struct PatchRow {
     AHEAD_FIELDS(offset, bytes)
   };
 
-  Hash base;  // whole, or itself a patch
+  Hash base;  // whole, or itself a patch; the empty chunk for a block that is mostly a hole
   uint32_t size = 0;
   std::vector<Run> runs;
 
@@ -25,7 +26,6 @@ struct PatchRow {
 struct Assembled {
   std::string bytes;
   std::vector<Hash> bases;  // the chunks that it is made from; none if it is kept whole
-  size_t patch_bytes = 0;   // of it and of them
 };
 
 // Gives a row's value: ENOENT if it is absent.
@@ -34,8 +34,11 @@ using RowSource = std::function<Result<std::string>(std::string_view key)>;
 // ENOENT if it or a base is absent, or too far down. A chunk that is kept both ways is read whole.
 Result<Assembled> assemble(const Hash& hash, const RowSource& source);
 
-// An encoded PatchRow; nothing if `bytes` are better kept whole.
+// Turns the bytes of the patch's base into those of its chunk. False if the patch is malformed.
+bool lay_over(const PatchRow& patch, std::string& bytes);
+
+// An encoded PatchRow that turns `base` into `bytes`; nothing if over `most_bytes` differ.
 std::optional<std::string> make_patch(std::string_view bytes, const Hash& base_hash,
-                                      const Assembled& base);
+                                      std::string_view base, size_t most_bytes);
 
 }  // namespace ahead::server

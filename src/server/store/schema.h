@@ -21,7 +21,7 @@ inline bool is_readable_format(uint8_t format) { return format == 2 || format ==
 // A key's first byte.
 enum class Table : char {
   changes = 'a',  // only in entries
-  origins = 'b',  // only in entries
+  origins = 'b',  // only in entries that version 0.1 wrote, and ignored
   chunks = 'c',
   patches = 'd',
   inodes = 'i',
@@ -112,8 +112,10 @@ struct OrphanRow {
 
 struct LeaseRow {
   uint32_t uid = 0;
+  bool is_extent = false;  // it stands for kLeasesPerExtent leases, of which it is the first
 
   AHEAD_FIELDS(uid)
+  AHEAD_ADDED_FIELDS(is_extent)
 };
 
 // Its key has a certificate's serial number, or else 0 and a user's name.
@@ -205,10 +207,6 @@ inline std::string chunk_key(const Hash& hash) {
 }
 inline std::string patch_key(const Hash& hash) {
   return prefix_of(Table::patches).append(bytes_of(hash));
-}
-// Its value is the hash of the chunk that this one was made from.
-inline std::string origin_key(const Hash& hash) {
-  return prefix_of(Table::origins).append(bytes_of(hash));
 }
 inline bool holds_content(Table table) { return table == Table::chunks || table == Table::patches; }
 inline Hash hash_of(std::string_view chunk_key) { return child_of(chunk_key.substr(1), 0); }

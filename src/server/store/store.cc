@@ -90,6 +90,7 @@ Status Store::apply(Position first, std::span<const std::string> entries,
 
   rocksdb::WriteBatch batch(bytes + bytes / 8 + kKiB);
   std::vector<Row> rows;
+  ChunkWriter chunks(*database_, unshared_, spared_ ? &*spared_ : nullptr);
   ProgressRow progress{.applied = applied_ + entries.size(), .continued = continued_};
   for (const std::string& encoded : entries) {
     const auto entry = Entry::parse(encoded);
@@ -105,14 +106,18 @@ Status Store::apply(Position first, std::span<const std::string> entries,
         if (!usable) database_->report_damage(usable.error());
         AHEAD_TRY(usable);
       }
-      if (const auto patch = patch_for(row, *entry)) {
-        batch.Put(database_->chunks(), patch_key(hash_of(row.key)), *patch);
-      } else {
+      if (!holds_content(table_of(row.key)) || !row.value) {
         rows.push_back(row);
+      } else if (table_of(row.key) == Table::chunks) {
+        chunks.put_whole(hash_of(row.key), *row.value);
+      } else {
+        const Status put = chunks.put_patch(hash_of(row.key), *row.value, !entry->continued);
+        if (!put) database_->report_damage(put.error());
+        AHEAD_TRY(put);
       }
-      if (spared_ && table_of(row.key) == Table::chunks) spared_->insert(hash_of(row.key));
     }
   }
+  chunks.add_to(batch);
   add_in_order(rows, *database_, batch);
   batch.Put(database_->rows(), std::string_view(progress_key()), encode(progress));
   AHEAD_TRY(database_->write(batch));
@@ -122,25 +127,6 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   bytes_ += bytes;
   stored_ += batch.GetDataSize();
   return {};
-}
-
-std::optional<std::string> Store::patch_for(const Row& chunk, const Entry& entry) {
-  if (entry.origins.empty() || table_of(chunk.key) != Table::chunks || !chunk.value) return {};
-  const auto origin = entry.origins.find(hash_of(chunk.key));
-  if (origin == entry.origins.end()) return {};
-  const auto& [hash, base_hash] = *origin;
-  // One that is here already may be among its origin's bases, as when a write is taken back.
-  for (const std::string& key : {chunk_key(hash), patch_key(hash)}) {
-    rocksdb::PinnableSlice value;
-    if (!database_->db().Get({}, database_->chunks(), key, &value).IsNotFound()) return {};
-  }
-  const Result<Assembled> base = database_->assemble(base_hash);
-  if (!base) return {};
-  if (spared_) {
-    spared_->insert(base_hash);
-    spared_->insert(base->bases.begin(), base->bases.end());
-  }
-  return make_patch(*chunk.value, base_hash, *base);
 }
 
 Result<Position> Store::flush() {
@@ -191,6 +177,7 @@ std::unique_ptr<State> Store::begin_sweep() {
   std::lock_guard lock(writing_);
   if (continued_) return nullptr;
   spared_.emplace();
+  unshared_.clear();  // the sweep expects all that is live in its snapshot to stay
   return database_->state(true);
 }
 

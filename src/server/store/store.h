@@ -1,14 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <atomic>
 #include <memory>
 #include <mutex>
 #include <span>
 
+#include "server/store/chunk_writer.h"
 #include "server/store/entry.h"
-#include "server/store/patch.h"
 #include "server/store/state.h"
 
 namespace ahead::server {
@@ -61,8 +59,6 @@ class Store {
  private:
   explicit Store(std::unique_ptr<Database> database);
 
-  // Nothing if the chunk is better kept whole.
-  std::optional<std::string> patch_for(const Row& chunk, const Entry& entry);
   void drop_snapshot();
 
   std::unique_ptr<Database> database_;
@@ -76,7 +72,8 @@ class Store {
 
   std::mutex writing_;
   bool continued_ = false;
-  std::optional<absl::flat_hash_set<Hash, std::hash<Hash>>> spared_;
+  HashSet unshared_;  // see ChunkWriter
+  std::optional<HashSet> spared_;
 };
 
 }  // namespace ahead::server

@@ -48,8 +48,9 @@ void History::committed(std::string_view encoded) {
     if (table_of(key) == Table::inodes && !value) collect(Ino{number_of(key)});
   }
   for (const Row& row : entry->rows) {
-    if (table_of(row.key) != Table::chunks) continue;
-    const auto has_it = [&](const Model& state) { return has_chunk(state, *row.value); };
+    if (!holds_content(table_of(row.key))) continue;
+    const std::string bytes = *store_.chunk(hash_of(row.key));
+    const auto has_it = [&](const Model& state) { return has_chunk(state, bytes); };
     find_state(first, has_it, "the log holds bytes that no passed batch wrote");
   }
   check_store();

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "server/store/entry.h"
+#include "server/store/patch.h"
 #include "server/store/state.h"
 #include "sim/world.h"
 
@@ -16,7 +17,12 @@ class MemoryStore final : public State {
     const auto entry = Entry::parse(encoded);
     expect(bool(entry), "an entry is malformed");
     for (const auto& [key, value] : entry->rows) {
-      if (value) {
+      if (table_of(key) == Table::patches) {
+        const PatchRow patch = decode<PatchRow>(*value).value();
+        std::string bytes = patch.base.empty() ? "" : *chunk(patch.base);
+        expect(lay_over(patch, bytes) && hash_chunk(bytes) == hash_of(key), "a patch is wrong");
+        rows_[chunk_key(hash_of(key))] = std::move(bytes);
+      } else if (value) {
         rows_[std::string(key)] = *value;
       } else {
         rows_.erase(std::string(key));

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Time kTick = 100 * kMillisecond;
 
+Clock::time_point moment(Time time) { return Clock::time_point(std::chrono::nanoseconds(time)); }
+
 }  // namespace
 
 Server::Server(Log& log, History& history) : log_(log), history_(history) {
@@ -47,15 +49,18 @@ void Server::lead(Epoch epoch, Position last) {
   sequencer_.emplace(Sequencer::Options{.epoch = epoch,
                                         .last = last,
                                         .cache_bytes = one_of({uint64_t{0}, kMiB}),
-                                        .lock_lease = kLockLease,
+                                        .inline_content_bytes = one_of({uint64_t{0}, kInlineContentBytes}),
+ .lock_lease = kLockLease,
                                         .orphan_grace = kOrphanGrace,
                                         .root = root,
                                         .secret = kShareSecret},
                      store_, log_, counters_);
+  scheduler_.emplace(std::bind_front(&Server::run_job, this));
 }
 
 void Server::follow(const Guidance&) {
   epoch_ = Epoch::none;
+  scheduler_.reset();
   sequencer_.reset();
   inbox_.clear();
   loads_.clear();
@@ -82,8 +87,7 @@ void Server::receive(Guest& guest, ToServer message) {
     guest.caller->user = {.uid = uint32_t(hello->session), .gid = 100};
   } else if (std::holds_alternative<Ping>(message)) {
     if (now() >= paused_until_) reply(guest, Pong{});
-    inbox_.push_back({&guest, std::move(message)});
-    return wake();
+    return enqueue(guest, std::move(message));
   } else if (const auto* presented = std::get_if<PresentHandles>(&message)) {
     count("presentations of handles");
     return expect(guest.caller->handles->present(presented->handles), "a handle was refused");
@@ -100,8 +104,7 @@ void Server::receive(Guest& guest, ToServer message) {
 void Server::pass_on(Guest& guest, std::optional<ToServer> message) {
   log_.confirm(guest.epoch, [this, &guest, message = std::move(message)] {
     if (!leads() || guest.epoch != epoch_) return;
-    inbox_.push_back({&guest, message});
-    wake();
+    enqueue(guest, message);
   });
 }
 
@@ -139,42 +142,83 @@ void Server::land_some() {
   }
 }
 
+void Server::enqueue(Guest& guest, std::optional<ToServer> message) {
+  Work& work = inbox_.emplace_back(Work{guest.caller, std::move(message)});
+  if (work.batch()) work.wants = Wants::of(*work.batch());
+  work.respond = [this, &guest](ToClient answer) {
+    if (auto* judged = std::get_if<Judgement>(&answer)) add_small_contents(store_, judged->facts);
+    reply(guest, answer);
+  };
+  wake();
+}
+
 void Server::work() {
   sequencer_->saved(store_.applied());
   if (percent(applying_percent_)) sequencer_->committed(store_.applied());
   if (std::exchange(tick_due_, false)) sequencer_->tick(kTick, false);
+  scheduler_->advance(moment(now()), store_.applied(), store_.applied());
+  scheduler_->add(inbox_, moment(now()));
 
-  const size_t size = std::min(inbox_.size(), 1 + below(16));
-  std::deque<Wants> wants;
-  std::vector<const Wants*> batches;
-  for (size_t i = 0; i < size; i++) {
-    const auto& message = inbox_[i].message;
-    if (const Batch* batch = message ? std::get_if<Batch>(&*message) : nullptr) {
-      batches.push_back(&wants.emplace_back(Wants::of(*batch)));
-    }
+  std::vector<Scheduler::Queue*> group;
+  std::vector<Wants::Part> wants;
+  for (size_t left = 1 + below(16); left > 0; left--) {
+    Scheduler::Queue* const queue = scheduler_->take();
+    if (!queue) break;
+    group.push_back(queue);
+    wants.push_back(queue->work.front().wants.part());
   }
-  if (percent(70)) load(sequencer_->prepare(batches));
+  if (percent(70)) load(sequencer_->prepare(wants));
   land_some();
-  for (const Wants& batch : wants) {
-    for (size_t step = 0; step < StateCache::kWarmingSteps; step++) sequencer_->warm(batch, step);
-  }
   sequencer_->set_busy(percent(busy_percent_));
-  for (size_t i = 0; i < size; i++, inbox_.pop_front()) {
-    const auto& [guest, message] = inbox_.front();
-    Caller& caller = *guest->caller;
-    if (!message) {
-      sequencer_->disconnect(caller);
-      continue;
-    }
-    sequencer_->handle(guest->caller, *message, [this, to = guest](ToClient answer) {
-      if (auto* judged = std::get_if<Judgement>(&answer)) add_small_contents(store_, judged->facts);
-      reply(*to, answer);
-    });
-    if (caller.current) history_.heard(epoch_, caller.session);
-    if (!caller.current && std::holds_alternative<Batch>(*message)) count("batches from zombies");
-  }
+  scheduler_->begin_group();
+  for (Scheduler::Queue* const queue : group) visit(*queue);
   sequencer_->close_entry();
-  if (!inbox_.empty()) wake();
+  if (scheduler_->ready() > 0) wake();
+}
+
+void Server::visit(Scheduler::Queue& queue) {
+  using Kind = Sequencer::Progress::Kind;
+  for (size_t left = 1 + below(8); left > 0 && !queue.work.empty() && scheduler_->may_go_on(queue);
+       left--) {
+    Work& work = queue.work.front();
+    Caller& caller = *work.caller;
+    const std::shared_ptr<ContentJob> earlier_job = work.job;
+    Sequencer::Progress progress;
+    if (work.message) {
+      for (size_t step = 0; step < StateCache::kWarmingSteps; step++) {
+        sequencer_->warm(work.wants, step);
+      }
+      progress = sequencer_->try_handle(work.caller, *work.message, work.respond, work.job);
+      if (caller.current) history_.heard(epoch_, caller.session);
+      if (!caller.current && work.batch()) count("batches from zombies");
+    } else {
+      sequencer_->disconnect(caller);
+    }
+    // Now and then a message seems to have been costly, so that its sender is held back.
+    const Time took = percent(1) ? 2 * kTimeSliceNanoseconds : 0;
+    scheduler_->charge(queue, moment(now() - took), moment(now()),
+                       percent(1) ? 2 * kUserLogBytes : 0, sequencer_->last_written() );
+    if (earlier_job) scheduler_->release_job(queue, earlier_job.get());
+
+    if (progress.kind == Kind::needs_content) return scheduler_->wait_for_own_job(queue);
+    if (progress.kind == Kind::file_reserved) {
+      count("batches that waited for a reserved file");
+      return scheduler_->wait_for_job(queue, progress.obstacle);
+    }
+    if (progress.kind == Kind::done) queue.work.pop_front();
+  }
+  scheduler_->give_back(queue);
+}
+
+// Other batches are judged and committed both before the job runs and before its batch is again.
+void Server::run_job(Scheduler::Queue& queue, ContentJob& job, bool) {
+  count("content jobs");
+  after(delay_of(kMillisecond), [this, &queue, &job, epoch = epoch_] {
+    if (epoch != epoch_) return;
+    job.run();
+    scheduler_->job_done(queue);
+    wake();
+  });
 }
 
 }  // namespace ahead::sim

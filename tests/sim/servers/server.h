@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "server/sequencer/sequencer.h"
+#include "server/sequencer/thread/scheduler.h"
 #include "sim/servers/history.h"
 #include "sim/servers/wire.h"
 
@@ -11,7 +12,7 @@ using namespace server;
 
 inline const Hash kShareSecret = hash_chunk("the secret of the share");
 
-// Drives a real Sequencer as server/frontend/connection_handler.cc and
+// Drives a real Sequencer and Scheduler as server/frontend/connection_handler.cc and
 // server/sequencer/thread/sequencer_thread.cc do, but without threads.
 class Server final : private LogListener {
  public:
@@ -33,11 +34,6 @@ class Server final : private LogListener {
     Epoch epoch{};  // in which it said hello
     bool closed = false;
   };
-  struct Work {
-    Guest* guest;
-    std::optional<ToServer> message;  // empty: it has gone
-  };
-
   struct Load {
     std::vector<std::string> keys;
     std::vector<std::optional<std::string>> values;
@@ -54,7 +50,10 @@ class Server final : private LogListener {
   void wake();
   void load(const std::vector<std::string>& keys);
   void land_some();
+  void enqueue(Guest& guest, std::optional<ToServer> message);
   void work();
+  void visit(Scheduler::Queue& queue);
+  void run_job(Scheduler::Queue& queue, ContentJob& job, bool is_large);
   void keep_ticking();
 
   Log& log_;
@@ -67,7 +66,8 @@ class Server final : private LogListener {
 
   Epoch epoch_{};
   std::optional<Sequencer> sequencer_;
-  std::deque<Work> inbox_;
+  std::optional<Scheduler> scheduler_;
+  std::list<Work> inbox_;
   std::vector<Load> loads_;
   const int busy_percent_ = one_of({0, 0, 50, 100});
   const int landing_percent_ = one_of({5, 50, 100});

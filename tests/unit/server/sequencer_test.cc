@@ -80,15 +80,15 @@ TEST_F(SequencerTest, NumbersMustBeLeasedAndUnused) {
   ask<Refusal>(ann, Batch{ann.stream, 99, 0, "\xff"});
 }
 
-TEST_F(SequencerTest, ScatteredWritesSpanEntriesButCommitWhole) {
+TEST_F(SequencerTest, ALargeWriteSpansEntriesButCommitsWhole) {
   const Ino file = ann.new_ino();
   std::vector<Step> steps = {create(kRoot, "sparse", file)};
   std::deque<std::string> numbers;
   for (uint64_t block = 1; block <= 400; block++) {
     steps.push_back(Mutation{.verb = Verb::write,
                              .ino = file,
-                             .offset = block * kBlockBytes - 8,
-                             .data = numbers.emplace_back(std::to_string(block))});
+                             .offset = block * kBlockBytes,
+                             .data = numbers.emplace_back(std::string(60'000, 'x') + std::to_string(block))});
   }
   send(ann, batch(ann, steps));
   ASSERT_EQ(log.waiting.size(), 2u);

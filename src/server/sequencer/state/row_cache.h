@@ -37,6 +37,9 @@ class RowCache {
     return slot;
   }
 
+  size_t changed_rows() const { return undo_.size(); }
+  uint64_t store_reads() const { return store_reads_; }
+
   // False if the row is not here. It must then be given to land(), with whatever the store holds
   // for it at any time from now on. The key is not looked at otherwise.
   bool expect(uint64_t hash, std::string_view key) {
@@ -154,7 +157,10 @@ class RowCache {
     const uint64_t hash = hash_key(key);
     Slot* const found = slot_of(hash, key);
     Slot& slot = found ? *found : add(hash, key);
-    if (slot.blank) slot.row = store.get(key);
+    if (slot.blank) {
+      slot.row = store.get(key);
+      store_reads_++;
+    }
     slot.blank = false;
     slot.heat += slot.heat < kMostHeat;
     return slot;
@@ -168,6 +174,7 @@ class RowCache {
   std::vector<std::pair<uint64_t, uint32_t>> leaving_;
   std::vector<Undo> undo_;
   std::string encoded_;
+  uint64_t store_reads_ = 0;
 };
 
 }  // namespace ahead::server

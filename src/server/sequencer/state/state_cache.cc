@@ -4,9 +4,9 @@ namespace ahead::server {
 namespace {
 
 // About what an inode and a name take in memory together.
-// A smaller chunk is not worth the reads that it takes to keep it as a patch.
-constexpr size_t kLeastPatchedBytes = 4 * kKiB;
 constexpr size_t kBytesPerFile = 448;
+// Applying a patch takes the store several reads, which is about as long as writing this much.
+constexpr size_t kBytesPerPatch = 2 * kKiB;
 
 std::optional<Key<InodeRow>> key_above(const RowCache<InodeRow>::Slot* slot) {
   if (!slot || !slot->row || slot->row->homes.empty()) return std::nullopt;
@@ -24,9 +24,12 @@ StateCache::StateCache(const State& store, Log& log, Epoch epoch, Position last,
       closed_(last),
       committed_(last) {}
 
-Result<std::string> StateCache::chunk(const Hash& hash) const {
-  const auto pending = pending_chunks_.find(hash);
-  return pending == pending_chunks_.end() ? store_.chunk(hash) : pending->second.bytes;
+const InodeRow* StateCache::find_within_budget(Ino ino) {
+  if (is_over_budget()) return nullptr;
+  const uint64_t reads = cache<InodeRow>().store_reads();
+  const InodeRow* const row = find(ino);
+  if (cache<InodeRow>().store_reads() > reads) work_ += kWorkPerColdRead;
+  return row;
 }
 
 void StateCache::with_cache(Table table, const auto& visit) {
@@ -36,30 +39,32 @@ void StateCache::with_cache(Table table, const auto& visit) {
   visit(cache<StreamRow>());
 }
 
-void StateCache::expect(const Wants& wants, std::vector<std::string>& missing) {
-  for (const Wants::Row& row : wants.rows) {
+void StateCache::expect(const Wants::Part& part, std::vector<std::string>& missing) {
+  for (const Wants::Row& row : part.rows) {
     with_cache(row.table, [&](auto& cache) {
-      if (!cache.expect(row.hash, wants.key_of(row))) missing.emplace_back(wants.key_of(row));
+      if (!cache.expect(row.hash, part.key_of(row))) missing.emplace_back(part.key_of(row));
     });
   }
 }
 
 void StateCache::land(std::string_view key, const std::optional<std::string>& value,
-                      std::vector<std::string>& missing) {
+                      std::vector<std::string>* missing) {
   if (table_of(key) != Table::inodes) {
     return with_cache(table_of(key), [&](auto& cache) { cache.land(key, value, store_); });
   }
   // The folders above an inode are needed too, to see who can reach it.
   const auto above = key_above(&cache<InodeRow>().land(key, value, store_));
-  if (above && !cache<InodeRow>().expect(hash_key(*above), *above)) missing.emplace_back(*above);
+  if (missing && above && !cache<InodeRow>().expect(hash_key(*above), *above)) {
+    missing->emplace_back(*above);
+  }
 }
 
 // Each step uses what the one before has fetched: the list, then each row's place in the index,
 // then the row, and then the same two for the folder above each inode.
-void StateCache::warm(const Wants& wants, size_t step) {
-  if (step == 0) return prefetch(wants.rows.data(), wants.rows.size() * sizeof(Wants::Row));
+void StateCache::warm(const Wants::Part& part, size_t step) {
+  if (step == 0) return prefetch(part.rows.data(), part.rows.size_bytes());
   RowCache<InodeRow>& inodes = cache<InodeRow>();
-  for (const Wants::Row& row : wants.rows) {
+  for (const Wants::Row& row : part.rows) {
     if (step == 1) with_cache(row.table, [&](auto& cache) { cache.warm_index(row.hash); });
     if (step == 2) with_cache(row.table, [&](auto& cache) { cache.warm(row.hash); });
     if (step < 3 || row.table != Table::inodes) continue;
@@ -69,35 +74,29 @@ void StateCache::warm(const Wants& wants, size_t step) {
   }
 }
 
-void StateCache::add_chunk(const Hash& hash, std::string bytes, const Hash& origin) {
-  tentative_bytes_ += bytes.size();
-  if (tentative_bytes_ <= kMaxBatchChunkBytes) {
-    tentative_chunks_.push_back({hash, std::move(bytes), origin});
-  }
-}
-
 bool StateCache::try_keep() {
   EntryWriter& rows = rows_;
   rows.clear();
   each_cache([&](auto& cache) { cache.write_changes(rows); });
-  if (rows.size() > kMaxEntryBytes || tentative_bytes_ > kMaxBatchChunkBytes) {
+  if (rows.size() > kMaxEntryBytes) {
     undo();
     return false;
   }
-  open_.reserve(std::min(tentative_bytes_ + tentative_bytes_ / 64 + rows.size(), kSplitEntryBytes));
-  for (auto& [hash, bytes, origin] : tentative_chunks_) {
-    make_room(bytes.size());
-    PendingChunk& pending = pending_chunks_[hash];
-    if (pending.written == open_position()) continue;
-    open_.add({chunk_key(hash), bytes});
-    if (!origin.empty() && bytes.size() >= kLeastPatchedBytes) {
-      open_.add({origin_key(hash), bytes_of(origin)});
-    }
-    pending = {std::move(bytes), open_position()};
-    pending_order_.emplace_back(open_position(), hash);
+  size_t bytes = rows.size();
+  for (const NewChunk& chunk : tentative_chunks_) {
+    constexpr size_t kRowOverheadBytes = 64;
+    bytes += kRowOverheadBytes + (chunk.patch ? chunk.patch->size() : chunk.bytes->size());
+    if (chunk.patch) bytes_logged_ += kBytesPerPatch;
+  }
+  if (!rows.empty()) bytes_logged_ += bytes;
+  open_.reserve(std::min(bytes, kSplitEntryBytes));
+  for (const NewChunk& chunk : tentative_chunks_) {
+    const std::string_view value = chunk.patch ? *chunk.patch : *chunk.bytes;
+    make_room(value.size());
+    if (!pending_chunks_.add(chunk, open_position())) continue;
+    open_.add({chunk.patch ? patch_key(chunk.hash) : chunk_key(chunk.hash), value});
   }
   tentative_chunks_.clear();
-  tentative_bytes_ = 0;
 
   // The rows share an entry, so the changes commit whole or not at all.
   make_room(rows.size());
@@ -114,7 +113,6 @@ bool StateCache::try_keep() {
 void StateCache::undo() {
   each_cache([](auto& cache) { cache.undo(); });
   tentative_chunks_.clear();
-  tentative_bytes_ = 0;
 }
 
 void StateCache::announce(std::string_view change) {
@@ -146,12 +144,7 @@ void StateCache::committed(Position position) {
     uncommitted_bytes_ -= uncommitted_.front();
     uncommitted_.pop_front();
   }
-  for (; !pending_order_.empty() && pending_order_.front().first <= position;
-       pending_order_.pop_front()) {
-    const auto [written, hash] = pending_order_.front();
-    const auto pending = pending_chunks_.find(hash);
-    if (pending->second.written == written) pending_chunks_.erase(pending);
-  }
+  pending_chunks_.committed(position);
 }
 
 void StateCache::close_entry() {

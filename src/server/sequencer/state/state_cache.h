@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/clock.h"
+#include "server/sequencer/state/pending_chunks.h"
 #include "server/sequencer/state/row_cache.h"
 
 namespace ahead::server {
@@ -18,30 +19,43 @@ class StateCache {
 
   template <class Row>
   const Row* find(const Key<Row>& key) {
+    const uint64_t reads = cache<Row>().store_reads();
     const auto& slot = cache<Row>().find(key, store_);
     seen_ = std::max(seen_, slot.written);
+    work_ += cache<Row>().store_reads() > reads ? kWorkPerMiss : 1;
     return slot.row ? &*slot.row : nullptr;
   }
   const InodeRow* find(Ino ino) { return find(inode_key(ino)); }
-  Result<std::string> chunk(const Hash& hash) const;
+  // For walks whose length the client chooses, such as up a tree a million folders deep. Once the
+  // budget is spent it finds nothing, and the caller must not take that for the truth.
+  const InodeRow* find_within_budget(Ino ino);
+  const PendingChunks& pending_chunks() const { return pending_chunks_; }
+
+  // The work done for one message, in the units of kMaxBatchWork. Using a row counts by itself.
+  void reset_budget() { work_ = 0; }
+  void charge(uint64_t work) { work_ += work; }
+  bool is_over_budget() const { return work_ > kMaxBatchWork; }
 
   // Only for speed: rows that are about to be used are read together, and elsewhere. Each key that
   // these add to `missing` must be landed, once.
-  void expect(const Wants& wants, std::vector<std::string>& missing);
+  void expect(const Wants::Part& part, std::vector<std::string>& missing);
   void land(std::string_view key, const std::optional<std::string>& value,
-            std::vector<std::string>& missing);
+            std::vector<std::string>* missing);  // null if no more are wanted
   // Brings them into the processor's cache: a step at a time, from 0, with other work in between.
   static constexpr size_t kWarmingSteps = 5;
-  void warm(const Wants& wants, size_t step);
+  void warm(const Wants::Part& part, size_t step);
 
   // Tentative changes.
   template <class Row>
   std::optional<Row>& change(const Key<Row>& key) {
+    const size_t changed = cache<Row>().changed_rows();
     auto& slot = cache<Row>().change(key, store_);
     seen_ = std::max(seen_, slot.written);
+    work_ += kWorkPerChange;
+    if (cache<Row>().changed_rows() > changed) work_ += kWorkPerChangedRow + work_to_copy(slot.row);
     return slot.row;
   }
-  void add_chunk(const Hash& hash, std::string bytes, const Hash& origin);
+  void set_chunks(std::vector<NewChunk> chunks) { tentative_chunks_ = std::move(chunks); }
 
   // Puts the tentative changes in the open entry. If they are too many, undoes them instead.
   [[nodiscard]] bool try_keep();
@@ -66,21 +80,23 @@ class StateCache {
   Position open_position() const { return closed_ + 1; }
   size_t open_bytes() const { return open_.size(); }
   size_t uncommitted_bytes() const { return uncommitted_bytes_; }
+  // A running total of what the changes so far weigh on the log and the store.
+  uint64_t bytes_logged() const { return bytes_logged_; }
   Position last_committed() const { return committed_; }
   // The last entry that anything found or kept since the previous call depends on.
   Position take_seen() { return std::exchange(seen_, 0); }
   const State& store() const { return store_; }
 
  private:
-  struct TentativeChunk {
-    Hash hash;
-    std::string bytes;
-    Hash origin;
-  };
-  struct PendingChunk {
-    std::string bytes;
-    Position written = 0;
-  };
+  // A changed row is copied for undoing, and goes into the log whole.
+  static uint64_t work_to_copy(const auto&) { return 0; }
+  static uint64_t work_to_copy(const std::optional<InodeRow>& row) {
+    return row && row->homes.size() > 1 ? row->homes.size() * kWorkPerCopiedItem : 0;
+  }
+  static uint64_t work_to_copy(const std::optional<LocksRow>& row) {
+    return kWorkPerColdRead + (row ? row->locks.size() * kWorkPerCopiedItem : 0);
+  }
+  static uint64_t work_to_copy(const std::optional<XattrsRow>&) { return kWorkPerColdRead; }
 
   template <class Row>
   RowCache<Row>& cache() {
@@ -110,10 +126,10 @@ class StateCache {
              RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>,
              RowCache<RevokedRow>>
       caches_;
-  std::vector<TentativeChunk> tentative_chunks_;
-  size_t tentative_bytes_ = 0;
-  absl::flat_hash_map<Hash, PendingChunk, std::hash<Hash>> pending_chunks_;
-  std::deque<std::pair<Position, Hash>> pending_order_;
+  std::vector<NewChunk> tentative_chunks_;
+  PendingChunks pending_chunks_;
+  uint64_t work_ = 0;
+  uint64_t bytes_logged_ = 0;
 };
 
 }  // namespace ahead::server

@@ -25,8 +25,10 @@ Wants Wants::of(const Batch& batch) {
 
   add(lease_key(static_cast<uint64_t>(batch.stream)));
   add(stream_key(batch.stream));
+  for (const StreamId guard : batch.guards) add(stream_key(guard));
   StepReader reader(batch.steps);
-  for (uint32_t left = kMaxBatchSteps; const auto step = reader.next();) {
+  // A batch is given up once it is over its budget.
+  for (uint32_t left = kMaxBatchWork / kWorkPerStep; const auto step = reader.next();) {
     if (left-- == 0) break;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
       if (guess->name.empty()) {

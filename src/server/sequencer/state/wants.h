@@ -2,6 +2,8 @@
 
 #include <absl/hash/hash.h>
 
+#include <span>
+
 #include "server/store/schema.h"
 
 namespace ahead::server {
@@ -22,9 +24,19 @@ struct Wants {
     Table table{};
   };
 
+  // Some of the rows. A large batch's are prefetched a part at a time, with other work in between.
+  struct Part {
+    std::string_view key_of(const Row& row) const { return {keys + row.start, row.size}; }
+
+    std::span<const Row> rows;
+    const char* keys = nullptr;
+  };
+
   static Wants of(const Batch& batch);
 
-  std::string_view key_of(const Row& row) const { return {&keys[row.start], row.size}; }
+  Part part(size_t first = 0, size_t most = SIZE_MAX) const {
+    return {std::span(rows).subspan(first, std::min(most, rows.size() - first)), keys.data()};
+  }
   size_t bytes() const { return rows.size() * sizeof(Row) + keys.size(); }
 
   std::vector<Row> rows;

@@ -1,31 +1,24 @@
 #include "server/sequencer/thread/sequencer_thread.h"
 
+#include <asio/post.hpp>
+
+#include "base/program.h"
 #include "server/log/stages.h"
 
 namespace ahead::server {
 namespace {
 
 using namespace std::chrono_literals;
+using Kind = Sequencer::Progress::Kind;
+using Queue = Scheduler::Queue;
 
 constexpr std::chrono::nanoseconds kTick = 100ms;
-// What is handled together, before commits are looked at again.
-constexpr size_t kGroupTurns = 128, kGroupBytes = 256 * kKiB;
-// Everybody's entries wait behind a large one, so in a crowd a caller has only one on its way.
-constexpr size_t kHeavyBytes = 256 * kKiB, kCrowdTurnsPerTick = 100;
+// What is prefetched and handled together.
+constexpr size_t kGroupMessages = 128, kGroupBytes = 256 * kKiB;
+constexpr size_t kGroupsAtOnce = 6;  // all but one wait for the store meanwhile
+constexpr size_t kCrowdBatchesPerTick = 100;
 // In an overload the queue is as often before this thread or behind it, so its work counts too.
 constexpr auto kHardWorkPerTick = kTick * 3 / 4;
-constexpr size_t kGroupsAtOnce = 6;  // all but the first wait for the store meanwhile
-
-// The first steps wait for memory while the turns before this one are handled.
-void warm(Sequencer& sequencer, const Work& work, size_t step) {
-  constexpr size_t kMostRows = 2048, kMostBytes = 4 * kKiB;  // more would not stay in the cache
-  const Batch* const batch = work.batch();
-  if (!batch) return;
-  if (step == 0) prefetch(work.caller.get(), sizeof(Caller));
-  if (step == 1) work.caller->streams.prefetch(batch->stream);
-  if (step == 3) prefetch(batch->steps.data(), std::min(batch->steps.size(), kMostBytes));
-  if (work.wants.rows.size() <= kMostRows) sequencer.warm(work.wants, step);
-}
 
 bool follows(const Batch& next, const Batch* batch) {
   return batch && next.stream == batch->stream && next.after == batch->id;
@@ -33,22 +26,274 @@ bool follows(const Batch& next, const Batch* batch) {
 
 }  // namespace
 
+void SequencerThread::tell(const auto& change) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (news_.stopping) return;
+    change(news_);
+    has_news_ = true;
+  }
+  changed_.notify_one();
+}
+
+// All that belongs to the thread.
+class SequencerThread::Loop {
+ public:
+  Loop(SequencerThread& owner, const Sequencer::Options& options, Store& store, Log& log,
+       Counters& counters)
+      : owner_(owner),
+        log_(log),
+        counters_(counters),
+        sequencer_(posting_to_dispatcher(options), store.latest(), log, counters),
+        loader_(store.latest(), [&owner] { owner.tell([](News&) {}); }) {}
+
+  void run();
+
+ private:
+  // A queue in our hands, and how many of its messages have had their rows prefetched.
+  struct Visit {
+    Queue* queue = nullptr;
+    size_t messages = 0;
+  };
+  struct Group {
+    std::vector<Visit> visits;
+    size_t visited = 0;
+    std::shared_ptr<const Loader::Load> load;  // null once there is nothing left to read
+    size_t rounds = 0;
+  };
+  // What a group holds so far, while it is being gathered.
+  struct Gathered {
+    std::vector<Wants::Part> wants;
+    size_t messages = 0, bytes = 0, rows = 0;
+  };
+
+  Sequencer::Options posting_to_dispatcher(Sequencer::Options options);
+  bool can_gather() const { return scheduler_.ready() > 0 && groups_.size() < kGroupsAtOnce; }
+  std::list<Group>::iterator next_to_handle();
+  void tick();
+
+  void gather_group();
+  size_t gather(Queue& queue, size_t most_messages, Gathered& gathered);
+  void load(Group& group, std::vector<std::string> keys);
+  void land_loaded();
+
+  void handle_group(std::list<Group>::iterator group);
+  void warm_ahead(const Group& group, size_t next);
+  void visit(Queue& queue, size_t messages);
+  void run_job(Queue& queue, ContentJob& job, bool is_large);
+
+  SequencerThread& owner_;
+  Log& log_;
+  Counters& counters_;
+  ReplyDispatcher dispatcher_;
+  Sequencer sequencer_;
+  Scheduler scheduler_{std::bind_front(&Loop::run_job, this)};
+  std::list<Group> groups_;
+  Clock::time_point now_;
+
+  size_t batches_since_tick_ = 0;
+  Clock::duration worked_since_tick_{};
+  Clock::duration work_per_tick_{};  // over about a second
+  bool crowded_ = false;
+
+  // These come last, so that their threads have ended before what they use is destroyed.
+  Loader loader_;
+  asio::thread_pool small_jobs_{kSmallContentThreads}, large_jobs_{kLargeContentThreads};
+};
+
+Sequencer::Options SequencerThread::Loop::posting_to_dispatcher(Sequencer::Options options) {
+  options.post = [this](Sequencer::Answer&& answer) {
+    dispatcher_.parcel().answers.push_back(std::move(answer));
+  };
+  return options;
+}
+
+void SequencerThread::Loop::run() {
+  Clock::time_point next_tick = Clock::now();
+  sequencer_.take_office(next_tick);
+  for (;;) {
+    const bool has_work = can_gather() || next_to_handle() != groups_.end();
+    News news = owner_.take_news(
+        has_work ? Clock::time_point::min()
+                 : std::min({next_tick, sequencer_.next_due(), scheduler_.next_due()}));
+    if (news.stopping) return;
+
+    const Clock::time_point start = Clock::now();
+    sequencer_.set_clock(start);
+    sequencer_.set_time_of_day(wall_time().count());
+    sequencer_.committed(news.committed);
+    sequencer_.saved(news.saved);
+    dispatcher_.dispatch();
+    scheduler_.advance(start, news.saved, news.committed);
+    for (Queue* const queue : news.jobs_done) scheduler_.job_done(*queue);
+    scheduler_.add(news.arrived, start);
+    // Ticks that were missed are not made up: a server that was paused takes nobody's locks.
+    if (start >= next_tick) {
+      tick();
+      next_tick = start + kTick;
+    }
+
+    if (can_gather()) gather_group();
+    land_loaded();
+    if (const auto group = next_to_handle(); group != groups_.end()) handle_group(group);
+    sequencer_.close_entry();
+    dispatcher_.dispatch();
+
+    const Clock::duration worked = Clock::now() - start;
+    worked_since_tick_ += worked;
+    counters_.sequencer_busy_nanoseconds += worked.count();
+  }
+}
+
+// No queue is in two groups, so one that waits for the disk holds up no other.
+std::list<SequencerThread::Loop::Group>::iterator SequencerThread::Loop::next_to_handle() {
+  if (sequencer_.congested()) return groups_.end();
+  return std::ranges::find_if(groups_, [](const Group& group) { return !group.load; });
+}
+
+void SequencerThread::Loop::tick() {
+  sequencer_.tick(kTick.count(), !log_.has_room());
+  crowded_ = std::exchange(batches_since_tick_, 0) >= kCrowdBatchesPerTick;
+  scheduler_.set_crowded(crowded_);
+  work_per_tick_ += (std::min(std::exchange(worked_since_tick_, {}), kTick) - work_per_tick_) / 8;
+}
+
+void SequencerThread::Loop::gather_group() {
+  Group group;
+  Gathered gathered;
+  const size_t share = std::max<size_t>(kGroupMessages / scheduler_.ready(), 1);
+  while (gathered.messages < kGroupMessages && gathered.bytes < kGroupBytes &&
+         gathered.rows < kRowsPrefetchedAtOnce) {
+    Queue* const queue = scheduler_.take();
+    if (!queue) break;
+    group.visits.push_back({queue, gather(*queue, share, gathered)});
+  }
+  if (group.visits.empty()) return;
+  load(groups_.emplace_back(std::move(group)), sequencer_.prepare(gathered.wants));
+}
+
+size_t SequencerThread::Loop::gather(Queue& queue, size_t most_messages, Gathered& gathered) {
+  size_t messages = 0;
+  const Batch* doomed = nullptr;
+  for (Work& work : queue.work) {
+    // Pings and doomed batches cost next to nothing, so they do not use up the queue's share.
+    const Batch* const batch = work.batch();
+    const bool is_doomed =
+        batch && (follows(*batch, doomed) || Sequencer::is_doomed(*work.caller, *batch));
+    if (is_doomed) doomed = batch;
+    if (is_doomed || work.is_ping()) {
+      messages++;
+      continue;
+    }
+    if (batch) {
+      const Wants::Part part = work.wants.part(work.rows_prefetched, kRowsPrefetchedAtOnce);
+      gathered.wants.push_back(part);
+      gathered.rows += part.rows.size();
+      work.rows_prefetched += part.rows.size();
+      if (work.rows_prefetched < work.wants.rows.size()) break;
+      gathered.bytes += batch->steps.size();
+    }
+    messages++;
+    gathered.messages++;
+    if (--most_messages == 0 || gathered.bytes >= kGroupBytes) break;
+  }
+  return messages;
+}
+
+void SequencerThread::Loop::load(Group& group, std::vector<std::string> keys) {
+  const bool idle = groups_.size() == 1 && scheduler_.ready() == 0;
+  group.load = keys.empty() ? nullptr : loader_.start(std::move(keys), idle);
+}
+
+void SequencerThread::Loop::land_loaded() {
+  for (Group& group : groups_) {
+    while (group.load && group.load->done()) {
+      const bool wants_more = ++group.rounds < kMaxPrefetchRounds;
+      load(group, sequencer_.land(group.load->keys, group.load->values, wants_more));
+    }
+  }
+}
+
+void SequencerThread::Loop::handle_group(std::list<Group>::iterator group) {
+  if (group->visited == 0) {
+    note_stage(Stage::queue, group->visits.front().queue->work.front().submitted);
+    scheduler_.begin_group();
+    for (size_t lead = StateCache::kWarmingSteps; lead > 0; lead--) warm_ahead(*group, -lead);
+  }
+  sequencer_.set_busy(scheduler_.ready() > kGroupMessages ||
+                      (crowded_ && work_per_tick_ > kHardWorkPerTick));
+  now_ = Clock::now();
+  // The rest waits for a later pass, so that answers which are due meanwhile are not held up.
+  const Clock::time_point end = now_ + std::chrono::nanoseconds(kTimeSliceNanoseconds);
+  while (group->visited < group->visits.size() && now_ < end && !sequencer_.congested()) {
+    warm_ahead(*group, group->visited);
+    const Visit next = group->visits[group->visited++];
+    visit(*next.queue, next.messages);
+  }
+  if (group->visited == group->visits.size()) groups_.erase(group);
+}
+
+// Waiting for memory is most of what a small batch costs. So each batch's rows are brought into the
+// processor's cache in steps, while the few batches before it are handled.
+void SequencerThread::Loop::warm_ahead(const Group& group, size_t next) {
+  constexpr size_t kMostRows = 2048, kMostBytes = 4 * kKiB;  // more would not stay in the cache
+  for (size_t step = 0; step < StateCache::kWarmingSteps; step++) {
+    const size_t index = next + StateCache::kWarmingSteps - step;
+    if (index >= group.visits.size()) continue;
+    const Work& work = group.visits[index].queue->work.front();
+    const Batch* const batch = work.batch();
+    if (!batch) continue;
+    if (step == 0) prefetch(work.caller.get(), sizeof(Caller));
+    if (step == 1) work.caller->streams.prefetch(batch->stream);
+    if (step == 3) prefetch(batch->steps.data(), std::min(batch->steps.size(), kMostBytes));
+    if (work.wants.rows.size() <= kMostRows) sequencer_.warm(work.wants, step);
+  }
+}
+
+void SequencerThread::Loop::visit(Queue& queue, size_t messages) {
+  const Clock::time_point end = now_ + std::chrono::nanoseconds(kTimeSliceNanoseconds);
+  for (; messages > 0 && now_ < end && scheduler_.may_go_on(queue); messages--) {
+    Work& work = queue.work.front();
+    const std::shared_ptr<ContentJob> earlier_job = work.job;
+    const uint64_t logged = sequencer_.bytes_logged();
+    Sequencer::Progress progress;
+    if (work.message) {
+      progress = sequencer_.try_handle(work.caller, *work.message, work.respond, work.job);
+    } else {
+      sequencer_.disconnect(*work.caller);
+    }
+    const Clock::time_point began = std::exchange(now_, Clock::now());
+    scheduler_.charge(queue, began, now_, sequencer_.bytes_logged() - logged,
+                      sequencer_.last_written());
+    // Those who waited for its files go first, or a stream of large writes would starve them.
+    if (earlier_job && scheduler_.release_job(queue, earlier_job.get())) messages = 1;
+
+    if (progress.kind == Kind::needs_content) return scheduler_.wait_for_own_job(queue);
+    if (progress.kind == Kind::file_reserved) return scheduler_.wait_for_job(queue, progress.obstacle);
+    if (progress.kind == Kind::unfinished) break;
+    batches_since_tick_ += work.batch() != nullptr;
+    work.job = earlier_job;  // to be freed with the rest, on another thread
+    std::list<Work>& spent = dispatcher_.parcel().spent;
+    spent.splice(spent.end(), queue.work, queue.work.begin());
+  }
+  scheduler_.give_back(queue);
+}
+
+void SequencerThread::Loop::run_job(Queue& queue, ContentJob& job, bool is_large) {
+  asio::post(is_large ? large_jobs_ : small_jobs_, [this, &queue, &job, given = Clock::now()] {
+    thread_local const bool set_up [[maybe_unused]] = (run_in_background("content"), true);
+    job.run();
+    note_stage(Stage::content, given);
+    owner_.tell([&](News& news) { news.jobs_done.push_back(&queue); });
+  });
+}
+
 SequencerThread::SequencerThread(Sequencer::Options options, Store& store, Log& log,
                                  Counters& counters)
-    : epoch_(options.epoch), committed_(options.last) {
-  thread_ = std::thread([=, this, &store, &log, &counters]() mutable {
+    : epoch_(options.epoch), news_{.committed = options.last} {
+  thread_ = std::thread([=, this, &store, &log, &counters] {
     pthread_setname_np(pthread_self(), "sequencer");
-    dispatcher_.emplace();
-    options.post = [this](Sequencer::Answer&& answer) {
-      dispatcher_->parcel().answers.push_back(std::move(answer));
-    };
-    loader_.emplace(store.latest(), [this] { note_loaded(); });
-    Sequencer sequencer(options, store.latest(), log, counters);
-    run(sequencer, log, counters);
-    loader_.reset();
-    groups_.clear();
-    queues_.clear();
-    dispatcher_.reset();
+    Loop(*this, options, store, log, counters).run();
   });
 }
 
@@ -56,198 +301,34 @@ void SequencerThread::submit(Work work) {
   work.submitted = Clock::now();
   std::list<Work> node;
   node.push_back(std::move(work));
-  {
-    std::lock_guard lock(mutex_);
-    if (stopping_) return;
-    inbox_.splice(inbox_.end(), node);
-  }
-  changed_.notify_one();
+  tell([&](News& news) { news.arrived.splice(news.arrived.end(), node); });
 }
 
 void SequencerThread::saved(Position position) {
-  {
-    std::lock_guard lock(mutex_);
-    saved_ = position;
-  }
-  changed_.notify_one();
+  tell([&](News& news) { news.saved = position; });
 }
 
 void SequencerThread::committed(Position position) {
-  {
-    std::lock_guard lock(mutex_);
-    committed_ = position;
-  }
-  changed_.notify_one();
-}
-
-void SequencerThread::note_loaded() {
-  {
-    std::lock_guard lock(mutex_);
-    loaded_ = true;
-  }
-  changed_.notify_one();
+  tell([&](News& news) { news.committed = position; });
 }
 
 void SequencerThread::stop() {
   std::list<Work> dropped;
-  {
-    std::lock_guard lock(mutex_);
-    stopping_ = true;
-    dropped.swap(inbox_);
-  }
-  changed_.notify_one();
+  tell([&](News& news) {
+    news.stopping = true;
+    dropped.swap(news.arrived);
+  });
   if (thread_.joinable()) thread_.join();
 }
 
-void SequencerThread::run(Sequencer& sequencer, Log& log, Counters& counters) {
-  Clock::time_point next_tick = Clock::now();
-  sequencer.take_office(next_tick);
-  const auto can_take = [&] { return !turns_.empty() && groups_.size() < kGroupsAtOnce; };
-  const auto can_handle = [&] {
-    return !groups_.empty() && !groups_.front().load && !sequencer.congested();
-  };
-  std::list<Work> arrived;
-  for (Position saved = 0, committed = 0;;) {
-    {
-      std::unique_lock lock(mutex_);
-      changed_.wait_until(lock, std::min(next_tick, sequencer.next_due()), [&] {
-        return stopping_ || !inbox_.empty() || saved_ != saved || committed_ != committed ||
-               loaded_ || can_take() || can_handle() ||
-               (!resting_.empty() && resting_.front().first <= std::max(saved, committed));
-      });
-      if (stopping_) return;
-      arrived.swap(inbox_);
-      saved = saved_;
-      committed = committed_;
-      loaded_ = false;
-    }
-    const Clock::time_point start = Clock::now();
-    sequencer.set_clock(start);
-    sequencer.set_time_of_day(wall_time().count());
-    sequencer.committed(committed);
-    sequencer.saved(saved);
-    dispatcher_->dispatch();
-    enqueue(arrived);
-    // Ticks that were missed are not made up: a server that was paused takes nobody's locks.
-    if (start >= next_tick) {
-      sequencer.tick(kTick.count(), !log.has_room());
-      sequencer.raise_version(log.common_version());
-      next_tick = start + kTick;
-      gauge_load();
-    }
-    for (; !resting_.empty() && resting_.front().first <= std::max(saved, committed);
-         resting_.pop_front()) {
-      line_up(resting_.front().second);
-    }
-    if (can_take()) take_turns(sequencer);
-    land_loaded(sequencer);
-    if (can_handle()) handle_first(sequencer);
-    sequencer.close_entry();
-    dispatcher_->dispatch();
-    const Clock::duration worked = Clock::now() - start;
-    worked_since_tick_ += worked;
-    counters.sequencer_busy_nanoseconds += worked.count();
+SequencerThread::News SequencerThread::take_news(Clock::time_point deadline) {
+  std::unique_lock lock(mutex_);
+  if (deadline != Clock::time_point::min()) {
+    changed_.wait_until(lock, deadline, [this] { return has_news_; });
   }
-}
-
-void SequencerThread::enqueue(std::list<Work>& arrived) {
-  while (!arrived.empty()) {
-    prefetch(&arrived.front(), sizeof(Work));
-    prefetch(arrived.front().caller.get(), sizeof(Caller));
-    const auto [queue, added] = queues_.try_emplace(arrived.front().caller.get());
-    if (added) turns_.push_back(queue->first);
-    queue->second.splice(queue->second.end(), arrived, arrived.begin());
-  }
-}
-
-void SequencerThread::gauge_load() {
-  crowded_ = std::exchange(turns_since_tick_, 0) >= kCrowdTurnsPerTick;
-  work_per_tick_ += (std::min(std::exchange(worked_since_tick_, {}), kTick) - work_per_tick_) / 8;
-}
-
-void SequencerThread::line_up(Caller* caller) {
-  const auto queue = queues_.find(caller);
-  if (queue->second.empty()) {
-    queues_.erase(queue);
-  } else {
-    turns_.push_back(caller);
-  }
-}
-
-void SequencerThread::take_turns(Sequencer& sequencer) {
-  Group& group = groups_.emplace_back();
-  std::vector<const Wants*> batches;
-  for (size_t turns = 0, bytes = 0; !turns_.empty() && turns < kGroupTurns && bytes < kGroupBytes;
-       turns++) {
-    const auto queue = queues_.find(turns_.front());
-    turns_.pop_front();
-    // Pings and doomed batches cost next to nothing, so they do not use up the caller's turn.
-    std::list<Work>& waiting = queue->second;
-    auto end = waiting.begin();
-    size_t size = 0;
-    for (const Batch* doomed = nullptr; end != waiting.end();) {
-      const Work& work = *end++;
-      const Batch* const batch = work.batch();
-      if (work.message && std::holds_alternative<Ping>(*work.message)) continue;
-      if (!batch) break;
-      if (follows(*batch, doomed) || Sequencer::is_doomed(*work.caller, *batch)) {
-        doomed = batch;
-        continue;
-      }
-      batches.push_back(&work.wants);
-      size = batch->steps.size();
-      turns_since_tick_++;
-      break;
-    }
-    group.work.splice(group.work.end(), waiting, waiting.begin(), end);
-    bytes += size;
-    if (crowded_ && size >= kHeavyBytes) {
-      group.heavy.push_back(queue->first);
-    } else {
-      line_up(queue->first);
-    }
-  }
-  load(group, sequencer.prepare(batches));
-}
-
-void SequencerThread::load(Group& group, std::vector<std::string> keys) {
-  const bool idle = groups_.size() == 1 && turns_.empty();
-  group.load = keys.empty() ? nullptr : loader_->start(std::move(keys), idle);
-}
-
-void SequencerThread::land_loaded(Sequencer& sequencer) {
-  for (Group& group : groups_) {
-    while (group.load && group.load->done()) {
-      load(group, sequencer.land(group.load->keys, group.load->values));
-    }
-  }
-}
-
-void SequencerThread::handle_first(Sequencer& sequencer) {
-  std::list<Work>& group = groups_.front().work;
-  note_stage(Stage::queue, group.front().submitted);
-  sequencer.set_busy(turns_.size() > kGroupTurns ||
-                     (crowded_ && work_per_tick_ > kHardWorkPerTick));
-  std::vector<Work*> line;
-  for (Work& work : group) line.push_back(&work);
-  for (size_t head = 0; head < line.size() + StateCache::kWarmingSteps; head++) {
-    for (size_t step = 0; step < StateCache::kWarmingSteps; step++) {
-      if (head - step < line.size()) warm(sequencer, *line[head - step], step);
-    }
-    if (head < StateCache::kWarmingSteps) continue;
-    Work& work = *line[head - StateCache::kWarmingSteps];
-    if (work.message) {
-      sequencer.handle(work.caller, *work.message, std::move(work.respond));
-    } else {
-      sequencer.disconnect(*work.caller);
-    }
-  }
-  std::list<Work>& spent = dispatcher_->parcel().spent;
-  spent.splice(spent.end(), group);
-  sequencer.close_entry();
-  for (Caller* caller : groups_.front().heavy)
-    resting_.emplace_back(sequencer.last_closed(), caller);
-  groups_.pop_front();
+  has_news_ = false;
+  return {std::exchange(news_.arrived, {}), std::exchange(news_.jobs_done, {}), news_.saved,
+          news_.committed, news_.stopping};
 }
 
 }  // namespace ahead::server

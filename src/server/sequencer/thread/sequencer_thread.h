@@ -1,7 +1,17 @@
+// Runs a Sequencer on a thread of its own, which must never wait for a disk or do much for one
+// client. Each pass of its loop
+//
+//   1. lets go of the answers whose entries have been saved,
+//   2. takes a group of queues from the Scheduler, and has the loader's threads read their rows,
+//   3. handles a group whose rows are there, for about one time slice, and
+//   4. sends what that has changed to the log.
+//
+// Content threads hash the blocks of large batches (content_job.h), and the reply dispatcher's
+// thread delivers answers. All of them report back under `mutex_`, which is the only lock here and
+// is held for no other call.
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <list>
 #include <mutex>
 #include <thread>
@@ -9,14 +19,13 @@
 #include "base/clock.h"
 #include "server/sequencer/sequencer.h"
 #include "server/sequencer/thread/reply_dispatcher.h"
-#include "server/sequencer/thread/work.h"
+#include "server/sequencer/thread/scheduler.h"
 #include "server/store/loader.h"
 #include "server/store/store.h"
 
 namespace ahead::server {
 
-// Runs a Sequencer on a thread of its own. Callers take turns, so one with a long queue delays
-// only itself. Safe on any thread.
+// Safe on any thread.
 class SequencerThread {
  public:
   SequencerThread(Sequencer::Options options, Store& store, Log& log, Counters& counters);
@@ -30,45 +39,25 @@ class SequencerThread {
   void stop();
 
  private:
-  // Turns that are handled together, once the rows that they need have been read.
-  struct Group {
-    std::list<Work> work;
-    std::vector<Caller*> heavy;                // who will then rest
-    std::shared_ptr<const Loader::Load> load;  // null once there is nothing left to read
+  class Loop;
+
+  // What other threads have to tell the loop.
+  struct News {
+    std::list<Work> arrived;
+    std::vector<Scheduler::Queue*> jobs_done;
+    Position saved = 0, committed = 0;
+    bool stopping = false;
   };
 
-  void run(Sequencer& sequencer, Log& log, Counters& counters);
-  void note_loaded();
-  // Moves each message to its caller's queue.
-  void enqueue(std::list<Work>& arrived);
-  void gauge_load();  // at each tick
-  void line_up(Caller* caller);
-  void take_turns(Sequencer& sequencer);
-  void load(Group& group, std::vector<std::string> keys);
-  void land_loaded(Sequencer& sequencer);
-  void handle_first(Sequencer& sequencer);
+  void tell(const auto& change);
+  // Waits until there is any, or until `deadline`.
+  News take_news(Clock::time_point deadline);
 
   const Epoch epoch_;
-
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::list<Work> inbox_;
-  Position saved_ = 0, committed_;
-  bool loaded_ = false;
-  bool stopping_ = false;
-
-  // The thread's.
-  std::optional<ReplyDispatcher> dispatcher_;
-  std::optional<Loader> loader_;
-  std::deque<Group> groups_;
-  absl::flat_hash_map<Caller*, std::list<Work>> queues_;
-  std::deque<Caller*> turns_;
-  // They keep their queues, and have no turn until that entry is saved.
-  std::deque<std::pair<Position, Caller*>> resting_;
-  size_t turns_since_tick_ = 0;
-  Clock::duration worked_since_tick_{};
-  Clock::duration work_per_tick_{};  // over about a second
-  bool crowded_ = false;
+  News news_;
+  bool has_news_ = true;
   std::thread thread_;
 };
 

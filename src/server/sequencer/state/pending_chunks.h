@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "server/store/schema.h"
+
+namespace ahead::server {
+
+// A chunk that a batch has made.
+struct NewChunk {
+  Hash hash;
+  std::shared_ptr<const std::string> bytes;
+  std::optional<std::string> patch;  // what the log carries instead, if that is much smaller
+};
+
+// The chunks of entries that the store does not have yet, which later writes may build on. Any
+// thread may call find(), and only the sequencer's may call the rest.
+class PendingChunks {
+ public:
+  // Null if it is not here. The store then has it, if any file refers to it.
+  std::shared_ptr<const std::string> find(const Hash& hash) const {
+    const std::lock_guard lock(mutex_);
+    const auto found = chunks_.find(hash);
+    return found == chunks_.end() ? nullptr : found->second.bytes;
+  }
+
+  // Returns whether the entry at `position` has to carry it. One whole copy serves a whole entry,
+  // but a patch goes every time, since the store counts them (server/store/chunk_writer.h).
+  bool add(const NewChunk& chunk, Position position) {
+    const std::lock_guard lock(mutex_);
+    Pending& pending = chunks_[chunk.hash];
+    if (!pending.bytes) {
+      pending.bytes = chunk.bytes;
+      bytes_ += chunk.bytes->size();
+    }
+    if (std::exchange(pending.written, position) != position) {
+      order_.emplace_back(position, chunk.hash);
+    }
+    return chunk.patch || std::exchange(pending.written_whole, position) != position;
+  }
+
+  // The store has the entries up to `position`.
+  void committed(Position position) {
+    for (; !order_.empty() && order_.front().first <= position; order_.pop_front()) {
+      const std::lock_guard lock(mutex_);
+      const auto pending = chunks_.find(order_.front().second);
+      if (pending->second.written != order_.front().first) continue;
+      bytes_ -= pending->second.bytes->size();
+      chunks_.erase(pending);
+    }
+  }
+
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  struct Pending {
+    std::shared_ptr<const std::string> bytes;
+    Position written = 0, written_whole = 0;  // the last entries that carry it
+  };
+
+  mutable std::mutex mutex_;  // for `chunks_`
+  absl::flat_hash_map<Hash, Pending, std::hash<Hash>> chunks_;
+  std::deque<std::pair<Position, Hash>> order_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace ahead::server

@@ -1,0 +1,154 @@
+#include "server/store/chunk_writer.h"
+
+#include "server/store/database.h"
+
+namespace ahead::server {
+namespace {
+
+// A chain of appends is as heavy as its chunk, plus this much at most for the patches' headers.
+constexpr size_t kChainOverheadBytes = kKiB;
+
+// It varies from chunk to chunk, so that a batch which writes to thousands of blocks, again and
+// again, does not make all their chains merge in the same entry.
+size_t depth_limit(const Hash& hash) {
+  return kMaxPatchDepth - hash.bytes[0] % (kMaxPatchDepth / 2 + 1);
+}
+
+bool outweighs(size_t chain_bytes, const PatchRow& patch) {
+  return chain_bytes > patch.size + kChainOverheadBytes;
+}
+
+}  // namespace
+
+void ChunkWriter::put_whole(const Hash& hash, std::string_view bytes) {
+  rows_[chunk_key(hash)] = bytes;
+  unshared_.erase(hash);
+  if (spared_) spared_->insert(hash);
+}
+
+Status ChunkWriter::put_patch(const Hash& hash, std::string_view value, bool is_final) {
+  const auto patch = decode<PatchRow>(value);
+  if (!patch) return Error{EIO, "a patch in the log is malformed"};
+
+  // A chunk that is here already is left as it is. It may even be below the patch's base, as when
+  // a write is taken back, and laying it on top would make a cycle.
+  if (const auto existing = chain_of(hash, false)) {
+    for (const Link& link : existing->patches) unshared_.erase(link.hash);
+    rely_on(*existing);
+    return {};
+  }
+
+  if (spared_) spared_->insert(hash);
+  if (!is_final) unshared_.erase(patch->base);
+  if (unshared_.size() >= kMaxUnsharedPatches) unshared_.clear();
+  const auto chain = chain_of(patch->base, true);
+  if (!chain) {
+    Result<std::string> bytes = bytes_of_live(patch->base);
+    AHEAD_TRY(bytes);
+    if (!lay_over(*patch, *bytes)) return Error{EIO, "a patch in the log is malformed"};
+    put_whole(hash, made_.emplace_back(std::move(*bytes)));
+    return {};
+  }
+
+  // Whatever lies below a shared patch is shared too.
+  size_t chain_bytes = value.size();
+  for (bool shared = false; const Link& link : chain->patches) {
+    shared |= !unshared_.contains(link.hash);
+    if (shared) unshared_.erase(link.hash);
+    chain_bytes += link.bytes;
+  }
+  rely_on(*chain);
+  if (is_final) unshared_.insert(hash);
+  if (chain->patches.size() >= depth_limit(hash) || outweighs(chain_bytes, *patch)) {
+    return merge(hash, *patch, value.size(), *chain);
+  }
+  rows_[patch_key(hash)] = value;
+  return {};
+}
+
+Status ChunkWriter::merge(const Hash& hash, const PatchRow& patch, size_t patch_bytes,
+                          const Chain& chain) {
+  size_t chain_bytes = patch_bytes;
+  for (const Link& link : chain.patches) chain_bytes += link.bytes;
+  const bool is_overwritten = outweighs(chain_bytes, patch);
+  const std::vector<Link>& links = chain.patches;
+  size_t absorbed = 0;
+  for (size_t above = patch_bytes; absorbed < links.size(); above += links[absorbed++].bytes) {
+    if (absorbed > 0 && links[absorbed].bytes > above && !is_overwritten) break;
+  }
+
+  const Hash base = absorbed < links.size() ? links[absorbed].hash : chain.bottom;
+  const Result<std::string> base_bytes = bytes_of_live(base);
+  AHEAD_TRY(base_bytes);
+  Result<std::string> bytes = bytes_of_live(patch.base);
+  AHEAD_TRY(bytes);
+  if (!lay_over(patch, *bytes)) return Error{EIO, "a patch in the log is malformed"};
+
+  const size_t most_bytes = is_overwritten ? bytes->size() / 2 : bytes->size();
+  if (auto merged = make_patch(*bytes, base, *base_bytes, most_bytes)) {
+    rows_[patch_key(hash)] = made_.emplace_back(std::move(*merged));
+  } else {
+    put_whole(hash, made_.emplace_back(std::move(*bytes)));
+  }
+  for (const Link& link : std::span(links).first(absorbed)) {
+    if (unshared_.erase(link.hash) > 0) erase_patch(link.hash);
+  }
+  return {};
+}
+
+// An unshared patch was absent when it came. If that was in this write, it needs no tombstone.
+void ChunkWriter::erase_patch(const Hash& hash) {
+  const auto [row, added] = rows_.try_emplace(patch_key(hash));
+  if (!added) rows_.erase(row);
+}
+
+Result<std::string> ChunkWriter::read(std::string_view key) const {
+  const auto row = rows_.find(absl::string_view(key.data(), key.size()));
+  if (row == rows_.end()) return database_.read_content(key);
+  if (!row->second) return Error{ENOENT};
+  return std::string(*row->second);
+}
+
+// It looks for the patch first, so that it need not read a live chain's large bottom.
+std::optional<ChunkWriter::Chain> ChunkWriter::chain_of(Hash hash, bool is_live) const {
+  Chain chain;
+  while (!hash.empty()) {
+    const Result<std::string> value = read(patch_key(hash));
+    if (is_live && !value && value.error().code == ENOENT) break;
+    const Result<std::string> whole = read(chunk_key(hash));
+    if (whole) break;
+    const auto patch = value ? decode<PatchRow>(*value) : std::nullopt;
+    if (!patch || whole.error().code != ENOENT || chain.patches.size() == kMaxPatchDepth) {
+      return std::nullopt;
+    }
+    chain.patches.push_back({std::exchange(hash, patch->base), value->size()});
+  }
+  chain.bottom = hash;
+  return chain;
+}
+
+Result<std::string> ChunkWriter::bytes_of_live(const Hash& hash) {
+  if (hash.empty()) return std::string();
+  auto chunk = assemble(hash, [this](std::string_view key) { return read(key); });
+  if (chunk) return std::move(chunk->bytes);
+  if (auto mended = database_.mend(hash, chunk.error().message)) return std::move(*mended);
+  return Error{EIO, "the store is damaged"};
+}
+
+void ChunkWriter::rely_on(const Chain& chain) {
+  if (!spared_) return;
+  for (const Link& link : chain.patches) spared_->insert(link.hash);
+  spared_->insert(chain.bottom);
+}
+
+void ChunkWriter::add_to(rocksdb::WriteBatch& batch) const {
+  for (const auto& [key, value] : rows_) {
+    if (value) {
+      batch.Put(database_.chunks(), key, *value);
+    } else {
+      batch.Delete(database_.chunks(), key);
+    }
+  }
+}
+
+}  // namespace ahead::server
