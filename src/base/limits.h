@@ -26,7 +26,7 @@ inline constexpr size_t kMaxEntryBytes = 64 * kMiB;
 inline constexpr uint64_t kLogSegmentBytes = 32 * kMiB;  // a local log's files
 
 // The store.
-inline constexpr size_t kMaxPatchDepth = 15;           // each costs a reader one more read
+inline constexpr size_t kMaxPatchDepth = 15;            // each costs a reader one more read
 inline constexpr size_t kMaxUnsharedPatches = 250'000;  // that it remembers, to delete them early
 
 // The cluster.
@@ -73,16 +73,18 @@ inline constexpr uint64_t kBatchTargetContentBytes = 96 * kMiB;
 inline constexpr size_t kBatchTargetScatteredWrites = 1024;  // for a client that knows no more
 inline constexpr uint64_t kWorkPerStep = 16, kWorkPerChange = 4, kWorkPerChangedRow = 24;
 // Reading a row from the store costs the second. But a client cannot help it if the cache is too
-// small to keep what was prefetched, so for the rows that a step names it is charged only the first.
+// small to keep what was prefetched, so for the rows that a step names it is charged only the
+// first.
 inline constexpr uint64_t kWorkPerMiss = 8, kWorkPerColdRead = 50;
-inline constexpr uint64_t kWorkPerCopiedItem = 8;     // a lock, or a folder with a hard link
+inline constexpr uint64_t kWorkPerCopiedItem = 8;  // a lock, or a folder with a hard link
 inline constexpr uint64_t kItemsScannedPerWork = 8;
 
 // How the sequencer's thread is shared: see server/sequencer/thread/scheduler.h.
 inline constexpr int64_t kTimeSliceNanoseconds = 3 * kMillisecond;
 inline constexpr int64_t kLongestRestNanoseconds = 200 * kMillisecond;
-inline constexpr int64_t kActiveNanoseconds = kSecond;  // others are spared for so long after a call
-inline constexpr size_t kUserLogBytes = 4 * kMiB;       // of a user's entries, not yet applied
+inline constexpr int64_t kActiveNanoseconds =
+    kSecond;                                       // others are spared for so long after a call
+inline constexpr size_t kUserLogBytes = 4 * kMiB;  // of a user's entries, not yet applied
 inline constexpr size_t kRowsPrefetchedAtOnce = 8192;
 inline constexpr size_t kMaxPrefetchRounds = 32;  // each reads the next level of folders above
 inline constexpr size_t kInodesKeptOpenAtOnce = 4096;
@@ -98,7 +100,7 @@ inline constexpr uint64_t kSingleLeasesPerUser = 64, kLeasesPerExtent = 4096;
 
 // Servers.
 inline constexpr uint32_t kMaxBatchSteps = 1 << 19;
-inline constexpr size_t kMaxRequestBytes = 2 * kMiB;     // any message, less a batch's steps
+inline constexpr size_t kMaxRequestBytes = 2 * kMiB;  // any message, less a batch's steps
 inline constexpr size_t kMaxFactsPerVerdict = 50'000;
 inline constexpr size_t kEntryTargetBytes = 256 * kKiB;  // an entry is closed once it is this large
 inline constexpr size_t kSplitEntryBytes = 16 * kMiB;    // one batch's chunks are split at this

@@ -2,9 +2,9 @@
 //
 // The sequencer runs each batch whole while everybody else waits, so it refuses one that is over
 // its budget. Bytes on the wire say little about that cost: a one-byte write makes the server hash
-// a 64 KiB block, a lock is compared with all the file's others, and moving a folder walks up to the
-// root. An honest program that does thousands of these is therefore given more batches, and is never
-// refused. The estimate errs on the high side. Freestanding, and valid when it is all zeros.
+// a 64 KiB block, a lock is compared with all the file's others, and moving a folder walks up to
+// the root. An honest program that does thousands of these is therefore given more batches, and is
+// never refused. The estimate errs on the high side. Freestanding, and valid when it is all zeros.
 #pragma once
 
 #include <algorithm>

@@ -10,9 +10,9 @@
 #include "server/frontend/reading/fetch.h"
 #include "server/sequencer/corrections.h"
 #include "server/sequencer/sequencer.h"
-#include "server/store/patch.h"
 #include "server/store/entry.h"
 #include "server/store/fsck.h"
+#include "server/store/patch.h"
 
 namespace ahead::server {
 namespace {

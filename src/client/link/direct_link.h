@@ -29,9 +29,9 @@ class DirectLink {
   Status make(const Mutation& mutation);
   // These are the parts of make(), for a caller that chooses which mutations pass together.
   void add(const Mutation& mutation) {
- steps_.add(mutation);
- cost_.add(mutation);
-}
+    steps_.add(mutation);
+    cost_.add(mutation);
+  }
   bool batch_is_full() const { return steps_.size() >= kBatchTargetBytes || cost_.is_full(); }
   Status send_batch();
   // Waits until they are all saved.

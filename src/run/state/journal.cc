@@ -54,7 +54,8 @@ bool Journal::extend(Record& record, const char* end, size_t bytes) {
 
 // A batch of nothing but guesses is closed sooner. That costs no checkpoints, and lets the server
 // check one part while the next is made. So is one of plain writes, unless they queue anyway. One
-// that is being rewritten stays open to take in more, but never more than the server's budget allows.
+// that is being rewritten stays open to take in more, but never more than the server's budget
+// allows.
 bool Journal::batch_is_full() const {
   if (open_guess_bytes_ == open_bytes_) return open_bytes_ >= kMaxOpenGuessBytes;
   if (cost.is_full() || open_guess_bytes_ >= kMaxOpenMixedGuessBytes) return true;

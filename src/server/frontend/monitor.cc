@@ -97,7 +97,8 @@ std::string Monitor::metrics() const {
   add("guesses_confirmed_total", +count.guesses_confirmed, "Guesses in batches that passed.");
   add("mutations_confirmed_total", +count.mutations_confirmed, "Mutations in batches that passed.");
   add("objections_total", +count.conflicts, "Wrong guesses and refused mutations.");
-  add("content_jobs_total", +count.content_jobs, "Batches whose blocks were hashed on other threads.");
+  add("content_jobs_total", +count.content_jobs,
+      "Batches whose blocks were hashed on other threads.");
   add("fetches_total", +count.requests, "Requests to read.");
   add("fetched_bytes_total", +count.reply_bytes, "Their answers, before compression.");
   add("changes_sent_total", +count.changes_sent, "Messages of the change stream.");

@@ -11,8 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array kNames = {"confirm", "queue", "content", "pack",   "ship",
-                               "order",   "apply", "answer", "whole"};
+constexpr std::array kNames = {"confirm", "queue", "content", "pack", "ship",
+                               "order",   "apply", "answer",  "whole"};
 constexpr Clock::duration kFirstBound = 125us;  // each further one is twice the last
 constexpr size_t kBounds = 14;
 constexpr Clock::duration kWorthLogging = 150ms, kQuietAfterLogging = 1s;

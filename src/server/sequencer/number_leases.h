@@ -1,6 +1,6 @@
-// Hands out the ranges from which clients number their inodes and streams. A range is its user's for
-// good, since a client may be away for any length of time and no number may ever be used twice. So
-// its row can never be erased.
+// Hands out the ranges from which clients number their inodes and streams. A range is its user's
+// for good, since a client may be away for any length of time and no number may ever be used twice.
+// So its row can never be erased.
 //
 // Rows are instead kept few. Every start of a client takes a lease, and a hostile one could take
 // 200,000 a second. After a user's first few in an epoch, his leases therefore come from an extent

@@ -59,7 +59,8 @@ std::vector<std::string> Sequencer::prepare(std::span<const Wants::Part> batches
 }
 
 std::vector<std::string> Sequencer::land(std::span<const std::string> keys,
-                                         std::span<const std::optional<std::string>> values, bool wants_more) {
+                                         std::span<const std::optional<std::string>> values,
+                                         bool wants_more) {
   std::vector<std::string> missing;
   for (size_t i = 0; i < keys.size(); i++) {
     state_.land(keys[i], values[i], wants_more ? &missing : nullptr);
@@ -107,7 +108,8 @@ Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
     }
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
     caller->streams.erase(end->stream);
-    if (!sessions_.end_stream(*caller, end->stream)) attempt.progress = {Progress::Kind::unfinished};
+    if (!sessions_.end_stream(*caller, end->stream))
+      attempt.progress = {Progress::Kind::unfinished};
     caller->waits_for = std::max(caller->waits_for, state_.take_seen());
   } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
     orphans_.keep(*caller, open->inos);
@@ -183,7 +185,8 @@ bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
   });
 }
 
-Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement, Attempt& attempt) {
+Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement,
+                            Attempt& attempt) {
   BatchStamper stamper(timestamps_, batch.stream);
   Transaction transaction(state_, stamper, caller, batch, disk_full_);
   if (!transaction.run()) return Error{EPROTO, "a batch is malformed"};
@@ -237,7 +240,8 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
 Status Sequencer::finish_content(Transaction& transaction, Attempt& attempt) {
   if (attempt.prepared && attempt.prepared->fits(transaction.drafts())) {
     // These files still have the contents that the job could not read, so that was damage.
-    if (!attempt.prepared->status()) state_.store().report_damage(attempt.prepared->status().error());
+    if (!attempt.prepared->status())
+      state_.store().report_damage(attempt.prepared->status().error());
     AHEAD_TRY(attempt.prepared->status());
     transaction.finish(*attempt.prepared);
     return {};
@@ -249,8 +253,8 @@ Status Sequencer::finish_content(Transaction& transaction, Attempt& attempt) {
     }
   }
 
-  auto job =
-      std::make_shared<ContentJob>(transaction.take_drafts(), state_.pending_chunks(), state_.store());
+  auto job = std::make_shared<ContentJob>(transaction.take_drafts(), state_.pending_chunks(),
+                                          state_.store());
   if (job->bytes_to_hash() > kMaxBatchContentBytes) return Error{E2BIG};
   if (job->bytes_to_hash() <= options_.inline_content_bytes && job->run_from_memory()) {
     transaction.finish(*job);

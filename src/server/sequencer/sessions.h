@@ -41,7 +41,8 @@ struct Caller {
 
 // What the caller can reach, going by every change so far, even a tentative one.
 inline Reach reach_of(const Caller& caller, StateCache& state) {
-  return {caller.user, *caller.handles, [&state](Ino ino) { return state.find_within_budget(ino); }};
+  return {caller.user, *caller.handles,
+          [&state](Ino ino) { return state.find_within_budget(ino); }};
 }
 
 // Which connection speaks for each session, and what becomes of a silent session's streams.

@@ -162,7 +162,8 @@ bool Transaction::takes_room(const Mutation& mutation) {
 }
 
 int Transaction::check_new_ino(Ino ino) {
-  return is_leased_to(state_, static_cast<uint64_t>(ino), user_.uid) && !state_.find(ino) ? 0 : EINVAL;
+  return is_leased_to(state_, static_cast<uint64_t>(ino), user_.uid) && !state_.find(ino) ? 0
+                                                                                          : EINVAL;
 }
 
 int Transaction::lock(const Mutation& mutation) {

@@ -1,11 +1,11 @@
 // Puts the chunks of log entries into the store. A whole chunk is just written. A patch is laid on
-// its base, which is the chunk that it replaces in some file, so each block that is written a little
-// at a time grows a chain of patches. Two things keep that cheap.
+// its base, which is the chunk that it replaces in some file, so each block that is written a
+// little at a time grows a chain of patches. Two things keep that cheap.
 //
 // Merging. A read follows the chain, so its length is limited. At the limit the new patch is merged
 // with those below it, down to the first that is larger than all above it together. As in a
-// log-structured merge tree, each byte is then written only a few times over. Once a chain outweighs
-// its chunk, as when a database has overwritten a block, the chunk is written whole.
+// log-structured merge tree, each byte is then written only a few times over. Once a chain
+// outweighs its chunk, as when a database has overwritten a block, the chunk is written whole.
 //
 // Early deletion. The patches that a merge absorbs are usually garbage, and deleting them at once
 // mostly keeps them from ever being flushed. But chunks are named by their content, so another file

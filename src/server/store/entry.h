@@ -22,7 +22,7 @@ struct Row {
 struct Entry {
   bool continued = false;  // it has chunks that only a later entry will refer to
   std::vector<Row> rows;
-  std::vector<std::string_view> changes;   // for the change stream, and not for the store
+  std::vector<std::string_view> changes;  // for the change stream, and not for the store
 
   static Result<Entry> parse(std::string_view bytes);
 };

@@ -46,15 +46,16 @@ void Server::committed(Position first, std::vector<std::string> entries) {
 void Server::lead(Epoch epoch, Position last) {
   epoch_ = epoch;
   const Inode root{.ino = Ino::root, .parent = Ino::root, .mode = S_IFDIR | 0777, .links = 2};
-  sequencer_.emplace(Sequencer::Options{.epoch = epoch,
-                                        .last = last,
-                                        .cache_bytes = one_of({uint64_t{0}, kMiB}),
-                                        .inline_content_bytes = one_of({uint64_t{0}, kInlineContentBytes}),
- .lock_lease = kLockLease,
-                                        .orphan_grace = kOrphanGrace,
-                                        .root = root,
-                                        .secret = kShareSecret},
-                     store_, log_, counters_);
+  sequencer_.emplace(
+      Sequencer::Options{.epoch = epoch,
+                         .last = last,
+                         .cache_bytes = one_of({uint64_t{0}, kMiB}),
+                         .inline_content_bytes = one_of({uint64_t{0}, kInlineContentBytes}),
+                         .lock_lease = kLockLease,
+                         .orphan_grace = kOrphanGrace,
+                         .root = root,
+                         .secret = kShareSecret},
+      store_, log_, counters_);
   scheduler_.emplace(std::bind_front(&Server::run_job, this));
 }
 
@@ -197,7 +198,7 @@ void Server::visit(Scheduler::Queue& queue) {
     // Now and then a message seems to have been costly, so that its sender is held back.
     const Time took = percent(1) ? 2 * kTimeSliceNanoseconds : 0;
     scheduler_->charge(queue, moment(now() - took), moment(now()),
-                       percent(1) ? 2 * kUserLogBytes : 0, sequencer_->last_written() );
+                       percent(1) ? 2 * kUserLogBytes : 0, sequencer_->last_written());
     if (earlier_job) scheduler_->release_job(queue, earlier_job.get());
 
     if (progress.kind == Kind::needs_content) return scheduler_->wait_for_own_job(queue);

@@ -44,7 +44,8 @@ struct BudgetTest : Rig {
 
 TEST_F(BudgetTest, ScatteredWrites) {
   const MakeStep write = [&](uint64_t index) {
-    return Mutation{.verb = Verb::write, .ino = file, .offset = index * kBlockBytes + 65535, .data = "x"};
+    return Mutation{
+        .verb = Verb::write, .ino = file, .offset = index * kBlockBytes + 65535, .data = "x"};
   };
   expect_refused_at_once(kMaxBatchSteps, write);
   expect_refused_at_once(5000, write);
@@ -61,7 +62,8 @@ TEST_F(BudgetTest, WritesScatteredOverTheLargestFile) {
 
 TEST_F(BudgetTest, Locks) {
   const MakeStep lock = [&](uint64_t index) {
-    return Mutation{.verb = Verb::lock, .ino = file, .mode = F_WRLCK, .offset = 2 * index, .length = 1};
+    return Mutation{
+        .verb = Verb::lock, .ino = file, .mode = F_WRLCK, .offset = 2 * index, .length = 1};
   };
   expect_refused_at_once(kMaxLocksPerFile, lock);
   expect_taken_in_parts(kMaxLocksPerFile, lock);
@@ -100,7 +102,8 @@ TEST_F(BudgetTest, AFloodOfLeasesMakesFewRowsAndEachStillWorks) {
   std::set<Ino> leases;
   for (size_t i = 0; i < 3 * kLeasesPerExtent; i++) {
     ASSERT_TRUE(leases.insert(*ask<Reply>(ann, Request{1, LeaseInos{}}).lease).second);
-    if (i % 1000 == 0) ASSERT_TRUE(leases.insert(*ask<Reply>(bob, Request{1, LeaseInos{}}).lease).second);
+    if (i % 1000 == 0)
+      ASSERT_TRUE(leases.insert(*ask<Reply>(bob, Request{1, LeaseInos{}}).lease).second);
   }
   size_t rows = 0;
   store->latest().scan(prefix_of(Table::leases), {}, [&](auto, auto) { return ++rows; });

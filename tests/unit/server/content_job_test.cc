@@ -16,12 +16,16 @@ struct ContentJobTest : Rig {
   };
 
   ContentJobTest() {
-    EXPECT_TRUE(passes(ann, {create(Ino::root, "f", file), chmod(file, 0666), append(file, "old")}));
+    EXPECT_TRUE(
+        passes(ann, {create(Ino::root, "f", file), chmod(file, 0666), append(file, "old")}));
   }
 
   Kind try_handle(Pending& pending) {
-    Respond respond = [&user = pending.user](ToClient answer) { user.heard.push_back(std::move(answer)); };
-    const Kind kind = sequencer->try_handle(pending.user.caller, pending.message, respond, pending.job).kind;
+    Respond respond = [&user = pending.user](ToClient answer) {
+      user.heard.push_back(std::move(answer));
+    };
+    const Kind kind =
+        sequencer->try_handle(pending.user.caller, pending.message, respond, pending.job).kind;
     commit();
     return kind;
   }

@@ -154,10 +154,13 @@ TEST_F(ScatteredWrites, FilesThatKeepBecomingAlikeLoseNothing) {
     for (int left = 1 + random() % 3; left > 0; left--) {
       File& one = files[random() % 4 % files.size()];
       const uint64_t offset = random() % 2 * kBlockBytes + random() % 2 * 64;
-      const std::string text = random() % 3 ? std::to_string(round / 8) : files[0].model.substr(0, 8);
+      const std::string text =
+          random() % 3 ? std::to_string(round / 8) : files[0].model.substr(0, 8);
       one.model.resize(std::max(one.model.size(), offset + text.size()));
       one.model.replace(offset, text.size(), text);
-      send(ann, batch(ann, {Mutation{.verb = Verb::write, .ino = one.ino, .offset = offset, .data = text}}));
+      send(ann,
+           batch(ann,
+                 {Mutation{.verb = Verb::write, .ino = one.ino, .offset = offset, .data = text}}));
       if (random() % 2) sequencer->close_entry();
     }
     commit();

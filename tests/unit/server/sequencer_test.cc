@@ -85,10 +85,11 @@ TEST_F(SequencerTest, ALargeWriteSpansEntriesButCommitsWhole) {
   std::vector<Step> steps = {create(kRoot, "sparse", file)};
   std::deque<std::string> numbers;
   for (uint64_t block = 1; block <= 400; block++) {
-    steps.push_back(Mutation{.verb = Verb::write,
-                             .ino = file,
-                             .offset = block * kBlockBytes,
-                             .data = numbers.emplace_back(std::string(60'000, 'x') + std::to_string(block))});
+    steps.push_back(
+        Mutation{.verb = Verb::write,
+                 .ino = file,
+                 .offset = block * kBlockBytes,
+                 .data = numbers.emplace_back(std::string(60'000, 'x') + std::to_string(block))});
   }
   send(ann, batch(ann, steps));
   ASSERT_EQ(log.waiting.size(), 2u);

@@ -154,7 +154,8 @@ void Scheduler::charge(Queue& queue, Clock::time_point began, Clock::time_point 
   if (std::exchange(user.group, group_) != group_) user.spent_in_group = {};
   user.spent_in_group += took;
   if (took > kTimeSlice) {
-    user.rests_until = queue.caller_->rests_until = now + std::min<Clock::duration>(took, kLongestRest);
+    user.rests_until = queue.caller_->rests_until =
+        now + std::min<Clock::duration>(took, kLongestRest);
   }
 
   if (logged_bytes == 0 || position <= committed_) return;

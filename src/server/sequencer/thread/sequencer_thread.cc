@@ -269,7 +269,8 @@ void SequencerThread::Loop::visit(Queue& queue, size_t messages) {
     if (earlier_job && scheduler_.release_job(queue, earlier_job.get())) messages = 1;
 
     if (progress.kind == Kind::needs_content) return scheduler_.wait_for_own_job(queue);
-    if (progress.kind == Kind::file_reserved) return scheduler_.wait_for_job(queue, progress.obstacle);
+    if (progress.kind == Kind::file_reserved)
+      return scheduler_.wait_for_job(queue, progress.obstacle);
     if (progress.kind == Kind::unfinished) break;
     batches_since_tick_ += work.batch() != nullptr;
     work.job = earlier_job;  // to be freed with the rest, on another thread
