@@ -60,7 +60,6 @@ def test_leaving_the_job_brings_back_no_privilege_that_was_given_up(lab):
 PR_CAPBSET_DROP, PR_SET_NO_NEW_PRIVS, CAP_NET_RAW = 24, 38, 13
 for option, value in (PR_CAPBSET_DROP, CAP_NET_RAW), (PR_SET_NO_NEW_PRIVS, 1):
     ctypes.CDLL(None).prctl(option, *map(ctypes.c_long, (value, 0, 0, 0)))
-os.chdir("/")  # the mount admits only its own group
 os.setgroups([7, 8])
 os.setgid(9)
 os.execvp("strace", sys.argv)' -o /dev/null grep -E '^(Gid|Groups|Cap|NoNew)' /proc/self/status"""

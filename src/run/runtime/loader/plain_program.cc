@@ -20,6 +20,14 @@ namespace {
 
 constexpr char kReason[] = "a program that runs on the plain mount";
 
+// The launcher enters a folder of the share itself, since each look-up there is a round trip. For
+// one on local disk it is sent a descriptor.
+struct WorkingFolder {
+  Ino ino;
+  Path name;
+  Path by_inode;
+};
+
 // The first thing that the launcher is sent. The arguments and the environment follow, end to end,
 // and then the descriptors, each with its number.
 struct Request {
@@ -30,6 +38,7 @@ struct Request {
   size_t variable_count;
   size_t string_bytes;
   Path program;
+  WorkingFolder cwd;
 };
 
 // Numbers for what is sent as a descriptor but does not become one.
@@ -61,27 +70,16 @@ bool receive_all(int socket, void* start, size_t size) {
   __builtin_unreachable();
 }
 
-// By its name if that still leads there, since the kernel's getcwd goes by the name that was used.
-long enter_cwd_by_name(const Path& name) {
-  if (program().cwd == Ino::none) return 0;
-  struct stat folder;
-  const bool entered = sys(SYS_chdir, name.c_str()) == 0 &&
-                       sys(SYS_newfstatat, AT_FDCWD, "", &folder, AT_EMPTY_PATH) == 0 &&
-                       folder.st_dev == job().settings.device &&
-                       Ino{folder.st_ino} == program().cwd;
-  return entered ? 0 : enter_real_cwd();
-}
-
 // Gives the kernel all that the runtime has kept for the process. It may be run more than once.
-long become_real() {
-  Path cwd;
-  const long found = get_cwd(cwd);
+long become_real(WorkingFolder& cwd) {
+  cwd.ino = program().cwd;
+  set_path_by_inode(cwd.by_inode, cwd.ino);
+  const long found = get_cwd(cwd.name);
   if (found == kRestart) return found;
-  if (found < 0) cwd.cut_to(0);  // it has been removed
+  if (found < 0) cwd.name.cut_to(0);  // it has been removed
   for (int fd = 0; fd < program().descriptor_end; fd++) AHEAD_PASS(hand_over_descriptor(fd));
   AHEAD_PASS(wait_until_files_committed(kReason));
-  AHEAD_PASS(redeliver_all_signals());
-  return enter_cwd_by_name(cwd);
+  return redeliver_all_signals();
 }
 
 bool send_numbered(int socket, int number, long fd) {
@@ -99,6 +97,12 @@ bool send_descriptors(int socket) {
   return true;
 }
 
+bool send_local_cwd(int socket) {
+  if (program().cwd != Ino::none) return true;
+  const OwnedFd folder(sys(SYS_open, "/proc/self/cwd", O_PATH));
+  return send_numbered(socket, kWorkingFolder, folder.get());
+}
+
 // A process cannot join another session. So when this one leads a session, as after `script -c gdb`
 // or `xterm -e gdb`, the launcher starts a new one and takes the terminal with it.
 bool send_terminal(int socket) {
@@ -113,19 +117,18 @@ bool send_terminal(int socket) {
   return send_numbered(socket, kTerminal, terminal.get());
 }
 
-bool send_request(int socket, const Launch& launch, const InitialStack& stack) {
+bool send_request(int socket, Request& request, const Launch& launch, const InitialStack& stack) {
   const std::string_view strings = stack.strings();
-  Request request{.session = static_cast<pid_t>(sys(SYS_getsid, 0)),
-                  .group = static_cast<pid_t>(sys(SYS_getpgid, 0)),
-                  .argument_count = static_cast<size_t>(stack.top[0]),
-                  .string_bytes = strings.size()};
+  request.session = static_cast<pid_t>(sys(SYS_getsid, 0));
+  request.group = static_cast<pid_t>(sys(SYS_getpgid, 0));
+  request.argument_count = stack.top[0];
+  request.string_bytes = strings.size();
   while (stack.environment[request.variable_count]) request.variable_count++;
   request.attributes.capture(launch.signal_mask);
   request.program.assign(launch.name.text());
   return send_all(socket, &request, sizeof request) &&
          send_all(socket, strings.data(), strings.size()) && send_descriptors(socket) &&
-         send_numbered(socket, kWorkingFolder,
-                       OwnedFd(sys(SYS_open, "/proc/self/cwd", O_PATH)).get()) &&
+         send_local_cwd(socket) &&
          send_terminal(socket) && send_all(socket, &kNoMore, sizeof kNoMore);
 }
 
@@ -199,6 +202,16 @@ void receive_descriptors() {
   }
 }
 
+// By its name if that still leads there, since the kernel's getcwd goes by the name that was used.
+long enter_share_folder(const WorkingFolder& cwd) {
+  struct statx folder;
+  const bool entered =
+      sys(SYS_chdir, cwd.name.c_str()) == 0 &&
+      sys(SYS_statx, AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &folder) == 0 &&
+      Ino{folder.stx_ino} == cwd.ino;
+  return entered ? 0 : sys(SYS_chdir, cwd.by_inode.c_str());
+}
+
 // The old program is gone, so the error can only be told as a shell would tell it.
 [[noreturn]] void report_failure(const Path& name, long error) {
   Path line;
@@ -217,17 +230,18 @@ void receive_descriptors() {
 
 void leave_job(const Launch& launch, const InitialStack& stack) {
   if (launch.program_fd >= 0) sys_close(launch.program_fd);
-  if (retry_on_restart(become_real) < 0)
-    give_up(launch, "its working folder or one of its open files cannot be opened there");
+  Request request{};
+  if (retry_on_restart([&] { return become_real(request.cwd); }) < 0)
+    give_up(launch, "one of its open files cannot be opened there");
   const long socket = ask_for_launcher();
   const int to_launcher = static_cast<int>(socket);
   pid_t launcher = 0;
-  const bool ready = socket >= 0 && send_request(to_launcher, launch, stack) &&
+  const bool ready = socket >= 0 && send_request(to_launcher, request, launch, stack) &&
                      receive_all(to_launcher, &launcher, sizeof launcher);
   // The handle keeps the pid from meaning another process once the program has ended.
   const OwnedFd handle(ready ? sys(SYS_pidfd_open, launcher, 0) : -ESRCH);
   if (handle.get() < 0 || !let_launcher_take_over(to_launcher, launcher))
-    give_up(launch, "no process could be made for it");
+    give_up(launch, "no process could be set up for it");
 
   // From here on this process is no part of the job, and must not take its lock.
   // The program's pipes must close when it closes them, and the relay must have left its group
@@ -252,6 +266,7 @@ void launch_plain_program() {
   const bool joins_group = request.session == sys(SYS_getsid, 0);
   if ((joins_group ? sys(SYS_setpgid, 0, request.group) : sys(SYS_setsid)) < 0) abandon_launch();
   receive_descriptors();
+  if (request.cwd.ino != Ino::none && enter_share_folder(request.cwd) < 0) abandon_launch();
   if (request.attributes.apply() < 0) abandon_launch();
 
   const auto pid = static_cast<pid_t>(sys(SYS_getpid));
