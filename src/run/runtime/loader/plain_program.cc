@@ -128,8 +128,8 @@ bool send_request(int socket, Request& request, const Launch& launch, const Init
   request.program.assign(launch.name.text());
   return send_all(socket, &request, sizeof request) &&
          send_all(socket, strings.data(), strings.size()) && send_descriptors(socket) &&
-         send_local_cwd(socket) &&
-         send_terminal(socket) && send_all(socket, &kNoMore, sizeof kNoMore);
+         send_local_cwd(socket) && send_terminal(socket) &&
+         send_all(socket, &kNoMore, sizeof kNoMore);
 }
 
 // Returns our end of a socket to a new launcher.
