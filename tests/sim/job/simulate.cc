@@ -43,8 +43,9 @@ class Scene {
                                                    : "the job hangs");
     count_statistics();
     // The journal keeps the segment that holds its last batch boundary.
-    const size_t leaked = history().blocks.size() - 1;
-    expect(leaked == 0, leaked, " blocks of the job's memory have leaked");
+    std::string sizes;
+    for (const auto& [block, bytes] : history().blocks) sizes += concat(" ", bytes);
+    expect(history().blocks.size() == 1, "the job's memory has leaked; its blocks have", sizes);
     expect(run::job().checkpoint_bytes == 0 && run::job().journal.bytes() < kKiB,
            "the cap's count is off");
     witness_.check();

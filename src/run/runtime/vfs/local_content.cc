@@ -262,6 +262,7 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
     return write_now(fd, file, bytes, offset);
   }
   AHEAD_PASS(held);
+  AHEAD_PASS(await_verdict());
   if (!offset && !through) set_own_offset(file, start + bytes.size());
   return bytes.size();
 }

@@ -33,7 +33,7 @@ void check_journal(const ProcessSet& processes) REQUIRES_JOB_LOCK {
     AHEAD_CHECK(processes.contains(record->process));
     AHEAD_CHECK(record->at <= record->process->last_record);
     const Change* change = record->as<Change>();
-    if (!change || change->undone || change->at <= journal.confirmed) continue;
+    if (!change || change->undone || change->is_saved) continue;
     for (const Touch& touch : std::span(change->plan.touches, change->plan.touch_count))
       AHEAD_CHECK(job().overlay.find(touch.ino));
   }
