@@ -19,6 +19,7 @@ class TroubledStreams {
  public:
   // Needs no lock.
   bool has_backlog() const { return backlog_ > 0; }
+  size_t count() const { return count_; }
   TroubledStream* find(FileId id) const REQUIRES_JOB_LOCK;
   TroubledStream& find_or_add(FileId id) REQUIRES_JOB_LOCK;
   // `bytes` is negative for what has left.

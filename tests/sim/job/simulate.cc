@@ -42,10 +42,12 @@ class Scene {
     expect(in_time, kernel_.supervisor_has_ended() ? "a process or checkpoint has outlived the job"
                                                    : "the job hangs");
     count_statistics();
-    // The journal keeps the segment that holds its last batch boundary.
+    // The journal keeps the segment that holds its last batch boundary, and the job remembers which
+    // streams have broken.
     std::string sizes;
     for (const auto& [block, bytes] : history().blocks) sizes += concat(" ", bytes);
-    expect(history().blocks.size() == 1, "the job's memory has leaked; its blocks have", sizes);
+    expect(history().blocks.size() == 1 + run::job().streams.count(),
+           "the job's memory has leaked; its blocks have", sizes);
     expect(run::job().checkpoint_bytes == 0 && run::job().journal.bytes() < kKiB,
            "the cap's count is off");
     witness_.check();

@@ -16,10 +16,10 @@ const Workload& workload() {
                     .subfolders = has("subfolders", 40),
                     .private_files = has("private_files", 0),
                     .local_files = has("local_files", 0),
-                    .signals = has("signals", 0),
+                    .signals = has("signals", 30),
                     .full_disk = has("full_disk", 0),
                     .refused_writes = has("refused_writes", 0),
-                    .broken_pipe = has("broken_pipe", 0)};
+                    .broken_pipe = has("broken_pipe", 15)};
   }();
   return drawn;
 }
