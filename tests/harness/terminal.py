@@ -14,18 +14,26 @@ class Terminal:
         if self.pid == 0:
             os.chdir(cwd)
             os.execve(command[0], command, {"PATH": os.environ["PATH"], "TERM": "dumb", **environment})
-        self.unread = ""
+        self.unread = self.transcript = ""
 
     def type(self, keys, expected=None):
         os.write(self.master, keys.encode())
         if expected:
             self.expect(expected)
 
-    def expect(self, text):
+    def shows(self, text, seconds):
+        """Reads past the text. False if the terminal is silent for this long first."""
         while text not in self.unread:
-            assert select.select([self.master], [], [], 20)[0], f"no {text!r} in {self.unread!r}"
-            self.unread += os.read(self.master, 4096).decode()
+            if not select.select([self.master], [], [], seconds)[0]:
+                return False
+            more = os.read(self.master, 4096).decode(errors="replace")
+            self.unread += more
+            self.transcript += more
         self.unread = self.unread.partition(text)[2]
+        return True
+
+    def expect(self, text):
+        assert self.shows(text, seconds=20), f"no {text!r} in {self.unread!r}"
 
     def resume(self):
         shell = os.tcgetpgrp(self.master)

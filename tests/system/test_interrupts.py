@@ -1,13 +1,15 @@
 """Ctrl-C, Ctrl-Z and SIGTERM while the link is cut, and the terminal after a job that was killed."""
 import os
+import select
 import signal
 import subprocess
 import termios
+import types
 
 import pytest
 from harness import BIN, PYTHON, eventually
 from harness.stale import PAUSE, await_rest, proc_file
-from harness.terminal import Terminal
+from harness.terminal import CONTROL_C, CONTROL_Z, Terminal
 
 
 def children_of(pid):
@@ -53,3 +55,94 @@ def test_the_terminal_is_restored_when_a_job_is_killed(lab, victim):
 def test_a_command_that_ends_by_itself_keeps_the_modes_that_it_has_set(lab):
     terminal = Terminal(["/bin/sh", "-c", f"{BIN}/ahead run -- stty -echo; cd /; stty -a"], lab.client("office").mount, {})
     terminal.expect(" -echo ")
+
+
+class CutOffShell(Terminal):
+    """An interactive shell in a job, whose link has just been cut. The share has a file named `victim`."""
+
+    def __init__(self, lab, shell):
+        self.office, self.centre = lab.client("office", "20ms"), lab.client("centre")
+        self.office.plain("echo precious >victim")
+        self.office.run("cat victim; ls -a")
+        (lab.scratch / ".bashrc").write_text("PS1='ready> '")
+        (lab.scratch / ".tcshrc").write_text("set prompt='ready> '")
+        super().__init__([str(BIN / "ahead"), "shell"], self.office.mount,
+                         {"SHELL": shell, "HOME": str(lab.scratch), "PS1": "ready> "})
+        self.process = types.SimpleNamespace(pid=self.pid)  # for await_rest
+        self.expect("ready> ")
+        self.type("expr 6 + 36\n", "42")
+        self.expect("ready> ")
+        self.office.link("--cut")
+
+    def start(self, line):
+        self.type(line + "\n", line[-5:])
+        await_rest(self)
+
+    def heal_and_leave(self):
+        self.office.link("--heal")
+        self.type("expr 6 + 36\n", "42\r")
+        self.expect("ready> ")
+        self.type("exit\n")
+        os.waitpid(self.pid, 0)
+
+
+@pytest.mark.parametrize("command", ["rm victim", "sh -c 'cat victim; sleep 1; rm victim'", "cat victim | sort",
+                                     f"{PYTHON} -c 'open(\"victim\"); input(); open(\"victim\", \"w\")'"])
+@pytest.mark.parametrize("shell", ["/bin/bash", "/usr/bin/tcsh"])
+def test_control_c_gives_the_prompt_back_and_the_command_never_runs(lab, shell, command):
+    terminal = CutOffShell(lab, shell)
+    if shell.endswith("tcsh"):  # bash looks at its folder before each command, and gets no further
+        eventually(lambda: "no answer" in lab.logs()["office"])
+    terminal.start(command)
+    terminal.type(CONTROL_C, "ready> ")
+    terminal.heal_and_leave()
+    assert "precious" not in terminal.transcript
+    assert terminal.centre.plain("cat victim").output == "precious\n"
+
+
+@pytest.mark.parametrize("shell", ["/bin/bash", "/usr/bin/tcsh"])
+def test_control_c_interrupts_the_shells_own_calls(lab, shell):
+    """Each one fails a call, and the shell may make another before it looks at the flag that its handler has set."""
+    terminal = CutOffShell(lab, shell)
+    terminal.start("cd .; sleep 1; rm victim")
+    for _ in range(8):
+        terminal.type(CONTROL_C)
+        if terminal.shows("ready> ", seconds=2):
+            break
+    else:
+        pytest.fail(f"no prompt in {terminal.transcript!r}")
+    terminal.heal_and_leave()
+    assert terminal.centre.plain("cat victim").output == "precious\n"
+
+
+@pytest.mark.parametrize("command", ["cat victim", "sh -c 'cat victim; exec sleep 100'"], ids=["has exited", "still runs"])
+def test_control_z_gives_the_prompt_back_and_the_command_goes_on_later(lab, command):
+    terminal = CutOffShell(lab, "/usr/bin/tcsh")
+    terminal.start(command)
+    terminal.type(CONTROL_Z, "Suspended")
+    terminal.expect("ready> ")
+    terminal.office.link("--heal")
+    terminal.type("fg\n", "precious")
+    terminal.type(CONTROL_C, "ready> ")
+
+
+def test_a_change_that_has_been_sent_is_saved_before_the_prompt_comes_back(lab):
+    terminal = CutOffShell(lab, "/usr/bin/tcsh")
+    terminal.start("perl -e 'unlink q(victim); sleep'")
+    terminal.type(CONTROL_C, "waiting: ")
+    terminal.office.link("--heal")
+    terminal.expect("ready> ")
+    terminal.centre.plain("test ! -e victim")
+
+
+def test_a_shell_hears_of_a_killed_child_without_waiting_for_its_guesses(lab):
+    office = lab.client("office")
+    office.run("echo old >header; cat header")
+    job = office.start(f"{PAUSE}; perl -e 'open F, q(header); print <F>; sleep' & read; kill $!; wait $! || echo $?; read",
+                       stdin=subprocess.PIPE)
+    job.read_line()
+    office.link("--cut")
+    for _ in "ab":
+        job.tell()
+        await_rest(job)
+    assert select.select([job.process.stdout], [], [], 20)[0] and job.read_line() == "143\n"

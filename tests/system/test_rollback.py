@@ -253,10 +253,10 @@ os.stat('header')" """, stdin=subprocess.PIPE)
     centre.plain("echo newer > header")
     job.tell()
     eventually(lambda: "cannot be checkpointed" in local(f"{BIN}/ahead status {office.mount}", status=None).output)
-    job.process.terminate()
+    job.process.send_signal(signal.SIGUSR1)  # SIGTERM would end the job without a verdict: see test_interrupts.py
     eventually(lambda: "0 processes," in local(f"{BIN}/ahead status {office.mount}", status=None).output)
     office.link("--heal")
-    assert job.finish(None, timeout=20).status in (-signal.SIGTERM, 128 + signal.SIGTERM)
+    assert job.finish(None, timeout=20).status in (-signal.SIGUSR1, 128 + signal.SIGUSR1)
 
 
 def test_a_predicted_version_is_not_taken_for_the_servers(lab):

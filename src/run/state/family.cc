@@ -1,5 +1,6 @@
 #include "run/state/family.h"
 
+#include <sys/wait.h>
 #include <algorithm>
 #include <csignal>
 #include <utility>
@@ -196,6 +197,7 @@ void Processes::exit(Process& process, int status) {
   process.note_effect(record);
   process.life.affect(record);
   process.status = status;
+  process.is_stopped = false;
   process.came_to_rest.notify();
   clear_job_status(process);
   Process* parent = process.parent;
@@ -211,6 +213,7 @@ void Processes::exit(Process& process, int status) {
 void Processes::stop_or_continue(Process& process, int status) {
   clear_job_status(process);
   process.job_status = status;
+  process.is_stopped = WIFSTOPPED(status);
   if (process.parent) process.parent->unreported_children++;
   tell_parent(process, status);
 }

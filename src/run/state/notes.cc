@@ -1,5 +1,6 @@
 #include "run/state/notes.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "run/state/job.h"
@@ -15,6 +16,13 @@ struct Rights {
 };
 
 }  // namespace
+
+void deliver_note(const Note& note) {
+  while (send_note(note) == -EAGAIN) {
+    pollfd room{.fd = kNotesFd, .events = POLLOUT};
+    sys(SYS_poll, &room, 1, -1);
+  }
+}
 
 long send_note(const Note& note) {
   return std::min(0L,

@@ -44,6 +44,8 @@ struct Note {
     test_lock,     // a question: what stands in the way of `lock`
 
     start_launcher,  // on the socket that comes with this; see runtime/loader/plain_program.h
+    key,             // the parked clone `child` has got `signal` from the terminal; see
+                     // supervisor/interrupts.h
   };
 
   Kind kind{};
@@ -93,6 +95,8 @@ class Answers {
 
 // Never blocks: -EAGAIN if the socket is full.
 long send_note(const Note& note);
+// Waits for room, so it must not be called with the job's lock.
+void deliver_note(const Note& note);
 // The same, on a socket that wakes nobody, since this is done under the job's lock.
 long send_sink(Sink* sink, int fd);
 // Sends a descriptor along with the note, and blocks while the socket is full.

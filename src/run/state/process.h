@@ -138,6 +138,9 @@ struct Process {
   List<QueuedSignal> queued;
   uint64_t signals_in_checkpoint = 0;  // pending there when it was resumed
   int death_signal = 0;                // it gets this when its parent ends
+  int cancelled_by = 0;  // the signal for which it is being rolled back: supervisor/interrupts.h
+  bool was_cancelled_after_end = false;
+  bool is_stopped = false;
   bool adopts_orphans = false;
   rusage usage{};
   rusage children_usage{};

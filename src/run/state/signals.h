@@ -21,6 +21,12 @@ inline constexpr uint64_t kTimerSignals = bit_of(SIGALRM) | bit_of(SIGVTALRM) | 
 inline constexpr uint64_t kInterrupts =
     bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGQUIT) | bit_of(SIGTERM) | bit_of(SIGTSTP);
 
+inline constexpr uint64_t kKeySignals = bit_of(SIGINT) | bit_of(SIGQUIT) | bit_of(SIGTSTP);
+
+inline bool is_from_key(const siginfo_t& info) {
+  return bit_of(info.si_signo) & kKeySignals && info.si_code == SI_KERNEL;
+}
+
 inline bool names_sender(const siginfo_t& info) {
   return info.si_code <= 0 && info.si_code != SI_TIMER;
 }

@@ -96,6 +96,8 @@ void Questions::hear() {
     const Fd passed(fd);
     if (note.kind == Note::Kind::start_launcher) {
       start_launcher(passed);
+    } else if (note.kind == Note::Kind::key) {
+      on_key_(note.child, note.signal);
     } else if (note.kind == Note::Kind::miss) {
       open_[note.question] = note;
       send_(to_want(note));

@@ -12,8 +12,9 @@ namespace ahead::run {
 
 class Questions {
  public:
-  Questions(Fd notes, std::function<void(ToDaemon)> send)
-      : notes_(std::move(notes)), send_(std::move(send)) {}
+  // `on_key` is told of each Note::Kind::key.
+  Questions(Fd notes, std::function<void(ToDaemon)> send, std::function<void(pid_t, int)> on_key)
+      : notes_(std::move(notes)), send_(std::move(send)), on_key_(std::move(on_key)) {}
 
   int fd() const { return notes_.get(); }
   // How many the daemon has yet to answer.
@@ -27,6 +28,7 @@ class Questions {
  private:
   Fd notes_;
   std::function<void(ToDaemon)> send_;
+  std::function<void(pid_t, int)> on_key_;
   std::unordered_map<uint64_t, Note> open_;  // by question
 };
 

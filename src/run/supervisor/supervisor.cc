@@ -39,7 +39,9 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
                        CommonLogs logs, Time start)
     : options_(options),
       client_(std::move(client)),
-      questions_(std::move(launched.notes), [this](ToDaemon message) { send(std::move(message)); }),
+      questions_(
+          std::move(launched.notes), [this](ToDaemon message) { send(std::move(message)); },
+          [this](pid_t parked, int signal) { interrupts_.note_key(parked, signal); }),
       sinks_(std::move(launched.sinks)),
       front_(std::move(front)),
       logs_(std::move(logs)),
@@ -64,7 +66,8 @@ void Supervisor::run() {
   for (;;) {
     const Time deadline =
         job().loans.any() ? std::min(next_deadline(), next_reminder_) : next_deadline();
-    const timespec timeout = to_span(std::max<Time>(deadline - read_clock(), 0));
+    const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
+    const timespec timeout = to_span(std::max<Time>(soonest - read_clock(), 0));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
                         {front_.get(), POLLIN},
                         {wake_.get(), POLLIN},
@@ -80,6 +83,7 @@ void Supervisor::run() {
     send_full_batches();
     receive_sinks();
     outside_.reserves().grow_as_wanted();
+    interrupts_.advance(now);
     pipeline_.advance();
     if (job().loans.any() && now >= std::min(next_reminder_, next_housekeeping_)) {
       remind_holders(now >= next_housekeeping_);
@@ -193,7 +197,9 @@ void Supervisor::keep_house(Time now) {
   next_housekeeping_ = now + kHousekeeping;
   pipeline_.cool(now);
   outside_.reserves().drop_idle();
-  if (trouble_since_ && pipeline_.open_guesses() + questions_.open() > 0) {
+  interrupts_.cancel_killed(now);
+  pipeline_.advance();
+  if (trouble_since_ && (pipeline_.is_waiting_since(now) || questions_.open() > 0)) {
     if (now - trouble_since_ > kTroubleWorthTelling && !std::exchange(told_of_trouble_, true))
       tell_user("waiting: " + trouble_);
     give_up_if_told_to(now);
@@ -256,6 +262,7 @@ void Supervisor::hear_daemon() {
     told_of_trouble_ &= link->trouble == trouble_;
     trouble_since_ = link->trouble.empty() ? 0 : trouble_since_ ?: read_clock();
     trouble_ = link->trouble;
+    pipeline_.hold_back(!trouble_.empty());
     if (link->space) {
       const JobLock lock;
       note_space(*link->space);

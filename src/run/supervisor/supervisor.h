@@ -6,6 +6,7 @@
 #include <poll.h>
 
 #include "run/supervisor/batches/pipeline.h"
+#include "run/supervisor/interrupts.h"
 #include "run/supervisor/output/outside.h"
 #include "run/supervisor/questions.h"
 #include "run/supervisor/start/common_logs.h"
@@ -63,6 +64,7 @@ class Supervisor {
   Outside outside_;
   Releaser releaser_;
   Pipeline pipeline_;
+  Interrupts interrupts_{pipeline_};
 
   Time round_trip_;
   Time last_boundary_ = 0;

@@ -113,14 +113,27 @@ long clone_for(pid_t& pid) {
   return sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &pid);
 }
 
+void report_key(const siginfo_t& info) {
+  if (!is_from_key(info)) return;
+  const auto me = static_cast<pid_t>(sys(SYS_getpid));
+  deliver_note({.kind = Note::Kind::key, .child = me, .signal = info.si_signo});
+}
+
 void park() {
   end_with_supervisor();
   char name[sizeof Process::name];
   sys(SYS_prctl, PR_GET_NAME, name);
   sys(SYS_prctl, PR_SET_NAME, kParkedName);
-  const uint64_t wake_signal = bit_of(kWakeSignal);
+  // Signals to its group stay pending, for the day that it is resumed. It only looks at a key's.
+  uint64_t heard = 0;
   do {
-    sys(SYS_rt_sigtimedwait, &wake_signal, 0, 0, sizeof wake_signal);
+    const uint64_t awaited = bit_of(kWakeSignal) | (kKeySignals & ~heard);
+    siginfo_t info;
+    const long signal = sys(SYS_rt_sigtimedwait, &awaited, &info, 0, sizeof awaited);
+    if (signal < 0 || signal == kWakeSignal) continue;
+    sys(SYS_rt_sigqueueinfo, sys(SYS_getpid), signal, &info);
+    heard |= bit_of(info.si_signo);
+    report_key(info);
   } while (process().real_pid != sys(SYS_getpid));
   program().real_pid = process().real_pid;
   sys(SYS_prctl, PR_SET_NAME, name);

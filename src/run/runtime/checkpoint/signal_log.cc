@@ -1,6 +1,7 @@
 #include "run/runtime/checkpoint/signal_log.h"
 
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/stall.h"
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
@@ -78,13 +79,17 @@ void plan_redelivery() {
 }
 
 void start_redelivery() {
-  redeliver_signals(0);
-  const JobLock lock;
-  for (QueuedSignal& queued : process().queued) {
-    queue_signal(queued.info, false);
-    process().queued.remove(queued);
-    job().heap.destroy(queued);
+  const int cancelling = std::exchange(process().cancelled_by, 0);
+  redeliver_signals(cancelling ? bit_of(cancelling) : 0);
+  {
+    const JobLock lock;
+    for (QueuedSignal& queued : process().queued) {
+      queue_signal(queued.info, false);
+      process().queued.remove(queued);
+      job().heap.destroy(queued);
+    }
   }
+  if (cancelling) act_on_interrupt(cancelling);
 }
 
 void keep_pending_signals() {

@@ -71,6 +71,7 @@ void make_wanted_clones(Zygote& zygote, GroupSignals& signals, void (*resume)(Ha
     } else if (signal > 0) {
       zygote.retired = true;
       signals.add(info);
+      report_key(info);
     }
   }
 }

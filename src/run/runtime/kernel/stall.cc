@@ -165,6 +165,13 @@ long end_yielded_call(const SyscallArgs& call) {
   return me.interrupted ? result_for_signal(call) : kRestart;
 }
 
+void act_on_interrupt(int signal) {
+  prepare_for_nested_signals();
+  set_signal_mask(program_mask() | ~bit_of(signal));
+  set_signal_mask(kAllSignals);
+  thread().stall.has_yielded = thread().interrupted && thread().stall.may_yield;
+}
+
 // The wake-up is lost if it comes just before the holder sleeps, so it is repeated.
 void contend_for_program() {
   Program& mine = program();

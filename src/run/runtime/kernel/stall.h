@@ -41,6 +41,10 @@ inline long end_call(const SyscallArgs& call, long result) {
   return result;
 }
 
+// In a process that has been rolled back for this signal, which is pending. It must act before the
+// process guesses again: it ends or stops it here, or makes the call end as if it had yielded.
+void act_on_interrupt(int signal);
+
 // Takes the Program's lock from a thread that may be stalled with it.
 void contend_for_program();
 

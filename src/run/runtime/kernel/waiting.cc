@@ -1,7 +1,6 @@
 #include "run/runtime/kernel/waiting.h"
 
 #include <linux/futex.h>
-#include <poll.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/checkpoint/signal_log.h"
@@ -194,10 +193,7 @@ long ask_supervisor(Note note, const char* reason) {
   note.question = ++job().questions;
   if (note.kind != Note::Kind::miss) thread().stall.may_yield = false;
   process().answers.expect(note.thread, note.question);
-  while (send_note(note) == -EAGAIN) {
-    pollfd room{.fd = kNotesFd, .events = POLLOUT};
-    sys(SYS_poll, &room, 1, -1);
-  }
+  deliver_note(note);
   for (;;) {
     EventCount::Ticket ticket;
     {

@@ -72,8 +72,36 @@ bool Pipeline::attempt_effects(const Pending& batch) {
 void Pipeline::send_ready() {
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
     if (end_of(pending_[sent_].range).barrier > job().journal.confirmed) return;
+    if (is_held_back_ && !steps_in(pending_[sent_].range).empty()) return probe_link();
     send(pending_[sent_]);
   }
+}
+
+// An empty batch. Its verdict says at once that the link is back, and the daemon ends the job if
+// none comes within its patience.
+void Pipeline::probe_link() {
+  if (unanswered_id_ == 0 && probe_id_ == 0)
+    parts_.send(Batch{parts_.stream, probe_id_ = ++last_id_});
+}
+
+bool Pipeline::may_cancel() const {
+  const auto may_be_saved = [](const Pending& batch) {
+    return batch.state != Pending::State::unsent && batch.has_changes;
+  };
+  return !has_failed_batch_ && !failed_effect_ && !is_attempting_ &&
+         (pending_.empty() || pending_.front().state != Pending::State::passed) &&
+         std::ranges::none_of(pending_, may_be_saved);
+}
+
+void Pipeline::cancel(Blame blame) {
+  AHEAD_CHECK(may_cancel());
+  if (!blame.wrong.empty()) undo(close_unconfirmed(), std::move(blame), read_clock());
+}
+
+bool Pipeline::is_waiting_since(Time then) const {
+  if (pending_.empty()) return false;
+  const Pending& oldest = pending_.front();
+  return oldest.state == Pending::State::sent ? oldest.flight.sent <= then : is_held_back_;
 }
 
 const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<JournalStep>& all_steps) {
@@ -95,6 +123,7 @@ void Pipeline::send(Pending& batch) {
   std::vector<JournalStep> all_steps = steps_in(batch.range);
   if (batch.guesses == 0) parts_.account.guesses += all_steps.size();
   batch.guesses = all_steps.size();
+  batch.has_changes = std::ranges::any_of(all_steps, &JournalStep::change);
   batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(all_steps) : nullptr;
   batch.state = all_steps.empty() ? Pending::State::passed : Pending::State::sent;
   parts_.spool.add(batch.range);
@@ -113,6 +142,8 @@ void Pipeline::send(Pending& batch) {
 }
 
 void Pipeline::judge(const Verdict& verdict, Time round_trip) {
+  is_held_back_ = false;
+  if (verdict.id == probe_id_) probe_id_ = 0;
   // One that was sent before a rollback is no longer known.
   const auto batch = std::ranges::find(pending_, verdict.id, &Pending::id);
   if (batch == pending_.end()) return;
@@ -160,6 +191,7 @@ void Pipeline::undo_failed_batch(const Pending& batch) {
         step.process->rollback_count >= kRollbacksUntilBackOff)
       step.process->back_off_for = kBackOffFacts;
   }
+  parts_.account.wrong_guesses += blame.wrong.size();
   undo(unconfirmed, std::move(blame), start);
 }
 
@@ -173,6 +205,7 @@ void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
   failed.process->effects_to_wait_for = std::min(outcome.group_size, kMostEffectsToWaitFor);
   if (failed.is_sync) failed.process->sync_error = outcome.error;
   save_passed_changes();
+  parts_.account.wrong_guesses++;
   undo(close_unconfirmed(), std::move(blame), start);
 }
 
@@ -195,7 +228,6 @@ BatchRange Pipeline::close_unconfirmed() {
 }
 
 void Pipeline::undo(const BatchRange& unconfirmed, Blame blame, Time start) {
-  parts_.account.wrong_guesses += blame.wrong.size();
   const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints);
   parts_.account.add({start, read_clock(), processes, std::move(blame.causes)});
 

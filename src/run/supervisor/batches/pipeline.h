@@ -49,6 +49,15 @@ class Pipeline {
   void advance();
   void cool(Time now) { contention_.cool(now); }
 
+  // Whether all that the server has yet to answer is guesses, which may be forgotten.
+  bool may_cancel() const;
+  // Rolls back as if these steps had been wrong, with no verdict: see supervisor/interrupts.h.
+  void cancel(Blame blame) REQUIRES_JOB_LOCK;
+  // While no server answers, nothing more is sent, so that it can still be cancelled.
+  void hold_back(bool link_is_silent) { is_held_back_ = link_is_silent; }
+  // Whether a batch has gone unanswered, or has been held back, since then.
+  bool is_waiting_since(Time then) const;
+
   Position last_boundary() const { return last_boundary_->at; }
   uint64_t open_guesses() const;
 
@@ -60,6 +69,7 @@ class Pipeline {
     State state = State::unsent;
     uint64_t id = 0;  // 0 if it has no steps, or is not on its way
     bool may_be_spoiled = true;
+    bool has_changes = false;
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;
     Verdict verdict;
@@ -69,6 +79,7 @@ class Pipeline {
   void collect(Position boundary);
   void send_ready();
   void send(Pending& batch);
+  void probe_link();
   const BufferedGuess* choose_to_spoil(const std::vector<JournalStep>& all_steps);
   bool advance_oldest();
   bool attempt_effects(const Pending& batch);
@@ -86,6 +97,8 @@ class Pipeline {
   size_t sent_ = 0;  // of those
   uint64_t last_id_ = 0;
   uint64_t unanswered_id_ = 0;  // the last one sent, until it is answered
+  uint64_t probe_id_ = 0;       // likewise
+  bool is_held_back_ = false;
   bool has_failed_batch_ = false;
   bool is_attempting_ = false;  // the oldest batch's effects
   std::optional<Releaser::Outcome> failed_effect_;

@@ -102,6 +102,7 @@ class Rollback {
       } else {
         process->remove_checkpoint(*rewind.checkpoint);
         process->call_failed = true;
+        process->cancelled_by = 0;
         // It was killed while it waited, and there is no clone to take its place.
         if (!process->real_pid) job().processes.exit(*process, process->status);
       }

@@ -1,0 +1,83 @@
+#include "run/supervisor/interrupts.h"
+
+#include <bit>
+#include <cstring>
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+// Long enough for all the processes of a pipeline to report the same key.
+constexpr Time kGathering = 20 * kMillisecond;
+// On a working link a killed process's guesses are answered sooner, and its last output is kept.
+constexpr Time kOverdue = 400 * kMillisecond;
+
+// The checkpoint from before its first open guess, or null if it has none of its own.
+Checkpoint* first_in_doubt(const Process& process) REQUIRES_JOB_LOCK {
+  Checkpoint* found = nullptr;
+  for (Checkpoint* one = process.checkpoint; one; one = one->earlier) {
+    if (one->last_dependency > job().journal.confirmed && !one->is_being_made()) found = one;
+  }
+  return found;
+}
+
+void add_to(Blame& blame, const Checkpoint& checkpoint, int signal) REQUIRES_JOB_LOCK {
+  Process& process = *checkpoint.process;
+  process.cancelled_by = signal;
+  blame.wrong.push_back({.at = checkpoint.at, .process = &process});
+  if (blame.causes.empty())
+    blame.causes.push_back({process.name, std::string("was cancelled: ") + ::strsignal(signal)});
+}
+
+}  // namespace
+
+void Interrupts::note_key(pid_t parked, int signal) {
+  if (keys_.empty()) {
+    pressed_at_ = job().journal.published();
+    next_try_ = read_clock() + kGathering;
+  }
+  keys_[parked] = signal;
+}
+
+void Interrupts::advance(Time now) {
+  if (keys_.empty() || now < next_try_) return;
+  if (job().journal.confirmed >= pressed_at_) return keys_.clear();
+  next_try_ = now + kGathering;
+  if (!pipeline_.may_cancel()) return;
+  {
+    const JobLock lock;
+    std::unordered_map<const Process*, int> interrupted;
+    for (const Checkpoint& checkpoint : job().checkpoints) {
+      const auto key = keys_.find(checkpoint.zygote ? checkpoint.zygote->pid : checkpoint.pid);
+      if (key != keys_.end()) interrupted[checkpoint.process] = key->second;
+    }
+    Blame blame;
+    for (const auto& [process, signal] : interrupted) {
+      // A shell hears that its child has stopped without coming to depend on it.
+      const Checkpoint* target = process->is_stopped ? nullptr : first_in_doubt(*process);
+      if (target && target->at <= pressed_at_) add_to(blame, *target, signal);
+    }
+    pipeline_.cancel(std::move(blame));
+  }
+  keys_.clear();
+}
+
+void Interrupts::cancel_killed(Time now) {
+  if (!pipeline_.is_waiting_since(now - kOverdue) || !pipeline_.may_cancel()) return;
+  const JobLock lock;
+  Blame blame;
+  for (const Checkpoint& checkpoint : job().checkpoints) {
+    Process& process = *checkpoint.process;
+    const uint64_t due = checkpoint.signals_due & kInterrupts & ~bit_of(SIGTSTP);
+    // Once is enough: a process that has a handler there may well guess again, and then end again.
+    if (!due || process.state == Process::State::running || process.was_cancelled_after_end)
+      continue;
+    const Checkpoint* target = first_in_doubt(process);
+    if (target) add_to(blame, *target, std::countr_zero(due) + 1);
+    process.was_cancelled_after_end = target != nullptr;
+  }
+  pipeline_.cancel(std::move(blame));
+}
+
+}  // namespace ahead::run
