@@ -15,7 +15,7 @@ enum class Verb : uint8_t {
   resize,          // ino; offset is the new size
   write,           // ino, data; offset or kAppend
   zero,            // ino, offset, length: punches a hole, and keeps the size
-  set_xattrs,      // ino; data replaces them all, and is opaque to the server
+  set_xattrs,      // ino; data replaces them all: see wire/protocol/xattrs.h
   lock,            // ino, owner, offset, length (0: to the end); mode is F_RDLCK, F_WRLCK, F_UNLCK
 };
 

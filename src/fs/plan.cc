@@ -6,9 +6,6 @@
 #include "fs/rules.h"
 
 namespace ahead::inline fs {
-namespace {
-
-using Role = Touch::Role;
 
 int check_name(std::string_view name) {
   if (name.size() > kMaxName) return ENAMETOOLONG;
@@ -18,6 +15,10 @@ int check_name(std::string_view name) {
   }
   return 0;
 }
+
+namespace {
+
+using Role = Touch::Role;
 
 // A name in a folder, and what it leads to now.
 struct Place {
@@ -123,6 +124,10 @@ class Planner {
     }
     if (mutation_.data.size() >= kMaxPath) return ENAMETOOLONG;
     if (S_ISLNK(mode) == mutation_.data.empty() || (!named && !S_ISREG(mode))) return EINVAL;
+    // No program could read past a NUL, and the store would drop one at the end.
+    for (const char c : mutation_.data) {
+      if (c == '\0') return EINVAL;
+    }
     Place place;
     if (const int error = named ? look_at(mutation_.folder, mutation_.name, place)
                                 : enter(mutation_.folder, place.folder)) {
@@ -263,19 +268,32 @@ class Planner {
     return 0;
   }
 
+  // A lock needs what opening the file for it would need. As on a local disk, flock works on any
+  // descriptor: `flock DIR make` takes an exclusive lock on what cannot be opened for writing.
+  int may_lock(const Inode& inode) const {
+    if (mutation_.mode == F_UNLCK) return 0;
+    if (mutation_.mode != F_RDLCK && mutation_.mode != F_WRLCK) return EINVAL;
+    const bool reads = user_.owns(inode) || user_.may(R_OK, inode), writes = may_write(inode);
+    // Even a shared lock with this flag keeps out the mappings of every other machine.
+    if (mutation_.has(Mutation::kMapped)) return writes ? 0 : EACCES;
+    if (mutation_.has(Mutation::kFlock) || mutation_.has(Mutation::kOnlyTests)) {
+      return reads || writes ? 0 : EACCES;
+    }
+    return (mutation_.mode == F_WRLCK ? writes : reads) ? 0 : EACCES;
+  }
+
   int change_subject() {
     Inode inode;
     if (const int error = view_.get(mutation_.ino, Aspect::access, inode)) return error;
-    if (mutation_.verb == Verb::lock) {
-      if (mutation_.mode == F_UNLCK) return 0;
-      if (mutation_.mode != F_RDLCK && mutation_.mode != F_WRLCK) return EINVAL;
-      return user_.may(R_OK, inode) || may_write(inode) ? 0 : EACCES;
-    }
+    if (mutation_.verb == Verb::lock) return may_lock(inode);
     Touch& subject = touch(inode.ino, Role::subject);
     if (mutation_.changes_bytes()) return change_bytes(inode, subject);
     if (mutation_.verb == Verb::set_attributes) return set_attributes(inode, subject);
     if (mutation_.verb != Verb::set_xattrs) return EINVAL;
     if (mutation_.data.size() > kMaxXattrBytes) return ENOSPC;
+    // Linux's rules for the "user." namespace, so that what is stored can be exported too.
+    if (!inode.is_file() && !inode.is_folder()) return EPERM;
+    if (inode.is_folder() && (inode.mode & S_ISVTX) && !user_.owns(inode)) return EPERM;
     subject.changes_access = true;
     return user_.may(W_OK, inode) ? 0 : EACCES;
   }

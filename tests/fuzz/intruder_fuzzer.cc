@@ -12,6 +12,7 @@
 #include "server/sequencer/sequencer.h"
 #include "server/store/entry.h"
 #include "server/store/fsck.h"
+#include "wire/protocol/xattrs.h"
 #include "server/store/patch.h"
 
 namespace ahead::server {
@@ -80,10 +81,11 @@ class Siege {
   Siege() {
     const Ino folder = owner_.ino(1), inside = owner_.ino(2), closed = owner_.ino(3);
     const Ino readable = owner_.ino(4);
+    const std::string xattrs = encode_xattrs({{"user.a", secret_}});
     send_batch(owner_, {create(Ino::root, "a", folder, S_IFDIR | 0700),
                         create(folder, secret_, inside, S_IFREG | 0666), write(inside, secret_),
                         create(Ino::root, "b", closed, S_IFREG | 0600), write(closed, secret_),
-                        Mutation{.verb = Verb::set_xattrs, .ino = closed, .data = secret_},
+                        Mutation{.verb = Verb::set_xattrs, .ino = closed, .data = xattrs},
                         create(Ino::root, "c", readable, S_IFREG | 0644), write(readable, "open")});
     for (const Ino ino : {folder, inside, closed, readable}) {
       guarded_[ino] = share_.get(inode_key(ino)).value().inode;

@@ -4,6 +4,7 @@
 
 #include "fs/content/chunk.h"
 #include "hostile/lab.h"
+#include "wire/protocol/xattrs.h"
 
 namespace ahead::hostile {
 namespace {
@@ -73,6 +74,61 @@ TEST_F(Refusals, AFileThatHoldsAHashDoesNotBecomeAnIndexThatLeadsToIt) {
   EXPECT_EQ(eve->run({Mutation{.verb = Verb::resize, .ino = mine, .offset = kMiB}}), 0);
   EXPECT_EQ(eve->ask(FetchContent{mine, wanted, {{0, kMiB}}}).error, 0);
   EXPECT_FALSE(eve->has_heard("secret"));
+}
+
+TEST_F(Refusals, AWriteLockNeedsTheRightToWrite) {
+  const Ino readable = alice->create(Ino::root, "readable", S_IFREG | 0644);
+  const Ino writable = alice->create(Ino::root, "writable", S_IFREG | 0622);
+  const auto lock = [&](Ino ino, uint32_t type, uint32_t flags = 0) {
+    return eve->run({Mutation{.verb = Verb::lock, .flags = flags, .ino = ino, .mode = type}});
+  };
+  EXPECT_EQ(lock(readable, F_WRLCK), EACCES);
+  EXPECT_EQ(lock(readable, F_RDLCK, Mutation::kMapped), EACCES);
+  EXPECT_EQ(lock(readable, F_WRLCK, Mutation::kFlock | Mutation::kMapped), EACCES);
+  EXPECT_EQ(lock(writable, F_RDLCK), EACCES);
+  EXPECT_EQ(eve->ask(TestLock{own}).error, EACCES);
+
+  EXPECT_EQ(lock(readable, F_RDLCK), 0);
+  EXPECT_EQ(lock(writable, F_WRLCK), 0);
+  // As on a local disk. It stands in the way of other flock locks only.
+  EXPECT_EQ(lock(readable, F_WRLCK, Mutation::kFlock), 0);
+  EXPECT_EQ(alice->run({Mutation{.verb = Verb::lock, .ino = readable, .mode = F_RDLCK}}), 0);
+}
+
+TEST_F(Refusals, NothingIsTakenThatCouldNotBeRestored) {
+  using namespace std::string_literals;
+  for (const std::string& target : {"\0"s, "a\0"s, "a\0b"s}) {
+    const Mutation symlink{.verb = Verb::create,
+                           .ino = eve->new_ino(),
+                           .folder = Ino::root,
+                           .name = "link",
+                           .mode = S_IFLNK | 0777,
+                           .data = target};
+    EXPECT_EQ(eve->run({symlink}), EINVAL);
+  }
+
+  const auto set_xattrs = [&](Ino ino, const std::string& bytes) {
+    return eve->run({Mutation{.verb = Verb::set_xattrs, .ino = ino, .data = bytes}});
+  };
+  const Ino file = eve->create(Ino::root, "file", S_IFREG | 0644);
+  for (const std::string& bytes :
+       {"not a list"s, encode(Xattrs{}), encode_xattrs({{"security.capability", "x"}}),
+        encode_xattrs({{"user.", "x"}}), encode_xattrs({{"user.a\0b"s, "x"}}),
+        encode_xattrs({{"user." + std::string(kMaxName, 'n'), "x"}}),
+        encode_xattrs({{"user.a", "1"}, {"user.a", "2"}})}) {
+    EXPECT_EQ(set_xattrs(file, bytes), EINVAL);
+  }
+  const std::string valid = encode_xattrs({{"user.a", "1\0"s}});
+  EXPECT_EQ(set_xattrs(eve->create(Ino::root, "link", S_IFLNK | 0777, "file"), valid), EPERM);
+  EXPECT_EQ(set_xattrs(Ino::root, valid), EPERM);
+  EXPECT_EQ(set_xattrs(file, valid), 0);
+
+  const std::string backup = lab.scratch() + "/backup";
+  const Lab other;
+  const Output restored = shell("set -e; ahead fsck " + lab.folder() + "; ahead backup " +
+                                lab.folder() + " " + backup + "; ahead restore " + other.folder() +
+                                " " + backup + "; ahead fsck " + other.folder());
+  EXPECT_EQ(restored.status, 0) << restored.text;
 }
 
 }  // namespace

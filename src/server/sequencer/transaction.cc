@@ -9,6 +9,7 @@
 #include "server/sequencer/locks.h"
 #include "server/sequencer/number_leases.h"
 #include "wire/protocol/steps.h"
+#include "wire/protocol/xattrs.h"
 
 namespace ahead::server {
 
@@ -111,6 +112,7 @@ int Transaction::make(const Mutation& proposed) {
   // A user who has lost access to a file can still let go of their locks on it.
   if (proposed.verb == Verb::lock && proposed.mode == F_UNLCK) return lock(proposed);
   if (const int error = plan(*this, user_, proposed, planned)) return error;
+  if (proposed.verb == Verb::set_xattrs && !are_valid_xattrs(proposed.data)) return EINVAL;
   if (disk_full_ && takes_room(proposed)) return ENOSPC;
   if (proposed.verb == Verb::lock) return lock(proposed);
   if (proposed.verb == Verb::create) {

@@ -4,6 +4,8 @@
 
 #include "base/log.h"
 #include "fs/content/walk.h"
+#include "fs/rules.h"
+#include "wire/protocol/xattrs.h"
 
 namespace ahead::server {
 namespace {
@@ -29,7 +31,7 @@ Findings Fsck::next() {
     }
     rows_read_++;
     if (table_ == Table::names) {
-      check_name(Ino{number_of(key)}, state_.parse<NameRow>(value).value_or(NameRow{}));
+      check_name(Ino{number_of(key)}, rest_of(key), state_.parse<NameRow>(value).value_or(NameRow{}));
     } else if (const auto row = state_.parse<InodeRow>(value)) {
       expect(row->inode.ino == Ino{number_of(key)}, row->inode.ino, "is under another's number");
       check_inode(*row);
@@ -47,8 +49,8 @@ Findings Fsck::next() {
 void Fsck::check_inode(const InodeRow& row) {
   const Inode& inode = row.inode;
   findings_.inodes++;
-  expect(inode.has_xattrs == state_.get(xattrs_key(inode.ino)).has_value(), inode.ino,
-         "is wrong about having extended attributes");
+  check_xattrs(inode);
+  if (inode.is_symlink()) check_target(inode);
   if (inode.links == 0) {
     expect(state_.get(orphan_key(row.kept_since, inode.ino)).has_value(), inode.ino,
            "is removed, but would never be collected");
@@ -59,6 +61,24 @@ void Fsck::check_inode(const InodeRow& row) {
   file_ = inode;
   content_.emplace(inode.content, inode.size);
   check_more_content();
+}
+
+// The servers of 0.1 stored whatever a client sent here, and in a symlink.
+void Fsck::check_xattrs(const Inode& inode) {
+  const std::optional<XattrsRow> row = state_.get(xattrs_key(inode.ino));
+  expect(inode.has_xattrs == row.has_value(), inode.ino,
+         "is wrong about having extended attributes");
+  expect(!row || (are_valid_xattrs(row->bytes) && (inode.is_file() || inode.is_folder())),
+         inode.ino, "has extended attributes that a restore would leave out");
+}
+
+void Fsck::check_target(const Inode& symlink) {
+  const std::optional<std::string> target =
+      symlink.content.empty() ? "" : state_.read(chunk_key(symlink.content));
+  if (!target) return;  // check_more_content() says so
+  // Chunks are stored without their trailing zeros.
+  expect(!target->empty() && target->size() == symlink.size && target->find('\0') == target->npos,
+         symlink.ino, "is a symlink whose target holds a NUL");
 }
 
 void Fsck::check_homes(const InodeRow& row) {
@@ -116,7 +136,8 @@ void Fsck::check_more_content() {
   }
 }
 
-void Fsck::check_name(Ino folder, const NameRow& name) {
+void Fsck::check_name(Ino folder, std::string_view text, const NameRow& name) {
+  expect(fs::check_name(text) == 0, folder, "holds a name that no folder may hold");
   unmatched_homes_--;
   const auto holder = state_.get(inode_key(folder));
   expect(holder && holder->inode.is_folder(), folder, "holds a name, but is no folder");

@@ -23,7 +23,9 @@ class Fsck {
   bool leads_to_root(Ino folder);
   void check_more_content();
   bool has_done_enough() const;
-  void check_name(Ino folder, const NameRow& name);
+  void check_xattrs(const Inode& inode);
+  void check_target(const Inode& symlink);
+  void check_name(Ino folder, std::string_view text, const NameRow& name);
   void expect(bool holds, Ino ino, std::string_view otherwise);
 
   const State& state_;

@@ -248,9 +248,8 @@ class Restorer {
 
   // They also took any bytes as extended attributes. Clients read malformed ones as none.
   Status set_xattrs(Ino ino, const Inode& old) {
-    if (!old.has_xattrs) return {};
-    Xattrs xattrs = decode_xattrs(xattrs_[old.ino]);
-    std::erase_if(xattrs, [](const Xattr& one) { return !one.name.starts_with(kXattrPrefix); });
+    if (!old.has_xattrs || (!old.is_file() && !old.is_folder())) return {};
+    const Xattrs xattrs = only_valid(decode_xattrs(xattrs_[old.ino]));
     if (xattrs.empty()) return {};
     return stream_.make({.verb = Verb::set_xattrs, .ino = ino, .data = encode_xattrs(xattrs)});
   }

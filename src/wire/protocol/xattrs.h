@@ -1,4 +1,4 @@
-// What clients keep in Verb::set_xattrs, which is opaque to the server.
+// The data of Verb::set_xattrs: all of one file's extended attributes.
 #pragma once
 
 #include <string>
@@ -24,5 +24,12 @@ inline std::string encode_xattrs(const Xattrs& all) { return all.empty() ? "" : 
 inline Xattrs decode_xattrs(std::string_view bytes) {
   return decode<Xattrs>(bytes).value_or(Xattrs{});
 }
+
+// Without those that Linux's setxattr could not have made: a name that is repeated, too long or in
+// another namespace, or that holds a NUL.
+Xattrs only_valid(Xattrs all);
+
+// Whether a server should store these bytes. Empty ones mean that there are no attributes.
+bool are_valid_xattrs(std::string_view bytes);
 
 }  // namespace ahead::inline wire

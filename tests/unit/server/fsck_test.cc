@@ -3,6 +3,7 @@
 #include <random>
 
 #include "server/rig.h"
+#include "wire/protocol/xattrs.h"
 
 namespace ahead::server {
 namespace {
@@ -14,6 +15,12 @@ struct FsckTest : Rig {
       for (const std::string& problem : fsck.next().problems) all.push_back(problem);
     }
     return all;
+  }
+
+  void put(const Row& row) {
+    EntryWriter entry;
+    entry.add(row);
+    ASSERT_TRUE(store->apply(store->applied() + 1, std::array{entry.finish()}));
   }
 };
 
@@ -67,6 +74,7 @@ TEST_F(FsckTest, RandomBatchesLeaveASoundShare) {
   const auto any = [&](const auto& items) { return items[random() % std::size(items)]; };
   const std::string_view names[] = {"a", "b", "c", "d", ""};
   const std::string bytes(70'000, 'x');
+  const std::string xattrs = encode_xattrs({{"user.a", "y"}});
   for (int round = 0; round < 6000; round++) {
     std::vector<Step> steps;
     for (int left = 1 + random() % 2; left > 0; left--) {
@@ -83,6 +91,7 @@ TEST_F(FsckTest, RandomBatchesLeaveASoundShare) {
         mutation.flags = random() % 16 & random();
         mutation.offset = mutation.length = random() % bytes.size();
         mutation.data = std::string_view(bytes).substr(0, random() % 3000);
+        if (mutation.verb == Verb::set_xattrs) mutation.data = xattrs;
       }
       steps.push_back(mutation);
     }
@@ -98,14 +107,10 @@ TEST_F(FsckTest, RandomBatchesLeaveASoundShare) {
 
 TEST_F(FsckTest, AnyMissingRowIsFound) {
   const Ino top = ann.new_ino(), file = ann.new_ino();
+  const std::string xattrs = encode_xattrs({{"user.a", "y"}});
   ASSERT_TRUE(passes(ann, {create(Ino::root, "top", top, S_IFDIR | 0755), create(top, "f", file),
                            append(file, "x"), create(top, "", ann.new_ino()),
-                           Mutation{.verb = Verb::set_xattrs, .ino = file, .data = "y"}}));
-  const auto put = [&](const Row& row) {
-    EntryWriter entry;
-    entry.add(row);
-    ASSERT_TRUE(store->apply(store->applied() + 1, std::array{entry.finish()}));
-  };
+                           Mutation{.verb = Verb::set_xattrs, .ino = file, .data = xattrs}}));
   int tried = 0;
   for (const Table table :
        {Table::chunks, Table::inodes, Table::names, Table::orphans, Table::xattrs}) {
@@ -119,6 +124,32 @@ TEST_F(FsckTest, AnyMissingRowIsFound) {
   }
   EXPECT_EQ(tried, 8);
   EXPECT_TRUE(problems().empty());
+}
+
+// The servers of 0.1 accepted these.
+TEST_F(FsckTest, ASymlinkThatHoldsANulIsFound) {
+  using namespace std::string_literals;
+  Mutation symlink = create(Ino::root, "link", ann.new_ino(), S_IFLNK | 0777);
+  symlink.data = "target";
+  ASSERT_TRUE(passes(ann, {symlink}));
+  EXPECT_TRUE(problems().empty());
+  for (const std::string& target : {"\0"s, "a\0"s, "a\0b"s}) {
+    InodeRow poisoned = *row(symlink.ino);
+    poisoned.inode.size = target.size();
+    poisoned.inode.content = hash_chunk(target);
+    put({chunk_key(poisoned.inode.content), without_trailing_zeros(target)});
+    put({inode_key(symlink.ino), encode(poisoned)});
+    EXPECT_EQ(problems().size(), 1u);
+  }
+}
+
+TEST_F(FsckTest, MalformedExtendedAttributesAreFound) {
+  const Ino file = ann.new_ino();
+  const std::string xattrs = encode_xattrs({{"user.a", "y"}});
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "f", file),
+                           Mutation{.verb = Verb::set_xattrs, .ino = file, .data = xattrs}}));
+  put({xattrs_key(file), encode(XattrsRow{"not a list"})});
+  EXPECT_EQ(problems().size(), 1u);
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace {
 using LimitTest = Rig;
 
 TEST_F(LimitTest, ABatchThatWouldRewriteTooMuchIsRefusedWhole) {
-  const std::string label(60'000, 'x');
+  const std::string label = encode_xattrs({{"user.a", std::string(60'000, 'x')}});
   std::vector<Step> steps;
   std::deque<std::string> names;
   while (names.size() * label.size() <= kMaxEntryBytes) {
