@@ -6,7 +6,7 @@ import ssl
 import subprocess
 
 import pytest
-from harness import ahead, eventually, local
+from harness import BIN, ahead, eventually, local
 
 ALICE, BOB, NOBODY = "1001:1001:500", "1002:1002", 65534
 
@@ -171,6 +171,40 @@ def test_a_client_is_closed_to_the_other_users_of_its_machine(lab):
     assert not other_user_can(f"""/usr/bin/python3 -c 'import socket; socket.socket(socket.AF_UNIX).connect("{state}/socket")'""")
     files = [path for path in state.rglob("*") if path.is_file()]
     assert files and not any(other_user_can(f"head -c1 {path}") for path in files)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+@pytest.mark.parametrize("planting", [
+    f"mkdir -p public/alice/state; chown {NOBODY} public/alice/state",
+    f"mkdir -p public/alice/state; chown {NOBODY} public/alice",
+    f"mkdir -p public/alice/state/cache; chown {NOBODY} public/alice/state/cache",
+    f"mkdir elsewhere; ln -s ../elsewhere public/alice; chown -h {NOBODY} public/alice",
+    f"mkdir -p public/alice; chgrp {NOBODY} public/alice; chmod 770 public/alice",
+    "mkdir -p public/alice/state; chmod 1777 public/alice/state",
+    "chmod 777 public",
+])
+def test_a_client_refuses_a_folder_that_another_user_could_tamper_with(lab, planting):
+    ahead(f"user add {lab.folder} alice --ids {ALICE} --out {lab.scratch}/alice")
+    config = lab.scratch / "alice/client.toml"
+    config.write_text("servers = ['%s:%d']\ncredentials = 'credentials'\nmount = 'mnt'\nfolder = '../public/alice/state'"
+                      % address_of(lab, 1))
+    local(f"mkdir -m 1777 public; {planting}", lab.scratch)
+    assert "another user could tamper with" in local(f"timeout 20 {BIN}/ahead client --config {config}", status=1).errors
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_a_job_tells_nothing_to_a_socket_that_another_user_serves(lab):
+    client = lab.client("client")
+    path = client.folder / "state/socket"
+    path.unlink()
+    with socket.socket(socket.AF_UNIX) as impostor:
+        impostor.bind(str(path))
+        # A socket's credentials are those of whoever called listen.
+        subprocess.run(["/usr/bin/python3", "-c", "import socket; socket.socket(fileno=0).listen()"],
+                       stdin=impostor, user=NOBODY, cwd="/", check=True)
+        assert "served by another user" in client.plain(f"! timeout 20 {BIN}/ahead run -- true").errors
+        with impostor.accept()[0] as job:
+            assert job.recv(100) == b""
 
 
 @pytest.mark.parametrize("bad", [frame(b"\xff" * 50), frame(b"x", flags=0x80), frame(b"not zstd", flags=6),

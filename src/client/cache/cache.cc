@@ -7,6 +7,7 @@
 
 #include "base/durable.h"
 #include "base/log.h"
+#include "base/private_folder.h"
 #include "fs/content/walk.h"
 
 namespace ahead::client {
@@ -48,7 +49,7 @@ std::optional<Snapshot> parse_snapshot(std::string_view file) {
 
 Result<std::unique_ptr<Cache>> Cache::open(const std::string& folder, uint64_t capacity,
                                            uint64_t index_bytes) {
-  AHEAD_TRY(make_folder(folder));
+  AHEAD_TRY(open_private_folder(folder));
   if (chmod(folder.c_str(), 0700) < 0) return system_error(folder);
   auto index = Index::create(index_bytes);
   AHEAD_TRY(index);

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "base/durable.h"
+#include "base/private_folder.h"
 #include "client/daemon/job_server.h"
 
 namespace ahead::client {
@@ -238,8 +238,7 @@ class Daemon final : public Client {
 Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
   auto tls = Tls::load(config.credentials);
   AHEAD_TRY(tls);
-  AHEAD_TRY(make_folder(config.folder));
-  auto folder = open_file(config.folder, O_RDONLY | O_DIRECTORY);
+  auto folder = open_private_folder(config.folder);
   AHEAD_TRY(folder);
   if (flock(folder->get(), LOCK_EX | LOCK_NB) < 0) {
     return Error{EBUSY, "another client is using " + config.folder};

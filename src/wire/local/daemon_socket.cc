@@ -22,6 +22,16 @@ Result<DaemonSocket> DaemonSocket::connect(const std::string& client_folder) {
   if (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
     return system_error("cannot reach the client daemon in " + client_folder);
   }
+  // Whoever listens gets the job's command and all that it writes, and supplies all that it reads.
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
+    return system_error("the socket in " + client_folder);
+  }
+  if (peer.uid != ::geteuid() && peer.uid != 0) {
+    return Error{EPERM, "the socket in " + client_folder + " is served by another user, uid " +
+                            std::to_string(peer.uid)};
+  }
   return DaemonSocket(std::move(socket));
 }
 
