@@ -86,7 +86,8 @@ Result<Fd> inspect_and_open(const std::string& path) {
   Result<Fd> folder = open_file(*real, O_RDONLY | O_DIRECTORY);
   AHEAD_TRY(folder);
   if (::fstat(folder->get(), &status) != 0) return system_error(path);
-  if (status.st_uid != ::geteuid()) return Error{EPERM, concat("it belongs to uid ", status.st_uid)};
+  if (status.st_uid != ::geteuid())
+    return Error{EPERM, concat("it belongs to uid ", status.st_uid)};
   if (others_may_write(status)) return Error{EPERM, "other users may write to it"};
   return folder;
 }

@@ -56,7 +56,8 @@ struct Plan {
 int check_name(std::string_view name);
 
 // Returns 0 or an errno, for any input however malformed. Whether a created inode's number is the
-// client's to use, and whether a lock is free and extended attributes well formed, are for the caller to check.
+// client's to use, and whether a lock is free and extended attributes well formed, are for the
+// caller to check.
 int plan(View& view, const Identity& user, const Mutation& mutation, Plan& plan);
 
 // Leaves `inode.content` to the caller. An append starts at the size before this call.

@@ -12,8 +12,8 @@
 #include "server/sequencer/sequencer.h"
 #include "server/store/entry.h"
 #include "server/store/fsck.h"
-#include "wire/protocol/xattrs.h"
 #include "server/store/patch.h"
+#include "wire/protocol/xattrs.h"
 
 namespace ahead::server {
 namespace {

@@ -125,9 +125,9 @@ TEST_F(Refusals, NothingIsTakenThatCouldNotBeRestored) {
 
   const std::string backup = lab.scratch() + "/backup";
   const Lab other;
-  const Output restored = shell("set -e; ahead fsck " + lab.folder() + "; ahead backup " +
-                                lab.folder() + " " + backup + "; ahead restore " + other.folder() +
-                                " " + backup + "; ahead fsck " + other.folder());
+  const Output restored =
+      shell("set -e; ahead fsck " + lab.folder() + "; ahead backup " + lab.folder() + " " + backup +
+            "; ahead restore " + other.folder() + " " + backup + "; ahead fsck " + other.folder());
   EXPECT_EQ(restored.status, 0) << restored.text;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/log.h"
 #include "base/program.h"
+#include "wire/net/audit.h"
 
 namespace ahead::server::cluster {
 namespace {
@@ -81,6 +82,7 @@ Status Peers::start(Service service) {
   service_ = std::move(service);
   const auto on_accept = [this](std::shared_ptr<Connection> connection) {
     if (!connection->peer().is_server()) {
+      audit(*connection, AuditEvent::refusal, "was cut off: the peer port is for servers");
       connection->close();
       return Connection::Handlers{};
     }
@@ -223,6 +225,11 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
   }
   if (wants_report) return connection->send(encode(reply_with(call->id, encode(self_))));
   lock.unlock();
+  if (const auto* add = std::get_if<AddServer>(&call->request)) {
+    audit(*connection, AuditEvent::administration, "asks to add a server at ", add->address);
+  } else if (const auto* remove = std::get_if<RemoveServer>(&call->request)) {
+    audit(*connection, AuditEvent::administration, "asks to remove server ", remove->id);
+  }
   asio::post(threads_->workers, [=, this, borrowed = bytes] {
     const PeerReply reply = reply_with(call->id, service_(call->request));
     connection->send(encode(reply), reply.body.size() > kKiB ? Lane::bulk : Lane::urgent);

@@ -5,6 +5,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "base/log.h"
+#include "server/frontend/auditing.h"
 #include "server/log/stages.h"
 #include "server/sequencer/corrections.h"
 #include "wire/content/deduplicate.h"
@@ -43,6 +44,8 @@ ConnectionHandler::ConnectionHandler(Services& services, std::shared_ptr<Connect
   caller_->user = connection_->peer().user;
   caller_->is_server = connection_->peer().is_server();
   services_.counters.connections++;
+  audit(*connection_, caller_->is_server ? AuditEvent::administration : AuditEvent::connection,
+        "connected with certificate ", std::hex, static_cast<uint64_t>(peer().serial));
 }
 
 ConnectionHandler::~ConnectionHandler() {
@@ -65,6 +68,7 @@ Connection::Handlers ConnectionHandler::handlers(std::function<void()> on_close)
               },
           .on_close =
               [self, on_close](const Error&) {
+                audit(*self->connection_, AuditEvent::connection, "disconnected");
                 self->closed();
                 on_close();
               },
@@ -84,7 +88,7 @@ void ConnectionHandler::later(const std::weak_ptr<ConnectionHandler>& weak,
 void ConnectionHandler::receive(std::string bytes) {
   // Decoded, a list of tiny items is many times larger.
   if (bytes.size() > kMaxRequestBytes && bytes_beside_steps(bytes) > kMaxRequestBytes) {
-    return refuse("a message is too large");
+    return cut_off("a message is too large");
   }
   auto message = decode<ToServer>(bytes);
   // A Hello from outside the versions that we know may not decode, but each begins the same way.
@@ -92,15 +96,18 @@ void ConnectionHandler::receive(std::string bytes) {
   FormatVersion version = 0;
   Decoder{bytes}(kind, version);
   if (kind == 0 && (version < kOldestVersion || (version > kNewestVersion && !message))) {
-    return refuse(concat("the client speaks protocol ", version, " and the server ", kOldestVersion,
-                         " to ", kNewestVersion, ": upgrade whichever is older"),
-                  true);
+    return cut_off(concat("the client speaks protocol ", version, " and the server ",
+                          kOldestVersion, " to ", kNewestVersion, ": upgrade whichever is older"),
+                   true);
   }
-  if (!message) return refuse("a message is malformed");
+  if (!message) return cut_off("a message is malformed");
   dispatch(std::move(*message), issue_ticket(bytes.size()));
 }
 
 void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
+  if (const auto* request = std::get_if<Request>(&message)) {
+    audit_request(*connection_, request->question);
+  }
   if (const auto* ping = std::get_if<Ping>(&message)) {
     pong(*ping);
   } else if (const auto* hello = std::get_if<Hello>(&message)) {
@@ -116,9 +123,11 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
     watch(watched->folders);
   } else if (const auto* presented = std::get_if<PresentHandles>(&message)) {
     caller_->handles->load_secret(services_.store.latest());
-    caller_->handles->present(presented->handles);
+    if (!caller_->handles->present(presented->handles)) {
+      audit(*connection_, AuditEvent::refusal, "presented a forged file handle");
+    }
   } else if (!welcomed_) {
-    return refuse("a message came before the welcome");
+    return cut_off("a message came before the welcome");
   } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
     Batch whole =
         restore_duplicates(*deduplicated, [this](const Hash& hash) -> Result<std::string> {
@@ -144,7 +153,7 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
 }
 
 void ConnectionHandler::greet(const Hello& hello, Ticket ticket) {
-  if (sequencer_) return refuse("a second hello");
+  if (sequencer_) return cut_off("a second hello");
   const Standing standing = services_.standing();
   sequencer_ = standing.sequencer;
   if (!sequencer_) return refuse(why_not(standing.guidance));
@@ -207,8 +216,10 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
 }
 
 void ConnectionHandler::deliver(ToClient message) {
-  if (const auto* refusal = std::get_if<Refusal>(&message))
-    return refuse(refusal->reason, refusal->final);
+  if (const auto* refusal = std::get_if<Refusal>(&message)) {
+    return cut_off(refusal->reason, refusal->final);
+  }
+  if (const auto* reply = std::get_if<Reply>(&message)) audit_answer(*connection_, *reply);
   if (auto* welcome = std::get_if<Welcome>(&message)) {
     welcome->now = wall_time().count();
     const uint32_t crowd = services_.counters.connections;
@@ -217,6 +228,7 @@ void ConnectionHandler::deliver(ToClient message) {
     begin_stream(session_);
   }
   if (auto* judgement = std::get_if<Judgement>(&message)) {
+    audit_answer(*connection_, *judgement);
     admission_.leave(judgement->verdict.stream, judgement->verdict.id);
     add_small_contents(services_.store.latest(), judgement->facts);
     caller_->handles->sign(judgement->facts.inodes);
@@ -224,13 +236,17 @@ void ConnectionHandler::deliver(ToClient message) {
     if (subscribed_) watch(folders_told(*judgement));
   }
   std::string bytes = encode(message);
-  if (bytes.size() > kMaxMessageBytes) return refuse("a batch was too large to answer");
+  if (bytes.size() > kMaxMessageBytes) return cut_off("a batch was too large to answer");
   connection_->send(std::move(bytes));
+}
+
+void ConnectionHandler::cut_off(const std::string& reason, bool final) {
+  audit(*connection_, AuditEvent::refusal, "was cut off: ", reason);
+  refuse(reason, final);
 }
 
 void ConnectionHandler::refuse(const std::string& reason, bool final) {
   const Guidance guidance = services_.standing().guidance;
-  if (final) log_warning("refused ", connection_->peer_address(), ": ", reason);
   connection_->send(encode(ToClient{Refusal{final, reason, guidance.sequencer, guidance.servers}}));
   connection_->finish();
 }

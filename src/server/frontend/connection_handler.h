@@ -49,6 +49,8 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void to_sequencer(ToServer message, Ticket ticket);
   void deliver(ToClient message);
   void refuse(const std::string& reason, bool final = false);
+  // The same, for something that the client did.
+  void cut_off(const std::string& reason, bool final = false);
   void closed();
 
   // Runs `call` once the store shows all that has been saved, or that anybody has been shown.

@@ -1,6 +1,7 @@
 // What any server does for a client, the sequencer or not: fetches, and the change stream.
 #include <asio/post.hpp>
 
+#include "server/frontend/auditing.h"
 #include "server/frontend/connection_handler.h"
 
 namespace ahead::server {
@@ -45,6 +46,7 @@ void ConnectionHandler::read_reply(JobRef job) {
   Reply reply = job->answer();
   if (!services_.store.latest().sound()) return close();
   reply.id = request.id;
+  audit_answer(*connection_, reply);
   const bool more = reply.more, bulk = request.bulk;
   std::vector<Ino> folders = folders_told(reply);
   std::string bytes = encode(ToClient{std::move(reply)});

@@ -13,6 +13,7 @@
 #include "server/frontend/monitor.h"
 #include "server/frontend/upkeep.h"
 #include "server/log/stages.h"
+#include "wire/net/audit.h"
 
 namespace ahead::server {
 namespace {
@@ -131,6 +132,7 @@ class RunningServer final : public Server, private LogListener {
         !connection->peer().is_server()) {
       const std::string reason = concat("this user has ", config_.max_connections_per_user,
                                         " connections already (max_connections_per_user)");
+      audit(*connection, AuditEvent::refusal, "was cut off: ", reason);
       connection->send(encode(ToClient{Refusal{.reason = reason}}));
       connection->finish();
       return Connection::Handlers{};

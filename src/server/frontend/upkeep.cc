@@ -1,5 +1,6 @@
 #include "server/frontend/upkeep.h"
 
+#include "base/audit_log.h"
 #include "base/log.h"
 #include "base/program.h"
 #include "base/units.h"
@@ -27,6 +28,7 @@ bool Upkeep::rest(std::chrono::nanoseconds time) {
 void Upkeep::keep_flushing(Store& store, Log& log) {
   uint64_t flushed_bytes = 0;
   for (Clock::time_point flushed = Clock::now(); rest(100ms);) {
+    audit_log().report_omissions();
     const uint64_t waiting = store.bytes_applied() - flushed_bytes;
     if (waiting == 0 || (waiting < kFlushAfterBytes && Clock::now() < flushed + 10s)) continue;
     flushed_bytes += waiting;

@@ -31,7 +31,8 @@ Findings Fsck::next() {
     }
     rows_read_++;
     if (table_ == Table::names) {
-      check_name(Ino{number_of(key)}, rest_of(key), state_.parse<NameRow>(value).value_or(NameRow{}));
+      check_name(Ino{number_of(key)}, rest_of(key),
+                 state_.parse<NameRow>(value).value_or(NameRow{}));
     } else if (const auto row = state_.parse<InodeRow>(value)) {
       expect(row->inode.ino == Ino{number_of(key)}, row->inode.ino, "is under another's number");
       check_inode(*row);

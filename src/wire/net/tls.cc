@@ -11,12 +11,16 @@ namespace {
 
 // Refusing a revoked peer inside the handshake sends it an alert that says so.
 int refuse_revoked(int valid, X509_STORE_CTX* check) {
-  if (!valid || X509_STORE_CTX_get_error_depth(check) > 0) return valid;
+  // OpenSSL checks the dates after the signature, so an expired certificate's name can be believed.
+  const bool genuine = valid || X509_STORE_CTX_get_error(check) == X509_V_ERR_CERT_HAS_EXPIRED;
+  if (!genuine || X509_STORE_CTX_get_error_depth(check) > 0) return valid;
   const auto* session =
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(check, SSL_get_ex_data_X509_STORE_CTX_idx()));
   const auto* tls = static_cast<Tls*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
   const auto peer = principal_of(X509_STORE_CTX_get_current_cert(check));
-  if (peer && !tls->is_revoked(*peer)) return 1;
+  if (valid && peer && !tls->is_revoked(*peer)) return 1;
+  if (peer) *static_cast<std::string*>(SSL_get_app_data(session)) = peer->name;
+  if (!valid) return 0;
   X509_STORE_CTX_set_error(check, peer ? X509_V_ERR_CERT_REVOKED : X509_V_ERR_CERT_REJECTED);
   return 0;
 }

@@ -5,6 +5,7 @@
 #include <asio/connect.hpp>
 #include <asio/post.hpp>
 
+#include "base/audit_log.h"
 #include "base/clock.h"
 #include "base/log.h"
 #include "wire/net/address.h"
@@ -268,7 +269,13 @@ void TlsConnection::fail(Error why) {
     refusing_ = true;
     writer_ = {};
   }
-  if (on_accept_ && why.code == EACCES) log_warning("refused ", peer_address_, ": ", why.message);
+  if (on_accept_ && why.code == EACCES) {
+    const std::string& name = session_.refused_name;
+    const std::string host = peer_address_.substr(0, peer_address_.rfind(':'));
+    audit_log().record(AuditEvent::handshake, name.empty() ? host : name,
+                       concat("refused ", name.empty() ? "a stranger" : name, " at ", peer_address_,
+                              ": ", why.message));
+  }
   why.message = peer_address_ + ": " + why.message;
   if (const Handlers handlers = std::exchange(handlers_, {}); handlers.on_close) {
     handlers.on_close(std::move(why));

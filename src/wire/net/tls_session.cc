@@ -61,6 +61,7 @@ BIO_METHOD* TlsSession::transport() {
 TlsSession::TlsSession(const Tls& tls, Side side) : ssl_(SSL_new(tls.context())) {
   BIO* bio = BIO_new(transport());
   BIO_set_data(bio, this);
+  SSL_set_app_data(ssl_.get(), &refused_name);
   SSL_set_bio(ssl_.get(), bio, bio);
   if (side == Side::dialing) {
     SSL_set_connect_state(ssl_.get());

@@ -34,6 +34,7 @@ class TlsSession {
   // These may be read from any thread.
   std::atomic<uint64_t> bytes_sent = 0;
   std::atomic<uint64_t> bytes_received = 0;
+  std::string refused_name;  // in a certificate of this cluster that has expired or been revoked
 
  private:
   static BIO_METHOD* transport();

@@ -3,8 +3,12 @@
 #include <arpa/inet.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
+#include <pwd.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <climits>
 
 #include "base/durable.h"
 #include "base/fd.h"
@@ -127,6 +131,23 @@ Status save_signer(const Signer& signer, const std::string& stem) {
   return replace_file(stem + ".key", signer.key);
 }
 
+// For the servers' logs. Whoever holds the authority's key can claim any name, so it tells apart
+// honest administrators only.
+std::string administrator_name() {
+  constexpr size_t kLongestCommonName = 64;
+  const char* const behind_sudo = std::getenv("SUDO_USER");
+  const passwd* const entry = ::getpwuid(::getuid());
+  char host[HOST_NAME_MAX + 1] = {};
+  ::gethostname(host, sizeof host - 1);
+  const std::string user = behind_sudo ? behind_sudo
+                           : entry     ? entry->pw_name
+                                       : std::to_string(::getuid());
+  std::string name = ("administrator " + user + "@" + host).substr(0, kLongestCommonName);
+  std::ranges::replace_if(
+      name, [](unsigned char c) { return c < ' ' || c > '~'; }, '?');
+  return name;
+}
+
 }  // namespace
 
 Authority Authority::create() {
@@ -169,7 +190,7 @@ Result<Credentials> Authority::issue_server(uint32_t number,
 
 Result<Credentials> Authority::issue_administrator() const {
   return issue({servers_.certificate, users_.certificate}, servers_,
-               {.name = "administrator",
+               {.name = administrator_name(),
                 .description = "server",
                 .lifetime = kServerLifetime,
                 .extensions = {{NID_ext_key_usage, "clientAuth"}}});
