@@ -28,8 +28,8 @@ class Faults:
     """Its public methods are the faults. `note` is what the record will say of the present one."""
     target = None
 
-    def __init__(self, site, witness, random):
-        self.site, self.witness, self.random, self.note = site, witness, random, {}
+    def __init__(self, site, recorder, random):
+        self.site, self.recorder, self.random, self.note = site, recorder, random, {}
 
     def kinds(self):
         return [name for name in dir(self) if callable(getattr(self, name)) and name[0] != "_"
@@ -42,7 +42,7 @@ class Faults:
             self.note = {"kind": kind, "target": self.target, "start": time.time()}
             for seconds in getattr(self, kind)():
                 time.sleep(seconds)
-            self.witness.record.add("faults", {**self.note, "end": time.time()})
+            self.recorder.record.add("faults", {**self.note, "end": time.time()})
 
 
 class ClientFaults(Faults):
@@ -77,7 +77,7 @@ class ClientFaults(Faults):
         client.daemon("resume")
 
     def kill_job(self):
-        for process, job in list(self.witness.running.items())[-1:]:
+        for process, job in list(self.recorder.running.items())[-1:]:
             job["killed"] = True
             process.kill()
         yield 0

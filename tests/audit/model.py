@@ -1,4 +1,4 @@
-"""A room on a server that every call waits for: each operation as atomic steps on single objects."""
+"""A case on a server that every call waits for: each operation as atomic steps on single objects."""
 from dataclasses import dataclass
 from math import inf
 
@@ -102,11 +102,11 @@ def _calls(operation, result, derived):
             return [(name, "read", None, value), ("log", "append", f"{number}={value}", None)]
 
 
-def steps_of(lane, name, runs_ahead, earliest, final_log):
+def steps_of(worker, name, runs_ahead, earliest, final_log):
     """A job that ran ahead and died may have had any number of its unreported operations saved."""
     derived = dict(entry.split("=") for entry in final_log if "=" in entry)
-    reports, steps = lane["reports"], []
-    operations = lane["operations"] if runs_ahead else lane["operations"][:len(reports) + 1]
+    reports, steps = worker["reports"], []
+    operations = worker["operations"] if runs_ahead else worker["operations"][:len(reports) + 1]
     for index, operation in enumerate(operations):
         _, start, end, result = reports[index] if index < len(reports) else (index, earliest, inf, None)
         label = f"{name}.{index} {':'.join(operation)} -> {result}"

@@ -1,8 +1,8 @@
 """What the programs are told to do.
 
-A room is a fresh folder in which a few jobs race. A job has a few lanes, and a lane is a
+A case is a fresh folder in which a few jobs race. A job has a few workers, and a worker is a
 program that does a list of operations in order. An operation is a list of words: its kind, a number
-that is unique in the room and is the value that it writes, and its arguments.
+that is unique in the case and is the value that it writes, and its arguments.
 """
 import itertools
 import os
@@ -22,7 +22,7 @@ NAMES = [["file0", "file1"], ["folder0", "folder1"]]
 FOLDERS = ["names", "made", "notes", "work"]
 LARGE, LARGE_LINES = "swap1", 20_000  # more than one block
 FIRST_VALUE, EMPTY = "000", "255"  # a value fits in an exit status
-LANE_LENGTH = 24
+WORKER_LENGTH = 24
 
 CHANNELS = {"bash": ["pipe", "pipe", "status", "file", "fifo", "tcp"],
             "python": ["pipe", "status", "file", "thread", "socketpair", "mapping", "udp", "eventfd", "signal", "name"]}
@@ -37,7 +37,7 @@ PROFILES = {
                    count=1, tally=1, ward=1, stock=1),
     "locker": dict(count=1, tally=1, ward=2, stock=1, gate=1),
 }
-# A room may have so many more operations of a kind, for every 20.
+# A case may have so many more operations of a kind, for every 20.
 GATE = dict(gate=5)
 SPECIALITIES = [None] * 12 + [dict(heave=2, weigh=3), dict(book=3), dict(wal=1), dict(chalk=4), dict(slate=6), GATE]
 MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB"], "wait": ["--wait"], "plain": None}
@@ -58,42 +58,42 @@ def _operation(random, kind, number, language, focus):
     return [kind, f"{number:03}", *arguments.get(kind, [])]
 
 
-def _lane(random, numbers, mode, focus, profile, speciality=None):
+def _worker(random, numbers, mode, focus, profile, speciality=None):
     language = random.choice(list(CHANNELS)) if speciality in (None, GATE) else "python"
     profile = PROFILES[profile or random.choice(["mixed", "mixed", *PROFILES])]
     profile = {**profile, **{kind: weight * sum(profile.values()) / 20 for kind, weight in (speciality or {}).items()}}
     if mode in ("plain", "wait"):  # there, the offset after an append knows nothing of other clients
         profile = {**profile, "place": 0}
-    length = LANE_LENGTH // 3 if mode in ("plain", "wait") else LANE_LENGTH
+    length = WORKER_LENGTH // 3 if mode in ("plain", "wait") else WORKER_LENGTH
     kinds = random.choices(list(profile), list(profile.values()), k=length)
     return {"language": language, "pace": random.choice([0, 0.01, 0.03, 0.03, 0.1]),
             "operations": [_operation(random, kind, next(numbers), language, focus) for kind in kinds]}
 
 
-def plan_room(random, clients):
+def plan_case(random, clients):
     """Programs on one mount may see each other's unsaved writes, which no one order explains. So a client
-    gets one plain job at most, and if that has several lanes, they write in place only under a lock."""
+    gets one plain job at most, and if that has several workers, they write in place only under a lock."""
     numbers, jobs = iter(range(1, int(EMPTY))), []
     focus = random.choice([0, 0, 0.8])  # how much of the work is on one file of each kind
-    speciality, most_lanes = random.choice(SPECIALITIES), random.choice([1, 2, 2, 4])
-    for _ in range(random.randint(3, 5) if most_lanes < 4 else 2):
+    speciality, most_workers = random.choice(SPECIALITIES), random.choice([1, 2, 2, 4])
+    for _ in range(random.randint(3, 5) if most_workers < 4 else 2):
         client = random.choice(clients)
         mode = random.choices(list(MODES), [8, 3, 1, 1, 4])[0]
         if mode == "plain" and any(job["client"] == client and job["mode"] == mode for job in jobs):
             mode = "ahead"
-        lanes = random.choice([1, 1, 3]) if mode == "plain" else random.randint(most_lanes // 2 or 1, most_lanes)
-        profile = "sharer" if mode == "plain" and lanes > 1 else None
+        workers = random.choice([1, 1, 3]) if mode == "plain" else random.randint(most_workers // 2 or 1, most_workers)
+        profile = "sharer" if mode == "plain" and workers > 1 else None
         jobs.append({"client": client, "mode": mode, "warm": random.random() < 0.8,
                      "bystander": mode in ("ahead", "chaos") and random.random() < 0.5,
-                     "lanes": [_lane(random, numbers, mode, focus, profile, speciality) for _ in range(lanes)]})
+                     "workers": [_worker(random, numbers, mode, focus, profile, speciality) for _ in range(workers)]})
     if random.random() < 0.4:  # a slow reader, which gets through an outage on its cache alone
         jobs.append({"client": random.choice(clients), "mode": "ahead", "warm": True, "bystander": False,
-                     "lanes": [{**_lane(random, itertools.repeat(0), "ahead", focus, "reader"), "pace": 0.15}]})
+                     "workers": [{**_worker(random, itertools.repeat(0), "ahead", focus, "reader"), "pace": 0.15}]})
     return jobs
 
 
 def survey():
-    """Operations that read all of a room."""
+    """Operations that read all of a case."""
     return [["get", "-", name] for name in REGISTERS + COUNTERS] + [["weigh", "-"], ["log", "-"], ["list", "-"]]
 
 
@@ -101,11 +101,11 @@ def plan_survey(random, clients):
     """The databases are left out, since a dead client may still have them locked."""
     operations = [operation for operation in survey() if operation[-1] not in DATABASES]
     return {"client": random.choice(clients), "mode": random.choice(["ahead", "plain"]), "warm": False,
-            "bystander": False, "lanes": [{"language": "python", "pace": 0, "operations": operations}]}
+            "bystander": False, "workers": [{"language": "python", "pace": 0, "operations": operations}]}
 
 
 def furnish(folder):
-    """Makes a room as it is at the start. Names change only further down."""
+    """Makes a case as it is at the start. Names change only further down."""
     for name in FOLDERS:
         (folder / name).mkdir(parents=True)
     (folder / "work/first").mkdir()

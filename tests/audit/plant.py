@@ -74,19 +74,19 @@ BUGS = {
         ("order", "stale"), "--only"),
     "semaphore-posted-under-a-guess": Bug([
         ("run/runtime/mm/guarded.cc", '  AHEAD_PASS(wait_until_committed("storing in shared memory"));\n', "")],
-        ("twin",), "twins --gap 99 --only board pool nap"),
+        ("differs",), "differential --gap 99 --only board pool nap"),
     "stores-to-a-mapping-kept-back": Bug([
         ("run/runtime/mm/borrowed.cc", "if (!heed_recalls() && !only_looks(call)) write_stores();", "heed_recalls();")],
-        ("twin",), "twins --gap 99 --only window"),
+        ("differs",), "differential --gap 99 --only window"),
     "large-write-repeats-its-start": Bug([
         ("run/runtime/vfs/mutate.cc", "write.data = {bytes.data() + done,", "write.data = {bytes.data() + done % (8 * kMaxRecordData),")],
-        ("lost", "twin"), "--servers 1 --rooms 0 --estates 6 --only"),
+        ("lost", "differs"), "--servers 1 --cases 0 --workloads 6 --only"),
     "read-lease-not-kept": Bug([
         ("server/sequencer/read_leases.cc", "    state_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
-        ("stale",), "--servers 1 --rooms 0 --only"),
+        ("stale",), "--servers 1 --cases 0 --only"),
     "restart-takes-other-limits": Bug([
         ("run/runtime/checkpoint/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],
-        ("twin",), "twins --gap 99 --only settings shell execute"),
+        ("differs",), "differential --gap 99 --only settings shell execute"),
     "failed-batch-written-to-disk": Bug([
         ("server/sequencer/sequencer.cc", "namespace ahead::server {", "#include <filesystem>\n#include <fstream>\nnamespace ahead::server {"),
         ("server/sequencer/sequencer.cc", "  add_alone(counters_.batches_failed, 1);\n",  # a lab keeps the data beside the log
@@ -110,7 +110,7 @@ def build(name, bug):
 
 
 def is_caught(name, bug, programs):
-    options = ["--seconds", "60", "--rooms", "6", "--estates", "0", "--record", COPY / name / "record", *bug.options.split()]
+    options = ["--seconds", "60", "--cases", "6", "--workloads", "0", "--record", COPY / name / "record", *bug.options.split()]
     done = subprocess.run([sys.executable, "-m", "audit", *options],
                           env={**os.environ, "AHEAD_BIN": str(programs)}, capture_output=True, text=True)
     lines = done.stdout.splitlines()

@@ -1,11 +1,11 @@
-"""The folder in which a run is written down, so that it can be judged later and elsewhere."""
+"""The folder in which a run is written down, so that it can be checked later and elsewhere."""
 import json
 import re
 import subprocess
 import threading
 from pathlib import Path
 
-TOKEN = r"tok-([0-9]{16})-([0-9]+)-([0-9]{3})-([0-9]{3})-\1\."  # nonce, room, operation, value
+TOKEN = r"tok-([0-9]{16})-([0-9]+)-([0-9]{3})-([0-9]{3})-\1\."  # nonce, case, operation, value
 
 
 def tokens_in(text):
@@ -19,7 +19,7 @@ def tokens_on_disk(*folders):
 
 
 class Record:
-    """Lists of JSON values: rooms, faults, finals, troubles, and the tokens seen on disks and by peers."""
+    """Lists of JSON values: cases, faults, finals, troubles, and the tokens seen on disks and by peers."""
 
     def __init__(self, folder):
         self.folder, self._lock = Path(folder).resolve(), threading.Lock()

@@ -5,10 +5,10 @@ from random import Random
 
 from harness import Lab
 
-from .estates import Estates
+from .large_files import LargeFileWorkloads
 from .faults import LOCK_LEASE
 from .sites import LabSite
-from .witness import Witness
+from .recorder import Recorder
 
 # So that fencing, the collection of dead content and the copying of stores all happen within a run.
 HURRIED = [f'lock_lease = "{LOCK_LEASE}s"', 'orphan_grace = "20s"', 'sweep_every = "2s"']
@@ -16,8 +16,8 @@ SHORT_LOG = 'cluster.retained_log = "1MiB"'
 CROWDED = "spread_above = 0"  # followers answer every fetch, and send the changes
 
 
-def audit(site, seconds, rooms=3, estates=0, gap=2.0, only=None, seed=0):
-    """Works in that many rooms and estates at once. Each kind of target gets `gap` seconds between its faults."""
+def audit(site, seconds, cases=3, workloads=0, gap=2.0, only=None, seed=0):
+    """Works in that many cases and large-file workloads at once. Each kind of target gets `gap` seconds between its faults."""
     calm, over, quiet = (threading.Event() for _ in range(3))
 
     def begin(call, *arguments):
@@ -32,20 +32,20 @@ def audit(site, seconds, rooms=3, estates=0, gap=2.0, only=None, seed=0):
         return thread
 
     try:
-        witness = Witness(site, site.record, seed)
-        load = [begin(witness.work, over) for _ in range(rooms)] + [begin(task, over) for task in site.side_loads()]
-        if estates:
-            holder = Estates(site, witness)
-            load += [begin(holder.ring, over)] + [begin(holder.work, over) for _ in range(estates)]
+        recorder = Recorder(site, site.record, seed)
+        load = [begin(recorder.work, over) for _ in range(cases)] + [begin(task, over) for task in site.side_loads()]
+        if workloads:
+            holder = LargeFileWorkloads(site, recorder)
+            load += [begin(holder.ring, over)] + [begin(holder.work, over) for _ in range(workloads)]
         watch = [begin(site.watch_servers, quiet)]
-        harm = [begin(kind(site, witness, Random(f"{seed} {kind.__name__}")).inflict, calm, gap, only)
+        harm = [begin(kind(site, recorder, Random(f"{seed} {kind.__name__}")).inflict, calm, gap, only)
                 for kind in site.faults]
         calm.wait(seconds)
         for event, threads in ((calm, harm), (over, load), (quiet, watch)):
             event.set()
             for thread in threads:
                 thread.join()
-        begin(witness.read_finals).join()
+        begin(recorder.read_finals).join()
         site.inspect()
     finally:
         site.close()

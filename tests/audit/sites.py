@@ -12,7 +12,7 @@ from harness import BIN, Job, eventually, local
 
 from . import faults
 from .record import tokens_on_disk
-from .vigil import Vigil
+from .staleness_probe import StalenessProbe
 
 DEFECT = re.compile(r"internal error at|terminate called|Sanitizer|runtime error:")
 SKEWS = [0, 300, 0, -420]  # seconds, for each client in turn
@@ -51,9 +51,9 @@ class OfficeCache:
 class Site:
     """Clients have skewed clocks, some use the office cache, and some have little room."""
 
-    def __init__(self, record, scratch, cluster, clients, first_room=0):
+    def __init__(self, record, scratch, cluster, clients, first_case=0):
         self.record, self.scratch, self.cluster = record, scratch, cluster
-        self.first_room, self.wing = first_room, f"rooms-from-{first_room}"  # other machines have other wings
+        self.first_case, self.wing = first_case, f"cases-from-{first_case}"  # other machines have other wings
         self.office = OfficeCache(scratch)
         self.steady_mount = self._client("steady", 0, []).mount
         settings = [[], [self.office.setting], ['cache_size = "4MiB"']]
@@ -64,8 +64,8 @@ class Site:
         return self._client("fresh", 0, []).mount
 
     def side_loads(self):
-        vigil = Vigil(self, self._client("vigil", 0, []))
-        return [vigil.keep, vigil.deafen]
+        staleness_probe = StalenessProbe(self, self._client("staleness_probe", 0, []))
+        return [staleness_probe.keep, staleness_probe.deafen]
 
     def inspect(self):
         fsck = _ahead("fsck", self.cluster)
@@ -160,9 +160,9 @@ class RemoteSite(Site):
     """Somebody else harms the servers and the network, and scans the servers' disks."""
     faults = [faults.ClientFaults]
 
-    def __init__(self, record, scratch, cluster, user, clients, first_room):
+    def __init__(self, record, scratch, cluster, user, clients, first_case):
         self._user, self._daemons = user, []
-        super().__init__(record, scratch, cluster, clients, first_room)
+        super().__init__(record, scratch, cluster, clients, first_case)
 
     def _client(self, name, skew, settings):
         self._daemons.append(Daemon(self.scratch / name, self._user, skew, settings))

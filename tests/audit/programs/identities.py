@@ -1,4 +1,4 @@
-"""What a program saw while it ran ahead must stay true, but cannot be the same for its twin."""
+"""What a program saw while it ran ahead must stay true, but cannot be the same in its run on local disk."""
 import os
 import stat
 

@@ -1,4 +1,4 @@
-"""Runs rooms, and writes down what comes out of each job and when. It judges nothing."""
+"""Runs cases, and writes down what comes out of each job and when. It checks nothing."""
 import contextlib
 import itertools
 import json
@@ -16,7 +16,7 @@ from random import Random
 from harness import BIN, Job, local
 
 from . import plan
-from .programs.lane import KINDS
+from .programs.worker import KINDS
 from .record import tokens_in
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -41,49 +41,49 @@ def script_of(job, name):
                   "ls names made work > /dev/null"]
     lines.append("echo ready; read")
     commands = [f"{PYTHON} {PROGRAMS}/bystander.py notes/{name}"] if job["bystander"] else []
-    for number, lane in enumerate(job["lanes"]):
-        program = f"bash {PROGRAMS}/lane.sh" if lane["language"] == "bash" else f"{PYTHON} {PROGRAMS}/lane.py"
-        commands.append(f"{program} {number} {lane['pace']} {' '.join(map(':'.join, lane['operations']))}")
+    for number, worker in enumerate(job["workers"]):
+        program = f"bash {PROGRAMS}/worker.sh" if worker["language"] == "bash" else f"{PYTHON} {PROGRAMS}/worker.py"
+        commands.append(f"{program} {number} {worker['pace']} {' '.join(map(':'.join, worker['operations']))}")
     lines += [f"{command} & children+=($!)" for command in commands]
     return "\n".join(lines + ['for child in ${children[@]}; do wait $child || status=$?; done; exit ${status:-0}'])
 
 
-class Witness:
+class Recorder:
     def __init__(self, site, record, seed):
         self.site, self.record, self.seed = site, record, seed
         self.running = {}  # Job: what is known of it
         (site.steady_mount / site.wing).mkdir()
-        self._numbers = itertools.count(site.first_room)
-        self._template = site.scratch / "room"
+        self._numbers = itertools.count(site.first_case)
+        self._template = site.scratch / "case"
         plan.furnish(self._template)
         self._listen()
 
     def work(self, until):
         while not until.is_set():
-            self._run_room(next(self._numbers))
+            self._run_case(next(self._numbers))
 
     def read_finals(self):
         """A client with an empty cache copies everything out."""
         copy = self.site.scratch / "copy"
         local(f"{BIN}/ahead export {self.site.fresh_mount() / self.site.wing} {copy}", timeout=1200)
-        recorded = {copy / str(room["room"]) for room in self.record.all("rooms")}
-        for room in recorded & set(copy.iterdir()):
-            with contextlib.chdir(room):
+        recorded = {copy / str(case["case"]) for case in self.record.all("cases")}
+        for case in recorded & set(copy.iterdir()):
+            with contextlib.chdir(case):
                 results = [KINDS[kind](*arguments) for kind, *arguments in plan.survey()]
-            large = len((room / "work" / plan.LARGE).read_text().split())
+            large = len((case / "work" / plan.LARGE).read_text().split())
             self.record.add("finals", {
-                "room": int(room.name), "at": time.time(), "survey": results, "large": large,
-                "made": contents(room, "made/*"), "notes": contents(room, "notes/*"),
-                "cargo": contents(room, "work/cargo*")})
+                "case": int(case.name), "at": time.time(), "survey": results, "large": large,
+                "made": contents(case, "made/*"), "notes": contents(case, "notes/*"),
+                "cargo": contents(case, "work/cargo*")})
 
-    def _run_room(self, number):
+    def _run_case(self, number):
         random, clients = Random(f"{self.seed} {number}"), list(self.site.clients)
         outside, seen = self.site.scratch / f"outside{number}", set()
         outside.mkdir()
         (outside / plan.SLATE).write_text(plan.FIRST_VALUE)
         local(f"cp -dr --preserve=timestamps,mode,links {self._template} {self.site.steady_mount / self.site.wing}/{number}",
               timeout=HANG_SECONDS)
-        jobs = plan.plan_room(random, clients)
+        jobs = plan.plan_case(random, clients)
         together = threading.Barrier(len(jobs))
         with ThreadPoolExecutor(len(jobs)) as pool:
             runs = [pool.submit(self._run_job, job, name, number, outside, together) for name, job in enumerate(jobs)]
@@ -94,20 +94,20 @@ class Witness:
             run.result()
         jobs.append(plan.plan_survey(random, clients))
         self._run_job(jobs[-1], len(jobs) - 1, number, outside, threading.Barrier(1))
-        self.record.add("rooms", {"room": number, "jobs": jobs, "glimpsed": sorted(seen), "ledger": self._ledger(outside),
+        self.record.add("cases", {"case": number, "jobs": jobs, "glimpsed": sorted(seen), "ledger": self._ledger(outside),
                                   "left": sorted(tokens_in(" ".join(os.listdir(outside)))),
                                   "cargo": contents(outside, "cargo*")})
         shutil.rmtree(outside, ignore_errors=True)
 
-    def _run_job(self, job, name, room, outside, together):
-        stats, flags = self.site.scratch / f"stats{room}-{name}", plan.MODES[job["mode"]]
-        launcher = ["env", "-C", self.site.clients[job["client"]].mount / self.site.wing / str(room)]
+    def _run_job(self, job, name, case, outside, together):
+        stats, flags = self.site.scratch / f"stats{case}-{name}", plan.MODES[job["mode"]]
+        launcher = ["env", "-C", self.site.clients[job["client"]].mount / self.site.wing / str(case)]
         launcher += [] if flags is None else [BIN / "ahead", "run", "--stats", stats, *flags, "--"]
         job.update(started=time.time(), other_lines=[], hung=False, killed=False)
-        for lane in job["lanes"]:
-            lane["reports"] = []
+        for worker in job["workers"]:
+            worker["reports"] = []
         process = Job(script_of(job, name), "/", launcher, stdin=subprocess.PIPE,
-                      env={"ROOM": str(room), "OUTSIDE": str(outside), "PORT": str(self._port)})
+                      env={"CASE": str(case), "OUTSIDE": str(outside), "PORT": str(self._port)})
         self.running[process] = job
         watchdog = threading.Timer(HANG_SECONDS, lambda: (job.update(hung=True), process.kill()))
         watchdog.start()
@@ -128,8 +128,8 @@ class Witness:
     @staticmethod
     def _hear(job, line, now):
         try:
-            lane, index, start, result = line.split(" ", 3)
-            job["lanes"][int(lane)]["reports"].append([int(index), float(start), now, result])
+            worker, index, start, result = line.split(" ", 3)
+            job["workers"][int(worker)]["reports"].append([int(index), float(start), now, result])
         except (ValueError, IndexError):
             job["other_lines"].append(line)
 

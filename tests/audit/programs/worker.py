@@ -1,4 +1,4 @@
-"""As lane.sh, but in one long-lived process, with threads, sockets and shared memory."""
+"""As worker.sh, but in one long-lived process, with threads, sockets and shared memory."""
 import _signal
 import _socket
 import _thread
@@ -9,7 +9,7 @@ import os
 import sys
 import time
 
-ROOM, OUTSIDE, PORT = map(os.environ.get, ("ROOM", "OUTSIDE", "PORT"))
+CASE, OUTSIDE, PORT = map(os.environ.get, ("CASE", "OUTSIDE", "PORT"))
 MAPPED = {}
 
 
@@ -201,7 +201,7 @@ def in_mapping(number, path):
 
 def mint(number, value):
     nonce = time.time_ns() // 1000
-    token = f"tok-{nonce}-{ROOM}-{number}-{value}-{nonce}."
+    token = f"tok-{nonce}-{CASE}-{number}-{value}-{nonce}."
     for folder in ("made", OUTSIDE):
         write(f"{folder}/{token}", token + "\n", os.O_CREAT)
     return f"{value} {token}".encode()
@@ -312,9 +312,9 @@ KINDS = {
     "book": enter("book"), "wal": enter("wal"), "heave": heave, "weigh": weigh, "stock": stock, "derive": derive, "haul": haul}
 
 if __name__ == "__main__":
-    lane, pace, *operations = sys.argv[1:]
+    worker, pace, *operations = sys.argv[1:]
     for index, operation in enumerate(operations):
         kind, *arguments = operation.split(":")
         start = time.time()
-        os.write(1, f"{lane} {index} {start:.6f} {KINDS[kind](*arguments)}\n".encode())
+        os.write(1, f"{worker} {index} {start:.6f} {KINDS[kind](*arguments)}\n".encode())
         time.sleep(float(pace))

@@ -20,9 +20,9 @@ from .faults import ClientFaults, LinkFaults, ServerFaults
 from .programs.identities import identities
 from .record import tokens_in, tokens_on_disk
 from .sites import DEFECT
-from .witness import HANG_SECONDS, PROGRAMS, PYTHON, plight_of
+from .recorder import HANG_SECONDS, PROGRAMS, PYTHON, plight_of
 
-ERRANDS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks ranges burst bequest "
+OPERATIONS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks ranges burst bequest "
            "pipe stream datagrams eventfd fifo epoll ends conversation counter passing signals settings state standard_input "
            "nap fork execute shell thread crowd victim helper scatter board window database outsider pool").split()
 BELLS = "pipe stream eventfd fifo signal name lock".split()
@@ -51,7 +51,7 @@ def comparable(folder, *left_out):
 
 
 class Outsider(socketserver.StreamRequestHandler):
-    """Tells a wanderer what it finds in a folder. It sees the share as a colleague, for whom a mapping's writes may be unsaved."""
+    """Tells the random program what it finds in a folder. It sees the share as a colleague, for whom a mapping's writes may be unsaved."""
 
     def handle(self):
         folder = self.rfile.readline().decode().strip()
@@ -61,15 +61,15 @@ class Outsider(socketserver.StreamRequestHandler):
         self.wfile.write(f"{files}\n{identities(on_share)}".encode())
 
 
-def script(random, errands, turns, base, share):
-    """Few kinds of errand at a time, since any that waits ends the running ahead."""
+def script(random, operations, turns, base, share):
+    """Few kinds of operation at a time, since any that waits ends the running ahead."""
     places = {"share": str(share), "local": f"{base}/local", "private": "$TMPDIR/private"}
     roots = random.sample(list(places.values()), random.choice([1, 1, 2, 3]))
-    chosen = random.sample(errands, min(len(errands), random.choice([2, 4, 8, 99])))
+    chosen = random.sample(operations, min(len(operations), random.choice([2, 4, 8, 99])))
     chosen += random.choice([[], ["write", "look"], ["settings", "settings", "execute", "shell"], ["names", "rename", "slots"],
                              ["outsider", "names", "write", "temporary"], ["board", "window", "fork"]])
     return (f"umask 22; export LC_ALL=C; ROOTS={':'.join(roots)} SCRATCH=$TMPDIR/scratch CHOSEN='{' '.join(chosen)}' "
-            f"OUTSIDER={base.parent}/outsider BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/wanderer.py w {turns}")
+            f"OUTSIDER={base.parent}/outsider BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/random_program.py w {turns}")
 
 
 def standard_input():
@@ -79,11 +79,11 @@ def standard_input():
     return open(source)
 
 
-class Twins:
+class DifferentialTest:
     """It is also a site, as far as the faults need one."""
 
-    def __init__(self, lab, record, seed, errands, turns, numbers):
-        self.lab, self.record, self.seed, self.errands, self.turns = lab, record, seed, errands, turns
+    def __init__(self, lab, record, seed, operations, turns, numbers):
+        self.lab, self.record, self.seed, self.operations, self.turns = lab, record, seed, operations, turns
         self.round_trips = {"office4": "4ms", "office30": "30ms"}
         self.clients = {name: lab.client(name, round_trip) for name, round_trip in self.round_trips.items()}
         self.centre, self.kept, self._numbers = lab.client("centre"), set(), numbers
@@ -105,16 +105,16 @@ class Twins:
     def work(self, deadline):
         findings, counts = [], Counter()
         while time.monotonic() < deadline and (number := next(self._numbers, None)) is not None:
-            findings += (found := [(kind, f"twins {number}: {text}") for kind, text in self._compare(number, counts)])
+            findings += (found := [(kind, f"comparison {number}: {text}") for kind, text in self._compare(number, counts)])
             self.record.add("findings", *found)
         return findings, counts
 
     def _compare(self, number, counts):
-        random, ahead, waiting = Random(f"{self.seed} {number}"), *(self.lab.scratch / f"{number}{twin}" for twin in "aw")
+        random, ahead, waiting = Random(f"{self.seed} {number}"), *(self.lab.scratch / f"{number}{reference}" for reference in "aw")
         office, flags, plan = random.choice(list(self.clients.values())), random.choice(MODES), random.random()
         for folder in (ahead / "tmp", waiting / "tmp"):
             folder.mkdir(parents=True)
-        job = office.start(script(Random(plan), self.errands, self.turns, ahead, office.mount / str(number)), *flags, stdin=standard_input(),
+        job = office.start(script(Random(plan), self.operations, self.turns, ahead, office.mount / str(number)), *flags, stdin=standard_input(),
                            env={"HEADERS": str(office.mount / "headers"), "TMPDIR": str(ahead / "tmp")})
         glimpsed, output = self._watch(job, ahead / "local", office)
         (replay := self.record.folder / f"{number}.ahead").write_text(f"# {flags} {job.script}\n{output}")
@@ -123,21 +123,21 @@ class Twins:
         if job.status is None or not job.stats_file.exists() or re.sub(r"(?m)^ahead: waiting: .*\n", "", job.errors):
             yield "hang" if job.status is None else "error", f"status {job.status}: {job.errors[-600:]}"
             return
-        twin = local(script(Random(plan), self.errands, self.turns, waiting, waiting / "share"), waiting, None, stdin=standard_input(),
+        reference = local(script(Random(plan), self.operations, self.turns, waiting, waiting / "share"), waiting, None, stdin=standard_input(),
                      env={"HEADERS": str(self.lab.scratch / "headers"), "TMPDIR": str(waiting / "tmp"), "REPLAY": str(replay)})
         counts.update({key: job.stats[key] for key in ("guesses", "wrong_guesses", "processes_rolled_back")},
-                      twins=1, operations=output.count("\n"))
+                      comparisons=1, operations=output.count("\n"))
         findings = [("leak", f"{token} reached a local file") for token in glimpsed - kept]
-        lines = itertools.zip_longest([*output.splitlines(), job.status], [*twin.output.splitlines(), twin.status])
-        findings += [("twin", f"line {place}: {one!r}, but on local disk {other!r}")
+        lines = itertools.zip_longest([*output.splitlines(), job.status], [*reference.output.splitlines(), reference.status])
+        findings += [("differs", f"line {place}: {one!r}, but on local disk {other!r}")
                      for place, (one, other) in enumerate(lines, 2) if one != other][:1]
         for one, other in ((self.centre.mount / str(number), waiting / "share"), (ahead / "local", waiting / "local")):
             if not findings and (differing := comparable(one).items() ^ comparable(other).items()):
-                findings.append(("twin", f"the {other.name} files differ: " + str(sorted(
+                findings.append(("differs", f"the {other.name} files differ: " + str(sorted(
                     (name, mode, content[:20], len(content), zlib.crc32(content.encode())) for name, (mode, content) in differing)[:4])))
         yield from findings
         if findings:
-            replay.with_suffix(".local").write_text(f"#\n{twin.output}{twin.errors}")
+            replay.with_suffix(".local").write_text(f"#\n{reference.output}{reference.errors}")
         else:
             replay.unlink()
         shutil.rmtree(ahead), shutil.rmtree(waiting)
@@ -158,23 +158,23 @@ class Twins:
         return glimpsed, "".join(line for _, line in lines)
 
 
-def twins_in_lab(record, seed, rooms, only=None, seconds=inf, most=10**9, turns=40, gap=None):
+def compare_in_lab(record, seed, cases, only=None, seconds=inf, most=10**9, turns=40, gap=None):
     """Returns the findings, and counts of what was checked. There are faults only with a `gap` between them."""
-    with Lab(1) as lab, ThreadPoolExecutor(rooms + 4) as pool:
-        twins, quiet = Twins(lab, record, seed, only or ERRANDS, turns, iter(range(most))), threading.Event()
-        nuisances = [pool.submit(twins.meddle, quiet)]
-        nuisances += [pool.submit(kind(twins, twins, Random(f"{seed} {kind.__name__}")).inflict, quiet, gap, HARMLESS_FAULTS)
+    with Lab(1) as lab, ThreadPoolExecutor(cases + 4) as pool:
+        test, quiet = DifferentialTest(lab, record, seed, only or OPERATIONS, turns, iter(range(most))), threading.Event()
+        nuisances = [pool.submit(test.meddle, quiet)]
+        nuisances += [pool.submit(kind(test, test, Random(f"{seed} {kind.__name__}")).inflict, quiet, gap, HARMLESS_FAULTS)
                       for kind in (ClientFaults, LinkFaults, ServerFaults) if gap]
-        runs = [pool.submit(twins.work, time.monotonic() + seconds) for _ in range(rooms)]
+        runs = [pool.submit(test.work, time.monotonic() + seconds) for _ in range(cases)]
         try:
             results = [run.result() for run in runs]
         finally:
             quiet.set()
         for nuisance in nuisances:
             nuisance.result()
-        twins.outsider.shutdown()
+        test.outsider.shutdown()
         findings = [finding for found, _ in results for finding in found]
         if not any(kind in ("hang", "error") for kind, _ in findings):  # their last output is missing
-            findings += [("leak", f"{token} reached a server's disk") for token in tokens_on_disk(lab.folder / "server-1/data") - twins.kept]
+            findings += [("leak", f"{token} reached a server's disk") for token in tokens_on_disk(lab.folder / "server-1/data") - test.kept]
         findings += [("trouble", f"{part}: {line}") for part, log in lab.logs().items() for line in log.splitlines() if DEFECT.search(line)]
         return findings, sum((counts for _, counts in results), Counter(faults=len(record.all("faults"))))

@@ -39,32 +39,32 @@ def _work_of(job):
     return {key: job["stats"].get(key, 0) for key in ("guesses", "wrong_guesses", "processes_rolled_back")}
 
 
-class Room:
+class Case:
     """Each check yields (kind of finding, text)."""
 
-    def __init__(self, room, final, faults, on_disk, at_peer):
-        self.room, self.jobs, self.final, self.on_disk, self.at_peer = room, room["jobs"], final, on_disk, at_peer
+    def __init__(self, case, final, faults, on_disk, at_peer):
+        self.case, self.jobs, self.final, self.on_disk, self.at_peer = case, case["jobs"], final, on_disk, at_peer
         self.faults = _overlapping(faults, self.jobs[0]["started"], max(job["ended"] for job in self.jobs))
-        self.lanes = [(f"{name}{'abcd'[number]}", job, lane)
-                      for name, job in enumerate(self.jobs) for number, lane in enumerate(job["lanes"])]
-        self.counts = Counter(rooms=1, jobs=len(self.jobs))
+        self.workers = [(f"{name}{'abcd'[number]}", job, worker)
+                      for name, job in enumerate(self.jobs) for number, worker in enumerate(job["workers"])]
+        self.counts = Counter(cases=1, jobs=len(self.jobs))
 
     def findings(self):
         if self.final is None:
-            return [("lost", "the room is gone")]
+            return [("lost", "the case is gone")]
         self.log = list(filter(None, self.final["survey"][-2].split(",")))
         checks = (self._output, self._once, self._order, self._leaks, self._bystanders, self._errors)
         return [finding for check in checks for finding in check()]
 
     def _output(self):
-        for name, job, lane in self.lanes:
-            indexes = [report[0] for report in lane["reports"]]
-            self.counts.update(f"increments, {operation[0]}" for operation, report in zip(lane["operations"], lane["reports"])
+        for name, job, worker in self.workers:
+            indexes = [report[0] for report in worker["reports"]]
+            self.counts.update(f"increments, {operation[0]}" for operation, report in zip(worker["operations"], worker["reports"])
                                if operation[0] in (*plan.COUNTERS, plan.SLATE) and report[3] != "no")
             self.counts.update({"operations": len(indexes), f"operations, {job['mode']}": len(indexes)})
-            if indexes != list(range(len(lane["operations"]) if job["status"] == 0 else len(indexes))):
-                yield "output", f"lane {name} reported {indexes}, and its job exited with {job['status']}"
-                lane["reports"] = [report for place, report in enumerate(lane["reports"]) if report[0] == place]
+            if indexes != list(range(len(worker["operations"]) if job["status"] == 0 else len(indexes))):
+                yield "output", f"worker {name} reported {indexes}, and its job exited with {job['status']}"
+                worker["reports"] = [report for place, report in enumerate(worker["reports"]) if report[0] == place]
         for name, job in enumerate(self.jobs):
             if any(count > 1 or not line.startswith(("ready", "bystander"))
                    for line, count in Counter(job["other_lines"]).items()):
@@ -73,12 +73,12 @@ class Room:
     def _once(self):
         saved = Counter(entry.partition("=")[0] for entry in self.log)
         yield from (("twice", f"append {number} is there {count} times") for number, count in saved.items() if count > 1)
-        for name, _, lane in self.lanes:
-            for (kind, number, *_), _ in zip(lane["operations"], lane["reports"]):
+        for name, _, worker in self.workers:
+            for (kind, number, *_), _ in zip(worker["operations"], worker["reports"]):
                 if kind in ("append", "place", "derive", "haul") and number not in saved:
-                    yield "lost", f"append {number} of lane {name} was reported saved"
-            for kind, number, *_ in lane["operations"]:
-                copies = (self.room["cargo"].get(f"cargo{number}"), self.final["cargo"].get(f"cargo{number}"))
+                    yield "lost", f"append {number} of worker {name} was reported saved"
+            for kind, number, *_ in worker["operations"]:
+                copies = (self.case["cargo"].get(f"cargo{number}"), self.final["cargo"].get(f"cargo{number}"))
                 if kind == "haul" and number in saved and number + "\n" not in copies:
                     yield "lost", f"moving cargo{number} from the share to local disk left {copies}"
         if self.final["large"] not in (1, plan.LARGE_LINES):
@@ -88,19 +88,19 @@ class Room:
         at = self.final["at"]
         last = {"operations": plan.survey(),
                 "reports": [[index, at, at, result] for index, result in enumerate(self.final["survey"])]}
-        lanes = [steps_of(lane, name, job["mode"] != "plain", job["started"], self.log) for name, job, lane in self.lanes]
+        workers = [steps_of(worker, name, job["mode"] != "plain", job["started"], self.log) for name, job, worker in self.workers]
         try:
-            if text := objection(lanes + [steps_of(last, "final", False, at, self.log)], self.log):
+            if text := objection(workers + [steps_of(last, "final", False, at, self.log)], self.log):
                 yield "order", text
         except TooHard:
-            self.counts["rooms too hard to order"] += 1
+            self.counts["cases too hard to order"] += 1
 
     def _leaks(self):
         """Of an operation's executions, only the one that was kept may have left its token anywhere."""
         kept, reported, spans = {_operation_of(token): token for token in self.final["made"]}, [], {}
-        for _, job, lane in self.lanes:
-            spans.update({operation[1]: (job["started"], job["ended"]) for operation in lane["operations"]})
-            for (kind, number, *_), (_, start, end, result) in zip(lane["operations"], lane["reports"]):
+        for _, job, worker in self.workers:
+            spans.update({operation[1]: (job["started"], job["ended"]) for operation in worker["operations"]})
+            for (kind, number, *_), (_, start, end, result) in zip(worker["operations"], worker["reports"]):
                 if kind == "derive":
                     kept[number], spans[number] = result.split()[-1], (start, end)
                     reported.append(kept[number])
@@ -108,10 +108,10 @@ class Room:
         for token in reported:
             if self.final["made"].get(token) != token + "\n":
                 yield "lost", f"made/{token} was reported saved"
-            if self.room["ledger"].count(token) != 1 or token not in self.room["left"]:
+            if self.case["ledger"].count(token) != 1 or token not in self.case["left"]:
                 yield "lost", f"{token} is not in the local files exactly once"
         places = {"the share": self.final["made"], "a peer": self.at_peer, "a server's disk": self.on_disk,
-                  "a local file": {*self.room["glimpsed"], *self.room["ledger"], *self.room["left"]}}
+                  "a local file": {*self.case["glimpsed"], *self.case["ledger"], *self.case["left"]}}
         for place, tokens in places.items():
             for token in tokens:
                 number = _operation_of(token)
@@ -146,8 +146,8 @@ class Room:
     def _errors(self):
         for name, job in enumerate(self.jobs):
             faults = _overlapping(self.faults, job["started"], job["ended"])
-            locks = any(operation[0] in plan.LOCKED for lane in job["lanes"] for operation in lane["operations"])
-            unplaced = [report for lane in job["lanes"] for operation, report in zip(lane["operations"], lane["reports"])
+            locks = any(operation[0] in plan.LOCKED for worker in job["workers"] for operation in worker["operations"])
+            unplaced = [report for worker in job["workers"] for operation, report in zip(worker["operations"], worker["reports"])
                         if operation[0] == "place" and report[3] == "yes"]
             self.counts["offsets lost with a connection"] += len(unplaced)
             if unplaced and not any(fault["target"] in (job["client"], "servers") for fault in faults):
@@ -155,31 +155,31 @@ class Room:
             yield from _failure(job, f"job {name}", locks, faults, self.counts)
 
 
-def _judge(room):
-    return [(kind, f"room {room.room['room']}: {text}") for kind, text in room.findings()], room.counts
+def _check_case(case):
+    return [(kind, f"case {case.case['case']}: {text}") for kind, text in case.findings()], case.counts
 
 
-def judge(record, processes=4):
+def check_record(record, processes=4):
     """Returns the findings, and counts of what was checked."""
-    def by_room(kind):
+    def by_case(kind):
         tokens = defaultdict(set)
         for token in record.all(kind):
             tokens[int(re.fullmatch(TOKEN, token)[2])].add(token)
         return tokens
 
-    finals, faults = {final["room"]: final for final in record.all("finals")}, record.all("faults")
-    on_disk, at_peer, outages = by_room("disk"), by_room("peer"), record.all("outages")
-    rooms = [Room(room, finals.get(room["room"]), faults + outages, on_disk[room["room"]], at_peer[room["room"]])
-             for room in record.all("rooms")]
+    finals, faults = {final["case"]: final for final in record.all("finals")}, record.all("faults")
+    on_disk, at_peer, outages = by_case("disk"), by_case("peer"), record.all("outages")
+    cases = [Case(case, finals.get(case["case"]), faults + outages, on_disk[case["case"]], at_peer[case["case"]])
+             for case in record.all("cases")]
     findings = [("trouble", text) for text in record.all("troubles")] + [("stale", text) for text in record.all("stale")]
     counts = Counter(f"faults, {fault['kind']}" for fault in faults) + Counter(faults=len(faults))
     counts["looks just after a change"] += sum(record.all("looks"))
-    for job in record.all("estates"):
+    for job in record.all("workloads"):
         counts.update(_work_of(job), jobs=1, chores=job["chores"])
         findings += map(tuple, job["findings"])
-        findings += _failure(job, job["estate"], True, _overlapping(faults, job["started"], job["ended"]), counts)
+        findings += _failure(job, job["workload"], True, _overlapping(faults, job["started"], job["ended"]), counts)
     with multiprocessing.get_context("spawn").Pool(processes) as pool:
-        for found, counted in pool.imap(_judge, rooms, 4):
+        for found, counted in pool.imap(_check_case, cases, 4):
             findings += found
             counts += counted
     return findings, counts

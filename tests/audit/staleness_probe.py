@@ -28,10 +28,10 @@ def _change(folder, state, turn):
     return mode, size, not named
 
 
-class Vigil:
+class StalenessProbe:
     def __init__(self, site, reader):
         self.site, self.record, self.reader = site, site.record, reader
-        self.written, self.read = (mount / f"vigil-{site.first_room}" for mount in (site.steady_mount, reader.mount))
+        self.written, self.read = (mount / f"staleness_probe-{site.first_case}" for mount in (site.steady_mount, reader.mount))
 
     def keep(self, until):
         states, looks = [], 0

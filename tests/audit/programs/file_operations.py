@@ -1,4 +1,4 @@
-"""What a wanderer may do with files. Each errand takes the dice and the present token, and returns what it saw."""
+"""What the random program may do with files. Each operation takes the dice and the present token, and returns what it saw."""
 import fcntl
 import mmap
 import os
@@ -8,11 +8,11 @@ import time
 
 ROOTS = os.environ["ROOTS"].split(":")  # on the share, on local disk, or in the job's own temporary folder
 SLOTS, FOLDER = range(100, 104), 104  # open files and a folder, which children share
-ERRANDS = {}
+OPERATIONS = {}
 
 
-def errand(function):
-    ERRANDS[function.__name__] = function
+def operation(function):
+    OPERATIONS[function.__name__] = function
     return function
 
 
@@ -43,54 +43,54 @@ def opened(dice, name, flags, use):
         os.close(descriptor)
 
 
-@errand
+@operation
 def names(dice, token):
     return dice.choice([os.mkdir, os.mkdir, os.rmdir, os.unlink])(path(dice, token))
 
 
-@errand
+@operation
 def rename(dice, token):
     return os.rename(*pair(dice, token))
 
 
-@errand
+@operation
 def link(dice, token):
     if dice.random() < 0.5:
         return os.link(*pair(dice, token), follow_symlinks=False)
     return os.symlink(dice.choice(["a", "b", "d", token]), path(dice, token))
 
 
-@errand
+@operation
 def attributes(dice, token):
     name, number = path(dice, token), dice.randrange(64)
     return dice.choice([lambda: os.chmod(name, 0o700 + number), lambda: os.utime(name, (number, number))])()
 
 
-@errand
+@operation
 def truncate(dice, token):
     return os.truncate(path(dice, token), dice.choice([0, 60, 5000]))
 
 
-@errand
+@operation
 def look(dice, token):
     return dice.choice([lambda name: described(os.stat(name)), lambda name: described(os.lstat(name)), os.readlink,
                         lambda name: os.access(name, os.X_OK), lambda name: os.path.isfile(name) and os.stat(name).st_nlink,
                         lambda name: opened(dice, name, os.O_RDONLY, lambda file: os.read(file, 999_999))])(path(dice, token))
 
 
-@errand
+@operation
 def listing(dice, token):
     return sorted((entry.name, entry.is_dir(follow_symlinks=False))
                   for entry in os.scandir(dice.choice([*ROOTS, path(dice, token)])))
 
 
-@errand
+@operation
 def write(dice, token):
     flags = os.O_WRONLY | os.O_CREAT | dice.choice([0, os.O_TRUNC, os.O_TRUNC, os.O_APPEND, os.O_EXCL])
     return opened(dice, path(dice, token), flags, lambda file: os.write(file, text(dice, token)))
 
 
-@errand
+@operation
 def temporary(dice, token):
     """It is removed, or takes another's place, and may live on through a descriptor or a link."""
     root = dice.choice(ROOTS)
@@ -102,7 +102,7 @@ def temporary(dice, token):
     return os.unlink(name) if dice.random() < 0.7 else os.rename(name, path(dice, token, root))
 
 
-@errand
+@operation
 def slots(dice, token):
     slot = dice.choice(SLOTS)
     flags = os.O_RDWR | dice.choice([0, os.O_CREAT, os.O_CREAT | os.O_APPEND])
@@ -116,7 +116,7 @@ def slots(dice, token):
         lambda: fcntl.fcntl(slot, fcntl.F_GETFL) & os.O_APPEND])()
 
 
-@errand
+@operation
 def mapping(dice, token):
     def read(file):
         if stat.S_ISREG((status := os.fstat(file)).st_mode) and status.st_size:
@@ -125,7 +125,7 @@ def mapping(dice, token):
     return opened(dice, path(dice, token), os.O_RDONLY, read)
 
 
-@errand
+@operation
 def folder(dice, token):
     """Works in a folder for a moment, by relative names."""
     os.chdir(dice.choice([*ROOTS, path(dice, token)]))
@@ -135,7 +135,7 @@ def folder(dice, token):
         os.chdir(ROOTS[0])
 
 
-@errand
+@operation
 def below(dice, token):
     """Works through an open folder, which may since have been moved or removed."""
     name = dice.choice(["a", "b", token])
@@ -147,7 +147,7 @@ def below(dice, token):
         lambda: described(os.stat(name, dir_fd=FOLDER)), lambda: sorted(os.listdir(FOLDER))])()
 
 
-@errand
+@operation
 def vectors(dice, token):
     one, other = dice.sample(SLOTS, 2)
     return dice.choice([
@@ -157,12 +157,12 @@ def vectors(dice, token):
         lambda: os.dup2(memory := os.memfd_create("slot"), one) and os.close(memory)])()
 
 
-@errand
+@operation
 def locks(dice, _):
     return fcntl.flock(dice.choice(SLOTS), dice.choice([fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_UN]) | fcntl.LOCK_NB)
 
 
-@errand
+@operation
 def ranges(dice, _):
     """Takes or frees a lock of the process or of the description, or asks what is in the way of a byte."""
     slot, (take, test) = dice.choice(SLOTS), dice.choice([(fcntl.F_SETLK, fcntl.F_GETLK), (fcntl.F_OFD_SETLK, fcntl.F_OFD_GETLK)])
@@ -179,7 +179,7 @@ def ranges(dice, _):
     return call(take, dice.choice([fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_UNLCK]), dice.randrange(2, 8), dice.choice([1, 1, 2, 3, -2, 0]))
 
 
-@errand
+@operation
 def burst(dice, token):
     """Small writes in a row, which may be merged, through one description or its duplicate."""
     def write(file):
@@ -194,7 +194,7 @@ def burst(dice, token):
     return opened(dice, path(dice, token), os.O_RDWR | os.O_CREAT | dice.choice([0, 0, os.O_TRUNC, os.O_APPEND]), write)
 
 
-@errand
+@operation
 def scatter(dice, token):
     """Small writes all over a file of many blocks."""
     def write(file):
@@ -207,7 +207,7 @@ def scatter(dice, token):
     return opened(dice, f"{dice.choice(ROOTS)}/{dice.choice('abe')}", os.O_RDWR | os.O_CREAT, write)
 
 
-@errand
+@operation
 def bequest(dice, token):
     """A child makes a file, removes it and ends. It lives on in its parent's descriptor, or in an orphan's."""
     name, (answers, answer), by_name = f"{dice.choice(ROOTS)}/left-{token}", os.pipe(), dice.random() < 0.5

@@ -1,10 +1,10 @@
-"""What a wanderer may do with memory that others share, with databases, and with somebody outside the job."""
+"""What the random program may do with memory that others share, with databases, and with somebody outside the job."""
 import _socket
 import mmap
 import os
 import zlib
 
-from file_errands import ROOTS, errand, opened
+from file_operations import ROOTS, operation, opened
 from identities import identities
 
 PAGE = mmap.PAGESIZE
@@ -39,7 +39,7 @@ def _scribble(dice, token, pages, file):
     return [call() for call in dice.choices(calls, k=3)]
 
 
-@errand
+@operation
 def board(dice, token):
     for semaphore in SEMAPHORES:
         return dice.choice([semaphore.release, lambda: semaphore.acquire(False)])(), semaphore._get_value()
@@ -92,7 +92,7 @@ def in_pool(dice, token, name, glance):
         return work(9), [os.waitpid(child, 0)[1] for child in children], page[:8]
 
 
-@errand
+@operation
 def outsider(dice, _):
     """Whatever was done before a question must be there for whoever hears it."""
     before, line = identities(root := dice.choice(ROOTS)), _socket.socket(_socket.AF_UNIX)

@@ -1,4 +1,4 @@
-"""wanderer.py NAME TURNS: a family of processes and threads, of which one acts at a time and prints all that it sees.
+"""random_program.py NAME TURNS: a family of processes and threads, of which one acts at a time and prints all that it sees.
 
 Each turn reads a header, which is a guess, and then throws dice that are seeded by the clock. So no two executions of a
 turn do the same, and whatever an undone one leaves behind shows. With REPLAY, the dice fall as they did in that output.
@@ -15,13 +15,13 @@ import zlib
 from random import Random
 
 sys.path.insert(0, os.path.dirname(__file__))
-from file_errands import ERRANDS, FOLDER, ROOTS, SLOTS, pair  # noqa: E402
-import shared_errands  # noqa: E402
-from process_errands import POLLER, QUEUES, SIGNALS  # noqa: E402
+from file_operations import OPERATIONS, FOLDER, ROOTS, SLOTS, pair  # noqa: E402
+import shared_operations  # noqa: E402
+from process_operations import POLLER, QUEUES, SIGNALS  # noqa: E402
 
 HEADERS, CHOSEN, SCRATCH = os.environ["HEADERS"], os.environ["CHOSEN"].split(), os.environ["SCRATCH"]
 GO, DONE = signal.SIGRTMIN, signal.SIGRTMIN + 1
-CHANCES = {"window": 1, "database": 0.15}  # other errands that are methods start children, and get rarer with depth
+CHANCES = {"window": 1, "database": 0.15}  # other operations that are methods start children, and get rarer with depth
 SEEDS = {}
 if "REPLAY" in os.environ:
     with open(os.environ["REPLAY"]) as replay:
@@ -88,7 +88,7 @@ def in_thread(call):
     return done.acquire
 
 
-class Wanderer:
+class RandomProgram:
     def __init__(self, name):
         self.name, self.count, self.memory, self.helpers = name, 0, 0, []
 
@@ -112,25 +112,25 @@ class Wanderer:
         os.write(1, f"{name} throws {seed}\n".encode())
         dice, token = Random(int(seed)), f"tok-{seed}-0-000-000-{seed}."
         for kind in dice.choices(CHOSEN, k=dice.choice([1, 3, 9])):
-            if kind in ERRANDS or dice.random() < CHANCES.get(kind, 0.5 ** self.name.count(".")):
+            if kind in OPERATIONS or dice.random() < CHANCES.get(kind, 0.5 ** self.name.count(".")):
                 try:
-                    self.say(kind, ERRANDS[kind](dice, token) if kind in ERRANDS else getattr(self, kind)(dice, token))
+                    self.say(kind, OPERATIONS[kind](dice, token) if kind in OPERATIONS else getattr(self, kind)(dice, token))
                 except OSError as error:
                     self.say(kind, errno.errorcode[error.errno])
 
-    def wander(self, turns):
+    def run(self, turns):
         for _ in range(turns):
             self.turn()
         if "settings" in CHOSEN:
-            self.say("state", ERRANDS["state"]())
+            self.say("state", OPERATIONS["state"]())
         for ask, join in self.helpers:
             ask(2)
             self.say("dismissed", join())
         return self.memory % 100
 
     def fork(self, dice, _):
-        child, turns = Wanderer(self.next_name()), dice.choice([1, 2])
-        return os.waitpid(os.fork() or os._exit(child.wander(turns)), 0)[1]
+        child, turns = RandomProgram(self.next_name()), dice.choice([1, 2])
+        return os.waitpid(os.fork() or os._exit(child.run(turns)), 0)[1]
 
     def execute(self, dice, _):
         command = [sys.executable, "-ISB", __file__, self.next_name(), "1"]
@@ -144,8 +144,8 @@ class Wanderer:
         return os.waitpid(os.posix_spawn("/bin/bash", command, os.environ), 0)[1]
 
     def thread(self, *_):
-        child = Wanderer(self.next_name())
-        return in_thread(lambda: child.wander(1))()
+        child = RandomProgram(self.next_name())
+        return in_thread(lambda: child.run(1))()
 
     def crowd(self, dice, token):
         """Several threads and processes at once, each with files of its own, and all with one pipe and one log."""
@@ -177,13 +177,13 @@ class Wanderer:
 
     def window(self, dice, token):
         """Maps a file shared, and takes a turn meanwhile."""
-        return shared_errands.through_window(dice, token, self.turn)
+        return shared_operations.through_window(dice, token, self.turn)
 
     def database(self, dice, token):
-        return shared_errands.in_database(dice, token, self.next_name(), self.glance)
+        return shared_operations.in_database(dice, token, self.next_name(), self.glance)
 
     def pool(self, dice, token):
-        return shared_errands.in_pool(dice, token, self.next_name(), self.glance)
+        return shared_operations.in_pool(dice, token, self.next_name(), self.glance)
 
     def victim(self, dice, _):
         pid, how = os.fork() or os._exit(time.sleep(999) or 0), dice.choice([signal.SIGTERM, signal.SIGKILL])
@@ -202,14 +202,14 @@ class Wanderer:
         return dice.choice(self.helpers)[0](1)
 
     def _hire(self, kind):
-        child, me = Wanderer(self.next_name()), os.getpid()
+        child, me = RandomProgram(self.next_name()), os.getpid()
         go, done = Bell(kind, child.name, GO), Bell(kind, child.name, DONE)
 
         def serve():
             while go.wait() == 1:
                 child.turn()
                 done.ring(me, 1)
-            status = child.wander(0)
+            status = child.run(0)
             done.ring(me, 1)
             return status
 
@@ -241,5 +241,5 @@ if __name__ == "__main__":
     if "FIRST" not in os.environ:
         found_the_family()
     if "board" in CHOSEN:
-        shared_errands.put_up_boards(Random(os.environ["CHOSEN"] + os.environ["BELLS"]))
-    sys.exit(Wanderer(sys.argv[1]).wander(int(sys.argv[2])))
+        shared_operations.put_up_boards(Random(os.environ["CHOSEN"] + os.environ["BELLS"]))
+    sys.exit(RandomProgram(sys.argv[1]).run(int(sys.argv[2])))

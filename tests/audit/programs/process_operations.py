@@ -1,4 +1,4 @@
-"""What a wanderer may do with channels, signals and its own process."""
+"""What the random program may do with channels, signals and its own process."""
 import _socket
 import ctypes
 import fcntl
@@ -9,7 +9,7 @@ import signal
 import termios
 import time
 
-from file_errands import ERRANDS, ROOTS, SLOTS, errand
+from file_operations import OPERATIONS, ROOTS, SLOTS, operation
 
 QUEUES = {"pipe": 110, "stream": 112, "datagrams": 114, "eventfd": 116, "fifo": 118}  # read there, write at the next
 SPARE, POLLER = range(120, 123), 123
@@ -24,14 +24,14 @@ def _queue(name):
         return dice.choice([lambda: os.write(source + 1, message if name == "eventfd" else token.encode()),
                             lambda: os.read(source, dice.choice([8, 70, 999])), lambda: os.read(source, 999),
                             lambda: select.select([source], [], [], 0)[0]])()
-    ERRANDS[name] = use
+    OPERATIONS[name] = use
 
 
 for kind in QUEUES:
     _queue(kind)
 
 
-@errand
+@operation
 def epoll(dice, _):
     """A set of its own, or the one that the family shares."""
     with select.epoll() if dice.random() < 0.3 else select.epoll.fromfd(os.dup(POLLER)) as poller:
@@ -41,7 +41,7 @@ def epoll(dice, _):
         return sorted(poller.poll(0))
 
 
-@errand
+@operation
 def signals(dice, _):
     """To itself, or to the first process."""
     if dice.random() < 0.5:
@@ -50,7 +50,7 @@ def signals(dice, _):
     return pending, taken and taken.si_signo
 
 
-@errand
+@operation
 def ends(dice, token):
     """A short life of a pipe or socket pair, to its end."""
     source, sink = os.pipe() if dice.random() < 0.5 else [end.detach() for end in _socket.socketpair()]
@@ -74,7 +74,7 @@ def _series(dice, calls):
     return seen
 
 
-@errand
+@operation
 def conversation(dice, token):
     """Whatever may be done to a new pair of stream sockets."""
     pair = _socket.socketpair(_socket.AF_UNIX, _socket.SOCK_STREAM | _socket.SOCK_NONBLOCK)
@@ -93,7 +93,7 @@ def conversation(dice, token):
         lambda: end().setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF, 99_999), lambda: os.fstat(end().fileno()).st_mode >> 12])
 
 
-@errand
+@operation
 def counter(dice, _):
     event = os.eventfd(dice.randrange(3), os.EFD_NONBLOCK | dice.choice([0, os.EFD_SEMAPHORE]))
     try:
@@ -104,7 +104,7 @@ def counter(dice, _):
         os.close(event)
 
 
-@errand
+@operation
 def passing(dice, _):
     """Sends an open file through the datagrams' socket, and takes whatever is first."""
     source, sink = (_socket.socket(fileno=os.dup(QUEUES["datagrams"] + end)) for end in (0, 1))
@@ -115,7 +115,7 @@ def passing(dice, _):
     return message, len(passed)
 
 
-@errand
+@operation
 def settings(dice, _):
     """What the kernel keeps for a process, and mostly hands on to its children."""
     return dice.choice([
@@ -131,7 +131,7 @@ def settings(dice, _):
         lambda: signal.setitimer(signal.ITIMER_REAL, dice.choice([0, 9999]))[0] > 0])()
 
 
-@errand
+@operation
 def state(*_):
     os.umask(umask := os.umask(0))
     LIBC.signal(signal.SIGHUP, ignored := LIBC.signal(signal.SIGHUP, 1))
@@ -143,11 +143,11 @@ def state(*_):
             os.getcwd() in ("/", "/usr") and os.getcwd(), spare)
 
 
-@errand
+@operation
 def standard_input(dice, _):
     return os.read(0, dice.choice([1, 30]))
 
 
-@errand
+@operation
 def nap(dice, _):
     time.sleep(dice.choice([0.001, 0.006, 0.03]))

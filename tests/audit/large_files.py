@@ -1,4 +1,4 @@
-"""An estate has large files, mappings and a database. One job after another works on it, each on any client, and is then played again on local disk."""
+"""A large-file workload has large files, mappings and a database. One job after another works on it, each on any client, and is then played again on local disk."""
 import contextlib
 import itertools
 import json
@@ -12,10 +12,10 @@ from random import Random
 from harness import BIN, Job, local
 
 from .plan import MODES
-from .programs.steward import chore_of
-from .witness import HANG_SECONDS, PROGRAMS, PYTHON, plight_of
+from .programs.large_file_driver import chore_of
+from .recorder import HANG_SECONDS, PROGRAMS, PYTHON, plight_of
 
-JOBS = 8  # on one estate, unless one dies
+JOBS = 8  # on one large-file workload, unless one dies
 FILES = ["bulk", "spare", "board", "number"]
 
 
@@ -51,21 +51,22 @@ def between(name, before, found, after):
     return not (here ^ old) & (here ^ new)
 
 
-class Estate:
-    def __init__(self, site, witness, number):
-        self.site, self.witness, self.random = site, witness, Random(f"{witness.seed} estate {number}")
-        self.path, self.scratch = f"estates-{site.first_room}/{number}", site.scratch / f"estate{number}"
-        self.twin, self.outside, self.seeds = self.scratch / "twin", self.scratch / "outside", []
-        furnish(self.twin, self.scratch / "twin-outside")
-        shutil.copytree(self.scratch / "twin-outside", self.outside)
-        local(f"cp -r {self.twin} {site.steady_mount / self.path}", timeout=HANG_SECONDS)
+class LargeFileWorkload:
+    def __init__(self, site, recorder, number):
+        # The text is part of the seed, so it keeps the name that these workloads had in 0.1.
+        self.site, self.recorder, self.random = site, recorder, Random(f"{recorder.seed} estate {number}")
+        self.path, self.scratch = f"workloads-{site.first_case}/{number}", site.scratch / f"workload{number}"
+        self.reference, self.outside, self.seeds = self.scratch / "reference", self.scratch / "outside", []
+        furnish(self.reference, self.scratch / "reference-outside")
+        shutil.copytree(self.scratch / "reference-outside", self.outside)
+        local(f"cp -r {self.reference} {site.steady_mount / self.path}", timeout=HANG_SECONDS)
 
     def tend(self, until):
         findings = []
         for _ in range(JOBS):
             job, lines, glimpsed = self._run()
             findings = [(kind, f"{self.path}, {job['mode']} on {job['client']}: {text}") for kind, text in self._check(job, lines, glimpsed)]
-            self.site.record.add("estates", {**job, "estate": self.path, "chores": len(lines), "findings": findings})
+            self.site.record.add("workloads", {**job, "workload": self.path, "chores": len(lines), "findings": findings})
             if findings or job["status"] != 0 or until.is_set():
                 break
         if findings or job["hung"]:
@@ -81,8 +82,8 @@ class Estate:
         stats.write_text("")
         launcher = ["env", "-C", self.site.clients[client].mount / self.path]
         launcher += [] if MODES[mode] is None else [BIN / "ahead", "run", "--stats", stats, *MODES[mode], "--"]
-        process = Job(f"exec {PYTHON} {PROGRAMS}/steward.py {self.outside} ../bell" + " -" * (3 if mode in ("plain", "wait") else 12), "/", launcher)
-        self.witness.running[process] = job
+        process = Job(f"exec {PYTHON} {PROGRAMS}/large_file_driver.py {self.outside} ../bell" + " -" * (3 if mode in ("plain", "wait") else 12), "/", launcher)
+        self.recorder.running[process] = job
         lines, glimpsed, plight, pace = [(time.time(), "")], set(), "", self.random.choice([0.05, 1, 9])
         with ThreadPoolExecutor(1) as pool:
             reader = pool.submit(lambda: [lines.append((time.time(), line)) for line in process.process.stdout])
@@ -94,7 +95,7 @@ class Estate:
                     process.kill()
                 glimpsed.update(re.findall(r"<(\d{16})>", (self.outside / "board").read_text()))
         process.finish(None)
-        del self.witness.running[process]
+        del self.recorder.running[process]
         job.update(ended=time.time(), status=process.status, errors=process.errors[-1500:] + plight,
                    stats=json.loads(stats.read_text() or "{}"))
         return job, [line for _, line in lines if line.strip()], glimpsed
@@ -108,17 +109,17 @@ class Estate:
             return
         yield from (("leak", f"{seed} reached a local mapping") for seed in glimpsed - set(self.seeds))
         whole = max(len(reported), len(self.seeds) - 1)
-        yield from [("twin", f"{one!r}, but on local disk {other!r}") for one, other in zip(lines, self._replay(self.seeds[earlier:whole]))
+        yield from [("differs", f"{one!r}, but on local disk {other!r}") for one, other in zip(lines, self._replay(self.seeds[earlier:whole]))
                     if one != other][:1]
-        before, held = holdings(self.twin), holdings(found)
+        before, held = holdings(self.reference), holdings(found)
         self._replay(self.seeds[whole:])
-        for name, after in holdings(self.twin).items():
+        for name, after in holdings(self.reference).items():
             if held[name] != after and not (died and between(name, before[name], held[name], after)):
                 chores = [f"{seed} {chore_of(seed)[0].__name__}" for seed in self.seeds[earlier:] if chore_of(seed)[1] == name]
                 yield "lost", f"{name} differs after {chores} and status {job['status']}"
         if not died:
             yield from (("lost", f"the local {name} differs") for name in ("board", "number")
-                        if (self.outside / name).read_bytes() != (self.scratch / "twin-outside" / name).read_bytes())
+                        if (self.outside / name).read_bytes() != (self.scratch / "reference-outside" / name).read_bytes())
 
     def _copy_out(self):
         """As a colleague sees it. A dead job's last batches may still be arriving."""
@@ -136,22 +137,22 @@ class Estate:
         return local("stat -c '%n %s %z' *", share, None).output
 
     def _replay(self, seeds):
-        output = local(f"{PYTHON} {PROGRAMS}/steward.py {self.scratch}/twin-outside diary {' '.join(seeds)}", self.twin).output
+        output = local(f"{PYTHON} {PROGRAMS}/large_file_driver.py {self.scratch}/reference-outside diary {' '.join(seeds)}", self.reference).output
         return [line for line in output.splitlines(True) if line.strip()]
 
 
-class Estates:
-    def __init__(self, site, witness):
-        self.site, self.witness, self._numbers = site, witness, itertools.count()
-        self.bell = site.steady_mount / f"estates-{site.first_room}/bell"
+class LargeFileWorkloads:
+    def __init__(self, site, recorder):
+        self.site, self.recorder, self._numbers = site, recorder, itertools.count()
+        self.bell = site.steady_mount / f"workloads-{site.first_case}/bell"
         self.bell.parent.mkdir()
         self.bell.touch()
 
     def ring(self, until):
-        """Makes the stewards' guesses wrong, too seldom for them to give up guessing."""
+        """Makes the drivers' guesses wrong, too seldom for them to give up guessing."""
         for peal in itertools.takewhile(lambda _: not until.wait(1.5), itertools.count()):
             self.bell.write_text(str(peal))
 
     def work(self, until):
         while not until.is_set():
-            Estate(self.site, self.witness, next(self._numbers)).tend(until)
+            LargeFileWorkload(self.site, self.recorder, next(self._numbers)).tend(until)

@@ -1,10 +1,10 @@
 #!/bin/bash
-# lane.sh LANE PACE OPERATION...: does each with ordinary tools, and prints "LANE INDEX START RESULT".
-# ROOM names the room, OUTSIDE is a local folder, and PORT is the witness's. Any surprise ends it.
+# worker.sh WORKER PACE OPERATION...: does each with ordinary tools, and prints "WORKER INDEX START RESULT".
+# CASE names the case, OUTSIDE is a local folder, and PORT is the recorder's. Any surprise ends it.
 set -euo pipefail
 shopt -s inherit_errexit
 export LC_ALL=C
-lane=$1 pace=$2
+worker=$1 pace=$2
 shift 2
 
 overwrite() { dd of="$1" conv=notrunc status=none <<<"$2"; } # unlike `>`, it reports a failed close
@@ -65,7 +65,7 @@ under_flock() { result=$(flock -n -E 9 "$1" bash -c "increment $kind") || { (($?
 # Leaves a token that is new in every execution, so that one from an undone execution stands out.
 mint() {
   local nonce=${EPOCHREALTIME/./}
-  local token=tok-$nonce-$ROOM-$number-$1-$nonce.
+  local token=tok-$nonce-$CASE-$number-$1-$nonce.
   overwrite "made/$token" "$token" && overwrite "$OUTSIDE/$token" "$token" && echo "$1 $token"
 }
 
@@ -138,6 +138,6 @@ for operation in "$@"; do
   ward) under_flock work/guard ;;
   derive) result=$(derive) ;;
   esac
-  echo "$lane $((index++)) $start $result"
+  echo "$worker $((index++)) $start $result"
   [[ $pace == 0 ]] || sleep "$pace"
 done

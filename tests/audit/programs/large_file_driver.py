@@ -1,4 +1,4 @@
-"""Does random chores on an estate's large files, mappings and database. Arguments: its local folder, the bell, and a seed or "-" for each chore."""
+"""Does random chores on a workload's large files, mappings and database. Arguments: its local folder, the bell, and a seed or "-" for each chore."""
 import _multiprocessing
 import fcntl
 import mmap
