@@ -29,8 +29,11 @@ def contents(folder, pattern):
 
 
 def plight_of(job, client):
-    """What there is to know about a job that hangs."""
-    return local(f"{BIN}/ahead status {client.mount}; ps -Ls {job.process.pid} -o pid,tid,stat,time,wchan:20,comm", status=None).output
+    """What there is to know about a job that hangs. Two looks tell a process that sleeps from one that keeps trying."""
+    look = f"""timeout 20 {BIN}/ahead status {client.mount} || true; ps -Ls {job.process.pid} -o pid,tid,stat,time,wchan:20,comm
+               for pid in $(ps -s {job.process.pid} -o pid=); do echo $pid: $(cat /proc/$pid/syscall) $(readlink /proc/$pid/fd/*)
+                 timeout -s KILL 5 stat -L /proc/$pid/fd/* 2>&1 >/dev/null || true; done"""
+    return local(f"{look}; sleep 2; {look}", status=None).output
 
 
 def script_of(job, name):
@@ -109,7 +112,12 @@ class Recorder:
         process = Job(script_of(job, name), "/", launcher, stdin=subprocess.PIPE,
                       env={"CASE": str(case), "OUTSIDE": str(outside), "PORT": str(self._port)})
         self.running[process] = job
-        watchdog = threading.Timer(HANG_SECONDS, lambda: (job.update(hung=True), process.kill()))
+
+        def give_up():
+            job["hung"] = True
+            job["plight"] = plight_of(process, self.site.clients[job["client"]])
+            process.kill()
+        watchdog = threading.Timer(HANG_SECONDS, give_up)
         watchdog.start()
         for line in process.process.stdout:
             self._hear(job, line.rstrip("\n"), time.time())
@@ -121,7 +129,7 @@ class Recorder:
         process.finish(None)
         watchdog.cancel()
         del self.running[process]
-        job.update(ended=time.time(), status=process.status, errors=process.errors[-1500:],
+        job.update(ended=time.time(), status=process.status, errors=process.errors[-1500:] + job.pop("plight", ""),
                    stats=json.loads(stats.exists() and stats.read_text() or "{}"))
         stats.unlink(missing_ok=True)
 
