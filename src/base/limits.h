@@ -187,7 +187,8 @@ inline constexpr size_t kMaxInterests = 256;  // of its pipes in epoll sets; fur
 inline constexpr size_t kMaxInheritedOutputs = 32;  // on the share; further ones wait on the mount
 inline constexpr uint32_t kMaxOwnLocks = 1024;  // that a job remembers; the server knows them all
 inline constexpr size_t kMaxBarriers = 8;  // batches that wait for local effects; then processes do
-inline constexpr uint64_t kMaxGuessedOutput = 4 * kMiB;    // held for one pipe, socket or terminal
+inline constexpr uint64_t kMaxGuessedOutput = 16 * kMiB;   // held for one pipe or socket
+inline constexpr uint64_t kMaxTerminalOutput = 4 * kMiB;   // held for one terminal
 inline constexpr size_t kMaxTroubledStreams = 64;          // remembered as slow or broken
 inline constexpr uint64_t kMaxReservedBytes = 512 * kMiB;  // on one local disk, for held writes
 // A process up to this size takes a checkpoint just so that a write to the share can fail.

@@ -54,7 +54,8 @@ struct Sink {
   Position last_use = 0;
   Position created_at = 0;
   uint64_t held_bytes = 0;
-  struct stat status {};  // as the job sees it
+  uint64_t open_bytes = 0;  // of those, about how many are in flight in the open batch
+  struct stat status {};    // as the job sees it
   HeldAttributes attributes;
   uint64_t saved_size = 0;  // of a stream, the kernel's offset
   Body body;

@@ -19,31 +19,23 @@ int socket_option(int fd, int name) {
 
 }  // namespace
 
-TroubledStream* TroubledStreams::find(FileId id) const {
-  for (TroubledStream& stream : all_) {
+TroubledStream* TroubledStreams::find(FileId id) {
+  for (TroubledStream& stream : std::span(all_, std::min(added_, kMaxTroubledStreams))) {
     if (stream.id == id) return &stream;
   }
   return nullptr;
 }
 
-TroubledStream& TroubledStreams::find_or_add(FileId id) {
-  if (TroubledStream* known = find(id)) return *known;
-  for (TroubledStream& oldest : all_) {
-    if (count_ < kMaxTroubledStreams) break;
-    if (oldest.backlog > 0) continue;
-    all_.remove(oldest);
-    job().heap.destroy(oldest);
-    count_--;
+TroubledStream* TroubledStreams::find_or_add(FileId id) {
+  if (TroubledStream* known = find(id)) return known;
+  for (size_t tries = 0; tries < kMaxTroubledStreams; tries++) {
+    TroubledStream& oldest = all_[added_++ % kMaxTroubledStreams];
+    if (oldest.backlog == 0) return &(oldest = {.id = id});
   }
-  TroubledStream& added = job().heap.make<TroubledStream>();
-  added.id = id;
-  all_.push(added);
-  count_++;
-  return added;
+  return nullptr;
 }
 
-void TroubledStreams::add_backlog(FileId id, int64_t bytes) {
-  TroubledStream& stream = find_or_add(id);
+void TroubledStreams::add_backlog(TroubledStream& stream, int64_t bytes) {
   AHEAD_CHECK(bytes >= 0 || stream.backlog >= static_cast<uint64_t>(-bytes));
   stream.backlog += bytes;
   backlog_ += bytes;

@@ -6,7 +6,6 @@
 namespace ahead::run {
 
 struct TroubledStream {
-  Link<TroubledStream> link;
   FileId id;
   // Confirmed output that found the stream full, and that a thread of the supervisor is writing.
   uint64_t backlog = 0;
@@ -19,17 +18,17 @@ class TroubledStreams {
  public:
   // Needs no lock.
   bool has_backlog() const { return backlog_ > 0; }
-  size_t count() const { return count_; }
-  TroubledStream* find(FileId id) const REQUIRES_JOB_LOCK;
-  TroubledStream& find_or_add(FileId id) REQUIRES_JOB_LOCK;
+  TroubledStream* find(FileId id) REQUIRES_JOB_LOCK;
+  // Forgets an old one if need be. Null if every one has a backlog.
+  TroubledStream* find_or_add(FileId id) REQUIRES_JOB_LOCK;
   // `bytes` is negative for what has left.
-  void add_backlog(FileId id, int64_t bytes) REQUIRES_JOB_LOCK;
+  void add_backlog(TroubledStream& stream, int64_t bytes) REQUIRES_JOB_LOCK;
 
   EventCount drained;
 
  private:
-  List<TroubledStream> all_;
-  size_t count_;
+  TroubledStream all_[kMaxTroubledStreams];
+  size_t added_;  // ever; the slots are used in turn
   std::atomic<uint64_t> backlog_;
 };
 

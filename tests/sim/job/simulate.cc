@@ -42,11 +42,10 @@ class Scene {
     expect(in_time, kernel_.supervisor_has_ended() ? "a process or checkpoint has outlived the job"
                                                    : "the job hangs");
     count_statistics();
-    // The journal keeps the segment that holds its last batch boundary, and the job remembers which
-    // streams have broken.
+    // The journal keeps the segment that holds its last batch boundary.
     std::string sizes;
     for (const auto& [block, bytes] : history().blocks) sizes += concat(" ", bytes);
-    expect(history().blocks.size() == 1 + run::job().streams.count(),
+    expect(history().blocks.size() == 1,
            "the job's memory has leaked; its blocks have", sizes);
     expect(run::job().checkpoint_bytes == 0 && run::job().journal.bytes() < kKiB,
            "the cap's count is off");

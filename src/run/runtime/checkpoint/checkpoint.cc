@@ -168,10 +168,8 @@ long take_checkpoint() {
 }
 
 bool checkpoint_is_cheap() {
-  if (!can_be_cloned()) return false;
-  const uint64_t bytes = footprint().bytes;
-  return bytes * (program().is_threaded() ? kCostOfThreads : 1) <= kCheapCheckpointBytes &&
-         bytes + kProcessCost <= job().settings.max_undo / 2;
+  const uint64_t weight = program().is_threaded() ? kCostOfThreads : 1;
+  return can_be_cloned() && footprint().bytes * weight <= kCheapCheckpointBytes;
 }
 
 void checkpoint_while_idle() {

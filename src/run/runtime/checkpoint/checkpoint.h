@@ -7,7 +7,7 @@ namespace ahead::run {
 // Makes may_guess() true. After a rollback this returns a second time, in the clone, with kRestart.
 long take_checkpoint();
 
-// Whether one could be taken without waiting, and often without slowing the process much.
+// Whether the process can be cloned, and often, without slowing it much.
 bool checkpoint_is_cheap();
 
 // One that may be needed soon and is cheap now: taken only if that means no waiting.

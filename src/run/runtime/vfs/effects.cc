@@ -48,9 +48,8 @@ long reserve_room(FileId file, uint64_t bytes, Risk& risk) {
 
 bool share_has_room() {
   const struct statfs& space = job().space.answer;
-  const bool is_known = space.f_blocks > 0;
   return read_clock() >= job().writes_refused_until &&
-         (!is_known || space.f_bavail * space.f_bsize >= kDiskReserveBytes + kShareRoomMargin);
+         space.f_bavail * space.f_bsize >= kDiskReserveBytes + kShareRoomMargin;
 }
 
 long take_sync_error() { return -actor().sync_error.exchange(0); }

@@ -66,12 +66,8 @@ long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
   const uint64_t held = (sink ? sink->held_bytes : 0) + size;
   const bool is_terminal = S_ISCHR(stream.type);
   const uint64_t room =
-      is_terminal && stream.is_standard ? kMaxGuessedOutput : stream.buffer.room();
+      is_terminal && stream.is_standard ? kMaxTerminalOutput : stream.buffer.room();
   if (stream.is_standard && !stream.takes_messages && held <= room) {
-    // A talkative make would otherwise fill the pipe before its batch is even sent.
-    if (sink && sink->last_use > journal.last_boundary() && held > room / 2 &&
-        held - size <= room / 2)
-      journal.ask_to_close_batch(Journal::Urgency::urgent);
     risk = Risk::none;
     return 0;
   }
@@ -87,6 +83,17 @@ long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
       me.may_join_group() && me.group_stream_bytes + size > stream.buffer.capacity;
   risk = stream.takes_messages || fills_group ? Risk::decisive : Risk::testable;
   return 0;
+}
+
+// A busy job's batches stay open for up to 150 ms, in which a talkative make would use up the pipe.
+void note_in_flight(const Stream& stream, Sink& sink, uint64_t bytes) REQUIRES_JOB_LOCK {
+  Journal& journal = job().journal;
+  if (journal.last_in_flight < journal.last_boundary()) sink.open_bytes = 0;
+  journal.last_in_flight = journal.tail();
+  sink.open_bytes += bytes;
+  const bool has_buffer = S_ISFIFO(stream.type) || S_ISSOCK(stream.type);
+  if (has_buffer && sink.open_bytes >= stream.buffer.capacity / 4)
+    journal.ask_to_close_batch(Journal::Urgency::urgent);
 }
 
 long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
@@ -106,7 +113,7 @@ long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
     sink->is_standard |= stream.is_standard;
     hold_write(*sink, bytes, 0, false, nullptr, risk);
     if (risk != Risk::none && !S_ISREG(stream.type)) actor().group_stream_bytes += bytes.size();
-    if (risk == Risk::none) job().journal.last_in_flight = job().journal.tail();
+    if (risk == Risk::none) note_in_flight(stream, *sink, bytes.size());
     if (!stream.is_inherited) job().journal.last_sent = job().journal.tail();
     return bytes.size();
   });

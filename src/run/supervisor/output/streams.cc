@@ -35,7 +35,7 @@ ssize_t write_without_blocking(const Sink& sink, std::string_view bytes) {
 // left to find out.
 void note_broken(FileId stream) {
   const JobLock lock;
-  job().streams.find_or_add(stream).is_broken = true;
+  if (TroubledStream* trouble = job().streams.find_or_add(stream)) trouble->is_broken = true;
 }
 
 }  // namespace
@@ -84,7 +84,8 @@ int Streams::await_room(const Sink& sink, uint64_t bytes) {
   }
   const JobLock lock;
   waited_ = 0;
-  job().streams.find_or_add(sink.id).slow_until = read_clock() + kSlowFor;
+  if (TroubledStream* trouble = job().streams.find_or_add(sink.id))
+    trouble->slow_until = read_clock() + kSlowFor;
   return EAGAIN;
 }
 
@@ -140,7 +141,8 @@ int Streams::write_in_background(const Sink& sink, std::string bytes) {
   struct Task {
     Fd fd;  // the sink may be gone before a backlog is
     std::string bytes;
-    bool is_done = false, is_backlog = false;
+    bool is_done = false;
+    TroubledStream* backlog_of = nullptr;
   };
   const auto size = static_cast<int64_t>(bytes.size());
   const auto task =
@@ -163,15 +165,17 @@ int Streams::write_in_background(const Sink& sink, std::string bytes) {
     task->is_done = true;
     writer->unfinished--;
     finished_.notify_all();
-    if (!task->is_backlog) return;
+    if (!task->backlog_of) return;
     const JobLock job_lock;
-    job().streams.add_backlog(stream, -size);
+    job().streams.add_backlog(*task->backlog_of, -size);
   });
-  if (finished_.wait_for(lock, std::chrono::nanoseconds(patience), [&] { return task->is_done; }))
+  const auto is_done = [&] { return task->is_done; };
+  if (finished_.wait_for(lock, std::chrono::nanoseconds(patience), is_done)) return 0;
+  if (const JobLock job_lock; (task->backlog_of = job().streams.find_or_add(sink.id))) {
+    job().streams.add_backlog(*task->backlog_of, size);
     return 0;
-  task->is_backlog = true;
-  const JobLock job_lock;
-  job().streams.add_backlog(sink.id, size);
+  }
+  finished_.wait(lock, is_done);  // there are too many backlogs to keep track of another
   return 0;
 }
 
