@@ -222,6 +222,21 @@ print(until_blocked(lambda: one.send(bytes(700))) == until_blocked(lambda: len(o
     assert lab.client("office", "4ms").run(f"{PYTHON} {lab.scratch}/fill.py", timeout=60).output == "True\n"
 
 
+def test_poll_counts_held_output_against_the_room_in_a_pipe(lab):
+    """Nobody reads, so a write that poll has wrongly allowed blocks for good."""
+    (lab.scratch / "fill.py").write_text("""
+import os, select, sys
+count = 0
+while os.stat("dir") and select.select([], [1], [], 0)[1]:
+    count += os.write(1, bytes(4096))
+print(count, file=sys.stderr)""")
+    os.mkfifo(lab.scratch / "fifo")
+    with open(os.open(lab.scratch / "fifo", os.O_RDONLY | os.O_NONBLOCK), "rb", 0):
+        office, job, _ = run_ahead_of_cut_link(lab, f"{PYTHON} $LOCAL/fill.py", ">$LOCAL/fifo")
+        office.link("--heal")
+        assert job.finish(timeout=60).errors == "65536\n"
+
+
 def test_output_that_removals_have_overtaken_outlives_the_job(lab):
     office, job, sums = run_ahead_of_cut_link(lab, "tar --remove-files -cf - dir", ">$LOCAL/backup")
     os.kill(supervisor_of(job), signal.SIGSTOP)

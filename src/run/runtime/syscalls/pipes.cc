@@ -133,8 +133,10 @@ void note_real_ends(const Pipe& pipe) REQUIRES_JOB_LOCK {
 }
 
 // The kernel takes a closed end to be open for as long as any checkpoint has it.
-void outlast_checkpoints() REQUIRES_JOB_LOCK {
-  for (Checkpoint& checkpoint : job().checkpoints) checkpoint.process->expire_checkpoint();
+void outlast_checkpoints(const Pipe& pipe) REQUIRES_JOB_LOCK {
+  if (!pipe.has_writers() || !pipe.has_readers()) {
+    for (Checkpoint& checkpoint : job().checkpoints) checkpoint.process->expire_checkpoint();
+  }
   job().journal.append<Remark>(&actor()).awaits_clones = true;
 }
 
@@ -152,8 +154,7 @@ long turn_real(int fd, auto find_pipe) {
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Pipe* pipe = find_pipe();
     if (!pipe || pipe->nature == Pipe::Nature::real) return 0;
-    if (pipe->nature == Pipe::Nature::ours && !(pipe->has_writers() && pipe->has_readers()))
-      outlast_checkpoints();
+    if (pipe->nature == Pipe::Nature::ours) outlast_checkpoints(*pipe);
     Pipe* const directions[] = {pipe, &pipe->outgoing()};
     for (Pipe* each : directions) {
       if (each->nature == Pipe::Nature::ours) each->begin_turning_real();

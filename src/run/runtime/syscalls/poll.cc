@@ -100,6 +100,8 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     ready += fds[i].revents != 0;
     any_pipe |= kind == Kind::pipe;
     any_theirs |= theirs[i].fd >= 0;
+    if (kind == Kind::inherited && fds[i].events & (POLLOUT | POLLWRNORM))
+      AHEAD_PASS(await_true_room(fds[i].fd, descriptor(fds[i].fd)));
   }
   if (any_theirs) AHEAD_PASS(await_held_streams());
   const bool may_sleep = ready == 0 && !has_passed(timeout);

@@ -194,6 +194,10 @@ long sys_exit_group(int status) {
   release_all_robust_mutexes();
   // The parent can be told at once, unless it may expect the kernel to have closed something.
   if (!touches_outside()) {
+    // One of its pipes may yet become the kernel's, and must then show at once that it has gone.
+    for (int fd = 0; fd < program().descriptor_end; fd++) {
+      if (descriptor(fd).kind == Descriptor::Kind::pipe) sys(SYS_close, fd);
+    }
     const rusage usage = own_usage();
     const JobLock lock;
     process().usage = usage;

@@ -145,6 +145,17 @@ long await_backlog(int fd, bool nonblocking) {
   });
 }
 
+long await_true_room(int fd, const Descriptor& stream) {
+  const bool has_buffer = S_ISFIFO(stream.stream_type) || S_ISSOCK(stream.stream_type);
+  if (!has_buffer || !job().sinks.might_have(stream.id)) return 0;
+  const uint64_t room = StreamBuffer::of(fd, stream.stream_type).room();
+  Position last_held = 0;
+  if (const JobLock lock; const Sink* sink = job().sinks.find(stream.id)) {
+    if (sink->held_bytes + kAtomicWrite > room) last_held = sink->last_use;
+  }
+  return last_held ? wait_until_committed("room in an inherited pipe", last_held) : 0;
+}
+
 long await_held_streams() {
   return job().journal.last_sent > job().journal.released
              ? wait_until_committed("held output to a socket, FIFO or terminal")

@@ -29,6 +29,10 @@ long await_backlog(int fd, bool nonblocking = false);
 // have left, since it may be the very reader, or about to time the answer.
 long await_held_streams();
 
+// Before a poll for room in an inherited stream. The kernel does not count held output, and a
+// program that is told that there is room counts on its next write not blocking.
+long await_true_room(int fd, const Descriptor& stream);
+
 // Programs do these two to their standard output as they start, and must not wait for them.
 long stream_offset(int fd, const Descriptor& stream);
 long hold_append_mode(int fd, Descriptor& stream);
