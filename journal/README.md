@@ -27,6 +27,7 @@ three entries below are the place to start.
 | [cheaper-checkpoints](cheaper-checkpoints.md) | Which forks can be spared without rolling back a bystander? |
 | [offsets](offsets.md) | How can an append guess nothing, and still know where it ended? |
 | [copies](copies.md) | How is a file kept until its copy has left, without a round trip for each `rm` of a build? |
+| [outside-effects](outside-effects.md) | How does a held write that fails give its error to the right call? It replaces the rules about copies. |
 | [rollback-bugs](rollback-bugs.md) | What did real programs find wrong with rollback? |
 | [exactness](exactness.md) | What could still leak or be silently wrong, and which waits can go without risking that? |
 | [borrowed-mappings](borrowed-mappings.md) | How can a process with a writable shared mapping run ahead? |

@@ -23,14 +23,16 @@ class Bug:
 
 BUGS = {
     "output-released-early": Bug([
-        ("run/supervisor/output/releaser.h", " private:", " public:\n  static inline thread_local bool early = false;"),
-        ("run/supervisor/output/releaser.cc", "record.as<Output>()) outputs.push_back(output);",
-         "record.as<Output>(); output && early == (output->sink && output->sink->kind == Sink::Kind::stream))"
-         "  outputs.push_back(output);"),
         ("run/supervisor/batches/pipeline.cc", "  batch.guesses = all_steps.size();\n",
-         """  if (std::exchange(batch.guesses, all_steps.size()) == 0) parts_.releaser.worker_.post([&releaser = parts_.releaser, range = batch.range] {
-              Releaser::early = true, releaser.let_out(range), Releaser::early = false;
-            });\n""")],
+         """  batch.guesses = all_steps.size();
+            parts_.receive_sinks();
+            for_each_record(*batch.range.after, *batch.range.boundary, [](Record& record) {
+              auto* output = record.as<Output>();
+              if (output && output->sink && output->sink->is_standard && output->risk == Risk::none &&
+                  !std::exchange(output->is_made, true))
+                std::ignore = write_all(output->sink->fd, {output->patch.data, output->patch.length});
+            });\n"""),
+        ("run/supervisor/record_rules.cc", "AHEAD_CHECK(!output.is_made || output.risk == Risk::check);", "")],
         ("leak", "output", "order")),
     "pipe-dependency-dropped": Bug([
         ("run/state/pipe.cc", "return !pending || pending->stamp.observe(observer);", "return true;"),

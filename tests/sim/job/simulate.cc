@@ -45,8 +45,7 @@ class Scene {
     // The journal keeps the segment that holds its last batch boundary.
     std::string sizes;
     for (const auto& [block, bytes] : history().blocks) sizes += concat(" ", bytes);
-    expect(history().blocks.size() == 1,
-           "the job's memory has leaked; its blocks have", sizes);
+    expect(history().blocks.size() == 1, "the job's memory has leaked; its blocks have", sizes);
     expect(run::job().checkpoint_bytes == 0 && run::job().journal.bytes() < kKiB,
            "the cap's count is off");
     witness_.check();

@@ -21,7 +21,8 @@ long admit_change() REQUIRES_JOB_LOCK;
 // it, and otherwise testable.
 long reserve_room(FileId file, uint64_t bytes, Risk& risk) REQUIRES_JOB_LOCK;
 
-// Whether the servers are known to have so much room that a write will not be refused for want of it.
+// Whether the servers are known to have so much room that a write will not be refused for want of
+// it.
 bool share_has_room() REQUIRES_JOB_LOCK;
 
 // The error of a held fsync that this process was rolled back for, or 0. The kernel reports an

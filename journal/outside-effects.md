@@ -1,0 +1,73 @@
+# An effect on the outside is a guess
+
+**The problem.** A held write had told its program that it worked, and the share could be told so too, before the write
+was tried. An independent audit made `dd conv=fsync` fail on a full disk and still save "ok"; did the same with a closed
+pipe; saw a flag on the share before the local data behind it, 10 times of 10; and lost half the updates to a local file
+that a lock on the share protected. The [rules about copies](copies.md) covered only changes that destroy data, with four
+rules, three exemptions and a Bloom filter. One reader that stopped reading also stopped every other output of the job.
+
+## Getting the error to the right call
+
+The supervisor can try an effect only after the server has committed its batch, and after it has made the effects before
+it. A rollback can take back neither.
+
+| Option | Outcome |
+|---|---|
+| A checkpoint before every effect | Not built: 3,000 writes of `dd bs=100` would be 3,000 forks, over a second |
+| Go back to an old checkpoint, and undo the writes already made | Not built: an outsider may have read them, and a pipe cannot be undone |
+| Go back to an old checkpoint, and skip the writes already made | Not built: a program that reads the clock may write other bytes the second time |
+| Test a whole group of effects before making any | Chosen: that `dd` takes a checkpoint for each batch |
+
+Most effects can be tested: `fallocate` tells of a write to a file, and `FIONREAD` of one to a pipe. If the test fails,
+nothing of the group has been made, so the process goes back to before its first effect and makes them for real. It needs
+no remembered error, and short writes and `SIGPIPE` come from the kernel. The exception is `fsync`, whose error the kernel
+reports only once. Effects that cannot be tested, such as a creation, each begin a group.
+
+We first thought that only the effect's own process needs such a checkpoint. But a parent that has changed the share and
+then waits for that child would go back over its own committed change. So whoever hears of a risky effect needs one too.
+Likewise a lock's last holder to close it must wait for what the *other* holders wrote, and a temporary file's bytes must be
+sent if a failed effect could revive a process that has it open.
+
+## Not blocking on a reader
+
+The journal has one watermark for what has left. Letting outputs leave in a partial order would have touched some fifty
+uses of it. Instead, a write that would block is a wrong guess: its process goes back and blocks by itself, where it
+holds up nobody. A reader gets 0.2 s to take something. Output that can no longer be taken back, and finds that another
+writer has used its room, is left to a thread for that stream.
+
+## What must stay free
+
+Every compiler writes a temporary file and then an object on the share, and every line of make's log comes before a change.
+With a barrier for each, the main job's 2,000 compiles would queue for a round trip apiece. So these writes are made
+certain instead.
+
+| For a file | Outcome |
+|---|---|
+| `fallocate` the file itself, at the call | Not built: it moves a log's times and tells inotify, before the guess is confirmed |
+| Trust `fstatfs` with a margin | Not built: it knows nothing of quotas, or of others who fill the disk |
+| An unnamed file on the same disk, emptied when a write meets `ENOSPC` | Chosen. A process pays a subtraction |
+
+For a pipe, the room is what the kernel says less what is held. We did not enlarge the pipe, though that would make
+`make | tee` free: a reader that goes would then lose a mebibyte that the writer believed sent, where a waiting run loses
+64 KiB. The first version closed a batch early only when held output passed half the pipe, and so missed its moment
+whenever the pipe stayed over half. It now does so for each quarter that the open batch adds.
+
+## A job that dies with output in flight
+
+`tar --remove-files -cf - dir > backup` commits its removals a round trip before the archive is written.
+
+| Option | Outcome |
+|---|---|
+| The servers keep what a job destroyed until it reports that its output has left | Not built: rows for every `rm` and truncation of every build, old roots for the sweep to respect, a command to restore with its own access rules, and a file that colleagues see vanish and return |
+| The client keeps the *output* until it has left | Chosen: about 100 lines, and nothing for a job that prints nothing |
+
+The design had preferred the first, and [copies](copies.md) had rejected the second for putting guesses on disk. They are
+in the client's private cache folder, for one round trip, and only while a change is ahead of them. What is left after a
+death is no more durable than the page cache, which is all that a waiting run would have had without `fsync`. Its tail may
+come of guesses that were never confirmed, which the servers' way would have avoided.
+
+## Writes that the servers refuse
+
+A write to the share used to take no checkpoint. Now it needs one like any other change, which nearly always serves
+already. A process too large to fork at every batch goes without while the servers report 2 GiB to spare. A refusal then
+still ends the job. Quotas must therefore be part of that report.
