@@ -18,3 +18,14 @@ target_link_options(ahead-runtime PRIVATE
     LINKER:-Ttext-segment=0x550400000000,--no-relax,--gc-sections
     LINKER:-z,noseparate-code,-z,norelro,-z,noexecstack)
 target_link_libraries(ahead-runtime gcc)
+
+# Unit tests of the parts that stand alone. The rest runs in the simulator: docs/simulator.md.
+file(GLOB tests CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/tests/unit/runtime/*.cc)
+add_executable(runtime_test EXCLUDE_FROM_ALL ${tests} loader/sites.cc)
+add_library(renamed_libc OBJECT EXCLUDE_FROM_ALL arch/libc.cc)
+foreach(function memcpy memmove memset memcmp memchr strlen __throw_out_of_range_fmt)
+  target_compile_definitions(renamed_libc PRIVATE ${function}=own_${function})
+endforeach()
+target_link_libraries(runtime_test renamed_libc GTest::gtest_main)
+set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+add_dependencies(unit_tests runtime_test)
