@@ -79,6 +79,7 @@ three entries below are the place to start.
 | [lab](lab.md) | How are distant links emulated, and how did that mislead us? |
 | [differential-testing](differential-testing.md) | What did random calls find, when compared with a local disk? |
 | [simulator](simulator.md) | How does the real code run under a seed, and can that fail? |
+| [defences](defences.md) | How do assertions, lock annotations and the simulator's seam work in a runtime that has no libc? |
 | [audit](audit.md) | Does all that racing clients saw fit one run in which each call waited? |
 | [chance-failures](chance-failures.md) | Which tests fail one run in fifty, and was the test or the system wrong? |
 | [read-through](read-through.md) | What was still wrong after all those tests, and which questions found it? |

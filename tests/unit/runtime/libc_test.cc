@@ -1,4 +1,5 @@
-// The runtime's own memcpy and its like, against libc's. CMakeLists.txt gives them other names here.
+// The runtime's own memcpy and its like, against libc's. CMakeLists.txt gives them other names
+// here.
 #include <gtest/gtest.h>
 
 #include <cstring>

@@ -1,0 +1,57 @@
+# Defending the runtime
+
+## The problem
+
+A review of 0.1 counted no assertion in the 20,500 lines of the runtime, the supervisor and their shared state, and 46
+comments that said "needs the job's lock". All four wrong answers that it found lay in what the job simulator left out.
+These defences went in before the file layer, the mappings and the effects were rewritten, so that they would be there
+during that work. [docs/runtime-rules.md](../docs/runtime-rules.md) says what they are now.
+
+## How an assertion fails in somebody else's process
+
+A trap looks like the program's own crash: its parent carries on, and `cc … || echo failed >log` is saved. Writing to
+descriptor 2 reaches `/dev/null` as often as not. So the message goes into the job's memory, and the supervisor looks
+there whenever it takes the job's lock, which it must do to confirm anything and to reap the process. That needed no new
+message and no wake-up.
+
+## Lock types: a parameter, or annotations
+
+A `const JobLock&` parameter is checked by any compiler, but has to be threaded through every function of the shared state
+and all their callers, while that code was being rewritten in five places. Clang's annotations change only declarations, and
+can be inferred: we marked about forty primitives, and a throw-away script added a mark wherever clang then complained, until
+after six rounds it was silent. We did not build the other design. The price is that only lint checks the marks, so the
+primitives assert the lock as well. The analysis found no real race; one call ran without the lock before the job had a
+second process.
+
+## The simulator's seam
+
+The old simulator linked a hand-picked part of the source with `--unresolved-symbols=ignore-all`, wrapped five mangled names,
+and imitated the supervisor's loop. Within ten minutes of the first renames, one wrap had silently stopped applying.
+
+| Option | Why not |
+|---|---|
+| An interface for the supervisor's outputs, with a fake behind it | It would have left out just the code that was about to change, and every change of that interface breaks the fake |
+| A file system modelled in memory | It knows only today's choice of calls, and its mistakes would look like ours |
+| Replacing libc's functions one by one | One that is forgotten acts on the real machine, silently |
+| **Syscall user dispatch, with real files behind the descriptors** | Chosen |
+
+The simulator now calls `run_job()` and knows nothing of the supervisor's classes. The rewrite of effects, which replaced the
+whole path of held output, needed no change to it. Run on the code from before that rewrite, its new classes found the known
+defects by themselves, in 150 seeds each: a write saved before the local write that it followed (7 seeds), a full disk (76), a
+refused write (60) and a closed pipe (116).
+
+One hint had to be exact. The search for a waiting run tries the colleague's changes at the journal position that the servers
+had reached. Taken from the supervisor, that was now a verdict late, and 1 seed in 200 made the search give up. It now comes
+from a probe where the batch is sent.
+
+## What the defences found
+
+- `thread()` read `%gs` with an `asm` that depended on nothing, so the compiler was free to move it above the call that sets
+  `%gs`. It did so in the simulator's build; the real one was right by luck.
+- Once a local write took a checkpoint, a process that could not be cloned moved its offset before the verdict: 8 seeds in 800.
+
+## What we got wrong
+
+Replacing the `memcpy` of half of `Program` by a struct, we left the signal actions out of it. They had been copied only because
+they stood just before the member that marked the end, below a comment that said the opposite. The differential test showed it
+at once, as `trap -p` in a spawned shell.
