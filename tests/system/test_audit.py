@@ -8,6 +8,7 @@ import pytest
 from audit.checker import check_record
 from audit.model import START, Step, apply, steps_of
 from audit.record import Record
+from audit.recorder import PROGRAMS, PYTHON
 from audit.run import audit_in_lab
 from audit.search import objection
 from audit.differential import compare_in_lab
@@ -27,6 +28,15 @@ def test_random_programs_under_wrong_guesses_match_a_run_on_local_disk(tmp_path)
     findings, counts = compare_in_lab(Record(tmp_path), seed=201, cases=2, most=12, turns=16)
     assert findings == []
     assert counts["comparisons"] == 12 and counts["processes_rolled_back"]
+
+
+@pytest.mark.parametrize("flags, verdict", [([], "calm"), (["--chaos", "50"], "undone")])
+def test_the_bystander_notices_a_rollback_and_nothing_else(lab, flags, verdict):
+    """Otherwise the audit's check of promise 4 would pass whatever happened. Chaos gets some thirty chances."""
+    client = lab.client("a")
+    client.plain("touch calm")
+    job = client.run(f"exec {PYTHON} {PROGRAMS}/bystander.py notes", *flags)
+    assert job.output == f"bystander started\nbystander {verdict}\n"
 
 
 def worker(*steps, unreported=()):
