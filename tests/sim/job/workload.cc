@@ -17,8 +17,8 @@ const Workload& workload() {
                     .private_files = has("private_files", 0),
                     .local_files = has("local_files", 0),
                     .signals = has("signals", 30),
-                    .full_disk = has("full_disk", 0),
-                    .refused_writes = has("refused_writes", 0),
+                    .full_disk = has("full_disk", 15),
+                    .refused_writes = has("refused_writes", 15),
                     .broken_pipe = has("broken_pipe", 15)};
   }();
   return drawn;
