@@ -18,7 +18,7 @@ message and no wake-up.
 
 A `const JobLock&` parameter is checked by any compiler, but has to be threaded through every function of the shared state
 and all their callers, while that code was being rewritten in five places. Clang's annotations change only declarations, and
-can be inferred: we marked about forty primitives, and a throw-away script added a mark wherever clang then complained, until
+can be inferred: we marked the primitives and what the comments named, and a throw-away script added a mark wherever clang then complained, until
 after six rounds it was silent. We did not build the other design. The price is that only lint checks the marks, so the
 primitives assert the lock as well. The analysis found no real race; one call ran without the lock before the job had a
 second process.
