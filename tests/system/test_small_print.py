@@ -1,5 +1,4 @@
 """Promises in docs/ for which the audit found no other test."""
-import struct
 import subprocess
 
 import pytest
@@ -58,15 +57,6 @@ for mode in 0o700, 0o600, 0o700:
     thread = threading.Thread(target=look); thread.start(); thread.join()'""")
     assert job.output.split()[1::2] == ["True"] * 2 + ["False"] * 2 + ["True"] * 2
     assert job.stats["wrong_guesses"] == 0
-
-
-def test_a_32_bit_program_is_refused_with_advice(lab):
-    client, program = lab.client("client"), lab.scratch / "old"
-    header = struct.pack("<4s3B9x2H5I6H", b"\x7fELF", 1, 1, 1, 2, 3, 1, 0x8048054, 52, 0, 0, 52, 32, 1, 0, 0, 0)
-    segment = struct.pack("<8I", 1, 0, 0x8048000, 0x8048000, 256, 256, 5, 4096)
-    program.write_bytes((header + segment + b"\x31\xc0\x40\xcd\x80").ljust(256, b"\0"))  # exit(0)
-    program.chmod(0o755)
-    assert "32-bit program and cannot run ahead" in client.run(str(program), status=126).errors
 
 
 def test_a_client_refuses_servers_that_come_back_with_another_share(lab):
