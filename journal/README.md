@@ -31,6 +31,7 @@ three entries below are the place to start.
 | [rollback-bugs](rollback-bugs.md) | What did real programs find wrong with rollback? |
 | [exactness](exactness.md) | What could still leak or be silently wrong, and which waits can go without risking that? |
 | [borrowed-mappings](borrowed-mappings.md) | How can a process with a writable shared mapping run ahead? |
+| [mappings](mappings.md) | How do those lose no store and keep no outsider waiting, and who knows what is mapped? |
 | [build-speed](build-speed.md) | Where does the main job's time go, and what won some of it back? |
 | [token-race](token-race.md) | Why did a checkpoint of a millisecond leave cores idle for seventy? |
 | [everyday-speed](everyday-speed.md) | Where does the time go in git, the kernel's build, grep, tar and SQLite? |

@@ -168,11 +168,10 @@ inline constexpr uint64_t kPipeBytes = 64 * kKiB;
 inline constexpr uint64_t kStretchedPipeBytes = 512 * kKiB;
 inline constexpr uint64_t kSocketPairBytes =
     256 * kKiB;  // each way; more than the kernel would take
-inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;    // a larger one is paged in by the mount
-inline constexpr size_t kMaxWatchedMappings = 1024;        // of one process; further ones wait
-inline constexpr size_t kMaxBorrowedMappings = 64;         // of one process; further ones wait
-inline constexpr uint64_t kMaxBorrowedBytes = 128 * kMiB;  // by each of them
-inline constexpr size_t kMaxMappedLocks = 64;  // of one process; further ones keep no lock
+inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;  // a larger one is paged in by the mount
+inline constexpr size_t kMaxMappings = 65536;  // in a process's table; the kernel allows as many
+// By one mapping of a file of the share, and by a whole job. Larger ones go through the mount.
+inline constexpr uint64_t kMaxLeasedBytes = 32 * kMiB, kMaxLeasedBytesInJob = 64 * kMiB;
 inline constexpr uint64_t kMaxPatchedBytes = 64 * kMiB;
 inline constexpr uint32_t kRollbacksUntilBackOff = 3, kBackOffFacts = 12;
 inline constexpr uint8_t kChildCheckpointsInARow = 4;

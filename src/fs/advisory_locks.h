@@ -1,7 +1,7 @@
 // How the users of one client tell each other that they may map a file of the share for writing. A
-// job borrows such a file only while nobody else on the machine could share its pages: see
-// run/state/loans.h. Each advisory lock is a read lock on one byte of the cache's index, so it ends
-// with its maker. Both sides lock first and look afterwards.
+// job leases such a file only while nobody else on the machine could share its pages: see
+// run/state/mapping_leases.h. Each advisory lock is a read lock on one byte of the cache's index,
+// so it ends with its maker. Both sides lock first and look afterwards.
 #pragma once
 
 #include <fcntl.h>
@@ -10,7 +10,7 @@
 
 namespace ahead::inline fs {
 
-enum class AdvisoryLock : uint8_t { borrowed, open_on_mount };
+enum class AdvisoryLock : uint8_t { leased, open_on_mount };
 
 // F_RDLCK makes it and F_UNLCK ends it. F_WRLCK, with F_OFD_GETLK, looks for those of others.
 inline struct flock lock_for(AdvisoryLock kind, Ino ino, short type) {

@@ -75,10 +75,10 @@ BUGS = {
          "    std::vector<std::string> changes;\n    std::this_thread::sleep_for(std::chrono::milliseconds(50));\n")],
         ("order", "stale"), "--only"),
     "semaphore-posted-under-a-guess": Bug([
-        ("run/runtime/mm/guarded.cc", '  AHEAD_PASS(wait_until_committed("storing in shared memory"));\n', "")],
+        ("run/runtime/mm/write_protection.cc", '  AHEAD_PASS(wait_until_committed("storing in shared memory"));\n', "")],
         ("differs",), "differential --gap 99 --only board pool nap"),
     "stores-to-a-mapping-kept-back": Bug([
-        ("run/runtime/mm/borrowed.cc", "if (!heed_recalls() && !only_looks(call)) write_stores();", "heed_recalls();")],
+        ("run/runtime/mm/mappings.cc", "!only_looks(call)) write_stores();", "!only_looks(call)) {}")],
         ("differs",), "differential --gap 99 --only window"),
     "large-write-repeats-its-start": Bug([
         ("run/runtime/vfs/mutate.cc", "write.data = {bytes.data() + done,", "write.data = {bytes.data() + done % (8 * kMaxRecordData),")],

@@ -112,7 +112,7 @@ for by_child in False, True:
     assert job.output.split() == ["b'one'", "b'two'", "b'one'", "b'six'"]
 
 
-def test_a_mapping_grows_into_its_file_or_says_why_not(lab):
+def test_a_mapping_grows_into_its_file(lab):
     client = lab.client("client")
     client.plain("seq 9999 >file; seq 5000 9999 >other")
     job = client.run(python("""import ctypes, mmap, os
@@ -124,7 +124,7 @@ for kind in mmap.MAP_SHARED, mmap.MAP_PRIVATE:
         os.write(file := os.open("new", os.O_RDWR | os.O_CREAT), b"x" * 9000)
     grown = libc.mremap(ctypes.c_long(libc.mmap(0, 4096, mmap.PROT_READ, kind, file, 0)), 4096, 1 << 17, 1)
     print(grown != -1 and ctypes.string_at(grown, 9000) == os.pread(file, 9000, 0))"""))
-    assert job.output == "True\nFalse\n" and "--wait" in job.errors
+    assert job.output == "True\nTrue\n"
 
 
 def test_a_parents_end_is_told_and_its_orphans_are_adopted(lab):

@@ -1,8 +1,9 @@
-"""Writable shared mappings, which run ahead while their files are on loan."""
+"""Mappings: copies, leases of files of the share, and real ones that are write-protected under a guess."""
 import mmap
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -23,7 +24,8 @@ def path_in(place, lab):
 def test_stores_under_a_wrong_guess_are_undone(lab, place, ending):
     path = path_in(place, lab)
     stale = Stale(lab, f"{MAPS} stores_a_guess {path} {ending} || [ $? = 143 ]")
-    assert any("stored" in proc_file(pid, "comm") for pid in processes(stale.job)), "it did not run ahead"
+    # A store to a local file waits; one to a leased file runs ahead.
+    assert any(("stored" if place == "share" else "guessed") in proc_file(pid, "comm") for pid in processes(stale.job))
     assert stale.heal().output == f"{NEW}\n"
     assert stale.centre.plain(f"tr -d '\\0' <{path}").output == f"first{NEW}last" and not lab.on_server_disk(f"{OLD}!")
 
@@ -45,7 +47,7 @@ def test_an_outsider_on_the_same_machine_gets_to_share_the_pages(lab, place, mea
         pages[100] = 1
         job.tell()
         eventually(lambda: pages[101] == 2)
-    assert "giving back a mapped file" in job.finish().stats["waits"]
+    assert ("breaking the lease of a mapped file" in job.finish().stats["waits"]) == (place == "share")
 
 
 @PLACES
@@ -56,7 +58,7 @@ def test_a_mapping_agrees_with_calls_and_with_other_processes(lab, place, chaos)
 
 
 @PLACES
-def test_threads_lose_no_store_when_the_file_is_given_back(lab, place):
+def test_threads_lose_no_store_when_an_outsider_opens_the_file(lab, place):
     client, path = lab.client("client", "4ms"), path_in(place, lab)
     job = client.start(f"{MAPS} counts {path}", "--chaos", "10", stdin=subprocess.PIPE)
     job.read_line()
@@ -124,14 +126,68 @@ def test_a_holder_that_the_job_stops_keeps_nobody_waiting(lab, place, by):
     assert lab.client("client", "4ms").run(f"{MAPS} is_stopped {path_in(place, lab)} {by}", timeout=30).output == "first\n"
 
 
-def test_the_user_hears_of_a_stopped_holder_that_keeps_somebody_waiting(lab):
+def test_a_holder_that_an_outsider_stops_keeps_nobody_in_the_job_waiting(lab):
     job = lab.client("client", "4ms").start(f"{MAPS} is_stopped mapped outsider")
     holder = int(job.read_line())
     await_rest(job)
     os.kill(holder, signal.SIGSTOP)
-    eventually(lambda: f"process {holder} is stopped" in job.errors)
-    os.kill(holder, signal.SIGCONT)
-    assert job.finish().output == "first\n"
+    assert job.finish(timeout=30).output == "first\n"
+
+
+@PLACES
+def test_an_outsider_shares_the_pages_of_a_stopped_holder_whose_threads_then_carry_on(lab, place):
+    client, path = lab.client("client", "4ms"), path_in(place, lab)
+    job = client.start(f"exec {MAPS} counts_without_calls {path}")
+    holder = int(job.read_line())
+    time.sleep(0.1), os.kill(holder, signal.SIGSTOP)
+    eventually(lambda: " T " in proc_file(holder, "stat"))
+    with open(client.mount / path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+        assert pages[:5] == b"first" and pages[8:16] != bytes(8)
+        pages[100] = 1
+        os.kill(holder, signal.SIGCONT)
+        counted = job.finish(timeout=30).output.split()
+        assert counted == [str(int.from_bytes(pages[at:at + 8], "little")) for at in (8, 5000)]
+
+
+@PLACES
+def test_a_sigkill_from_outside_loses_no_store(lab, place):
+    """The process stops itself by a timer, so that it makes no call after its last store."""
+    client, path = lab.client("client", "4ms"), path_in(place, lab)
+    job = client.start(f"exec {MAPS} stores_and_stops {path}")
+    holder = int(job.read_line())
+    eventually(lambda: " T " in proc_file(holder, "stat"))
+    os.kill(holder, signal.SIGKILL)
+    job.finish(None)
+    assert lab.client("other").plain(f"tr -d '\\0' <{path}").output == "firstlate"
+
+
+@PLACES
+def test_an_outsider_that_must_not_block_can_open_a_mapped_file(lab, place):
+    client, path = lab.client("client", "4ms"), path_in(place, lab)
+    job = client.start(f"{MAPS} answers {path} reads", stdin=subprocess.PIPE)
+    job.read_line()
+    file = os.open(client.mount / path, os.O_RDWR | os.O_NONBLOCK)
+    assert os.read(file, 5) == b"first"
+    os.pwrite(file, b"\1", 100), os.close(file), job.tell(), job.finish()
+
+
+@pytest.mark.parametrize("writer", ["the job", "another client"])
+def test_a_read_only_mapping_shows_a_write_to_a_process_that_makes_no_call(lab, writer):
+    client = lab.client("client", "4ms")
+    client.run("printf old >mapped")
+    job = client.start(f"{MAPS} watches mapped & read; [ -z $REPLY ] || printf new 1<>mapped; wait", stdin=subprocess.PIPE)
+    job.read_line(), job.tell("write\n" if writer == "the job" else "\n")
+    if writer == "another client":
+        lab.client("other").plain("printf new 1<>mapped")
+    job.finish(timeout=30)
+
+
+@PLACES
+@pytest.mark.parametrize("chaos", ["0", "30"])
+def test_remapping_and_advice_about_fork_work_as_on_local_disk(lab, place, chaos):
+    local(f"gcc -pthread {Path(__file__).with_name('programs')}/remap.c -o remap", lab.scratch)
+    expected = local("./remap plain", lab.scratch).output
+    assert lab.client("client", "4ms").run(f"{lab.scratch}/remap {path_in(place, lab)}", "--chaos", chaos).output == expected
 
 
 def test_a_mapping_is_not_forgotten_by_a_checkpoint_that_is_taken_as_it_is_made(lab):
@@ -142,20 +198,18 @@ def test_a_store_is_found_by_a_seek_for_data(lab):
     assert lab.client("client", "4ms").run(f"{MAPS} fills_a_hole mapped").output == "True\n"
 
 
-def test_a_call_that_is_not_trapped_can_store_in_a_guarded_semaphore(lab):
+def test_a_call_that_is_not_trapped_can_store_in_write_protected_memory(lab):
     assert lab.client("client", "20ms").run(f"{MAPS} fills_a_semaphore {lab.scratch}/mapped").output == "32\n"
 
 
-@pytest.mark.unsanitized
-@pytest.mark.skipif(not 0 < int(Path("/proc/sys/fs/lease-break-time").read_text()) <= 45, reason="leases last too long")
-def test_held_stores_are_not_laid_over_those_of_an_outsider_that_outwaited_the_lease(lab):
+def test_a_store_that_waits_for_a_cut_link_keeps_no_outsider_from_a_local_file(lab):
     client, file = lab.client("client"), lab.scratch / "mapped"
     client.run("ls")
     job = client.start(f"{MAPS} stores_late {file}", stdin=subprocess.PIPE)
     job.read_line(), client.link("--cut"), job.tell(), await_rest(job)
-    local(f"printf other 1<>{file}")
-    client.link("--heal")
-    assert "timed out" in job.finish(125).errors and file.read_bytes()[:5] == b"other"
+    assert local(f"head -c5 {file}; printf outsider 1<>{file}", timeout=10).output == "first"
+    client.link("--heal"), job.finish()
+    assert file.read_bytes()[:8] == b"laterder"
 
 
 @pytest.mark.parametrize("how", ["store", "read", "child", "thread", "blocked"])

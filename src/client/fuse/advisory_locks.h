@@ -27,8 +27,8 @@ class AdvisoryLocks {
   };
 
   Result<std::unique_ptr<Held>> add(Ino ino);
-  // Once locked, the file is borrowed no more, and the job that has it gives it back.
-  bool is_borrowed(Ino ino) const;
+  // Once locked, the file is leased no more, and a job that has a lease on it breaks that.
+  bool is_leased(Ino ino) const;
 
  private:
   void remove(Ino ino);

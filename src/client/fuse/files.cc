@@ -24,12 +24,12 @@ Result<Inode> admit(Request& request, Ino ino, int flags) {
   return request.mount.share.inode(ino);
 }
 
-// Waits for a job on this machine that has the file on loan, and then brings `inode` up to date.
+// Waits for a job on this machine that has a lease on the file, and then brings `inode` up to date.
 Result<std::unique_ptr<AdvisoryLocks::Held>> lock_against_jobs(Request& request, Inode& inode) {
   AdvisoryLocks& advisory_locks = request.mount.advisory_locks;
   auto made = advisory_locks.add(inode.ino);
-  if (made && advisory_locks.is_borrowed(inode.ino)) {
-    for (; advisory_locks.is_borrowed(inode.ino);
+  if (made && advisory_locks.is_leased(inode.ino)) {
+    for (; advisory_locks.is_leased(inode.ino);
          std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
       if (request.interrupted()) return Error{EINTR};
     }

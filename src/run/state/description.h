@@ -5,7 +5,7 @@
 namespace ahead::run {
 
 struct Change;
-struct Loan;
+struct MappingLease;
 class Pipe;
 
 // An open file description that several descriptors share. The kernel's own would be shared with
@@ -54,8 +54,8 @@ struct Description {
   WriterStamp released;
 
   // Some things that are not descriptors end as they do, and are kept the same way.
-  enum class Role : uint8_t { descriptor, shared_mapping, process_locks, loan } role{};
-  Loan* loan = nullptr;
+  enum class Role : uint8_t { descriptor, shared_mapping, process_locks, mapping_lease } role{};
+  MappingLease* lease = nullptr;
   Pipe* pipe = nullptr;
   Ino mapped{};
   Ino locked{};  // its locks on this file end with its last holder
@@ -64,8 +64,7 @@ struct Description {
     bool taken = false;
     Change* unlock = nullptr;
   } locks[2];
-  bool may_be_mapped = false;  // of a local file: by another process, unknown to a lease
-  bool handed_over = false;    // an epoll set or the end of a pipe, which the kernel has whole
+  bool handed_over = false;  // an epoll set or the end of a pipe, which the kernel has whole
 };
 
 // How many jobs have given the kernel's description O_APPEND. The count is kept as its signal, for

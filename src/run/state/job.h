@@ -11,7 +11,7 @@
 #include "run/state/family.h"
 #include "run/state/heap.h"
 #include "run/state/id_map.h"
-#include "run/state/loans.h"
+#include "run/state/mapping_leases.h"
 #include "run/state/overlay.h"
 #include "run/state/own_locks.h"
 #include "run/state/records.h"
@@ -35,7 +35,7 @@ inline constexpr int kFirstSegmentFd = 1020, kHiddenFdEnd = 1024;
 
 // Signals that the program cannot have.
 inline constexpr int kWakeSignal = 63;    // ends a poll, or resumes a checkpoint
-inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint, or recalls a loan
+inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint, or is a reminder
 inline constexpr uint64_t kReservedSignals =
     bit_of(SIGSYS) | bit_of(kWakeSignal) | bit_of(kFreezeSignal);
 
@@ -172,7 +172,7 @@ struct Job {
   InoSupply inos;
   std::atomic<uint64_t> questions;
   std::atomic<uint64_t> untracked_state_tags;  // see ExecPersistentState
-  std::atomic<uint64_t> calls_on_mount;        // any of which may have changed a file
+  std::atomic<uint64_t> unseen_writes;  // rises when a file may have changed without a record
   Statistics statistics;
   struct {
     Time asked;
@@ -210,7 +210,8 @@ struct Job {
   ContendedFacts contended;
   Processes processes;
   Table<Zygote> zygotes;
-  Loans loans;
+  MappingLeases leases;
+  std::atomic<bool> has_shared_copies;  // some process has had one: see Process
   OwnLocks locks;
   Overlay overlay;
   Sinks sinks;

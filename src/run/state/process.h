@@ -189,8 +189,9 @@ struct Process {
   uint32_t back_off_for = 0;
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
-  std::atomic<bool> reminded = false;  // of its loans, by a signal that it has yet to take
-  EventCount came_to_rest;             // notified when it falls asleep or ends
+  std::atomic<bool> reminded = false;  // of its mappings, by a signal that it has yet to take
+  std::atomic<bool> has_shared_copies = false;  // read-only mappings that must follow their files
+  EventCount came_to_rest;                      // notified when it falls asleep or ends
   std::atomic<const Waits::Reason*> waiting_for = nullptr;
 
   std::atomic<bool> guessing = false;  // one of its buffers is open

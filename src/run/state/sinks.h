@@ -8,7 +8,6 @@
 
 namespace ahead::run {
 
-struct Loan;
 struct Output;
 
 struct FileId {
@@ -50,7 +49,6 @@ struct Sink {
   bool outdated = false;
   bool is_standard = false;  // the job's standard output or error
   int fd = -1;               // the supervisor's, once it has arrived
-  Loan* loan = nullptr;
   Position last_use = 0;
   Position created_at = 0;
   uint64_t held_bytes = 0;
@@ -122,7 +120,7 @@ class Sinks {
       if (name.at <= released) drop(name);
     }
     for (Sink& sink : all_) {
-      if (sink.last_use > released || sink.fd < 0 || sink.loan) continue;
+      if (sink.last_use > released || sink.fd < 0) continue;
       close(sink);
       drop(sink);
     }

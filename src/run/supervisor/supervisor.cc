@@ -6,7 +6,7 @@
 #include <sys/wait.h>
 
 #include "run/supervisor/ending.h"
-#include "run/supervisor/loans.h"
+#include "run/supervisor/mapping_leases.h"
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
@@ -65,7 +65,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
 void Supervisor::run() {
   for (;;) {
     const Time deadline =
-        job().loans.any() ? std::min(next_deadline(), next_reminder_) : next_deadline();
+        job().leases.any() ? std::min(next_deadline(), next_reminder_) : next_deadline();
     const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
     const timespec timeout = to_span(std::max<Time>(soonest - read_clock(), 0));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
@@ -85,9 +85,9 @@ void Supervisor::run() {
     outside_.reserves().grow_as_wanted();
     interrupts_.advance(now);
     pipeline_.advance();
-    if (job().loans.any() && now >= std::min(next_reminder_, next_housekeeping_)) {
-      remind_holders(now >= next_housekeeping_);
-      next_reminder_ = now + kLoanWatch;
+    if (job().leases.any() && now >= next_reminder_) {
+      break_wanted_leases();
+      next_reminder_ = now + kLeaseWatch;
     }
     if (now >= next_housekeeping_) keep_house(now);
     if (auto spent = checkpoints_.take_dismissed(); !spent.empty()) {
@@ -196,6 +196,7 @@ void Supervisor::keep_house(Time now) {
   job().wakeups_under_way.flush(kLongestWakeup);
   next_housekeeping_ = now + kHousekeeping;
   pipeline_.cool(now);
+  remind_busy_processes();
   outside_.reserves().drop_idle();
   interrupts_.cancel_killed(now);
   pipeline_.advance();

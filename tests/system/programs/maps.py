@@ -40,6 +40,7 @@ def stores_a_guess(ending):
     print("ready"), os.read(0, 1)
     value = os.read(os.open("header", os.O_RDONLY), 99).strip()
     if value.startswith(b"stale"):
+        libc.prctl(15, b"guessed")
         pages[8000:8001 + len(value)] = value + b"!"
         libc.prctl(15, b"stored"), os.read(0, 1)
     pages[4090:4090 + len(value)] = value
@@ -99,9 +100,40 @@ def stores_and_spins():
         pass
 
 
+def stores_and_stops():
+    class Event(ctypes.Structure):
+        _fields_ = [("value", ctypes.c_long), ("signal", ctypes.c_int), ("rest", ctypes.c_char * 52)]
+    pages, timer = mapped(), ctypes.c_long()
+    guess(), print(int(os.readlink("/proc/self")))
+    libc.timer_create(time.CLOCK_MONOTONIC, ctypes.byref(Event(signal=signal.SIGSTOP)), ctypes.byref(timer))
+    libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, 100_000_000), None)
+    pages[9:13] = b"late"
+    while True:
+        pass
+
+
+def counts_without_calls():
+    def count(at):
+        cell = ctypes.c_long.from_buffer(pages, at)
+        while pages[100] == b"\0":
+            cell.value += 1
+            totals[at] += 1
+    pages, totals = mapped(), {8: 0, 5000: 0}
+    other = threading.Thread(target=count, args=[5000])
+    other.start(), guess(), print(int(os.readlink("/proc/self"))), count(8), other.join()
+    print(*totals.values())
+
+
+def watches():
+    view = mmap.mmap(os.open(PATH, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    print("ready")
+    while view[:3] != b"new":
+        pass
+
+
 def shares_a_guess(how):
     """A child watches memory that its parent stores a guess in, in one way or another."""
-    pages = mmap.mmap(create(), 32)  # as a semaphore is
+    pages = mmap.mmap(create(), 0)
     if os.fork() == 0:
         while not pages[10]:
             time.sleep(0.02)

@@ -72,7 +72,7 @@ FUNCTION(signal_entry):
   xor %eax, %eax
   jmp *%r15
 
-// The runtime's own signal: from another thread, to freeze, or else a reminder of loans.
+// The runtime's own signal: from another thread, to freeze, or else a reminder of its mappings.
 FUNCTION(freeze_entry):
   cmpl $FROM_THREAD, SIGNAL_CODE(%rsi)
   je on_freeze

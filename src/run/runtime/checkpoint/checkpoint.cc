@@ -9,9 +9,9 @@
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/waiting.h"
-#include "run/runtime/mm/borrowed.h"
-#include "run/runtime/mm/guarded.h"
-#include "run/runtime/mm/shared_memory.h"
+#include "run/runtime/mm/leases.h"
+#include "run/runtime/mm/mappings.h"
+#include "run/runtime/mm/write_protection.h"
 
 namespace ahead::run {
 namespace {
@@ -39,7 +39,7 @@ bool could_be_cloned() {
          mine.calls_outside == 0 && !thread().cautious && !controls_a_terminal();
 }
 
-bool can_be_cloned() { return could_be_cloned() && !shares_memory(); }
+bool can_be_cloned() { return could_be_cloned() && mappings_allow_checkpoint(); }
 
 // What a clone does not inherit: timers, processor time, and what is kept in the job's memory.
 class Uninherited {
@@ -63,9 +63,11 @@ bool clone_into(Checkpoint& checkpoint) {
   AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
   Uninherited state;
   freeze_other_threads();
-  const long pid = clone_for(checkpoint.pid);
+  const LeaseSnapshot leased;
+  const long pid = leased.has_failed() ? -ENOMEM : clone_for(checkpoint.pid);
   if (pid == 0) {
     park();
+    leased.restore();
     state.restore();
     revive_threads();
     start_redelivery();
@@ -77,7 +79,7 @@ bool clone_into(Checkpoint& checkpoint) {
 
 // A clone shares with the next one every page that was neither written nor freed in between.
 Checkpoint* reserve_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
-  const uint64_t cost = memory.bytes + kProcessCost;
+  const uint64_t cost = memory.bytes + kProcessCost + LeaseSnapshot::bytes_needed();
   Checkpoint* added = reserve_checkpoint(actor(), cost);
   if (!added) return nullptr;
   added->faults = memory.faults;
@@ -143,10 +145,8 @@ long take_checkpoint() {
   AHEAD_PASS(await_verdict());
   if (await_checkpoint_from_parent()) return 0;
   stop_lock_free_stats();
-  if (program().borrowed_count > 0 && could_be_cloned()) {
-    borrow_local_files();
-    guard_shared_memory();
-  }
+  if (program().shares_memory && could_be_cloned() && !mapping_summary().has_real_share_files)
+    protect_from_stores();
   if (can_be_cloned()) {
     const Footprint memory = footprint();
     Checkpoint* checkpoint = nullptr;

@@ -2,6 +2,7 @@
 
 #include "run/runtime/kernel/program.h"
 #include "run/runtime/kernel/waiting.h"
+#include "run/runtime/mm/mappings.h"
 
 namespace ahead::run {
 namespace {
@@ -66,8 +67,7 @@ bool is_held(const Description& description, int except) {
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     if (fd != except && mine.descriptors[fd].shared == &description) return true;
   }
-  const std::span mappings(mine.mapped_locks, mine.mapped_lock_count);
-  return std::ranges::count(mappings, &description, &MappedLock::owner) > 0;
+  return mine.mappings && is_held_by_mapping(description);
 }
 
 Description* find_process_locks(Ino ino) {
@@ -79,6 +79,7 @@ Description* find_process_locks(Ino ino) {
 }
 
 void forget(int fd, Descriptor becomes) {
+  if (program().mappings) keep_description_for_mappings(fd);
   Descriptor unknown;
   Descriptor& closed = fd < program().descriptor_end ? program().descriptors[fd] : unknown;
   // Closing any descriptor of a file ends the process's fcntl locks on it.

@@ -90,6 +90,9 @@ inline bool is_file(int fd) {
   const Descriptor::Kind kind = descriptor(fd).kind;
   return kind == Descriptor::Kind::local || kind == Descriptor::Kind::share;
 }
+inline bool owns_locks(const Descriptor& file) {
+  return file.shared && file.shared->locked != Ino::none;
+}
 inline bool is_hidden(int fd) { return fd >= kFirstHiddenFd && fd < kHiddenFdEnd; }
 
 // Takes over `fd`, and returns its number.

@@ -7,6 +7,8 @@
 
 namespace ahead::run {
 
+class MappingTable;
+
 // As rt_sigaction takes it.
 struct SignalAction {
   void* handler;
@@ -19,42 +21,6 @@ struct SignalAction {
 struct SharedFile {
   Ino ino{};
   Ino folder{};
-};
-
-// See files/watched.h.
-struct WatchedMapping {
-  char* address;
-  size_t length;
-  uint64_t offset;
-  int protection;
-  FileId id;  // on local disk
-  Ino ino;
-  Version version;  // of the copy
-};
-
-// See files/borrowed.h.
-struct Borrowed {
-  char* address;
-  size_t length;  // in whole pages
-  uint64_t offset;
-  Ino ino;
-  FileId id;   // instead, on local disk
-  Loan* loan;  // null while a local one is real
-  char* twin;
-  char* real;  // where a local one's real mapping is kept meanwhile
-  ValidatedVersion validated;
-  bool was_read;
-  bool is_semaphore;  // see files/guarded.h
-  bool is_shared;     // with another process, for good
-  Time rests_until;
-  Time first_compared, time_comparing;
-};
-
-// See files/mapped_locks.h.
-struct MappedLock {
-  char* address;
-  size_t length;
-  Description* owner;
 };
 
 // From timer_create.
@@ -89,12 +55,12 @@ struct ExecPersistentState {
   bool has_interval_timers = false;
   bool leads_session = false;
   bool asked_for_no_new_privileges = false;  // the kernel cannot tell: the filter needs that too
-  bool has_borrowed = false;     // so a reminder of its loans may come, even after execve
-  bool touches_outside = false;  // outsiders can tell when its descriptors close
-  uint64_t ignored = 0;          // signals
+  bool gets_reminders = false;               // of its mappings; one may come even after execve
+  bool traps_all_memory_calls = false;       // see mm/table.h
+  bool touches_outside = false;              // outsiders can tell when its descriptors close
+  uint64_t ignored = 0;                      // signals
   uint64_t untracked_state_tag = 0;
   uint64_t last_dup_group = 0;  // see Descriptor
-  FileId kept_file;             // see files/borrowed.h
   SharedFile executable;
   rlimit core_limit{};  // see core/core_limit.h
 
@@ -117,35 +83,21 @@ struct SpawnInheritedState : ExecPersistentState {
   uint64_t real_pipes_noticed;
   struct {
     uint64_t pages, faults;
-  } pages_counted;      // see footprint()
-  uint32_t spawns;      // by vfork
-  bool forked_lately;   // and has not slept since
-  int calls_outside;    // of other threads, whose results a rollback would lose
-  bool borrows_memory;  // a vfork child
-  bool unclonable;      // it has something that a clone would not get right
-  bool had_shared_memory;
+  } pages_counted;         // see footprint()
+  uint32_t spawns;         // by vfork
+  bool forked_lately;      // and has not slept since
+  int calls_outside;       // of other threads, whose results a rollback would lose
+  bool borrows_memory;     // a vfork child
+  bool unclonable;         // it has something that a clone would not get right
   bool leaves_at_exec;     // see kInsideJobCall
-  int mappings_under_way;  // held, though the kernel does not list them yet
-  // Around its shared mappings for which mprotect is not trapped.
-  struct Span {
-    uintptr_t start, end;
-  } shared_span;
-  bool is_guarded;  // see files/guarded.h
-  int storing_calls;
-  bool has_held_output;  // to a stream that the job inherited
-  bool maps_copies;
-  bool watches_all_local;  // it has more such mappings than `watched` holds
+  MappingTable* mappings;  // null until it has one: see mm/table.h
+  bool shares_memory;      // it has a real mapping that is writable, or of the share
+  bool has_held_output;    // to a stream that the job inherited
   size_t timer_count;
   size_t interest_count;
   uint32_t epoll_sets;
   bool has_exclusive_epoll;  // it has used EPOLLEXCLUSIVE
-  size_t watched_count;
-  uint64_t watched_bytes;
-  size_t mapped_lock_count;
-  size_t borrowed_count;
-  uint64_t borrowed_bytes;
-  uint64_t writes_followed;
-  uint64_t caught;  // signals that have a handler
+  uint64_t caught;           // signals that have a handler
   uint64_t endings_caught;
   struct {
     Key name;
@@ -199,9 +151,6 @@ struct Program : SpawnInheritedState {
   Path executable_path;  // on local disk
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
-  Borrowed borrowed[kMaxBorrowedMappings];
-  MappedLock mapped_locks[kMaxMappedLocks];
-  WatchedMapping watched[kMaxWatchedMappings];
   Descriptor descriptors[kMaxDescriptors];
 };
 

@@ -7,9 +7,8 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/kernel/waiting.h"
-#include "run/runtime/mm/borrowed.h"
-#include "run/runtime/mm/guarded.h"
-#include "run/runtime/mm/watched.h"
+#include "run/runtime/mm/mappings.h"
+#include "run/runtime/mm/write_protection.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/vfs/cwd.h"
 
@@ -68,7 +67,6 @@ void raise_with_default_action(int signal) {
 // The signal comes again as we leave. The Program's lock is kept, so no other thread is inside
 // then.
 void die_of(int signal) {
-  write_stores();
   if (bit_of(signal) & kDumpCore) {
     retry_on_restart([] { return wait_until_committed("a crash"); });
     retry_on_restart([] { return enter_real_cwd(); });
@@ -103,7 +101,7 @@ void note_ending(int signal) {
 
 uint64_t endings_that_need_no_care() {
   const Program& mine = program();
-  if (mine.endings_caught != kCommonEndings) return 0;  // it may have stores to write first
+  if (mine.endings_caught != kCommonEndings) return 0;  // it may have mutexes to release first
   uint64_t endings = 0;
   for (const int signal : {SIGHUP, SIGINT, SIGTERM})
     endings |= is_default(mine.actions[signal]) ? bit_of(signal) : 0;
@@ -136,7 +134,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
   }
 }
 
-// A reminder of loans that comes inside the runtime. The kernel is about to resume a sleep.
+// A reminder of its mappings that comes inside the runtime. The kernel is about to resume a sleep.
 extern "C" [[gnu::used]] void end_sleep(Frame* frame) {
   process().reminded = false;
   if ((*frame)[REG_RIP] != as_word(guarded_syscall_instruction)) return;
@@ -150,7 +148,7 @@ extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame*
   log_signal(*info, how_met(signal));
   note_ending(signal);
   enter_runtime(*frame);
-  if (permit_store(signal, *info)) {
+  if (handle_store_fault(signal, *info)) {
     leave_runtime();
     return nullptr;
   }
@@ -185,7 +183,7 @@ extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame*
   me.mask_after_handler.reset();
   me.may_block_faults_unseen |= (frame->mask & kMemoryFaults) != 0;
   note_signal_mask(me, me.handler_mask);
-  if (me.blocks_faults) unguard_anyhow();
+  if (me.blocks_faults) allow_stores_now();
   if (me.alternate_stack_off) {
     const stack_t on{.ss_sp = frame->alternate_stack.ss_sp,
                      .ss_size = frame->alternate_stack.ss_size};
@@ -249,7 +247,7 @@ void take_over_signals() {
   Program& mine = program();
   catch_reserved(SIGSYS, reinterpret_cast<void*>(trap_entry));
   catch_reserved(kWakeSignal, reinterpret_cast<void*>(ignore_signal));
-  if (mine.has_borrowed) catch_freezes();
+  if (mine.gets_reminders) catch_freezes();
   const SignalAction catcher = wrapped(SIGABRT, {});
   mine.caught = kDumpCore & ~mine.ignored;
   for (uint64_t left = mine.caught | mine.ignored; left; left &= left - 1) {
@@ -269,7 +267,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   const uint64_t bit = bit_of(signal);
   const SignalAction before = mine.actions[signal];
   if (action) {
-    if (bit & kMemoryFaults && is_ignored(*action)) unguard_anyhow();
+    if (bit & kMemoryFaults && is_ignored(*action)) allow_stores_now();
     // posix_spawn sets every signal to its default, which most have.
     if (!(bit & kReservedSignals) && !(is_default(before) && is_default(*action))) {
       const SignalAction real = wrapped(signal, *action);

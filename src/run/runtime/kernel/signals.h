@@ -23,8 +23,8 @@ void take_over_signals();
 void catch_reserved(int signal, void* handler);
 long set_action(int signal, const SignalAction* action, SignalAction* old);
 
-// One thread must not end the process while another has the job's lock, and none may with stores
-// unwritten. So these are caught from the second thread on, and all from the first loan on.
+// One thread must not end the process while another has the job's lock, so these are caught from
+// the second thread on. All are caught if robust mutexes need care: see syscalls/mutexes.h.
 inline constexpr uint64_t kCommonEndings = bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGTERM);
 inline constexpr uint64_t kAllEndings =
     ~(kReservedSignals | bit_of(SIGKILL) | bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) |

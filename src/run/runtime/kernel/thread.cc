@@ -5,17 +5,20 @@
 #include <sched.h>
 #include <sys/mman.h>
 
+#include <bit>
 #include <climits>
 
 #include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/program.h"
 #include "run/runtime/kernel/signals.h"
-#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/mappings.h"
 
 namespace ahead::run {
 
 namespace {
+
+constexpr uintptr_t kThreadMemoryAddress = 0x5508'0000'0000;
 
 // What a process uses most lies together, since every page table costs each fork and execve.
 // A Thread shares a page with the top of its stack. Zeros are a valid Program.
@@ -61,7 +64,10 @@ Thread& lay_out(Layout& memory) {
 
 template <class Layout>
 Thread* map_thread() {
-  const long memory = sys(SYS_mmap, 0, sizeof(Layout), PROT_READ | PROT_WRITE,
+  // Among the program's own mappings it could take the room that a MAP_GROWSDOWN stack needs.
+  static std::atomic<uintptr_t> taken;
+  const uintptr_t place = kThreadMemoryAddress + taken.fetch_add(std::bit_ceil(sizeof(Layout)));
+  const long memory = sys(SYS_mmap, place, sizeof(Layout), PROT_READ | PROT_WRITE,
                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   return memory < 0 ? nullptr : &lay_out(*reinterpret_cast<Layout*>(memory));
 }
@@ -99,7 +105,7 @@ extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
   hide_interruption(*frame);
   enter_runtime(*frame);
   process().reminded = false;
-  if (!heed_recalls()) write_stores();
+  heed_reminder();
   leave_runtime();
 }
 
@@ -179,7 +185,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.alternate_bytes = frame.alternate_stack.ss_size;
   child.unwritable_stack = {};
   child.mask_after_handler.reset();
-  child.may_block_faults_unseen = false;
+  child.may_block_faults_unseen = child.call_may_store = false;
   note_signal_mask(child, frame.mask);
   child.clear_tid = flags & CLONE_CHILD_CLEARTID ? static_cast<int*>(child_tid) : nullptr;
   child.frozen = {.frame = &frame};

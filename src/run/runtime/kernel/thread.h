@@ -46,7 +46,7 @@ struct Frame {
 
 // Why an attempt could not go on.
 struct Need {
-  enum class Kind : uint8_t { nothing, checkpoint, cache, event, loan, progress };
+  enum class Kind : uint8_t { nothing, checkpoint, cache, event, lease, progress };
 
   Kind kind{};
   const char* reason = nullptr;
@@ -96,6 +96,7 @@ struct Thread {
   stack_t unwritable_stack;  // see use_alternate_stack()
   bool alternate_stack_off;
   bool blocks_faults;
+  bool call_may_store;                         // to shared memory: see mm/write_protection.h
   bool may_block_faults_unseen;                // by returning from a handler
   bool waits_at_end;                           // this call has a Checkpoint::Kind::call
   bool awaits_events;                          // in epoll_wait
@@ -112,7 +113,6 @@ struct Thread {
     PendingSignals signals;
     ThreadSettings settings;
   } frozen;
-  void* refused_store;  // see permit_store()
   Need need;
   uint64_t private_state;  // its digest, as `waits_at_end` was set: see await_verdict()
   Stall stall;

@@ -6,7 +6,8 @@
 #include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
-#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/leases.h"
+#include "run/runtime/mm/write_protection.h"
 
 namespace ahead::run {
 
@@ -85,9 +86,9 @@ long need_event(EventCount& event_count) {
   return need(Need::Kind::event, nullptr, event_count.prepare_wait());
 }
 
-long need_loan_back() {
+long need_lease_broken() {
   job().journal.ask_to_close_batch(Journal::Urgency::urgent);
-  return need(Need::Kind::loan, "a file that another process has mapped",
+  return need(Need::Kind::lease, "a file that another process has mapped",
               job().journal.progress.prepare_wait());
 }
 
@@ -117,9 +118,9 @@ long satisfy_need() {
       if (result != -EINTR && result != kRestart) return 0;
       return thread().restarts ? kRestart : -EINTR;
     }
-    case Need::Kind::loan: {
+    case Need::Kind::lease: {
       const char* reason = needed.reason;
-      if (await_verdict() == 0 && !heed_recalls()) stall(ticket, reason);
+      if (await_verdict() == 0 && !heed_lease_breaks()) stall(ticket, reason);
       return kRestart;
     }
     case Need::Kind::progress:
@@ -209,7 +210,7 @@ long ask_supervisor(Note note, const char* reason) {
 long sleep_in(const SyscallArgs& call, siginfo_t* taken) {
   AHEAD_PASS(await_verdict());
   for (;;) {
-    heed_recalls();
+    heed_lease_breaks();
     const Asleep asleep;
     if (taken) taken->si_signo = 0;
     thread().awaited = taken;
@@ -224,7 +225,7 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken) {
 
 long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_t* wanted) {
   AHEAD_PASS(await_verdict());
-  heed_recalls();
+  heed_lease_breaks();
   const uint64_t mask = wanted ? real_mask(*wanted) : program_mask();
   mask_slot = mask & ~bit_of(kWakeSignal);
   const Asleep asleep;
@@ -235,6 +236,7 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
 }
 
 long call_outside(const SyscallArgs& call) {
+  allow_stores_now();  // the kernel may store anywhere
   program().calls_outside++;
   const long result = sleep_in(call);
   program().calls_outside--;

@@ -6,9 +6,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/loader/elf.h"
 #include "run/runtime/loader/plain_detection.h"
-#include "run/runtime/mm/borrowed.h"
-#include "run/runtime/mm/mapped_locks.h"
-#include "run/runtime/mm/shared_memory.h"
+#include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/vfs/local.h"
@@ -214,11 +212,8 @@ bool receive_handoff(Launch& launch) {
     discard(me.handoff);
     job().processes.end_vfork(me);
     me.is_copy_of_parent = false;
-    release_mappings();
-    release_loans();
-    release_mapped_locks();
+    release_mappings_at_exec();
   }
-  close_kept_file();
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     if (mine.descriptors[fd].cloexec) forget(fd);
   }

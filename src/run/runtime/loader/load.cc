@@ -33,7 +33,7 @@ long map_segment(int fd, const ElfImage::Segment& segment, uint64_t bias) {
   if (segment.file_bytes) {
     AHEAD_PASS(retry_on_restart([&] {
       return sys_mmap(reinterpret_cast<void*>(first_page), mapped_end - first_page,
-                      segment.protection, MAP_PRIVATE | MAP_FIXED, fd,
+                      segment.protection, MAP_PRIVATE | MAP_FIXED | MAP_DENYWRITE, fd,
                       segment.file_offset / kPage * kPage);
     }));
     if (end > file_end && segment.protection & PROT_WRITE)

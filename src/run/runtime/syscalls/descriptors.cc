@@ -3,7 +3,6 @@
 #include <linux/fs.h>
 
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/borrowed.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/groups.h"
 #include "run/runtime/syscalls/io.h"
@@ -117,7 +116,6 @@ bool only_asks(unsigned request) {
 long sys_close(int fd) {
   if (is_hidden(fd)) return -EBADF;
   AHEAD_PASS(keep_in_epoll(fd));
-  if (program().borrowed_count > 0) keep_mapped_file(fd);
   const long result = sys(SYS_close, fd);
   if (result != -EBADF) forget(fd);
   return result;

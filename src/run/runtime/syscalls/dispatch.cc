@@ -7,11 +7,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/loader/sites.h"
-#include "run/runtime/mm/borrowed.h"
-#include "run/runtime/mm/guarded.h"
-#include "run/runtime/mm/mapped_locks.h"
-#include "run/runtime/mm/shared_memory.h"
-#include "run/runtime/mm/watched.h"
+#include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/arguments.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
@@ -25,6 +21,7 @@ namespace {
 
 using enum Rule::Treatment;
 
+constexpr uint32_t kOnMemory[] = {SYS_munmap, SYS_mprotect, SYS_pkey_mprotect, SYS_msync};
 constexpr long kFirstX32Call = 0x4000'0000;
 
 // Whether the call reads Program::pinned or writes elsewhere, and so learns nothing new.
@@ -59,10 +56,10 @@ class Filter {
     add(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(offset)));
   }
   void keep_bits(uint32_t bits) { add(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, bits)); }
-  // Two instructions: the upper half, rounded down to the size of the borrowed place.
+  // Two instructions: the upper half, rounded down to the size of the arena.
   void load_place_of_argument(size_t which) {
     load(offsetof(seccomp_data, args) + 8 * which + 4);
-    keep_bits(~uint32_t{(kBorrowedPlaceBytes >> 32) - 1});
+    keep_bits(~uint32_t{(kArenaBytes >> 32) - 1});
   }
   void give(uint32_t action) { add(BPF_STMT(BPF_RET | BPF_K, action)); }
   // The next `count` instructions run only if what was loaded is, or is not, `value`.
@@ -73,10 +70,25 @@ class Filter {
     add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, count, 0));
   }
 
+  // The runtime's own calls come from its first mebibyte.
+  void trap_unless_from_runtime() {
+    const auto start = reinterpret_cast<uint64_t>(__executable_start);
+    load(offsetof(seccomp_data, instruction_pointer) + 4);
+    when(start >> 32, 4);
+    load(offsetof(seccomp_data, instruction_pointer));
+    keep_bits(~uint32_t{kMiB - 1});
+    when(static_cast<uint32_t>(start), 1);
+    give(SECCOMP_RET_ALLOW);
+    give(SECCOMP_RET_TRAP);
+  }
+
   long install() {
     const sock_fprog whole{count_, instructions_};
     AHEAD_PASS(sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
-    return sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &whole);
+    return sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+               SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_TSYNC |
+                   SECCOMP_FILTER_FLAG_TSYNC_ESRCH,
+               &whole);
   }
 
  private:
@@ -94,19 +106,14 @@ class Filter {
 static long run_call(const SyscallArgs& call) {
   notice_real_pipes();
   if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;
-  const StoringCall storing(call);
-  if (program().borrowed_count > 0) tend_loans(call);
-  if (program().mapped_lock_count > 0) end_unmapped_locks();
+  if (program().mappings) mappings_before_call(call);
   begin_call();
   const long result = follow_rule(call);
   thread().stall.may_yield = false;
   if (await_verdict() < 0 || result == kRestart) return kRestart;
   AHEAD_CHECK(result != kAgain && result != kUseMount);  // results that no program may see
   if (actor().refusal.is_fresh) actor().refusal = {};
-  follow_writes();
-  // Its next store may tell others of this call, through a file that they have mapped too.
-  if (find_mapping(Ino::none) && !is_committed())
-    retry_on_restart([] { return wait_until_committed("a mapped file"); });
+  if (program().mappings) mappings_after_call(call, result);
   return result;
 }
 
@@ -153,7 +160,7 @@ long install_filter() {
                                      SYS_mmap,           SYS_rt_sigaction};
   const auto untrapped_count = std::ranges::count(all_rules(), untrapped, &Rule::treatment);
   auto storing = std::ranges::count(all_rules(), true, &Rule::stores);
-  constexpr size_t kFutexLength = 4 + std::size(kInheritingOperations);
+  constexpr size_t kFutexLength = 4 + std::size(kTrappedFutexOperations);
   constexpr size_t kPointers = 5, kPointersLength = 3 * kPointers + 1;
   size_t to_skip =
       std::size(kCommonest) + 1 + kFutexLength + 2 * untrapped_count - storing + kPointersLength;
@@ -162,8 +169,8 @@ long install_filter() {
   filter.when(SYS_futex, kFutexLength);
   filter.load(offsetof(seccomp_data, args[1]));
   filter.keep_bits(FUTEX_CMD_MASK);
-  for (size_t left = std::size(kInheritingOperations); left > 0; left--)
-    filter.unless(kInheritingOperations[left - 1], left);
+  for (size_t left = std::size(kTrappedFutexOperations); left > 0; left--)
+    filter.unless(kTrappedFutexOperations[left - 1], left);
   filter.give(SECCOMP_RET_ALLOW);
   filter.load(offsetof(seccomp_data, nr));
   for (const Rule& rule : all_rules()) {
@@ -177,22 +184,21 @@ long install_filter() {
   }
   for (size_t i = 0; i < kPointers; i++) {
     filter.load_place_of_argument(i);
-    filter.unless(kBorrowedPlace >> 32, kPointersLength - 3 * (i + 1));
+    filter.unless(kArena >> 32, kPointersLength - 3 * (i + 1));
   }
   filter.give(SECCOMP_RET_ALLOW);
-  constexpr uint32_t kOnMemory[] = {SYS_munmap, SYS_mprotect, SYS_msync};
+  constexpr size_t kAdviceLength = 2 + std::size(kAdviceAboutFork);
   filter.load_place_of_argument(0);
-  filter.unless(kBorrowedPlace >> 32, 1 + 2 * std::size(kOnMemory) + 6 + 5);
+  filter.unless(kArena >> 32, 1 + 2 * std::size(kOnMemory) + 1 + kAdviceLength + 5);
   filter.load(offsetof(seccomp_data, nr));
   for (const uint32_t number : kOnMemory) {
     filter.when(number, 1);
     filter.give(SECCOMP_RET_ALLOW);
   }
-  filter.when(SYS_madvise, 5);
+  filter.when(SYS_madvise, kAdviceLength);
   filter.load(offsetof(seccomp_data, args[2]));
-  filter.when(MADV_WIPEONFORK, 1);  // it would wipe checkpoints too
-  filter.give(SECCOMP_RET_ERRNO | EINVAL);
-  filter.unless(MADV_DONTFORK, 1);
+  for (size_t left = std::size(kAdviceAboutFork); left > 0; left--)
+    filter.unless(kAdviceAboutFork[left - 1], left);
   filter.give(SECCOMP_RET_ALLOW);
   filter.when(SYS_mmap, 4);
   filter.load(offsetof(seccomp_data, args[3]));
@@ -210,16 +216,27 @@ long install_filter() {
     filter.give(SECCOMP_RET_ALLOW);
   }
 
-  // The runtime's own calls come from its first mebibyte.
-  const auto start = reinterpret_cast<uint64_t>(__executable_start);
-  filter.load(offsetof(seccomp_data, instruction_pointer) + 4);
-  filter.when(start >> 32, 4);
-  filter.load(offsetof(seccomp_data, instruction_pointer));
-  filter.keep_bits(~uint32_t{kMiB - 1});
-  filter.when(static_cast<uint32_t>(start), 1);
-  filter.give(SECCOMP_RET_ALLOW);
-  filter.give(SECCOMP_RET_TRAP);
+  filter.trap_unless_from_runtime();
   return filter.install();
+}
+
+// Where filters differ, the kernel takes the stricter one's word.
+long trap_all_memory_calls() {
+  if (program().traps_all_memory_calls) return 0;
+  Filter filter;
+  filter.load(offsetof(seccomp_data, nr));
+  for (size_t left = std::size(kOnMemory); left > 0; left--)
+    filter.unless(kOnMemory[left - 1], left + 4);
+  filter.when(SYS_mmap, 3);
+  filter.load(offsetof(seccomp_data, args[3]));
+  filter.keep_bits(MAP_FIXED);
+  filter.unless(MAP_FIXED, 1);
+  filter.give(SECCOMP_RET_ALLOW);
+  filter.trap_unless_from_runtime();
+  AHEAD_PASS(filter.install());
+  program().traps_all_memory_calls = true;
+  program().note_untracked_state();
+  return 0;
 }
 
 void print_table() {

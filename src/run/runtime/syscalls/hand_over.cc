@@ -1,6 +1,6 @@
 #include "run/runtime/syscalls/hand_over.h"
 
-#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -15,7 +15,7 @@ long hand_over_descriptor(int fd) {
   if (descriptor(fd).kind == Kind::pipe) return make_pipe_real(fd);
   const Descriptor& file = descriptor(fd);
   if (!file.is_ours()) return 0;
-  AHEAD_PASS(recall_loans(file));
+  AHEAD_PASS(break_leases(file));
   uint64_t offset;
   AHEAD_PASS(current_offset(fd, offset));
   AHEAD_PASS(wait_until_files_committed("passing a descriptor"));

@@ -4,7 +4,7 @@
 #include <sys/uio.h>
 
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/limits.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"

@@ -3,10 +3,7 @@
 #include <sys/file.h>
 
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/borrowed.h"
-#include "run/runtime/mm/mapped_locks.h"
-#include "run/runtime/mm/shared_memory.h"
-#include "run/runtime/mm/watched.h"
+#include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
@@ -24,26 +21,6 @@ Description& process_locks_on(Ino ino) REQUIRES_JOB_LOCK {
   return *locks;
 }
 
-// A lock covers the process's shared mappings too. Opening a file on the mount drops pages that
-// another client has changed, and fsync saves those that we have.
-long refresh_mappings() {
-  if (!program().had_shared_memory) return 0;
-  for (const Hold& hold : process().holds) {
-    if (hold.description->mapped == Ino::none) continue;
-    AHEAD_PASS(wait_until_files_committed("a mapped file"));
-    Path path;
-    set_path_by_inode(path, hold.description->mapped);
-    const long writable = sys(SYS_open, path.c_str(), O_RDWR | O_CLOEXEC);
-    const OwnedFd file(writable == -EACCES ? sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC)
-                                           : writable);
-    if (file.get() == -ENOENT || file.get() == -ESTALE) continue;  // removed long ago
-    AHEAD_PASS(file.get());
-    AHEAD_PASS(sys(SYS_fsync, file.get()));
-  }
-  release_unmapped();
-  return 0;
-}
-
 long take(int fd, Mutation lock, bool by_process, bool waits) {
   Descriptor& file = descriptor(fd);
   lock.ino = file.ino;
@@ -58,7 +35,7 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   // What was read before the lock says nothing about what is there under it, in any file.
   for (Descriptor& other : std::span(program().descriptors, program().descriptor_end))
     other.validated = {};
-  if (lock.mode != F_WRLCK) AHEAD_PASS(refresh_mappings());
+  if (lock.mode != F_WRLCK) AHEAD_PASS(save_real_mappings());
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
     if (waits)
       AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
@@ -69,8 +46,7 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
     if (thread().cautious) AHEAD_PASS(wait_until_committed("a lock that is taken"));
     const long result = retry_on_restart([&] { return mutate(lock, true); });
     if (result == 0 && lock.mode != F_UNLCK)
-      return retry_on_restart(
-          [&] { return follow_loans(true) ?: refresh_watched(lock.ino) ?: refresh_mappings(); });
+      return retry_on_restart([&] { return refresh_mappings(lock.ino); });
     if (result != -EAGAIN || !waits) return result;
     timespec left = to_span(pause);
     const long slept = sleep_in(syscall_args(SYS_nanosleep, &left, &left));
@@ -195,9 +171,7 @@ long lock_range(int fd, int command, struct flock* range) {
   if (range->l_len > 0 && range->l_len - 1 > INT64_MAX - start) return -EOVERFLOW;
   start += std::min(range->l_len, off_t{0});
   const int64_t length = range->l_len < 0 ? -range->l_len : range->l_len;
-  const Description* mapping = find_mapping(file.ino);
-  const bool mapped = ((mapping && mapping->state.flags == O_RDWR) || has_borrowed(file.ino)) &&
-                      (start != 0 || range->l_len != 0);
+  const bool mapped = is_mapped_for_writing(file.ino) && (start != 0 || range->l_len != 0);
   const Mutation lock{
       .verb = Verb::lock,
       .flags = mapped ? Mutation::kMapped : 0u,

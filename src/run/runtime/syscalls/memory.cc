@@ -1,18 +1,13 @@
 #include "run/runtime/syscalls/memory.h"
 
-#include <sys/mman.h>
-
-#include <bit>
-
-#include <algorithm>
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/loader/patch.h"
-#include "run/runtime/mm/borrowed.h"
-#include "run/runtime/mm/mapped_locks.h"
-#include "run/runtime/mm/shared_memory.h"
-#include "run/runtime/mm/watched.h"
+#include "run/runtime/mm/leases.h"
+#include "run/runtime/mm/mappings.h"
+#include "run/runtime/mm/write_protection.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/path.h"
 
@@ -20,32 +15,45 @@ namespace ahead::run {
 namespace {
 
 using Kind = Descriptor::Kind;
+using State = Mapping::State;
 
-long map_shared(const SyscallArgs& call, bool of_file) {
-  AHEAD_PASS(share_mappings());
-  const long address = pass(call, of_file ? "----f" : "", "shared memory");
-  AHEAD_PASS(address);
-  note_shared_memory(call.arguments[2] & PROT_WRITE);
-  Program::Span& all = program().shared_span;
-  const auto start = static_cast<uintptr_t>(address);
-  all = {all.end ? std::min(all.start, start) : start,
-         std::max(all.end, start + call.arguments[1])};
-  return address;
+constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+constexpr int kPlacing = MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT;
+
+// Before a range is put in the table.
+long keep_track_of(const char* start, size_t length) {
+  return is_in_arena(start) && is_in_arena(start + length - 1) ? 0 : trap_all_memory_calls();
 }
 
-long map_through_mount(const SyscallArgs& call, Ino ino) {
-  AHEAD_PASS(hold_mapping(ino, call.arguments[2] & PROT_WRITE));
-  program().mappings_under_way++;
-  const long address = map_shared(call, true);
-  program().mappings_under_way--;
-  return address;
-}
+// The addresses for a new mapping. They are taken from the start, since filling them may mean
+// waiting while other threads run, and are given up again unless the call succeeds.
+class Place {
+ public:
+  Place(char* wanted, size_t length, int flags) : length_(length) {
+    if (flags & MAP_FIXED) {
+      result_ = as_word(wanted) % kPage == 0 ? as_word(wanted) : -EINVAL;
+      return;
+    }
+    char* const free = wanted || flags & kPlacing ? nullptr : program().mappings->reserve(length);
+    result_ = free ? as_word(free)
+                   : sys(SYS_mmap, wanted, length, PROT_NONE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | (flags & kPlacing), -1, 0);
+    is_reserved_ = result_ >= 0;
+  }
+  Place(const Place&) = delete;
+  ~Place() {
+    if (is_reserved_) sys(SYS_munmap, result_, length_);
+  }
 
-bool is_borrowable(const SyscallArgs& call) {
-  constexpr long kHints = MAP_NORESERVE | MAP_POPULATE;
-  return call.arguments[2] == (PROT_READ | PROT_WRITE) &&
-         (call.arguments[3] & ~kHints) == MAP_SHARED;
-}
+  long error() const { return std::min(result_, 0L); }
+  char* start() const { return reinterpret_cast<char*>(result_); }
+  long keep() { return is_reserved_ = false, result_; }
+
+ private:
+  const size_t length_;
+  long result_;
+  bool is_reserved_ = false;
+};
 
 long read_all(int fd, std::span<char> memory, uint64_t offset) {
   size_t done = 0;
@@ -56,168 +64,316 @@ long read_all(int fd, std::span<char> memory, uint64_t offset) {
   return done > 0 ? back_by_file(memory.first(done)) : 0;
 }
 
-// A private copy of the file as the job sees it now.
-long map_copy(void* address, size_t length, int protection, int flags, int fd, uint64_t offset) {
-  Descriptor& file = descriptor(fd);
-  if (file.is_folder) return -ENODEV;
-  if (file.flags() & O_PATH) return -EBADF;
-  if (!file.may_read() || (flags & MAP_SHARED && protection & PROT_WRITE)) return -EACCES;
-  if (offset % kPage != 0) return -EINVAL;
-  const int placement = flags & (MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT | MAP_NORESERVE);
-  const long start = sys(SYS_mmap, address, length, PROT_READ | PROT_WRITE,
-                         MAP_PRIVATE | MAP_ANONYMOUS | placement, -1, 0);
-  AHEAD_PASS(start);
-  program().maps_copies = true;
-  const std::span memory(reinterpret_cast<char*>(start), (length + kPage - 1) / kPage * kPage);
-  const bool cached = file.kind == Kind::share && !job().overlay.is_mapped(file.ino);
-  long result =
-      cached ? map_share(file.ino, file.validated, memory, offset) : read_all(fd, memory, offset);
-  if (result >= 0) result = await_verdict();
-  if (result >= 0 && protection != (PROT_READ | PROT_WRITE))
-    result = sys(SYS_mprotect, start, length, protection);
-  if (result >= 0) return start;
-  if (!(flags & MAP_FIXED)) sys(SYS_munmap, start, length);
+// Puts the file's bytes, as the job sees them now, at mapping.start. A file of the share that is in
+// the cache needs no descriptor.
+long fill_copy(Mapping& mapping, int fd, int flags = 0) {
+  const std::span memory(mapping.start, mapping.length);
+  AHEAD_PASS(sys(SYS_mmap, mapping.start, mapping.length, kReadWrite,
+                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | (flags & MAP_NORESERVE), -1, 0));
+  const bool is_cached = mapping.is_of_share() && (fd < 0 || !job().overlay.is_mapped(mapping.ino));
+  AHEAD_PASS(is_cached ? map_share(mapping.ino, mapping.validated, memory, mapping.offset)
+                       : read_all(fd, memory, mapping.offset));
+  AHEAD_PASS(await_verdict());
+  mapping.state = State::copy;
+  if (mapping.protection == kReadWrite) return 0;
+  return sys(SYS_mprotect, mapping.start, mapping.length, mapping.protection);
+}
+
+// Leaves the call to the kernel, at mapping.start.
+long map_real(Mapping& mapping, SyscallArgs call) {
+  call.arguments[0] = as_word(mapping.start);
+  call.arguments[3] = (call.arguments[3] & ~kPlacing) | MAP_FIXED;
+  mapping.state = mapping.is_shared ? State::real : State::plain;
+  const bool is_anonymous = call.arguments[3] & MAP_ANONYMOUS;
+  // Memory without a file may be a coroutine's stack, on which no fault could be handled.
+  mapping.must_stay_writable = is_anonymous || call.arguments[3] & MAP_STACK;
+  if (!mapping.is_shared) return pass(call, "----f", "a very large mapping");
+  if (mapping.is_of_local_file() && !mapping.may_write) return call_now(call);
+  AHEAD_PASS(mapping.is_of_share() ? hold_real_file(mapping.ino) : prepare_to_share_memory());
+  const long result = pass(call, is_anonymous ? "" : "----f", "shared memory");
+  if (!mapping.is_of_share()) return result;
+  // Another thread may have unmapped the same file meanwhile, and so have let go of it.
+  if (result >= 0) return retry_on_restart([&] { return hold_real_file(mapping.ino); });
+  const long verdict = await_verdict();
+  release_unmapped_files();
+  return verdict ?: result;
+}
+
+// Gives a new mapping the cheapest state that will do.
+long establish(Mapping& mapping, const SyscallArgs& call, int fd) {
+  const int flags = static_cast<int>(call.arguments[3]);
+  if (!mapping.is_shared) {
+    if (mapping.is_of_share() && mapping.length > kMaxCopiedMapping) return map_real(mapping, call);
+    checkpoint_before_growing(mapping.is_of_share() ? mapping.length : 0);
+    AHEAD_PASS(fill_copy(mapping, fd, flags));
+    if (mapping.is_of_share()) descriptor(fd).validated = mapping.validated;
+    return 0;
+  }
+  constexpr int kHarmless = MAP_NORESERVE | MAP_POPULATE | kPlacing;
+  const bool is_ordinary = mapping.is_of_share() && (flags & ~kHarmless) == MAP_SHARED;
+  if (is_ordinary && mapping.may_write) {
+    if (const long leased = map_leased(mapping); leased != kUseMount) return leased;
+  }
+  // One that shares memory through the share may hear of a write without making a call.
+  if (is_ordinary && !mapping.may_write && mapping.length <= kMaxCopiedMapping &&
+      !has_lease_on(mapping.ino) && !job().overlay.is_mapped(mapping.ino) &&
+      !mapping_summary().has_real_share_files) {
+    expect_reminders();
+    return fill_copy(mapping, fd, flags);
+  }
+  return map_real(mapping, call);
+}
+
+long map_and_track(const SyscallArgs& call, Mapping mapping, int fd) {
+  const int flags = static_cast<int>(call.arguments[3]);
+  if (mapping.offset % kPage != 0) return -EINVAL;
+  if (mapping.length == 0 || !MappingTable::with_room()) return -ENOMEM;
+  Place place(mapping.start, mapping.length, flags);
+  AHEAD_PASS(place.error());
+  mapping.start = place.start();
+  // The dynamic loader may lay a library over memory of its own. That is never remapped, and is not
+  // worth the traps.
+  const bool is_tracked =
+      mapping.is_shared || is_in_arena(mapping.start) || !(flags & MAP_DENYWRITE);
+  if (is_tracked) AHEAD_PASS(keep_track_of(mapping.start, mapping.length));
+  AHEAD_PASS(establish(mapping, call, fd));
+  forget_range(mapping.start, mapping.length);
+  if (mapping.is_of_share() && descriptor(fd).ino == mapping.ino) mapping.fd = fd;
+  if (is_tracked) program().mappings->insert(mapping);
+  if (mapping.state == State::real) note_real_mapping();
+  return place.keep();
+}
+
+// Private memory, and private mappings of local files that have no held writes, are the kernel's.
+long map_untracked(const SyscallArgs& call, const Descriptor& file) {
+  const auto [address, length, protection, flags, fd, offset] = call.arguments;
+  auto* const start = reinterpret_cast<char*>(address);
+  const bool is_code = file.kind == Kind::local && protection == (PROT_READ | PROT_EXEC) &&
+                       (flags & ~MAP_DENYWRITE) == (MAP_PRIVATE | MAP_FIXED);
+  const long result = is_code ? map_code(start, length, fd, offset) : call_now(call);
+  if (result >= 0 && flags & MAP_FIXED) forget_range(start, whole_pages(length));
   return result;
 }
 
-long map_watched_copy(const SyscallArgs& call, size_t length, int protection, int fd,
-                      uint64_t offset) {
-  const Descriptor& file = descriptor(fd);
-  // One that shares memory through the share may hear of a write without making a call.
-  const bool copies = !file.may_write() && !has_borrowed(file.ino) &&
-                      !job().overlay.is_mapped(file.ino) && !find_mapping(Ino::none) &&
-                      length <= kMaxCopiedMapping &&
-                      !(call.arguments[3] & (MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT));
-  char* place = copies ? place_to_watch(length) : nullptr;
-  const long address =
-      place ? map_copy(place, length, protection, MAP_FIXED_NOREPLACE, fd, offset) : -EEXIST;
-  if (address == -EEXIST) return map_through_mount(call, file.ino);
-  AHEAD_PASS(address);
-  watch({place, length, offset, protection, {}, file.ino, file.validated.version.value_or(0)});
-  return address;
+// A copy is made of several of the kernel's mappings, and mremap moves only one at a time.
+long move_pages(char* from, char* to, size_t length) {
+  const long moved = sys(SYS_mremap, from, length, length, MREMAP_MAYMOVE | MREMAP_FIXED, to);
+  if (moved != -EFAULT || length == kPage) return std::min(moved, 0L);
+  const size_t half = length / kPage / 2 * kPage;
+  return move_pages(from, to, half) ?: move_pages(from + half, to + half, length - half);
 }
 
-long map_from_share(const SyscallArgs& call, const Descriptor& file) {
-  const auto [address, length, protection, flags, fd, offset] = call.arguments;
-  const bool shared = flags & MAP_SHARED;
-  if (shared && file.is_folder) return -ENODEV;
-  const long borrowed =
-      is_borrowable(call) ? borrow_from_share(file.ino, length, offset) : kUseMount;
-  if (borrowed != kUseMount) return borrowed;
-  if (shared) return map_watched_copy(call, length, protection, fd, offset);
-  checkpoint_before_growing(length);
-  if (static_cast<size_t>(length) > kMaxCopiedMapping)
-    return pass(call, "----f", "a very large mapping");
-  return map_copy(reinterpret_cast<void*>(address), length, protection, flags, fd, offset);
+// The part of the file that a private copy gains as it grows.
+long fill_extension(Mapping more) {
+  more.validated = {};
+  const std::span descriptors(program().descriptors, program().descriptor_end);
+  const auto open = std::ranges::find_if(descriptors, [&](const Descriptor& file) {
+    return file.may_read() && (more.is_of_share() ? file.ino == more.ino : file.id == more.id);
+  });
+  if (open != descriptors.end()) return fill_copy(more, open - descriptors.begin());
+  if (more.is_of_share()) return fill_copy(more, -1);
+  complain("a mapping of a local file cannot grow once the file is closed; use `ahead run --wait`");
+  return -ENOMEM;
 }
 
-long map_locked(SyscallArgs call, const Descriptor& file) {
-  const size_t length = call.arguments[1];
-  char* const place =
-      call.arguments[0] || call.arguments[3] & MAP_32BIT ? nullptr : place_to_watch(length);
-  if (!place) return map_from_share(call, file);
-  call.arguments[0] = as_word(place);
-  Description* const owner = file.shared;
-  const long address = map_from_share(call, file);
-  // Another thread may have closed it meanwhile.
-  if (address >= 0 && is_held(*owner))
-    note_mapped_lock(reinterpret_cast<char*>(address), length, *owner);
-  return address;
+long remap_copy(const Mapping& old, size_t wanted, int flags, char* target) {
+  if (flags & MREMAP_DONTUNMAP || old.length == 0) return -EINVAL;
+  const size_t kept = std::min(old.length, wanted);
+  Mapping more = old;
+  more.length = wanted - kept;
+  more.offset += kept;
+  if (!target && more.length == 0) {
+    if (kept < old.length) AHEAD_PASS(sys(SYS_munmap, old.start + kept, old.length - kept));
+    return as_word(old.start);
+  }
+  if (Place beside(old.end(), more.length, target ? MAP_FIXED : MAP_FIXED_NOREPLACE);
+      !target && beside.error() == 0) {
+    more.start = beside.start();
+    AHEAD_PASS(fill_extension(more));
+    return beside.keep(), as_word(old.start);
+  }
+  if (!(flags & MREMAP_MAYMOVE)) return -ENOMEM;
+  Place place(target, wanted, target ? MAP_FIXED : 0);
+  AHEAD_PASS(place.error());
+  more.start = place.start() + kept;
+  if (more.length > 0) AHEAD_PASS(fill_extension(more));
+  AHEAD_PASS(move_pages(old.start, place.start(), kept));
+  if (kept < old.length) sys(SYS_munmap, old.start + kept, old.length - kept);
+  return place.keep();
 }
 
-long map_watched_local(const SyscallArgs& call, size_t length, const Descriptor& file) {
-  const FileId id = file.id;
-  if (file.shared) file.shared->may_be_mapped = true;
-  AHEAD_PASS(recall_loans(file));
-  long address = is_borrowable(call) ? map_to_borrow_later(call, file) : kUseMount;
-  if (address == kUseMount) address = file.may_write() ? map_shared(call, true) : call_now(call);
-  AHEAD_PASS(address);
-  watch({.address = reinterpret_cast<char*>(address), .length = length, .id = id});
-  return address;
+// Left to itself, the kernel would move the mapping out of the arena.
+long remap_by_kernel(const Mapping& old, size_t wanted, int flags, char* target) {
+  if (target || !(flags & MREMAP_MAYMOVE) || !is_in_arena(old.start))
+    return sys(SYS_mremap, old.start, old.length, wanted, flags, target);
+  if (old.length > 0 && !(flags & MREMAP_DONTUNMAP)) {
+    const long in_place = sys(SYS_mremap, old.start, old.length, wanted, 0);
+    if (in_place != -ENOMEM) return in_place;
+  }
+  Place place(nullptr, wanted, 0);
+  AHEAD_PASS(place.error());
+  AHEAD_PASS(sys(SYS_mremap, old.start, old.length, wanted, flags | MREMAP_FIXED, place.start()));
+  return place.keep();
 }
 
-bool is_copy(const char* address, size_t length) {
-  Path path;
-  path.assign("/proc/self/map_files/");
-  const auto add = [&](uint64_t number) {
-    for (int shift = (std::bit_width(number) - 1) / 4 * 4; shift >= 0; shift -= 4)
-      path.append({&"0123456789abcdef"[number >> shift & 15], 1});
-  };
-  add(as_word(address)), path.append("-"),
-      add(as_word(address) + (length + kPage - 1) / kPage * kPage);
-  const long size = sys(SYS_readlink, path.c_str(), path.bytes, kMaxPath);
-  const std::string_view file(path.bytes, std::max(size, 0L));
-  return file.starts_with(job().settings.segments.text()) || file.starts_with("/memfd:ahead-copy");
+// The kernel would apply this advice to checkpoints too, so the table keeps it for real children.
+long advise_about_fork(char* start, size_t length, int advice) {
+  const bool is_about_wiping = advice == MADV_WIPEONFORK || advice == MADV_KEEPONFORK;
+  const bool is_set = advice == MADV_WIPEONFORK || advice == MADV_DONTFORK;
+  // The kernel checks the range, and forgets the advice again at once.
+  const long checked = sys(SYS_madvise, start, length, advice);
+  sys(SYS_madvise, start, length, is_about_wiping ? MADV_KEEPONFORK : MADV_DOFORK);
+  AHEAD_PASS(checked);
+  if (length == 0 || (!is_set && mappings_in(start, length).empty())) return 0;
+  if (!MappingTable::with_room()) return -EAGAIN;
+  AHEAD_PASS(make_real(start, length, true));
+  AHEAD_PASS(keep_track_of(start, length));
+  MappingTable& table = *program().mappings;
+  table.split_out(start, length);
+  for (char *at = start, *end = start + length; at < end;) {
+    const std::span<Mapping> rest = table.overlapping(at, end - at);
+    char* const next = rest.empty() ? end : rest[0].start;
+    if (at < next) {
+      if (!MappingTable::with_room()) return -EAGAIN;
+      table.insert({.start = at, .length = static_cast<size_t>(next - at)});
+      continue;
+    }
+    (is_about_wiping ? rest[0].wipe_on_fork : rest[0].dont_fork) = is_set;
+    at = rest[0].end();
+  }
+  return 0;
 }
 
 }  // namespace
 
 long sys_mmap(void* address, size_t length, int protection, int flags, int fd, int64_t offset) {
   const SyscallArgs call = syscall_args(SYS_mmap, address, length, protection, flags, fd, offset);
-  const bool shared = flags & MAP_SHARED;
-  if (flags & MAP_FIXED && is_in_borrowed_place(as_word(address))) AHEAD_PASS(stop_borrowing());
-  if (flags & MAP_ANONYMOUS) return shared ? map_shared(call, false) : call_now(call);
+  const bool is_shared = flags & MAP_SHARED, is_anonymous = flags & MAP_ANONYMOUS;
+  Mapping mapping{.start = static_cast<char*>(address),
+                  .length = whole_pages(length),
+                  .is_shared = is_shared,
+                  .may_write = true,
+                  .protection = protection,
+                  .offset = static_cast<uint64_t>(offset)};
+  if (flags & MAP_FIXED && !mappings_in(address, mapping.length).empty()) {
+    if (!MappingTable::with_room()) return -ENOMEM;
+    AHEAD_PASS(make_real(mapping.start, mapping.length, true));
+  }
+  if (is_anonymous) return is_shared ? map_and_track(call, mapping, -1) : map_untracked(call, {});
   if (is_hidden(fd)) return -EBADF;
   const Descriptor& file = descriptor(fd);
   // The real descriptor may allow more than the program asked for.
   if (file.flags() & O_PATH) return -EBADF;
   if (file.is_ours() &&
-      (!file.may_read() || (shared && protection & PROT_WRITE && !file.may_write())))
+      (!file.may_read() || (is_shared && protection & PROT_WRITE && !file.may_write())))
     return -EACCES;
-  if (file.kind == Kind::share)
-    return owns_locks(file) ? map_locked(call, file) : map_from_share(call, file);
-  if (shared) {
-    return file.kind == Kind::local ? map_watched_local(call, length, file)
-                                    : map_shared(call, true);
-  } else if (file.kind != Kind::local || !job().sinks.might_have(file.id)) {
-    const bool is_code = protection == (PROT_READ | PROT_EXEC) &&
-                         (flags & ~MAP_DENYWRITE) == (MAP_PRIVATE | MAP_FIXED);
-    return is_code && file.kind == Kind::local
-               ? map_code(static_cast<char*>(address), length, fd, offset)
-               : call_now(call);
+  if (file.kind == Kind::share) {
+    if (file.is_folder) return -ENODEV;
+    mapping.ino = file.ino;
+    mapping.validated = is_shared ? ValidatedVersion{} : file.validated;
   }
-  return map_copy(address, length, protection, flags, fd, offset);
+  if (file.kind == Kind::local) mapping.id = file.id;
+  if (file.is_ours()) mapping.may_write = file.may_write();
+  const bool has_held_writes =
+      file.kind == Kind::local && !file.is_folder && job().sinks.might_have(file.id);
+  return is_shared || mapping.is_of_share() || has_held_writes ? map_and_track(call, mapping, fd)
+                                                               : map_untracked(call, file);
+}
+
+long sys_munmap(char* address, size_t length) {
+  length = whole_pages(length) ?: length;
+  if (as_word(address) % kPage != 0 || mappings_in(address, length).empty())
+    return sys(SYS_munmap, address, length);
+  // Only a hole in the middle of a mapping adds an entry.
+  const Mapping& first = mappings_in(address, length)[0];
+  if (first.start < address && first.end() > address + length && !MappingTable::with_room())
+    return -ENOMEM;
+  AHEAD_PASS(make_real(address, length, true));
+  AHEAD_PASS(sys(SYS_munmap, address, length));
+  forget_range(address, length);
+  return 0;
 }
 
 long sys_mremap(const SyscallArgs& call) {
-  const auto* address = reinterpret_cast<const char*>(call.arguments[0]);
-  const size_t length = call.arguments[1], wanted = call.arguments[2];
-  const auto* target =
-      reinterpret_cast<const char*>(call.arguments[3] & MREMAP_FIXED ? call.arguments[4] : 0);
-  if (is_in_borrowed_place(as_word(address)) || is_in_borrowed_place(as_word(target)))
-    AHEAD_PASS(stop_borrowing());
-  AHEAD_PASS(stop_watching(address));
-  if (wanted <= length || !program().maps_copies || !is_copy(address, length))
-    return call_now(call);
-  complain(
-      "a private mapping of a file cannot grow in a job that runs ahead; use `ahead run --wait`");
-  return -ENOMEM;
+  auto* const start = reinterpret_cast<char*>(call.arguments[0]);
+  const size_t length = whole_pages(call.arguments[1]), wanted = whole_pages(call.arguments[2]);
+  const int flags = static_cast<int>(call.arguments[3]);
+  auto* const target = reinterpret_cast<char*>(flags & MREMAP_FIXED ? call.arguments[4] : 0);
+  const bool is_tracked = !mappings_in(start, 1).empty();
+  if (!is_tracked && mappings_in(target, target ? wanted : 0).empty()) return call_now(call);
+  if ((as_word(start) | as_word(target)) % kPage != 0 || wanted == 0 ||
+      flags & ~(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP) ||
+      (flags != 0 && !(flags & MREMAP_MAYMOVE)) ||
+      (target && target < start + length && start < target + wanted))
+    return -EINVAL;
+  if (!MappingTable::with_room()) return -ENOMEM;
+  AHEAD_PASS(make_real(start, std::max(length, kPage)));
+  if (target) AHEAD_PASS(make_real(target, wanted, true));
+  if (!is_tracked) {
+    AHEAD_PASS(call_now(call));
+    return forget_range(target, wanted), as_word(target);
+  }
+  Mapping moved = mappings_in(start, 1)[0];
+  moved.offset += start - moved.start;
+  moved.start = start;
+  moved.length = length;
+  const long result =
+      (moved.state == State::copy ? remap_copy : remap_by_kernel)(moved, wanted, flags, target);
+  AHEAD_PASS(result);
+  MappingTable& table = *program().mappings;
+  if (length > 0 && !(flags & MREMAP_DONTUNMAP)) table.erase(table.split_out(start, length));
+  moved.start = reinterpret_cast<char*>(result);
+  moved.length = wanted;
+  if (keep_track_of(moved.start, wanted) < 0) die("cannot keep track of a mapping that has moved");
+  forget_range(moved.start, wanted);
+  table.insert(moved);
+  return result;
 }
 
 long sys_mprotect(const SyscallArgs& call) {
-  AHEAD_PASS(stop_borrowing());
-  AHEAD_PASS(wait_until_committed("shared memory"));
-  note_shared_memory(false);
-  return call_now(call);
-}
-
-// The stores have just been written. On the share that is all, as with fsync.
-long sys_msync(const SyscallArgs& call) {
-  const std::span all(program().borrowed, program().borrowed_count);
-  const auto is_local = [](const Borrowed& mapping) { return mapping.ino == Ino::none; };
-  if (call.arguments[2] & MS_SYNC && std::ranges::any_of(all, is_local))
-    AHEAD_PASS(stop_borrowing());
-  return call_now(call);
+  auto* const start = reinterpret_cast<char*>(call.arguments[0]);
+  const size_t length = whole_pages(call.arguments[1]);
+  const int protection = static_cast<int>(call.arguments[2]) & (kReadWrite | PROT_EXEC);
+  if (as_word(start) % kPage != 0 || mappings_in(start, length).empty()) return call_now(call);
+  if (!MappingTable::with_room()) return -ENOMEM;
+  AHEAD_PASS(make_real(start, length, true));
+  bool is_real = false;
+  for (const Mapping& mapping : mappings_in(start, length)) {
+    if (mapping.is_shared && !mapping.may_write && protection & PROT_WRITE) return -EACCES;
+    is_real |= mapping.state == State::real;
+  }
+  if (is_real && protection & PROT_WRITE) {
+    AHEAD_PASS(prepare_to_share_memory());
+    AHEAD_PASS(wait_until_committed("shared memory"));
+  }
+  if (is_real) AHEAD_PASS(allow_stores());
+  // At a hole the kernel fails, but keeps what it has changed up to there.
+  const long result = call_now(call);
+  if (result < 0 && result != -ENOMEM) return result;
+  const char* next = start;
+  for (Mapping& mapping : program().mappings->split_out(start, length)) {
+    if (result < 0 && mapping.start != next) break;
+    mapping.protection = protection;
+    next = mapping.end();
+  }
+  if (is_real) note_real_mapping();
+  return result;
 }
 
 long sys_madvise(const SyscallArgs& call) {
+  auto* const start = reinterpret_cast<char*>(call.arguments[0]);
+  const size_t length = whole_pages(call.arguments[1]);
   const int advice = static_cast<int>(call.arguments[2]);
-  if (advice == MADV_DONTFORK) return 0;
-  return (advice > MADV_WILLNEED ? stop_borrowing() : 0) ?: call_now(call);
+  if (std::ranges::count(kAdviceAboutFork, advice) > 0)
+    return advise_about_fork(start, length ?: call.arguments[1], advice);
+  if (advice != MADV_REMOVE) return call_now(call);
+  // It punches a hole in the file.
+  AHEAD_PASS(make_real(start, length));
+  return pass(call, "", "shared memory");
 }
 
 long give_up_cloning(const SyscallArgs& call) {
-  AHEAD_PASS(share_mappings());
+  AHEAD_PASS(prepare_to_share_memory());
   const long result = pass(call, "", "giving up checkpoints");
   if (result >= 0) program().unclonable = program().touches_outside = true;
   return result;

@@ -87,6 +87,7 @@ void release_robust_mutexes(const Thread& owner) {
 long sys_futex(const SyscallArgs& call) {
   auto* word = reinterpret_cast<Word*>(call.arguments[0]);
   const int operation = static_cast<int>(call.arguments[1]);
+  if ((operation & FUTEX_CMD_MASK) == FUTEX_WAKE_OP) return call_now(call);
   if (as_word(word) % sizeof *word != 0) return -EINVAL;
   if (!writable(word)) return -EFAULT;
   AHEAD_PASS(await_verdict());
@@ -104,7 +105,7 @@ void release_own_robust_mutexes() { release_robust_mutexes(thread()); }
 
 // The others may run on for a moment, but cannot make a call.
 void release_all_robust_mutexes() {
-  if (!program().had_shared_memory || program().borrows_memory) return;
+  if (!program().mappings) return;
   for (const Thread& one : program().threads) release_robust_mutexes(one);
 }
 

@@ -8,10 +8,11 @@
 
 namespace ahead::run {
 
-// These are trapped, and made of plain waits. No priority is inherited.
-inline constexpr int kInheritingOperations[] = {FUTEX_LOCK_PI,         FUTEX_LOCK_PI2,
-                                                FUTEX_TRYLOCK_PI,      FUTEX_UNLOCK_PI,
-                                                FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI};
+// These are trapped. Those of priority inheritance are made of plain waits, and inherit nothing.
+// FUTEX_WAKE_OP stores, perhaps to memory that is write-protected: see mm/write_protection.h.
+inline constexpr int kTrappedFutexOperations[] = {
+    FUTEX_LOCK_PI,         FUTEX_LOCK_PI2,       FUTEX_TRYLOCK_PI, FUTEX_UNLOCK_PI,
+    FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI, FUTEX_WAKE_OP};
 long sys_futex(const SyscallArgs& call);
 
 // Each writes the kernel's id into the robust mutexes that are held by those about to end: this

@@ -7,7 +7,7 @@
 
 #include <linux/magic.h>
 #include "run/runtime/checkpoint/signal_log.h"
-#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -37,7 +37,7 @@ class StandIn {
     if (is_hidden(fd)) return -EBADF;
     if (descriptor(fd).kind == Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
     if (!descriptor(fd).is_ours()) return 0;
-    AHEAD_PASS(recall_loans(descriptor(fd)));
+    AHEAD_PASS(break_leases(descriptor(fd)));
     real_ = ours_ = fd;
     return descriptor(fd).flags() & O_PATH ? 0 : current_offset(fd, offset_);
   }
@@ -57,7 +57,7 @@ class StandIn {
   }
 
   void finish() {
-    if (real_ != ours_) job().calls_on_mount++;
+    if (real_ != ours_) job().unseen_writes++;
     if (const Descriptor& file = descriptor(ours_); file.kind == Kind::local && file.may_write())
       note_direct_change(file.id);
     const long offset = ours_ < 0 ? -1 : sys(SYS_lseek, real_, 0, SEEK_CUR);

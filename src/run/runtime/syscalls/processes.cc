@@ -15,7 +15,7 @@
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
-#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/mappings.h"
 
 namespace ahead::run {
 namespace {
@@ -86,7 +86,7 @@ long finish_birth(Process& child, long real_pid) {
 
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child = nullptr;
-  AHEAD_PASS(share_mappings());
+  AHEAD_PASS(prepare_to_share_memory());
   Checkpoint* checkpoint;
   const uint64_t bytes = process().child_checkpoints_due ? footprint().bytes : kUnmeasured;
   AHEAD_PASS(add_child(false, child, [&]() REQUIRES_JOB_LOCK {
@@ -110,6 +110,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
     plan_redelivery();
     start_redelivery();
   }
+  begin_mappings_of_child();
   if (flags & CLONE_CHILD_SETTID) give(child_tid, child->pid);
   if (stack) (*thread().frame)[REG_RSP] = as_word(stack);
   return 0;
@@ -133,16 +134,17 @@ Thread* lend_thread() {
   copy.threads.push(*spawn);
   copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
   copy.start_afresh();
-  copy.timer_count = copy.mapped_lock_count = 0;
+  copy.timer_count = 0;
   std::copy_n(mine.interests, mine.interest_count, copy.interests);
   copy.borrows_memory = true;
+  copy.mappings = nullptr;
   spawn->number = thread().number;  // we sleep while it guesses for us
   return spawn;
 }
 
 long spawn_child(void* stack) {
   Process* child = nullptr;
-  AHEAD_PASS(prepare_to_spawn());
+  AHEAD_PASS(prepare_for_vfork());
   if (!lend_thread()) return -ENOMEM;
   stop_lock_free_stats();
   AHEAD_PASS(add_child(true, child, [] {}));
@@ -192,8 +194,9 @@ long sys_exit_group(int status) {
   stop_lock_free_stats();
   if (process().speculative()) keep_pending_signals();
   release_all_robust_mutexes();
-  // The parent can be told at once, unless it may expect the kernel to have closed something.
-  if (!touches_outside()) {
+  // The parent can be told at once, unless it may expect the kernel to have closed something, or
+  // other threads may yet store to a leased mapping.
+  if (!touches_outside() && !mapping_summary().has_leases) {
     // One of its pipes may yet become the kernel's, and must then show at once that it has gone.
     for (int fd = 0; fd < program().descriptor_end; fd++) {
       if (descriptor(fd).kind == Descriptor::Kind::pipe) sys(SYS_close, fd);

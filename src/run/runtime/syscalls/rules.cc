@@ -24,7 +24,6 @@
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/syscalls/table.h"
 
-#include "run/runtime/mm/borrowed.h"
 #include "run/runtime/syscalls/process_ids.h"
 
 namespace ahead::run {
@@ -74,9 +73,9 @@ using enum Rule::Treatment;
 constexpr Rule kRules[] = {
     // Memory. The filter lets private anonymous mmap through, and munmap, mprotect, msync and madvise nearly always.
     UNTRAPPED(brk), OWN(undoable, munmap), OWN(harmless, mprotect), OWN(harmless, mremap), STORES(mincore),
-    OWN(undoable, msync), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
+    BY(undoable, msync, call_now), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), STORES(get_mempolicy),
-    UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), UNTRAPPED(pkey_mprotect),
+    UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), BY(harmless, pkey_mprotect, sys_mprotect),
     OWN(undoable, mmap), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning),
     OWN(undoable, memfd_create), REFUSED(userfaultfd),
 

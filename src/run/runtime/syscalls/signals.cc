@@ -4,8 +4,7 @@
 #include <sys/wait.h>
 #include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/borrowed.h"
-#include "run/runtime/mm/guarded.h"
+#include "run/runtime/mm/write_protection.h"
 #include "run/runtime/syscalls/groups.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/poll.h"
@@ -18,8 +17,7 @@ constexpr uint64_t kStops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) 
 // It concerns nobody else, and a rollback undoes it along with its sender.
 long signal_self(pid_t real_tid, int signal) {
   if (signal < 0 || signal > 64 || (signal && bit_of(signal) & kReservedSignals)) return -EINVAL;
-  if (signal && bit_of(signal) & kStops)
-    AHEAD_PASS(recall_before_stopping(process().pid) ?: wait_until_committed("stopping"));
+  if (signal && bit_of(signal) & kStops) AHEAD_PASS(wait_until_committed("stopping"));
   if (signal) process().raised |= bit_of(signal);
   const pid_t me = program().real_pid;
   return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
@@ -99,7 +97,7 @@ long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size
   if (set)
     mask = real_mask(how == SIG_BLOCK ? mask | *set : how == SIG_UNBLOCK ? mask & ~*set : *set);
   note_signal_mask(thread(), mask);
-  if (thread().blocks_faults) unguard_anyhow();
+  if (thread().blocks_faults) allow_stores_now();
   if (old) *old = before & ~kReservedSignals;
   return 0;
 }
@@ -167,8 +165,6 @@ long sys_sigaltstack(const stack_t* stack, stack_t* old) {
 long sys_kill(pid_t pid, int signal) {
   if (signal < 0 || signal > 64) return -EINVAL;
   if (pid == process().pid) return signal_self(0, signal);
-  if (signal == SIGKILL) await_stores();
-  if (signal && bit_of(signal) & kStops) AHEAD_PASS(recall_before_stopping(pid));
   return pid > 0 ? signal_other(pid, signal) : signal_group(-pid, signal);
 }
 

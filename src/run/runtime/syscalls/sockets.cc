@@ -5,8 +5,7 @@
 
 #include <array>
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/borrowed.h"
-#include "run/runtime/mm/mapped_locks.h"
+#include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
@@ -48,11 +47,7 @@ long make_passable(int& fd, std::span<int> to_close, size_t& closing) {
     return -EOPNOTSUPP;
   }
   AHEAD_PASS(await_verdict());
-  if (const JobLock lock; file.kind == Descriptor::Kind::local) {
-    share_description(descriptor(fd));
-    file.shared->may_be_mapped = true;
-  }
-  AHEAD_PASS(recall_loans(file));
+  AHEAD_PASS(break_leases(file));
   uint64_t offset;
   AHEAD_PASS(current_offset(fd, offset));
   AHEAD_PASS(wait_until_files_committed("passing a descriptor"));

@@ -1,6 +1,8 @@
 // One table classifies every system call. One that is not in it waits.
 #pragma once
 
+#include <sys/mman.h>
+
 #include "run/runtime/kernel/waiting.h"
 
 // Newer than Debian 12's headers.
@@ -30,7 +32,7 @@ struct Rule {
   Treatment treatment;
   long (*handle)(const SyscallArgs&) = nullptr;
   const char* roles = "";  // without a handler; see calls/pass.h
-  bool stores = false;     // so it is trapped after all if it points into guarded memory
+  bool stores = false;     // so it is trapped after all if it points into the arena of mappings
 };
 
 std::span<const Rule> all_rules();
@@ -38,6 +40,11 @@ const Rule* rule_for(long number);
 
 long dispatch(const SyscallArgs& call);
 long install_filter();
+// Adds a filter that traps munmap and its like at any address: see mm/table.h.
+long trap_all_memory_calls();
+// These are trapped at any address.
+inline constexpr int kAdviceAboutFork[] = {MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK,
+                                           MADV_KEEPONFORK};
 // As the rows of a Markdown table.
 void print_table();
 

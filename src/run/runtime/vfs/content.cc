@@ -17,7 +17,7 @@ struct Tree {
 
 // Calls `use` with a descriptor for the segment. The last few stay open.
 long with_segment(uint32_t segment, auto use) {
-  const int slot = segment % (Program::kSegmentFds - (program().kept_file != FileId{}));
+  const int slot = segment % Program::kSegmentFds;
   std::optional<uint32_t>& kept = program().segments[slot];
   if (kept == segment) return use(kFirstSegmentFd + slot);
   Path path;

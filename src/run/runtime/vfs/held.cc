@@ -1,12 +1,9 @@
 #include "run/runtime/vfs/held.h"
 
-#include "run/runtime/mm/borrowed.h"
-
 namespace ahead::run {
 
 long find_sink(int fd, FileId id, Sink::Kind kind, Sink*& sink) {
   sink = job().sinks.find(id);
-  if (sink) AHEAD_PASS(recall_loan(*sink));
   if (sink)
     return sink->kind == kind && !sink->outdated
                ? 0

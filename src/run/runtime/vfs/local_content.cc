@@ -21,7 +21,7 @@ long observe_file(FileId id, Sink*& sink) REQUIRES_JOB_LOCK {
 // If an outsider has changed the file's size, only the kernel will know what
 // comes of that and the held writes.
 long notice_outsiders(Sink& sink, const Target& target) REQUIRES_JOB_LOCK {
-  const bool is_private = target.held || sink.loan || descriptor(target.fd).is_temporary;
+  const bool is_private = target.held || descriptor(target.fd).is_temporary;
   if (is_private || sink.outdated ||
       static_cast<uint64_t>(target.status.st_size) == sink.saved_size)
     return 0;
@@ -240,9 +240,6 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
 long write_local(int fd, Descriptor& file, std::span<const char> bytes,
                  std::optional<uint64_t> offset) {
   AHEAD_PASS(await_verdict());
-  // It may have the file mapped, where a held write would not show.
-  if (program().had_shared_memory && must_hold(file))
-    AHEAD_PASS(wait_until_files_committed("shared memory"));
   if (!must_hold(file)) return write_now(fd, file, bytes, offset);
   const bool appends = file.flags() & O_APPEND;
   Description* through = offset ? nullptr : file.shared;

@@ -2,7 +2,6 @@
 
 #include <dirent.h>
 #include <cstdio>
-#include "run/runtime/mm/borrowed.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/local.h"
@@ -211,13 +210,11 @@ long await_held_names(FileId folder) {
 }
 
 long open_local_file(Target& target, int flags) {
-  if (!(flags & O_PATH)) AHEAD_PASS(recall_loans({.id = FileId::of(target.status)}));
   int real_flags = (flags & ~(kOurFlags | O_CREAT | O_EXCL | O_TRUNC)) |
                    (target.kernel_follows ? 0 : O_NOFOLLOW);
   if (flags & O_TRUNC && (flags & O_ACCMODE) == O_RDONLY) real_flags |= O_RDWR;  // Linux truncates
   OwnedFd opened(target.held ? open_held(target, real_flags)
                              : sys(SYS_openat, target.base, target.path, real_flags));
-  if (opened.get() == -EWOULDBLOCK) AHEAD_PASS(recall_loans({.id = FileId::of(target.status)}));
   AHEAD_PASS(opened.get());
   // What we looked at may have been replaced since, which matters only if we hold writes for it.
   if (!target.held && (real_flags & O_ACCMODE) != O_RDONLY)

@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/watched.h"
+#include "run/runtime/mm/mappings.h"
 #include "run/runtime/vfs/memo.h"
 #include "run/runtime/vfs/path.h"
 
@@ -57,7 +57,7 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   const Program& mine = program();
   if (mine.forbids_lock_free_stats || mine.pinned.ino != Ino::none || actor().back_off_for > 0)
     return false;
-  if (mine.had_shared_memory) return false;  // see dispatch()
+  if (mine.shares_memory) return false;  // see mappings_after_call()
   const Position after = job().journal.published();
   const Ino start = start_of(base, path);
   const std::string_view name = plain_last_name(path);

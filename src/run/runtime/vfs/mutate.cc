@@ -1,7 +1,8 @@
 #include "run/runtime/vfs/mutate.h"
 
 #include "run/runtime/checkpoint/checkpoint.h"
-#include "run/runtime/mm/borrowed.h"
+#include "run/runtime/mm/leases.h"
+#include "run/runtime/mm/mappings.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/state/merge.h"
 
@@ -94,7 +95,7 @@ long mutate(Mutation& mutation, bool insist) {
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
       return held->stamp.observe(actor()) ? -EAGAIN : need_checkpoint();
     AHEAD_PASS(take_refusal(mutation));
-    if (mutation.changes_bytes()) AHEAD_PASS(recall_loans(mutation.ino, true));
+    if (mutation.changes_bytes()) AHEAD_PASS(break_leases(mutation.ino, true));
     if (mutation.changes_bytes()) note_own_write(mutation.ino);
     if (mutation.verb == Verb::create) {
       mutation.ino = job().inos.peek();
@@ -122,8 +123,7 @@ long mutate(Mutation& mutation, bool insist) {
   });
 }
 
-long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset,
-                 bool can_fail) {
+long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
   const bool appends = file.flags() & O_APPEND || (!offset && file.follows_end());
   Description* through = offset ? nullptr : file.shared;
   Mutation write{.verb = Verb::write, .flags = appends ? Mutation::kAppend : 0u, .ino = file.ino};
@@ -137,16 +137,16 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     if (through && (appends ? !(file.flags() & O_APPEND) && !file.follows_end()
                             : through->state.offset == Description::kAtEnd))
       return kRestart;
-    AHEAD_PASS(recall_loans(file.ino, true));
+    AHEAD_PASS(break_leases(file.ino, true));
     TrustingView view;
     Plan planned;
     write.offset = through && !appends ? through->state.offset : start;
     write.data = {bytes.data(), bytes.size()};
     AHEAD_PASS(-plan(view, job().settings.user, write, planned));
     AHEAD_PASS(admit_change());
-    if (can_fail && !would_fork && !actor().may_guess()) return kIsForkCheap;
-    if (can_fail) AHEAD_PASS(guard_write(write, would_fork.value_or(true)));
-    const bool is_guess = can_fail && actor().may_guess();
+    if (!would_fork && !actor().may_guess()) return kIsForkCheap;
+    AHEAD_PASS(guard_write(write, would_fork.value_or(true)));
+    const bool is_guess = actor().may_guess();
     actor().bytes_written += bytes.size();
     write.time = share_time();
     if (merge_write(actor(), write, through)) return 0;

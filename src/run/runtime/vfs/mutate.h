@@ -13,8 +13,7 @@ Time share_time();
 long mutate(Mutation& mutation, bool insist = false);
 
 // At `offset`, or else where the descriptor is. Returns how many bytes were written. If the
-// servers refuse them, the call that `can_fail` gets the error; stores to a mapping have no call.
-long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset,
-                 bool can_fail = true);
+// servers refuse them, the call gets the error.
+long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset);
 
 }  // namespace ahead::run

@@ -28,13 +28,6 @@ int patch_file(int fd, Output& output) {
   return 0;
 }
 
-// The kernel lets an outsider in after `lease-break-time`, and then lists the lease no more.
-bool has_lost_lease(int fd) {
-  if (::fcntl(fd, F_GETLEASE) != F_UNLCK) return false;
-  const auto locks = read_file("/proc/self/fdinfo/" + std::to_string(fd));
-  return locks && locks->find("LEASE") == std::string::npos;
-}
-
 int set_attributes(int fd, const AttributeChange& change) {
   const auto span = [](std::optional<Time> time) {
     return time ? to_span(*time) : timespec{.tv_nsec = UTIME_OMIT};
@@ -81,7 +74,6 @@ int LocalEffects::test(std::span<Output* const> group) {
 int LocalEffects::make(Output& output) {
   const int fd = output.sink ? output.sink->fd : -1;
   // A writer has got a borrowed file without these stores, which could now only damage it.
-  if (output.sink && output.sink->loan && has_lost_lease(fd)) return ETIMEDOUT;
   switch (output.action) {
     case Action::patch:
       if (const int error = patch_file(fd, output)) return error;

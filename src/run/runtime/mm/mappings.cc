@@ -1,0 +1,322 @@
+#include "run/runtime/mm/mappings.h"
+
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/mm/leases.h"
+#include "run/runtime/mm/write_protection.h"
+#include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/path.h"
+
+namespace ahead::run {
+namespace {
+
+using State = Mapping::State;
+
+// Rises with every write that the job makes.
+uint64_t count_of_writes() {
+  return 1 + job().journal.last_change + job().journal.last_local + job().unseen_writes;
+}
+
+// Whether the call tells nobody anything, and does not read a leased file. SQLite makes such calls
+// between its stores, and each comparison of the pages costs as much as the call itself.
+bool only_looks(const SyscallArgs& call) {
+  constexpr long kLooks[] = {SYS_access, SYS_getpid, SYS_rt_sigprocmask, SYS_clock_gettime};
+  if (call.number == SYS_lseek) return static_cast<int>(call.arguments[2]) < SEEK_DATA;
+  if (call.number != SYS_read && call.number != SYS_pread64)
+    return std::ranges::count(kLooks, call.number) > 0;
+  const int fd = static_cast<int>(call.arguments[0]);
+  return is_file(fd) && !has_lease_on(descriptor(fd).ino);
+}
+
+// The journal's record that this process has the file mapped through the mount.
+Description* find_real_file(Ino ino) {
+  for (const Hold& hold : process().holds) {
+    if (hold.description->mapped == ino) return hold.description;
+  }
+  return nullptr;
+}
+
+long open_through_mount(Ino ino, int access) {
+  Path path;
+  set_path_by_inode(path, ino);
+  return sys(SYS_open, path.c_str(), access | O_CLOEXEC);
+}
+
+long replace_copy(Mapping& copy) {
+  AHEAD_PASS(hold_real_file(copy.ino));
+  AHEAD_PASS(wait_until_files_committed("a mapped file"));
+  map_through_mount(copy);
+  note_real_mapping();
+  return 0;
+}
+
+// With `confirm`, the cache's word is not enough: other clients' writes must show too.
+long follow_file(Mapping& mapping, bool confirm) {
+  if (mapping.state == State::leased) return follow_leased_file(mapping, confirm);
+  if (mapping.state == State::real && mapping.is_of_local_file()) {
+    if (!job().sinks.might_have(mapping.id)) return 0;
+    if (const JobLock lock; !job().sinks.find(mapping.id)) return 0;
+    return wait_until_files_committed("a mapped file");
+  }
+  if (!mapping.only_seems_shared()) return 0;
+  Inode inode;
+  const long known = confirm ? read_and_guess(mapping.ino, Aspect::content, inode)
+                             : read_unguessed(mapping.ino, inode);
+  if (known < 0) return known == kRestart ? known : 0;  // a file that is gone changes no more
+  const bool has_changed =
+      inode.content_version != mapping.validated.version || job().overlay.is_mapped(mapping.ino);
+  return has_changed ? replace_copy(mapping) : 0;
+}
+
+// Changing a mapping's state moves no entry, and the Program's lock is kept throughout.
+long follow_files(auto confirm) {
+  for (Mapping& mapping : all_mappings()) AHEAD_PASS(follow_file(mapping, confirm(mapping)));
+  return 0;
+}
+
+// An open shows what other clients had saved before, through mappings too.
+Ino file_opened_by(const SyscallArgs& call, long result) {
+  const bool opens = call.number == SYS_open || call.number == SYS_openat;
+  return opens && result >= 0 ? descriptor(static_cast<int>(result)).ino : Ino::none;
+}
+
+}  // namespace
+
+void mappings_before_call(const SyscallArgs& call) {
+  const MappingTable& table = *program().mappings;
+  thread().call_may_store = table.summary.shows_stores && prepare_for_stores_by(call);
+  if (table.summary.has_leases && !heed_lease_breaks() && !only_looks(call)) write_stores();
+}
+
+void mappings_after_call(const SyscallArgs& call, long result) {
+  const MappingTable& table = *program().mappings;
+  thread().call_may_store = false;
+  heed_lease_breaks();
+  follow_writes();
+  if (const Ino opened = file_opened_by(call, result);
+      opened != Ino::none && table.summary.has_shared_copies) {
+    retry_on_restart([&] { return follow_files([&](auto& one) { return one.ino == opened; }); });
+  }
+  // The program's next store could tell others of this call, before its held output has left.
+  if (!program().shares_memory || is_committed()) return;
+  if (!table.summary.has_real_share_files && protect_from_stores()) return;
+  retry_on_restart([] { return wait_until_committed("shared memory"); });
+}
+
+bool has_writes_to_follow() {
+  const MappingTable* table = program().mappings;
+  if (!table) return false;
+  const MappingTable::Summary& summary = table->summary;
+  return (summary.has_leases || summary.has_shared_copies || summary.has_real_local_files) &&
+         table->writes_followed != count_of_writes();
+}
+
+void follow_writes() {
+  if (!has_writes_to_follow()) return;
+  program().mappings->writes_followed = count_of_writes();
+  if (retry_on_restart([] { return follow_files([](auto&) { return false; }); }) < 0)
+    die("cannot bring a shared mapping up to date");
+}
+
+void heed_reminder() {
+  if (!heed_lease_breaks()) write_stores();
+  follow_writes();
+}
+
+void note_own_write(Ino ino) {
+  if (!mapping_summary().has_leases) return;
+  for (Mapping& mapping : all_mappings()) {
+    if (mapping.lease && mapping.ino == ino)
+      mapping.validated = {}, program().mappings->writes_followed = 0;
+  }
+}
+
+// Opening a file on the mount drops the pages that another client has changed, and fsync saves
+// those that we have.
+long save_real_mappings() {
+  if (!mapping_summary().has_real_share_files) return 0;
+  AHEAD_PASS(wait_until_files_committed("a mapped file"));
+  for (const Hold& hold : process().holds) {
+    const Ino ino = hold.description->mapped;
+    if (ino == Ino::none) continue;
+    const long writable = open_through_mount(ino, O_RDWR);
+    const OwnedFd file(writable == -EACCES ? open_through_mount(ino, O_RDONLY) : writable);
+    if (file.get() == -ENOENT || file.get() == -ESTALE) continue;  // removed long ago
+    AHEAD_PASS(file.get());
+    AHEAD_PASS(sys(SYS_fsync, file.get()));
+  }
+  return 0;
+}
+
+// A lock often stands for other files than its own, as SQLite's does for its index.
+long refresh_mappings(Ino locked) {
+  return follow_files([&](const Mapping& one) { return one.lease || one.ino == locked; })
+             ?: save_real_mappings();
+}
+
+bool is_mapped_for_writing(Ino ino) {
+  return std::ranges::any_of(all_mappings(), [&](const Mapping& one) {
+    return one.ino == ino && one.is_shared && one.protection & PROT_WRITE;
+  });
+}
+
+bool mappings_allow_checkpoint() {
+  const MappingTable* table = program().mappings;
+  // A vfork child has no table of its own.
+  return !program().shares_memory ||
+         (table && table->is_write_protected && !table->summary.has_real_share_files);
+}
+
+long prepare_to_share_memory() {
+  if (!mapping_summary().has_leases) return 0;
+  AHEAD_PASS(await_verdict());
+  break_own_leases();
+  return 0;
+}
+
+// The child may write a leased file by a call, or store anywhere in our memory.
+long prepare_for_vfork() {
+  if (!program().mappings) return 0;
+  AHEAD_PASS(await_verdict());
+  for (Mapping& mapping : all_mappings()) {
+    if (mapping.lease) note_own_write(mapping.ino);
+  }
+  return allow_stores();
+}
+
+// The kernel was never given this advice, since checkpoints must have all of the memory.
+void begin_mappings_of_child() {
+  MappingTable* const table = program().mappings;
+  if (!table) return;
+  for (size_t i = table->all().size(); i-- > 0;) {
+    const Mapping mapping = table->all()[i];
+    AHEAD_CHECK(!mapping.lease);
+    if (mapping.dont_fork) {
+      sys(SYS_munmap, mapping.start, mapping.length);
+      forget_range(mapping.start, mapping.length);
+    } else if (mapping.wipe_on_fork) {
+      sys(SYS_madvise, mapping.start, mapping.length, MADV_DONTNEED);
+    }
+  }
+  table->summarise();
+}
+
+void release_mappings_at_exec() {
+  using Role = Description::Role;
+  process().has_shared_copies = false;
+  job().leases.write_last_stores_of(process());
+  for (const Hold& hold : process().holds) {
+    Description& held = *hold.description;
+    const bool kept_by_mapping =
+        held.role == Role::descriptor && held.locked != Ino::none && !is_held(held);
+    if (kept_by_mapping || held.role == Role::shared_mapping || held.role == Role::mapping_lease)
+      held.release(actor(), process());
+  }
+}
+
+// A linker closes each of thousands of files as soon as it has mapped it. Those entries are the
+// last, so this stops early.
+void keep_description_for_mappings(int fd) {
+  MappingTable& table = *program().mappings;
+  const std::span<Mapping> entries = table.all();
+  const std::span descriptors(program().descriptors, program().descriptor_end);
+  const Descriptor& closed = descriptor(fd);
+  for (size_t i = entries.size(), left = table.open_descriptors; left > 0 && i-- > 0;) {
+    Mapping& mapping = entries[i];
+    left -= mapping.fd >= 0;
+    if (mapping.fd != fd) continue;
+    const auto duplicate = std::ranges::find_if(descriptors, [&](const Descriptor& other) {
+      return &other != &closed && !closed.shared && closed.dup_group != 0 &&
+             other.dup_group == closed.dup_group;
+    });
+    mapping.description = closed.shared;
+    mapping.fd = duplicate == descriptors.end() ? -1 : duplicate - descriptors.begin();
+    table.open_descriptors -= mapping.fd < 0;
+  }
+}
+
+bool is_held_by_mapping(const Description& description) {
+  return !description.pipe &&
+         std::ranges::count(all_mappings(), &description, &Mapping::description) > 0;
+}
+
+long hold_real_file_locked(Ino ino) {
+  if (find_real_file(ino)) return 0;
+  if (!job().overlay.map(ino)) return -ENFILE;
+  Description& hold = Description::open(actor(), process(), {});
+  hold.role = Description::Role::shared_mapping;
+  hold.mapped = ino;
+  return 0;
+}
+
+long hold_real_file(Ino ino) {
+  // The process will wait at every call from now on, so its leases are of no more use.
+  AHEAD_PASS(prepare_to_share_memory());
+  return with_job_lock(
+      [&]() REQUIRES_JOB_LOCK { return break_leases(ino, false) ?: hold_real_file_locked(ino); });
+}
+
+void release_unmapped_files() {
+  const JobLock lock;
+  for (const Hold& hold : process().holds) {
+    const Ino ino = hold.description->mapped;
+    const auto maps_it = [&](const Mapping& one) {
+      return one.state == State::real && one.ino == ino;
+    };
+    if (ino != Ino::none && std::ranges::none_of(all_mappings(), maps_it))
+      hold.description->release(actor(), process());
+  }
+}
+
+void map_through_mount(Mapping& mapping) {
+  AHEAD_CHECK(mapping.only_seems_shared() && find_real_file(mapping.ino));
+  const int access = mapping.may_write ? O_RDWR : O_RDONLY;
+  const long result =
+      with_descriptor([&] { return open_through_mount(mapping.ino, access); },
+                      [&](long file) {
+                        return sys(SYS_mmap, mapping.start, mapping.length, mapping.protection,
+                                   MAP_SHARED | MAP_FIXED, file, mapping.offset);
+                      });
+  if (result < 0) die("cannot map a file of the share through the mount");
+  mapping.state = State::real;
+}
+
+long make_real(char* start, size_t length, bool only_parts) {
+  for (Mapping& mapping : mappings_in(start, length)) {
+    if (only_parts &&
+        (!mapping.lease || (mapping.start >= start && mapping.end() <= start + length)))
+      continue;
+    if (mapping.lease) AHEAD_PASS(prepare_to_share_memory());
+    if (mapping.only_seems_shared()) AHEAD_PASS(replace_copy(mapping));
+  }
+  return 0;
+}
+
+void note_real_mapping() {
+  program().mappings->summarise();
+  if (!program().shares_memory) return;
+  program().touches_outside = true;
+  if (thread().tid != thread().real_tid) catch_endings(kAllEndings);  // see syscalls/mutexes.h
+}
+
+void forget_range(char* start, size_t length) {
+  if (mappings_in(start, length).empty()) return;
+  MappingTable& table = *program().mappings;
+  const std::span<Mapping> gone = table.split_out(start, length);
+  bool had_real_share_file = false;
+  for (Mapping& mapping : gone) {
+    had_real_share_file |= mapping.state == State::real && mapping.is_of_share();
+    if (mapping.lease) release_lease(mapping);
+    Description* const description = std::exchange(mapping.description, nullptr);
+    if (!description || is_held(*description)) continue;
+    const JobLock lock;
+    description->release(actor(), process());
+  }
+  table.erase(gone);
+  if (had_real_share_file) release_unmapped_files();
+}
+
+void expect_reminders() {
+  if (!std::exchange(program().gets_reminders, true)) catch_freezes();
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,114 @@
+#include "run/runtime/mm/table.h"
+
+#include <cstring>
+
+namespace ahead::run {
+namespace {
+
+constexpr size_t kHugePage = 2 * kMiB;
+// One call adds a mapping, or moves one, and splits others at both ends of up to two ranges.
+constexpr size_t kEntriesForOneCall = 8;
+
+}  // namespace
+
+// The entries are left as the kernel has zeroed them, so only those in use take memory.
+MappingTable* MappingTable::with_room() {
+  MappingTable*& table = program().mappings;
+  if (!table) {
+    const long memory = sys(SYS_mmap, kArena - kGiB, sizeof(MappingTable), PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (memory < 0) return nullptr;
+    table = reinterpret_cast<MappingTable*>(memory);
+    table->next_place_ = kArena;
+  }
+  return table->count_ + kEntriesForOneCall <= kMaxMappings ? table : nullptr;
+}
+
+std::span<Mapping> MappingTable::overlapping(const void* start, size_t length) {
+  const auto from = reinterpret_cast<uintptr_t>(start), to = from + std::min(length, ~from);
+  const std::span<Mapping> entries = all();
+  const auto first = std::ranges::partition_point(
+      entries, [&](const Mapping& one) { return reinterpret_cast<uintptr_t>(one.end()) <= from; });
+  const auto last = std::partition_point(first, entries.end(), [&](const Mapping& one) {
+    return length > 0 && reinterpret_cast<uintptr_t>(one.start) < to;
+  });
+  return {first, last};
+}
+
+void MappingTable::split_at(char* address) {
+  const std::span<Mapping> found = overlapping(address, 1);
+  if (found.empty() || found[0].start == address) return;
+  AHEAD_CHECK(!found[0].lease);
+  Mapping rest = found[0];
+  found[0].length = address - rest.start;
+  rest.start = address;
+  rest.length -= found[0].length;
+  rest.offset += found[0].length;
+  insert(rest);
+}
+
+std::span<Mapping> MappingTable::split_out(char* start, size_t length) {
+  split_at(start);
+  split_at(start + length);
+  return overlapping(start, length);
+}
+
+void MappingTable::insert(const Mapping& mapping) {
+  const std::span<Mapping> in_the_way = overlapping(mapping.start, mapping.length);
+  AHEAD_CHECK(in_the_way.empty() && count_ < kMaxMappings && mapping.length % kPage == 0);
+  Mapping* const place = in_the_way.data();
+  memmove(place + 1, place, (entries_ + count_++ - place) * sizeof(Mapping));
+  *place = mapping;
+  open_descriptors += mapping.fd >= 0;
+  if (mapping.is_shared) summarise();
+}
+
+void MappingTable::erase(std::span<Mapping> entries) {
+  const bool any_shared = std::ranges::any_of(entries, &Mapping::is_shared);
+  for (const Mapping& mapping : entries) open_descriptors -= mapping.fd >= 0;
+  Mapping* const rest = entries.data() + entries.size();
+  memmove(entries.data(), rest, (entries_ + count_ - rest) * sizeof(Mapping));
+  count_ -= entries.size();
+  if (any_shared) summarise();
+}
+
+void MappingTable::summarise() {
+  using enum Mapping::State;
+  summary = {};
+  for (const Mapping& one : all()) {
+    summary.has_leases |= one.state == leased;
+    summary.has_shared_copies |= one.state == copy && one.is_shared;
+    summary.has_real_share_files |= one.state == real && one.is_of_share();
+    summary.has_real_local_files |= one.state == real && one.is_of_local_file();
+    summary.shows_stores |= one.shows_stores();
+  }
+  is_write_protected &= summary.shows_stores;
+  writes_followed = 0;
+  program().shares_memory = summary.shows_stores || summary.has_real_share_files;
+  process().has_shared_copies = summary.has_shared_copies;
+  if (summary.has_shared_copies) job().has_shared_copies = true;
+}
+
+// Addresses rise and then start again, so an entry is nearly always added at the table's end.
+char* MappingTable::reserve(size_t length) {
+  const size_t alignment = length >= kHugePage ? kHugePage : kPage;
+  // The table does not list what a program has put here by an address of its own choice.
+  for (int restarts = 0, collisions = 0; length < kArenaBytes && restarts < 2 && collisions < 64;) {
+    next_place_ = (next_place_ + alignment - 1) / alignment * alignment;
+    auto* const place = reinterpret_cast<char*>(next_place_);
+    if (next_place_ + length > kArena + kArenaBytes) {
+      next_place_ = kArena;
+      restarts++;
+    } else if (const std::span<Mapping> taken = overlapping(place, length); !taken.empty()) {
+      next_place_ = reinterpret_cast<uintptr_t>(taken.back().end());
+    } else {
+      const long result = sys(SYS_mmap, place, length, PROT_NONE,
+                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+      if (result != -EEXIST) return result < 0 ? nullptr : (next_place_ += length, place);
+      next_place_ += kPage << std::min(collisions++, 18);
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,112 @@
+// The one table of a process's mappings. mappings.h explains what the states are for.
+//
+// Trapping every munmap and mprotect would slow malloc and the dynamic loader. So a mapping that is
+// in the table is put into the *arena*, a range of addresses for which the filter traps those
+// calls, and the table is exact without asking the kernel. If a program insists on an address
+// elsewhere, its process has those calls trapped everywhere from then on.
+//
+// The table belongs to one address space, and is guarded by the Program's lock.
+#pragma once
+
+#include <sys/mman.h>
+
+#include "run/runtime/kernel/waiting.h"
+
+namespace ahead::run {
+
+// Between the runtime and the lowest program, where the sanitizers expect a program's memory.
+inline constexpr uintptr_t kArena = 0x5520'0000'0000, kArenaBytes = 128 * kGiB;
+
+inline bool is_in_arena(const void* address) { return as_word(address) - kArena < kArenaBytes; }
+inline size_t whole_pages(size_t length) { return (length + kPage - 1) / kPage * kPage; }
+
+struct Mapping {
+  enum class State : uint8_t {
+    plain,   // private memory of the kernel's, listed only for its advice about fork
+    copy,    // private memory that holds the file as the job saw it
+    leased,  // pages of the job's memory, whose stores become writes
+    real,    // the kernel's own shared mapping
+  };
+
+  char* end() const { return start + length; }
+  bool contains(const void* address) const { return address >= start && address < end(); }
+  bool is_of_share() const { return ino != Ino::none; }
+  bool is_of_local_file() const { return id != FileId{}; }
+  // Whether others could see a store at once.
+  bool shows_stores() const { return state == State::real && protection & PROT_WRITE; }
+  // It was asked for as MAP_SHARED, and is not the kernel's yet.
+  bool only_seems_shared() const { return is_shared && state != State::real; }
+
+  char* start = nullptr;
+  size_t length = 0;  // in whole pages
+  State state{};
+  bool is_shared = false;
+  bool may_write = false;           // its descriptor allowed that
+  bool must_stay_writable = false;  // see write_protection.h
+  bool dont_fork = false, wipe_on_fork = false;
+  int protection = 0;  // as the program has set it
+
+  // Its file, if it has one: of the share, or local.
+  Ino ino{};
+  FileId id;
+  uint64_t offset = 0;
+  ValidatedVersion validated;  // of the content that a copy or a lease shows
+  MappingLease* lease = nullptr;
+  // A mapping keeps its open file description, and so a flock, after the last close. This has the
+  // descriptor until it is closed, and the description afterwards.
+  int fd = -1;
+  Description* description = nullptr;
+};
+
+// Sorted by address. Adding or removing an entry moves the others.
+class MappingTable {
+ public:
+  // What the mappings that are shared amount to, for the checks that every call makes.
+  struct Summary {
+    bool has_leases = false;
+    bool has_shared_copies = false;
+    bool has_real_share_files = false;
+    bool has_real_local_files = false;
+    bool shows_stores = false;
+  };
+
+  // The process's own, which is made when it is first needed. Null if there is no room for more.
+  static MappingTable* with_room();
+
+  std::span<Mapping> all() { return {entries_, count_}; }
+  std::span<Mapping> overlapping(const void* start, size_t length);
+  // The same, after splitting those that reach beyond the range. Leases cannot be split.
+  std::span<Mapping> split_out(char* start, size_t length);
+  void insert(const Mapping& mapping);
+  void erase(std::span<Mapping> entries);
+  // After the state or the protection of a shared mapping has changed.
+  void summarise();
+
+  // Takes a free range of the arena with an inaccessible mapping. Null if there is none.
+  char* reserve(size_t length);
+
+  Summary summary;
+  size_t open_descriptors = 0;   // how many entries have an `fd`
+  uint64_t writes_followed = 0;  // see follow_writes()
+  bool is_write_protected = false;
+
+ private:
+  void split_at(char* address);
+
+  size_t count_ = 0;
+  uintptr_t next_place_ = kArena;
+  Mapping entries_[kMaxMappings];
+};
+
+// Empty if the process has no table. A vfork child never has its parent's.
+inline std::span<Mapping> all_mappings() {
+  return program().mappings ? program().mappings->all() : std::span<Mapping>();
+}
+inline std::span<Mapping> mappings_in(const void* start, size_t length) {
+  return program().mappings ? program().mappings->overlapping(start, length) : std::span<Mapping>();
+}
+inline MappingTable::Summary mapping_summary() {
+  return program().mappings ? program().mappings->summary : MappingTable::Summary{};
+}
+
+}  // namespace ahead::run
