@@ -93,6 +93,7 @@ void trap_system_calls() {
 Kernel::Kernel(Files& files) : files_(files) { instance_ = this; }
 
 void Kernel::start(void* (*main)(void*), DescriptorTable descriptors) {
+  ::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);  // or one touch would make 2 MiB to clear and copy
   trap_system_calls();
   processes_[kSupervisor].descriptors = std::move(descriptors);
   create_thread(main, nullptr);

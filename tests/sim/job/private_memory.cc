@@ -2,7 +2,8 @@
 
 #include <sys/mman.h>
 
-#include <set>
+#include <span>
+#include <vector>
 
 #include "run/runtime/kernel/program.h"
 #include "sim/world.h"
@@ -14,17 +15,18 @@ namespace {
 
 using namespace run;
 
-// Every mapping gets this much, and no address is given out twice.
-constexpr size_t kMappingBytes = 64 * kMiB;
-// Those of the process that is in place.
-std::set<char*> mappings;
+// The sizes of the mappings of the process that is in place. No address is given out twice.
+std::map<char*, size_t> mappings;
 
-// The runtime fills its buffers from the front.
-std::string used_part(const char* start) {
-  static constexpr char kZeros[kPage] = {};
-  size_t used = 0;
-  while (used < kMappingBytes && std::memcmp(start + used, kZeros, kPage) != 0) used += kPage;
-  return {start, used};
+// Calls `visit` with each page that any process has touched. The mappings are large and sparse.
+void for_each_touched_page(char* start, size_t bytes, auto visit) {
+  char* const first = start - as_word(start) % kPage;
+  std::vector<unsigned char> is_resident((start + bytes - first + kPage - 1) / kPage);
+  expect(::mincore(first, start + bytes - first, is_resident.data()) == 0, "mincore failed");
+  for (size_t page = 0; page < is_resident.size(); page++) {
+    if (is_resident[page] & 1)
+      visit(std::span(std::max(start, first + page * kPage), std::min(start + bytes, first + (page + 1) * kPage)));
+  }
 }
 
 }  // namespace
@@ -34,26 +36,28 @@ SavedMemory save_memory(const void* stack_pointer) {
          "the simulator copies a Program only as far as its descriptors, which must come last");
   const auto* end = reinterpret_cast<const char*>(&program().descriptors[kFewDescriptors]);
   SavedMemory saved{.core{static_cast<const char*>(stack_pointer), end}};
-  mappings.insert(thread().scratch);
-  for (char* start : mappings) saved.mappings[start] = used_part(start);
+  mappings[thread().scratch] = Thread::kScratchBytes;
+  saved.mappings = mappings;
+  for (const auto& [start, bytes] : mappings) {
+    for_each_touched_page(start, bytes, [&](std::span<char> page) {
+      saved.pages[page.data()].assign(page.data(), page.size());
+    });
+  }
   return saved;
 }
 
 void restore_memory(void* stack_pointer, const SavedMemory& saved) {
   saved.core.copy(static_cast<char*>(stack_pointer), saved.core.size());
-  mappings.clear();
-  for (const auto& [start, bytes] : saved.mappings) {
-    mappings.insert(start);
-    std::memset(start, 0, used_part(start).size());
-    bytes.copy(start, bytes.size());
-  }
+  mappings = saved.mappings;
+  for (const auto& [start, bytes] : mappings)
+    for_each_touched_page(start, bytes, [](std::span<char> page) { std::ranges::fill(page, 0); });
+  for (const auto& [start, bytes] : saved.pages) bytes.copy(start, bytes.size());
 }
 
 long map_private_memory(size_t bytes) {
-  expect(bytes <= kMappingBytes, "the simulated kernel maps nothing so large");
-  void* start = ::mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE,
+  void* start = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  mappings.insert(static_cast<char*>(start));
+  mappings[static_cast<char*>(start)] = bytes;
   return as_word(start);
 }
 

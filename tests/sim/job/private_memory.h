@@ -13,7 +13,8 @@ inline constexpr int kFewDescriptors = 64;
 
 struct SavedMemory {
   std::string core;                       // from the stack pointer to the descriptors
-  std::map<char*, std::string> mappings;  // the part of each that has been used
+  std::map<char*, size_t> mappings;
+  std::map<char*, std::string> pages;  // of those, that have been touched
 };
 
 SavedMemory save_memory(const void* stack_pointer);
