@@ -171,6 +171,31 @@ its store hangs" had never met a frozen file system, nor had a job's `fsync` of 
 The first bug that we planted for estates swept the bases of patches. The server noticed by itself and stopped, which
 proved nothing about the comparison of bytes, so a quiet one took its place.
 
+## The three hangs
+
+The last unbroken hour, on `657b7d5`, had three hangs, and kept nothing of them but their number. So we cannot say which
+cause each had. What we could do is run that source again with the load of that day, and look at every job that fell silent
+for 150 s: twice with `ahead status` and `ps`, and with `strace`. Each run was a lab of three servers and six clients, under
+all faults.
+
+| Source and load | Minutes | Jobs on large files | Faults | Hangs |
+|---|--:|--:|--:|--:|
+| `657b7d5`, with the load of `93693bd`; 4 and then 8 jobs at once | 20 and 30 | 1,088 | 2,184 | 9 |
+| `7a3fd9a`, with its own load of three SQLite writers; 3 and then 8 at once | 25 and 30 | 991 | 2,444 | 0 |
+
+| Hangs | What the job was doing | Cause |
+|--:|---|---|
+| 4 | Downloading: 1.4 to 4.5 GiB, each on a client with a 4 MiB cache | A read that was larger than the cache fetched for ever. Fixed in `9f0cd08` |
+| 3 | SQLite on the plain mount or under `--wait`, whose daemon had been killed minutes before. Two were traced: every `fcntl` gave `ENOTCONN` | SQLite takes any failure to lock its index for "busy", and the load retried without end |
+| 2 | Three SQLite writers in one job, all awake and backing off. One was traced: it opened a file by its inode number and slept, again and again | Very likely the lock that failed for an index which had been collected, fixed in `f29b90d`. We did not see the errno |
+
+The second cause is new, and is no bug of the system: a descriptor of a FUSE mount whose daemon has died gives `ENOTCONN` for
+good, and only the kernel can say otherwise. It vanished unnoticed when the load was made to give up after five tries, for
+another reason, and such a job now fails at its daemon's death as any other does. It is worth knowing all the same, since a
+user's program that retries on "database is locked" will spin in just that way: [docs/mount.md](../docs/mount.md) says so.
+
+The audit now describes every job that hangs, not only those on large files, and tries each of its descriptors.
+
 ## False alarms
 
 - The first client with its clock ahead never connected. That was libfaketime, which also shifts timers on the monotonic

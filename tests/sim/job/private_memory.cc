@@ -25,7 +25,8 @@ void for_each_touched_page(char* start, size_t bytes, auto visit) {
   expect(::mincore(first, start + bytes - first, is_resident.data()) == 0, "mincore failed");
   for (size_t page = 0; page < is_resident.size(); page++) {
     if (is_resident[page] & 1)
-      visit(std::span(std::max(start, first + page * kPage), std::min(start + bytes, first + (page + 1) * kPage)));
+      visit(std::span(std::max(start, first + page * kPage),
+                      std::min(start + bytes, first + (page + 1) * kPage)));
   }
 }
 

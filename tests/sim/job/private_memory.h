@@ -12,7 +12,7 @@ namespace ahead::sim {
 inline constexpr int kFewDescriptors = 64;
 
 struct SavedMemory {
-  std::string core;                       // from the stack pointer to the descriptors
+  std::string core;  // from the stack pointer to the descriptors
   std::map<char*, size_t> mappings;
   std::map<char*, std::string> pages;  // of those, that have been touched
 };
