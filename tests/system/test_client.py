@@ -117,6 +117,19 @@ def test_what_the_other_side_has_is_not_sent(lab):
     assert down < 1.5 * MIB
 
 
+@pytest.mark.parametrize("run", ["plain", "run"])
+@pytest.mark.parametrize("again", ["cat {local} >made", "rm made; cat {local} >made", "cat {local} >new; mv new made", "cp made copy"])
+def test_what_a_user_writes_again_is_not_sent_again(lab, run, again):
+    lab.client("owner").plain("chmod 777 .")
+    client = lab.client("client", rtt="20ms", user="1001:1001")
+    checksum = local("head -c 12M /dev/urandom | tee bytes | cksum", lab.scratch).output
+    getattr(client, run)(f"cat {lab.scratch}/bytes >made")
+    before = client.wire_bytes()[0]
+    getattr(client, run)(again.format(local=lab.scratch / "bytes"))
+    assert client.wire_bytes()[0] - before < MIB
+    assert set(lab.client("colleague").plain("for file in *; do cksum <$file; done").output.splitlines(True)) == {checksum}
+
+
 def test_warm_leaves_nothing_to_fetch(lab):
     share_tree(lab)
     office = lab.client("office")

@@ -35,8 +35,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                  .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
                  .on_trouble = std::move(on_trouble),
                  .discover_servers = config.discover_servers,
-                 .server_has =
-                     [&cache](const Hash& hash) { return bool(cache.view().find_chunk(hash)); },
+                 
                  .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
                  .packer = &packer_}),
       office_(io, config.office_cache),
@@ -102,8 +101,13 @@ void Engine::tell_of_names(const Facts& facts) const {
 }
 
 void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done) {
-  const auto hashes = std::make_shared<BlockHashes>();
-  auto judged = [=, this, done = std::move(done)](const Batch& batch, Result<Judgement> judgement) {
+  // A removed file lasts for a grace period, and half of one leaves room for a slow link.
+  const Time kept_since =
+      (wall_time() - 2 * keep_open_every_).count() + link_.timing().clock_offset();
+  BlockOrigins::Plan plan = origins_.plan(batch, usage != nullptr, kept_since);
+  auto judged = [=, this, done = std::move(done), hashes = plan.deduplication.hashes,
+                 changed = std::move(plan.changed)](const Batch& batch, Result<Judgement> judgement) {
+    origins_.judged(changed);
     if (!judgement) return done(judgement.error());
     cache_filler_.take(batch, *hashes, *judgement);
     if (usage) tell_of_names(judgement->facts);
@@ -111,7 +115,7 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
     note_wrong(batch, judgement->verdict);
     done(std::move(judgement->verdict));
   };
-  note_uses(*link_.submit(std::move(batch), std::move(judged), hashes), usage);
+  note_uses(*link_.submit(std::move(batch), std::move(judged), std::move(plan.deduplication)), usage);
 }
 
 // Processes read the cache without a word to the daemon, but their guesses tell what they used.
@@ -191,6 +195,7 @@ void Engine::serve_takers() {
 
 void Engine::hold(Ino ino) {
   held_[ino]++;
+  origins_.note_opened(ino);
   cache_.index().mark_used(ino);
   if (!keeping_open_) keep_open_later();
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/clock.h"
+#include "client/daemon/block_origins.h"
 #include "client/daemon/config.h"
 #include "client/daemon/held_locks.h"
 #include "client/daemon/lease_holder.h"
@@ -68,6 +69,7 @@ class Engine {
   Cache& cache_;
   Identity user_;
   std::string owner_;  // of the cache; empty until the first Welcome
+  BlockOrigins origins_{cache_};
   Packer packer_;
   Link link_;
   office::OfficeLink office_;

@@ -24,7 +24,7 @@ Link::Link(asio::io_context& io, Options options)
       options_(std::move(options)),
       session_([this](std::string message,
                       Lane lane) { current_->connection->send(std::move(message), lane); },
-               options_.server_has, std::bind_front(&Link::send_bulk, this), options_.handles_for),
+               std::bind_front(&Link::send_bulk, this), options_.handles_for),
       timer_(io),
       replica_(
           io, {options_.tls, options_.servers, timing_, std::bind_front(&Link::ask_sequencer, this),
@@ -37,9 +37,9 @@ Link::Link(asio::io_context& io, Options options)
 }
 
 std::shared_ptr<const Batch> Link::submit(Batch batch, Session::OnJudgement done,
-                                          std::shared_ptr<BlockHashes> hashes) {
+                                          Deduplication deduplication) {
   expect_answer();
-  return session_.submit(std::move(batch), std::move(done), std::move(hashes));
+  return session_.submit(std::move(batch), std::move(done), std::move(deduplication));
 }
 
 void Link::send_bulk(std::function<std::string()> make) {

@@ -30,7 +30,6 @@ class Link {
     std::function<void(Changes)> on_changes;
     std::function<void()> on_trouble;  // trouble() has changed
     bool discover_servers = true;      // go to a sequencer that is not among `servers`
-    Session::ServerHas server_has;
     HandlesFor handles_for;
     Packer* packer = nullptr;  // without one, the link's thread makes large messages too
     bool spreads = true;       // leave a crowded sequencer's fetches and changes to another server
@@ -39,7 +38,7 @@ class Link {
   Link(asio::io_context& io, Options options);
 
   std::shared_ptr<const Batch> submit(Batch batch, Session::OnJudgement done,
-                                      std::shared_ptr<BlockHashes> hashes = {});
+                                      Deduplication deduplication = {});
   void end_stream(StreamId stream) { session_.end_stream(stream); }
   void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
   // Sends a message that has no answer, if there is a sequencer.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "wire/content/deduplicate.h"
-
 namespace ahead::client {
 namespace {
 
@@ -20,13 +18,18 @@ std::string to_server(const T& message) {
 
 }  // namespace
 
-std::string Session::Content::message(uint64_t after, const ServerHas& server_has) {
-  BlockHashes own;
-  if (auto shorter =
-          server_has ? deduplicate(batch, hashes ? *hashes : own, server_has) : std::nullopt) {
-    deduplicated = true;
-    shorter->batch.after = after;
-    return to_server(*shorter);
+std::string Session::Content::message(uint64_t after, bool deduplicates) {
+  if (const auto& [find_origin, pins, hashes] = deduplication; deduplicates && find_origin) {
+    BlockHashes own;
+    std::optional<DeduplicatedBatch> shorter =
+        deduplicate(batch, hashes ? *hashes : own, find_origin);
+    deduplicated = shorter.has_value();
+    if (!shorter && !pins.empty()) shorter = {batch};
+    if (shorter) {
+      shorter->batch.after = after;
+      shorter->pins = pins;
+      return to_server(*shorter);
+    }
   }
   if (after == batch.after) return to_server(batch);
   Batch changed = batch;
@@ -35,9 +38,9 @@ std::string Session::Content::message(uint64_t after, const ServerHas& server_ha
 }
 
 std::shared_ptr<const Batch> Session::submit(Batch batch, OnJudgement done,
-                                             std::shared_ptr<BlockHashes> hashes) {
+                                             Deduplication deduplication) {
   const StreamId id = batch.stream;
-  const auto content = std::make_shared<Content>(std::move(batch), std::move(hashes));
+  const auto content = std::make_shared<Content>(std::move(batch), std::move(deduplication));
   streams_[id].open.push_back({content, content->batch.id, content->batch.after, std::move(done)});
   open_batches_++;
   advance(id);
@@ -110,8 +113,8 @@ void Session::send_batch(Stream& stream, OpenBatch& open) {
     it->witness = {batch.stream, batch.id};
   }
   auto make = [content = open.content, after = open.after,
-               server_has = deduplicates ? server_has_ : ServerHas()] {
-    return content->message(after, server_has);
+               deduplicates] {
+    return content->message(after, deduplicates);
   };
   if (bulk && send_bulk_) return send_bulk_(std::move(make));
   send_(make(), bulk ? Lane::bulk : Lane::urgent);

@@ -10,11 +10,19 @@
 
 #include "base/result.h"
 #include "client/link/handles.h"
-#include "fs/content/block_hashes.h"
+#include "wire/content/deduplicate.h"
 #include "wire/net/message.h"
 #include "wire/protocol/messages.h"
 
 namespace ahead::client {
+
+// How one batch's blocks may be left out. Without `find_origin` it is sent whole.
+struct Deduplication {
+  FindOrigin find_origin;  // may be called on another thread
+  std::vector<Ino> pins;
+  // Keeps the hashes that are worked out for the batch. It may be used until the verdict is heard.
+  std::shared_ptr<BlockHashes> hashes;
+};
 
 // A handler may call the session, and may be called before the call that took it returns.
 class Session {
@@ -27,19 +35,13 @@ class Session {
   // Called until a Reply has no `more`. After a reconnect a long answer starts again.
   using OnReply = std::function<void(Reply)>;
 
-  // Whether a chunk is likely to be on the server, and so need not be sent. Called by `make` too.
-  using ServerHas = std::function<bool(const Hash&)>;
-
-  explicit Session(Send send, ServerHas server_has = {}, SendBulk send_bulk = {},
-                   HandlesFor handles_for = {})
+  explicit Session(Send send, SendBulk send_bulk = {}, HandlesFor handles_for = {})
       : send_(std::move(send)),
         send_bulk_(std::move(send_bulk)),
-        server_has_(std::move(server_has)),
         handles_for_(std::move(handles_for)) {}
 
-  // `hashes` keeps those that are worked out for it, and may be used until `done` returns.
   std::shared_ptr<const Batch> submit(Batch batch, OnJudgement done,
-                                      std::shared_ptr<BlockHashes> hashes = {});
+                                      Deduplication deduplication = {});
   // Takes effect once the stream's batches have been judged.
   void end_stream(StreamId id);
   void ask(Request::Question question, Lane lane, OnReply on_reply);
@@ -61,10 +63,10 @@ class Session {
   // What another thread may be making a message of.
   struct Content {
     // `after` replaces the batch's own.
-    std::string message(uint64_t after, const ServerHas& server_has);
+    std::string message(uint64_t after, bool deduplicates);
 
     const Batch batch;
-    const std::shared_ptr<BlockHashes> hashes;
+    const Deduplication deduplication;
     std::atomic<bool> deduplicated = false;  // when it was first sent
   };
 
@@ -113,7 +115,6 @@ class Session {
 
   Send send_;
   SendBulk send_bulk_;
-  ServerHas server_has_;
   HandlesFor handles_for_;
   bool connected_ = false;
   std::map<StreamId, Stream> streams_;

@@ -8,7 +8,6 @@
 #include "server/frontend/auditing.h"
 #include "server/log/stages.h"
 #include "server/sequencer/corrections.h"
-#include "wire/content/deduplicate.h"
 
 namespace ahead::server {
 namespace {
@@ -110,6 +109,7 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   }
   if (const auto* ping = std::get_if<Ping>(&message)) {
     pong(*ping);
+    duplicates_.expire(Clock::now());
   } else if (const auto* hello = std::get_if<Hello>(&message)) {
     return greet(*hello, std::move(ticket));
   } else if (auto* asked = std::get_if<Request>(&message);
@@ -130,10 +130,7 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
     return cut_off("a message came before the welcome");
   } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
     Batch whole =
-        restore_duplicates(*deduplicated, [this](const Hash& hash) -> Result<std::string> {
-          if (auto chunk = services_.store.latest().read(chunk_key(hash))) return std::move(*chunk);
-          return Error{ENOENT};
-        });
+        duplicates_.restore(*deduplicated, services_.store.snapshot(), caller_->user, *caller_->handles, Clock::now());
     return pass_on(std::move(whole), std::move(ticket));
   } else if (auto* batch = std::get_if<Batch>(&message)) {
     return pass_on(std::move(*batch), std::move(ticket));

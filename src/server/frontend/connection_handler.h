@@ -3,6 +3,7 @@
 #include <list>
 
 #include "base/clock.h"
+#include "server/frontend/duplicates.h"
 #include "server/frontend/reading/answer.h"
 #include "server/frontend/services.h"
 #include "server/sequencer/thread/admission_control.h"
@@ -81,6 +82,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   Clock::time_point vouched_;  // when the sequencer last heard from it
 
   AdmissionControl admission_;
+  DuplicateRestorer duplicates_;
 
   Jobs jobs_[2];  // by whether they are bulk
   bool subscribed_ = false;

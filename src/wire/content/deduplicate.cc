@@ -4,21 +4,10 @@
 #include "wire/protocol/steps.h"
 
 namespace ahead::inline wire {
-namespace {
-
-// Whether a batch passes tells whether the server has a chunk. Shorter ones save little, and could
-// be secrets that somebody finds by trying them all.
-constexpr size_t kLeastOmitted = 2 * kKiB;
-
-Hash proof_of(std::string_view chunk) {
-  return hash_chunk(std::string("I hold these bytes: ").append(chunk));
-}
-
-}  // namespace
 
 std::optional<DeduplicatedBatch> deduplicate(const Batch& batch, BlockHashes& hashes,
-                                             const std::function<bool(const Hash&)>& server_has) {
-  if (batch.steps.size() < kLeastOmitted) return std::nullopt;
+                                             const FindOrigin& find_origin) {
+  if (batch.steps.size() < kLeastOmittedBytes) return std::nullopt;
   DeduplicatedBatch deduplicated{{batch.stream, batch.id, batch.after, {}, batch.guards}};
   const char* kept_from = batch.steps.data();
   StepReader reader(batch.steps);
@@ -27,11 +16,12 @@ std::optional<DeduplicatedBatch> deduplicate(const Batch& batch, BlockHashes& ha
     if (!write || write->verb != Verb::write) continue;
     for (uint64_t at = -write->offset % kBlockBytes; at < write->data.size(); at += kBlockBytes) {
       const std::string_view chunk = without_trailing_zeros(write->data.substr(at, kBlockBytes));
-      if (chunk.size() < kLeastOmitted) continue;
+      if (chunk.size() < kLeastOmittedBytes) continue;
       const Hash hash = hashes.of(chunk);
-      if (!server_has(hash)) continue;
+      const std::optional<ChunkOrigin> origin = find_origin(hash);
+ if (!origin) continue;
       deduplicated.batch.steps.append(kept_from, chunk.data());
-      deduplicated.omissions.push_back({deduplicated.batch.steps.size(), hash, proof_of(chunk)});
+      deduplicated.omissions.push_back({deduplicated.batch.steps.size(), hash, *origin});
       kept_from = chunk.data() + chunk.size();
     }
   }
@@ -40,7 +30,7 @@ std::optional<DeduplicatedBatch> deduplicate(const Batch& batch, BlockHashes& ha
   return deduplicated;
 }
 
-Batch restore_duplicates(const DeduplicatedBatch& deduplicated, const ChunkSource& source) {
+Batch restore_duplicates(const DeduplicatedBatch& deduplicated, const std::function<std::optional<std::string>(const Omission&)>& read) {
   const Batch& given = deduplicated.batch;
   const Batch skipped{given.stream, given.id, given.id};
   Batch whole{given.stream, given.id, given.after, {}, given.guards};
@@ -48,10 +38,8 @@ Batch restore_duplicates(const DeduplicatedBatch& deduplicated, const ChunkSourc
   for (const Omission& omission : deduplicated.omissions) {
     if (omission.position < copied || omission.position > given.steps.size()) return skipped;
     if (omission.chunk.empty() || whole.steps.size() > kMaxMessageBytes) return skipped;
-    const auto chunk = source(omission.chunk);
-    if (!chunk || chunk->size() < kLeastOmitted || proof_of(*chunk) != omission.proof) {
-      return skipped;
-    }
+    const auto chunk = read(omission);
+    if (!chunk || chunk->size() < kLeastOmittedBytes) return skipped;
     whole.steps.append(given.steps, copied, omission.position - copied).append(*chunk);
     copied = omission.position;
   }

@@ -93,13 +93,21 @@ struct Judgement {
   AHEAD_FIELDS(verdict, facts, fenced, busy)
 };
 
+// A block of a file that the user may read.
+struct ChunkOrigin {
+  Ino file{};
+  uint64_t offset = 0;
+
+  AHEAD_FIELDS(file, offset)
+};
+
 // Bytes that were cut out of a batch's steps: see wire/content/deduplicate.h.
 struct Omission {
   uint64_t position = 0;  // in what is left
   Hash chunk;
-  Hash proof;
+  ChunkOrigin origin;
 
-  AHEAD_FIELDS(position, chunk, proof)
+  AHEAD_FIELDS(position, chunk, origin)
 };
 
 // Counts as the whole batch if the server can restore it. If not it is skipped, and must be sent
@@ -107,8 +115,11 @@ struct Omission {
 struct DeduplicatedBatch {
   Batch batch;
   std::vector<Omission> omissions;
+  // Files that the batch truncates. What they hold before it serves as an origin for later batches,
+  // until it has gone unused for kPinnedOriginSeconds. The oldest go beyond kMaxPinnedOrigins.
+  std::vector<Ino> pins;
 
-  AHEAD_FIELDS(batch, omissions)
+  AHEAD_FIELDS(batch, omissions, pins)
 };
 
 // Frees the stream's locks and its exactly-once record. None of its batches may be sent after it.

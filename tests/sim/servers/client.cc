@@ -29,7 +29,7 @@ Client::Client(SessionId id, std::deque<Server>& servers, History& history)
             if (lane == Lane::bulk) count("batches in the bulk lane");
             wires_.back().up.send(std::move(message), lane);
           },
-          [](const Hash&) { return percent(70); }, {}, handles_for) {
+          {}, handles_for) {
   keep_doing(150 * kMillisecond, [this] { keep_alive(); });
   keep_doing(one_of({20 * kMillisecond, 80 * kMillisecond}), [this] { work(); });
 }
@@ -131,10 +131,19 @@ void Client::submit(Stream& stream) {
   history_.submitted(batch);
   session_.submit(std::move(batch), [this, &stream](const Batch& sent, Result<Judgement> answer) {
     hear(stream, sent, answer);
-  });
+  }, {.find_origin = [this](const Hash& hash) { return guess_origin(hash); }});
   if (!last) return;
   history_.ending(stream.id);
   session_.end_stream(stream.id);
+}
+
+// Often a file that held the block a while ago, and otherwise one that never did.
+std::optional<ChunkOrigin> Client::guess_origin(const Hash& hash) {
+  if (!percent(70)) return std::nullopt;
+  for (const Model view = history_.recent(); const auto& [ino, file] : view.files) {
+    if (hash_chunk(file.bytes) == hash) return ChunkOrigin{ino};
+  }
+  return ChunkOrigin{Ino::root};
 }
 
 void Client::hear(Stream& stream, const Batch& batch, const Result<Judgement>& answer) {

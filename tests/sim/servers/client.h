@@ -36,6 +36,7 @@ class Client {
 
   void work();
   void submit(Stream& stream);
+  std::optional<ChunkOrigin> guess_origin(const Hash& hash);
   void hear(Stream& stream, const Batch& batch, const Result<Judgement>& answer);
   std::string invent_steps(Stream& stream);
   Mutation invent_mutation(const Model& view, std::string_view name, std::string& data);

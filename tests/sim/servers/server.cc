@@ -1,7 +1,7 @@
 #include "sim/servers/server.h"
 
 #include "server/sequencer/corrections.h"
-#include "wire/content/deduplicate.h"
+#include "server/frontend/duplicates.h"
 
 namespace ahead::sim {
 namespace {
@@ -94,10 +94,10 @@ void Server::receive(Guest& guest, ToServer message) {
     return expect(guest.caller->handles->present(presented->handles), "a handle was refused");
   } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
     count("batches deduplicated");
-    message = restore_duplicates(*deduplicated, [this](const Hash& hash) -> Result<std::string> {
-      if (auto chunk = store_.read(chunk_key(hash))) return std::move(*chunk);
-      return Error{ENOENT};
-    });
+    const std::shared_ptr<const State> state(&store_, [](const State*) {});
+    Batch whole = DuplicateRestorer().restore(*deduplicated, state, guest.caller->user, *guest.caller->handles, {});
+    if (!whole.steps.empty()) count("batches restored");
+    message = std::move(whole);
   }
   pass_on(guest, std::move(message));
 }

@@ -27,7 +27,8 @@ class SessionTest : public testing::Test {
           const char* names[] = {" passed", " failed", " skipped"};
           heard.push_back(std::to_string(batch.id) +
                           (judgement ? names[int(judgement->verdict.outcome)] : " error"));
-        });
+        }, {.find_origin = [this](const Hash&) {
+   return server_has_all ? std::optional(ChunkOrigin{}) : std::nullopt; }});
   }
   void judge(uint64_t id, Verdict::Outcome outcome, StreamId stream = kStream) {
     session.receive(Judgement{{stream, id, outcome}});
@@ -45,8 +46,7 @@ class SessionTest : public testing::Test {
                     }
                     if (std::holds_alternative<DeduplicatedBatch>(message)) text = "deduplicated";
                     sent.push_back(lane == Lane::bulk ? text + " bulk" : text);
-                  },
-                  [this](const Hash&) { return server_has_all; }};
+                  }};
 };
 
 TEST_F(SessionTest, ResendsWhatIsOpenWithWhatItHasHeard) {

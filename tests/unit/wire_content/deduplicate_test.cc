@@ -17,11 +17,11 @@ class DeduplicateTest : public testing::Test {
     batch.steps = std::move(steps).finish();
     BlockHashes hashes;
     deduplicated =
-        *deduplicate(batch, hashes, [&](const Hash& hash) { return hash == hash_chunk(known); });
+        *deduplicate(batch, hashes, [&](const Hash& hash) { return hash == hash_chunk(known) ? std::optional(ChunkOrigin{}) : std::nullopt; });
   }
 
   const std::string known = std::string(kBlockBytes - 9, 'k') + std::string(9, '\0');
-  const ChunkSource server = [&](const Hash&) {
+  const std::function<std::optional<std::string>(const Omission&)> server = [&](const Omission&) {
     return std::string(without_trailing_zeros(known));
   };
   Batch batch{StreamId{1}, 7, 6};
@@ -33,15 +33,8 @@ TEST_F(DeduplicateTest, RestoresTheSameBatch) {
   EXPECT_EQ(encode(restore_duplicates(deduplicated, server)), encode(batch));
 }
 
-TEST_F(DeduplicateTest, AHashAloneGetsNothing) {
-  deduplicated.omissions[0].proof = deduplicated.omissions[0].chunk;
-  const Batch forged = restore_duplicates(deduplicated, server);
-  EXPECT_EQ(forged.steps, "");
-  EXPECT_EQ(forged.after, forged.id);
-}
-
 TEST_F(DeduplicateTest, AMissingChunkOrABadPositionSkipsTheBatch) {
-  EXPECT_EQ(restore_duplicates(deduplicated, [](const Hash&) { return Error{ENOENT}; }).after,
+  EXPECT_EQ(restore_duplicates(deduplicated, [](const Omission&) { return std::nullopt; }).after,
             batch.id);
   deduplicated.omissions[0].position = UINT64_MAX;
   EXPECT_EQ(restore_duplicates(deduplicated, server).after, batch.id);
