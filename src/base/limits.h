@@ -58,7 +58,8 @@ inline constexpr size_t kUrgentBatchBytes = 128 * kKiB;  // other streams overta
 inline constexpr size_t kBulkWindowBytes = 32 * kMiB;
 inline constexpr size_t kMaxMessageBytes = 32 * kMiB;
 inline constexpr size_t kReplyTargetBytes = 256 * kKiB;
-inline constexpr size_t kLeastOmittedBytes = 2 * kKiB;  // a shorter block is sent, however well known
+inline constexpr size_t kLeastOmittedBytes =
+    2 * kKiB;                                    // a shorter block is sent, however well known
 inline constexpr size_t kMaxPinnedOrigins = 16;  // of one connection
 inline constexpr int kPinnedOriginSeconds = 60;
 inline constexpr uint64_t kLeaseInos = uint64_t{1} << 24;

@@ -38,7 +38,8 @@ void steps(std::string_view bytes) {
 void deduplicated_batch(std::string_view bytes) {
   const auto deduplicated = decode<DeduplicatedBatch>(bytes);
   if (deduplicated)
-    restore_duplicates(*deduplicated, [](const Omission&) { return std::string(kLeastOmittedBytes, 'x'); });
+    restore_duplicates(*deduplicated,
+                       [](const Omission&) { return std::string(kLeastOmittedBytes, 'x'); });
 }
 
 void log_entry(std::string_view bytes) { std::ignore = Entry::parse(bytes); }

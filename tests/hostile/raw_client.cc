@@ -22,6 +22,7 @@ void join(Reply& earlier, Reply& later) {
   append(earlier.facts.gone, later.facts.gone);
   append(earlier.digests, later.digests);
   later.facts = std::move(earlier.facts);
+  append(later.office_keys, earlier.office_keys);
   later.digests = std::move(earlier.digests);
   if (!earlier.findings || !later.findings) return;
   append(later.findings->problems, earlier.findings->problems);
@@ -100,8 +101,8 @@ bool RawClient::begin_session(std::optional<Hello> hello) {
   return true;
 }
 
-Reply RawClient::ask(Request::Question question) {
-  send(Request{++last_request_, std::move(question)});
+Reply RawClient::ask(Request::Question question, bool wants_office_keys) {
+  send(Request{++last_request_, std::move(question), false, wants_office_keys});
   for (Reply all;;) {
     std::optional<ToClient> message = receive();
     Reply* const reply = message ? std::get_if<Reply>(&*message) : nullptr;

@@ -50,7 +50,7 @@ class RawClient {
   Connection& connection() { return *connection_; }
 
   // All the replies to the question, joined into one. Its error is EIO if the answer never ends.
-  Reply ask(Request::Question question);
+  Reply ask(Request::Question question, bool wants_office_keys = false);
   // The inode at a path such as "a/b". Its number is Ino::none if the server does not tell it.
   Inode look_up(std::string_view path);
 

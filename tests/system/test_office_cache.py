@@ -20,6 +20,17 @@ def test_cold_clients_pull_a_tree_about_once(lab):
     assert sum(client.wire_bytes()[1] for client in clients) < 1.3 * TREE_BYTES
 
 
+def test_the_members_of_a_project_share_what_their_workspaces_have_in_common(lab):
+    _, digest = share_tree(lab)
+    lab.client("root", user="0:0").plain("""chmod 755 .; mkdir -m 770 project; cp -r tree project/1001; mv tree project/1002; cd project
+                    chmod -R o= .; chown -R 1001:500 1001; chown -R 1002:500 1002; chgrp 500 .""")
+    office = OfficeCache(lab)
+    first, second = (office.client(f"desk{uid}", user=f"{uid}:{uid}:500") for uid in (1001, 1002))
+    for client, workspace in (first, "project/1001"), (second, "project/1002"):
+        assert client.plain(f"{BIN}/ahead warm {workspace} >&2; cd {workspace}; {DIGEST}").output == digest
+    assert first.wire_bytes()[1] > TREE_BYTES > 10 * second.wire_bytes()[1]
+
+
 def test_large_files_are_shared_and_nothing_is_readable_at_the_cache(lab):
     office = OfficeCache(lab)
     script = "cksum secret-name-*"

@@ -10,8 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMostCandidates = 128 * 1024;
-constexpr size_t kMostBlocks = 512 * 1024;        // 32 GiB of content, in about 30 MB of memory
-constexpr size_t kMostBlocksAtOnce = 64 * 1024;   // a few milliseconds of the engine's thread
+constexpr size_t kMostBlocks = 512 * 1024;         // 32 GiB of content, in about 30 MB of memory
+constexpr size_t kMostBlocksAtOnce = 64 * 1024;    // a few milliseconds of the engine's thread
 constexpr Clock::duration kIndexAgainAfter = 10s;  // for a large file that keeps changing, as a log
 constexpr auto kTrustPinsFor = std::chrono::seconds(kPinnedOriginSeconds) / 2;
 
@@ -102,7 +102,8 @@ void BlockOrigins::index_candidates(const Changes& changes) {
     }
     const auto change = changes.find(ino);
     blocks += index(file, change != changes.end() && change->second.truncates);
-    if (!versions_.at(ino)->is_indexed && unfinished.size() < kMostUnfinished) unfinished.insert(ino);
+    if (!versions_.at(ino)->is_indexed && unfinished.size() < kMostUnfinished)
+      unfinished.insert(ino);
   }
   candidates_.insert(candidates_.end(), unfinished.begin(), unfinished.end());
 }
@@ -117,8 +118,8 @@ size_t BlockOrigins::index(const Inode& file, bool is_last_chance) {
     if (version && is_costly && !is_last_chance && now < version->indexed_at + kIndexAgainAfter) {
       return 0;
     }
-    version = std::make_shared<FileVersion>(FileVersion{
-        .ino = file.ino, .root = file.content, .size = file.size, .indexed_at = now});
+    version = std::make_shared<FileVersion>(
+        FileVersion{.ino = file.ino, .root = file.content, .size = file.size, .indexed_at = now});
   }
   if (std::exchange(version->is_indexed, true)) return 0;
 

@@ -69,8 +69,8 @@ class BlockOrigins {
 
   Cache& cache_;
   uint64_t batches_ = 0;
-  std::vector<Ino> candidates_;                       // the latest last
-  absl::flat_hash_map<Ino, uint32_t> open_changes_;   // how many unjudged batches change each
+  std::vector<Ino> candidates_;                      // the latest last
+  absl::flat_hash_map<Ino, uint32_t> open_changes_;  // how many unjudged batches change each
   std::deque<std::shared_ptr<FileVersion>> pinned_;  // as at the server
 
   std::mutex mutex_;

@@ -35,9 +35,10 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                  .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
                  .on_trouble = std::move(on_trouble),
                  .discover_servers = config.discover_servers,
-                 
+
                  .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
-                 .packer = &packer_}),
+                 .packer = &packer_,
+                 .wants_office_keys = !config.office_cache.empty()}),
       office_(io, config.office_cache),
       route_(link_, office_, cache),
       cache_filler_(cache),
@@ -66,7 +67,6 @@ Status Engine::on_welcome(const Welcome& welcome) {
   const std::string owner = encode(welcome.cluster) + encode(welcome.user);
   if (owner_.empty()) {
     user_ = welcome.user;
-    office_.set_cluster(welcome.cluster);
     cache_.restore(owner_ = owner);
   } else if (owner != owner_) {
     return Error{EIO, "the servers now hold another share, as after a restore: restart the client"};
@@ -106,7 +106,8 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
       (wall_time() - 2 * keep_open_every_).count() + link_.timing().clock_offset();
   BlockOrigins::Plan plan = origins_.plan(batch, usage != nullptr, kept_since);
   auto judged = [=, this, done = std::move(done), hashes = plan.deduplication.hashes,
-                 changed = std::move(plan.changed)](const Batch& batch, Result<Judgement> judgement) {
+                 changed = std::move(plan.changed)](const Batch& batch,
+                                                    Result<Judgement> judgement) {
     origins_.judged(changed);
     if (!judgement) return done(judgement.error());
     cache_filler_.take(batch, *hashes, *judgement);
@@ -115,7 +116,8 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
     note_wrong(batch, judgement->verdict);
     done(std::move(judgement->verdict));
   };
-  note_uses(*link_.submit(std::move(batch), std::move(judged), std::move(plan.deduplication)), usage);
+  note_uses(*link_.submit(std::move(batch), std::move(judged), std::move(plan.deduplication)),
+            usage);
 }
 
 // Processes read the cache without a word to the daemon, but their guesses tell what they used.

@@ -53,10 +53,11 @@ void Link::ask(Request::Question question, Lane lane, Session::OnReply on_reply)
 
 void Link::route(const std::shared_ptr<Asking>& asking) {
   Session::OnReply take = std::bind_front(&Link::on_reply, this, asking);
-  if (replica_.takes(asking->question)) {
-    return replica_.ask(asking->question, asking->lane, std::move(take));
-  }
-  ask_sequencer(asking->question, asking->lane, std::move(take));
+  Request request{.question = asking->question,
+                  .bulk = asking->lane == Lane::bulk,
+                  .wants_office_keys = options_.wants_office_keys};
+  if (replica_.takes(request.question)) return replica_.ask(std::move(request), std::move(take));
+  ask_sequencer(std::move(request), std::move(take));
 }
 
 void Link::on_reply(const std::shared_ptr<Asking>& asking, Reply reply) {
@@ -89,9 +90,9 @@ void Link::on_reply(const std::shared_ptr<Asking>& asking, Reply reply) {
   route(asking);
 }
 
-void Link::ask_sequencer(Request::Question question, Lane lane, Session::OnReply on_reply) {
+void Link::ask_sequencer(Request request, Session::OnReply on_reply) {
   expect_answer();
-  session_.ask(std::move(question), lane, std::move(on_reply));
+  session_.ask(std::move(request), std::move(on_reply));
 }
 
 void Link::tell(const ToServer& message) {

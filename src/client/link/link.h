@@ -33,6 +33,7 @@ class Link {
     HandlesFor handles_for;
     Packer* packer = nullptr;  // without one, the link's thread makes large messages too
     bool spreads = true;       // leave a crowded sequencer's fetches and changes to another server
+    bool wants_office_keys = false;
   };
 
   Link(asio::io_context& io, Options options);
@@ -91,7 +92,7 @@ class Link {
   void route(const std::shared_ptr<Asking>& asking);
   void on_reply(const std::shared_ptr<Asking>& asking, Reply reply);
   void send_bulk(std::function<std::string()> make);
-  void ask_sequencer(Request::Question question, Lane lane, Session::OnReply on_reply);
+  void ask_sequencer(Request request, Session::OnReply on_reply);
   void dial_server(Server& server);
   void ping(Line& line);
   void close(Line& line);

@@ -48,9 +48,9 @@ bool Replica::takes(const Request::Question& question) {
   return open_;
 }
 
-void Replica::ask(Request::Question question, Lane lane, Session::OnReply on_reply) {
-  const uint64_t id = ++last_request_;
-  requests_[id] = {{id, std::move(question), lane == Lane::bulk}, std::move(on_reply)};
+void Replica::ask(Request request, Session::OnReply on_reply) {
+  const uint64_t id = request.id = ++last_request_;
+  requests_[id] = {std::move(request), std::move(on_reply)};
   send(requests_[id].request);
   expect_answer();
 }
@@ -152,8 +152,7 @@ void Replica::closed() {
     options_.on_changes({.missed = true});
   }
   for (auto& [id, open] : std::exchange(requests_, {})) {
-    options_.ask_sequencer(std::move(open.request.question),
-                           open.request.bulk ? Lane::bulk : Lane::urgent, std::move(open.on_reply));
+    options_.ask_sequencer(std::move(open.request), std::move(open.on_reply));
   }
   if (stream_) check_in(0s);
 }

@@ -23,7 +23,7 @@ class Replica {
     std::shared_ptr<Tls> tls;
     std::vector<std::string> servers;
     const Timing& timing;
-    std::function<void(Request::Question, Lane, Session::OnReply)> ask_sequencer;
+    std::function<void(Request, Session::OnReply)> ask_sequencer;
     std::function<void(const ToServer&)> tell_sequencer;
     std::function<void(Changes)> on_changes;
   };
@@ -38,7 +38,7 @@ class Replica {
 
   // Whether to ask() this now. If only a connection is lacking, one is begun for next time.
   bool takes(const Request::Question& question);
-  void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
+  void ask(Request request, Session::OnReply on_reply);
   // Sends a message that has no answer, if there is a connection.
   void tell(const ToServer& message) {
     if (open_) send(message);

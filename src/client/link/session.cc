@@ -112,8 +112,7 @@ void Session::send_batch(Stream& stream, OpenBatch& open) {
   for (auto it = endings_.rbegin(); it != endings_.rend() && !it->witness; ++it) {
     it->witness = {batch.stream, batch.id};
   }
-  auto make = [content = open.content, after = open.after,
-               deduplicates] {
+  auto make = [content = open.content, after = open.after, deduplicates] {
     return content->message(after, deduplicates);
   };
   if (bulk && send_bulk_) return send_bulk_(std::move(make));
@@ -173,10 +172,10 @@ bool Session::present_handles(OpenBatch& open, const Judgement& judgement) {
   return !messages.empty();
 }
 
-void Session::ask(Request::Question question, Lane lane, OnReply on_reply) {
-  const uint64_t id = ++last_request_;
-  OpenRequest& open = requests_[id];
-  open = {{id, std::move(question), lane == Lane::bulk}, std::move(on_reply)};
+void Session::ask(Request request, OnReply on_reply) {
+  request.id = ++last_request_;
+  OpenRequest& open = requests_[request.id];
+  open = {std::move(request), std::move(on_reply)};
   if (connected_) send_(to_server(open.request), Lane::urgent);
 }
 

@@ -44,7 +44,8 @@ class Session {
                                       Deduplication deduplication = {});
   // Takes effect once the stream's batches have been judged.
   void end_stream(StreamId id);
-  void ask(Request::Question question, Lane lane, OnReply on_reply);
+  // Gives the request its id.
+  void ask(Request request, OnReply on_reply);
 
   // A server has sent a Welcome. Nothing more may be passed on from earlier connections.
   void connected();

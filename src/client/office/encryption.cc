@@ -13,8 +13,8 @@ namespace {
 // An encrypted blob is the nonce, the tag, and the blob under AES-256-GCM.
 constexpr size_t kNonceBytes = 12, kTagBytes = 16, kHeadBytes = kNonceBytes + kTagBytes;
 
-Hash derive(ClusterId cluster, const Hash& hash, std::string_view purpose) {
-  return hash_chunk(encode(cluster).append(bytes_of(hash)).append(purpose));
+Hash derive(const Hash& secret, std::string_view purpose) {
+  return hash_chunk(std::string(bytes_of(secret)).append(purpose));
 }
 
 // Runs the cipher over `text` in place. Encrypting writes the tag in `head`, and decrypting checks
@@ -37,21 +37,24 @@ bool run_cipher(bool encrypting, const Hash& key, char* head, char* text, int si
 
 }  // namespace
 
-Hash label_of(ClusterId cluster, const Hash& hash) { return derive(cluster, hash, "label"); }
+Hash secret_of(const OfficeKey& key, const Hash& hash) {
+  return derive(key.key, std::string(bytes_of(hash)).append("secret"));
+}
 
-std::string encrypt(ClusterId cluster, const Hash& hash, std::string_view blob) {
+Hash label_of(const Hash& secret) { return derive(secret, "label"); }
+
+std::string encrypt(const Hash& secret, std::string_view blob) {
   std::string encrypted = std::string(kHeadBytes, '\0').append(blob);
   AHEAD_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(encrypted.data()), kNonceBytes) == 1);
-  AHEAD_CHECK(run_cipher(true, derive(cluster, hash, "key"), encrypted.data(),
+  AHEAD_CHECK(run_cipher(true, derive(secret, "key"), encrypted.data(),
                          encrypted.data() + kHeadBytes, blob.size()));
   return encrypted;
 }
 
-std::optional<std::string> decrypt(ClusterId cluster, const Hash& hash,
-                                   std::string_view encrypted) {
+std::optional<std::string> decrypt(const Hash& secret, std::string_view encrypted) {
   if (encrypted.size() < kHeadBytes) return std::nullopt;
   std::string head(encrypted.substr(0, kHeadBytes)), blob(encrypted.substr(kHeadBytes));
-  if (!run_cipher(false, derive(cluster, hash, "key"), head.data(), blob.data(), blob.size())) {
+  if (!run_cipher(false, derive(secret, "key"), head.data(), blob.data(), blob.size())) {
     return std::nullopt;
   }
   return blob;

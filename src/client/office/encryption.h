@@ -1,6 +1,6 @@
-// A server tells a hash only to those who may read what it names. Both the label under which an
-// office cache keeps a blob and the key that opens it follow from that hash, and neither leads
-// back to it.
+// Both the label under which an office cache keeps a blob and the key that opens it follow from the
+// blob's secret, and neither leads back to it. The secret needs the blob's hash and a key that the
+// servers give only to those who may read the blob (server/store/audience.h).
 #pragma once
 
 #include <optional>
@@ -10,10 +10,11 @@
 
 namespace ahead::client::office {
 
-// The cluster's id, which only its users know, keeps the cache from trying out likely contents.
-Hash label_of(ClusterId cluster, const Hash& hash);
-std::string encrypt(ClusterId cluster, const Hash& hash, std::string_view blob);
-// Empty unless it was encrypted with that hash, and is unchanged.
-std::optional<std::string> decrypt(ClusterId cluster, const Hash& hash, std::string_view encrypted);
+Hash secret_of(const OfficeKey& key, const Hash& hash);
+
+Hash label_of(const Hash& secret);
+std::string encrypt(const Hash& secret, std::string_view blob);
+// Empty unless it was encrypted with that secret, and is unchanged.
+std::optional<std::string> decrypt(const Hash& secret, std::string_view encrypted);
 
 }  // namespace ahead::client::office

@@ -9,7 +9,7 @@
 
 namespace ahead::client::office {
 
-inline constexpr uint32_t kVersion = 1;
+inline constexpr uint32_t kVersion = 2;
 inline constexpr size_t kMaxLabels = 64;  // in one Get
 inline constexpr size_t kMaxBlobBytes = 4 * kMiB;
 

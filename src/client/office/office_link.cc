@@ -47,26 +47,27 @@ void OfficeLink::connect_later() {
   timer_.async_wait([this](std::error_code) { connect(); });
 }
 
-void OfficeLink::get(std::span<const Hash> hashes, OnAnswers on_answers) {
+void OfficeLink::get(std::span<const Hash> secrets, OnAnswers on_answers) {
   if (gets_.empty()) {
     last_heard_ = Clock::now();
     watch();
   }
-  for (size_t first = 0; first < hashes.size(); first += kMaxLabels) {
+  for (size_t first = 0; first < secrets.size(); first += kMaxLabels) {
     Get get{.id = ++last_id_};
     OpenGet& open = gets_[get.id] = {first, {}, on_answers, Clock::now()};
-    for (const Hash& hash : hashes.subspan(first, std::min(kMaxLabels, hashes.size() - first))) {
-      open.unanswered[get.labels.size()] = hash;
-      get.labels.push_back(label_of(cluster_, hash));
+    for (const Hash& secret :
+         secrets.subspan(first, std::min(kMaxLabels, secrets.size() - first))) {
+      open.unanswered[get.labels.size()] = secret;
+      get.labels.push_back(label_of(secret));
     }
     socket_->send(encode(ToOffice(std::move(get))));
   }
 }
 
-void OfficeLink::put(const Hash& hash, std::string_view blob) {
+void OfficeLink::put(const Hash& secret, std::string_view blob) {
   if (puts_.empty()) asio::post(io_, [this] { flush_puts(); });
   const bool fits = !blob.empty() && blob.size() < kMaxBlobBytes - kKiB;
-  puts_.push_back({label_of(cluster_, hash), fits ? encrypt(cluster_, hash, blob) : ""});
+  puts_.push_back({label_of(secret), fits ? encrypt(secret, blob) : ""});
   put_bytes_ += puts_.back().encrypted.size();
   if (put_bytes_ > kMiB) flush_puts();
 }
@@ -87,8 +88,8 @@ bool OfficeLink::receive(std::string_view bytes) {
   std::vector<Answer> answers;
   for (const Found& found : got->found) {
     if (const auto asked = open->second.unanswered.extract(found.index)) {
-      answers.push_back({open->second.first_index + found.index,
-                         decrypt(cluster_, asked.mapped(), found.encrypted)});
+      answers.push_back(
+          {open->second.first_index + found.index, decrypt(asked.mapped(), found.encrypted)});
     }
   }
   const OnAnswers on_answers = open->second.on_answers;
@@ -114,7 +115,8 @@ void OfficeLink::lost() {
   socket_.reset();
   for (const auto& [id, open] : std::exchange(gets_, {})) {
     std::vector<Answer> answers;
-    for (const auto& [index, hash] : open.unanswered) answers.push_back({open.first_index + index});
+    for (const auto& [index, secret] : open.unanswered)
+      answers.push_back({open.first_index + index});
     open.on_answers(std::move(answers));
   }
   connect_later();

@@ -1,5 +1,5 @@
-// A client's connection to its office cache. Whatever the cache does or fails to do, every hash is
-// answered before long, and a blob that comes was encrypted by somebody who knew its hash.
+// A client's connection to its office cache. Whatever the cache does or fails to do, every question
+// is answered before long, and a blob that comes was encrypted by somebody who knew its secret.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
@@ -18,22 +18,21 @@ namespace ahead::client::office {
 class OfficeLink {
  public:
   struct Answer {
-    size_t index = 0;                 // in the hashes that were asked for
+    size_t index = 0;                 // in the secrets that were asked for
     std::optional<std::string> blob;  // if there is none, fetch it elsewhere and put() it
   };
   using OnAnswers = std::function<void(std::vector<Answer>)>;
 
   OfficeLink(asio::io_context& io, std::string address);
 
-  void set_cluster(ClusterId cluster) { cluster_ = cluster; }
   bool connected() const { return socket_ != nullptr; }
   const std::string& address() const { return address_; }
   uint64_t bytes_received() const { return bytes_received_; }
 
-  // Only while connected. Each hash is answered once, and not before this returns.
-  void get(std::span<const Hash> hashes, OnAnswers on_answers);
+  // Only while connected. Each is answered once, and not before this returns.
+  void get(std::span<const Hash> secrets, OnAnswers on_answers);
   // An empty blob says that it could not be had.
-  void put(const Hash& hash, std::string_view blob);
+  void put(const Hash& secret, std::string_view blob);
 
  private:
   struct OpenGet {
@@ -52,7 +51,6 @@ class OfficeLink {
 
   asio::io_context& io_;
   std::string address_;
-  ClusterId cluster_{};
   asio::ip::tcp::resolver resolver_;
   asio::steady_timer timer_;
   std::shared_ptr<PlainSocket> socket_;

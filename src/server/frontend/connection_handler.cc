@@ -129,8 +129,8 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   } else if (!welcomed_) {
     return cut_off("a message came before the welcome");
   } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
-    Batch whole =
-        duplicates_.restore(*deduplicated, services_.store.snapshot(), caller_->user, *caller_->handles, Clock::now());
+    Batch whole = duplicates_.restore(*deduplicated, services_.store.snapshot(), caller_->user,
+                                      *caller_->handles, Clock::now());
     return pass_on(std::move(whole), std::move(ticket));
   } else if (auto* batch = std::get_if<Batch>(&message)) {
     return pass_on(std::move(*batch), std::move(ticket));

@@ -71,7 +71,8 @@ Batch DuplicateRestorer::restore(const DeduplicatedBatch& deduplicated,
     return bytes;
   });
 
-  for (const Ino ino : std::span(deduplicated.pins).last(std::min(deduplicated.pins.size(), kMaxPinnedOrigins))) {
+  for (const Ino ino :
+       std::span(deduplicated.pins).last(std::min(deduplicated.pins.size(), kMaxPinnedOrigins))) {
     const Inode* const file = reader.readable_file(ino);
     if (!file) continue;
     if (const auto earlier = pin_of(ino); earlier != pins_.end()) pins_.erase(earlier);

@@ -279,7 +279,8 @@ void Sequencer::record(const Caller& caller, const Batch& batch, const Transacti
 }
 
 Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
-  const auto& [id, question, bulk] = request;
+  const uint64_t id = request.id;
+  const Request::Question& question = request.question;
   if (const auto* test = std::get_if<TestLock>(&question)) return test_lock(caller, id, *test);
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
   if (const auto* report = std::get_if<ReportReads>(&question))
@@ -317,6 +318,7 @@ Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) 
   if (!caller.is_server) return {.id = id, .error = EACCES};
   if (order.name.size() > kMaxName) return {.id = id, .error = EINVAL};
   auto& row = state_.change(revoked_key(order));
+  if (!row || row->generation < order.generation) state_.change(share_key())->key_generation++;
   row = RevokedRow{std::max(order.generation, row ? row->generation : 0)};
   state_.keep();
   last_revocation_ = state_.open_position();

@@ -43,9 +43,11 @@ struct ShareRow {
   uint64_t leases = 0;  // how many have been given
   FormatVersion raised_to = 0;
   Hash secret;  // from which the servers derive keys; no client ever sees it
+  // Rises whenever a user loses a group or their account, which changes every OfficeKey.
+  uint64_t key_generation = 0;
 
   AHEAD_FIELDS(cluster, leases)
-  AHEAD_ADDED_FIELDS(raised_to, secret)
+  AHEAD_ADDED_FIELDS(raised_to, secret, key_generation)
 };
 
 // A folder that holds names of an inode.

@@ -19,7 +19,7 @@ std::optional<DeduplicatedBatch> deduplicate(const Batch& batch, BlockHashes& ha
       if (chunk.size() < kLeastOmittedBytes) continue;
       const Hash hash = hashes.of(chunk);
       const std::optional<ChunkOrigin> origin = find_origin(hash);
- if (!origin) continue;
+      if (!origin) continue;
       deduplicated.batch.steps.append(kept_from, chunk.data());
       deduplicated.omissions.push_back({deduplicated.batch.steps.size(), hash, *origin});
       kept_from = chunk.data() + chunk.size();
@@ -30,7 +30,8 @@ std::optional<DeduplicatedBatch> deduplicate(const Batch& batch, BlockHashes& ha
   return deduplicated;
 }
 
-Batch restore_duplicates(const DeduplicatedBatch& deduplicated, const std::function<std::optional<std::string>(const Omission&)>& read) {
+Batch restore_duplicates(const DeduplicatedBatch& deduplicated,
+                         const std::function<std::optional<std::string>(const Omission&)>& read) {
   const Batch& given = deduplicated.batch;
   const Batch skipped{given.stream, given.id, given.id};
   Batch whole{given.stream, given.id, given.after, {}, given.guards};

@@ -1,6 +1,7 @@
 // What a client can ask a server, and the answers. wire/protocol/messages.h has the other messages.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <variant>
@@ -59,6 +60,27 @@ struct Digest {
   Hash hash;  // of its bundle: see wire/content/bundle.h
 
   AHEAD_FIELDS(folder, hash)
+};
+
+// The key under which clients share a folder's listing and files through an office cache. Everybody
+// who gets the same key may read all that is stored under it: see server/store/audience.h.
+struct OfficeKey {
+  // Whether that holds for this inode of the folder, as it does not for a 0600 file in /tmp.
+  bool covers(const Inode& inode) const {
+    const bool by_group = std::ranges::count(groups, inode.gid) > 0;
+    return !inode.is_file() || is_private ||
+           ((inode.mode & S_IRGRP) && (by_group || (inode.mode & S_IROTH)));
+  }
+
+  Ino folder{};
+  Hash key;
+  bool is_private = false;       // only this user gets it
+  std::vector<uint32_t> groups;  // all who get it are in each of these
+  // The files of this Reply that are in the folder and covered. A client stores no others, since
+  // its own idea of a file's place and mode may be out of date.
+  std::vector<Ino> files;
+
+  AHEAD_FIELDS(folder, key, is_private, groups, files)
 };
 
 struct ByteRange {
@@ -217,8 +239,10 @@ struct Request {
   uint64_t id = 0;
   Question question;
   bool bulk = false;  // verdicts and other answers may overtake this one, even when it is half sent
+  bool wants_office_keys = false;
 
   AHEAD_FIELDS(id, question, bulk)
+  AHEAD_ADDED_FIELDS(wants_office_keys)
 };
 
 // Such a request needs no Hello, and a follower answers it as the sequencer would.
@@ -242,9 +266,10 @@ struct Reply {
   std::vector<Digest> digests;
   std::optional<LeaseRenewal> renewal;
   std::vector<Revoke> revocations;
+  std::vector<OfficeKey> office_keys;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
-               findings, digests, renewal, revocations)
+               findings, digests, renewal, revocations, office_keys)
 };
 
 }  // namespace ahead::inline wire

@@ -105,7 +105,7 @@ void Client::suffer() {
 void Client::work() {
   if (next_number_ == 0) {
     if (std::exchange(asked_for_lease_, true)) return;
-    return session_.ask(LeaseInos{}, Lane::urgent, [this](const Reply& reply) {
+    return session_.ask({.question = LeaseInos{}}, [this](const Reply& reply) {
       if (!reply.lease) return void(asked_for_lease_ = false);
       history_.leased(*reply.lease);
       next_number_ = uint64_t(*reply.lease);
@@ -129,9 +129,10 @@ void Client::submit(Stream& stream) {
   stream.open++;
   const bool last = --stream.batches_left == 0;
   history_.submitted(batch);
-  session_.submit(std::move(batch), [this, &stream](const Batch& sent, Result<Judgement> answer) {
-    hear(stream, sent, answer);
-  }, {.find_origin = [this](const Hash& hash) { return guess_origin(hash); }});
+  session_.submit(
+      std::move(batch),
+      [this, &stream](const Batch& sent, Result<Judgement> answer) { hear(stream, sent, answer); },
+      {.find_origin = [this](const Hash& hash) { return guess_origin(hash); }});
   if (!last) return;
   history_.ending(stream.id);
   session_.end_stream(stream.id);

@@ -1,7 +1,7 @@
 #include "sim/servers/server.h"
 
-#include "server/sequencer/corrections.h"
 #include "server/frontend/duplicates.h"
+#include "server/sequencer/corrections.h"
 
 namespace ahead::sim {
 namespace {
@@ -95,7 +95,8 @@ void Server::receive(Guest& guest, ToServer message) {
   } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
     count("batches deduplicated");
     const std::shared_ptr<const State> state(&store_, [](const State*) {});
-    Batch whole = DuplicateRestorer().restore(*deduplicated, state, guest.caller->user, *guest.caller->handles, {});
+    Batch whole = DuplicateRestorer().restore(*deduplicated, state, guest.caller->user,
+                                              *guest.caller->handles, {});
     if (!whole.steps.empty()) count("batches restored");
     message = std::move(whole);
   }

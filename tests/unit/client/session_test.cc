@@ -27,8 +27,10 @@ class SessionTest : public testing::Test {
           const char* names[] = {" passed", " failed", " skipped"};
           heard.push_back(std::to_string(batch.id) +
                           (judgement ? names[int(judgement->verdict.outcome)] : " error"));
-        }, {.find_origin = [this](const Hash&) {
-   return server_has_all ? std::optional(ChunkOrigin{}) : std::nullopt; }});
+        },
+        {.find_origin = [this](const Hash&) {
+          return server_has_all ? std::optional(ChunkOrigin{}) : std::nullopt;
+        }});
   }
   void judge(uint64_t id, Verdict::Outcome outcome, StreamId stream = kStream) {
     session.receive(Judgement{{stream, id, outcome}});
@@ -38,15 +40,14 @@ class SessionTest : public testing::Test {
   std::vector<std::string> sent, heard;
   bool server_has_all = false;
   Session session{[this](std::string bytes, Lane lane) {
-                    const ToServer message = *decode<ToServer>(bytes);
-                    std::string text =
-                        std::holds_alternative<EndStream>(message) ? "end" : "request";
-                    if (const auto* batch = std::get_if<Batch>(&message)) {
-                      text = std::to_string(batch->id) + " after " + std::to_string(batch->after);
-                    }
-                    if (std::holds_alternative<DeduplicatedBatch>(message)) text = "deduplicated";
-                    sent.push_back(lane == Lane::bulk ? text + " bulk" : text);
-                  }};
+    const ToServer message = *decode<ToServer>(bytes);
+    std::string text = std::holds_alternative<EndStream>(message) ? "end" : "request";
+    if (const auto* batch = std::get_if<Batch>(&message)) {
+      text = std::to_string(batch->id) + " after " + std::to_string(batch->after);
+    }
+    if (std::holds_alternative<DeduplicatedBatch>(message)) text = "deduplicated";
+    sent.push_back(lane == Lane::bulk ? text + " bulk" : text);
+  }};
 };
 
 TEST_F(SessionTest, ResendsWhatIsOpenWithWhatItHasHeard) {
@@ -135,7 +136,7 @@ TEST_F(SessionTest, EndsAStreamAfterItsBatchesAndUntilThatIsKnownToHaveArrived) 
 TEST_F(SessionTest, AStreamThatWasGivenUpStaysBroken) {
   int error = 0;
   submit(1, 0);
-  session.ask(FetchSpace{}, Lane::urgent, [&](Reply reply) { error = reply.error; });
+  session.ask({.question = FetchSpace{}}, [&](Reply reply) { error = reply.error; });
   session.disconnected();
   session.give_up({EIO, "no server"});
   take_sent();

@@ -16,8 +16,9 @@ class DeduplicateTest : public testing::Test {
     steps.add(Mutation{.verb = Verb::write, .offset = kBlockBytes - 4, .data = data});
     batch.steps = std::move(steps).finish();
     BlockHashes hashes;
-    deduplicated =
-        *deduplicate(batch, hashes, [&](const Hash& hash) { return hash == hash_chunk(known) ? std::optional(ChunkOrigin{}) : std::nullopt; });
+    deduplicated = *deduplicate(batch, hashes, [&](const Hash& hash) {
+      return hash == hash_chunk(known) ? std::optional(ChunkOrigin{}) : std::nullopt;
+    });
   }
 
   const std::string known = std::string(kBlockBytes - 9, 'k') + std::string(9, '\0');

@@ -6,13 +6,15 @@
 namespace ahead::server {
 
 Answer begin_answer(const Store& store, const Identity& user, Handles& handles,
-                    const Request::Question& question) {
+                    const Request& request) {
+  const Request::Question& question = request.question;
   if (std::holds_alternative<FetchSpace>(question)) {
     return [&store] { return Reply{.space = store.space()}; };
   }
   const auto snapshot = store.snapshot();
   if (!std::holds_alternative<CheckShare>(question)) {
-    return [snapshot, fetch = std::make_shared<Fetch>(*snapshot, user, handles, question)] {
+    return [snapshot, fetch = std::make_shared<Fetch>(*snapshot, user, handles, question,
+                                                      request.wants_office_keys)] {
       return fetch->next();
     };
   }

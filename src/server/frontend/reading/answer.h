@@ -10,6 +10,6 @@ using Answer = std::function<Reply()>;
 
 // For a question that the sequencer does not answer. It reads the store as it is now.
 Answer begin_answer(const Store& store, const Identity& user, Handles& handles,
-                    const Request::Question& question);
+                    const Request& request);
 
 }  // namespace ahead::server

@@ -16,12 +16,15 @@ constexpr size_t kMostRemembered = 64 * 1024;
 }  // namespace
 
 Fetch::Fetch(const State& state, const Identity& user, Handles& handles,
-             const Request::Question& question)
+             const Request::Question& question, bool with_office_keys)
     : state_(state),
       user_(user),
       handles_(handles),
       reach_(user_, handles, [this](Ino ino) { return folder_row(ino); }) {
   handles_.load_secret(state_);
+  if (const auto share = with_office_keys ? state_.get(share_key()) : std::nullopt) {
+    audiences_.emplace(*share, user_, [this](Ino ino) { return folder_row(ino); });
+  }
   std::visit([this](const auto& asked) { begin(asked); }, question);
 }
 
@@ -76,6 +79,7 @@ void Fetch::begin(const FetchContent& question) {
   const Inode& inode = row->inode;
   if (!may_read_content(user_, inode)) return refuse(EACCES);
   if (question.ranges.size() > kMaxRanges) return refuse(EINVAL);
+  offer_to_office(*row);
   // The client cannot have the index of a root that is new to it.
   const bool needs_index =
       inode.content != question.root && question.parts == FetchContent::Parts::leaves;
@@ -114,7 +118,9 @@ Reply Fetch::next() {
   while (more && reply_bytes_ < target()) more = state_.sound() && step();
   read_wanted_chunks();
   handles_.sign(reply_.facts.inodes);
-  if (digests_) reply_.digests = take_digests(reply_.facts);
+  for (const Names& names : reply_.facts.names) tell_office_key(names.folder);
+  if (digests_) reply_.digests = take_digests(reply_.facts, reply_.office_keys);
+  office_key_of_.clear();
   reply_.more = more;
   if (!more) {
     reply_.unvisited.assign(unvisited_.begin(), unvisited_.end());
@@ -204,6 +210,7 @@ void Fetch::step_inodes() {
     if (rows[i] && reach_.reaches(*rows[i])) {
       found_any_ = true;
       tell_with_content(rows[i]->inode);
+      if (content_up_to_ > 0) offer_to_office(*rows[i]);
     } else {
       missed_any_ = true;
       reply_.facts.gone.push_back(inos[i]);
@@ -280,6 +287,24 @@ void Fetch::tell_with_content(const Inode& inode) {
   if (spent_ >= budget_) return;
   if (inode.size <= kBlockBytes) return want_chunk(inode);
   walks_.push_back({TreeWalk(inode.content, inode.size)});
+}
+
+OfficeKey* Fetch::tell_office_key(Ino folder) {
+  if (!audiences_) return nullptr;
+  if (!office_key_of_.contains(folder)) {
+    std::optional<OfficeKey> key = audiences_->key_of(folder);
+    if (!key) return nullptr;
+    office_key_of_[folder] = reply_.office_keys.size();
+    reply_.office_keys.push_back(std::move(*key));
+  }
+  return &reply_.office_keys[office_key_of_.at(folder)];
+}
+
+void Fetch::offer_to_office(const InodeRow& file) {
+  const Inode& inode = file.inode;
+  if (!audiences_ || !inode.is_file() || inode.links == 0) return;
+  OfficeKey* const key = tell_office_key(reach_.way_to(file));
+  if (key && key->covers(inode)) key->files.push_back(inode.ino);
 }
 
 void Fetch::want_chunk(const Inode& inode) {

@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "fs/content/walk.h"
-#include "server/store/access.h"
+#include "server/store/audience.h"
 #include "server/store/state.h"
 
 namespace ahead::server {
@@ -17,7 +17,7 @@ namespace ahead::server {
 class Fetch {
  public:
   Fetch(const State& state, const Identity& user, Handles& handles,
-        const Request::Question& question);
+        const Request::Question& question, bool with_office_keys = false);
 
   Reply next();
 
@@ -57,6 +57,9 @@ class Fetch {
   std::optional<InodeRow> open(Ino ino);
   void tell(const Inode& inode);
   void tell_with_content(const Inode& inode);
+  // Null if the client wants none, or the folder has none.
+  OfficeKey* tell_office_key(Ino folder);
+  void offer_to_office(const InodeRow& file);
   void want_chunk(const Inode& inode);  // of one block
   void read_wanted_chunks();
   void list(const Inode& folder);
@@ -67,6 +70,8 @@ class Fetch {
   Handles& handles_;
   absl::node_hash_map<Ino, std::optional<InodeRow>> folders_;  // those that `reach_` has asked for
   Reach reach_;
+  std::optional<Audiences> audiences_;
+  absl::flat_hash_map<Ino, size_t> office_key_of_;  // its place in the present Reply
 
   uint64_t content_up_to_ = 0;
   uint64_t budget_ = UINT64_MAX;
