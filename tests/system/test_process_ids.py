@@ -1,9 +1,11 @@
 """A job's processes keep their ids through rollbacks: in system calls, in /proc, and for outsiders."""
+import os
+import signal
 from pathlib import Path
 
 import pytest
-from harness import local
-from harness.stale import NEW, PAUSE, Stale
+from harness import PYTHON, eventually, local
+from harness.stale import NEW, PAUSE, Stale, processes
 
 PROGRAMS = Path(__file__).parent / "programs"
 
@@ -34,3 +36,54 @@ def test_a_job_does_not_list_a_process_that_a_wrong_guess_started(lab):
 def test_outsiders_do_not_take_a_checkpoint_for_the_program(lab):
     stale = Stale(lab, f"{PAUSE}; read v <header; read")
     assert local(f"pgrep -cs {stale.job.process.pid} -x bash").output == "1\n"
+
+
+# Each writes its pid before its first guess, and prints what it gets once it has the fresh value.
+DAEMON = """import os, signal, sys, threading
+open(sys.argv[1], "w").write(str(os.getpid())); signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGHUP])
+{start}; print("ready"); input(); value = open("header").read().strip()
+if value == "stale-value": {stale}
+print(value)
+while info := signal.sigwaitinfo([signal.SIGUSR1, signal.SIGHUP]): print(info.si_signo, info.si_pid, info.si_code)"""
+THREAD = "threading.Thread(target=signal.pause, daemon=True).start()"
+DAEMONS = {"running": ("pass", "pass"), "exited": ("pass", "os._exit(1)"), "with threads": (THREAD, "pass"),
+           "exited with threads": (THREAD, "os._exit(1)"), "in another program": ("pass", "os.execl(\"/bin/sleep\", \"-\", \"100\")"),
+           "leading a session": ("os.setsid()", "pass")}
+
+
+def rolled_back_daemon(lab, kind):
+    start, stale = DAEMONS[kind]
+    program = DAEMON.format(start=start, stale=stale)
+    stale = Stale(lab, f"{PYTHON} -uc '{program}' {lab.scratch}/pid || echo ended with $?")
+    stale.office.link("--heal")
+    assert stale.job.read_line() == f"{NEW}\n"
+    return stale.job, int((lab.scratch / "pid").read_text())
+
+
+@pytest.mark.parametrize("kind", DAEMONS)
+def test_outsiders_reach_a_process_by_its_first_pid_after_a_rollback(lab, kind):
+    job, pid = rolled_back_daemon(lab, kind)
+    for number in signal.SIGUSR1, signal.SIGHUP, signal.SIGUSR1:
+        (os.killpg if kind == "leading a session" and number == signal.SIGHUP else os.kill)(pid, number)
+        assert job.read_line() == f"{number} {os.getpid()} 0\n"
+    os.kill(pid, signal.SIGTERM)
+    assert job.finish().output == "ended with 143\n" and job.stats["processes_rolled_back"] > 0
+    eventually(lambda: not os.path.exists(f"/proc/{pid}"))
+
+
+def test_signals_that_cannot_be_caught_reach_it_too(lab):
+    job, pid = rolled_back_daemon(lab, "running")
+    os.kill(pid, signal.SIGSTOP)
+    eventually(lambda: [state for other, state in processes(job).items() if other != pid].count("T") == 1)
+    os.kill(pid, signal.SIGCONT)
+    os.kill(pid, signal.SIGUSR1)
+    assert job.read_line().startswith(f"{signal.SIGUSR1} ")
+    os.kill(pid, signal.SIGKILL)
+    assert job.finish().output == "ended with 137\n"
+
+
+def test_a_signal_to_a_process_that_has_exited_under_a_wrong_guess_is_kept(lab):
+    program = DAEMON.format(start="pass", stale="os._exit(1)").replace("while info :=", "if info :=")
+    stale = Stale(lab, f"{PYTHON} -uc '{program}' {lab.scratch}/pid; exit")
+    os.kill(int((lab.scratch / "pid").read_text()), signal.SIGUSR1)
+    assert stale.heal().output.startswith(f"{NEW}\n{signal.SIGUSR1} ")

@@ -268,6 +268,7 @@ bool Processes::try_to_forget(Process& process) {
   if (process.parent && (process.state != State::reaped || process.being_born)) return false;
   if (process.parent) process.parent->former_children.remove(process);
   AHEAD_CHECK(!process.guessing && !process.real_pid);
+  if (process.has_relay) sys(SYS_kill, process.pid, SIGKILL);
   by_pid_.remove(process);
   process.free_buffers();
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <csignal>
 
 #include "fs/inode.h"
 #include "run/state/lock.h"
@@ -46,6 +47,7 @@ struct Note {
     start_launcher,  // on the socket that comes with this; see runtime/loader/plain_program.h
     key,             // the parked clone `child` has got `signal` from the terminal; see
                      // supervisor/interrupts.h
+    relayed,  // an outsider has sent `relayed` to the first pid of `asker`; see state/relay.h
   };
 
   Kind kind{};
@@ -56,6 +58,7 @@ struct Note {
   pid_t child = 0;
   pid_t group = 0;
   int signal = 0;
+  siginfo_t relayed;
   LockRange lock;
   Miss miss;
 };

@@ -85,6 +85,8 @@ struct Process {
   // Its effects so far may have been seen by anybody; those up to `effect`, by `seer`.
   void expire_checkpoint() REQUIRES_JOB_LOCK;
   void expire_checkpoint(const Process& seer, Position effect) REQUIRES_JOB_LOCK;
+  // Whether its first real process is the present one, and should stay if it is replaced.
+  bool could_be_relay() const { return real_pid == pid; }
   void depend_through(Position position) REQUIRES_JOB_LOCK;
   void note_effect(const Record& record) REQUIRES_JOB_LOCK;
   void note_outside_effect(Output& output, Risk risk) REQUIRES_JOB_LOCK;
@@ -120,7 +122,8 @@ struct Process {
   pid_t real_pid = 0;  // 0 while no real process stands behind it
   // It runs a plain program, which has no runtime: see runtime/loader/plain_program.h.
   bool is_outside = false;
-  pid_t relay_pid = 0;  // its former real process, which passes outsiders' signals on
+  bool has_relay = false;  // at `pid`; see state/relay.h
+  pid_t relay_pid = 0;     // the real process that it had when it left the job
   pid_t group = 0;
   char name[16] = {};        // of its program, for /proc to show while it is a zombie
   uint64_t start_ticks = 0;  // as /proc first showed them

@@ -54,6 +54,7 @@ struct LoggedSignal {
   uint8_t signal = 0;
   // How the program met it. A rollback may go back to before it was ready to.
   enum class Met : uint8_t { by_default, by_handler, by_waiting } met{};
+  bool was_relayed_too = false;  // see pass_on_relayed()
   int16_t code = 0;
   pid_t sender = 0;
   uid_t user = 0;

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
 namespace {
@@ -96,6 +97,8 @@ void Questions::hear() {
     const Fd passed(fd);
     if (note.kind == Note::Kind::start_launcher) {
       start_launcher(passed);
+    } else if (note.kind == Note::Kind::relayed) {
+      pass_on_relayed(note.asker, note.relayed);
     } else if (note.kind == Note::Kind::key) {
       on_key_(note.child, note.signal);
     } else if (note.kind == Note::Kind::miss) {

@@ -14,6 +14,18 @@ FUNCTION(_start):
   lea first_memory + STACK_GUARD_BYTES + STACK_BYTES(%rip), %rsp
   call start_runtime
 
+// relay_entry(RelayStart, supervisor): see run/state/relay.h. It relies on no register but those
+// two, since the supervisor may have stopped the thread anywhere.
+FUNCTION(relay_entry):
+  mov $__NR_exit, %eax
+  test %edi, %edi
+  jnz 1f
+  syscall
+1:
+  cld
+  lea first_memory + STACK_GUARD_BYTES + STACK_BYTES(%rip), %rsp
+  call start_relay
+
 // enter_program(entry, stack, const uint64_t* mask)
 FUNCTION(enter_program):
   mov %rdi, %r12

@@ -6,10 +6,71 @@
 
 #include "run/runtime/kernel/signals.h"
 
+extern "C" const char __executable_start[];
+
 namespace ahead::run {
+namespace {
+
+// What is sent to the group reaches the successor by itself. Only the leader of a group in a
+// session that the job has made has nowhere to go.
+void leave_group(pid_t supervisor) {
+  if (sys(SYS_setpgid, 0, supervisor) < 0) sys(SYS_setsid);
+}
+
+void hand_over_pending_signals() {
+  siginfo_t pending[kMostHandedOver];
+  long count = 0;
+  for (const timespec at_once{}; count < kMostHandedOver; count++) {
+    if (sys(SYS_rt_sigtimedwait, &kAllSignals, &pending[count], &at_once, sizeof kAllSignals) < 0)
+      break;
+  }
+  asm volatile("int3" : : "D"(pending), "S"(count) : "memory");
+  set_signal_mask(kAllSignals);
+}
+
+// Every compiler of a build comes here, and an execve would cost ten times as much. All that stays
+// is the runtime's code and the stack that we are on, which follows it.
+bool drop_memory() {
+  constexpr long kEndOfUserMemory = 0x7fff'ffff'f000;
+  const long after_stack = (as_word(__builtin_frame_address(0)) | (kPage - 1)) + 1 + kPage;
+  return sys(SYS_munmap, 0, __executable_start) == 0 &&
+         sys(SYS_munmap, after_stack, kEndOfUserMemory - after_stack) == 0;
+}
+
+[[noreturn]] void pass_on_signals(pid_t supervisor) {
+  sys(SYS_prctl, PR_SET_NAME, kRelayName);
+  for (siginfo_t info;;) {
+    if (sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals) < 0) continue;
+    // If it has had to stay in the group, the successor gets time to log a copy of its own.
+    constexpr timespec kTimeForCopy = to_span(20 * kMillisecond);
+    if (sys(SYS_getpgid, 0) != supervisor) sys(SYS_nanosleep, &kTimeForCopy, 0);
+    const auto me = static_cast<pid_t>(sys(SYS_getpid));
+    deliver_note({.kind = Note::Kind::relayed, .asker = me, .relayed = info});
+  }
+}
+
+}  // namespace
+
+extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t supervisor) {
+  static_assert(kRuntimeFd == kNotesFd + 1);
+  sys(SYS_close_range, 0, kNotesFd - 1, 0);
+  sys(SYS_close_range, kRuntimeFd + 1, ~0u, 0);
+  leave_group(supervisor);
+  if (how == RelayStart::rolled_back) hand_over_pending_signals();
+  if (how == RelayStart::exited && drop_memory()) pass_on_signals(supervisor);
+  const char* const arguments[] = {kRelayName, kRelayOption, nullptr};
+  sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);  // only the first thread had it
+  sys(SYS_chdir, "/");
+  if (sys(SYS_getppid) == supervisor)
+    sys(SYS_execveat, kRuntimeFd, "", arguments, &arguments[2], AT_EMPTY_PATH);
+  sys(SYS_exit_group, 0);
+  __builtin_unreachable();
+}
+
+void run_relay() { pass_on_signals(static_cast<pid_t>(sys(SYS_getppid))); }
 
 void relay_signals(pid_t successor, int handle) {
-  sys(SYS_prctl, PR_SET_NAME, "ahead-relay");
+  sys(SYS_prctl, PR_SET_NAME, kRelayName);
   const uint64_t relayed = ~(bit_of(kWakeSignal) | bit_of(kFreezeSignal));
   const int signals = static_cast<int>(sys(SYS_signalfd4, -1, &relayed, sizeof relayed, 0));
   for (pollfd sources[] = {{handle, POLLIN}, {signals, POLLIN}}; !sources[0].revents;) {

@@ -1,14 +1,23 @@
-// Outsiders know a process by the pid that it started with, as from a pid file. When another real
-// process takes its place, the old one stays as a relay, which passes their signals on. The reaper
-// passes on the two that a relay cannot catch, SIGKILL and SIGSTOP.
+// What a process does once another real process has taken its place: see run/state/relay.h. Every
+// signal is blocked, and nothing here takes the job's lock.
 #pragma once
 
 #include <sys/types.h>
 
+#include "run/state/relay.h"
+
 namespace ahead::run {
 
-// Passes signals on to `successor`, of which `handle` is a pidfd, and exits when that has ended.
-// Every signal must be blocked. It never takes the job's lock.
+// In entry.S, which first moves to a stack that outlasts the program's memory.
+extern "C" [[noreturn]] void relay_entry(RelayStart how, pid_t supervisor);
+
+// A relay that has had threads sheds them and its memory by starting the runtime with this option.
+inline constexpr char kRelayOption[] = "--relay";
+[[noreturn]] void run_relay();
+
+// For a process that has left the job (loader/plain_program.h), and whose relay keeps its locks and
+// may have to stand in for it on a terminal. Passes signals straight on to `successor`, of which
+// `handle` is a pidfd, and exits when that has ended.
 [[noreturn]] void relay_signals(pid_t successor, int handle);
 
 }  // namespace ahead::run

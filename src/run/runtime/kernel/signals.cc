@@ -11,6 +11,7 @@
 #include "run/runtime/mm/write_protection.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/vfs/cwd.h"
+#include "run/runtime/kernel/relay.h"
 
 namespace ahead::run {
 
@@ -222,6 +223,7 @@ bool receive_signal(int signal, siginfo_t& info) {
   } else if (from_outside(info, program().real_pid)) {
     if (!take_logged_signal(info)) return false;
     const JobLock lock;
+    if (info.si_code == kRelayedUserCode) info.si_code = SI_USER;
     if (names_sender(info)) info.si_pid = job().processes.known_pid(info.si_pid);
   } else if (names_sender(info)) {
     info.si_pid = process().pid;
@@ -236,6 +238,7 @@ void catch_reserved(int signal, void* handler) {
 
 void begin_signals() {
   job().signal_entry = as_word(signal_entry);
+  job().relay_entry = as_word(relay_entry);
   for (int signal = 1; signal <= 64; signal++) {
     SignalAction action{};
     install_action(signal, nullptr, &action);

@@ -9,6 +9,7 @@
 #include "run/runtime/loader/load.h"
 #include "run/runtime/loader/plain_program.h"
 #include "run/runtime/syscalls/table.h"
+#include "run/runtime/kernel/relay.h"
 
 namespace ahead::run {
 namespace {
@@ -27,6 +28,7 @@ bool attach_to_job(Program& mine) {
 [[noreturn]] void run_alone(const InitialStack& stack) {
   if (stack.top[0] == 2 && std::string_view(stack.arguments[1]) == kLauncherOption)
     launch_plain_program();
+  if (stack.top[0] == 2 && std::string_view(stack.arguments[1]) == kRelayOption) run_relay();
   if (stack.top[0] == 2 && std::string_view(stack.arguments[1]) == "--list-calls") {
     print_table();
     sys(SYS_exit_group, 0);

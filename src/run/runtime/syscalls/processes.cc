@@ -15,6 +15,7 @@
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/relay.h"
 #include "run/runtime/mm/mappings.h"
 
 namespace ahead::run {
@@ -194,14 +195,25 @@ long sys_exit_group(int status) {
   stop_lock_free_stats();
   if (process().speculative()) keep_pending_signals();
   release_all_robust_mutexes();
+  // A wrong guess may bring it back, and outsiders would then still know it by this pid.
+  const bool has_leases = mapping_summary().has_leases;
+  const bool stays = process().could_be_relay() && process().has_own_dependencies &&
+                     process().speculative() && !program().borrows_memory &&
+                     !(has_leases && program().is_threaded());
+  if (stays && touches_outside()) {
+    sys(SYS_close_range, 0, kFirstHiddenFd - 1, 0);
+    sys(SYS_close_range, kHiddenFdEnd, ~0u, 0);
+  }
   // The parent can be told at once, unless it may expect the kernel to have closed something, or
   // other threads may yet store to a leased mapping.
-  if (!touches_outside() && !mapping_summary().has_leases) {
-    // One of its pipes may yet become the kernel's, and must then show at once that it has gone.
-    for (int fd = 0; fd < program().descriptor_end; fd++) {
-      if (descriptor(fd).kind == Descriptor::Kind::pipe) sys(SYS_close, fd);
-    }
-    const rusage usage = own_usage();
+  if (!stays && (touches_outside() || has_leases)) return sys(SYS_exit_group, status);
+  // One of its pipes may yet become the kernel's, and must then show at once that it has gone.
+  for (int fd = 0; fd < program().descriptor_end; fd++) {
+    if (descriptor(fd).kind == Descriptor::Kind::pipe) sys(SYS_close, fd);
+  }
+  const rusage usage = own_usage();
+  bool is_relay;
+  {
     const JobLock lock;
     process().usage = usage;
     if (program().is_threaded()) {
@@ -209,9 +221,14 @@ long sys_exit_group(int status) {
     } else {
       process().give_up_buffer();
     }
+    is_relay = stays && process().checkpoint;
+    process().has_relay |= is_relay;
     job().processes.exit(process(), (status & 0xff) << 8);
   }
-  return sys(SYS_exit_group, status);
+  if (!is_relay) return sys(SYS_exit_group, status);
+  const bool has_threads = program().is_threaded() || !program().ended_threads.empty();
+  relay_entry(has_threads ? RelayStart::exited_with_threads : RelayStart::exited,
+              program().supervisor);
 }
 
 long sys_exit(int status) {

@@ -8,6 +8,7 @@
 #include "run/runtime/syscalls/groups.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/poll.h"
+#include "run/runtime/vfs/proc_view.h"
 
 namespace ahead::run {
 namespace {
@@ -45,6 +46,8 @@ long signal_other(pid_t pid, int signal) {
     constexpr long kUncommitted = 1;
     const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
       Process* target = job().processes.find(pid);
+      // The relay of a process that has been forgotten may not be quite dead yet.
+      if (!target && !job().processes.find_real(pid) && is_hidden_process(pid)) return -ESRCH;
       if (!target) return sys(SYS_kill, pid, signal);
       if (!target->life.observe(actor())) return need_checkpoint();
       if (signal != 0 && !is_committed()) return kUncommitted;

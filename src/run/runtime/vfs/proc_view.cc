@@ -88,23 +88,6 @@ pid_t known_tid(pid_t real, pid_t pid, pid_t real_pid) {
   return real;
 }
 
-// A checkpoint, a zygote, a relay, or a process that is on its way out: any child of the supervisor
-// that is not running the program of one of the job's processes. Another job's go by their names.
-bool is_hidden_process(pid_t real_pid) {
-  Path path;
-  set_path(path, {"/proc/", Decimal(real_pid), "/stat"});
-  const OwnedFd file(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
-  char bytes[128];
-  const std::string_view stat(bytes, std::max(0L, sys(SYS_read, file.get(), bytes, sizeof bytes)));
-  const size_t open = stat.find('('), close = stat.rfind(") ");
-  if (open == stat.npos || close == stat.npos) return false;
-  const std::string_view name = stat.substr(open + 1, close - open - 1);
-  std::string_view fields = stat.substr(close + 2);
-  next_word(fields, ' ');
-  const pid_t parent = to_pid(next_word(fields, ' '));
-  return name == kParkedName || name == kRelayName || parent == job().settings.supervisor;
-}
-
 // What the kernel has wrong about a process of the job, or no longer has at all.
 struct Standing {
   pid_t real_pid = 0;  // 0 for a zombie
@@ -353,6 +336,21 @@ long locate_zombie(std::string_view rest, Path& real, ProcName& name) {
 }
 
 }  // namespace
+
+bool is_hidden_process(pid_t real_pid) {
+  Path path;
+  set_path(path, {"/proc/", Decimal(real_pid), "/stat"});
+  const OwnedFd file(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
+  char bytes[128];
+  const std::string_view stat(bytes, std::max(0L, sys(SYS_read, file.get(), bytes, sizeof bytes)));
+  const size_t open = stat.find('('), close = stat.rfind(") ");
+  if (open == stat.npos || close == stat.npos) return false;
+  const std::string_view name = stat.substr(open + 1, close - open - 1);
+  std::string_view fields = stat.substr(close + 2);
+  next_word(fields, ' ');
+  const pid_t parent = to_pid(next_word(fields, ' '));
+  return name == kParkedName || name == kRelayName || parent == job().settings.supervisor;
+}
 
 long locate_process(pid_t pid, std::string_view rest, Path& real, ProcName& name, bool& is_own) {
   bool is_known;

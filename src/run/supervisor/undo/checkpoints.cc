@@ -59,7 +59,10 @@ void Checkpoints::end_idle_zygotes() {
 void Checkpoints::discard(Checkpoint& checkpoint) {
   if (checkpoint.pid > 0) dismiss(checkpoint.pid);
   if (checkpoint.pid > 0 && checkpoint.holds_outside) lingering_.push_back(checkpoint.pid);
-  checkpoint.process->remove_checkpoint(checkpoint);
+  Process& process = *checkpoint.process;
+  process.remove_checkpoint(checkpoint);
+  const bool is_over = !process.checkpoint && process.state != Process::State::running;
+  if (is_over && std::exchange(process.has_relay, false)) dismiss(process.pid);
 }
 
 void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {

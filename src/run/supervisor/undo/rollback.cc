@@ -48,7 +48,7 @@ class Rollback {
   // A parent that is killed in the middle of a fork may leave a child, whose pid only then appears.
   void kill_processes() REQUIRES_JOB_LOCK {
     await_wakeups();
-    for (std::vector<pid_t> dying; !(dying = kill_those_alive()).empty();) {
+    for (std::vector<pid_t> dying; kill_those_alive(dying); dying.clear()) {
       for (const pid_t pid : checkpoints_.take_dismissed()) ::kill(pid, SIGKILL);
       for (const pid_t pid : dying) await_death(pid);
     }
@@ -128,7 +128,8 @@ class Rollback {
     return rewind != rewinds_.end() && at >= rewind->second.to;
   }
 
-  std::vector<pid_t> kill_those_alive() REQUIRES_JOB_LOCK {
+  // False if there were none. Those that have become relays are not among the `dying`.
+  bool kill_those_alive(std::vector<pid_t>& dying) REQUIRES_JOB_LOCK {
     std::unordered_map<Process*, SignalHarvest> harvests;
     std::vector<Process*> alive;
     for (auto& [process, rewind] : rewinds_) {
@@ -138,14 +139,16 @@ class Rollback {
       if (!rewind.checkpoint) ::kill(process->real_pid, SIGKILL);
       rewind.killed = true;
     }
+    for (auto& [process, harvest] : harvests) harvest.start_relay();
     for (auto& [process, harvest] : harvests) rewinds_[process].signals = harvest.finish();
-    std::vector<pid_t> dying;
     for (Process* process : alive) {
-      dying.push_back(process->real_pid);
-      checkpoints_.dismiss(process->real_pid);
+      if (!process->has_relay || !process->could_be_relay()) {
+        dying.push_back(process->real_pid);
+        checkpoints_.dismiss(process->real_pid);
+      }
       job().processes.set_real_pid(*process, 0);
     }
-    return dying;
+    return !alive.empty();
   }
 
   Checkpoints& checkpoints_;

@@ -10,6 +10,8 @@
 #include "base/fd.h"
 #include "run/runtime/arch/thread_layout.h"
 #include "run/state/job.h"
+#include "run/state/relay.h"
+#include "run/supervisor/start/region.h"
 
 namespace ahead::run {
 namespace {
@@ -49,24 +51,127 @@ bool peek(pid_t tid, uintptr_t address, T& object) {
   return true;
 }
 
+// The thread must be stopped. Whatever call it was in is not restarted.
+void send_to_relay_entry(pid_t tid, RelayStart how) {
+  user_regs_struct registers;
+  const uint64_t all = ~uint64_t{0};
+  if (sys(SYS_ptrace, PTRACE_GETREGS, tid, 0, &registers) < 0) return;
+  registers.rip = job().relay_entry;
+  registers.rdi = static_cast<uint64_t>(how);
+  registers.rsi = job().settings.supervisor;
+  registers.orig_rax = all;
+  sys(SYS_ptrace, PTRACE_SETREGS, tid, 0, &registers);
+  sys(SYS_ptrace, PTRACE_SETSIGMASK, tid, sizeof all, &all);
+}
+
+// A relay that could not leave its group gets what is sent to the group, as its successor does.
+bool has_own_copy(Process& process, const siginfo_t& info) REQUIRES_JOB_LOCK {
+  if (!process.real_pid || ::getpgid(process.pid) != ::getpgid(process.real_pid)) return false;
+  if (pending_signals(process.real_pid) & bit_of(info.si_signo)) return true;
+  for (LoggedSignal& logged : process.signal_log) {
+    const bool is_same = logged.signal == info.si_signo && logged.sender == info.si_pid &&
+                         logged.code == info.si_code;
+    if (is_same && !std::exchange(logged.was_relayed_too, true)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 SignalHarvest::SignalHarvest(Process& process) : process_(process) {
-  const pid_t pid = process.real_pid;
-  std::vector<pid_t> tried;
-  for (size_t before = SIZE_MAX; before != tried.size();) {
-    before = tried.size();
-    for (const pid_t tid : threads_of(pid)) {
-      if (std::ranges::count(tried, tid) > 0) continue;
-      tried.push_back(tid);
-      // A thread in execve cannot be traced until those that we have traced are gone.
-      if (traced_.empty() || !process.handoff) trace(tid);
-    }
-    if (traced_.empty()) break;
+  while (trace_new_threads()) {
   }
-  if (process.handoff) tried.push_back(pid);  // that thread takes this id
+  const bool is_in_execve_with_threads = process.handoff && seen_.size() > 1;
+  if (!process.could_be_relay() || traced_.empty() || is_in_execve_with_threads) kill_threads();
+}
+
+// True if there were any, and so may be more.
+bool SignalHarvest::trace_new_threads() {
+  const size_t before = seen_.size();
+  for (const pid_t tid : threads_of(process_.real_pid)) {
+    if (std::ranges::count(seen_, tid) > 0) continue;
+    seen_.push_back(tid);
+    // A thread in execve cannot be traced until those that we have traced are gone.
+    if (traced_.empty() || !process_.handoff) trace(tid);
+  }
+  return seen_.size() > before && !traced_.empty();
+}
+
+void SignalHarvest::kill_threads() {
+  const pid_t pid = process_.real_pid;
+  if (process_.handoff) seen_.push_back(pid);  // a thread in execve takes this id
   // Aimed at threads, so that it can be told from an outsider's.
-  for (const pid_t tid : tried) sys(SYS_tgkill, pid, tid, SIGKILL);
+  for (const pid_t tid : seen_) sys(SYS_tgkill, pid, tid, SIGKILL);
+  is_killed_ = true;
+}
+
+// True once the thread has stopped, and false if it is ending instead. Empty if it is stuck in the
+// kernel, as in a call on the mount, where only SIGKILL reaches it.
+std::optional<bool> SignalHarvest::await_stop(pid_t tid, Time start) {
+  constexpr Time kSpinning = 200 * kMicrosecond, kLongestSleep = 200 * kMillisecond;
+  constexpr Time kLongestWait = 2 * kSecond;
+  constexpr timespec kPause = to_span(100 * kMicrosecond);
+  for (;;) {
+    siginfo_t info{};
+    if (::waitid(P_PID, tid, &info, WEXITED | WSTOPPED | WNOHANG | WNOWAIT | __WALL) < 0)
+      return false;
+    if (info.si_pid) return info.si_code == CLD_TRAPPED && info.si_status >> 8 != PTRACE_EVENT_EXIT;
+    // It cannot stop in vfork. The child, which it may only just have made, is to go anyway.
+    for (const Process& child : process_.children) {
+      if (child.spawning && child.real_pid) ::kill(child.real_pid, SIGKILL);
+    }
+    const Time waited = read_clock() - start;
+    if (waited > kLongestSleep && status_of(tid).find("\nState:\tD") != std::string::npos)
+      return std::nullopt;
+    if (waited > kLongestWait) return std::nullopt;
+    if (waited > kSpinning) ::nanosleep(&kPause, nullptr);
+  }
+}
+
+void SignalHarvest::start_relay() {
+  if (is_killed_) return;
+  const pid_t pid = process_.real_pid;
+  const Time start = read_clock();
+  std::vector<pid_t> stopped;
+  // Until all have stopped, one may start another.
+  for (size_t next = 0; next < traced_.size() || (trace_new_threads() && next < traced_.size());) {
+    const pid_t tid = traced_[next++];
+    const std::optional<bool> has_stopped = await_stop(tid, start);
+    if (!has_stopped) return kill_threads();
+    if (*has_stopped) stopped.push_back(tid);
+  }
+  if (stopped.empty() || (process_.handoff && seen_.size() > 1)) return kill_threads();
+
+  const pid_t relay = std::ranges::count(stopped, pid) > 0 ? pid : stopped.front();
+  for (const pid_t tid : traced_) {
+    keep_in_hand(tid);
+    if (tid == relay) continue;
+    keep_queue(tid, 0);
+    send_to_relay_entry(tid, RelayStart::end_thread);
+    if (sys(SYS_ptrace, PTRACE_DETACH, tid, 0, 0) < 0 && tid != pid) ::waitpid(tid, nullptr, __WALL);
+  }
+  traced_ = {relay};
+  send_to_relay_entry(relay, RelayStart::rolled_back);
+  sys(SYS_ptrace, PTRACE_CONT, relay, 0, 0);
+}
+
+// False if the relay has been killed from outside first.
+bool SignalHarvest::await_handover() {
+  const pid_t tid = traced_.front();
+  for (siginfo_t info;; sys(SYS_ptrace, PTRACE_CONT, tid, 0, 0)) {
+    if (::waitid(P_PID, tid, &info, WEXITED | WSTOPPED | WNOWAIT | __WALL) < 0 ||
+        info.si_code != CLD_TRAPPED || info.si_status >> 8 == PTRACE_EVENT_EXIT)
+      return false;
+    if (info.si_status == SIGTRAP) break;
+    if (info.si_status == SIGSTOP) plain_ |= bit_of(SIGSTOP);
+  }
+  user_regs_struct registers{};
+  sys(SYS_ptrace, PTRACE_GETREGS, tid, 0, &registers);
+  for (uint64_t i = 0; i < registers.rsi; i++) {
+    if (siginfo_t info; peek(tid, registers.rdi + i * sizeof info, info)) keep(info);
+  }
+  if (plain_ & bit_of(SIGSTOP)) ::kill(process_.real_pid, SIGCONT);
+  return sys(SYS_ptrace, PTRACE_DETACH, tid, 0, 0) == 0;
 }
 
 // From here on the thread takes no signal, unless it has just stopped to tell us of one.
@@ -112,6 +217,10 @@ void SignalHarvest::keep_in_hand(pid_t tid) {
 
 uint64_t SignalHarvest::finish() {
   const pid_t pid = process_.real_pid;
+  if (!is_killed_ && await_handover()) {
+    process_.has_relay = true;
+    return plain_;
+  }
   bool copied = false;
   // The first thread cannot end until the others have been reaped.
   std::ranges::partition(traced_, [&](pid_t tid) { return tid != pid; });
@@ -126,6 +235,21 @@ uint64_t SignalHarvest::finish() {
   }
   const uint64_t pending = pending_signals(pid) & ~kReservedSignals & ~process_.raised;
   return plain_ | (copied ? pending & kPlain : pending);
+}
+
+void pass_on_relayed(pid_t relay, siginfo_t info) {
+  const int signal = info.si_signo;
+  // What the kernel sends comes from the relay's old timers or its terminal, unless it is SIGIO.
+  const bool is_for_owner = info.si_code > 0 && (signal == SIGIO || signal == SIGURG);
+  const bool has_sender = names_sender(info) && info.si_pid != job().settings.supervisor;
+  if (!(has_sender || is_for_owner) || bit_of(signal) & kReservedSignals || signal == SIGCHLD) return;
+  const JobLock lock;
+  Process* process = job().processes.find(relay);
+  if (!process || has_own_copy(*process, info)) return;
+  if (!process->real_pid || process->is_outside || !has_sender) return process->send(signal);
+  if (info.si_code == SI_USER || info.si_code == SI_TKILL) info.si_code = kRelayedUserCode;
+  await_wakeups();
+  sys(SYS_rt_sigqueueinfo, process->real_pid, signal, &info);
 }
 
 uint64_t pending_signals(pid_t pid) {
@@ -144,7 +268,7 @@ void send_overdue_signals(Time now) {
     for (uint32_t awaiting = process.awaiting_redelivery.exchange(0); awaiting;
          awaiting &= awaiting - 1) {
       siginfo_t info = process.signal_log[std::countr_zero(awaiting)].describe();
-      info.si_code = SI_QUEUE;  // no other origin may be given to another process
+      if (info.si_code >= 0 || info.si_code == SI_TKILL) info.si_code = kRelayedUserCode;
       sys(SYS_rt_sigqueueinfo, process.real_pid, info.si_signo, &info);
     }
   });
