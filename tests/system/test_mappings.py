@@ -113,7 +113,7 @@ def test_a_job_and_outsiders_share_a_mutex_that_inherits_priority(lab):
 
 @pytest.mark.parametrize("what, shown", [
     ("inheriting", "1 1500"), ("inheriting-robust", "1 1500"), ("inheriting-shared", "1 1500"), ("robust", "1"), ("robust-priority", "1"),
-    ("exits", "40000000"), ("terminated", "40000000")])
+    ("exits", "40000000"), ("terminated", "40000000"), ("executes", "40000000")])
 def test_a_mutex_knows_its_holder_after_a_rollback(lab, what, shown):
     program, file = build_mutexes(lab), lab.scratch / "mapped"
     stale = Stale(lab, f"{program} {what} {file} || [ $? = 143 ]; [ ! -e {file} ] || od -An -tx4 -N4 {file}")

@@ -87,3 +87,23 @@ def test_a_signal_to_a_process_that_has_exited_under_a_wrong_guess_is_kept(lab):
     stale = Stale(lab, f"{PYTHON} -uc '{program}' {lab.scratch}/pid; exit")
     os.kill(int((lab.scratch / "pid").read_text()), signal.SIGUSR1)
     assert stale.heal().output.startswith(f"{NEW}\n{signal.SIGUSR1} ")
+
+
+def test_a_robust_mutex_tells_of_a_sigkill_after_a_rollback(lab):
+    local(f"cc -pthread -o mutexes {PROGRAMS}/mutexes.c", lab.scratch)
+    Stale(lab, f"{lab.scratch}/mutexes killed {lab.scratch}/mapped || :").heal()
+    owner_died = (0x40000000).to_bytes(4, "little")
+    eventually(lambda: (lab.scratch / "mapped").read_bytes()[:4] == owner_died, seconds=10)
+
+
+def test_a_child_is_told_when_the_thread_that_forked_it_ends(lab):
+    job = lab.client("client", rtt="5ms").run(f"""{PYTHON} -c 'import ctypes, os, signal, threading
+ready, PR_SET_PDEATHSIG = os.pipe(), 1
+def fork():
+    if os.fork() == 0: ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGTERM); os.write(ready[1], b"x"); signal.alarm(20); signal.pause()
+    os.read(ready[0], 1); os.access("absent", os.F_OK)
+threading.Thread(target=fork).start()
+while True:
+    try: print(os.wait()[1]); break
+    except ChildProcessError: pass'""", "--chaos", "30")
+    assert job.output == f"{signal.SIGTERM}\n"

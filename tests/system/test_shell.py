@@ -46,3 +46,23 @@ def test_job_control(lab, shell, chaos):
     terminal.type("exit 3\n")
     eventually(lambda: os.waitid(os.P_PID, terminal.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT))
     assert os.waitstatus_to_exitcode(os.waitpid(terminal.pid, 0)[1]) == 3
+
+
+@pytest.mark.parametrize("chaos", ["0", "30"])
+def test_job_control_in_a_session_that_the_job_has_made(lab, chaos):
+    client = lab.client("client", rtt="5ms")
+    terminal = Terminal([str(BIN / "ahead"), "run", "--chaos", chaos, "script", "-qc", "PS1='ready> ' bash --norc -b", "/dev/null"],
+                        client.mount, {"HISTFILE": "/dev/null"})
+    terminal.expect("ready> ")
+    terminal.type("sed -u 's/.*/<&>/'\n")
+    terminal.type("one\n", "<one>")
+    terminal.type(CONTROL_Z, "Stopped")
+    terminal.type("echo status $?\n", "status 148")
+    terminal.type("bg\n", "Stopped")
+    terminal.type("jobs -l\n", "tty input")
+    terminal.type("fg\n", "s/.*/")
+    terminal.type("two\n", "<two>")
+    terminal.type(CONTROL_C, "ready> ")
+    terminal.type("stty -echo &\n", "Stopped")
+    terminal.type("jobs -l\n", "tty output")
+    terminal.type("kill -9 %1; exit\n")

@@ -92,5 +92,7 @@ int main(int argc, char** argv) {
     make(PTHREAD_PRIO_NONE, PTHREAD_MUTEX_ROBUST, PTHREAD_PROCESS_SHARED);
     pthread_mutex_lock(mutex);
     if (strcmp(argv[1], "terminated") == 0) raise(SIGTERM);
+    if (strcmp(argv[1], "killed") == 0) raise(SIGKILL);
+    if (strcmp(argv[1], "executes") == 0) execl("/bin/true", "true", NULL);
   }
 }

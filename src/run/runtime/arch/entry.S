@@ -195,4 +195,16 @@ FUNCTION(clone_thread):
   mov %r9, %rdi
   call begin_thread
 
+// clone_calling(flags, stack, main): the child calls main(stack), which does not return.
+FUNCTION(clone_calling):
+  mov %rdx, %r9
+  mov $__NR_clone, %eax
+  syscall
+  test %rax, %rax
+  jz 1f
+  ret
+1:
+  mov %rsp, %rdi
+  call *%r9
+
   .section .note.GNU-stack, "", @progbits

@@ -54,6 +54,7 @@ struct ExecPersistentState {
   bool took_local_locks = false;
   bool has_interval_timers = false;
   bool leads_session = false;
+  bool stops_itself = false;                 // see kernel/job_control.h
   bool asked_for_no_new_privileges = false;  // the kernel cannot tell: the filter needs that too
   bool gets_reminders = false;               // of its mappings; one may come even after execve
   bool traps_all_memory_calls = false;       // see mm/table.h
@@ -140,6 +141,11 @@ struct Program : SpawnInheritedState {
   std::atomic<int> ending_signal;       // one that has come, and that is to end the process
   std::atomic<bool> forbids_lock_free_stats;  // until the lock is released
   uint32_t threads_made;
+  struct {
+    bool is_wanted;  // it has mapped memory that others may share
+    pid_t watched;   // the real process for which the watcher was last seen to
+    pid_t pid;
+  } mutex_watcher;  // see syscalls/mutexes.h
   List<Thread> threads;
   List<Thread> ended_threads;
   struct {

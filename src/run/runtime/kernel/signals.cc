@@ -4,14 +4,15 @@
 
 #include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/core_limit.h"
+#include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/kernel/waiting.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/mm/write_protection.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/vfs/cwd.h"
-#include "run/runtime/kernel/relay.h"
 
 namespace ahead::run {
 
@@ -36,6 +37,10 @@ uint64_t caught_by_default() { return kDumpCore | program().endings_caught; }
 bool is_default(const SignalAction& action) { return action.handler == nullptr; }
 bool is_ignored(const SignalAction& action) { return action.handler == reinterpret_cast<void*>(1); }
 
+bool is_default_stop(int signal) {
+  return bit_of(signal) & kTerminalStops && is_default(program().actions[signal]);
+}
+
 LoggedSignal::Met how_met(int signal) {
   return is_default(program().actions[signal]) ? LoggedSignal::Met::by_default
                                                : LoggedSignal::Met::by_handler;
@@ -53,6 +58,8 @@ SignalAction ours(void* handler, unsigned long flags) {
 SignalAction wrapped(int signal, const SignalAction& action) {
   void* entry = reinterpret_cast<void*>(signal_entry);
   if (is_ignored(action)) return action;
+  if (is_default(action) && program().stops_itself && bit_of(signal) & kTerminalStops)
+    return ours(entry, SA_ONSTACK | SA_RESTART);
   if (is_default(action))
     return bit_of(signal) & caught_by_default() ? ours(entry, SA_ONSTACK) : action;
   return {entry, (action.flags | SA_SIGINFO) & ~SA_RESETHAND, action.restorer, kAllSignals};
@@ -121,6 +128,12 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
     me.in_hand = nullptr;
     return;
   }
+  // The program must not be able to tell, so whatever we were doing just goes on afterwards.
+  if (is_default_stop(signal)) {
+    stop_by_signal(signal);
+    me.in_hand = nullptr;
+    return;
+  }
   log_signal(*info, how_met(signal));
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   note_ending(signal);
@@ -146,6 +159,11 @@ extern "C" [[gnu::used]] void end_sleep(Frame* frame) {
 // Returns the program's handler, or null if there is none to run.
 extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
+  if (is_default_stop(signal)) {
+    stop_by_signal(signal);
+    me.in_hand = nullptr;
+    return nullptr;
+  }
   log_signal(*info, how_met(signal));
   note_ending(signal);
   enter_runtime(*frame);
@@ -261,6 +279,7 @@ void take_over_signals() {
       install_action(signal, &catcher);
     }
   }
+  if (mine.stops_itself) catch_terminal_stops();
 }
 
 long set_action(int signal, const SignalAction* action, SignalAction* old) {
@@ -275,7 +294,9 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
     if (!(bit & kReservedSignals) && !(is_default(before) && is_default(*action))) {
       const SignalAction real = wrapped(signal, *action);
       AHEAD_PASS(install_action(signal, &real));
-      mine.caught = is_default(real) || is_ignored(real) ? mine.caught & ~bit : mine.caught | bit;
+      const bool is_caught =
+          !is_default(real) && !is_ignored(real) && !(is_default(*action) && bit & kTerminalStops);
+      mine.caught = is_caught ? mine.caught | bit : mine.caught & ~bit;
     }
     mine.ignored = is_ignored(*action) ? mine.ignored | bit : mine.ignored & ~bit;
     mine.actions[signal] = *action;
@@ -286,6 +307,13 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   if (old) *old = before;
   if (action) redeliver_signals(0);
   return 0;
+}
+
+void catch_terminal_stops() {
+  for (const int signal : {SIGTSTP, SIGTTIN, SIGTTOU}) {
+    const SignalAction real = wrapped(signal, program().actions[signal]);
+    install_action(signal, &real);
+  }
 }
 
 void catch_endings(uint64_t endings) {

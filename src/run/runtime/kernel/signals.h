@@ -35,6 +35,9 @@ void catch_endings(uint64_t endings);
 uint64_t endings_that_need_no_care();
 [[noreturn]] void end_by_signal(int signal);
 
+// See kernel/job_control.h. They do not count among Program::caught, so no stall blocks them.
+void catch_terminal_stops();
+
 // As sigaltstack. The runtime's own traps come on that stack too, so one that cannot be written is
 // kept from the kernel until a handler wants it.
 long use_alternate_stack(stack_t stack);

@@ -53,7 +53,7 @@ bool sleep_until(EventCount::Ticket ticket, Time longest, uint64_t wanted) {
   const SyscallArgs sleep =
       syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &timeout);
   const uint64_t mask = program_mask() | (program().caught & ~wanted) | kReservedSignals;
-  if (wanted) prepare_for_nested_signals();
+  if (wanted || program().stops_itself) prepare_for_nested_signals();
   const bool earlier = std::exchange(me.interrupted, false);
   set_signal_mask(mask);
   guarded_syscall(&sleep);

@@ -4,6 +4,7 @@
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/checkpoint/signal_log.h"
+#include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/leases.h"
@@ -240,7 +241,7 @@ long call_outside(const SyscallArgs& call) {
   program().calls_outside++;
   const long result = sleep_in(call);
   program().calls_outside--;
-  return result;
+  return result == -EIO ? stop_if_in_background(call) : result;
 }
 
 }  // namespace ahead::run

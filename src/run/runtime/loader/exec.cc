@@ -8,6 +8,7 @@
 #include "run/runtime/loader/plain_detection.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/vfs/local.h"
 #include "run/state/handoff.h"
@@ -101,7 +102,9 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
     job().processes.let_batch_close(process());
   }
   fill_handoff(*process().handoff, launch);
+  release_all_robust_mutexes();
   const long error = sys(SYS_execveat, kRuntimeFd, "", arguments, environment, AT_EMPTY_PATH);
+  keep_all_robust_mutexes();
   mine.executable = old_file;
   mine.executable_path.assign(old_path.text());
   return error;

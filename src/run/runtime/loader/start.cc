@@ -4,12 +4,12 @@
 #include "run/runtime/checkpoint/restart.h"
 #include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/loader/first.h"
 #include "run/runtime/loader/load.h"
 #include "run/runtime/loader/plain_program.h"
 #include "run/runtime/syscalls/table.h"
-#include "run/runtime/kernel/relay.h"
 
 namespace ahead::run {
 namespace {

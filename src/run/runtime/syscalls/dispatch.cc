@@ -112,6 +112,7 @@ static long run_call(const SyscallArgs& call) {
   thread().stall.may_yield = false;
   if (await_verdict() < 0 || result == kRestart) return kRestart;
   AHEAD_CHECK(result != kAgain && result != kUseMount);  // results that no program may see
+  tend_mutex_watcher(call);
   if (actor().refusal.is_fresh) actor().refusal = {};
   if (program().mappings) mappings_after_call(call, result);
   return result;

@@ -1,5 +1,6 @@
 #include "run/runtime/syscalls/groups.h"
 
+#include "run/runtime/kernel/job_control.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/process_ids.h"
 
@@ -9,6 +10,7 @@ namespace {
 long change_group(const SyscallArgs& call) {
   const long result = call_now(call);
   AHEAD_PASS(result);
+  note_job_control();
   const JobLock lock;
   job().processes.note_group(process());
   return result > 0 ? process().pid : 0;

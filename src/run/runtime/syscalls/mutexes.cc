@@ -1,5 +1,9 @@
 #include "run/runtime/syscalls/mutexes.h"
 
+#include <poll.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/pass.h"
 
@@ -59,27 +63,73 @@ long lock_shared(const SyscallArgs& call, Word& word, bool waits, clockid_t cloc
   }
 }
 
-void release_robust_mutexes(const Thread& owner) {
-  const robust_list_head* head = nullptr;
-  size_t bytes;
-  if (owner.tid == owner.real_tid || sys(SYS_get_robust_list, owner.real_tid, &head, &bytes) < 0 ||
-      !head || !readable(head))
-    return;
+// The watcher has no Thread of its own, so this asks the kernel, rather than catching a fault.
+bool is_usable(const void* address, int advice) {
+  return sys(SYS_madvise, as_word(address) & ~(kPage - 1), 1, advice) == 0;
+}
+
+// Visits each robust mutex that has `holder` in it, on the list that libc keeps for the kernel.
+void for_each_robust_mutex(const robust_list_head* head, pid_t holder, auto visit) {
+  if (!head || !is_usable(head, MADV_POPULATE_READ)) return;
   // The lowest bit of a link says whether its mutex inherits priority.
   const auto entry_of = [](const robust_list* link) {
     return reinterpret_cast<const robust_list*>(as_word(link) & ~1L);
   };
-  const auto rename = [&](const robust_list* entry) {
+  const auto look_at = [&](const robust_list* entry) {
     auto* word = reinterpret_cast<Word*>(as_word(entry) + head->futex_offset);
-    if (entry && writable(word) && (*word & FUTEX_TID_MASK) == static_cast<uint32_t>(owner.tid))
-      *word ^= owner.tid ^ owner.real_tid;
+    if (entry && is_usable(word, MADV_POPULATE_WRITE) &&
+        (*word & FUTEX_TID_MASK) == static_cast<uint32_t>(holder))
+      visit(*word);
   };
-  rename(entry_of(head->list_op_pending));
+  look_at(entry_of(head->list_op_pending));
   const robust_list* entry = entry_of(head->list.next);
-  for (int left = ROBUST_LIST_LIMIT; left > 0 && entry != &head->list && readable(entry); left--) {
-    rename(entry);
-    entry = entry_of(entry->next);
+  for (int left = ROBUST_LIST_LIMIT; left > 0 && entry != &head->list; left--) {
+    if (!is_usable(entry, MADV_POPULATE_READ)) return;
+    const robust_list* next = entry_of(entry->next);  // its next holder changes this
+    look_at(entry);
+    entry = next;
   }
+}
+
+// Null unless the thread has been through a rollback, and so needs our help.
+const robust_list_head* robust_list_of(const Thread& owner) {
+  const robust_list_head* head = nullptr;
+  size_t bytes;
+  if (owner.tid != owner.real_tid) sys(SYS_get_robust_list, owner.real_tid, &head, &bytes);
+  return head;
+}
+
+void swap_ids_in_mutexes(const Thread& owner, pid_t present) {
+  for_each_robust_mutex(robust_list_of(owner), present,
+                        [&](Word& word) { word ^= owner.tid ^ owner.real_tid; });
+}
+
+// What the watcher knows, at the top of its stack.
+struct Watch {
+  static constexpr size_t kMostThreads = 1024, kStackBytes = 64 * kKiB;
+
+  pid_t process;
+  size_t count;
+  struct {
+    pid_t tid;
+    const robust_list_head* list;
+  } threads[kMostThreads];
+};
+
+void await_end_of(pid_t pid) {
+  const OwnedFd handle(sys(SYS_pidfd_open, pid, 0));
+  pollfd end{static_cast<int>(handle.get()), POLLIN};
+  while (handle.get() >= 0 && sys(SYS_poll, &end, 1, -1) == -EINTR) {
+  }
+}
+
+void stop_watcher() {
+  auto& watcher = program().mutex_watcher;
+  if (watcher.watched == program().real_pid && watcher.pid > 0) {
+    sys(SYS_kill, watcher.pid, SIGKILL);
+    await_end_of(watcher.pid);  // or it would keep the mapped files open
+  }
+  watcher.watched = watcher.pid = 0;
 }
 
 }  // namespace
@@ -101,12 +151,60 @@ long sys_futex(const SyscallArgs& call) {
   return lock_shared(call, *word, waits, by_date ? CLOCK_REALTIME : CLOCK_MONOTONIC);
 }
 
-void release_own_robust_mutexes() { release_robust_mutexes(thread()); }
+extern "C" long clone_calling(long flags, void* stack, void (*main)(const Watch*));
+
+// Does what the kernel does for a thread whose id it recognises.
+static void watch_for_death(const Watch* watch) {
+  sys(SYS_close_range, 0, ~0u, 0);
+  sys(SYS_setsid);
+  sys(SYS_prctl, PR_SET_NAME, kParkedName);
+  await_end_of(watch->process);
+  for (const auto& [tid, list] : std::span(watch->threads, watch->count)) {
+    for_each_robust_mutex(list, tid, [](Word& word) {
+      for (uint32_t seen = word;
+           !word.compare_exchange_weak(seen, (seen & FUTEX_WAITERS) | FUTEX_OWNER_DIED);) {
+      }
+      sys(SYS_futex, &word, FUTEX_WAKE, 1);
+    });
+  }
+  sys(SYS_exit_group, 0);
+}
+
+void start_mutex_watcher() {
+  Program& mine = program();
+  mine.mutex_watcher.watched = mine.real_pid;
+  mine.mutex_watcher.pid = 0;
+  Watch* watch = nullptr;
+  for (const Thread& one : mine.threads) {
+    const robust_list_head* list = mine.borrows_memory ? nullptr : robust_list_of(one);
+    if (list && !watch) {
+      const long room = sys(SYS_mmap, 0, Watch::kStackBytes + sizeof(Watch), PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      if (room < 0) return;
+      watch = reinterpret_cast<Watch*>(room + Watch::kStackBytes);
+      watch->process = mine.real_pid;
+    }
+    if (list && watch->count < Watch::kMostThreads)
+      watch->threads[watch->count++] = {one.tid, list};
+  }
+  if (!watch) return;
+  block_signals();
+  mine.mutex_watcher.pid =
+      static_cast<pid_t>(clone_calling(CLONE_VM | CLONE_PARENT | SIGCHLD, watch, watch_for_death));
+}
+
+void release_own_robust_mutexes() { swap_ids_in_mutexes(thread(), thread().tid); }
 
 // The others may run on for a moment, but cannot make a call.
 void release_all_robust_mutexes() {
-  if (!program().mappings) return;
-  for (const Thread& one : program().threads) release_robust_mutexes(one);
+  if (!program().mutex_watcher.is_wanted || program().borrows_memory) return;
+  for (const Thread& one : program().threads) swap_ids_in_mutexes(one, one.tid);
+  stop_watcher();
+}
+
+void keep_all_robust_mutexes() {
+  if (!program().mutex_watcher.is_wanted || program().borrows_memory) return;
+  for (const Thread& one : program().threads) swap_ids_in_mutexes(one, one.real_tid);
 }
 
 }  // namespace ahead::run

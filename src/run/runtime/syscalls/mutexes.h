@@ -3,6 +3,7 @@
 #pragma once
 
 #include <linux/futex.h>
+#include <sys/mman.h>
 
 #include "run/runtime/kernel/waiting.h"
 
@@ -19,5 +20,19 @@ long sys_futex(const SyscallArgs& call);
 // thread, or all.
 void release_own_robust_mutexes();
 void release_all_robust_mutexes();
+// Takes that back, after an execve that has failed.
+void keep_all_robust_mutexes();
+
+// SIGKILL leaves no time for that. So a process that has been rolled back and may share memory, as
+// a writer of an LMDB database does, gets a watcher: a process in the same address space that waits
+// for its death, and then tells those who wait for its robust mutexes.
+void start_mutex_watcher();
+inline void tend_mutex_watcher(const SyscallArgs& call) {
+  auto& watcher = program().mutex_watcher;
+  const bool maps_shared =
+      call.number == SYS_mmap && call.arguments[3] & MAP_SHARED && call.arguments[2] & PROT_WRITE;
+  watcher.is_wanted |= maps_shared || call.number == SYS_shmat;
+  if (watcher.is_wanted && watcher.watched != program().real_pid) start_mutex_watcher();
+}
 
 }  // namespace ahead::run

@@ -14,8 +14,8 @@
 #include "run/runtime/checkpoint/child_checkpoint.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/relay.h"
+#include "run/runtime/kernel/signals.h"
 #include "run/runtime/mm/mappings.h"
 
 namespace ahead::run {
@@ -63,6 +63,7 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
       share_description(program().descriptors[fd]);
     child = &job().processes.create_child(process(), actor());
     child->being_born = true;
+    child->forked_by = thread().tid;
     child->spawning = child->holds_up_boundary = borrows_memory;
     processes.spawning += borrows_memory;
     processes.holding_up_boundary += borrows_memory;
@@ -167,6 +168,29 @@ long await_fate_of(const Process* parent) REQUIRES_JOB_LOCK {
   return ending ? need_progress("a parent that has ended") : 0;
 }
 
+// The signal of PR_SET_PDEATHSIG comes as soon as the thread that forked the child has ended.
+long signal_children_of_thread() {
+  const auto is_told = [](const Process& child) {
+    return child.death_signal && child.forked_by == thread().tid;
+  };
+  const auto any_is_told = [&] {
+    const JobLock lock;
+    for (const Process& child : process().children) {
+      if (is_told(child)) return true;
+    }
+    return false;
+  };
+  if (!any_is_told()) return 0;
+  AHEAD_PASS(wait_until_committed("a signal"));
+  const JobLock lock;
+  for (Process& child : process().children) {
+    if (!is_told(child)) continue;
+    child.forked_by = 0;
+    child.send(child.death_signal);
+  }
+  return 0;
+}
+
 long set_death_signal(unsigned long signal) {
   if (signal > 64 || (signal && bit_of(static_cast<int>(signal)) & kReservedSignals))
     return -EINVAL;
@@ -198,14 +222,13 @@ long sys_exit_group(int status) {
   // A wrong guess may bring it back, and outsiders would then still know it by this pid.
   const bool has_leases = mapping_summary().has_leases;
   const bool stays = process().could_be_relay() && process().has_own_dependencies &&
-                     process().speculative() && !program().borrows_memory &&
-                     !(has_leases && program().is_threaded());
+                     process().speculative() && !program().borrows_memory && !has_leases;
   if (stays && touches_outside()) {
     sys(SYS_close_range, 0, kFirstHiddenFd - 1, 0);
     sys(SYS_close_range, kHiddenFdEnd, ~0u, 0);
   }
   // The parent can be told at once, unless it may expect the kernel to have closed something, or
-  // other threads may yet store to a leased mapping.
+  // other threads, or the kernel for a robust mutex, may yet store to a leased mapping.
   if (!stays && (touches_outside() || has_leases)) return sys(SYS_exit_group, status);
   // One of its pipes may yet become the kernel's, and must then show at once that it has gone.
   for (int fd = 0; fd < program().descriptor_end; fd++) {
@@ -233,6 +256,7 @@ long sys_exit_group(int status) {
 
 long sys_exit(int status) {
   if (!program().is_threaded()) return sys_exit_group(status);
+  AHEAD_PASS(signal_children_of_thread());
   release_own_robust_mutexes();
   end_this_thread();
   leave_runtime();

@@ -148,7 +148,8 @@ void SignalHarvest::start_relay() {
     if (tid == relay) continue;
     keep_queue(tid, 0);
     send_to_relay_entry(tid, RelayStart::end_thread);
-    if (sys(SYS_ptrace, PTRACE_DETACH, tid, 0, 0) < 0 && tid != pid) ::waitpid(tid, nullptr, __WALL);
+    if (sys(SYS_ptrace, PTRACE_DETACH, tid, 0, 0) < 0 && tid != pid)
+      ::waitpid(tid, nullptr, __WALL);
   }
   traced_ = {relay};
   send_to_relay_entry(relay, RelayStart::rolled_back);
@@ -242,7 +243,8 @@ void pass_on_relayed(pid_t relay, siginfo_t info) {
   // What the kernel sends comes from the relay's old timers or its terminal, unless it is SIGIO.
   const bool is_for_owner = info.si_code > 0 && (signal == SIGIO || signal == SIGURG);
   const bool has_sender = names_sender(info) && info.si_pid != job().settings.supervisor;
-  if (!(has_sender || is_for_owner) || bit_of(signal) & kReservedSignals || signal == SIGCHLD) return;
+  if (!(has_sender || is_for_owner) || bit_of(signal) & kReservedSignals || signal == SIGCHLD)
+    return;
   const JobLock lock;
   Process* process = job().processes.find(relay);
   if (!process || has_own_copy(*process, info)) return;

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <vector>
 #include <optional>
+#include <vector>
 
 #include "run/state/process.h"
 
@@ -18,8 +18,8 @@ class SignalHarvest {
   explicit SignalHarvest(Process& process) REQUIRES_JOB_LOCK;
   void start_relay() REQUIRES_JOB_LOCK;
   // Sets Process::has_relay if it has become one; otherwise it is dying.
-  // Leaves the signals in Process::queued, and returns those to be sent plainly instead: SIGSTOP too if it
-  // was stopped, since the reaper's news of that may be behind.
+  // Leaves the signals in Process::queued, and returns those to be sent plainly instead: SIGSTOP
+  // too if it was stopped, since the reaper's news of that may be behind.
   uint64_t finish() REQUIRES_JOB_LOCK;
 
  private:
