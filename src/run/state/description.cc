@@ -33,6 +33,17 @@ void Description::release(Process& actor, Process& holder) {
   released.affect(record);
   remove_holder(holder);
   if (holders > 0) return;
+  if (has_kernel_lock) {
+    // The lock lasts as long as any checkpoint of any earlier holder has the file open.
+    Remark& remark = job().journal.append<Remark>(&actor);
+    remark.awaits_clones = true;
+    actor.horizon = remark.at;
+  }
+  if (is_deferred) {
+    closing = &append_local_change(actor, Output::Action::close_local, {}, Risk::none);
+    closing->opened = this;
+    last_use = closing->at;
+  }
   for (const bool is_flock : {false, true}) {
     if (!locks[is_flock].taken) continue;
     // The lock has protected what every earlier holder did to local files, not only the last.
@@ -62,6 +73,8 @@ void Description::add_holder(Process& holder) {
   holder.holds.push(hold);
   holders++;
   // A release has been undone, so the description was not closed after all.
+  AHEAD_CHECK(!closing || !closing->is_made);
+  if (closing) std::exchange(closing, nullptr)->undone = true;
   for (auto& [taken, unlock] : locks) {
     AHEAD_CHECK(!unlock || !unlock->is_saved);
     if (unlock) unlock->undone = true;

@@ -5,6 +5,7 @@
 namespace ahead::run {
 
 struct Change;
+struct LocalChange;
 struct MappingLease;
 class Pipe;
 
@@ -64,7 +65,13 @@ struct Description {
     bool taken = false;
     Change* unlock = nullptr;
   } locks[2];
-  bool handed_over = false;  // an epoll set or the end of a pipe, which the kernel has whole
+  
+  // Of a local file that the supervisor opens on the job's behalf: see run/runtime/vfs/local.h.
+  bool is_deferred = false;
+  std::atomic<int> kernel_fd = -1;  // the supervisor's, from the open to the close
+  LocalChange* closing = nullptr;
+  bool has_kernel_lock = false;  // some holder has locked the local file through it
+  bool handed_over = false;      // an epoll set or the end of a pipe, which the kernel has whole
 };
 
 // How many jobs have given the kernel's description O_APPEND. The count is kept as its signal, for

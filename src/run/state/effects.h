@@ -44,18 +44,22 @@ enum class Risk : uint8_t {
   check,
 };
 
-// The last events of three kinds in a process's causal past. Each matters only until it has been
+// The last events of four kinds in a process's causal past. Each matters only until it has been
 // confirmed. They pass from process to process as dependencies do, and never fall.
 struct Antecedents {
   void learn(const Antecedents& more) {
     effect = std::max(effect, more.effect);
     risk = std::max(risk, more.risk);
     lock = std::max(lock, more.lock);
+    change = std::max(change, more.change);
   }
 
   Position effect = 0;  // an effect that changes to the share must wait for
   Position risk = 0;    // the first of a group of effects that may cause a rollback
   Position lock = 0;    // the taking of a lock on the share
+  // An effect that is more than a check. Looks at local disk are checked until it has been made. If
+  // checks counted, a build that keeps looking at local tools would never stop making them.
+  Position change = 0;
 };
 
 }  // namespace ahead::run

@@ -90,6 +90,9 @@ struct Settings {
   dev_t device;          // of the mount
   Path temp_folder;      // private to the job, with a final slash
   FileId temp_folder_id;
+  // The folders below which only the job makes names, its temporary one among them. Each path is
+  // free of links and dots, and ends in a zero byte.
+  Path private_folders;
   Path mount;
   Path segments;
   Path plain_programs;  // names from the configuration, each followed by a slash
@@ -181,23 +184,6 @@ struct Job {
     struct statfs answer;
   } space;                    // of the share
   Time writes_refused_until;  // the servers have refused a write, so until then each one waits
-  // Local names that the kernel is changing for a process, by its real pid. They may not be held.
-  struct {
-    std::atomic<pid_t>& changer_of(std::string_view name) {
-      return changers[hash_text(name) % std::size(changers)];
-    }
-
-    alignas(64) std::atomic<uint64_t> changes;
-    std::atomic<pid_t> changers[256];
-  } local_names;
-  // A local folder that a process is waiting to rename or remove, below which no name may be held.
-  struct {
-    pid_t real_pid;
-    FileId id;
-  } moving_folder;
-  // Hashes of local folder paths that lead through no link into the share or /proc.
-  alignas(64) std::atomic<uint64_t> plain_folders_generation;
-  std::atomic<uint64_t> plain_folders[1024];
   PatchedCode patched_code[256];
   uint64_t patched_bytes;
   // Files of the share that were open for writing when the job began. See run/supervisor/ending.h.
@@ -216,6 +202,7 @@ struct Job {
   OwnLocks locks;
   Overlay overlay;
   Sinks sinks;
+  LocalDisk local;
   TroubledStreams streams;
   DiskReserves reserves;
 };

@@ -29,8 +29,8 @@ long send_note(const Note& note) {
                   sys(SYS_sendto, kNotesFd, &note, sizeof note, MSG_DONTWAIT | MSG_NOSIGNAL, 0, 0));
 }
 
-long send_sink(Sink* sink, int fd) {
-  return send_descriptor(kSinksFd, &sink, sizeof(Sink*), fd, MSG_DONTWAIT);
+long send_to_supervisor(const Delivery& delivery, int fd) {
+  return send_descriptor(kSinksFd, &delivery, sizeof delivery, fd, MSG_DONTWAIT);
 }
 
 long send_note_with(const Note& note, int fd) {

@@ -9,7 +9,7 @@
 
 namespace ahead::run {
 
-struct Sink;
+struct Description;
 
 // Something that the cache lacks. See Want in wire/protocol/local.h.
 struct Miss {
@@ -100,8 +100,16 @@ class Answers {
 long send_note(const Note& note);
 // Waits for room, so it must not be called with the job's lock.
 void deliver_note(const Note& note);
-// The same, on a socket that wakes nobody, since this is done under the job's lock.
-long send_sink(Sink* sink, int fd);
+
+// What the supervisor is to do with a descriptor that a process sends it.
+struct Delivery {
+  int* slot = nullptr;  // keep it, and write its number here
+  // Or answer on it, a socket, with the descriptor that it has opened for this description.
+  Description* wanted = nullptr;
+};
+// Never blocks either, and uses a socket that wakes nobody, since this is done under the job's
+// lock.
+long send_to_supervisor(const Delivery& delivery, int fd);
 // Sends a descriptor along with the note, and blocks while the socket is full.
 long send_note_with(const Note& note, int fd);
 

@@ -8,7 +8,7 @@ namespace ahead::run {
 namespace {
 
 // The journal finds a change's dependents by the facts that it changes, so it needs no key.
-void note_writer(WriterStamp& stamp, Change& change) REQUIRES_JOB_LOCK {
+void note_writer(WriterStamp& stamp, Writing& change) REQUIRES_JOB_LOCK {
   Record keyless = change;
   stamp.affect(keyless);
 }
@@ -28,10 +28,11 @@ Overlay::Node& Overlay::add(Ino ino) {
   return node;
 }
 
-void Overlay::adopt(const Inode& saved) {
+Overlay::Node& Overlay::adopt(const Inode& saved) {
   Node& node = add(saved.ino);
   node.saved = saved;
   reset(node);
+  return node;
 }
 
 void Overlay::reset(Node& node) {
@@ -41,9 +42,17 @@ void Overlay::reset(Node& node) {
   node.root_size = node.saved.size;
   node.body.clear();
   node.stamp = {};
+  node.last_change = node.mode_changed_at = 0;
 }
 
-void Overlay::set_name(Change& change, Ino folder, std::string_view text, Ino leads_to) {
+void Overlay::leave_home(const Name& name) {
+  Node* const node = LocalInos::is_local(name.leads_to) ? find(name.leads_to) : nullptr;
+  if (node && node->home == &name) node->home = nullptr;
+}
+
+void Overlay::set_name(Writing& change, Time time, Ino folder, std::string_view text, Ino leads_to,
+                       bool moves_paths) {
+  const bool is_local = LocalInos::is_local(folder);
   Name* name = find(folder, text);
   if (!name) {
     name = &job().heap.make<Name>(text.size());
@@ -52,57 +61,107 @@ void Overlay::set_name(Change& change, Ino folder, std::string_view text, Ino le
     std::copy(text.begin(), text.end(), reinterpret_cast<char*>(name + 1));
     names_.add(key_of(folder, text), *name);
     find(folder)->names.push(*name);
+    if (is_local) local_name_counts_[slot_of(text)]++, local_names_++;
   }
+  leave_home(*name);
   name->leads_to = leads_to;
+  name->time = time;
   note_writer(name->stamp, change);
+  if (!is_local) return;
+  if (leads_to != Ino::none) find(leads_to)->home = name;
+  if (moves_paths && !std::exchange(name->moves_paths, true)) local_path_names_++;
 }
 
-void Overlay::apply(Change& change) {
-  Mutation& mutation = change.mutation;
-  const Plan& plan = change.plan;
-  change.begin();
-  if (mutation.verb == Verb::write && !change.appends) mutation.offset = change.patch.offset;
-  for (int i = 0; i < plan.touch_count; i++) {
-    const Touch& touch = plan.touches[i];
+void Overlay::edit_nodes(Writing& change, const Mutation& mutation, const Plan& plan) {
+  bool moves_paths = false;
+  for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
     Node* node = find(touch.ino);
+    AHEAD_CHECK(node || touch.role == Touch::Role::created);
     if (!node) node = &add(touch.ino);
     if (touch.role == Touch::Role::created) node->created_at = change.at;
     if (touch.ino == mutation.ino && change.has_patch()) {
       if (change.appends) change.patch.offset = node->now.size;
       node->body.push(change.patch);
     }
-    if (node->now.is_folder() && (touch.role == Touch::Role::named || touch.changes_access))
-      folders_changed_++;
-    if (node->now.is_folder() && mutation.verb == Verb::set_attributes && touch.changes_access)
-      last_change_of_rights_ = change.at;
+    const bool sets_rights = mutation.verb == Verb::set_attributes && touch.changes_access;
+    if (LocalInos::is_local(touch.ino)) {
+      if (sets_rights) last_change_of_local_mode_ = node->mode_changed_at = change.at;
+    } else if (node->now.is_folder()) {
+      if (touch.role == Touch::Role::named || touch.changes_access) folders_changed_++;
+      if (sets_rights) last_change_of_rights_ = change.at;
+    }
     edit(node->now, touch, mutation);
-    note_writer(node->stamp, change);
+    moves_paths |= LocalInos::is_local(touch.ino) && touch.role != Touch::Role::folder &&
+                   touch.role != Touch::Role::subject && !node->now.is_file();
+    if (!node->is_busy || touch.role != Touch::Role::folder) note_writer(node->stamp, change);
+    node->last_change = change.at;
     node->version_seen = false;
     if (change.appends && change.description)
       change.description->appended.version = node->now.content_version;
   }
-  if (plan.sets_name) set_name(change, mutation.folder, mutation.name, plan.name_leads_to);
+  if (plan.sets_name)
+    set_name(change, mutation.time, mutation.folder, mutation.name, plan.name_leads_to,
+             moves_paths);
   if (plan.sets_to_name) {
-    set_name(change, mutation.to_folder, mutation.to_name, plan.to_name_leads_to);
+    set_name(change, mutation.time, mutation.to_folder, mutation.to_name, plan.to_name_leads_to,
+             moves_paths);
+  }
+  // Last, so that a walk which reads the new count also finds the names.
+  if (moves_paths) job().local.folders_changed++;
+}
+
+void Overlay::apply(Change& change) {
+  change.begin();
+  if (change.mutation.verb == Verb::write && !change.appends)
+    change.mutation.offset = change.patch.offset;
+  edit_nodes(change, change.mutation, change.plan);
+}
+
+void Overlay::apply(LocalChange& change) {
+  if (change.plan.touch_count == 0) return;
+  change.begin();
+  if (change.mutation.verb == Verb::write && !change.appends)
+    change.mutation.offset = change.patch.offset;
+  edit_nodes(change, change.mutation, change.plan);
+  local_changes_.push(change);
+}
+
+// A rollback applies again only what is unconfirmed, but these are not sure to be on disk yet.
+void Overlay::restore_confirmed_local_changes() {
+  for (LocalChange& change : local_changes_) {
+    if (change.at > job().journal.confirmed) {
+      local_changes_.remove(change);
+    } else {
+      edit_nodes(change, change.mutation, change.plan);
+    }
   }
 }
 
-void Overlay::confirm_name(const Change& change, Ino folder, std::string_view text) {
+void Overlay::forget_name(const Writing& change, Ino folder, std::string_view text) {
   Name& name = *find(folder, text);
   if (name.stamp.at() == change.at) drop(*find(folder), name);
 }
 
-void Overlay::confirm(Change& change) {
-  const Mutation& mutation = change.mutation;
-  const Plan& plan = change.plan;
-  if (plan.sets_name) confirm_name(change, mutation.folder, mutation.name);
-  if (plan.sets_to_name) confirm_name(change, mutation.to_folder, mutation.to_name);
-  for (int i = 0; i < plan.touch_count; i++) {
-    Node& node = *find(plan.touches[i].ino);
-    if (plan.touches[i].ino == mutation.ino && change.has_patch()) node.body.remove(change.patch);
-    edit(node.saved, plan.touches[i], mutation);
-    if (node.stamp.at() == change.at) drop(node);
+void Overlay::forget(Writing& change, const Mutation& mutation, const Plan& plan) {
+  if (plan.sets_name) forget_name(change, mutation.folder, mutation.name);
+  if (plan.sets_to_name) forget_name(change, mutation.to_folder, mutation.to_name);
+  for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
+    Node& node = *find(touch.ino);
+    if (touch.ino == mutation.ino && change.has_patch()) node.body.remove(change.patch);
+    edit(node.saved, touch, mutation);
+    if (node.last_change == change.at) drop(node);
   }
+}
+
+void Overlay::confirm(Change& change) { forget(change, change.mutation, change.plan); }
+
+void Overlay::retire(LocalChange& change) {
+  if (change.plan.touch_count == 0) return;
+  AHEAD_CHECK(change.is_made && local_changes_.first() == &change);
+  local_changes_.remove(change);
+  for (const Touch& touch : std::span(change.plan.touches, change.plan.touch_count))
+    retired_.note_change(touch.ino);
+  forget(change, change.mutation, change.plan);
 }
 
 // The verdict on a batch that was sent twice may show later batches too. Patches can be laid over
@@ -115,6 +174,11 @@ void Overlay::confirm(const Inode& saved) {
 }
 
 void Overlay::drop(Node& folder, Name& name) {
+  if (LocalInos::is_local(name.folder)) {
+    leave_home(name);
+    local_name_counts_[slot_of(name.text())]--, local_names_--;
+    local_path_names_ -= name.moves_paths;
+  }
   folder.names.remove(name);
   names_.remove(name);
   job().heap.destroy(name, name.length);
@@ -128,7 +192,7 @@ void Overlay::drop(Node& node) {
 
 void Overlay::drop_unchanged() {
   for (Node& node : all_) {
-    if (node.stamp.at() == 0) drop(node);
+    if (node.last_change == 0) drop(node);
   }
 }
 

@@ -1,13 +1,20 @@
-// The job's unconfirmed changes to the share, laid over the client's cache. It is an index of the
+// The job's unconfirmed changes to files, laid over the client's cache for the share and over the
+// kernel for local disk. It is keyed by inode, and by folder and name. It is an index of the
 // journal: after a rollback it is reset, and the surviving changes are applied again.
+//
+// A change to the share leaves it when the server confirms the change, and a local one when it has
+// been made and its batch is released.
 #pragma once
 
 #include "run/state/body.h"
+#include "run/state/local_disk.h"
 #include "run/state/writer_stamp.h"
 
 namespace ahead::run {
 
 struct Change;
+struct LocalChange;
+struct Writing;
 
 class Overlay {
  public:
@@ -17,6 +24,8 @@ class Overlay {
     Ino folder{};
     Ino leads_to{};
     uint8_t length = 0;
+    bool moves_paths = false;  // a local name that has led to a folder or link, or does now
+    Time time = 0;             // of its last change
     WriterStamp stamp;
 
     std::string_view text() const { return {reinterpret_cast<const char*>(this + 1), length}; }
@@ -33,8 +42,20 @@ class Overlay {
     Body body;
     List<Name> names;
     WriterStamp stamp;
-    Position created_at = 0;    // if the job made it
+    Position created_at = 0;  // if the job made it
+    Position last_change = 0;
     bool version_seen = false;  // since its last change
+
+    // The rest is for local files.
+    Name* home = nullptr;  // the held name that it was last given, while that leads to it
+    Position mode_changed_at = 0;
+    // A folder in which all processes make files, as compilers do in $TMPDIR. It has no stamp,
+    // which would cost each of them a checkpoint, and so whoever looks at it goes by its names'
+    // stamps.
+    bool is_busy = false;
+    // The kernel's copy has changed under the held writes, so only the kernel will know the result.
+    // Nobody uses the node any more, but waits for it to go.
+    bool outdated = false;
   };
 
   bool might_have(Ino ino) const { return nodes_.might_have(key_of(ino, Aspect::attributes)); }
@@ -43,14 +64,30 @@ class Overlay {
   uint64_t folders_changed() const { return folders_changed_; }
   // The last to set a folder's mode or owner. Needs no lock.
   Position last_change_of_rights() const { return last_change_of_rights_; }
+  // These need no lock either. A name is tested by its text alone, so that most paths are ruled out
+  // without finding their folder.
+  bool has_local_names() const { return local_names_ > 0; }
+  bool has_local_folder_names() const { return local_path_names_ > 0; }
+  bool might_have_local_name(std::string_view text) const {
+    return has_local_names() && local_name_counts_[slot_of(text)] > 0;
+  }
+  Position last_change_of_local_mode() const { return last_change_of_local_mode_; }
+  // Moves on for each inode of a local change as that leaves the overlay.
+  const ChangeClock& retired() const { return retired_; }
+  // To those who have just asked the kernel, a change that it has made directly is much the same.
+  void note_kernel_change(Ino ino) REQUIRES_JOB_LOCK { retired_.note_change(ino); }
+
   Node* find(Ino ino) const REQUIRES_JOB_LOCK {
     return nodes_.find(key_of(ino, Aspect::attributes));
   }
   Name* find(Ino folder, std::string_view name) const REQUIRES_JOB_LOCK;
 
   // Every inode that a change touches without creating it must be adopted first.
-  void adopt(const Inode& saved) REQUIRES_JOB_LOCK;
+  Node& adopt(const Inode& saved) REQUIRES_JOB_LOCK;
   void apply(Change& change) REQUIRES_JOB_LOCK;
+  void apply(LocalChange& change) REQUIRES_JOB_LOCK;
+  // The supervisor has made this change, and its batch is being released.
+  void retire(LocalChange& change) REQUIRES_JOB_LOCK;
 
   // The server has passed this change; then, has left this inode so.
   void confirm(Change& change) REQUIRES_JOB_LOCK;
@@ -59,9 +96,10 @@ class Overlay {
   // Forgets every unconfirmed change. `refresh` may bring an inode up to date.
   void reset(auto refresh) REQUIRES_JOB_LOCK {
     for (Node& node : all_) {
-      if (node.saved.ino != Ino::none) refresh(node.saved);
+      if (node.saved.ino != Ino::none && !LocalInos::is_local(node.saved.ino)) refresh(node.saved);
       reset(node);
     }
+    restore_confirmed_local_changes();
   }
   // Drops what reset() and apply() have left without a change.
   void drop_unchanged() REQUIRES_JOB_LOCK;
@@ -74,10 +112,18 @@ class Overlay {
  private:
   static constexpr int kMaxMapped = 256;
 
+  static constexpr size_t kNameSlots = 4096;
+
   Node& add(Ino ino) REQUIRES_JOB_LOCK;
   void reset(Node& node) REQUIRES_JOB_LOCK;
-  void set_name(Change& change, Ino folder, std::string_view text, Ino leads_to) REQUIRES_JOB_LOCK;
-  void confirm_name(const Change& change, Ino folder, std::string_view text) REQUIRES_JOB_LOCK;
+  void restore_confirmed_local_changes() REQUIRES_JOB_LOCK;
+  void edit_nodes(Writing& change, const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK;
+  void set_name(Writing& change, Time time, Ino folder, std::string_view text, Ino leads_to,
+                bool moves_paths) REQUIRES_JOB_LOCK;
+  void forget(Writing& change, const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK;
+  void forget_name(const Writing& change, Ino folder, std::string_view text) REQUIRES_JOB_LOCK;
+  void leave_home(const Name& name) REQUIRES_JOB_LOCK;
+  static size_t slot_of(std::string_view text) { return hash_text(text) % kNameSlots; }
   void drop(Node& folder, Name& name) REQUIRES_JOB_LOCK;
   void drop(Node& node) REQUIRES_JOB_LOCK;
 
@@ -86,6 +132,12 @@ class Overlay {
   Table<Name> names_;
   alignas(64) std::atomic<uint64_t> folders_changed_;
   std::atomic<Position> last_change_of_rights_;
+  std::atomic<Position> last_change_of_local_mode_;
+  alignas(64) std::atomic<uint32_t> local_names_;
+  std::atomic<uint32_t> local_path_names_;  // those of them that move paths
+  List<LocalChange> local_changes_;         // that have been applied and not retired
+  std::atomic<uint32_t> local_name_counts_[kNameSlots];
+  alignas(64) ChangeClock retired_;
   std::atomic<int> mapped_end_;
   std::atomic<Ino> mapped_[kMaxMapped];
 };

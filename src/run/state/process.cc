@@ -53,7 +53,7 @@ bool Process::may_risk_effect() const { return may_guess() && last_irreversible 
 bool Process::may_join_group() const { return may_guess() && effect_group > checkpoint->at; }
 
 bool Process::awaits_effects() const {
-  return std::max(antecedents.effect, antecedents.lock) > job().journal.confirmed;
+  return std::max(antecedents.change, antecedents.lock) > job().journal.confirmed;
 }
 
 Position Process::merges_after() const {
@@ -105,8 +105,10 @@ void Process::note_outside_effect(Output& output, Risk risk) {
     depend_through(output.at);
   }
   if (risk != Risk::none) antecedents.effect = job().journal.last_effect = output.at;
-  if (risk != Risk::check) last_irreversible = output.at;
-  note_effect(output);
+  if (risk != Risk::none && risk != Risk::check) antecedents.change = output.at;
+  // A check is like a guess: it leaves the checkpoint good for more, even past the end of its
+  // batch.
+  if (risk != Risk::check) last_irreversible = output.at, note_effect(output);
   horizon = output.at;
 }
 

@@ -29,6 +29,31 @@ BatchCost::Context cost_context(const Change& change) {
   return context;
 }
 
+// Journals a record with a copy of the mutation, and the patch that stands for its bytes.
+template <class R>
+R& append_with(Process& actor, const Mutation& mutation) REQUIRES_JOB_LOCK {
+  const size_t strings = mutation.name.size() + mutation.to_name.size() + mutation.data.size();
+  R& change = job().journal.append<R>(&actor, strings);
+  change.mutation = mutation;
+  char* copy = reinterpret_cast<char*>(&change + 1);
+  for (auto* text : {&change.mutation.name, &change.mutation.to_name, &change.mutation.data}) {
+    std::copy(text->begin(), text->end(), copy);
+    *text = {copy, text->size()};
+    copy += text->size();
+  }
+
+  const std::string_view data = change.mutation.data;
+  if (mutation.verb == Verb::write || (mutation.verb == Verb::create && !data.empty())) {
+    change.patch = {
+        .verb = Verb::write, .offset = mutation.offset, .length = data.size(), .data = data.data()};
+  } else if (mutation.changes_bytes()) {
+    change.patch = {.verb = mutation.verb, .offset = mutation.offset, .length = mutation.length};
+  }
+  change.patch.record = &change;
+  change.appends = mutation.is_append();
+  return change;
+}
+
 }  // namespace
 
 void Writing::write_through(Description& through) {
@@ -52,26 +77,8 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
     journal.close_batch_that_holds(effect);
     journal.raise_barrier(effect);
   }
-  const size_t strings = mutation.name.size() + mutation.to_name.size() + mutation.data.size();
-  Change& change = journal.append<Change>(&actor, strings);
-  change.mutation = mutation;
+  Change& change = append_with<Change>(actor, mutation);
   change.plan = plan;
-  char* copy = reinterpret_cast<char*>(&change + 1);
-  for (auto* text : {&change.mutation.name, &change.mutation.to_name, &change.mutation.data}) {
-    std::copy(text->begin(), text->end(), copy);
-    *text = {copy, text->size()};
-    copy += text->size();
-  }
-
-  const std::string_view data = change.mutation.data;
-  if (mutation.verb == Verb::write || (mutation.verb == Verb::create && !data.empty())) {
-    change.patch = {
-        .verb = Verb::write, .offset = mutation.offset, .length = data.size(), .data = data.data()};
-  } else if (mutation.changes_bytes()) {
-    change.patch = {.verb = mutation.verb, .offset = mutation.offset, .length = mutation.length};
-  }
-  change.patch.record = &change;
-  change.appends = mutation.is_append();
   if (through) change.write_through(*through);
 
   actor.note_effect(change);
@@ -82,6 +89,17 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   if (mutation.verb == Verb::lock) job().locks.apply(change);
   journal.is_awaited |= mutation.verb == Verb::lock;
   if (is_kept(journal.scratch_file, change)) journal.scratch_file = Ino::none;
+  return change;
+}
+
+LocalChange& append_local_change(Process& actor, Output::Action action, const Mutation& mutation,
+                                 Risk risk) {
+  LocalChange& change = append_with<LocalChange>(actor, mutation);
+  change.action = action;
+  // The kernel has a new link's text already, and the other actions change no bytes.
+  if (action != Output::Action::change_local || !mutation.changes_bytes()) change.patch = {};
+  actor.note_outside_effect(change, risk);
+  if (action != Output::Action::check_local) job().journal.last_local = change.at;
   return change;
 }
 

@@ -6,6 +6,7 @@
 #include "run/state/process.h"
 #include "run/state/reserves.h"
 #include "run/state/sinks.h"
+#include "run/state/body.h"
 
 namespace ahead::run {
 
@@ -81,20 +82,20 @@ inline Key refusal_key(const Mutation& mutation) {
              mix(mutation.mode, mutation.offset));
 }
 
-// Held output. The patch's bytes, or the path, follow it.
+// An effect outside the share: held output to a stream, whose bytes follow it, or a LocalChange.
 struct Output : Writing {
   static constexpr Kind kKind = Kind::output;
 
-  // A rename is a `vacate`, for the name that it leaves, and then a `rename` with both paths.
   enum class Action : uint8_t {
+    // On a stream.
     patch,
-    sync,
-    set_attributes,
-    create,
-    remove,
-    vacate,
-    rename,
-    append_from_now
+    append_from_now,
+    // These are LocalChanges.
+    change_local,  // makes its mutation
+    open_local,    // only opens the file; a creation or truncation may open it too
+    close_local,
+    sync_local,
+    check_local,  // repeats a look at the path in its mutation's data
   };
 
   Action action;
@@ -102,21 +103,44 @@ struct Output : Writing {
   bool is_sync;    // the kernel reports its error only once, so the program is given ours
   bool is_made;    // by the supervisor, which may have to stop in the middle of a batch
   Position group;  // the first effect of its group, if it is a guess
-  Sink* sink;      // null for a removal
-  Time time;
-  uint64_t size_before;
-  Time time_before;
-  struct {
-    LocalName* name;
-    Sink* file_before;
-    Position at_before;
-    Time time_before;
-    Removal* removal;
-  } naming;
+  Sink* sink;      // null for a check or a close
 
   char* data() { return reinterpret_cast<char*>(this + 1); }
-  AttributeChange& change() { return *reinterpret_cast<AttributeChange*>(this + 1); }
 };
+
+// What a process saw at a local path.
+struct LookCheck {
+  struct Content {
+    off_t size;
+    Time modified;
+    bool operator==(const Content&) const = default;
+  };
+
+  int error = 0;  // ENOENT or ENOTDIR, or else the rest counts
+  FileId id;
+  std::optional<Content> content;
+  std::optional<Time> changed;
+};
+
+// An effect on local disk: see run/runtime/vfs/local.h. Its mutation's strings follow it.
+struct LocalChange : Output {
+  Link<LocalChange> link;  // in the overlay, if it touches any inode
+  Mutation mutation;
+  Plan plan;
+  Sink* folder;  // of the mutation's two names
+  Sink* to_folder;
+  FileId replaced;  // by a rename
+  // The description that it opens, closes or goes through, if the supervisor keeps that.
+  Description* opened;
+  bool opens;
+  int open_flags;
+  LookCheck look;
+};
+
+inline LocalChange* as_local_change(Output& output) {
+  return output.action >= Output::Action::change_local ? static_cast<LocalChange*>(&output)
+                                                       : nullptr;
+}
 
 struct Move : RecordOf<Record::Kind::move> {
   Description* description;
@@ -198,5 +222,8 @@ decltype(auto) visit(Record& record, auto visitor)
 // A write may go through a shared description.
 Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan,
                       Description* through = nullptr) REQUIRES_JOB_LOCK;
+// Only journals it. It must follow admit_effect(), unless its risk is none.
+LocalChange& append_local_change(Process& actor, Output::Action action, const Mutation& mutation,
+                                 Risk risk) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -45,7 +45,7 @@ void WriterStamp::supersede(Record& record) {
   others_at_ = 0;
 }
 
-bool WriterStamp::observe(Process& observer) {
+bool WriterStamp::observe(Process& observer, Key fact) {
   AHEAD_CHECK_JOB_LOCKED();
   Journal& journal = job().journal;
   const Position confirmed = journal.confirmed;
@@ -71,7 +71,7 @@ bool WriterStamp::observe(Process& observer) {
   expire_makers_checkpoint(observer);
   if (depends) {
     Edge& edge = journal.append<Edge>(&observer);
-    edge.key = key();
+    edge.key = fact ?: key();
     knower_ = &observer;
     known_at_ = edge.at;
     observer.depend_through(edge.at);
@@ -82,7 +82,8 @@ bool WriterStamp::observe(Process& observer) {
     if (others) observer.horizon = std::max(observer.horizon, other_->horizon);
   }
   // A risk counts as taken only with the checkpoint for it.
-  observer.antecedents.learn({learned.effect, depends ? learned.risk : 0, learned.lock});
+  observer.antecedents.learn(
+      {learned.effect, depends ? learned.risk : 0, learned.lock, learned.change});
   return true;
 }
 

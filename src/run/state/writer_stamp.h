@@ -14,7 +14,8 @@ class WriterStamp {
   void supersede(Record& record) REQUIRES_JOB_LOCK;
 
   // `observer` learns the object's state. False if it must first take a checkpoint.
-  [[nodiscard]] bool observe(Process& observer) REQUIRES_JOB_LOCK;
+  // The overlay's stamps move in a rollback, so their objects are named by a `fact` instead.
+  [[nodiscard]] bool observe(Process& observer, Key fact = 0) REQUIRES_JOB_LOCK;
   // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
   void expire_makers_checkpoint(const Process& observer) const REQUIRES_JOB_LOCK;
 

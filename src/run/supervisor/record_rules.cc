@@ -92,20 +92,29 @@ struct Rules<Change> {
 
 template <>
 struct Rules<Output> {
+  static void add_history(Output& output, Dependents& dependents) {
+    const LocalChange* change = as_local_change(output);
+    if (!change) return;
+    for_each_changed_fact(change->mutation, change->plan, [&](Key key) {
+      dependents.add_effect(id_of(output.process), output.at, key);
+    });
+  }
+  // A local change is in the overlay, which a rollback resets.
   static void undo(Output& output) REQUIRES_JOB_LOCK {
-    job().sinks.take_back(output);
+    if (!as_local_change(output)) job().sinks.take_back(output);
     restore_offset(output);
   }
-  static void cancel(Output& output) REQUIRES_JOB_LOCK {
-    AHEAD_CHECK(!output.is_made || output.risk == Risk::check);
-    job().sinks.undo_naming(output);
+  static void cancel(Output& output) { AHEAD_CHECK(!output.is_made || output.risk == Risk::check); }
+  static void redo(Output& output) REQUIRES_JOB_LOCK {
+    LocalChange* change = as_local_change(output);
+    change ? job().overlay.apply(*change) : job().sinks.apply(output);
   }
-  static void redo(Output& output) REQUIRES_JOB_LOCK { job().sinks.apply(output); }
   static void retire(Output& output, Retirement&) REQUIRES_JOB_LOCK {
-    job().sinks.retire(output);
+    LocalChange* change = as_local_change(output);
+    change ? job().overlay.retire(*change) : job().sinks.retire(output);
     publish_append_end(output);
   }
-  static constexpr Nothing add_history{}, confirm{};
+  static constexpr Nothing confirm{};
 };
 
 template <>

@@ -274,18 +274,27 @@ void Supervisor::hear_daemon() {
 
 void Supervisor::receive_sinks() {
   for (;;) {
-    Sink* sink;
-    iovec bytes{&sink, sizeof sink};
+    Delivery delivery;
+    iovec bytes{&delivery, sizeof delivery};
     alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
     msghdr message{.msg_iov = &bytes,
                    .msg_iovlen = 1,
                    .msg_control = control,
                    .msg_controllen = sizeof control};
-    if (::recvmsg(sinks_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) != sizeof sink) return;
+    if (::recvmsg(sinks_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) != sizeof delivery)
+      return;
     const cmsghdr* rights = CMSG_FIRSTHDR(&message);
     if (!rights) abandon_job("the supervisor has too many files open");
+    int fd;
+    std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
+    if (delivery.wanted) {
+      // The asker holds the description open until it has its answer, or has been killed.
+      const Fd socket(fd);
+      send_descriptor(fd, "", 1, delivery.wanted->kernel_fd, MSG_DONTWAIT);
+      continue;
+    }
     const JobLock lock;
-    std::memcpy(&sink->fd, CMSG_DATA(rights), sizeof sink->fd);
+    *delivery.slot = fd;
     job().sinks.arrivals.notify();
   }
 }

@@ -1,10 +1,11 @@
 """Makes random file system calls and prints each with its outcome.
 
-    random_calls.py SEED STEPS INSIDE OUTSIDE
+    random_calls.py SEED STEPS INSIDE OUTSIDE [GUESSED]
 
 INSIDE and OUTSIDE are empty folders on two file systems; symlinks lead from each to the other. Two
 file systems that keep to POSIX give the same transcript, since it leaves out what may differ: inode
 numbers, the order of a listing, a folder's size, and times that were not set on purpose.
+GUESSED is looked at before each call, so that in a job each is made under an open guess.
 """
 import ctypes
 import errno
@@ -423,11 +424,13 @@ def print_tree(caller, path):
         print_tree(caller, f"{path}/{name}")
 
 
-def main(seed, steps, inside, outside):
+def main(seed, steps, inside, outside, guessed=None):
     os.umask(0o022)
     caller = Caller(int(seed), inside, outside)
     go_home(caller)
     for step in range(int(steps)):
+        if guessed:
+            os.stat(guessed)
         caller.step(step)
     for root in caller.roots.values():
         print_tree(caller, f"{root}/up")

@@ -46,7 +46,8 @@ struct Descriptor {
   bool is_standard = false;   // the same, as the job's standard output or error
   uint16_t stream_type = 0;   // S_IFMT, if it holds output
   bool reads_signals = false;
-  bool is_temporary = false;  // in the job's temporary folder
+  Zone zone = Zone::outside;  // of a local file
+  bool is_stand_in = false;   // for a local file that the supervisor opens: see vfs/local.h
   bool in_epoll = false;      // its Interests still stand
   uint32_t epoll_set = 0;     // it is one that may have Interests
   uint32_t locked_below = 0;  // its fcntl locks on local disk end by here; the largest is endless
@@ -55,7 +56,8 @@ struct Descriptor {
   Description::State own;         // until then; using this takes no lock and is no effect
   uint64_t dup_group = 0;         // duplicates have the same, and keep `own` the same
   ProcName proc;
-  FileId id;  // local or inherited
+  FileId id;                  // local or inherited
+  Position opened_after = 0;  // of a local file
   Ino ino{};
   Ino folder{};  // where it was found
   ValidatedVersion validated;
@@ -70,11 +72,13 @@ class OwnedFd {
  public:
   explicit OwnedFd(long number_or_error) : number_(number_or_error) {}
   OwnedFd(const OwnedFd&) = delete;
-  ~OwnedFd() {
-    if (number_ >= 0) sys(SYS_close, number_);
-  }
+  ~OwnedFd() { reset(-1); }
 
   long get() const { return number_; }
+  void reset(long number_or_error) {
+    if (number_ >= 0) sys(SYS_close, number_);
+    number_ = number_or_error;
+  }
   long keep() { return std::exchange(number_, -1); }
 
  private:

@@ -104,7 +104,7 @@ struct SpawnInheritedState : ExecPersistentState {
     Key name;
     Ino file;
   } contended_names[8];  // by inode number: where the last few led
-  uint64_t local_cwd;    // a hash of its path, or 0 if not worked out
+  FileId local_cwd;      // empty if it has not been found out
   std::optional<uint32_t> segments[kSegmentFds];
   struct {
     Ino folder;

@@ -173,6 +173,7 @@ long sys_execveat(int base, const char* path, const char* const* given,
     }
     sys_close(launch.program_fd);
     AHEAD_PASS(result);
+    target.~Target();
     new (&target) Target;
     AHEAD_PASS(find(AT_FDCWD, arguments.list()[0], 0, target));
   }

@@ -30,8 +30,7 @@ Time clamped(const timespec& time) {
 // Every local file system keeps such a time as it is.
 bool is_holdable(const timespec& time) { return time.tv_sec >= 0 && time.tv_sec <= INT32_MAX; }
 
-std::optional<Time> local_time(const timespec& time) {
-  if (time.tv_nsec == UTIME_OMIT) return std::nullopt;
+Time local_time(const timespec& time) {
   return time.tv_nsec == UTIME_NOW ? read_clock(CLOCK_REALTIME) : to_time(time);
 }
 
@@ -48,12 +47,11 @@ long sys_fchmodat2(int base, const char* path, mode_t mode, int flags) {
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   if (S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode)) return -EOPNOTSUPP;
-  if (!target.in_share) {
-    if (const long held = hold_attributes(target, {.mode = mode & 07777}); held != kUseMount)
-      return held;
-  }
   Mutation chmod = setting(target, Mutation::kSetMode);
   chmod.mode = mode & 07777;
+  if (const long held = target.in_share ? kMustWait : hold_attributes(target, chmod);
+      held != kMustWait)
+    return held;
   return change(chmod, {&target}, "chmod on local disk",
                 [&] { return syscall_args(SYS_fchmodat, target.base, target.path, mode); });
 }
@@ -65,8 +63,11 @@ long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags) {
   if (uid == kUnchanged && gid == kUnchanged) return 0;
   const bool same = !target.in_share && (uid == kUnchanged || uid == target.status.st_uid) &&
                     (gid == kUnchanged || gid == target.status.st_gid);
-  if (const long held = same ? hold_attributes(target, {}) : kUseMount; held != kUseMount)
-    return held;
+  if (same) {
+    Mutation nothing_new = setting(target, Mutation::kSetUid | Mutation::kSetGid);
+    nothing_new.uid = target.status.st_uid, nothing_new.gid = target.status.st_gid;
+    if (const long held = hold_attributes(target, nothing_new); held != kMustWait) return held;
+  }
   Mutation chown = setting(target, (uid == kUnchanged ? 0u : Mutation::kSetUid) |
                                        (gid == kUnchanged ? 0u : Mutation::kSetGid));
   const auto share_uid = uid == kUnchanged ? uid : job().settings.users.to_outside(uid);
@@ -92,15 +93,14 @@ long sys_utimensat(int base, const char* path, const timespec* times, int flags)
   Target target;
   AHEAD_PASS(path || base == AT_FDCWD ? find(base, path, flags, target)
                                       : find_descriptor(base, target));
-  if (!target.in_share && is_holdable(times[0]) && is_holdable(times[1])) {
-    const long held =
-        hold_attributes(target, {.atime = local_time(times[0]), .mtime = local_time(times[1])});
-    if (held != kUseMount) return held;
-  }
   const bool now = times[0].tv_nsec == UTIME_NOW && times[1].tv_nsec == UTIME_NOW;
   Mutation touch = setting(target, (times[0].tv_nsec == UTIME_OMIT ? 0u : Mutation::kSetAtime) |
                                        (times[1].tv_nsec == UTIME_OMIT ? 0u : Mutation::kSetMtime) |
                                        (now ? Mutation::kTimesAreNow : 0u));
+  if (!target.in_share && is_holdable(times[0]) && is_holdable(times[1])) {
+    touch.atime = local_time(times[0]), touch.mtime = local_time(times[1]);
+    if (const long held = hold_attributes(target, touch); held != kMustWait) return held;
+  }
   if (!now) {
     touch.atime = clamped(times[0]);
     touch.mtime = clamped(times[1]);

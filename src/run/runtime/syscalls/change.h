@@ -22,8 +22,8 @@ inline long rename_on_mount(std::initializer_list<Target*> targets, const Syscal
   }
 }
 
-// Runs ahead of a change to the share. Otherwise waits, and makes the call that `by_kernel` gives
-// once the targets name real paths.
+// Runs ahead of a change to the share, or to local names. Otherwise waits, and makes the call that
+// `by_kernel` gives once the targets name real paths.
 long change(Mutation mutation, std::initializer_list<Target*> targets, const char* reason,
             auto by_kernel) {
   if ((*targets.begin())->in_share) {
@@ -31,13 +31,14 @@ long change(Mutation mutation, std::initializer_list<Target*> targets, const cha
     if (result != kUseMount) return result;
     reason = "a file that keeps changing";
   } else if (mutation.verb <= Verb::rename) {
-    return change_local(targets, by_kernel(), reason);
+    const long held = hold_name_change(mutation, targets);
+    return held == kMustWait ? change_names_now(targets, by_kernel(), reason) : held;
   }
   for (Target* target : targets) target->use_mount();
   AHEAD_PASS(wait_until_files_committed(reason));
   const long result = mutation.verb == Verb::rename ? rename_on_mount(targets, by_kernel())
                                                     : call_outside(by_kernel());
-  if (mutation.verb <= Verb::rename) job().plain_folders_generation++;
+
   return result;
 }
 

@@ -214,6 +214,7 @@ long sys_ioctl(int fd, unsigned request, long argument) {
     return pass(syscall_args(SYS_ioctl, fd, request, &group), "", "changing the process group");
   }
   if (request == FIONREAD) AHEAD_PASS(await_held_streams());
+  if (only_asks(request) && kind == Kind::local) return -ENOTTY;
   if (only_asks(request) || kind == Kind::harmless) return call_now(call);
   if (kind != Kind::local) {  // a terminal's new modes must not apply to earlier output
     AHEAD_PASS(wait_until_committed("ioctl"));

@@ -59,7 +59,15 @@ long read_shared_folder(Ino folder, std::span<char> buffer, uint64_t& offset) {
 
 long read_local_folder(int fd, std::span<char> buffer, uint64_t& offset) {
   if (descriptor(fd).proc.lists_ids()) return list_proc_folder(fd, buffer, offset);
-  if (offset == 0) AHEAD_PASS(await_held_names(descriptor(fd).id));
+  const Descriptor& folder = descriptor(fd);
+  if (folder.zone == Zone::own && job().local.inos.assign(folder.id) != Ino::none) {
+    if (offset == kLastCookie) return 0;
+    std::span<const FolderEntry> entries;
+    AHEAD_PASS(list_local_folder(fd, offset == 0, entries));
+    return copy_entries(entries, buffer, offset);
+  }
+  // Where others make names too, the kernel lists them all, once ours are there.
+  if (offset == 0) AHEAD_PASS(await_held_names(folder.id) ?: verify_listing(fd));
   AHEAD_PASS(sys(SYS_lseek, fd, offset, SEEK_SET));
   const long used = sys(SYS_getdents64, fd, buffer.data(), buffer.size());
   for (long at = 0; at < used;) {

@@ -4,6 +4,7 @@
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
@@ -15,6 +16,7 @@ long hand_over_descriptor(int fd) {
   if (descriptor(fd).kind == Kind::pipe) return make_pipe_real(fd);
   const Descriptor& file = descriptor(fd);
   if (!file.is_ours()) return 0;
+  AHEAD_PASS(replace_stand_in(fd));
   AHEAD_PASS(break_leases(file));
   uint64_t offset;
   AHEAD_PASS(current_offset(fd, offset));

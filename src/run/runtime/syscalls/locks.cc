@@ -8,6 +8,7 @@
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
 
@@ -111,6 +112,13 @@ void note_local_lock(Descriptor& file, const struct flock& range) {
 }
 
 long lock_on_disk(const SyscallArgs& call) {
+  // Replacing a stand-in later would end the process's fcntl locks on its file.
+  const Descriptor& file = descriptor(static_cast<int>(call.arguments[0]));
+  const FileId id = file.id;
+  for (int fd = 0; fd < program().descriptor_end; fd++) {
+    if (descriptor(fd).id == id) AHEAD_PASS(replace_stand_in(fd));
+  }
+  if (file.kind == Descriptor::Kind::local && file.shared) file.shared->has_kernel_lock = true;
   program().touches_outside = true;
   return pass(call, "f", "a lock on local disk");
 }

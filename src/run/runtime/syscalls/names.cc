@@ -22,7 +22,7 @@ Mutation creation(const Target& target, mode_t mode) {
 
 // Linux looks for these two before it minds a slash or a second file system.
 long refuse_if_folder_is_gone(const Target& target) {
-  if (!target.in_share) return is_in_removed_local_folder(target) ? -ENOENT : 0;
+  if (!target.in_share) return require_living_folder(target);
   Inode folder;
   AHEAD_PASS(read_and_guess(target.folder, Aspect::access, folder));
   return folder.links == 0 ? -ENOENT : 0;
@@ -30,7 +30,10 @@ long refuse_if_folder_is_gone(const Target& target) {
 
 long refuse_if_above(const Target& upper, const Target& lower, int error) {
   if (!upper.present || !upper.is_folder()) return 0;
-  if (!upper.in_share) return is_within_local(lower, FileId::of(upper.status)) ? -error : 0;
+  if (!upper.in_share) {
+    const long is_within = is_within_local(lower, FileId::of(upper.status));
+    return is_within > 0 ? -error : is_within;
+  }
   for (Ino at = lower.folder; at != upper.inode.ino;) {
     if (at == Ino::root || at == Ino::none) return 0;
     AHEAD_PASS(look_up_and_guess(at, "..", {}, at));
@@ -92,7 +95,7 @@ long sys_unlinkat(int base, const char* path, int flags) {
   if (!target.present) return -ENOENT;
   if (!flags && target.is_folder()) return -EISDIR;
   if (!flags && target.ends_in_slash) return -ENOTDIR;
-  if (!flags && !target.in_share) return remove_local_file(target);
+
   if (target.in_share && !target.has_plain_name()) {
     return target.name == "." ? -EINVAL : target.name == ".." ? -ENOTEMPTY : -EBUSY;
   }
@@ -100,7 +103,7 @@ long sys_unlinkat(int base, const char* path, int flags) {
                  .flags = flags ? Mutation::kFolder : 0u,
                  .folder = target.folder,
                  .name = target.name},
-                {&target}, "rmdir on local disk",
+                {&target}, flags ? "rmdir on local disk" : "unlink",
                 [&] { return syscall_args(SYS_unlinkat, target.base, target.path, flags); });
 }
 
@@ -109,19 +112,25 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
   AHEAD_PASS(resolve_name(from_base, from, old));
   AHEAD_PASS(resolve_name(to_base, to, fresh));
   if (old.in_share != fresh.in_share) return -EXDEV;
-  if (old.in_share) {
-    if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return -EINVAL;
-    if (!old.has_plain_name()) return -EBUSY;
-    if (!fresh.has_plain_name()) return flags & RENAME_NOREPLACE ? -EEXIST : -EBUSY;
+  const auto by_kernel = [&] {
+    return syscall_args(SYS_renameat2, old.base, old.path, fresh.base, fresh.path, flags);
+  };
+  if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) {
+    return old.in_share
+               ? -EINVAL
+               : change_names_now(std::array{&old, &fresh}, by_kernel(), "rename on local disk");
   }
+  if (!old.in_share && !are_on_one_mount(old, fresh)) return -EXDEV;
+  if (!old.has_plain_name()) return -EBUSY;
+  if (!fresh.has_plain_name()) return flags & RENAME_NOREPLACE ? -EEXIST : -EBUSY;
   if (!old.present) return -ENOENT;
   if (fresh.present && flags == RENAME_NOREPLACE) return -EEXIST;
   if (!fresh.present && flags == RENAME_EXCHANGE) return -ENOENT;
   const bool slash_after_file =
       (old.ends_in_slash && !old.is_folder()) ||
       (fresh.ends_in_slash && !(flags == RENAME_EXCHANGE ? fresh : old).is_folder());
-  // The mount cannot tell these two, should the call come to wait.
-  const bool moves_folder = old.in_share && old.folder != fresh.folder &&
+  // The mount cannot tell these two, should the call come to wait, and nor can a LocalView.
+  const bool moves_folder = (!old.in_share || old.folder != fresh.folder) &&
                             (old.is_folder() || (fresh.present && fresh.is_folder()));
   if (slash_after_file || moves_folder) {
     AHEAD_PASS(refuse_if_folder_is_gone(fresh));
@@ -129,9 +138,6 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
     AHEAD_PASS(refuse_if_above(fresh, old, flags == RENAME_EXCHANGE ? EINVAL : ENOTEMPTY));
   }
   if (slash_after_file) return -ENOTDIR;
-  if (const long held = old.in_share ? kUseMount : hold_rename(old, fresh, flags);
-      held != kUseMount)
-    return held;
   const Mutation rename{.verb = Verb::rename,
                         .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                  (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),
@@ -139,9 +145,7 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
                         .name = old.name,
                         .to_folder = fresh.folder,
                         .to_name = fresh.name};
-  return change(rename, {&old, &fresh}, "rename on local disk", [&] {
-    return syscall_args(SYS_renameat2, old.base, old.path, fresh.base, fresh.path, flags);
-  });
+  return change(rename, {&old, &fresh}, "rename on local disk", by_kernel);
 }
 
 }  // namespace ahead::run

@@ -4,6 +4,7 @@
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/holes.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
@@ -19,13 +20,9 @@ constexpr long kWrittenSince = -ENODATA;
 long size_after_append(const Descriptor& file) REQUIRES_JOB_LOCK {
   const Description& description = *file.shared;
   if (file.kind == Kind::local) {
-    Sink* sink = job().sinks.find(file.id);
-    const Position append = description.written.at();
-    // Nothing could confirm that no outsider appends first, except where only the job makes files.
-    if (!file.is_temporary || !sink || sink->stamp.at() != append ||
-        append <= job().journal.last_rollback)
-      return kWrittenSince;
-    return sink->stamp.observe(actor()) ? sink->status.st_size : need_checkpoint();
+    std::optional<uint64_t> size;
+    AHEAD_PASS(size_after_local_append(file, size));
+    return size ? static_cast<long>(*size) : kWrittenSince;
   }
   Inode inode;
   AHEAD_PASS(read_unguessed_locked(file.ino, inode));

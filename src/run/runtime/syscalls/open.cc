@@ -121,7 +121,7 @@ long open_on_disk(Target& target, int flags, mode_t mode) {
   const Kind kind =
       flags & O_PATH || S_ISLNK(target.status.st_mode) ? Kind::local : kind_of(target.status);
   if (kind == Kind::local && !(writes(flags) && is_control_file(target)))
-    return open_local_file(target, flags);
+    return open_local_file(target, flags, mode);
 
   const bool is_terminal = S_ISCHR(target.status.st_mode) && target.status.st_rdev == device(5, 0);
   if (kind != Kind::harmless && !is_terminal) return open_outside(target, flags, mode);

@@ -15,6 +15,7 @@
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/signals.h"
 #include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/path.h"
 #include "run/runtime/vfs/streams.h"
 
@@ -37,6 +38,7 @@ class StandIn {
     if (is_hidden(fd)) return -EBADF;
     if (descriptor(fd).kind == Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
     if (!descriptor(fd).is_ours()) return 0;
+    AHEAD_PASS(replace_stand_in(fd));
     AHEAD_PASS(break_leases(descriptor(fd)));
     real_ = ours_ = fd;
     return descriptor(fd).flags() & O_PATH ? 0 : current_offset(fd, offset_);

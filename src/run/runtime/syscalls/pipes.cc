@@ -143,7 +143,7 @@ void outlast_checkpoints(const Pipe& pipe) REQUIRES_JOB_LOCK {
 void move_through_feed(Pipe* pipe) REQUIRES_JOB_LOCK {
   const std::span<char> bytes = scratch<char>(pipe->unread());
   pipe->drain(bytes);
-  hold_write(*pipe->feed, bytes, 0, false, nullptr, Risk::none);
+  hold_write(*pipe->feed, bytes, Risk::none);
   job().journal.append<Remark>(&actor());  // so that there is a release, which closes it
   pipe->close_feed();
   pipe->begin_turning_real();

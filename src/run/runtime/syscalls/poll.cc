@@ -93,10 +93,10 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
       AHEAD_PASS(make_pipe_real(fds[i].fd));
       return 0;
     }
-    const bool ours = kind == Kind::pipe || kind == Kind::share;
+    const bool is_ready = kind == Kind::share || descriptor(fds[i].fd).is_stand_in;
+    const bool ours = kind == Kind::pipe || is_ready;
     theirs[i] = {.fd = ours ? -1 : fds[i].fd, .events = fds[i].events};
-    fds[i].revents =
-        kind == Kind::share ? fds[i].events & (POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM) : 0;
+    fds[i].revents = is_ready ? fds[i].events & (POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM) : 0;
     ready += fds[i].revents != 0;
     any_pipe |= kind == Kind::pipe;
     any_theirs |= theirs[i].fd >= 0;

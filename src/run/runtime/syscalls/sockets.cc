@@ -13,6 +13,7 @@
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/effects.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
@@ -42,6 +43,7 @@ long make_passable(int& fd, std::span<int> to_close, size_t& closing) {
   if (descriptor(fd).kind == Descriptor::Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
   const Descriptor& file = descriptor(fd);
   if (!file.is_ours()) return 0;
+  AHEAD_PASS(replace_stand_in(fd));
   if (owns_locks(file)) {
     complain("a locked file of the share cannot be sent over a socket; use `ahead run --wait`");
     return -EOPNOTSUPP;
@@ -100,7 +102,7 @@ Sink* open_feed(int fd) REQUIRES_JOB_LOCK {
   sys(SYS_fstat, fd, &status);
   const int room = kSocketPairBytes;  // the supervisor must never block on it
   sys(SYS_setsockopt, fd, SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
-  return job().sinks.open(fd, FileId::of(status), Sink::Kind::stream);
+  return job().sinks.open_stream(fd, FileId::of(status));
 }
 
 }  // namespace
@@ -151,7 +153,7 @@ long sys_memfd_create(const char* name, unsigned flags) {
   AHEAD_PASS(sys(SYS_fstat, made.get(), &status));
   return install(made, {.kind = Descriptor::Kind::local,
                         .cloexec = (flags & MFD_CLOEXEC) != 0,
-                        .is_temporary = true,
+                        .zone = Zone::own,
                         .own = {.flags = O_RDWR},
                         .id = FileId::of(status)});
 }

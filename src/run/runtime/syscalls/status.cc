@@ -17,7 +17,8 @@ namespace {
 // Leaves it in target.status.
 long get_status(Target& target) {
   if (!target.in_share) {
-    AHEAD_PASS(add_held_writes(target));
+    AHEAD_PASS(add_held_changes(target));
+    AHEAD_PASS(verify_content(target));
     Descriptor& file = descriptor(target.fd);
     return file.kind == Descriptor::Kind::local && target.kernel_follows
                ? steady_change_time(file, target)
@@ -88,10 +89,7 @@ long read_own_link(const Target& link, Path& text) {
   if (link.own_link == Target::OwnLink::descriptor) {
     const Descriptor& file = descriptor(link.fd);
     if (file.kind == Descriptor::Kind::share) return path_of({file.ino, file.folder}, text);
-    const long length = sys(SYS_readlink, link.path, text.bytes, kMaxPath - 1);
-    AHEAD_PASS(length);
-    text.cut_to(length);
-    return restore_name(link.fd, text);
+    return link_text_of_local(link.fd, text);
   }
   if (mine.executable.ino != Ino::none) return path_of(mine.executable, text);
   return canonical_local_path(mine.executable_path.c_str(), text);
@@ -99,7 +97,9 @@ long read_own_link(const Target& link, Path& text) {
 
 [[gnu::noinline]] long read_link(const Target& link, std::span<char> buffer) {
   Path text;
-  AHEAD_PASS(link.in_share ? read_symlink(link.inode, text) : read_own_link(link, text));
+  AHEAD_PASS(link.in_share ? read_symlink(link.inode, text)
+             : link.held   ? read_local_link(link, text)
+                           : read_own_link(link, text));
   const size_t size = std::min<size_t>(text.length, buffer.size());
   return writable(buffer.data(), size) ? static_cast<long>(text.text().copy(buffer.data(), size))
                                        : -EFAULT;
@@ -137,12 +137,27 @@ long hold_access_list(const SyscallArgs& call, Target& file) {
   const long* arguments = call.arguments;
   const auto mode = mode_of_access_list(reinterpret_cast<void*>(arguments[2]), arguments[3]);
   if (!mode || readable_text(reinterpret_cast<char*>(arguments[1])) != kName || arguments[4] != 0 ||
-      sys(SYS_fgetxattr, file.fd, kName.data(), nullptr, 0) != -ENODATA)
+      sys(SYS_getxattr, file.path, kName.data(), nullptr, 0) != -ENODATA)
     return kUseMount;
-  const struct stat saved = file.status;
-  AHEAD_PASS(add_held_writes(file));
-  const mode_t special = std::exchange(file.status, saved).st_mode & (S_ISUID | S_ISGID | S_ISVTX);
-  return hold_attributes(file, {.mode = special | *mode});
+  AHEAD_PASS(add_held_changes(file));
+  const mode_t special = file.status.st_mode & (S_ISUID | S_ISGID | S_ISVTX);
+  return hold_attributes(
+      file, {.verb = Verb::set_attributes, .flags = Mutation::kSetMode, .mode = special | *mode});
+}
+
+// By a path, since the kernel may know no other to a held file, and a stand-in may be O_PATH.
+long read_local_xattrs(const SyscallArgs& call, const Target& target, bool lists) {
+  const bool by_descriptor = call.number == SYS_fgetxattr || call.number == SYS_flistxattr;
+  if (by_descriptor && !descriptor(target.fd).is_stand_in) return call_now(call);
+  const OwnedFd held(target.held ? open_held(FileId::of(target.status), O_PATH | O_CLOEXEC) : -1);
+  Path link;
+  if (target.held) AHEAD_PASS(held.get());
+  if (target.held) set_path_by_descriptor(link, static_cast<int>(held.get()));
+  const bool follows = target.held || target.kernel_follows;
+  const long number =
+      lists ? (follows ? SYS_listxattr : SYS_llistxattr) : (follows ? SYS_getxattr : SYS_lgetxattr);
+  const long* a = call.arguments;
+  return sys(number, target.held ? link.c_str() : target.path, a[1], a[2], a[3]);
 }
 
 }  // namespace
@@ -167,8 +182,8 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   const FileId id = FileId::of(target.status);
-  if (!target.in_share && !target.held && !job().sinks.might_have(id) &&
-      !job().sinks.might_have_removal(id) && !job().sinks.might_have_names_in(id)) {
+  if (!target.in_share && !target.held && !job().sinks.might_have(id)) {
+    AHEAD_PASS(verify_content(target));
     return sys(SYS_statx, target.base, target.path,
                (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
   }
@@ -192,7 +207,7 @@ long sys_readlinkat(int base, const char* path, char* buffer, int size) {
       find(base, path, AT_SYMLINK_NOFOLLOW | (base == AT_FDCWD ? 0 : AT_EMPTY_PATH), target));
   if (!S_ISLNK(target.in_share ? target.inode.mode : target.status.st_mode))
     return *path ? -EINVAL : -ENOENT;
-  if (target.in_share || target.own_link != Target::OwnLink::none)
+  if (target.in_share || target.held || target.own_link != Target::OwnLink::none)
     return read_link(target, {buffer, static_cast<size_t>(size)});
   return *path ? sys(SYS_readlinkat, target.base, target.path, buffer, size)
                : sys(SYS_readlinkat, base, path, buffer, size);
@@ -227,8 +242,7 @@ long sys_read_xattrs(const SyscallArgs& call) {
   Target target;
   AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
   const char* roles = by_descriptor ? "f" : follows ? "p" : "l";
-  if (target.held) return none;
-  if (!target.in_share) return by_descriptor ? call_now(call) : pass_at_once(call, roles);
+  if (!target.in_share) return read_local_xattrs(call, target, none == 0);
   AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
   return target.inode.has_xattrs ? pass(call, roles, "extended attributes") : none;
 }
@@ -252,7 +266,10 @@ long sys_change_xattr(const SyscallArgs& call) {
 long sys_statfs(const SyscallArgs& call) {
   Target target;
   AHEAD_PASS(find_first_argument(call, call.number == SYS_fstatfs, 0, target));
-  if (target.held) return pass(call, "p", "statfs");
+  if (target.held) {
+    const OwnedFd held(open_held(FileId::of(target.status), O_PATH | O_CLOEXEC));
+    return held.get() < 0 ? held.get() : sys(SYS_fstatfs, held.get(), call.arguments[1]);
+  }
   if (!target.in_share) return sys(SYS_statfs, target.path, call.arguments[1]);
   // find and its like ask only for the type, but of every folder, by its descriptor. So the figures
   // may be this old, and they get those that the daemon has at hand.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/vfs/listing.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/proc_view.h"
 
 namespace ahead::run {
@@ -40,20 +41,22 @@ long enter_folder(Target& folder, const char* path) {
   if (!folder.present) return -ENOENT;
   if (!folder.is_folder()) return -ENOTDIR;
   if (!folder.in_share) {
+    if (folder.held) AHEAD_PASS(reach_held_folder(folder));
     AHEAD_PASS(await_verdict());
     const OwnedFd opened(
         sys(SYS_openat, folder.base, folder.path, O_PATH | O_DIRECTORY | O_CLOEXEC));
     AHEAD_PASS(opened.get());
     AHEAD_PASS(sys(SYS_fchdir, opened.get()));
     mine.cwd = Ino::none;
-    mine.local_cwd = 0;
+    mine.local_cwd = {};
     mine.cwd_in_proc = proc_name_of(folder);
     return 0;
   }
 
   AHEAD_PASS(require(X_OK, folder));
   AHEAD_PASS(await_verdict());
-  if (mine.cwd == Ino::none && path && *path != '/') get_cwd(mine.cwd_path);
+  if (mine.cwd == Ino::none && path && *path != '/' && get_cwd(mine.cwd_path) == kRestart)
+    return kRestart;
   if (path) follow_by_text(mine.cwd_path, path);
   mine.cwd = folder.inode.ino;
   mine.cwd_in_proc = {};
@@ -62,11 +65,7 @@ long enter_folder(Target& folder, const char* path) {
 
 long get_cwd(Path& path) {
   Program& mine = program();
-  if (mine.cwd == Ino::none) {
-    const long bytes = sys(SYS_getcwd, path.bytes, sizeof path.bytes);
-    path.cut_to(std::max(bytes - 1, 0L));
-    return std::min(bytes, 0L);
-  }
+  if (mine.cwd == Ino::none) return path_of_local(AT_FDCWD, path);
   const long still_right = leads_straight_to(mine.cwd_path.text(), mine.cwd);
   AHEAD_PASS(still_right);
   path.assign(still_right ? mine.cwd_path.text() : "");

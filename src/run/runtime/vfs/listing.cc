@@ -5,6 +5,8 @@
 
 #include <bit>
 
+#include "run/runtime/vfs/local_view.h"
+
 namespace ahead::run {
 namespace {
 
@@ -33,12 +35,35 @@ class Builder {
     }
   }
 
-  void add(std::string_view name, Ino ino, uint8_t type) {
-    auto* listed = new (program().listing.bytes + used_)
+  // Lays the folder's held names over the `bytes` of saved ones that the buffer starts with.
+  long merge(size_t bytes, Ino folder, const Overlay::Node* node, Ino parent) REQUIRES_JOB_LOCK {
+    size_t all = bytes;
+    for (const Overlay::Name& name : names_of(node)) all += sizeof(ListedName) + name.length + 8;
+    AHEAD_PASS(reserve(all));
+    keep_cached(bytes, [&](std::string_view name) REQUIRES_JOB_LOCK {
+      return !node || !job().overlay.find(folder, name);
+    });
+    add(".", folder, DT_DIR);
+    add("..", parent, DT_DIR);
+    for (const Overlay::Name& name : names_of(node)) {
+      if (name.leads_to == Ino::none) continue;
+      add(name.text(), name.leads_to, IFTODT(job().overlay.find(name.leads_to)->now.mode));
+    }
+    return 0;
+  }
+
+  static size_t write(size_t offset, std::string_view name, Ino ino, uint8_t type) {
+    auto* listed = new (program().listing.bytes + offset)
         ListedName{ino, type, static_cast<uint8_t>(name.size())};
     name.copy(reinterpret_cast<char*>(listed + 1), name.size());
-    used_ += listed->bytes();
-    index(*listed);
+    return listed->bytes();
+  }
+
+  void add(std::string_view name, Ino ino, uint8_t type) {
+    if (LocalInos::is_local(ino)) ino = Ino{job().local.inos.id_of(ino).inode};
+    const auto& listed = *reinterpret_cast<const ListedName*>(program().listing.bytes + used_);
+    used_ += write(used_, name, ino, type);
+    index(listed);
   }
 
   static std::span<FolderEntry> entries() {
@@ -48,6 +73,10 @@ class Builder {
   }
 
  private:
+  static List<Overlay::Name> names_of(const Overlay::Node* node) {
+    return node ? node->names : List<Overlay::Name>{};
+  }
+
   static void index(const ListedName& listed) {
     const std::string_view name = listed.name();
     const bool dots = name == "." || name == "..";
@@ -89,21 +118,48 @@ long try_to_list(Ino folder, Ino parent, bool confirmed) {
     AHEAD_PASS(guess_locked({.aspect = Aspect::content, .ino = folder, .value = version},
                             node ? &node->stamp : nullptr));
   }
-  if (node) {
-    for (const Overlay::Name& name : node->names) bytes += sizeof(ListedName) + name.length + 8;
-    AHEAD_PASS(builder.reserve(bytes));
+  return builder.merge(bytes, folder, node, parent);
+}
+
+long try_to_list_local(int fd, Ino folder) {
+  Builder builder;
+  AHEAD_PASS(builder.reserve(0));
+  program().listing.folder = Ino::none;
+  program().listing.count = 0;
+  const uint64_t asked_at = job().overlay.retired().now();
+  // Other processes may share the descriptor's offset.
+  const OwnedFd own(sys(SYS_openat, fd, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (own.get() < 0) AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_SET));
+  const std::span<char> buffer = scratch<char>(32 * kKiB);
+  size_t bytes = 0;
+  Ino parent{};
+  for (long got = 1; got > 0;) {
+    got = sys(SYS_getdents64, own.get() < 0 ? fd : own.get(), buffer.data(), buffer.size());
+    AHEAD_PASS(got);
+    AHEAD_PASS(builder.reserve(bytes + 2 * got));
+    for (long at = 0; at < got;) {
+      const auto& entry = reinterpret_cast<const dirent64&>(buffer[at]);
+      at += entry.d_reclen;
+      const std::string_view name = entry.d_name;
+      if (name == "..") parent = Ino{entry.d_ino};
+      if (name != "." && name != "..")
+        bytes += Builder::write(bytes, name, Ino{entry.d_ino}, entry.d_type);
+    }
   }
 
-  builder.keep_cached(cached->bytes, [&](std::string_view name) REQUIRES_JOB_LOCK {
-    return !node || !job().overlay.find(folder, name);
-  });
-  builder.add(".", folder, DT_DIR);
-  builder.add("..", parent, DT_DIR);
-  if (!node) return 0;
-  for (const Overlay::Name& name : node->names) {
-    if (name.leads_to == Ino::none) continue;
-    builder.add(name.text(), name.leads_to, IFTODT(job().overlay.find(name.leads_to)->now.mode));
-  }
+  const JobLock lock;
+  AHEAD_PASS(admit_attempt());
+  if (job().overlay.retired().has_changed(folder, asked_at)) return need_nothing();
+  Overlay::Node* node = job().overlay.find(folder);
+  if (node) AHEAD_PASS(observe_names(*node));
+  if (node && node->now.links == 0) return -ENOENT;
+  return builder.merge(bytes, folder, node, node && node->home ? node->home->folder : parent);
+}
+
+long finish_listing(Ino folder) {
+  AHEAD_PASS(await_verdict());
+  std::ranges::sort(Builder::entries(), {}, &FolderEntry::cookie);
+  program().listing.folder = folder;
   return 0;
 }
 
@@ -136,9 +192,18 @@ long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries)
     Inode inode;
     AHEAD_PASS(read_unguessed(folder, inode));
     AHEAD_PASS(retry_until_ready([&] { return try_to_list(folder, inode.parent, contended); }));
-    AHEAD_PASS(await_verdict());
-    std::ranges::sort(Builder::entries(), {}, &FolderEntry::cookie);
-    program().listing.folder = folder;
+    AHEAD_PASS(finish_listing(folder));
+  }
+  entries = Builder::entries();
+  return 0;
+}
+
+long list_local_folder(int fd, bool afresh, std::span<const FolderEntry>& entries) {
+  const Ino folder = job().local.inos.assign(descriptor(fd).id);
+  AHEAD_CHECK(folder != Ino::none);
+  if (afresh || program().listing.folder != folder) {
+    AHEAD_PASS(retry_until_ready([&] { return try_to_list_local(fd, folder); }));
+    AHEAD_PASS(finish_listing(folder));
   }
   entries = Builder::entries();
   return 0;

@@ -18,6 +18,9 @@ inline constexpr uint64_t kLastCookie = INT64_MAX;
 // be those that the last call gave.
 long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries);
 
+// The same for a local folder of the job's own, whose held names the kernel would leave out.
+long list_local_folder(int fd, bool afresh, std::span<const FolderEntry>& entries);
+
 // Appends the absolute path of a file, found by reading the folders above it.
 long append_path_of(SharedFile file, Path& path);
 

@@ -1,42 +1,114 @@
-// Files on local disk. A process with an open guess does not change them: its writes, creations and
-// removals are held in the journal, and only the job sees them until the supervisor carries them
-// out.
+// Files on local disk, which go through the same overlay and the same rules as the share's.
+//
+// Mechanism. A process that may yet be rolled back does not change local disk. Its change is
+// planned by plan(), journaled as a LocalChange and applied to the overlay, under which lies the
+// kernel where the share has the client's cache. The supervisor makes the change once everything
+// before it is confirmed (supervisor/output/local_effects.cc), by *at calls on descriptors. Who
+// confirms the change itself depends on the folder's Zone. In the job's own nobody needs to.
+// Elsewhere it is a guess, which run/state/effects.h describes, and so is a look that comes after
+// such a change: of two jobs that each raise a flag and then look for the other's, one must see it.
+//
+// Whatever a held change creates is real from the start, but has no name: a file is an O_TMPFILE,
+// and a folder or link waits under a number in a staging folder. So its inode number, its
+// descriptors and a working folder in it all stay true when it gets its name.
+//
+// Opening a file for writing can be seen too, by inotify when it is closed. So outside the job's
+// own folders the supervisor opens it, and the process has a read-only stand-in until it needs the
+// real description.
+//
+// Invariants.
+//   - Every local inode in the overlay has a Sink, whose descriptor keeps its number from being
+//     used again, and through which a process reaches it while the kernel knows no path to it.
+//   - The supervisor changes the kernel first and the overlay afterwards, and what the overlay
+//     holds may be laid over the kernel's answer twice without harm. So the only race is with a
+//     change that leaves the overlay between the two questions, which Overlay::retired() reveals.
+//   - The kernel is never asked under the job's lock, since a local file may be on a hung NFS.
+//   - A change that cannot be predicted exactly gives kMustWait, and is left to the kernel.
 #pragma once
 
+#include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
 
-// Sets `held`, and then `present` and `status`, if the name's creation or removal is held.
-long find_held_name(Target& target);
+inline Ino local_ino(FileId id) { return job().local.inos.find(id); }
+// Needs no lock, and may say yes without cause.
+inline bool might_have_held_changes(FileId id) {
+  const Ino ino = local_ino(id);
+  return ino != Ino::none && job().overlay.might_have(ino);
+}
+// Whether nobody but the job looks at a file in this zone. A program that has left the filter, such
+// as gdb, is an outsider that knows the job's $TMPDIR.
+inline bool is_private(Zone zone) { return zone == Zone::own && job().processes.outside == 0; }
+
+// local_paths.cc: finding things.
+
+// What the overlay says of a name. `is_held` is false if that is for the kernel to say.
+struct HeldName {
+  bool is_held = false;
+  bool is_present = false;
+};
+long find_held_name(FileId folder, std::string_view name, HeldName& held, struct stat& status);
+// The folder that a held change has put this one in, if any.
+long find_held_parent(FileId folder, std::optional<FileId>& parent);
+// Opens a file that the overlay has. kRestart if it no longer does.
+long open_held(FileId id, int flags);
+// Opens such a folder as the target's anchor, and sets `path` to the kernel's way to it.
+long anchor_at(FileId folder, Target& target, Path& path);
+// Makes the path of a target that is such a folder one that the kernel can follow now.
+long reach_held_folder(Target& folder);
+// The absolute path, as the job sees it, of an open file or of AT_FDCWD.
+long path_of_local(int fd, Path& path);
+// The text of /proc/self/fd/N for a local file.
+long link_text_of_local(int fd, Path& text);
+// The absolute path of a target, which may still have links and dots in it.
+long absolute_local_path(int base, std::string_view path, Path& absolute);
+// The path from `target.base` to the folder that its last name is in.
+void folder_path_of(const Target& target, Path& path);
 // The error, if there is no folder for the target's last name to be in.
 long require_local_folder(const Target& target);
-bool is_in_removed_local_folder(const Target& target);
-// Whether the target's last name is somewhere below that folder, or its own has just gone.
-bool is_within_local(const Target& target, FileId folder);
-// Brings a status up to date with held writes.
-long add_held_writes(Target& target);
+// The same, also if that folder has been removed.
+long require_living_folder(const Target& target);
+// Whether the two names lie on one mount, as a rename needs.
+bool are_on_one_mount(const Target& one, const Target& other);
+// Whether the target's last name lies somewhere below that folder. 1 if so.
+long is_within_local(const Target& target, FileId folder);
+long read_local_link(const Target& link, Path& text);
+
+// These have the supervisor repeat a look, if it follows an effect that has not been made yet. The
+// first is for which file a name led to, or what `error` it gave. The others are for a file's or a
+// folder's size and times as well.
+long verify_name(const Target& target, long error);
+long verify_content(Target& target);
+long verify_listing(int fd);
+
+// local_names.cc: changing names, and opening. Those that open return a descriptor.
+
+// Holds a creation, link, removal or rename, or gives kMustWait. `targets` are those of the call,
+// in its order. The mutation needs only its verb, flags, mode and data.
+long hold_name_change(Mutation mutation, std::span<Target* const> targets);
+// Waits, and has the kernel make such a change.
+long change_names_now(std::span<Target* const> targets, const SyscallArgs& call,
+                      const char* reason);
+long open_local_file(Target& target, int flags, mode_t mode = 0);
+long create_local_file(Target& target, int flags, mode_t mode);
+long create_unnamed_local_file(Target& folder, int flags, mode_t mode);
+// Before the kernel is given a descriptor for anything but reading: waits until the supervisor has
+// opened the file, and puts its description in the stand-in's place.
+long replace_stand_in(int fd);
+
+// local_content.cc: attributes and bytes.
+
+// Brings `target.status` up to date with held changes.
+long add_held_changes(Target& target);
 // After that, for a descriptor.
 long steady_change_time(Descriptor& file, Target& target);
 // As faccessat2 does, with a held mode.
 long require_local(int rights, Target& target, int flags);
-// These are held for a file that the job has just written, and otherwise give kUseMount.
-long hold_attributes(Target& target, AttributeChange change);
-long hold_rename(Target& from, Target& to, unsigned flags);
-// A file whose creation was held was opened without a name, and /proc goes on calling it
-// "FOLDER/#INODE (deleted)". This puts in the name that it has in that folder, if any.
-long restore_name(int fd, Path& link_text);
-
+// Holds a change of mode or times, or gives kMustWait.
+long hold_attributes(Target& target, Mutation mutation);
 // Waits for the held names in a folder, so that the kernel can list it.
 long await_held_names(FileId folder);
-
-// These three return a descriptor. `flags` are open's.
-long open_local_file(Target& target, int flags);
-long create_local_file(Target& target, int flags, mode_t mode);
-long create_unnamed_local_file(Target& folder, int flags, mode_t mode);
-long remove_local_file(Target& target);
-// Any other change of names: it waits, and then the kernel makes it.
-long change_local(std::span<Target* const> targets, const SyscallArgs& call, const char* reason);
 
 long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset);
 // At `offset`, or else where the descriptor is.
@@ -44,5 +116,10 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
                  std::optional<uint64_t> offset);
 long resize_local(int fd, const Descriptor& file, uint64_t size);
 long sync_local(int fd, const Descriptor& file);
+// The file's size, if the last append through its description is sure to be its last change.
+long size_after_local_append(const Descriptor& file,
+                             std::optional<uint64_t>& size) REQUIRES_JOB_LOCK;
+// After the kernel has changed a local file's bytes for us. See Overlay::Node::outdated.
+void note_direct_change(FileId id);
 
 }  // namespace ahead::run

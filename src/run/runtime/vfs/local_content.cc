@@ -1,89 +1,179 @@
+// The attributes and bytes of local files, as the job sees them. See local.h.
 #include <linux/fs.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/vfs/effects.h"
-#include "run/runtime/vfs/held.h"
-#include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/local_view.h"
 
 namespace ahead::run {
 namespace {
 
-// Leaves `sink` null if nothing is held for the file.
-long observe_file(FileId id, Sink*& sink) REQUIRES_JOB_LOCK {
-  sink = job().sinks.find(id);
-  if (!sink) return 0;
-  if (sink->kind != Sink::Kind::file) return need_progress("reading the job's own output");
-  if (sink->outdated) return need_progress("a file that is written in two ways");
-  return sink->stamp.observe(actor()) ? 0 : need_checkpoint();
-}
-
-// If an outsider has changed the file's size, only the kernel will know what
-// comes of that and the held writes.
-long notice_outsiders(Sink& sink, const Target& target) REQUIRES_JOB_LOCK {
-  const bool is_private = target.held || descriptor(target.fd).is_temporary;
-  if (is_private || sink.outdated ||
-      static_cast<uint64_t>(target.status.st_size) == sink.saved_size)
-    return 0;
-  Journal& journal = job().journal;
-  // Our own writes may be leaving just now.
-  if (journal.released != target.released) return kRestart;
-  if (journal.passed > journal.released) return need_progress("held output", journal.progress);
-  sink.outdated = true;
-  return 0;
-}
+using Action = Output::Action;
+using File = LocalView::File;
 
 constexpr long kNothingHeld = -ENODATA;
 constexpr size_t kLargestHeldRead = 1 * kMiB;  // it is copied under the job's lock
 
-long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
-  UserBuffer room(bytes);
-  room.fit(64 * kKiB);
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Sink* sink;
-    AHEAD_PASS(observe_file(id, sink));
-    if (!sink) return kNothingHeld;
-    const uint64_t size = sink->status.st_size;
-    const long fitting = room.fit(size - std::min(size, offset));
-    AHEAD_PASS(fitting);
-    const std::span<char> part = room.first(fitting);
-    const uint64_t saved = sink->body.showing_through(offset, part.size(), sink->saved_size);
-    const long got = saved ? sys(SYS_pread64, fd, part.data(), saved, offset) : 0;
-    AHEAD_PASS(got);
-    memset(part.data() + got, 0, part.size() - got);
-    sink->body.lay_over(part, offset);
-    return part.size();
-  });
+// open() has checked the right to write, so the rules need not ask who the user is.
+constexpr Identity kAnybody{};
+
+long observe_file(Overlay::Node& node) REQUIRES_JOB_LOCK {
+  return node.outdated ? need_progress("a file that is written in two ways") : observe(node);
 }
 
-Risk risk_for(const Target& target, Risk outside) {
-  const bool is_private =
-      descriptor(target.fd).is_temporary ||
-      std::string_view(target.path).starts_with(job().settings.temp_folder.text());
-  return is_private ? Risk::none : outside;
+// A file that is also one of the job's inherited streams, as in `ahead run script > log`.
+long await_own_output(FileId id) REQUIRES_JOB_LOCK {
+  const Sink* sink = job().sinks.find(id);
+  return sink && sink->kind != Sink::Kind::file ? need_progress("reading the job's own output") : 0;
+}
+
+// If an outsider has changed the file's size, only the kernel will know what comes of that and the
+// held writes.
+long notice_outsiders(Overlay::Node& node, const Target& target) REQUIRES_JOB_LOCK {
+  if (target.held || is_private(target.zone) || !node.now.is_file() ||
+      static_cast<uint64_t>(target.status.st_size) == node.saved.size)
+    return 0;
+  // Our own writes may be reaching the disk just now.
+  Journal& journal = job().journal;
+  if (journal.passed > journal.released) return need_progress("held output", journal.progress);
+  node.outdated = true;
+  return 0;
+}
+
+// The kernel's status is newer than the node's, so only what the job has changed is taken from the
+// node. The status of a held name, though, is as old as the node.
+void lay_over(const Overlay::Node& node, bool is_held, struct stat& status) {
+  const Inode &now = node.now, &saved = node.saved;
+  const bool takes_all = is_held || saved.ino == Ino::none;
+  const bool has_new_content = takes_all || now.content_version != saved.content_version;
+  if (takes_all || now.access_version != saved.access_version)
+    status.st_mode = now.mode, status.st_nlink = now.links;
+  // Some file systems, such as btrfs, do not count a folder's subfolders.
+  if (now.is_folder() && has_new_content && status.st_nlink >= 2) status.st_nlink = now.links;
+  if (now.is_file() && has_new_content) {
+    status.st_size = static_cast<off_t>(now.size);
+    status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);
+  }
+  if (takes_all || now.atime != saved.atime) status.st_atim = to_span(now.atime);
+  if (has_new_content || now.mtime != saved.mtime) status.st_mtim = to_span(now.mtime);
+  status.st_ctim = to_span(now.ctime);
+}
+
+// Every compiler asks for the status of the job's temporary folder, and must not come to depend on
+// the temporary files of all the others. So its times show only the names that the asker knows of.
+long lay_over_busy(Overlay::Node& folder, struct stat& status) REQUIRES_JOB_LOCK {
+  Overlay::Name* last = nullptr;
+  for (Overlay::Name& name : folder.names) {
+    const Process* maker = name.stamp.maker();
+    if (name.moves_paths) AHEAD_PASS(observe(name));
+    const bool is_known = name.moves_paths || !maker || maker->shares_fate_of(actor());
+    if (is_known && (!last || name.stamp.at() > last->stamp.at())) last = &name;
+  }
+  if (status.st_nlink >= 2) status.st_nlink = folder.now.links;
+  if (!last) return 0;
+  AHEAD_PASS(observe(*last));
+  for (timespec* time : {&status.st_mtim, &status.st_ctim})
+    *time = to_span(std::max(to_time(*time), last->time));
+  return 0;
+}
+
+// Sets `until` if only the kernel will know, once that position has been released.
+long add_own_output(Target& target, Position& until) REQUIRES_JOB_LOCK {
+  struct stat& status = target.status;
+  Sink* sink = job().sinks.find(FileId::of(status));
+  if (!sink || sink->kind == Sink::Kind::file || !S_ISREG(status.st_mode)) return 0;
+  // Programs ask for the status of their standard output to choose a buffer, and must not wait.
+  if (descriptor(target.fd).kind != Descriptor::Kind::inherited) return until = sink->last_use, 0;
+  if (!program().has_held_output) return 0;
+  if (!sink->stamp.observe(actor())) return need_checkpoint();
+  status.st_size = std::max<off_t>(status.st_size, sink->saved_size + sink->held_bytes);
+  return 0;
+}
+
+// The part of the file that no held write covers is read first, without the job's lock.
+long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
+  constexpr long kReadKernel = -1100;
+  const Ino ino = local_ino(id);
+  UserBuffer room(bytes);
+  room.fit(64 * kKiB);
+  uint64_t wanted = 0, asked = 0, got = 0, asked_at = 0;
+  for (;;) {
+    const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+      AHEAD_PASS(await_own_output(id));
+      Overlay::Node* node = job().overlay.find(ino);
+      if (!node) return kNothingHeld;
+      AHEAD_PASS(observe_file(*node));
+      const long size = room.fit(node->now.size - std::min(node->now.size, offset));
+      AHEAD_PASS(size);
+      wanted = node->body.showing_through(offset, size, node->saved.size);
+      if (wanted > 0 && (wanted > asked || job().overlay.retired().has_changed(ino, asked_at)))
+        return kReadKernel;
+      const uint64_t saved = std::min(got, wanted);
+      memset(bytes.data() + saved, 0, size - saved);
+      node->body.lay_over(room.first(size), offset);
+      return size;
+    });
+    if (result != kReadKernel) return result;
+    asked_at = job().overlay.retired().now(), asked = wanted;
+    const long length = sys(SYS_pread64, fd, bytes.data(), asked, offset);
+    AHEAD_PASS(length);
+    got = length;
+  }
 }
 
 bool must_hold(const Descriptor& file) {
   return !is_committed() || job().sinks.might_have(file.id);
 }
 
-// A folder's times show the held names that the process may know of. Every compiler looks at the
-// job's temporary folder, so there only its own count, or all would depend on each other.
-long add_held_names(Target& folder) {
-  const FileId id = FileId::of(folder.status);
-  if (!job().sinks.might_have_names_in(id)) return 0;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    LocalName* last = job().sinks.last_name_in(id, [&](const LocalName& name) {
-      const Process* maker = name.stamp.maker();
-      if (!maker || maker->shares_fate_of(actor())) return true;
-      return id != job().settings.temp_folder_id && name.at <= actor().horizon;
-    });
-    if (!last) return 0;
-    if (!last->stamp.observe(actor())) return need_checkpoint();
-    for (timespec* time : {&folder.status.st_mtim, &folder.status.st_ctim})
-      *time = to_span(std::max(to_time(*time), last->time));
+// A description that the supervisor has opened is used only for what goes through it, since whoever
+// watches the file hears when it is closed.
+Description* opened_by_supervisor(const Descriptor& file) {
+  return file.shared && file.shared->is_deferred ? file.shared : nullptr;
+}
+
+// Runs `attempt(view, subject)` for a change through a writable descriptor.
+long hold_through(int fd, const Descriptor& file, auto attempt) {
+  LocalView view;
+  File* subject;
+  AHEAD_PASS(view.add_descriptor(fd, file.id, !opened_by_supervisor(file), subject));
+  return view.run([&]() REQUIRES_JOB_LOCK -> long { return attempt(view, subject); });
+}
+
+void finish(LocalChange& change, const Descriptor& file) REQUIRES_JOB_LOCK {
+  change.opened = opened_by_supervisor(file);
+  if (change.opened) change.opened->last_use = change.at;
+  job().overlay.apply(change);
+}
+
+long hold_write(int fd, Descriptor& file, std::span<const char> bytes,
+                std::optional<uint64_t> offset) {
+  const bool appends = file.flags() & O_APPEND;
+  Description* through = offset ? nullptr : file.shared;
+  const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
+  AHEAD_PASS(hold_through(fd, file, [&](LocalView& view, File* subject) REQUIRES_JOB_LOCK -> long {
+    if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
+    Risk risk = Risk::testable;
+    if (is_private(file.zone)) AHEAD_PASS(reserve_room(file.id, bytes.size(), risk));
+    Mutation write{.verb = Verb::write,
+                   .flags = appends ? Mutation::kAppend : 0u,
+                   .time = read_clock(CLOCK_REALTIME),
+                   .ino = subject->ino,
+                   .offset = through && !appends ? through->state.offset : start,
+                   .data = {bytes.data(), bytes.size()}};
+    AHEAD_PASS(view.prepare(&write, kAnybody, risk));
+    for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
+      write.offset = appends ? 0 : start + done;
+      write.data = {bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData)};
+      LocalChange& change = view.record(Action::change_local, write, subject, risk);
+      if (through) change.write_through(*through);
+      finish(change, file);
+    }
     return 0;
-  });
+  }));
+  AHEAD_PASS(await_verdict());
+  if (!offset && !through) set_own_offset(file, start + bytes.size());
+  return static_cast<long>(bytes.size());
 }
 
 long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
@@ -103,6 +193,7 @@ long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
 
 long write_now(int fd, Descriptor& file, std::span<const char> bytes,
                std::optional<uint64_t> offset) {
+  AHEAD_PASS(replace_stand_in(fd));
   const bool appends = file.flags() & O_APPEND;
   if (appends && !offset) return append_now(fd, file, bytes);
   uint64_t at = offset.value_or(0);
@@ -126,103 +217,129 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes,
   return written;
 }
 
+// Where the kernel makes a check of rights for us, it goes by the mode that it has.
+bool can_hold_mode(const struct stat& status, mode_t mode) {
+  const bool walks_alike = status.st_uid == 0 || !((mode ^ status.st_mode) & (S_IRUSR | S_IXUSR));
+  return !((mode | status.st_mode) & (S_ISUID | S_ISGID)) &&
+         (S_ISREG(status.st_mode) || (S_ISDIR(status.st_mode) && walks_alike));
+}
+
 }  // namespace
 
-long add_held_writes(Target& target) {
+long add_held_changes(Target& target) {
   struct stat& status = target.status;
   const FileId id = FileId::of(status);
-  Sinks& sinks = job().sinks;
-  // They may have been carried out, and forgotten, since the kernel gave this status.
-  const auto still_true = [&] {
-    return sinks.files_dropped == target.files_dropped ? 0 : kRestart;
+  const auto is_still_true = [&] {
+    const Ino ino = local_ino(id);
+    return ino == Ino::none || !job().overlay.retired().has_changed(ino, target.asked_at);
   };
-  if (S_ISDIR(status.st_mode)) return add_held_names(target) ?: still_true();
-  if (!sinks.might_have(id) && !sinks.might_have_removal(id)) return still_true();
-  // Programs ask for the status of their standard output to choose a buffer, and must not wait.
-  const bool is_output = descriptor(target.fd).kind == Descriptor::Kind::inherited;
+  const bool is_stream =
+      S_ISREG(status.st_mode) && job().sinks.streams_dropped != target.streams_dropped;
+  if (!job().sinks.might_have(id) && !target.held)
+    return is_still_true() && !is_stream ? 0 : kRestart;
   Position output_until = 0;
   const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    AHEAD_PASS(still_true());
-    Sink* sink = sinks.find(id);
-    if (sink && sink->kind == Sink::Kind::file) {
-      AHEAD_PASS(notice_outsiders(*sink, target));
-      AHEAD_PASS(observe_file(id, sink));
-      status.st_size = sink->status.st_size;
-      status.st_blocks = std::max(status.st_blocks, (status.st_size + 511) / 512);
-      status.st_mtim = sink->status.st_mtim;
-      const HeldAttributes& held = sink->attributes;
-      if (held.mode_at > target.released) status.st_mode = S_IFREG | held.mode;
-      if (held.atime_at > target.released) status.st_atim = to_span(held.atime);
-      if (sink->created_at > target.released) status.st_nlink = 1;
-    } else if (sink && S_ISREG(status.st_mode) && !is_output) {
-      output_until = sink->last_use;
-    } else if (sink && S_ISREG(status.st_mode) && program().has_held_output) {
-      if (!sink->stamp.observe(actor())) return need_checkpoint();
-      status.st_size = std::max<off_t>(status.st_size, sink->saved_size + sink->held_bytes);
-    }
-    Removal* removal = sinks.find_removal(id);
-    if (!removal) return 0;
-    if (!removal->of_only_name) return need_progress("counting a local file's links");
-    status.st_nlink = 0;
-    return removal->stamp.observe(actor()) ? 0 : need_checkpoint();
+    if (!is_still_true() || job().sinks.streams_dropped != target.streams_dropped) return kRestart;
+    Overlay::Node* node = job().overlay.find(local_ino(id));
+    if (!node) return target.held ? kRestart : add_own_output(target, output_until);
+    if (node->is_busy) return lay_over_busy(*node, status);
+    if (!target.has_held_changes) AHEAD_PASS(notice_outsiders(*node, target));
+    AHEAD_PASS(observe_file(*node));
+    lay_over(*node, target.held, status);
+    target.has_held_changes = true;
+    return 0;
   });
   if (result < 0 || output_until == 0) return result;
-  // As in `ahead run script > log`: only the kernel knows where the job's own output lands.
   AHEAD_PASS(wait_until_committed("reading the job's own output", output_until));
   return sys(SYS_newfstatat, target.base, target.path, &status, target.at_flags());
 }
 
-// tar compares a file's change time before and after reading it, and that moves when held writes
-// or names leave. A folder that is open is about to be listed, which waits for them anyway.
+// tar compares a file's change time before and after reading it, and that moves when a held change
+// is made. It does the same around the listing of a folder, whose time of change moves too.
 long steady_change_time(Descriptor& file, Target& target) {
   struct stat& status = target.status;
-  if (file.is_folder) {
+  if (file.is_folder && !is_private(file.zone) && job().sinks.might_have(file.id)) {
     AHEAD_PASS(await_held_names(file.id));
-    return job().journal.released == target.released ? 0 : sys(SYS_fstat, target.fd, &status);
+    return sys(SYS_fstat, target.fd, &status);
   }
   const Time modified = to_time(status.st_mtim);
   if (file.times_seen.changed && file.times_seen.modified == modified) {
     status.st_ctim = to_span(file.times_seen.changed);
-  } else if (job().sinks.might_have(file.id)) {
+  } else if (target.has_held_changes) {
     file.times_seen = {modified, to_time(status.st_ctim)};
   }
   return 0;
 }
 
 long require_local(int rights, Target& target, int flags) {
-  if (!target.held && !job().sinks.might_have(FileId::of(target.status)))
+  const auto ask_kernel = [&] {
     return sys(SYS_faccessat2, target.base, target.path, rights, flags | target.at_flags());
-  AHEAD_PASS(add_held_writes(target));
-  const Inode file{.mode = target.status.st_mode, .uid = target.status.st_uid};
-  if (file.uid != sys(SYS_geteuid))
-    return sys(SYS_faccessat2, target.base, target.path, rights, flags | target.at_flags());
-  return Identity{.uid = file.uid}.may(rights, file) ? 0 : -EACCES;
+  };
+  const FileId id = FileId::of(target.status);
+  if (!target.held && !might_have_held_changes(id)) return ask_kernel();
+  // Only a held mode counts here, so one who writes the file does not come to depend on the others.
+  std::optional<mode_t> mode;
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Overlay::Node* node = job().overlay.find(local_ino(id));
+    if (!node) return target.held ? kRestart : 0;
+    if (node->mode_changed_at > job().journal.released) AHEAD_PASS(observe(*node));
+    if (target.held || node->mode_changed_at > job().journal.released) mode = node->now.mode;
+    return 0;
+  }));
+  if (!mode) return ask_kernel();
+  const Inode file{.mode = *mode, .uid = target.status.st_uid};
+  const Identity user{.uid = static_cast<uid_t>(sys(SYS_geteuid))};
+  if (user.owns(file)) return user.may(rights, file) ? 0 : -EACCES;
+  return wait_until_files_committed("the rights to a local file") ?: kRestart;
 }
 
-// Opening a file goes by the kernel's mode, so a change to the owner's right to that is not held.
-long hold_attributes(Target& target, AttributeChange change) {
-  const struct stat& status = target.status;
-  const FileId id = FileId::of(status);
-  const mode_t mode = change.mode.value_or(status.st_mode);
-  const bool opens_alike = status.st_uid == 0 || !((mode ^ status.st_mode) & (S_IRUSR | S_IWUSR));
-  const Descriptor& file = descriptor(target.fd);
-  const bool writable = file.kind == Descriptor::Kind::local && file.may_write() && !is_committed();
-  if (!S_ISREG(status.st_mode) || !opens_alike || (mode | status.st_mode) & (S_ISUID | S_ISGID) ||
-      (!writable && !job().sinks.might_have(id)) || status.st_uid != sys(SYS_geteuid))
-    return kUseMount;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    const Risk risk = risk_for(target, Risk::testable);
-    AHEAD_PASS(admit_effect(risk));
-    Sink* sink = job().sinks.find(id);
-    if (!sink && writable) AHEAD_PASS(find_sink(target.fd, id, Sink::Kind::file, sink));
-    if (!sink || sink->kind != Sink::Kind::file) return kUseMount;
-    const std::string_view bytes(reinterpret_cast<const char*>(&change), sizeof change);
-    job().sinks.apply(hold(Output::Action::set_attributes, sink, bytes, risk));
+long hold_attributes(Target& target, Mutation mutation) {
+  const FileId id = FileId::of(target.status);
+  if (is_committed() && !target.held && !job().sinks.might_have(id)) return kMustWait;
+  const Identity user{.uid = static_cast<uid_t>(sys(SYS_geteuid)), .gid = target.status.st_gid};
+  const mode_t mode = mutation.has(Mutation::kSetMode) ? mutation.mode : target.status.st_mode;
+  const bool sets_only_times = !(mutation.flags & (Mutation::kSetMode | Mutation::kSetUid));
+  const bool is_plain = S_ISREG(target.status.st_mode) || S_ISDIR(target.status.st_mode) ||
+                        S_ISLNK(target.status.st_mode);
+  const bool is_inherited = target.fd >= 0 && descriptor(target.fd).kind != Descriptor::Kind::local;
+  if (!is_plain || is_inherited || target.status.st_uid != user.uid ||
+      id == job().settings.temp_folder_id ||
+      (!sets_only_times && !S_ISLNK(mode) && !can_hold_mode(target.status, mode)))
+    return kMustWait;
+
+  LocalView view;
+  File* subject;
+  AHEAD_PASS(view.add_target(target, subject));
+  mutation.ino = subject->ino;
+  mutation.time = read_clock(CLOCK_REALTIME);
+  // Where the job has been able to change the file, its owner can also set its attributes. Any
+  // other may be immutable, or on a read-only disk.
+  return view.run([&]() REQUIRES_JOB_LOCK -> long {
+    const Risk risk = is_private(target.zone)            ? Risk::none
+                      : job().overlay.find(subject->ino) ? Risk::testable
+                                                         : Risk::decisive;
+    AHEAD_PASS(view.prepare(&mutation, user, risk));
+    job().overlay.apply(view.record(Action::change_local, mutation, subject, risk));
     return 0;
   });
 }
 
+long await_held_names(FileId folder) {
+  if (!might_have_held_changes(folder)) return 0;
+  Position last;
+  {
+    const JobLock lock;
+    const Overlay::Node* node = job().overlay.find(local_ino(folder));
+    last = node ? node->last_change : 0;
+  }
+  return last ? wait_until_committed("listing a local folder with held names", last) : 0;
+}
+
 long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset) {
+  // A lock on the share may protect this file. If it was opened under the lock, that was checked.
+  const Position lock = actor().antecedents.lock;
+  if (lock > file.opened_after && lock > job().journal.confirmed && file.zone == Zone::outside)
+    AHEAD_PASS(wait_until_committed("a local file under a lock on the share"));
   size_t done = 0;
   while (job().sinks.might_have(file.id)) {
     const std::span<char> piece =
@@ -231,7 +348,7 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
     if (got == kNothingHeld) break;
     if (got < 0) return got == -EFAULT && done > 0 ? static_cast<long>(done) : got;
     done += got;
-    if (static_cast<size_t>(got) < kLargestHeldRead) return done;
+    if (static_cast<size_t>(got) < kLargestHeldRead) return static_cast<long>(done);
   }
   const long got = sys(SYS_pread64, fd, bytes.data() + done, bytes.size() - done, offset + done);
   return done > 0 ? static_cast<long>(done) + std::max(got, 0L) : got;
@@ -240,45 +357,28 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
 long write_local(int fd, Descriptor& file, std::span<const char> bytes,
                  std::optional<uint64_t> offset) {
   AHEAD_PASS(await_verdict());
-  if (!must_hold(file)) return write_now(fd, file, bytes, offset);
-  const bool appends = file.flags() & O_APPEND;
-  Description* through = offset ? nullptr : file.shared;
-  const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
-  const long held = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
-    Risk risk = Risk::testable;
-    if (file.is_temporary) AHEAD_PASS(reserve_room(file.id, bytes.size(), risk));
-    AHEAD_PASS(admit_effect(risk));
-    Sink* sink;
-    AHEAD_PASS(find_sink(fd, file.id, Sink::Kind::file, sink));
-    hold_write(*sink, bytes, start, appends, through, risk);
-    return 0;
-  });
-  if (held == kMustWait) {
+  if (must_hold(file)) {
+    if (const long held = hold_write(fd, file, bytes, offset); held != kMustWait) return held;
     AHEAD_PASS(wait_until_files_committed("writing a local file"));
-    return write_now(fd, file, bytes, offset);
   }
-  AHEAD_PASS(held);
-  AHEAD_PASS(await_verdict());
-  if (!offset && !through) set_own_offset(file, start + bytes.size());
-  return bytes.size();
+  return write_now(fd, file, bytes, offset);
 }
 
 long resize_local(int fd, const Descriptor& file, uint64_t size) {
-  const auto hold_resize = [&]() REQUIRES_JOB_LOCK -> long {
-    const Risk risk = file.is_temporary ? Risk::none : Risk::testable;
-    AHEAD_PASS(admit_effect(risk));
-    Sink* sink;
-    AHEAD_PASS(find_sink(fd, file.id, Sink::Kind::file, sink));
-    Output& output = hold(Output::Action::patch, sink, {}, risk);
-    output.patch = {.verb = Verb::resize, .offset = size};
-    job().sinks.apply(output);
-    return 0;
-  };
   if (must_hold(file)) {
-    if (const long held = with_job_lock(hold_resize); held != kMustWait) return held;
+    const Risk risk = is_private(file.zone) ? Risk::none : Risk::testable;
+    const long held = hold_through(fd, file, [&](LocalView& view, File* subject) REQUIRES_JOB_LOCK {
+      const Mutation resize{.verb = Verb::resize,
+                            .time = read_clock(CLOCK_REALTIME),
+                            .ino = subject->ino,
+                            .offset = size};
+      return view.prepare(&resize, kAnybody, risk)
+                 ?: (finish(view.record(Action::change_local, resize, subject, risk), file), 0);
+    });
+    if (held != kMustWait) return held;
     AHEAD_PASS(wait_until_files_committed("writing a local file"));
   }
+  AHEAD_PASS(replace_stand_in(fd));
   AHEAD_PASS(wait_until_committed("writing a local file"));
   const long result = sys(SYS_ftruncate, fd, size);
   note_direct_change(file.id);
@@ -286,19 +386,43 @@ long resize_local(int fd, const Descriptor& file, uint64_t size) {
 }
 
 long sync_local(int fd, const Descriptor& file) {
-  if (!must_hold(file)) return sys(SYS_fsync, fd);
-  const auto hold_sync = [&]() REQUIRES_JOB_LOCK -> long {
-    const Risk risk = file.is_temporary ? Risk::none : Risk::decisive;
-    AHEAD_PASS(admit_effect(risk));
-    Sink* sink;
-    AHEAD_PASS(find_sink(fd, file.id, Sink::Kind::file, sink));
-    hold(Output::Action::sync, sink, {}, risk).is_sync = true;
-    return 0;
-  };
-  const long held = file.may_write() ? with_job_lock(hold_sync) : kMustWait;
-  if (held != kMustWait) return held;
-  AHEAD_PASS(wait_until_files_committed("fsync"));
+  if (file.flags() & O_PATH) return -EBADF;
+  if (must_hold(file)) {
+    const Risk risk = is_private(file.zone) ? Risk::none : Risk::decisive;
+    LocalView view;
+    File* subject;
+    const long held =
+        view.add_descriptor(fd, file.id, file.may_write() && !opened_by_supervisor(file), subject)
+            ?: view.run([&]() REQUIRES_JOB_LOCK -> long {
+                AHEAD_PASS(view.prepare(nullptr, kAnybody, risk));
+                LocalChange& change = view.record(Action::sync_local, {}, subject, risk);
+                change.is_sync = true;
+                return finish(change, file), 0;
+              });
+    if (held != kMustWait) return held;
+    AHEAD_PASS(wait_until_files_committed("fsync"));
+  }
+  AHEAD_PASS(replace_stand_in(fd));
   return sys(SYS_fsync, fd);
+}
+
+long size_after_local_append(const Descriptor& file, std::optional<uint64_t>& size) {
+  Overlay::Node* node = job().overlay.find(local_ino(file.id));
+  const Position append = file.shared->written.at();
+  // Nothing could confirm that no outsider appends first, except where only the job makes files.
+  if (!is_private(file.zone) || !node || node->last_change != append ||
+      append <= job().journal.last_rollback)
+    return 0;
+  AHEAD_PASS(observe_file(*node));
+  size = node->now.size;
+  return 0;
+}
+
+void note_direct_change(FileId id) {
+  job().local.direct_writes_to(id)++;
+  if (!might_have_held_changes(id)) return;
+  const JobLock lock;
+  if (Overlay::Node* node = job().overlay.find(local_ino(id))) node->outdated = true;
 }
 
 }  // namespace ahead::run

@@ -1,362 +1,428 @@
+// Changing names on local disk, and opening files there. See local.h.
+
+#include <sys/socket.h>
 #include <unistd.h>
 
-#include <dirent.h>
-#include <cstdio>
-#include "run/runtime/vfs/effects.h"
-#include "run/runtime/vfs/held.h"
-#include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/local_view.h"
 
 namespace ahead::run {
 namespace {
 
+using Action = Output::Action;
+using File = LocalView::File;
+
 // The kernel's descriptor has neither, so that the supervisor can write any bytes anywhere through
 // it.
 constexpr int kOurFlags = O_APPEND | O_DIRECT;
+constexpr int kOnlyForOpen = O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY;
 
-// The folder that a target's last name is in.
-struct Folder {
-  explicit Folder(const Target& target) {
-    path.assign({target.path, target.name.data()});
-    if (path.length == 0) path.assign(".");
-    error = sys(SYS_newfstatat, target.base, path.c_str(), &status, 0);
-  }
+bool writes(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
-  FileId id() const { return FileId::of(status); }
-
-  Path path;
-  struct stat status;
-  long error;
-};
-
-bool is_temporary(std::string_view absolute) {
-  return absolute.starts_with(job().settings.temp_folder.text()) &&
-         absolute.find("/../") == absolute.npos;
+// Without the supplementary groups. What the rules then forbid is left to the kernel.
+Identity local_user() {
+  return {.uid = static_cast<uid_t>(sys(SYS_geteuid)), .gid = static_cast<gid_t>(sys(SYS_getegid))};
 }
 
-long install_file(OwnedFd& fd, const struct stat& status, int flags, bool temporary) {
-  return install(fd,
-                 {.kind = Descriptor::Kind::local,
-                  .cloexec = (flags & O_CLOEXEC) != 0,
-                  .is_folder = S_ISDIR(status.st_mode),
-                  .is_temporary = temporary,
-                  .own = {.flags = flags & ~(O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY)},
-                  .id = FileId::of(status)});
-}
-
-// A file whose creation is held has no name yet, but the supervisor has it open.
-long open_held(const Target& target, int flags) {
-  const FileId id = FileId::of(target.status);
-  const long theirs = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    const Sink* sink = job().sinks.find(id);
-    if (!sink) return kRestart;
-    if (sink->fd >= 0) return sink->fd;
-    return need_progress("a new local file", job().sinks.arrivals);
+// A committed process has the kernel make its change at once, as any outsider would. But in the
+// job's own folders the overlay alone decides who was first, so every change goes through it.
+bool is_worth_holding(std::span<Target* const> targets) {
+  return !is_committed() || std::ranges::any_of(targets, [](const Target* target) {
+    return target->held || is_private(target->zone);
   });
-  AHEAD_PASS(theirs);
-  Path path;
-  const Decimal supervisor(job().settings.supervisor), number(theirs);
-  for (const std::string_view part : {std::string_view("/proc/"), {supervisor}, {"/fd/"}, {number}})
-    path.append(part);
-  // The supervisor may have closed it since, and used the number again.
-  OwnedFd opened(sys(SYS_open, path.c_str(), (flags & ~O_NOFOLLOW) | O_NONBLOCK | O_NOCTTY));
-  struct stat status;
-  if (opened.get() >= 0) {
-    return sys(SYS_fstat, opened.get(), &status) == 0 && FileId::of(status) == id ? opened.keep()
-                                                                                  : kRestart;
-  }
-  const JobLock lock;
-  return job().sinks.find(id) ? opened.get() : kRestart;
 }
 
-// Whoever claimed it may have been killed.
-bool is_being_changed(std::string_view name) REQUIRES_JOB_LOCK {
-  const pid_t changer = job().local_names.changer_of(name);
-  return changer && job().processes.find_real(changer);
+long install_file(OwnedFd& fd, const Target& target, int flags, Description* deferred = nullptr) {
+  AHEAD_PASS(await_verdict());
+  return install(fd, {.kind = Descriptor::Kind::local,
+                      .cloexec = (flags & O_CLOEXEC) != 0,
+                      .is_folder = S_ISDIR(target.status.st_mode),
+                      .zone = target.zone,
+                      .is_stand_in = deferred != nullptr,
+                      .shared = deferred,
+                      .own = {.flags = flags & ~kOnlyForOpen},
+                      .id = FileId::of(target.status),
+                      .opened_after = job().journal.published()});
 }
 
-// Has the kernel change these names, unless another process has had one held since we looked. None
-// can be held meanwhile. Our other threads stay out too, since one that waited for us would keep us
-// from coming back in.
-long change_now(std::span<Target* const> targets, const SyscallArgs& call) {
-  auto& names = job().local_names;
-  {
-    const JobLock lock;
-    for (const Target* target : targets) {
-      if (is_being_changed(target->name)) return kRestart;
-      if (!target->has_plain_name() || !job().sinks.might_have_name(target->name)) continue;
-      const Folder folder(*target);
-      if (!folder.error && job().sinks.find(folder.id(), target->name)) return kRestart;
-    }
-    for (const Target* target : targets) names.changer_of(target->name) = program().real_pid;
-  }
+// Has the kernel change names. In the job's own folders held changes are not guesses, and could not
+// be rolled back if this one came between them and their making. So there it starts over if one has
+// been held since we looked, and none can be held meanwhile.
+long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) {
   const long* a = call.arguments;
-  const long result = sys(call.number, a[0], a[1], a[2], a[3], a[4]);
-  names.changes++;
-  for (const Target* target : targets) {
-    pid_t me = program().real_pid;
-    names.changer_of(target->name).compare_exchange_strong(me, 0);
+  const auto make_call = [&] { return sys(call.number, a[0], a[1], a[2], a[3], a[4]); };
+  if (std::ranges::none_of(targets, [](const Target* one) { return one->zone == Zone::own; }))
+    return make_call();
+  Ino inos[4] = {};  // for each target, its folder and the folder that it is
+  for (size_t i = 0; i < targets.size(); i++) {
+    Path path;
+    folder_path_of(*targets[i], path);
+    struct stat folder;
+    if (sys(SYS_newfstatat, targets[i]->base, path.c_str(), &folder, 0) == 0)
+      inos[2 * i] = job().local.inos.assign(FileId::of(folder));
+    if (targets[i]->present && targets[i]->is_folder())
+      inos[2 * i + 1] = job().local.inos.assign(FileId::of(targets[i]->status));
   }
-  return result;
-}
-
-long create_now(Target& target, int flags, mode_t mode, bool temporary) {
-  AHEAD_PASS(wait_until_files_committed(flags & O_EXCL ? "an exclusive create on local disk"
-                                                       : "creating a local file"));
-  OwnedFd opened(change_now(std::array{&target}, syscall_args(SYS_openat, target.base, target.path,
-                                                              flags & ~kOurFlags, mode)));
-  AHEAD_PASS(opened.get());
-  AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
-  return install_file(opened, target.status, flags, temporary);
-}
-
-// Whether the kernel will let the name be removed or replaced. Links are followed by the kernel, so
-// theirs are never held.
-bool may_change_name(const Target& target, const Folder& folder) {
-  if (folder.error || folder.status.st_nlink == 0 || !target.has_plain_name()) return false;
-  const bool guarded =
-      folder.status.st_mode & S_ISVTX && target.status.st_uid != job().settings.user.uid;
-  if (target.present && (guarded || S_ISLNK(target.status.st_mode))) return false;
-  return sys(SYS_faccessat, target.base, folder.path.c_str(), W_OK | X_OK) == 0;
-}
-
-// The mover may have been killed, or rolled back.
-bool a_folder_is_moving() REQUIRES_JOB_LOCK {
-  const pid_t mover = job().moving_folder.real_pid;
-  return mover && job().processes.find_real(mover);
-}
-
-// Returns kRestart unless the name is still present, or still absent.
-long confirm_name(const Target& target, const Folder& folder) REQUIRES_JOB_LOCK {
-  if (target.folders_generation != job().plain_folders_generation || is_being_changed(target.name))
-    return kRestart;
-  if (a_folder_is_moving() && is_within_local(target, job().moving_folder.id))
-    return need_progress("a local folder that is moving");
-  if (LocalName* name = job().sinks.find(folder.id(), target.name)) {
-    if ((name->file != nullptr) != target.present) return kRestart;
-    if (name->file && name->file->id != FileId::of(target.status)) return kRestart;
-    return name->stamp.observe(actor()) ? 0 : need_checkpoint();
-  }
-  const bool unchanged =
-      job().journal.released == target.released && job().local_names.changes == target.name_changes;
-  if (unchanged && !target.held) return 0;
-  struct stat status;
-  const long found = sys(SYS_newfstatat, target.base, target.path, &status, AT_SYMLINK_NOFOLLOW);
-  if (!target.present) return found == 0 ? kRestart : 0;
-  return found == 0 && FileId::of(status) == FileId::of(target.status) ? 0 : kRestart;
-}
-
-}  // namespace
-
-[[gnu::noinline]] long find_held_name(Target& target) {
-  const Folder folder(target);
-  if (folder.error) return 0;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    LocalName* name = job().sinks.find(folder.id(), target.name);
-    if (!name) return 0;
-    if (!name->stamp.observe(actor())) return need_checkpoint();
-    target.held = true;
-    target.present = name->file != nullptr;
-    if (target.present) target.status = name->file->status;
-    return 0;
-  });
-}
-
-[[gnu::noinline]] long require_local_folder(const Target& target) { return Folder(target).error; }
-
-bool is_in_removed_local_folder(const Target& target) {
-  const Folder folder(target);
-  return !folder.error && folder.status.st_nlink == 0;
-}
-
-bool is_within_local(const Target& target, FileId folder) {
-  Folder above(target);
-  for (FileId below; !above.error && above.id() != below && above.path.append("/..");) {
-    if ((below = above.id()) == folder) return true;
-    above.error = sys(SYS_newfstatat, target.base, above.path.c_str(), &above.status, 0);
-  }
-  return above.error == -ENOENT;
-}
-
-long restore_name(int fd, Path& link_text) {
-  const std::string_view last = link_text.text().substr(link_text.text().rfind('/') + 1);
-  if (!last.starts_with('#') || !last.ends_with(" (deleted)")) return 0;
-  Path path = link_text;
-  path.cut_to(path.length - last.size());
-  const OwnedFd folder(sys(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  struct stat status;
-  if (sys(SYS_fstat, folder.get(), &status) < 0) return 0;
-  AHEAD_PASS(await_held_names(FileId::of(status)));
-  const std::span<char> entries = scratch<char>(32 * kKiB);
-  for (long got; (got = sys(SYS_getdents64, folder.get(), entries.data(), entries.size())) > 0;) {
-    for (long at = 0; at < got;) {
-      const auto& entry = reinterpret_cast<const dirent64&>(entries[at]);
-      at += entry.d_reclen;
-      if (entry.d_ino == descriptor(fd).id.inode && path.append(entry.d_name))
-        return link_text = path, 0;
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    if (is_kernel_changing_names()) return need_progress("another change of local names");
+    for (size_t i = 0; i < targets.size(); i++) {
+      const Overlay::Node* moved = job().overlay.find(inos[2 * i + 1]);
+      if (job().overlay.find(inos[2 * i], targets[i]->name) || (moved && !moved->names.empty()))
+        return kRestart;
     }
-  }
-  return 0;
-}
-
-long await_held_names(FileId folder) {
-  if (!job().sinks.might_have_names_in(folder)) return 0;
-  Position last;
-  {
-    const JobLock lock;
-    const LocalName* name = job().sinks.last_name_in(folder, [](auto&) { return true; });
-    last = name ? name->at : 0;
-  }
-  return last ? wait_until_committed("listing a local folder with held names", last) : 0;
-}
-
-long open_local_file(Target& target, int flags) {
-  int real_flags = (flags & ~(kOurFlags | O_CREAT | O_EXCL | O_TRUNC)) |
-                   (target.kernel_follows ? 0 : O_NOFOLLOW);
-  if (flags & O_TRUNC && (flags & O_ACCMODE) == O_RDONLY) real_flags |= O_RDWR;  // Linux truncates
-  OwnedFd opened(target.held ? open_held(target, real_flags)
-                             : sys(SYS_openat, target.base, target.path, real_flags));
-  AHEAD_PASS(opened.get());
-  // What we looked at may have been replaced since, which matters only if we hold writes for it.
-  if (!target.held && (real_flags & O_ACCMODE) != O_RDONLY)
-    AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
-  if (flags & O_TRUNC && S_ISREG(target.status.st_mode)) {
-    // A temporary file is often made by one process and truncated by the next, which need not
-    // count.
-    if (target.held) AHEAD_PASS(add_held_writes(target));
-    if (!target.held || target.status.st_size > 0) {
-      AHEAD_PASS(resize_local(
-          opened.get(),
-          {.is_temporary = is_temporary(target.path), .id = FileId::of(target.status)}, 0));
-    }
-  }
-  AHEAD_PASS(await_verdict());
-  return install_file(opened, target.status, flags, is_temporary(target.path));
-}
-
-long create_local_file(Target& target, int flags, mode_t mode) {
-  if (!target.has_plain_name()) return -EISDIR;
-  Path absolute;
-  if (absolute_local_path(target.base, target.path, absolute) < 0)
-    return create_now(target, flags, mode, false);
-  // Nothing can confirm that an exclusive create will succeed, except where only the job makes
-  // names. There the table of held names decides who was first, so every creation goes through it.
-  const bool temporary = is_temporary(absolute.text());
-  const bool waits = !temporary && (flags & O_EXCL || (is_committed() && !target.held));
-  if (waits) return create_now(target, flags, mode, temporary);
-
-  const Folder folder(target);
-  AHEAD_PASS(folder.error);
-  if (folder.status.st_nlink == 0) return -ENOENT;
-  OwnedFd unnamed(sys(SYS_openat, target.base, folder.path.c_str(),
-                      O_TMPFILE | O_RDWR | (flags & (O_CLOEXEC | O_SYNC)), mode));
-  if (unnamed.get() == -EOPNOTSUPP) return create_now(target, flags, mode, temporary);
-  AHEAD_PASS(unnamed.get());
-  AHEAD_PASS(sys(SYS_fstat, unnamed.get(), &target.status));
-  const long held = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    const Risk risk = temporary ? Risk::none : Risk::decisive;
-    AHEAD_PASS(confirm_name(target, folder));
-    AHEAD_PASS(admit_effect(risk));
-    Sink* sink;
-    AHEAD_PASS(find_sink(unnamed.get(), FileId::of(target.status), Sink::Kind::file, sink));
-    sink->status.st_nlink = 1;
-    Output& output = hold(Output::Action::create, sink, absolute.text(), risk);
-    sink->created_at = output.at;
-    job().sinks.name(output, folder.id(), target.name);
+    job().local.name_changer = program().real_pid;
     return 0;
-  });
-  if (held == kMustWait) return create_now(target, flags, mode, temporary);
-  AHEAD_PASS(held);
-  AHEAD_PASS(await_verdict());
-  return install_file(unnamed, target.status, flags, temporary);
-}
-
-long create_unnamed_local_file(Target& folder, int flags, mode_t mode) {
-  AHEAD_PASS(await_verdict());
-  OwnedFd opened(sys(SYS_openat, folder.base, folder.path, flags & ~kOurFlags, mode));
-  AHEAD_PASS(opened.get());
-  AHEAD_PASS(sys(SYS_fstat, opened.get(), &folder.status));
-  return install_file(opened, folder.status, flags, true);
-}
-
-long change_local(std::span<Target* const> targets, const SyscallArgs& call, const char* reason) {
-  const Target& first = *targets[0];
-  const bool moves_folder = first.present && first.is_folder() &&
-                            (call.number == SYS_unlinkat || call.number == SYS_renameat2);
-  if (moves_folder)
-    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-      if (a_folder_is_moving()) return need_progress("a local folder that is moving");
-      return job().moving_folder = {program().real_pid, FileId::of(first.status)}, 0;
-    }));
-  long result = wait_until_files_committed(reason);
-  if (result == 0) result = change_now(targets, call);
-  job().plain_folders_generation++;
-  if (!moves_folder) return result;
+  }));
+  const long result = make_call();
   const JobLock lock;
-  job().moving_folder = {};
+  for (const Ino ino : inos) job().overlay.note_kernel_change(ino);
+  job().local.name_changer = 0;
   job().journal.progress.notify();
   return result;
 }
 
-long hold_rename(Target& from, Target& to, unsigned flags) {
-  const FileId id = FileId::of(from.status);
-  if (!S_ISREG(from.status.st_mode) || !job().sinks.might_have(id) || flags & ~RENAME_NOREPLACE)
-    return kUseMount;
-  if (to.present && (!S_ISREG(to.status.st_mode) || FileId::of(to.status) == id)) return kUseMount;
-  const Folder left(from), entered(to);
-  Path paths, second;
-  if (absolute_local_path(from.base, from.path, paths) < 0 ||
-      absolute_local_path(to.base, to.path, second) < 0)
-    return kUseMount;
-  // Two folders may be on two mounts, and a name outside the job's own may be taken at any time.
-  const bool temporary = is_temporary(paths.text()) && is_temporary(second.text());
-  const bool sure_to_succeed =
-      may_change_name(from, left) && may_change_name(to, entered) &&
-      (temporary ? left.id().device == entered.id().device : left.id() == entered.id() && !flags);
-  if (!sure_to_succeed || !paths.append(std::string_view("\0", 1)) || !paths.append(second.text()))
-    return kUseMount;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Sinks& sinks = job().sinks;
-    if (job().journal.released != from.released) return kRestart;
-    AHEAD_PASS(confirm_name(from, left));
-    AHEAD_PASS(confirm_name(to, entered));
-    Sink* file = sinks.find(id);
-    if (!file || file->kind != Sink::Kind::file) return kUseMount;
-    const Risk risk = temporary ? Risk::none : Risk::decisive;
-    AHEAD_PASS(admit_effect(risk));
-    // A held name's status comes from here.
-    file->status.st_mode = from.status.st_mode;
-    file->status.st_nlink = from.status.st_nlink;
-    file->status.st_uid = from.status.st_uid, file->status.st_gid = from.status.st_gid;
-    Output& vacated =
-        hold(Output::Action::vacate, nullptr, {}, temporary ? Risk::none : Risk::check);
-    sinks.name(vacated, left.id(), from.name);
-    if (to.present) sinks.note_removal(vacated, to.status);
-    sinks.name(hold(Output::Action::rename, file, paths.text(), risk), entered.id(), to.name);
+// Finds a staging folder in which a new file gets just the owner, mode and rights that it would get
+// in the folder at `path`, and from which it can be moved there.
+long find_staging(int base, const char* path, const StagingFolder*& staging) {
+  const OwnedFd folder(sys(SYS_openat, base, path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+  Path link;
+  set_path_by_descriptor(link, static_cast<int>(folder.get()));
+  const std::optional<uint64_t> mount = mount_of_ordinary_folder(link.c_str());
+  if (!mount) return kMustWait;
+  for (const StagingFolder& candidate : job().local.staging) {
+    if (candidate.mount_id == mount) return staging = &candidate, 0;
+  }
+  // Not even an empty folder may appear on account of a wrong guess.
+  AHEAD_PASS(wait_until_committed("a new file on another local disk"));
+  for (StagingFolder& candidate : job().local.staging) {
+    if (candidate.mount_id == 0 && candidate.make(mount)) break;
+  }
+  return kMustWait;
+}
+
+// A new folder or symbolic link in a staging folder. It is removed unless it is kept.
+class Staged {
+ public:
+  Staged() = default;
+  Staged(const Staged&) = delete;
+  ~Staged() {
+    if (place_.number) sys(SYS_unlinkat, AT_FDCWD, path_.c_str(), is_folder_ ? AT_REMOVEDIR : 0);
+  }
+
+  long make(const Target& target, const Mutation& creation, LocalView& view, File*& file) {
+    is_folder_ = S_ISDIR(creation.mode);
+    // Moving a folder takes the right to write it.
+    if (!S_ISLNK(creation.mode) && (!is_folder_ || ~creation.mode & S_IRWXU)) return kMustWait;
+    folder_path_of(target, path_);
+    const StagingFolder* staging;
+    AHEAD_PASS(find_staging(target.base, path_.c_str(), staging));
+    const uint64_t number = ++job().local.last_staged;
+    path_.assign(staging->path), path_.append("/"), path_.append(Decimal(number));
+    // The link's text is the program's, and so ends in a zero byte.
+    if ((is_folder_ ? sys(SYS_mkdir, path_.c_str(), creation.mode & 07777)
+                    : sys(SYS_symlink, creation.data.data(), path_.c_str())) < 0)
+      return kMustWait;
+    place_ = {staging, number};
+    opened_.reset(sys(SYS_open, path_.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    struct stat status;
+    if (sys(SYS_fstat, opened_.get(), &status) < 0) return kMustWait;
+    return view.add_new(static_cast<int>(opened_.get()), status, false, file);
+  }
+
+  Sink::Staged keep() { return std::exchange(place_, {}); }
+
+ private:
+  Path path_;
+  Sink::Staged place_;
+  bool is_folder_ = false;
+  OwnedFd opened_{-1};
+};
+
+// What a new inode is like is the kernel's word, since it is real already.
+void describe_new(const File& file, Mutation& creation) {
+  creation.ino = file.ino;
+  creation.mode = file.status.st_mode;
+  creation.time = to_time(file.status.st_mtim);
+}
+
+long add_old(const Target& target, bool is_destroyed, LocalView& view, File*& file) {
+  if (!target.present) return 0;
+  AHEAD_PASS(view.add_target(target, file));
+  return is_destroyed && target.is_folder() ? LocalView::find_out_if_empty(target, *file) : 0;
+}
+
+// Has the supervisor open the file when it makes the change, and keep the description for us.
+Description* defer_open(LocalChange& change, int flags) REQUIRES_JOB_LOCK {
+  change.opens = true;
+  change.open_flags = flags & ~(kOnlyForOpen | kOurFlags);
+  change.opened = &Description::open(actor(), process(), {.flags = flags & ~kOnlyForOpen});
+  change.opened->is_deferred = true;
+  return change.opened;
+}
+
+// Closing a descriptor ends the process's fcntl locks on its file, and so would replacing a
+// stand-in.
+bool may_defer_open() { return !program().took_local_locks; }
+
+// Returns the stand-in.
+long open_deferred(Target& target, int flags) {
+  const bool reads = (flags & O_ACCMODE) != O_WRONLY;
+  if (!may_defer_open() || !target.has_plain_name()) return kMustWait;
+  if (writes(flags) || flags & O_TRUNC) {
+    const long allowed = require_local(W_OK, target, AT_EACCESS);
+    if (allowed < 0) return allowed == kRestart ? allowed : kMustWait;
+  }
+  const int stand_in_flags = (reads ? O_RDONLY : O_PATH) | O_NOFOLLOW | (flags & O_CLOEXEC);
+  const FileId id = FileId::of(target.status);
+  OwnedFd stand_in(target.held ? open_held(id, stand_in_flags)
+                               : sys(SYS_openat, target.base, target.path, stand_in_flags));
+  if (stand_in.get() < 0) return stand_in.get() == kRestart ? kRestart : kMustWait;
+
+  LocalView view;
+  File *file, *folder;
+  AHEAD_PASS(view.add_descriptor(static_cast<int>(stand_in.get()), id, false, file));
+  AHEAD_PASS(view.add_folder_of(target, folder));
+  const Mutation truncation{.verb = Verb::resize,
+                            .time = read_clock(CLOCK_REALTIME),
+                            .ino = file->ino,
+                            .folder = folder->ino,
+                            .name = target.name};
+  // A reader loses nothing if the open fails, for it can go on with its stand-in.
+  const Risk risk = writes(flags) || flags & O_TRUNC ? Risk::decisive : Risk::none;
+  Description* description;
+  AHEAD_PASS(view.run([&]() REQUIRES_JOB_LOCK -> long {
+    const bool truncates = flags & O_TRUNC;
+    AHEAD_PASS(view.prepare(truncates ? &truncation : nullptr, Identity{}, risk));
+    LocalChange& change =
+        view.record(truncates ? Action::change_local : Action::open_local, truncation, file, risk);
+    description = defer_open(change, flags);
+    job().overlay.apply(change);
+    return 0;
+  }));
+  return install_file(stand_in, target, flags, description);
+}
+
+long open_now(Target& target, int flags, mode_t mode, const char* reason) {
+  AHEAD_PASS(is_committed() && !target.held && !might_have_held_changes(FileId::of(target.status))
+                 ? wait_until_committed(reason)
+                 : wait_until_files_committed(reason));
+  const int no_links = target.kernel_follows ? 0 : O_NOFOLLOW;
+  Target* const named = &target;
+  const SyscallArgs call =
+      syscall_args(SYS_openat, target.base, target.path, (flags & ~kOurFlags) | no_links, mode);
+  OwnedFd opened(call_with_names({&named, !target.present}, call));
+  // A link has been put there since we looked, which may lead into the share.
+  if (opened.get() == -ELOOP && !S_ISLNK(target.status.st_mode)) return kRestart;
+  AHEAD_PASS(opened.get());
+  AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
+  if (flags & O_TRUNC) note_direct_change(FileId::of(target.status));
+  return install_file(opened, target, flags);
+}
+
+// For a reader, or for a file that only the job can see.
+long open_at_once(Target& target, int flags) {
+  const FileId id = FileId::of(target.status);
+  const int real_flags = (flags & ~(kOurFlags | O_CREAT | O_EXCL | O_TRUNC)) |
+                         (target.kernel_follows ? 0 : O_NOFOLLOW);
+  OwnedFd opened(target.held ? open_held(id, real_flags)
+                             : sys(SYS_openat, target.base, target.path, real_flags));
+  // A held chmod may allow it.
+  if (opened.get() == -EACCES && might_have_held_changes(id)) return kMustWait;
+  AHEAD_PASS(opened.get());
+  // What we looked at may have been replaced since, which matters only if we hold writes for it.
+  if (!target.held && writes(flags)) AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
+  if (flags & O_TRUNC && S_ISREG(target.status.st_mode)) {
+    // A temporary file is often made by one process and truncated by the next, which need not
+    // count.
+    if (target.held) AHEAD_PASS(add_held_changes(target));
+    const Descriptor file{.zone = target.zone, .id = FileId::of(target.status)};
+    if (!target.held || target.status.st_size > 0)
+      AHEAD_PASS(resize_local(static_cast<int>(opened.get()), file, 0));
+  }
+  return install_file(opened, target, flags);
+}
+
+long try_to_open(Target& target, int flags) {
+  const FileId id = FileId::of(target.status);
+  if (flags & O_PATH || S_ISLNK(target.status.st_mode)) return open_at_once(target, flags);
+  const bool reads = (flags & O_ACCMODE) != O_WRONLY, changes = writes(flags) || flags & O_TRUNC;
+  if (reads && !(flags & O_TRUNC)) AHEAD_PASS(verify_content(target));
+  if (!S_ISREG(target.status.st_mode)) return open_at_once(target, flags);
+  // The kernel does not know of a held chmod that forbids it.
+  if (job().overlay.last_change_of_local_mode() > job().journal.released &&
+      might_have_held_changes(id))
+    AHEAD_PASS(require_local((reads ? R_OK : 0) | (changes ? W_OK : 0), target, AT_EACCESS));
+  if (flags & O_TRUNC && !writes(flags)) return kMustWait;
+  if (is_private(target.zone)) return open_at_once(target, flags);
+  if (!changes) {
+    // A file that is still in a staging folder would go by that folder's name in /proc.
+    const long deferred = target.held ? open_deferred(target, flags) : kMustWait;
+    return deferred == kMustWait ? open_at_once(target, flags) : deferred;
+  }
+  return is_committed() && !might_have_held_changes(id) ? kMustWait : open_deferred(target, flags);
+}
+
+// Opens a file that has no name, as if in the folder at `path`. Those who watch a folder hear when
+// such a file in it is closed, so outside the job's own it is made in a staging folder.
+long open_unnamed(const Target& target, const char* path, int flags, mode_t mode) {
+  if (is_private(target.zone)) return sys(SYS_openat, target.base, path, flags, mode);
+  const StagingFolder* staging;
+  AHEAD_PASS(find_staging(target.base, path, staging));
+  if (sys(SYS_faccessat2, target.base, path, W_OK | X_OK, AT_EACCESS) < 0) return kMustWait;
+  return sys(SYS_open, staging->path, flags, mode);
+}
+
+long hold_creation(Target& target, int flags, mode_t mode) {
+  const bool is_own = is_private(target.zone);
+  const Identity user = local_user();
+  // The supervisor opens it by name, which unlike creating it takes the right to do so.
+  const mode_t needed = (writes(flags) ? S_IWUSR : 0) | S_IRUSR;
+  if (!is_own && (!may_defer_open() || (!user.is_root() && needed & ~(mode & ~program().umask))))
+    return kMustWait;
+  Path path;
+  folder_path_of(target, path);
+  OwnedFd unnamed(open_unnamed(target, path.c_str(),
+                               O_TMPFILE | O_RDWR | (flags & (O_CLOEXEC | O_SYNC)), mode));
+  struct stat status;
+  if (unnamed.get() < 0 || sys(SYS_fstat, unnamed.get(), &status) < 0)
+    return unnamed.get() == kRestart ? kRestart : kMustWait;
+
+  LocalView view;
+  File *file, *folder;
+  AHEAD_PASS(view.add_new(static_cast<int>(unnamed.get()), status, is_own, file));
+  AHEAD_PASS(view.add_folder_of(target, folder));
+  Mutation creation{.verb = Verb::create, .folder = folder->ino, .name = target.name};
+  describe_new(*file, creation);
+  Description* description = nullptr;
+  AHEAD_PASS(view.run([&]() REQUIRES_JOB_LOCK -> long {
+    const Risk risk = is_own ? Risk::none : Risk::decisive;
+    AHEAD_PASS(view.prepare(&creation, user, risk));
+    LocalChange& change = view.record(Action::change_local, creation, file, risk);
+    if (!is_own) description = defer_open(change, flags);
+    job().overlay.apply(change);
+    return 0;
+  }));
+  target.status = status;
+  return install_file(unnamed, target, flags, description);
+}
+
+// Returns a new descriptor for a description that the supervisor has opened.
+long fetch_description(Description& description) {
+  int ends[2];
+  AHEAD_PASS(sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends));
+  const OwnedFd ours(ends[0]);
+  OwnedFd theirs(ends[1]);
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    job().wakeups.supervisor = true;
+    const long sent = send_to_supervisor({.wanted = &description}, ends[1]);
+    return sent == -EAGAIN ? need_progress("too many local files with held changes") : sent;
+  }));
+  theirs.reset(-1);
+  char byte;
+  return receive_descriptor(ends[0], &byte, sizeof byte);
+}
+
+}  // namespace
+
+long hold_name_change(Mutation mutation, std::span<Target* const> targets) {
+  if (!is_worth_holding(targets)) return kMustWait;
+  const Target &first = *targets.front(), &last = *targets.back();
+  const bool is_own = is_private(first.zone) && is_private(last.zone);
+  // What lies below such a folder would change its zone.
+  const bool moves_folder =
+      mutation.verb == Verb::rename && (first.is_folder() || (last.present && last.is_folder()));
+  if (moves_folder && is_private(first.zone) != is_private(last.zone)) return kMustWait;
+
+  LocalView view;
+  Staged staged;
+  File *subject = nullptr, *folder, *to_folder, *replaced = nullptr;
+  const Target& named = mutation.verb == Verb::link ? last : first;
+  AHEAD_PASS(view.add_folder_of(named, folder));
+  mutation.folder = folder->ino, mutation.name = named.name;
+  mutation.time = read_clock(CLOCK_REALTIME);
+  if (mutation.verb == Verb::create) {
+    AHEAD_PASS(staged.make(first, mutation, view, subject));
+    describe_new(*subject, mutation);
+  } else {
+    // A file that is reached through /proc may have lost its last name.
+    if (!first.has_plain_name()) return kMustWait;
+    AHEAD_PASS(add_old(first, mutation.verb == Verb::remove, view, subject));
+    mutation.ino = subject->ino;
+  }
+  if (mutation.verb == Verb::rename) {
+    AHEAD_PASS(view.add_folder_of(last, to_folder));
+    AHEAD_PASS(add_old(last, !mutation.has(Mutation::kExchange), view, replaced));
+    mutation.to_folder = to_folder->ino, mutation.to_name = last.name;
+    // As between two subvolumes of btrfs.
+    if (to_folder->id.device != folder->id.device) return kMustWait;
+  }
+
+  const Identity user = local_user();
+  const Risk risk = is_own ? Risk::none : Risk::decisive;
+  return view.run([&]() REQUIRES_JOB_LOCK -> long {
+    AHEAD_PASS(view.prepare(&mutation, user, risk));
+    LocalChange& change = view.record(Action::change_local, mutation, subject, risk);
+    if (mutation.verb == Verb::create) change.sink->staged = staged.keep();
+    if (replaced) change.replaced = replaced->id;
+    job().overlay.apply(change);
     return 0;
   });
 }
 
-long remove_local_file(Target& target) {
-  const Folder folder(target);
-  Path absolute;
-  const bool sure_to_succeed = may_change_name(target, folder) &&
-                               absolute_local_path(target.base, target.path, absolute) == 0;
-  const auto hold_removal = [&]() REQUIRES_JOB_LOCK -> long {
-    const Risk risk = is_temporary(absolute.text()) ? Risk::none : Risk::decisive;
-    AHEAD_PASS(confirm_name(target, folder));
-    AHEAD_PASS(admit_effect(risk));
-    Output& output = hold(Output::Action::remove, nullptr, absolute.text(), risk);
-    job().sinks.name(output, folder.id(), target.name);
-    job().sinks.note_removal(output, target.status);
-    return 0;
+long change_names_now(std::span<Target* const> targets, const SyscallArgs& call,
+                      const char* reason) {
+  // Others' held changes in the job's own folders count on coming first. Elsewhere they are
+  // guesses, and this call is just another outsider's.
+  AHEAD_PASS(is_worth_holding(targets) ? wait_until_files_committed(reason)
+                                       : wait_until_committed(reason));
+  const long result = call_with_names(targets, call);
+  const auto moves_paths = [](const Target* target) {
+    return target->present && !S_ISREG(target->status.st_mode);
   };
-  const bool is_direct = sure_to_succeed && is_committed() && !target.held;
-  if (sure_to_succeed && !is_direct) {
-    if (const long held = with_job_lock(hold_removal); held != kMustWait) return held;
+  if (call.number == SYS_symlinkat || std::ranges::any_of(targets, moves_paths))
+    job().local.folders_changed++;
+  return result;
+}
+
+long open_local_file(Target& target, int flags, mode_t mode) {
+  const long opened = try_to_open(target, flags);
+  return opened == kMustWait ? open_now(target, flags, mode, "opening a local file") : opened;
+}
+
+long create_local_file(Target& target, int flags, mode_t mode) {
+  if (!target.has_plain_name()) return -EISDIR;
+  target.status = {};
+  const long held =
+      is_worth_holding(std::array{&target}) ? hold_creation(target, flags, mode) : kMustWait;
+  if (held != kMustWait) return held;
+  AHEAD_PASS(require_local_folder(target));
+  return open_now(target, flags, mode, "creating a local file");
+}
+
+long create_unnamed_local_file(Target& folder, int flags, mode_t mode) {
+  if (folder.held) AHEAD_PASS(reach_held_folder(folder));
+  OwnedFd opened(is_committed() ? kMustWait
+                                : open_unnamed(folder, folder.path, flags & ~kOurFlags, mode));
+  if (opened.get() == kRestart) return kRestart;
+  // Nobody else can ever find it.
+  if (flags & O_EXCL) folder.zone = Zone::own;
+  if (opened.get() < 0) return open_now(folder, flags, mode, "creating a local file");
+  AHEAD_PASS(sys(SYS_fstat, opened.get(), &folder.status));
+  return install_file(opened, folder, flags);
+}
+
+long replace_stand_in(int fd) {
+  if (!descriptor(fd).is_stand_in) return 0;
+  Description& description = *descriptor(fd).shared;
+  AHEAD_PASS(wait_until_committed("opening a local file", description.opened_at));
+  const OwnedFd real(description.kernel_fd < 0 ? -ENOENT : fetch_description(description));
+  if (real.get() != -ENOENT) AHEAD_PASS(real.get());
+  for (int other = 0; other < program().descriptor_end; other++) {
+    Descriptor& file = descriptor(other);
+    if (file.shared != &description) continue;
+    if (real.get() >= 0) AHEAD_PASS(sys(SYS_dup3, real.get(), other, file.cloexec ? O_CLOEXEC : 0));
+    file.is_stand_in = false;
   }
-  AHEAD_PASS(is_direct ? wait_until_committed("unlink") : wait_until_files_committed("unlink"));
-  job().plain_folders_generation += S_ISLNK(target.status.st_mode);
-  return change_now(std::array{&target}, syscall_args(SYS_unlinkat, target.base, target.path, 0));
+  return 0;
 }
 
 }  // namespace ahead::run

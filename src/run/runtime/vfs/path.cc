@@ -52,23 +52,12 @@ void set_path_by_descriptor(Path& path, int fd) {
   path.append(Decimal(fd));
 }
 
-long absolute_local_path(int base, std::string_view path, Path& absolute) {
-  absolute.cut_to(0);
-  if (!path.starts_with('/')) {
-    long length;
-    if (base == AT_FDCWD) {
-      length = sys(SYS_getcwd, absolute.bytes, kMaxPath) - 1;
-    } else {
-      Path link;
-      set_path_by_descriptor(link, base);
-      length = sys(SYS_readlink, link.c_str(), absolute.bytes, kMaxPath - 1);
-    }
-    if (length < 0) return -ENOENT;
-    absolute.cut_to(length);
-    if (absolute.text().ends_with(" (deleted)")) return -ENOENT;
-    if (length > 1) absolute.append("/");
-  }
-  return absolute.append(path) ? 0 : -ENAMETOOLONG;
+void Target::start_looking() {
+  held = has_held_changes = false;
+  zone = Zone::system;
+  asked_at = job().overlay.retired().now();
+  streams_dropped = job().sinks.streams_dropped;
+  folders_changed = job().local.folders_changed;
 }
 
 void Target::use_mount() {
@@ -128,9 +117,11 @@ long find_descriptor(int fd, Target& target) {
     return read_unguessed(found.ino, target.inode);
   }
   if (is_hidden(fd)) return -EBADF;
+  target.start_looking();
+  target.zone = found.zone;
   set_path_by_descriptor(target.buffers[0], fd);
   target.base = AT_FDCWD;
-  target.path = target.buffers[0].c_str();
+  target.given = target.path = target.buffers[0].c_str();
   target.kernel_follows = true;
   return sys(SYS_fstat, fd, &target.status);
 }

@@ -1,6 +1,6 @@
 // Finds what a path names. In the share the runtime walks it, name by name. On local disk the
-// kernel does, once we know that no link on the way leads into the share or to a part of /proc that
-// is ours.
+// kernel does, once we know that no link on the way leads into the share, to a part of /proc that
+// is ours, or through a folder that the overlay holds.
 #pragma once
 
 #include "run/runtime/vfs/facts.h"
@@ -16,6 +16,8 @@ struct Target {
   int at_flags() const { return kernel_follows ? 0 : AT_SYMLINK_NOFOLLOW; }
   // Sets `base` and `path` so that they reach a file of the share through the plain mount.
   void use_mount();
+  // Before the kernel is asked about a local file.
+  void start_looking();
 
   bool in_share = false;
   bool present = false;
@@ -30,11 +32,13 @@ struct Target {
   int base = AT_FDCWD;
   const char* path = nullptr;
   struct stat status;
-  bool held = false;                           // its creation or removal has not happened yet
-  Position released = job().journal.released;  // before we looked
-  uint64_t files_dropped = job().sinks.files_dropped;  // before we looked
-  uint64_t name_changes = job().local_names.changes;
-  uint64_t folders_generation = job().plain_folders_generation;
+  std::string_view given;  // the path from `base` as the job would spell it
+  OwnedFd anchor{-1};  // a held folder, through which `path` leads where the kernel knows no way
+  Zone zone = Zone::system;       // of the folder that holds its name
+  bool held = false;              // its last name comes from the overlay, not the kernel
+  bool has_held_changes = false;  // `status` has been brought up to date with some
+  // From before the kernel was asked. See ChangeClock, Sinks and LocalDisk.
+  uint64_t asked_at = 0, streams_dropped = 0, folders_changed = 0;
   bool kernel_follows = false;  // it is in /proc, whose links are not text
   int fd = -1;                  // it is this descriptor of ours
 
@@ -63,8 +67,6 @@ long find_descriptor(int fd, Target& target);
 // -EACCES unless the user has these rights to a file of the share.
 long require(int rights, Target& target);
 
-// For the kernel, whatever the working folder. There is none that starts in a removed folder.
-long absolute_local_path(int base, std::string_view path, Path& absolute);
 void set_path_by_inode(Path& path, Ino ino);
 void set_path_by_descriptor(Path& path, int fd);
 

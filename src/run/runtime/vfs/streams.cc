@@ -108,10 +108,10 @@ long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
     }
     AHEAD_PASS(admit_effect(risk));
     Sink* sink;
-    AHEAD_PASS(find_sink(fd, stream.id, Sink::Kind::stream, sink));
+    AHEAD_PASS(find_sink(fd, stream.id, sink));
     program().has_held_output |= stream.is_inherited;
     sink->is_standard |= stream.is_standard;
-    hold_write(*sink, bytes, 0, false, nullptr, risk);
+    hold_write(*sink, bytes, risk);
     if (risk != Risk::none && !S_ISREG(stream.type)) actor().group_stream_bytes += bytes.size();
     if (risk == Risk::none) note_in_flight(stream, *sink, bytes.size());
     if (!stream.is_inherited) job().journal.last_sent = job().journal.tail();
@@ -179,7 +179,7 @@ long stream_offset(int fd, const Descriptor& stream) {
 long hold_append_mode(int fd, Descriptor& stream) {
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Sink* sink;
-    AHEAD_PASS(find_sink(fd, stream.id, Sink::Kind::stream, sink));
+    AHEAD_PASS(find_sink(fd, stream.id, sink));
     hold(Output::Action::append_from_now, sink);
     return 0;
   }));

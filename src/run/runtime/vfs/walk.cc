@@ -40,8 +40,8 @@ long Walk::run(int base, std::string_view path) {
 }
 
 long Walk::go_on(std::initializer_list<std::string_view> parts) {
-  // Besides the kernel's 40 links, a walk may cross to and from the share.
-  if (++links_ > kMaxSymlinks + 2) return -ELOOP;
+  // Each link may cross to the share and back, and lead through /proc.
+  if (++turns_ > 4 * kMaxSymlinks) return -ELOOP;
   Path& next = target_.buffers[buffer_ ^= 1];
   next.cut_to(0);
   for (const std::string_view part : parts) {
@@ -52,6 +52,7 @@ long Walk::go_on(std::initializer_list<std::string_view> parts) {
 }
 
 [[gnu::noinline]] long Walk::follow_link(const Inode& link) {
+  if (++links_ > kMaxSymlinks) return -ELOOP;
   Path text;
   AHEAD_PASS(read_symlink(link, text));
   return go_on({text.text(), rest_});
@@ -89,6 +90,7 @@ long Walk::arrive_at(Ino ino) {
 
 long Walk::in_share() {
   target_.in_share = target_.present = true;
+  target_.held = false;
   target_.name = {};
   const std::string_view last = plain_last_name(rest_);
   FolderMemo memo(folder_, rest_.substr(0, rest_.size() - last.size()));

@@ -27,11 +27,13 @@ class Walk {
   long start_at(int base);
 
   // walk_local.cc
+  class Cursor;
   long on_disk();
-  long inspect_folders();
-  long examine(std::string_view folder);
-  long examine_held_folders(std::string_view folder);
-  long follow_local_link(std::string_view folder);
+  long by_hand(const PlainFolders::Path& folder, bool may_remember);
+  long examine();
+  long look_for_held_name();
+  long finish_on_disk(long result);
+  long follow_local_link();
 
   // walk_proc.cc
   long start_in_proc(const ProcName& folder);
@@ -46,6 +48,7 @@ class Walk {
   Ino folder_{};  // where a relative path starts: this folder of the share, or else `base_`
   int base_ = AT_FDCWD;
   int links_ = 0;
+  int turns_ = 0;
   int buffer_ = 0;
 };
 

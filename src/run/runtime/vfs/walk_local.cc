@@ -1,132 +1,286 @@
+// The part of a walk that lies on local disk.
+//
+// Nearly every path is plain: the kernel resolves its folders just as the job would, and is asked
+// about all of it at once. To find that out, a path is followed by hand the first time. So is, each
+// time, one that leads through a folder or link that the overlay holds, for which the kernel is
+// then given another route, through a descriptor of that folder.
+#include <linux/stat.h>
+
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/walk.h"
 
 namespace ahead::run {
 namespace {
 
-// Remembers that a folder's path is plain, for about a second and until the job changes a local
-// folder or link. A stale memory can send a call to the plain mount, which then waits.
-class PlainFolder {
- public:
-  PlainFolder(int base, std::string_view folder) {
-    uint64_t seed = mix(read_cycle_counter() >> 31, job().plain_folders_generation);
-    if (!folder.starts_with('/')) {
-      if (base != AT_FDCWD) return;
-      seed = mix(seed, cwd_hash());
-    }
-    hash_ = hash_text(folder, seed);
-  }
-
-  bool known() const { return hash_ && slot().load(std::memory_order_relaxed) == hash_; }
-  void remember() { slot().store(hash_, std::memory_order_relaxed); }
-
- private:
-  [[gnu::noinline]] static uint64_t cwd_hash() {
-    if (program().local_cwd) return program().local_cwd;
-    Path path;
-    absolute_local_path(AT_FDCWD, "", path);
-    return program().local_cwd = hash_text(path.text());
-  }
-
-  std::atomic<uint64_t>& slot() const {
-    return job().plain_folders[hash_ % std::size(job().plain_folders)];
-  }
-
-  uint64_t hash_ = 0;
-};
-
 std::string_view last_name_of(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
-}  // namespace
+bool is_below(std::string_view path, std::string_view folder) {
+  return path.starts_with(folder) && (path.size() == folder.size() || path[folder.size()] == '/');
+}
 
-// Follows the folders of the path by hand. 0 if the kernel can be left to it.
-[[gnu::noinline]] long Walk::inspect_folders() {
-  Path at, link, spare;
-  if (!rest_.starts_with('/') && absolute_local_path(base_, "", at) < 0) return 0;
-  if (at.text().ends_with('/')) at.cut_to(at.length - 1);
-  std::string_view path = rest_;
-  int links = 0;
-  size_t after_link = SIZE_MAX;  // how much of `path` comes after the text of links
-  for (std::string_view name; !(name = next_name(path)).empty();) {
-    struct stat status;
-    if (name == ".." && sys(SYS_lstat, at.c_str(), &status) == 0 && !S_ISDIR(status.st_mode)) break;
-    if (name == "..") drop_last_name(at);
-    if (name == "." || name == "..") continue;
-    if (!at.append("/") || !at.append(name)) return 0;
-    const bool into_proc = at.text() == "/proc" && path.size() > 1;
-    if (at.text() == job().settings.mount.text() || into_proc) return go_on({at.text(), path});
-    if (path.empty()) break;
-    // A link that leads to no folder may lead to a held name, which only its text shows.
-
-    if (path.size() >= after_link && (sys(SYS_lstat, at.c_str(), &status) < 0 ||
-                                      !(S_ISDIR(status.st_mode) || S_ISLNK(status.st_mode))))
-      return go_on({at.text(), path});
-    const long length = sys(SYS_readlink, at.c_str(), link.bytes, kMaxPath - 1);
-    if (length == -EINVAL) continue;
-    if (length < 0 || ++links > kMaxSymlinks) break;
-    after_link = std::min(after_link, path.size());
-    link.cut_to(length);
-    if (!link.append(path)) break;
-    spare.assign(link.text());
-    path = spare.text();
-    if (path.starts_with('/')) {
-      at.cut_to(0);
-    } else {
-      drop_last_name(at);
-    }
+// `folder` is absolute, and has neither links nor dots.
+Zone zone_of(std::string_view folder) {
+  for (std::string_view list = job().settings.private_folders.text(); !list.empty();) {
+    const std::string_view root = list.substr(0, list.find('\0'));
+    if (is_below(folder, root)) return Zone::own;
+    list.remove_prefix(root.size() + 1);
   }
+  if (is_below(folder, "/dev/shm")) return Zone::outside;
+  for (const char* system :
+       {"/usr", "/etc", "/dev", "/proc", "/sys", "/lib", "/lib64", "/bin", "/sbin"}) {
+    if (is_below(folder, system)) return Zone::system;
+  }
+  return Zone::outside;
+}
+
+struct Glimpse {
+  FileId id;
+  mode_t mode = 0;
+};
+
+// This asks no server, so it finds where the share is mounted without a round trip.
+long glimpse(int base, const char* path, Glimpse& found) {
+  struct statx status;
+  AHEAD_PASS(sys(SYS_statx, base, path, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC | AT_EMPTY_PATH,
+                 STATX_TYPE | STATX_INO, &status));
+  found = {{device_number(status.stx_dev_major, status.stx_dev_minor), status.stx_ino},
+           status.stx_mode};
   return 0;
 }
 
-[[gnu::noinline]] long Walk::follow_local_link(std::string_view folder) {
+// Where a relative path starts. Empty if that is not known.
+FileId id_of_base(int base) {
+  if (base != AT_FDCWD) return descriptor(base).id;
+  if (Glimpse cwd; program().local_cwd == FileId{} && glimpse(AT_FDCWD, "", cwd) == 0)
+    program().local_cwd = cwd.id;
+  return program().local_cwd;
+}
+
+bool any_name_might_be_held(std::string_view path) {
+  for (std::string_view name; !(name = next_name(path)).empty();) {
+    if (job().overlay.might_have_local_name(name)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+// Follows folders and links one name at a time, as the job sees them.
+class Walk::Cursor {
+ public:
+  // How follow() ends, besides with an error.
+  static constexpr long kArrived = 0, kInShare = 2, kInProc = 3;
+
+  Cursor(Target& target, int base) : target_(target), base_(base) {}
+
+  // Stops before the last name, unless a slash follows it or it is a dot. But a last name at which
+  // the share is mounted is entered all the same.
+  long follow(std::string_view path) {
+    rest = path;
+    AHEAD_PASS(path.starts_with('/') ? go_to_root() : start_at_base());
+    for (;;) {
+      std::string_view after = rest;
+      const std::string_view name = next_name(after);
+      if (name.empty()) return kArrived;
+      const bool is_last = after.empty() && name != "." && name != "..";
+      if (!is_last) rest = after;
+      const long result = name == "." ? 0 : name == ".." ? go_up() : go_down(name, is_last);
+      if (result != 0 || is_last) return result;
+    }
+  }
+
+  Zone zone() const { return knows_place_ ? zone_of(place.text()) : Zone::outside; }
+  // Whether the path is still in the text of a link, where no name of the call's own shows.
+  bool is_in_link() const { return rest.size() > after_links_; }
+
+  Path place;  // the job's absolute path to here, without a final slash
+  Path route;  // the kernel's, from the base
+  Glimpse here;
+  std::string_view rest;
+  bool met_overlay = false;
+
+ private:
+  long go_to_root() {
+    place.cut_to(0), route.cut_to(0);
+    knows_place_ = true;
+    return glimpse(AT_FDCWD, "/", here);
+  }
+
+  long start_at_base() {
+    const long found = path_of_local(base_, place);
+    if (found == kRestart) return found;
+    knows_place_ = found == 0;
+    if (!knows_place_ || place.length == 1) place.cut_to(0);
+    route.assign(".");
+    return glimpse(base_, ".", here);
+  }
+
+  long go_to_held(FileId folder) {
+    here = {folder, S_IFDIR};
+    return anchor_at(folder, target_, route);
+  }
+
+  long go_up() {
+    std::optional<FileId> parent;
+    AHEAD_PASS(find_held_parent(here.id, parent));
+    drop_last_name(place);
+    met_overlay |= parent.has_value();
+    if (parent) return go_to_held(*parent);
+    return route.append("/..") ? glimpse(base_, route.c_str(), here) : -ENAMETOOLONG;
+  }
+
+  long go_down(std::string_view name, bool is_last) {
+    if (knows_place_ && place.length == 0 && name == "proc" && rest.size() > 1 && !is_last)
+      return kInProc;
+    HeldName held;
+    struct stat status;
+    AHEAD_PASS(find_held_name(here.id, name, held, status));
+    if (held.is_held && is_last) return 0;
+    met_overlay |= held.is_held;
+    if (held.is_held && !held.is_present) return -ENOENT;
+
+    const size_t route_before = route.length;
+    if (!route.append("/") || !route.append(name)) return -ENAMETOOLONG;
+    Glimpse found;
+    if (held.is_held) found = {FileId::of(status), status.st_mode};
+    const long error = held.is_held ? 0 : glimpse(base_, route.c_str(), found);
+    const bool in_share = error == 0 && found.id.device == job().settings.device;
+    if (is_last && !in_share) return route.cut_to(route_before), 0;
+    AHEAD_PASS(error);
+    if (S_ISLNK(found.mode) && !in_share) return follow_link(held.is_held, found.id, route_before);
+    if (!S_ISDIR(found.mode) && !in_share) return -ENOTDIR;
+    knows_place_ = knows_place_ && place.append("/") && place.append(name);
+    here = found;
+    if (is_last) rest.remove_prefix(rest.size());
+    if (in_share) return kInShare;
+    return held.is_held ? go_to_held(found.id) : 0;
+  }
+
+  [[gnu::noinline]] long follow_link(bool is_held, FileId id, size_t route_before) {
+    if (++links_ > kMaxSymlinks) return -ELOOP;
+    const OwnedFd held(is_held ? open_held(id, O_PATH | O_CLOEXEC) : -1);
+    if (is_held) AHEAD_PASS(held.get());
+    Path text;
+    const long length = sys(SYS_readlinkat, is_held ? held.get() : base_,
+                            is_held ? "" : route.c_str(), text.bytes, kMaxPath - 1);
+    if (length < 0) return length == -EINVAL ? kRestart : length;  // it was a link a moment ago
+    text.cut_to(length);
+    route.cut_to(route_before);
+    after_links_ = std::min(after_links_, rest.size());
+    if (!text.append(rest)) return -ENAMETOOLONG;
+    spliced_.assign(text.text());
+    rest = spliced_.text();
+    return rest.starts_with('/') ? go_to_root() : 0;
+  }
+
+  Target& target_;
+  const int base_;
+  bool knows_place_ = false;
+  Path spliced_;
+  int links_ = 0;
+  size_t after_links_ = SIZE_MAX;  // how much of `rest` is the call's own
+};
+
+[[gnu::noinline]] long Walk::follow_local_link() {
+  if (++links_ > kMaxSymlinks) return -ELOOP;
   Path link;
-  const long length = sys(SYS_readlinkat, base_, rest_.data(), link.bytes, kMaxPath - 1);
-  if (length < 0) return kRestart;  // it was a link a moment ago
-  link.cut_to(length);
+  AHEAD_PASS(read_local_link(target_, link));
+  const std::string_view folder = rest_.substr(0, rest_.rfind('/') + 1);
   return go_on({link.text().starts_with('/') ? "" : folder, link.text()});
 }
 
-// Which error it is, if a file whose creation or removal is held stands where a folder should.
-long Walk::examine_held_folders(std::string_view folder) {
-  if (job().journal.last_local <= target_.released) return 0;
-  const std::string_view last = target_.name;
-  while (!(target_.name = next_name(folder)).empty()) {
-    if (job().sinks.might_have_name(target_.name)) AHEAD_PASS(find_held_name(target_));
-    if (target_.held) return target_.present ? -ENOTDIR : -ENOENT;
-  }
-  target_.name = last;
-  return job().sinks.files_dropped == target_.files_dropped ? 0 : kRestart;
+[[gnu::noinline]] long Walk::look_for_held_name() {
+  Path path;
+  folder_path_of(target_, path);
+  struct stat folder;
+  if (sys(SYS_newfstatat, target_.base, path.c_str(), &folder, 0) < 0) return 0;
+  HeldName held;
+  AHEAD_PASS(find_held_name(FileId::of(folder), target_.name, held, target_.status));
+  target_.held = held.is_held;
+  target_.present = held.is_present;
+  return 0;
 }
 
-long Walk::examine(std::string_view folder) {
-  target_.base = base_;
-  target_.path = rest_.data();
+// Returns what lstat would, given that the kernel can reach the target's folder by `target_.path`.
+long Walk::examine() {
   target_.held = false;
-  target_.released = job().journal.released;
-  if (job().sinks.might_have_name(target_.name)) AHEAD_PASS(find_held_name(target_));
-  if (target_.held) return 0;
+  if (target_.has_plain_name() && job().overlay.might_have_local_name(target_.name))
+    AHEAD_PASS(look_for_held_name());
+  if (target_.held) return target_.present ? 0 : -ENOENT;
   const long result =
-      sys(SYS_newfstatat, base_, rest_.data(), &target_.status, AT_SYMLINK_NOFOLLOW);
+      sys(SYS_newfstatat, target_.base, target_.path, &target_.status, AT_SYMLINK_NOFOLLOW);
   target_.present = result == 0;
-  if (result == -ENOENT || result == -ENOTDIR) AHEAD_PASS(examine_held_folders(folder));
-  if (!target_.present) return result == -ENOENT ? 0 : result;
-  return follow_ && S_ISLNK(target_.status.st_mode) ? follow_local_link(folder) : 0;
+  return result;
+}
+
+long Walk::finish_on_disk(long result) {
+  if (result == 0 && FileId::of(target_.status) == job().settings.temp_folder_id)
+    target_.zone = Zone::own;
+  if (result == 0 || result == -ENOENT || result == -ENOTDIR)
+    AHEAD_PASS(verify_name(target_, result));
+  if (result != 0) return result == -ENOENT ? 0 : result;
+  return follow_ && S_ISLNK(target_.status.st_mode) ? follow_local_link() : 0;
+}
+
+[[gnu::noinline]] long Walk::by_hand(const PlainFolders::Path& folder, bool may_remember) {
+  Cursor cursor(target_, base_);
+  const long end = cursor.follow(rest_);
+  if (end == Cursor::kInProc) return go_on({"/proc", cursor.rest});
+  if (end == Cursor::kInShare) {
+    folder_ = Ino{cursor.here.id.inode};
+
+    return go_on({cursor.rest.empty() ? "" : ".", cursor.rest});
+  }
+  if (end == kRestart || end == -EINTR) return end;
+  target_.zone = cursor.zone();
+  // A path that ends at a missing folder stays plain until the job makes a folder or link.
+  const bool is_plain =
+      !cursor.met_overlay && (end == 0 || (end == -ENOENT && !cursor.is_in_link()));
+  if (is_plain && may_remember) job().local.plain_folders.add(folder, target_.zone);
+  if (!cursor.met_overlay) return finish_on_disk(examine());
+  if (end < 0) {
+    if (end == -ENOENT || end == -ENOTDIR) AHEAD_PASS(verify_name(target_, end));
+    return end;
+  }
+
+  const std::string_view name = target_.name, last = target_.has_plain_name() ? name : ".";
+  Path& path = target_.buffers[buffer_ ^ 1];
+  if (!path.assign(cursor.route.text()) || !path.append("/") || !path.append(last))
+    return -ENAMETOOLONG;
+  target_.path = path.c_str();
+  if (target_.has_plain_name()) target_.name = path.text().substr(path.length - name.size());
+  return finish_on_disk(examine());
 }
 
 long Walk::on_disk() {
   target_.in_share = false;
+  target_.start_looking();
+  target_.base = base_;
+  target_.path = rest_.data();
+  target_.given = rest_;
   target_.name = last_name_of(rest_);
   target_.ends_in_slash = target_.name.empty();
-  const std::string_view folder = rest_.substr(0, rest_.size() - target_.name.size());
-  const bool might_be_mount = target_.name == last_name_of(job().settings.mount.text());
-  if (!folder.empty() || might_be_mount) {
-    PlainFolder plain(base_, folder);
-    if (might_be_mount || !plain.known()) {
-      if (const long result = inspect_folders()) return result;
-      plain.remember();
-    }
-  }
-  return examine(folder);
+
+  const bool is_relative = !rest_.starts_with('/');
+  const PlainFolders::Path folder{
+      .generation = target_.folders_changed,
+      .period = read_cycle_counter() >> 31,
+      .start = is_relative ? id_of_base(base_) : FileId{},
+      .text = rest_.substr(0, rest_.size() - (target_.has_plain_name() ? target_.name.size() : 0))};
+  const bool may_remember = !is_relative || folder.start != FileId{};
+  const std::optional<Zone> zone = job().local.plain_folders.find(folder);
+  // Asking the kernel about the mount point would take a round trip.
+  if (!zone || !may_remember || target_.name == last_name_of(job().settings.mount.text()))
+    return by_hand(folder, may_remember);
+
+  target_.zone = *zone;
+  const long result = examine();
+  // A file whose creation or removal is held may stand where a folder should, which decides the
+  // error. And the share may be mounted somewhere else as well.
+  const bool needs_care = result == 0 ? target_.status.st_dev == job().settings.device
+                                      : result != kRestart && job().overlay.has_local_names() &&
+                                            any_name_might_be_held(folder.text);
+  return needs_care ? by_hand(folder, false) : finish_on_disk(result);
 }
 
 }  // namespace ahead::run

@@ -5,7 +5,7 @@ namespace ahead::run {
 
 long Walk::leave_to_kernel() {
   target_.base = AT_FDCWD;
-  target_.path = rest_.data();
+  target_.given = target_.path = rest_.data();
   target_.kernel_follows = follow_;
   const long result =
       sys(SYS_newfstatat, AT_FDCWD, rest_.data(), &target_.status, target_.at_flags());
@@ -59,6 +59,7 @@ long Walk::in_own_proc(std::string_view path) {
 
 long Walk::in_proc() {
   target_.in_share = false;
+  target_.start_looking();
   target_.name = {};
   target_.proc = {};
   std::string_view path = rest_.substr(sizeof "/proc");

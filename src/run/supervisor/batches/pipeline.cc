@@ -200,7 +200,9 @@ void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
   Output& failed = *outcome.failed;
   Blame blame{.wrong = {{.at = failed.at, .process = failed.process}},
               .causes = {{describe_target(failed),
-                          std::string("was refused: ") + std::strerror(outcome.error)}}};
+                          outcome.error == ESTALE
+                              ? "was changed"
+                              : std::string("was refused: ") + std::strerror(outcome.error)}}};
   const JobLock lock;
   failed.process->effects_to_wait_for = std::min(outcome.group_size, kMostEffectsToWaitFor);
   if (failed.is_sync) failed.process->sync_error = outcome.error;

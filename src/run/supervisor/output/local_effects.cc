@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/uio.h>
 
+#include <cstdio>
+
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -12,34 +14,139 @@ using Action = Output::Action;
 
 int error_of(long result) { return result < 0 ? errno : 0; }
 
-int patch_file(int fd, Output& output) {
-  const Patch& patch = output.patch;
-  if (patch.verb == Verb::resize)
-    return error_of(::ftruncate(fd, static_cast<off_t>(patch.offset)));
-  const bool tells_end = output.appends && output.description;
+// Reaches a file whatever it is called by now, and through an O_PATH descriptor too.
+std::string link_to(int fd) { return "/proc/self/fd/" + std::to_string(fd); }
+
+std::string path_of(const Sink::Staged& staged) {
+  return std::string(staged.folder->path) + "/" + std::to_string(staged.number);
+}
+
+bool is_write(const Output& output) {
+  return output.action == Action::change_local && output.patch.verb == Verb::write;
+}
+
+// A writable descriptor, if the change has one. A file that the job has created has one from the
+// start, before it can be opened by name.
+int descriptor_for(const LocalChange& change) {
+  if (change.opened && change.opened->kernel_fd >= 0) return change.opened->kernel_fd;
+  return change.sink->writer_fd >= 0 ? change.sink->writer_fd : change.sink->fd;
+}
+
+// 0 if the name still leads to the file that the job saw there. The error is never shown: the
+// process makes its call again.
+int expect(const Sink& folder, const std::string& name, FileId id) {
+  struct stat status;
+  if (::fstatat(folder.fd, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) < 0) return errno;
+  return FileId::of(status) == id ? 0 : ESTALE;
+}
+
+int write_bytes(int fd, LocalChange& change) {
+  const Patch& patch = change.patch;
+  const bool tells_end = change.appends && change.description;
   for (uint64_t done = 0; done < patch.length;) {
     const iovec rest{const_cast<char*>(patch.data + done), patch.length - done};
     const off_t offset = tells_end ? -1 : static_cast<off_t>(patch.offset + done);
-    const ssize_t written = ::pwritev2(fd, &rest, 1, offset, output.appends ? RWF_APPEND : 0);
+    const ssize_t written = ::pwritev2(fd, &rest, 1, offset, change.appends ? RWF_APPEND : 0);
     if (written < 0) return errno;
     done += written;
   }
-  if (tells_end) output.append_end = ::lseek(fd, 0, SEEK_CUR);
+  if (tells_end) change.append_end = ::lseek(fd, 0, SEEK_CUR);
   return 0;
 }
 
-int set_attributes(int fd, const AttributeChange& change) {
-  const auto span = [](std::optional<Time> time) {
-    return time ? to_span(*time) : timespec{.tv_nsec = UTIME_OMIT};
+int set_attributes(const Sink& file, const Mutation& mutation) {
+  const std::string path = link_to(file.fd);
+  if (mutation.has(Mutation::kSetMode)) return error_of(::chmod(path.c_str(), mutation.mode));
+  if (mutation.has(Mutation::kSetUid))
+    return error_of(::fchownat(file.fd, "", mutation.uid, mutation.gid, AT_EMPTY_PATH));
+  const auto time = [&](Mutation::Flag flag, Time given) {
+    if (!mutation.has(flag)) return timespec{.tv_nsec = UTIME_OMIT};
+    return to_span(mutation.has(Mutation::kTimesAreNow) ? mutation.time : given);
   };
-  const timespec times[2] = {span(change.atime), span(change.mtime)};
-  return (change.mode ? error_of(::fchmod(fd, *change.mode)) : 0)
-             ?: error_of(::futimens(fd, times));
+  const timespec times[2] = {time(Mutation::kSetAtime, mutation.atime),
+                             time(Mutation::kSetMtime, mutation.mtime)};
+  return error_of(::utimensat(AT_FDCWD, path.c_str(), times, 0));
 }
 
-int link_into_place(int unnamed, const char* path) {
-  const std::string source = "/proc/self/fd/" + std::to_string(unnamed);
-  return error_of(::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path, AT_SYMLINK_FOLLOW));
+// Both ways fail if the name has been taken.
+int give_name(const LocalChange& change, const std::string& name) {
+  Sink& file = *change.sink;
+  if (change.mutation.verb == Verb::create && S_ISDIR(change.mutation.mode)) {
+    const int error = error_of(::renameat2(AT_FDCWD, path_of(file.staged).c_str(),
+                                           change.folder->fd, name.c_str(), RENAME_NOREPLACE));
+    if (error == 0) file.staged = {};
+    return error;
+  }
+  const int error = error_of(::linkat(AT_FDCWD, link_to(file.fd).c_str(), change.folder->fd,
+                                      name.c_str(), AT_SYMLINK_FOLLOW));
+  if (error == 0) remove_staged(std::exchange(file.staged, {}));
+  return error;
+}
+
+int rename(const LocalChange& change, const std::string& name) {
+  const std::string to_name(change.mutation.to_name);
+  const bool replaces = change.replaced != FileId{};
+  if (change.risk != Risk::none) {
+    if (const int error = expect(*change.folder, name, change.sink->id)) return error;
+    if (const int error = replaces ? expect(*change.to_folder, to_name, change.replaced) : 0)
+      return error;
+  }
+  const unsigned flags = change.mutation.has(Mutation::kExchange) ? RENAME_EXCHANGE
+                         : replaces || change.risk == Risk::none  ? 0
+                                                                  : RENAME_NOREPLACE;
+  return error_of(
+      ::renameat2(change.folder->fd, name.c_str(), change.to_folder->fd, to_name.c_str(), flags));
+}
+
+int remove(const LocalChange& change, const std::string& name) {
+  const int flags = change.mutation.has(Mutation::kFolder) ? AT_REMOVEDIR : 0;
+  if (change.risk != Risk::none) {
+    return expect(*change.folder, name, change.sink->id)
+               ?: error_of(::unlinkat(change.folder->fd, name.c_str(), flags));
+  }
+  // Somebody may have cleaned out the temporary folder, which does the job no harm.
+  const int error = error_of(::unlinkat(change.folder->fd, name.c_str(), flags));
+  return error == ENOENT ? 0 : error;
+}
+
+// By name, since that is what inotify reports. It must not block on somebody's lease.
+int open_description(const LocalChange& change) {
+  if (change.opened->kernel_fd >= 0) return 0;
+  const std::string name(change.mutation.name);
+  if (const int error = expect(*change.folder, name, change.sink->id)) return error;
+  Fd opened(::openat(change.folder->fd, name.c_str(),
+                     change.open_flags | O_NONBLOCK | O_NOFOLLOW | O_NOCTTY | O_CLOEXEC));
+  struct stat status;
+  if (!opened || ::fstat(opened.get(), &status) < 0) return errno;
+  if (FileId::of(status) != change.sink->id) return ESTALE;
+  change.opened->kernel_fd = opened.release();
+  return 0;
+}
+
+int sync(const LocalChange& change) {
+  const int fd = descriptor_for(change);
+  if (::fsync(fd) == 0) return 0;
+  if (errno != EBADF) return errno;
+  // The file came to us through an O_PATH descriptor.
+  const Fd opened(::open(link_to(fd).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  return opened ? error_of(::fsync(opened.get())) : errno;
+}
+
+void close_description(Description& description) {
+  const Fd closing(description.kernel_fd.exchange(-1));
+}
+
+int repeat_look(const LocalChange& check) {
+  const LookCheck& seen = check.look;
+  struct stat status;
+  if (::lstat(std::string(check.mutation.data).c_str(), &status) < 0)
+    return errno == seen.error ? 0 : errno;
+  const bool is_same =
+      seen.error == 0 && FileId::of(status) == seen.id &&
+      (!seen.content ||
+       *seen.content == LookCheck::Content{status.st_size, to_time(status.st_mtim)}) &&
+      seen.changed.value_or(to_time(status.st_ctim)) == to_time(status.st_ctim);
+  return is_same ? 0 : ESTALE;
 }
 
 }  // namespace
@@ -54,56 +161,101 @@ int allocate_blocks(int fd, uint64_t offset, uint64_t length) {
   return disk.f_blocks == 0 || disk.f_bavail * disk.f_bsize >= length + kGiB ? 0 : ENOSPC;
 }
 
+void remove_staged(const Sink::Staged& staged) {
+  if (staged.number) std::remove(path_of(staged).c_str());
+}
+
 int LocalEffects::test(std::span<Output* const> group) {
+  // An open always begins its group, and the writes that follow cannot be tested without it.
+  if (group.empty()) return 0;
+  const LocalChange* first = as_local_change(*group.front());
+  const bool opens = first && first->opens && first->mutation.verb != Verb::create;
+  if (const int error = opens ? open_description(*first) : 0) return error;
+
   // Writes that follow on from each other are tested as one.
-  int fd = -1;
+  int fd = -1, error = 0;
   uint64_t start = 0, end = 0;
-  for (const Output* output : group) {
+  for (Output* output : group) {
     const Patch& patch = output->patch;
-    if (output->action != Action::patch || patch.verb != Verb::write) continue;
-    if (output->sink->fd != fd || patch.offset < start || patch.offset > end) {
-      if (const int error = end > start ? allocate_blocks(fd, start, end - start) : 0) return error;
-      fd = output->sink->fd;
+    if (!is_write(*output)) continue;
+    const int its_fd = descriptor_for(*as_local_change(*output));
+    if (its_fd != fd || patch.offset < start || patch.offset > end) {
+      if (end > start) error = error ?: allocate_blocks(fd, start, end - start);
+      fd = its_fd;
       start = end = patch.offset;
     }
     end = std::max(end, patch.end());
   }
-  return end > start ? allocate_blocks(fd, start, end - start) : 0;
+  if (end > start) error = error ?: allocate_blocks(fd, start, end - start);
+  if (error != 0 && opens) close_description(*first->opened);
+  return error;
 }
 
 int LocalEffects::make(Output& output) {
-  const int fd = output.sink ? output.sink->fd : -1;
-  // A writer has got a borrowed file without these stores, which could now only damage it.
-  switch (output.action) {
-    case Action::patch:
-      if (const int error = patch_file(fd, output)) return error;
-      times_[fd] = output.time;
-      return 0;
-    case Action::sync:
-      return ::fsync(fd) == 0 ? 0 : errno ?: EIO;
-    case Action::set_attributes:
-      if (output.change().mtime) times_.erase(fd);
-      return set_attributes(fd, output.change());
-    case Action::create:
-      return link_into_place(fd, output.data());
-    case Action::remove: {
-      const int error = error_of(::unlink(output.data()));
-      return error == ENOENT && output.risk == Risk::none ? 0 : error;
+  LocalChange& change = *as_local_change(output);
+  if (change.action == Action::check_local) return flush(), repeat_look(change);
+  if (change.action == Action::close_local) return flush(), close_description(*change.opened), 0;
+  if (change.action == Action::sync_local) {
+    return flush(), sync(change);
+  }
+  if (change.action == Action::open_local) {
+    const int error = open_description(change);
+    return change.risk == Risk::none ? 0 : error;
+  }
+  const int error = mutate(change);
+  if (error != 0 && change.opens) close_description(*change.opened);
+  return error;
+}
+
+int LocalEffects::mutate(LocalChange& change) {
+  const Mutation& mutation = change.mutation;
+  const std::string name(mutation.name);
+  const bool changes_names = mutation.verb <= Verb::rename;
+  // Folders that others use are left with the kernel's times, which must never go back.
+  if (changes_names && change.risk == Risk::none) {
+    for (const Sink* folder : {change.folder, change.to_folder}) {
+      if (folder && folder->id != job().settings.temp_folder_id) times_[folder] = mutation.time;
     }
-    case Action::rename:
-      return error_of(std::rename(output.data(), output.data() + std::strlen(output.data()) + 1));
-    case Action::vacate:
-    case Action::append_from_now:
+  }
+  switch (mutation.verb) {
+    case Verb::create:
+    case Verb::link: {
+      if (const int error = give_name(change, name); error != 0 || !change.opens) return error;
+      // If an outsider has moved it already, the descriptor that it was made with will do.
+      if (open_description(change) != 0)
+        change.opened->kernel_fd = ::fcntl(change.sink->fd, F_DUPFD_CLOEXEC, 0);
+      return 0;
+    }
+    case Verb::remove:
+      return remove(change, name);
+    case Verb::rename:
+      return rename(change, name);
+    case Verb::set_attributes:
+      if (mutation.has(Mutation::kSetMtime)) times_.erase(change.sink);
+      return set_attributes(*change.sink, mutation);
+    case Verb::resize:
+    case Verb::write: {
+      if (const int error = change.opens ? open_description(change) : 0) return error;
+      const int fd = descriptor_for(change);
+      const int error = mutation.verb == Verb::write
+                            ? write_bytes(fd, change)
+                            : error_of(::ftruncate(fd, static_cast<off_t>(mutation.offset)));
+      if (error == 0) times_[change.sink] = mutation.time;
+      return error;
+    }
+    case Verb::zero:
+    case Verb::set_xattrs:
+    case Verb::lock:
       break;
   }
-  return 0;
+  check_failed("a local change has a verb that is never held", __FILE__, __LINE__);
 }
 
 // A file keeps the time that the job has seen it have.
 void LocalEffects::flush() {
-  for (const auto& [fd, time] : std::exchange(times_, {})) {
+  for (const auto& [file, time] : std::exchange(times_, {})) {
     const timespec times[2] = {{.tv_nsec = UTIME_OMIT}, to_span(time)};
-    ::futimens(fd, times);
+    ::utimensat(AT_FDCWD, link_to(file->fd).c_str(), times, 0);
   }
 }
 

@@ -1,4 +1,8 @@
-// Makes held effects on local files. See Outside for what each call must do.
+// Makes held changes to local disk, by calls on the descriptors that the job has sent. See Outside
+// for what each call must do, and run/runtime/vfs/local.h for the whole mechanism.
+//
+// Outside the job's own folders a change also tests what its process took for granted: that the
+// name was absent, or led to that very file. So of two jobs that race for a name, one fails.
 #pragma once
 
 #include <map>
@@ -15,8 +19,14 @@ class LocalEffects {
   void flush();
 
  private:
-  std::map<int, Time> times_;  // by descriptor: what the job has seen as the time of its last write
+  int mutate(LocalChange& change);
+
+  std::map<const Sink*, Time>
+      times_;  // what the job has seen as the time of each file's last change
 };
+
+// Of a folder or link that will never get its name, or has got it.
+void remove_staged(const Sink::Staged& staged);
 
 // Gives a file the blocks for a write that is about to be made, without changing its size.
 int allocate_blocks(int fd, uint64_t offset, uint64_t length);

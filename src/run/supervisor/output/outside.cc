@@ -10,10 +10,14 @@ bool is_for_stream(const Output* output) {
 }  // namespace
 
 std::string describe_target(Output& output) {
-  if (!output.sink || output.action == Output::Action::create) return output.data();
+  const LocalChange* change = as_local_change(output);
+  if (!output.sink) return std::string(change->mutation.data);
+  const bool by_name = change && change->folder;
   char path[kMaxPath];
-  const std::string link = "/proc/self/fd/" + std::to_string(output.sink->fd);
-  return {path, static_cast<size_t>(std::max(0L, ::readlink(link.c_str(), path, sizeof path)))};
+  const std::string link =
+      "/proc/self/fd/" + std::to_string((by_name ? change->folder : output.sink)->fd);
+  const std::string text(path, std::max(0L, ::readlink(link.c_str(), path, sizeof path)));
+  return by_name ? text + "/" + std::string(change->mutation.name) : text;
 }
 
 int Outside::test(std::span<Output* const> group) {

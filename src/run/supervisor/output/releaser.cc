@@ -68,12 +68,15 @@ void Releaser::retire(const BatchRange& range) {
   std::optional<int> status;
   const Position end = range.boundary->at;
   std::vector<Fd> closing;
+  std::vector<Sink::Staged> abandoned;
   bool all_ended;
   {
     const JobLock lock;
     Retirement retirement;
     for (Record* record : records) run::retire(*record, retirement);
     job().sinks.sweep(range.boundary->at, [&](const Sink& sink) {
+      if (sink.staged.number) abandoned.push_back(sink.staged);
+      if (sink.writer_fd >= 0) closing.emplace_back(sink.writer_fd);
       closing.emplace_back(sink.fd);
       // Its peer must see it closed by the time that this counts as released.
       if (S_ISSOCK(sink.status.st_mode) || S_ISFIFO(sink.status.st_mode)) closing.pop_back();
@@ -97,6 +100,7 @@ void Releaser::retire(const BatchRange& range) {
     all_ended = job().processes.count() == 0;
   }
   closing.clear();
+  for (const Sink::Staged& staged : abandoned) remove_staged(staged);
   outside_.when_drained(end, [this, status, all_ended] {
     if (status) events_.command_ended(*status);
     if (all_ended) events_.job_ended();

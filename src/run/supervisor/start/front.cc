@@ -31,7 +31,10 @@ class TempFolder {
 
   const std::string& path() const { return path_; }
   // It stays if the job has left something in it.
-  void remove() const { ::rmdir(path_.c_str()); }
+  void remove() const {
+    if (!path_.empty()) remove_staging_folder(path_ + kStagingSuffix);
+    ::rmdir(path_.c_str());
+  }
 
  private:
   std::string path_;

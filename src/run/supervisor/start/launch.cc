@@ -58,6 +58,21 @@ void read_id_map(const std::string& path, IdMap& map) {
   }
 }
 
+// The first lies beside the job's temporary folder. The others are made only if they are needed.
+void name_staging_folders(const std::string& temp_folder) {
+  const size_t slash = temp_folder.rfind('/');
+  const char* home = std::getenv("HOME");
+  const std::string parents[] = {temp_folder.substr(0, slash), "/var/tmp", "/dev/shm",
+                                 home && *home == '/' ? std::string(home) + "/.cache" : "/tmp"};
+  static_assert(std::size(parents) == LocalDisk::kStagingFolders);
+  for (size_t i = 0; i < std::size(parents); i++) {
+    const std::string path = parents[i] + temp_folder.substr(slash) + kStagingSuffix;
+    StagingFolder& staging = job().local.staging[i];
+    if (path.size() < sizeof staging.path) path.copy(staging.path, path.size());
+  }
+  job().local.staging[0].make();
+}
+
 void fill_settings(const JobOptions& options, const JobClient& client,
                    const std::string& temp_folder, const sigset_t& mask) {
   Settings& settings = job().settings;
@@ -74,6 +89,10 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.temp_folder.assign(temp_folder.empty() ? "\n" : temp_folder + "/");
   if (struct stat folder; ::stat(temp_folder.c_str(), &folder) == 0)
     settings.temp_folder_id = FileId::of(folder);
+  if (char real[PATH_MAX]; ::realpath(temp_folder.c_str(), real)) {
+    settings.private_folders.assign({real, std::strlen(real) + 1});
+    name_staging_folders(temp_folder);
+  }
   settings.mount.assign(client.mount.point);
   for (const std::string& name : client.welcome.plain_programs)
     settings.plain_programs.append(name + "/");

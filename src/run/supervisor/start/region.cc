@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
+#include "base/durable.h"
 
 namespace ahead::run {
 
@@ -74,7 +75,19 @@ void tell_user(const std::string& line) {
   std::ignore = write_all(STDERR_FILENO, "ahead: " + line + "\n");
 }
 
+void remove_staging_folder(const std::string& path) {
+  if (::rmdir(path.c_str()) == 0 || errno != ENOTEMPTY) return;
+  const auto names = list_folder(path);
+  for (const std::string& name : names ? *names : std::vector<std::string>())
+    std::remove((path + "/" + name).c_str());
+  ::rmdir(path.c_str());
+}
+
 void end_supervisor(int status) {
+  for (size_t i = 0; has_job_memory && i < LocalDisk::kStagingFolders; i++) {
+    const StagingFolder& staging = job().local.staging[i];
+    if (staging.mount_id != 0) remove_staging_folder(staging.path);
+  }
   if (has_job_memory) ::rmdir(job().settings.temp_folder.c_str());
   ::_exit(status);
 }

@@ -28,7 +28,12 @@ class HOLDS_JOB_LOCK JobLock {
 void await_death(pid_t child);
 bool is_dead(pid_t child);
 
-// Removes the job's temporary folder, if it is empty, and exits.
+// A staging folder is named after the job's temporary folder.
+inline constexpr char kStagingSuffix[] = ".staging";
+// With whatever waits in it. That is all empty folders and links.
+void remove_staging_folder(const std::string& path);
+
+// Removes the job's staging folders and its temporary one, if that is empty, and exits.
 [[noreturn]] void end_supervisor(int status);
 // Ends the job at once. Every process dies with the supervisor, and held output is dropped.
 [[noreturn]] void abandon_job(const std::string& why, int status = 125);

@@ -1,0 +1,352 @@
+// Finding local files where the job sees them, which is not always where the kernel has them.
+#include <dirent.h>
+
+#include "run/runtime/vfs/local_view.h"
+
+namespace ahead::run {
+namespace {
+
+constexpr std::string_view kDeleted = " (deleted)";
+
+// Where a held change has put a file.
+struct Home {
+  bool is_removed = false;
+  std::optional<FileId> folder;
+  char bytes[kMaxName];
+  std::string_view name;
+};
+
+long find_home(FileId id, Home& home) {
+  if (!might_have_held_changes(id)) return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Overlay::Node* node = job().overlay.find(local_ino(id));
+    if (!node) return 0;
+    if (node->now.links == 0 && node->now.access_version != node->saved.access_version) {
+      AHEAD_PASS(observe(*node));
+      home.is_removed = true;
+    } else if (node->home) {
+      AHEAD_PASS(observe(*node->home));
+      home.folder = job().local.inos.id_of(node->home->folder);
+      home.name = {home.bytes, node->home->text().copy(home.bytes, sizeof home.bytes)};
+    }
+    return 0;
+  });
+}
+
+long kernel_path_of(int fd, Path& path) {
+  long length;
+  if (fd == AT_FDCWD) {
+    length = sys(SYS_getcwd, path.bytes, kMaxPath);
+    length -= length > 0;
+  } else {
+    set_path_by_descriptor(path, fd);
+    length = sys(SYS_readlink, path.c_str(), path.bytes, kMaxPath - 1);
+  }
+  path.cut_to(std::max(length, 0L));
+  return std::min(length, 0L);
+}
+
+bool prepend_name(Path& path, std::string_view name) {
+  const size_t added = name.size() + 1;
+  if (path.length + added >= kMaxPath) return false;
+  memmove(path.bytes + added, path.bytes, path.length);
+  path.bytes[0] = '/';
+  name.copy(path.bytes + 1, name.size());
+  path.cut_to(path.length + added);
+  return true;
+}
+
+// Puts the path of a folder in front of `path`. It climbs by the kernel's names, but leaves them
+// wherever a held change has put a folder somewhere else.
+[[gnu::noinline]] long prepend_path_of_folder(int fd, Path& path) {
+  OwnedFd held(-1);
+  Path above, route;
+  AHEAD_PASS(kernel_path_of(fd, above));
+  for (route.assign("."); above.length > 1;) {
+    struct stat status;
+    const bool can_see = sys(SYS_newfstatat, fd, route.c_str(), &status, 0) == 0;
+    Home home;
+    if (can_see) AHEAD_PASS(find_home(FileId::of(status), home));
+    if (home.is_removed || (can_see && status.st_nlink == 0)) return -ENOENT;
+    const std::string_view name = above.text().substr(above.text().rfind('/') + 1);
+    if (!prepend_name(path, home.folder ? home.name : name)) return -ENAMETOOLONG;
+    if (home.folder) {
+      held.reset(open_held(*home.folder, O_PATH | O_CLOEXEC));
+      AHEAD_PASS(held.get());
+      fd = static_cast<int>(held.get());
+      AHEAD_PASS(kernel_path_of(fd, above));
+      route.assign(".");
+    } else {
+      drop_last_name(above);
+      if (!route.append("/..")) return -ENAMETOOLONG;
+    }
+  }
+  return 0;
+}
+
+// A file that was created without a name goes on being called "FOLDER/#INODE (deleted)". This puts
+// in the name that it has in that folder, if any.
+long restore_name(FileId id, Path& text) {
+  const std::string_view last = text.text().substr(text.text().rfind('/') + 1);
+  if (!last.starts_with('#') || !last.ends_with(kDeleted)) return 0;
+  Path path = text;
+  path.cut_to(path.length - last.size());
+  const OwnedFd folder(sys(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::span<char> entries = scratch<char>(32 * kKiB);
+  for (long got; (got = sys(SYS_getdents64, folder.get(), entries.data(), entries.size())) > 0;) {
+    for (long at = 0; at < got;) {
+      const auto& entry = reinterpret_cast<const dirent64&>(entries[at]);
+      at += entry.d_reclen;
+      if (entry.d_ino == id.inode && path.append(entry.d_name)) return text = path, 0;
+    }
+  }
+  return 0;
+}
+
+// A file's ctime has the clock's coarse steps, so a change that comes within one leaves no trace.
+bool has_just_changed(const struct stat& status) {
+  const Time step = status.st_ctim.tv_nsec == 0 ? 2 * kSecond : 10 * kMillisecond;
+  return read_clock(CLOCK_REALTIME) - to_time(status.st_ctim) < step;
+}
+
+[[gnu::noinline]] long journal_look(const Target& target, long error, bool content) {
+  const struct stat& status = target.status;
+  LookCheck look{.error = static_cast<int>(-error)};
+  if (error == 0) look.id = FileId::of(status);
+  const bool is_held = error == 0 && might_have_held_changes(look.id);
+  // The job's own output moves a log's size and times, unseen by the overlay.
+  if (content && (is_held ? S_ISREG(status.st_mode) : !job().sinks.might_have(look.id))) {
+    if (!is_held && has_just_changed(status)) return kMustWait;
+    look.content = {status.st_size, to_time(status.st_mtim)};
+    if (!is_held) look.changed = to_time(status.st_ctim);
+  }
+  Path absolute;
+  if (const long found = absolute_local_path(target.base, target.given, absolute); found < 0)
+    return found == kRestart ? found : kMustWait;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    AHEAD_PASS(admit_effect(Risk::check));
+    append_local_change(actor(), Output::Action::check_local, {.data = absolute.text()},
+                        Risk::check)
+        .look = look;
+    return 0;
+  });
+}
+
+// What is read through a descriptor is covered by the check that was made when it was opened.
+bool must_verify(const Target& target) {
+  return target.zone != Zone::system && !is_private(target.zone) && !target.kernel_follows &&
+         actor().awaits_effects();
+}
+
+long verify(const Target& target, long error, bool content) {
+  const long result = journal_look(target, error, content);
+  if (result != kMustWait) return result;
+  return wait_until_committed("a look at local disk after a change") ?: kRestart;
+}
+
+}  // namespace
+
+long find_held_name(FileId folder_id, std::string_view text, HeldName& held, struct stat& status) {
+  const Ino folder = local_ino(folder_id);
+  if (folder == Ino::none || !job().overlay.might_have_name(key_of(folder, text))) return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Overlay::Name* name = job().overlay.find(folder, text);
+    if (!name) return 0;
+    AHEAD_PASS(observe(*name));
+    held = {.is_held = true, .is_present = name->leads_to != Ino::none};
+    if (held.is_present) status = job().sinks.find(job().local.inos.id_of(name->leads_to))->status;
+    return 0;
+  });
+}
+
+long find_held_parent(FileId folder, std::optional<FileId>& parent) {
+  Home home;
+  AHEAD_PASS(find_home(folder, home));
+  // Its last parent may never have been the kernel's.
+  if (home.is_removed) return wait_until_files_committed("a removed local folder") ?: kRestart;
+  parent = home.folder;
+  return 0;
+}
+
+long open_held(FileId id, int flags) {
+  const long theirs = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    const Sink* sink = job().sinks.find(id);
+    if (!sink) return kRestart;
+    return sink->fd >= 0 ? sink->fd : need_progress("a new local file", job().sinks.arrivals);
+  });
+  AHEAD_PASS(theirs);
+  Path path;
+  const Decimal supervisor(job().settings.supervisor), number(theirs);
+  for (const std::string_view part : {std::string_view("/proc/"), {supervisor}, {"/fd/"}, {number}})
+    path.append(part);
+  // The supervisor may have closed it since, and used the number again.
+  OwnedFd opened(sys(SYS_open, path.c_str(), (flags & ~O_NOFOLLOW) | O_NONBLOCK | O_NOCTTY));
+  struct stat status;
+  if (opened.get() >= 0) {
+    const bool is_it = sys(SYS_fstat, opened.get(), &status) == 0 && FileId::of(status) == id;
+    return is_it ? opened.keep() : kRestart;
+  }
+  const JobLock lock;
+  const Sink* sink = job().sinks.find(id);
+  return sink && sink->fd == theirs ? opened.get() : kRestart;
+}
+
+// The descriptor is moved out of the way, since open() must give the program the lowest number.
+long anchor_at(FileId folder, Target& target, Path& path) {
+  constexpr int kOutOfTheWay = kFirstHiddenFd - 24;
+  OwnedFd opened(open_held(folder, O_PATH | O_CLOEXEC));
+  AHEAD_PASS(opened.get());
+  const long moved = sys(SYS_fcntl, opened.get(), F_DUPFD_CLOEXEC, kOutOfTheWay);
+  target.anchor.reset(moved >= 0 ? moved : opened.keep());
+  set_path_by_descriptor(path, static_cast<int>(target.anchor.get()));
+  return 0;
+}
+
+long reach_held_folder(Target& folder) {
+  Path& path = folder.buffers[0];
+  AHEAD_PASS(anchor_at(FileId::of(folder.status), folder, path));
+  path.append("/.");
+  folder.given = folder.path = path.c_str();
+  folder.name = {};
+  return 0;
+}
+
+long path_of_local(int fd, Path& path) {
+  if (!job().overlay.has_local_folder_names()) {
+    AHEAD_PASS(kernel_path_of(fd, path));
+    return path.text().ends_with(kDeleted) ? -ENOENT : 0;
+  }
+  const uint64_t asked_at = job().overlay.retired().now();
+  path.cut_to(0);
+  const long result = prepend_path_of_folder(fd, path);
+  if (path.length == 0) path.assign("/");
+  return job().overlay.retired().now() == asked_at ? result : kRestart;
+}
+
+long link_text_of_local(int fd, Path& text) {
+  const Descriptor& file = descriptor(fd);
+  if (file.is_folder) {
+    if (const long found = path_of_local(fd, text); found == 0 || found == kRestart) return found;
+  }
+  const uint64_t asked_at = job().overlay.retired().now();
+  Home home;
+  AHEAD_PASS(find_home(file.id, home));
+  if (!home.folder) {
+    if (might_have_held_changes(file.id))
+      AHEAD_PASS(wait_until_files_committed("the name of a local file"));
+    AHEAD_PASS(kernel_path_of(fd, text));
+    if (file.is_stand_in && text.text().ends_with(kDeleted))
+      AHEAD_PASS(replace_stand_in(fd) ?: kernel_path_of(fd, text));
+    AHEAD_PASS(restore_name(file.id, text));
+    if (!job().overlay.has_local_folder_names() || !text.text().starts_with('/')) return 0;
+    const std::string_view name = text.text().substr(text.text().rfind('/') + 1);
+    home.name = {home.bytes, name.copy(home.bytes, sizeof home.bytes)};
+    text.cut_to(text.length - name.size());
+  }
+  const OwnedFd folder(home.folder ? open_held(*home.folder, O_PATH | O_CLOEXEC)
+                                   : sys(SYS_open, text.c_str(), O_PATH | O_CLOEXEC));
+  const long found = folder.get() < 0
+                         ? folder.get()
+                         : absolute_local_path(static_cast<int>(folder.get()), home.name, text);
+  if (found == kRestart || job().overlay.retired().now() != asked_at) return kRestart;
+  return found < 0 ? kernel_path_of(fd, text) : 0;
+}
+
+long absolute_local_path(int base, std::string_view path, Path& absolute) {
+  absolute.cut_to(0);
+  if (!path.starts_with('/')) {
+    AHEAD_PASS(path_of_local(base, absolute));
+    if (absolute.length > 1) absolute.append("/");
+  }
+  return absolute.append(path) ? 0 : -ENAMETOOLONG;
+}
+
+void folder_path_of(const Target& target, Path& path) {
+  const std::string_view whole = target.path;
+  path.assign(whole.substr(0, whole.rfind('/') + 1));
+  if (path.length == 0) path.assign(".");
+}
+
+[[gnu::noinline]] long require_local_folder(const Target& target) {
+  Path path;
+  folder_path_of(target, path);
+  struct stat status;
+  return sys(SYS_newfstatat, target.base, path.c_str(), &status, 0);
+}
+
+long require_living_folder(const Target& target) {
+  Path path;
+  folder_path_of(target, path);
+  struct stat status;
+  AHEAD_PASS(sys(SYS_newfstatat, target.base, path.c_str(), &status, 0));
+  Home home;
+  AHEAD_PASS(find_home(FileId::of(status), home));
+  return home.is_removed || status.st_nlink == 0 ? -ENOENT : 0;
+}
+
+bool are_on_one_mount(const Target& one, const Target& other) {
+  const auto mount_of = [](const Target& target) {
+    Path path;
+    folder_path_of(target, path);
+    struct statx status {};
+    sys(SYS_statx, target.base, path.c_str(), AT_STATX_DONT_SYNC, STATX_MNT_ID, &status);
+    return status.stx_mnt_id;
+  };
+  const uint64_t first = mount_of(one), second = mount_of(other);
+  return first == second || first == 0 || second == 0;
+}
+
+long is_within_local(const Target& target, FileId folder) {
+  Path route;
+  folder_path_of(target, route);
+  OwnedFd held(-1);
+  struct stat status;
+  for (FileId below; sys(SYS_newfstatat, target.base, route.c_str(), &status, 0) == 0;) {
+    if (FileId::of(status) == below) break;
+    if ((below = FileId::of(status)) == folder) return 1;
+    std::optional<FileId> parent;
+    AHEAD_PASS(find_held_parent(below, parent));
+    if (parent) {
+      held.reset(open_held(*parent, O_PATH | O_CLOEXEC));
+      AHEAD_PASS(held.get());
+      set_path_by_descriptor(route, static_cast<int>(held.get()));
+    } else if (!route.append("/..")) {
+      break;
+    }
+  }
+  return 0;
+}
+
+long read_local_link(const Target& link, Path& text) {
+  const OwnedFd held(link.held ? open_held(FileId::of(link.status), O_PATH | O_CLOEXEC) : -1);
+  if (link.held) AHEAD_PASS(held.get());
+  const long length = sys(SYS_readlinkat, link.held ? held.get() : link.base,
+                          link.held ? "" : link.path, text.bytes, kMaxPath - 1);
+  // It was a link a moment ago.
+  if (length < 0) return length == -EINVAL || length == -ENOENT ? kRestart : length;
+  text.cut_to(length);
+  return 0;
+}
+
+long verify_name(const Target& target, long error) {
+  return must_verify(target) ? verify(target, error, false) : 0;
+}
+
+long verify_listing(int fd) {
+  Target folder;
+  folder.start_looking();
+  folder.zone = descriptor(fd).zone, folder.base = fd, folder.given = ".";
+  if (!must_verify(folder)) return 0;
+  AHEAD_PASS(sys(SYS_fstat, fd, &folder.status));
+  if (!might_have_held_changes(descriptor(fd).id)) return verify(folder, 0, true);
+  return wait_until_committed("listing a local folder with held names");
+}
+
+// A folder is asked for its status to see that it is one, and others change /tmp all the time.
+long verify_content(Target& target) {
+  if (!must_verify(target) || target.is_folder()) return 0;
+  AHEAD_PASS(add_held_changes(target));
+  return verify(target, 0, true);
+}
+
+}  // namespace ahead::run

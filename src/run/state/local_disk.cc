@@ -1,0 +1,104 @@
+#include "run/state/local_disk.h"
+
+#include <fcntl.h>
+
+#include "base/check.h"
+#include "run/state/sys.h"
+
+namespace ahead::run {
+namespace {
+
+size_t hash_of(const PlainFolders::Path& path) { return hash_text(path.text, path.start.inode); }
+
+}  // namespace
+
+Ino LocalInos::number(size_t device, FileId id) {
+  return id.inode >> kShift ? Ino::none : Ino{(kFirstVolume + device) << kShift | id.inode};
+}
+
+Ino LocalInos::find(FileId id) const {
+  for (size_t i = 0; i < std::size(devices_) && devices_[i] != 0; i++) {
+    if (devices_[i] == id.device) return number(i, id);
+  }
+  return Ino::none;
+}
+
+Ino LocalInos::assign(FileId id) {
+  for (size_t i = 0; i < std::size(devices_) && id.device != 0; i++) {
+    uint64_t there = devices_[i];
+    if (there == 0 && devices_[i].compare_exchange_strong(there, id.device)) there = id.device;
+    if (there == id.device) return number(i, id);
+  }
+  return Ino::none;
+}
+
+FileId LocalInos::id_of(Ino ino) const {
+  AHEAD_CHECK(is_local(ino));
+  const auto bits = static_cast<uint64_t>(ino);
+  return {devices_[(bits >> kShift) - kFirstVolume], bits & ((uint64_t{1} << kShift) - 1)};
+}
+
+std::optional<uint64_t> mount_of_ordinary_folder(const char* path) {
+  struct statx status;
+  if (sys(SYS_statx, AT_FDCWD, path, 0, STATX_MODE | STATX_MNT_ID, &status) < 0 ||
+      !(status.stx_mask & STATX_MNT_ID) || status.stx_mode & S_ISGID ||
+      status.stx_attributes & STATX_ATTR_ENCRYPTED ||
+      sys(SYS_getxattr, path, "system.posix_acl_default", nullptr, 0) > 0)
+    return std::nullopt;
+  return status.stx_mnt_id;
+}
+
+bool StagingFolder::make(std::optional<uint64_t> wanted) {
+  const std::string_view whole = path;
+  char parent[sizeof path] = {};
+  whole.copy(parent, whole.rfind('/') + 1);
+  const std::optional<uint64_t> mount = mount_of_ordinary_folder(parent);
+  if (!mount || wanted.value_or(*mount) != *mount || sys(SYS_mkdir, path, S_IRWXU) < 0)
+    return false;
+  mount_id = *mount;
+  return true;
+}
+
+template <size_t kTextBytes>
+std::optional<Zone> PlainFolders::Slot<kTextBytes>::read(const Path& path) const {
+  const uint32_t before = sequence.load(std::memory_order_acquire);
+  const bool matches = generation == path.generation && period == path.period &&
+                       start == path.start && length == path.text.size() &&
+                       std::string_view(text, path.text.size()) == path.text;
+  const Zone found = zone;
+  std::atomic_thread_fence(std::memory_order_acquire);
+  if (!matches || before % 2 != 0 || sequence.load(std::memory_order_relaxed) != before)
+    return std::nullopt;
+  return found;
+}
+
+template <size_t kTextBytes>
+void PlainFolders::Slot<kTextBytes>::write(const Path& path, Zone its_zone) {
+  uint32_t before = sequence;
+  if (before % 2 != 0 || !sequence.compare_exchange_strong(before, before + 1)) return;
+  length = path.text.copy(text, kTextBytes);
+  zone = its_zone;
+  generation = path.generation, period = path.period, start = path.start;
+  sequence = before + 2;
+}
+
+// A short path may lie in either of two neighbouring slots, so that two that are both in constant
+// use do not keep driving each other out.
+std::optional<Zone> PlainFolders::find(const Path& path) const {
+  if (path.text.size() > kLong) return std::nullopt;
+  if (path.text.size() > kShort) return long_[hash_of(path) % std::size(long_)].read(path);
+  const size_t slot = hash_of(path) % std::size(short_);
+  const std::optional<Zone> found = short_[slot].read(path);
+  return found ? found : short_[slot ^ 1].read(path);
+}
+
+void PlainFolders::add(const Path& path, Zone zone) {
+  if (path.text.size() > kLong) return;
+  if (path.text.size() > kShort) return long_[hash_of(path) % std::size(long_)].write(path, zone);
+  const size_t slot = hash_of(path) % std::size(short_);
+  const bool is_taken =
+      short_[slot].generation == path.generation && short_[slot].period == path.period;
+  short_[slot ^ is_taken].write(path, zone);
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,152 @@
+// What a job's processes share about local disk, beside the overlay that holds their changes to it.
+// run/runtime/vfs/local.h explains the whole mechanism. Little here needs the job's lock.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <atomic>
+#include <optional>
+#include <string_view>
+
+#include "run/state/keys.h"
+
+namespace ahead::run {
+
+struct FileId {
+  uint64_t device = 0;
+  uint64_t inode = 0;
+
+  static FileId of(const struct stat& status) { return {status.st_dev, status.st_ino}; }
+  Key key() const { return mix(device, inode); }
+  bool operator==(const FileId&) const = default;
+};
+
+// Who else may look at a local folder or change it, which decides who confirms what a job does
+// there.
+enum class Zone : uint8_t {
+  // Anybody. The supervisor confirms a change by making it, and a look by repeating it.
+  outside,
+  // Installed software and the kernel's own file systems. Changes are confirmed as outside, but no
+  // protocol between programs runs through /usr, so looks are not repeated.
+  system,
+  // Only the job, as in its $TMPDIR. Nothing needs confirming.
+  own,
+};
+
+// Gives local files inode numbers of the same type as the share's, so that one overlay and one set
+// of rules serve both. The top byte of an Ino names its volume, and each local device counts as one
+// of the last 64 volumes.
+class LocalInos {
+ public:
+  static bool is_local(Ino ino) { return static_cast<uint64_t>(ino) >> kShift >= kFirstVolume; }
+
+  // None if nothing has ever been held on its device, and so the overlay cannot have it.
+  Ino find(FileId id) const;
+  // None if it cannot have a number. Changes to such a file wait.
+  Ino assign(FileId id);
+  FileId id_of(Ino ino) const;
+
+ private:
+  static constexpr uint64_t kShift = 56, kFirstVolume = 0xc0;
+
+  static Ino number(size_t device, FileId id);
+
+  std::atomic<uint64_t> devices_[0x100 - kFirstVolume];  // filled from the start
+};
+
+// Tells a reader whether the kernel's copy of a file may have changed since it looked. The kernel
+// is asked without the job's lock, so its answer and the overlay's are not of the same moment. A
+// reader notes now() before it asks the kernel, and tests has_changed() after it asks the overlay.
+// Files share slots, so the answer may be yes without cause.
+class ChangeClock {
+ public:
+  uint64_t now() const { return now_; }
+  bool has_changed(Ino ino, uint64_t since) const { return last_[slot_of(ino)] > since; }
+  // Callers must take turns.
+  void note_change(Ino ino) { last_[slot_of(ino)] = ++now_; }
+
+ private:
+  static constexpr size_t kSlots = 64;
+  static size_t slot_of(Ino ino) { return static_cast<uint64_t>(ino) % kSlots; }
+
+  std::atomic<uint64_t> now_;
+  std::atomic<uint64_t> last_[kSlots];
+};
+
+// Paths of local folders that the kernel resolves just as the job would: they lead through nothing
+// that the overlay holds, and into neither the share nor /proc. With one of these a look-up is a
+// single fstatat, as are the hundreds that a compiler makes in /usr/include.
+class PlainFolders {
+ public:
+  struct Path {
+    uint64_t generation;  // LocalDisk::folders_changed, from before the path was walked
+    uint64_t period;      // outsiders move links too, so an entry lasts about a second
+    FileId start;         // of a relative path
+    std::string_view text;
+  };
+
+  std::optional<Zone> find(const Path& path) const;
+  void add(const Path& path, Zone zone);
+
+ private:
+  // A sequence lock: `sequence` is odd while somebody writes the rest.
+  template <size_t kTextBytes>
+  struct Slot {
+    std::optional<Zone> read(const Path& path) const;
+    void write(const Path& path, Zone its_zone);
+
+    std::atomic<uint32_t> sequence;
+    uint16_t length;
+    Zone zone;
+    uint64_t generation, period;
+    FileId start;
+    char text[kTextBytes];
+  };
+  static constexpr size_t kShort = 88, kLong = 472;
+
+  // Every process pays for the pages that it touches, and most paths are short.
+  Slot<kShort> short_[512];
+  Slot<kLong> long_[64];
+};
+
+// A folder in which files, folders and links wait, without their names, until their creation is
+// confirmed. They can only be moved within a mount, so there is one for each of a few likely ones.
+struct StagingFolder {
+  // Makes it, unless it would lie on another mount than the one `wanted`, or would pass on a group
+  // or an access list to what is made in it.
+  bool make(std::optional<uint64_t> wanted = std::nullopt);
+
+  std::atomic<uint64_t> mount_id;  // 0 until it has been made
+  char path[256];                  // empty if there is no such place
+};
+
+// Whether new files in this folder get what their creator asks for, and no more. `path` is absolute
+// or in /proc. Returns the id of its mount.
+std::optional<uint64_t> mount_of_ordinary_folder(const char* path);
+
+constexpr uint64_t device_number(uint64_t major, uint64_t minor) {
+  return (minor & 0xff) | major << 8 | (minor & ~0xff) << 12;
+}
+
+struct LocalDisk {
+  static constexpr size_t kStagingFolders = 4;
+
+  std::atomic<uint32_t>& direct_writes_to(FileId id) {
+    return direct_writes[id.inode % std::size(direct_writes)];
+  }
+
+  LocalInos inos;
+  // Rises whenever the job adds, moves or removes a local folder or symbolic link.
+  alignas(64) std::atomic<uint64_t> folders_changed;
+  alignas(64) std::atomic<uint64_t> last_staged;  // names what is put in a staging folder
+  StagingFolder staging[kStagingFolders];
+  // The real process for which the kernel is changing a name in the job's own folders just now.
+  // Guarded by the job's lock.
+  pid_t name_changer;
+  // Counts the writes that committed processes have left to the kernel. See
+  // Overlay::Node::outdated.
+  alignas(64) std::atomic<uint32_t> direct_writes[256];
+  alignas(64) PlainFolders plain_folders;
+};
+
+}  // namespace ahead::run
