@@ -65,7 +65,7 @@ struct Description {
     bool taken = false;
     Change* unlock = nullptr;
   } locks[2];
-  
+
   // Of a local file that the supervisor opens on the job's behalf: see run/runtime/vfs/local.h.
   bool is_deferred = false;
   std::atomic<int> kernel_fd = -1;  // the supervisor's, from the open to the close

@@ -67,6 +67,18 @@ struct Path {
   }
 };
 
+// Where the share, or a part of it, is mounted. The runtime knows the share by its device, but the
+// place still decides where ".." leads from its top, what getcwd says, and which renames cross it.
+struct ShareMount {
+  // An index in Settings::aliases, counting from 1. 0 is Settings::mount.
+  enum class Id : uint8_t {};
+
+  Ino root;
+  bool is_read_only;
+  uint16_t length;
+  char point[256];
+};
+
 // Fixed before the first process starts.
 struct Settings {
   // What stat shows of a file of the share.
@@ -95,6 +107,8 @@ struct Settings {
   Path private_folders;
   Path mount;
   Path segments;
+  size_t alias_count;
+  ShareMount aliases[kMaxShareAliases];
   Path plain_programs;  // names from the configuration, each followed by a slash
   IdMap users, groups;
 };

@@ -2,11 +2,11 @@
 // a case in visit() here, and its rules in supervisor/record_rules.cc. It does not compile without.
 #pragma once
 
+#include "run/state/body.h"
 #include "run/state/pipe.h"
 #include "run/state/process.h"
 #include "run/state/reserves.h"
 #include "run/state/sinks.h"
-#include "run/state/body.h"
 
 namespace ahead::run {
 

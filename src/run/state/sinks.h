@@ -32,7 +32,7 @@ struct Sink {
   bool is_standard = false;  // the job's standard output or error
   uint64_t held_bytes = 0;
   uint64_t open_bytes = 0;  // of those, about how many are in flight in the open batch
- uint64_t saved_size = 0;  // the kernel's offset
+  uint64_t saved_size = 0;  // the kernel's offset
   WriterStamp stamp;
 
   // Of a file. If `fd` cannot be written through, the first writer sends another.

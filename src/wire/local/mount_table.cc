@@ -31,7 +31,7 @@ std::string unescaped(std::string_view field) {
 
 }  // namespace
 
-Result<std::vector<MountEntry>> list_mounts() {
+Result<std::vector<MountEntry>> list_mounts_and_parts() {
   const Result<std::string> table = read_file("/proc/self/mountinfo");
   AHEAD_TRY(table);
   const std::string ours = ",user_id=" + std::to_string(::getuid()) + ",";
@@ -40,14 +40,21 @@ Result<std::vector<MountEntry>> list_mounts() {
     // id parent major:minor root point options... - type source options
     std::string_view after = take_until(lines, "\n"), before = take_until(after, " - ");
     if (take_until(after, " ") != kMountType) continue;
-    std::string_view fields[5];
+    std::string_view fields[6];
     for (std::string_view& field : fields) field = take_until(before, " ");
     unsigned major = 0, minor = 0;
-    if (fields[3] != "/" || sscanf(fields[2].data(), "%u:%u", &major, &minor) != 2) continue;
+    if (sscanf(fields[2].data(), "%u:%u", &major, &minor) != 2) continue;
     const std::string_view source = take_until(after, " ");
     mounts.push_back({unescaped(fields[4]), unescaped(source), makedev(major, minor),
-                      after.find(ours) != after.npos});
+                      after.find(ours) != after.npos, unescaped(fields[3]),
+                      fields[5].starts_with("ro")});
   }
+  return mounts;
+}
+
+Result<std::vector<MountEntry>> list_mounts() {
+  auto mounts = list_mounts_and_parts();
+  if (mounts) std::erase_if(*mounts, [](const MountEntry& mount) { return mount.root != "/"; });
   return mounts;
 }
 

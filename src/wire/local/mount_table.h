@@ -16,10 +16,15 @@ struct MountEntry {
   std::string client_folder;
   dev_t device = 0;
   bool is_ours = false;  // of this process's user; nobody else can use it
+  // For a bind mount of one file or folder of the share, its path there. Otherwise "/".
+  std::string root;
+  bool is_read_only = false;
 };
 
 // Every AheadFS mount that this process sees, oldest first.
 Result<std::vector<MountEntry>> list_mounts();
+// The same, with those that show only a part of a share.
+Result<std::vector<MountEntry>> list_mounts_and_parts();
 
 // `path` is absolute and has no symlinks.
 Result<MountEntry> find_mount(const std::string& path);

@@ -21,6 +21,7 @@ struct SignalAction {
 struct SharedFile {
   Ino ino{};
   Ino folder{};
+  ShareMount::Id mount{};
 };
 
 // From timer_create.
@@ -50,6 +51,7 @@ struct ExecPersistentState {
 
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
   ProcName cwd_in_proc;
+  ShareMount::Id cwd_mount{};
   mode_t umask = 0;
   bool took_local_locks = false;
   bool has_interval_timers = false;

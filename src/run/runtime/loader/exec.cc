@@ -91,7 +91,8 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
   const SharedFile old_file = mine.executable;
   Path old_path;
   old_path.assign(mine.executable_path.text());
-  mine.executable = target.in_share ? SharedFile{target.inode.ino, target.folder} : SharedFile{};
+  mine.executable =
+      target.in_share ? SharedFile{target.inode.ino, target.folder, target.mount} : SharedFile{};
   if (!target.in_share) absolute_local_path(target.base, target.path, mine.executable_path);
   launch.signal_mask = program_mask();
   job().bulk.touch_next(kKiB + sizeof(Handoff));

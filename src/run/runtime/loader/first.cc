@@ -104,6 +104,8 @@ void adopt_cwd() {
   }
   get_cwd(program().cwd_path);
   program().cwd = Ino{status.stx_ino};
+  std::string_view path = program().cwd_path.text();
+  if (!strip_mount(path)) program().cwd_mount = mount_holding(path);
   sys(SYS_chdir, "/");
 }
 

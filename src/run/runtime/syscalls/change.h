@@ -27,6 +27,7 @@ inline long rename_on_mount(std::initializer_list<Target*> targets, const Syscal
 long change(Mutation mutation, std::initializer_list<Target*> targets, const char* reason,
             auto by_kernel) {
   if ((*targets.begin())->in_share) {
+    if (is_read_only((*targets.begin())->mount)) return -EROFS;
     const long result = mutate(mutation);
     if (result != kUseMount) return result;
     reason = "a file that keeps changing";

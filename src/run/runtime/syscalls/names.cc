@@ -16,6 +16,11 @@ long find_vacancy(int base, const char* path, bool for_folder, Target& target) {
   return target.ends_in_slash && !for_folder ? -ENOENT : 0;
 }
 
+// The kernel neither links nor renames from one mount to another, even of one file system.
+bool crosses_share_mounts(const Target& one, const Target& other) {
+  return one.in_share != other.in_share || (one.in_share && one.mount != other.mount);
+}
+
 Mutation creation(const Target& target, mode_t mode) {
   return {.verb = Verb::create, .folder = target.folder, .name = target.name, .mode = mode};
 }
@@ -79,7 +84,7 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
                   (flags & AT_EMPTY_PATH) | (flags & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW),
                   old));
   AHEAD_PASS(find_vacancy(to_base, to, false, added));
-  if (old.in_share != added.in_share) return refuse_if_folder_is_gone(added) ?: -EXDEV;
+  if (crosses_share_mounts(old, added)) return refuse_if_folder_is_gone(added) ?: -EXDEV;
   return change(
       {.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
       {&old, &added}, "a link on local disk", [&] {
@@ -111,7 +116,7 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
   Target old, fresh;
   AHEAD_PASS(resolve_name(from_base, from, old));
   AHEAD_PASS(resolve_name(to_base, to, fresh));
-  if (old.in_share != fresh.in_share) return -EXDEV;
+  if (crosses_share_mounts(old, fresh)) return -EXDEV;
   const auto by_kernel = [&] {
     return syscall_args(SYS_renameat2, old.base, old.path, fresh.base, fresh.path, flags);
   };

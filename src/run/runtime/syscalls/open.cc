@@ -35,6 +35,7 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
   return install(placeholder, {.kind = Kind::share,
                                .cloexec = (flags & O_CLOEXEC) != 0,
                                .is_folder = is_folder,
+                               .mount = file.mount,
                                .own = {.flags = flags & ~kOnlyForOpen},
                                .ino = file.ino,
                                .folder = file.folder});
@@ -66,6 +67,7 @@ long open_outside(Target& target, int flags, mode_t mode) {
 }
 
 long create_shared(Target& target, int flags, mode_t mode) {
+  if (is_read_only(target.mount)) return -EROFS;
   OwnedFd placeholder(make_placeholder(flags));
   AHEAD_PASS(placeholder.get());
   Mutation create{.verb = Verb::create,
@@ -80,7 +82,7 @@ long create_shared(Target& target, int flags, mode_t mode) {
     const JobLock lock;
     job().journal.scratch_file = create.ino;
   }
-  return install_shared(placeholder, {create.ino, create.folder}, false, flags);
+  return install_shared(placeholder, {create.ino, create.folder, target.mount}, false, flags);
 }
 
 long open_in_share(Target& target, int flags, mode_t mode) {
@@ -99,7 +101,7 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   Mutation truncate{.verb = Verb::resize, .ino = inode.ino};
   AHEAD_PASS(stop_following_end(inode.ino));
   AHEAD_PASS(mutate(truncate, true));
-  return install_shared(placeholder, {inode.ino, target.folder}, false, flags);
+  return install_shared(placeholder, {inode.ino, target.folder, target.mount}, false, flags);
 }
 
 // Whether a duplicate will do for /dev/stdout or its like, which could not be opened a second time
@@ -143,8 +145,8 @@ Kind kind_of(const struct stat& status) {
 
 long open_shared(const Target& target, int flags) {
   OwnedFd placeholder(make_placeholder(flags));
-  return install_shared(placeholder, {target.inode.ino, target.folder}, target.inode.is_folder(),
-                        flags);
+  return install_shared(placeholder, {target.inode.ino, target.folder, target.mount},
+                        target.inode.is_folder(), flags);
 }
 
 long sys_openat(int base, const char* path, int flags, mode_t mode) {

@@ -88,7 +88,8 @@ long read_own_link(const Target& link, Path& text) {
   if (link.own_link == Target::OwnLink::cwd) return get_cwd(text);
   if (link.own_link == Target::OwnLink::descriptor) {
     const Descriptor& file = descriptor(link.fd);
-    if (file.kind == Descriptor::Kind::share) return path_of({file.ino, file.folder}, text);
+    if (file.kind == Descriptor::Kind::share)
+      return path_of({file.ino, file.folder, file.mount}, text);
     return link_text_of_local(link.fd, text);
   }
   if (mine.executable.ino != Ino::none) return path_of(mine.executable, text);
@@ -254,6 +255,7 @@ long sys_change_xattr(const SyscallArgs& call) {
   const auto* name = reinterpret_cast<const char*>(call.arguments[1]);
   Target target;
   AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
+  if (target.in_share && is_read_only(target.mount)) return -EROFS;
   // Tools that copy a file's mode try an access list first, which the share does not keep.
   if (target.in_share && readable_text(name).value_or("").starts_with("system."))
     return -EOPNOTSUPP;

@@ -21,9 +21,9 @@ void follow_by_text(Path& hint, std::string_view path) {
   }
 }
 
-long leads_straight_to(std::string_view path, Ino folder) {
-  if (!strip_mount(path)) return false;
-  Ino at = Ino::root;
+long leads_straight_to(std::string_view path, Ino folder, ShareMount::Id mount) {
+  if (!strip_mount(path, mount)) return false;
+  Ino at = root_of(mount);
   for (std::string_view name; at != Ino::none && !(name = next_name(path)).empty();) {
     Inode inode;
     AHEAD_PASS(read_unguessed(at, inode));
@@ -59,6 +59,7 @@ long enter_folder(Target& folder, const char* path) {
     return kRestart;
   if (path) follow_by_text(mine.cwd_path, path);
   mine.cwd = folder.inode.ino;
+  mine.cwd_mount = folder.mount;
   mine.cwd_in_proc = {};
   return 0;
 }
@@ -66,11 +67,11 @@ long enter_folder(Target& folder, const char* path) {
 long get_cwd(Path& path) {
   Program& mine = program();
   if (mine.cwd == Ino::none) return path_of_local(AT_FDCWD, path);
-  const long still_right = leads_straight_to(mine.cwd_path.text(), mine.cwd);
+  const long still_right = leads_straight_to(mine.cwd_path.text(), mine.cwd, mine.cwd_mount);
   AHEAD_PASS(still_right);
   path.assign(still_right ? mine.cwd_path.text() : "");
   if (still_right) return 0;
-  AHEAD_PASS(append_path_of({mine.cwd}, path));
+  AHEAD_PASS(append_path_of({.ino = mine.cwd, .mount = mine.cwd_mount}, path));
   mine.cwd_path.assign(path.text());
   return 0;
 }

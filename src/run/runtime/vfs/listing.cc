@@ -173,13 +173,14 @@ long append_name_of(SharedFile file, Path& path) {
   return -ENOENT;
 }
 
-long append_path_of_folder(Ino folder, Path& path, size_t depth) {
+long append_path_of_folder(Ino folder, ShareMount::Id mount, Path& path, size_t depth) {
   constexpr size_t kMaxDepth = 512;  // for the stack's sake
-  if (folder == Ino::root) return path.append(job().settings.mount.text()) ? 0 : -ENAMETOOLONG;
+  if (folder == root_of(mount)) return path.append(point_of(mount)) ? 0 : -ENAMETOOLONG;
+  if (folder == Ino::root) return -ENOENT;  // it has been moved out of a bind mount
   if (depth == kMaxDepth) return -ENAMETOOLONG;
   Ino parent;
   AHEAD_PASS(look_up_and_guess(folder, "..", {}, parent));
-  AHEAD_PASS(append_path_of_folder(parent, path, depth + 1));
+  AHEAD_PASS(append_path_of_folder(parent, mount, path, depth + 1));
   return append_name_of({folder, parent}, path);
 }
 
@@ -212,9 +213,10 @@ long list_local_folder(int fd, bool afresh, std::span<const FolderEntry>& entrie
 long append_path_of(SharedFile file, Path& path) {
   Inode inode;
   AHEAD_PASS(read_unguessed(file.ino, inode));
-  if (inode.is_folder()) return append_path_of_folder(file.ino, path, 0);
+  if (inode.is_folder() || file.ino == root_of(file.mount))
+    return append_path_of_folder(file.ino, file.mount, path, 0);
   if (file.folder == Ino::none) return -ENOENT;
-  AHEAD_PASS(append_path_of_folder(file.folder, path, 0));
+  AHEAD_PASS(append_path_of_folder(file.folder, file.mount, path, 0));
   return append_name_of(file, path);
 }
 

@@ -31,8 +31,34 @@ std::string_view plain_last_name(std::string_view path) {
   return special || name.size() > kMaxName ? std::string_view() : name;
 }
 
-bool strip_mount(std::string_view& path) {
-  const std::string_view mount = job().settings.mount.text();
+namespace {
+
+const ShareMount* alias_of(ShareMount::Id mount) {
+  return mount == ShareMount::Id{} ? nullptr
+                                   : &job().settings.aliases[static_cast<size_t>(mount) - 1];
+}
+
+}  // namespace
+
+std::string_view point_of(ShareMount::Id mount) {
+  const ShareMount* alias = alias_of(mount);
+  return alias ? std::string_view(alias->point, alias->length) : job().settings.mount.text();
+}
+
+Ino root_of(ShareMount::Id mount) { return alias_of(mount) ? alias_of(mount)->root : Ino::root; }
+
+bool is_read_only(ShareMount::Id mount) { return alias_of(mount) && alias_of(mount)->is_read_only; }
+
+ShareMount::Id mount_holding(std::string_view path) {
+  for (uint8_t i = 1; i <= job().settings.alias_count; i++) {
+    if (std::string_view rest = path; strip_mount(rest, ShareMount::Id{i}))
+      return ShareMount::Id{i};
+  }
+  return {};
+}
+
+bool strip_mount(std::string_view& path, ShareMount::Id id) {
+  const std::string_view mount = point_of(id);
   if (!path.starts_with(mount) || (path.size() > mount.size() && path[mount.size()] != '/'))
     return false;
   path.remove_prefix(mount.size());
@@ -114,6 +140,7 @@ long find_descriptor(int fd, Target& target) {
   target.in_share = found.kind == Descriptor::Kind::share;
   if (target.in_share) {
     target.folder = found.folder;
+    target.mount = found.mount;
     return read_unguessed(found.ino, target.inode);
   }
   if (is_hidden(fd)) return -EBADF;
@@ -127,6 +154,7 @@ long find_descriptor(int fd, Target& target) {
 }
 
 long require(int rights, Target& target) {
+  if (rights & W_OK && is_read_only(target.mount)) return -EROFS;
   AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
   return job().settings.user.may(rights, target.inode) ? 0 : -EACCES;
 }

@@ -27,6 +27,7 @@ struct Target {
   // In the share. The inode has been read, but nothing about it has been guessed.
   Ino folder{};
   Inode inode;
+  ShareMount::Id mount{};
 
   // On local disk.
   int base = AT_FDCWD;
@@ -70,12 +71,18 @@ long require(int rights, Target& target);
 void set_path_by_inode(Path& path, Ino ino);
 void set_path_by_descriptor(Path& path, int fd);
 
+std::string_view point_of(ShareMount::Id mount);
+Ino root_of(ShareMount::Id mount);
+bool is_read_only(ShareMount::Id mount);
+// The newest mount that holds an absolute path that has neither links nor dots.
+ShareMount::Id mount_holding(std::string_view path);
+
 // Takes the first name off a path; empty at its end.
 std::string_view next_name(std::string_view& path);
 void drop_last_name(Path& path);
 // Empty unless it is one that any folder of the share could hold.
 std::string_view plain_last_name(std::string_view path);
 // True, and shortens it, if an absolute path starts at the mount.
-bool strip_mount(std::string_view& path);
+bool strip_mount(std::string_view& path, ShareMount::Id mount = {});
 
 }  // namespace ahead::run

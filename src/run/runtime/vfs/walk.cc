@@ -12,6 +12,7 @@ namespace ahead::run {
 long Walk::start_at(int base) {
   base_ = base;
   folder_ = base == AT_FDCWD ? program().cwd : descriptor(base).ino;
+  target_.mount = base == AT_FDCWD ? program().cwd_mount : descriptor(base).mount;
   return is_hidden(base) ? -EBADF : kGoOn;
 }
 
@@ -27,7 +28,10 @@ long Walk::run(int base, std::string_view path) {
       AHEAD_PASS(go_on({rest_.substr(0, end)}));
       slash = true, follow_ = false;
     }
-    if (rest_.starts_with('/')) folder_ = strip_mount(rest_) ? Ino::root : Ino::none;
+    if (rest_.starts_with('/')) {
+      folder_ = strip_mount(rest_) ? Ino::root : Ino::none;
+      target_.mount = {};
+    }
     if (folder_ != Ino::none) {
       result = in_share();
     } else {
@@ -95,7 +99,9 @@ long Walk::in_share() {
   const std::string_view last = plain_last_name(rest_);
   FolderMemo memo(folder_, rest_.substr(0, rest_.size() - last.size()));
   const bool guesses_all = job().contended.empty() && actor().back_off_for == 0;
-  const Ino recalled = last.empty() ? Ino::none : memo.recall();
+  // Where ".." leads depends on the mount, which the memo does not know.
+  const bool may_recall = target_.mount == ShareMount::Id{} || rest_.find("..") == rest_.npos;
+  const Ino recalled = last.empty() || !may_recall ? Ino::none : memo.recall();
   if (recalled == Ino::none) {
     AHEAD_PASS(arrive_at(folder_));
   } else {
@@ -104,8 +110,9 @@ long Walk::in_share() {
   }
   for (std::string_view name; !(name = next_name(rest_)).empty();) {
     if (!target_.present) return -ENOENT;
-    if (name == ".." && target_.inode.ino == Ino::root) {
-      const std::string_view mount = job().settings.mount.text();
+    if (name == ".." &&
+        (target_.inode.ino == Ino::root || target_.inode.ino == root_of(target_.mount))) {
+      const std::string_view mount = point_of(target_.mount);
       return go_on({mount.substr(0, mount.rfind('/') + 1), ".", rest_});
     }
     if (recalled == Ino::none) AHEAD_PASS(require_search(target_.inode));

@@ -56,6 +56,13 @@ FileId id_of_base(int base) {
   return program().local_cwd;
 }
 
+bool might_be_mount_point(std::string_view name) {
+  for (uint8_t i = 0; i <= job().settings.alias_count; i++) {
+    if (name == last_name_of(point_of(ShareMount::Id{i}))) return true;
+  }
+  return false;
+}
+
 bool any_name_might_be_held(std::string_view path) {
   for (std::string_view name; !(name = next_name(path)).empty();) {
     if (job().overlay.might_have_local_name(name)) return true;
@@ -228,6 +235,7 @@ long Walk::finish_on_disk(long result) {
   if (end == Cursor::kInProc) return go_on({"/proc", cursor.rest});
   if (end == Cursor::kInShare) {
     folder_ = Ino{cursor.here.id.inode};
+    target_.mount = mount_holding(cursor.place.text());
 
     return go_on({cursor.rest.empty() ? "" : ".", cursor.rest});
   }
@@ -270,7 +278,7 @@ long Walk::on_disk() {
   const bool may_remember = !is_relative || folder.start != FileId{};
   const std::optional<Zone> zone = job().local.plain_folders.find(folder);
   // Asking the kernel about the mount point would take a round trip.
-  if (!zone || !may_remember || target_.name == last_name_of(job().settings.mount.text()))
+  if (!zone || !may_remember || might_be_mount_point(target_.name))
     return by_hand(folder, may_remember);
 
   target_.zone = *zone;

@@ -1,5 +1,6 @@
 #include "run/supervisor/start/client.h"
 
+#include <algorithm>
 #include <climits>
 
 namespace ahead::run {
@@ -7,13 +8,33 @@ namespace ahead::run {
 Result<JobClient> JobClient::connect(const JobOptions& options) {
   char cwd[PATH_MAX];
   if (!::getcwd(cwd, sizeof cwd)) return system_error("cannot tell the current folder");
-  auto mount = find_mount(cwd);
-  AHEAD_TRY(mount);
-  auto socket = DaemonSocket::connect(mount->client_folder);
+  auto mounts = list_mounts_and_parts();
+  AHEAD_TRY(mounts);
+  std::ranges::reverse(*mounts);  // a later one hides an earlier one
+  const auto holder = std::ranges::find_if(
+      *mounts, [&](const MountEntry& one) { return is_within(cwd, one.point); });
+  if (holder == mounts->end())
+    return Error{ENOENT, std::string(cwd) + " is not on an AheadFS mount"};
+  const MountEntry here = *holder;
+  std::erase_if(*mounts, [&](const MountEntry& one) { return one.device != here.device; });
+  // What must wait goes through a mount of the whole share, where files can be named by number.
+  const auto is_whole = [](const MountEntry& one) { return one.root == "/" && !one.is_read_only; };
+  const auto whole = is_whole(here) ? std::ranges::find(*mounts, here.point, &MountEntry::point)
+                                    : std::ranges::find_if(*mounts, is_whole);
+  if (whole == mounts->end()) {
+    return Error{ENOENT, here.point +
+                             " is read-only or shows only a part of the share, and `ahead run` "
+                             "needs all of it to be mounted somewhere as well"};
+  }
+  MountEntry mount = *whole;
+  mounts->erase(whole);
+  auto socket = DaemonSocket::connect(mount.client_folder);
   AHEAD_TRY(socket);
 
   JobHello hello{.folder =
-                     std::string(cwd).substr(std::min(mount->point.size() + 1, std::strlen(cwd)))};
+                     here.root + "/" +
+                     std::string(cwd).substr(std::min(here.point.size() + 1, std::strlen(cwd)))};
+  hello.folder.erase(0, hello.folder.find_first_not_of('/'));
   for (const std::string& word : options.command)
     hello.command += (hello.command.empty() ? "" : " ") + word;
   hello.command.resize(std::min(hello.command.size(), kMaxPath));
@@ -22,7 +43,7 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
   AHEAD_TRY(answer);
   auto* welcome = std::get_if<JobWelcome>(&*answer);
   if (!welcome) return Error{EPROTO, "the client daemon did not welcome the job"};
-  return JobClient{std::move(*mount), std::move(*socket), std::move(*welcome)};
+  return JobClient{std::move(mount), std::move(*mounts), std::move(*socket), std::move(*welcome)};
 }
 
 }  // namespace ahead::run

@@ -10,7 +10,8 @@ namespace ahead::run {
 struct JobClient {
   static Result<JobClient> connect(const JobOptions& options);
 
-  MountEntry mount;
+  MountEntry mount;                 // of the whole share
+  std::vector<MountEntry> aliases;  // the other places where it, or a part of it, is mounted
   DaemonSocket socket;
   JobWelcome welcome;
 };

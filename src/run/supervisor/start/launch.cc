@@ -73,6 +73,19 @@ void name_staging_folders(const std::string& temp_folder) {
   job().local.staging[0].make();
 }
 
+void add_alias(const MountEntry& mount) {
+  Settings& settings = job().settings;
+  struct statx top;
+  if (settings.alias_count == kMaxShareAliases || mount.point.size() > sizeof ShareMount::point ||
+      ::statx(AT_FDCWD, mount.point.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &top) < 0 ||
+      device_number(top.stx_dev_major, top.stx_dev_minor) != mount.device)
+    return;
+  ShareMount& alias = settings.aliases[settings.alias_count++];
+  alias.root = Ino{top.stx_ino};
+  alias.is_read_only = mount.is_read_only;
+  alias.length = mount.point.copy(alias.point, sizeof alias.point);
+}
+
 void fill_settings(const JobOptions& options, const JobClient& client,
                    const std::string& temp_folder, const sigset_t& mask) {
   Settings& settings = job().settings;
@@ -100,6 +113,7 @@ void fill_settings(const JobOptions& options, const JobClient& client,
     read_id_map("/proc/self/uid_map", settings.users);
     read_id_map("/proc/self/gid_map", settings.groups);
   }
+  for (const MountEntry& alias : client.aliases) add_alias(alias);
   settings.segments.assign(client.welcome.segments_folder + "/");
 }
 

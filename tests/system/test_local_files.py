@@ -1,0 +1,152 @@
+"""A job's changes to local disk: in its own temporary folder, and where outsiders can see them."""
+import ctypes
+import os
+import select
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import PYTHON, eventually, local
+from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
+
+PROGRAM = Path(__file__).with_name("programs") / "random_calls.py"
+SEEDS, STEPS = range(int(os.environ.get("AHEAD_SEEDS", 3))), 600
+EVENTS = {0x2: "modify", 0x4: "attrib", 0x8: "close_write", 0x40: "moved_from", 0x80: "moved_to", 0x100: "create", 0x200: "delete"}
+
+
+class Watcher:
+    """Hears of every change in a folder."""
+
+    def __init__(self, folder):
+        libc = ctypes.CDLL(None)
+        self.fd = libc.inotify_init()
+        assert libc.inotify_add_watch(self.fd, bytes(folder), sum(EVENTS)) >= 0
+
+    def events(self):
+        heard = []
+        while select.select([self.fd], [], [], 0)[0]:
+            data = os.read(self.fd, 65536)
+            while data:
+                _, mask, _, length = struct.unpack_from("iIII", data)
+                heard.append((EVENTS[mask & 0xfff], data[16:16 + length].rstrip(b"\0").decode()))
+                data = data[16 + length:]
+        return heard
+
+
+@pytest.fixture
+def folder(lab):
+    (lab.scratch / "local").mkdir()
+    return lab.scratch / "local"
+
+
+def behind_a_cut_link(lab, *scripts):
+    """Starts a job for each script, lets all run as far as they can on a guess, and returns their outputs."""
+    client = lab.client("client")
+    client.run("echo x >header; cat header")
+    jobs = [client.start(f"{PAUSE}; read x <header; {script}", stdin=subprocess.PIPE) for script in scripts]
+    assert [job.read_line() for job in jobs] == ["ready\n"] * len(jobs)
+    client.link("--cut")
+    for job in jobs:
+        job.tell()
+        await_rest(job)
+    client.link("--heal")
+    return [job.finish().output for job in jobs]
+
+
+@pytest.mark.parametrize("flags", [[], ["--chaos", "5"]], ids=["ahead", "chaos"])
+@pytest.mark.parametrize("place", ["private", "outside"])
+def test_random_calls_under_a_guess_match_those_without(lab, place, flags):
+    client = lab.client("client", rtt="4ms")
+    client.plain(": >guessed")
+
+    def transcript(run, seed, inside):
+        with tempfile.TemporaryDirectory(dir="/dev/shm") as outside:
+            return run(f"mkdir {inside}; /usr/bin/python3 {PROGRAM} {seed} {STEPS} {inside} {outside} $PWD/guessed").output.splitlines()
+
+    (lab.scratch / "guessed").touch()
+    for seed in SEEDS:
+        expected = transcript(lambda script: local(script, lab.scratch), seed, f"{lab.scratch}/plain{seed}")
+        found = transcript(lambda script: client.run(script, *flags, env={"TMPDIR": str(lab.scratch)}), seed,
+                           "$TMPDIR/x" if place == "private" else f"{lab.scratch}/ahead{seed}")
+        assert len(expected) > STEPS
+        for number, (one, other) in enumerate(zip(expected, found)):
+            assert one == other, "\n".join([f"seed {seed}:", *expected[max(number - 12, 0):number]])
+        assert len(found) == len(expected)
+
+
+FOLDER_WORK = """d=$(mktemp -d -p $PLACE); mkdir -p $d/a/b; cp header $d/a/b/f; ln -s a/b $d/link; ln $d/link/f $d/g; chmod 700 $d/a
+    mv $d/a $d/c; (cd $d/c/b; [ "$(/bin/pwd -P)" = $d/c/b ]; cat f ../../g); [ ! -e $d/link/f ]; touch -d 2001-01-01 $d/g; stat -c %h:%Y $d/g"""
+
+
+@pytest.mark.parametrize("place, more", [("$TMPDIR", "ls $d $d/c; rm -r $d"), ("{folder}", "rm $d/c/b/f $d/link $d/g; rmdir $d/c/b $d/c $d")],
+                         ids=["private", "outside"])
+def test_folders_links_and_modes_do_not_wait(lab, folder, place, more):
+    """With the link cut, any wait would be for ever. So the job's last step shows that there was none."""
+    script = f"PLACE={place.format(folder=folder)}; {PAUSE}; read x <header; {FOLDER_WORK}; {more} | sed 's/.*tmp.*:/:/'; exec -a got-there head -n1"
+    stale = Stale(lab, script, env={"TZ": "UTC"})
+    eventually(lambda: any(proc_file(pid, "cmdline").startswith("got-there") for pid in processes(stale.job)), seconds=20)
+    assert not list(folder.iterdir())
+    stale.job.tell()
+    assert stale.heal().output.split()[:3] == [NEW, NEW, "2:978307200"]
+    assert not list(folder.iterdir())
+
+
+@pytest.mark.parametrize("doomed", ["echo x >old", "echo x >>old", "echo x >new", "mkdir new", "ln -s old new", "ln old new", "mv old new",
+                                    "rm old", "chmod 600 old", "touch old", f"{PYTHON} -c 'import tempfile; tempfile.TemporaryFile(dir=\".\")'"])
+def test_a_watcher_hears_nothing_of_a_wrong_guess(lab, folder, doomed):
+    (folder / "old").write_text("old\n")
+    watcher = Watcher(folder)
+    Stale(lab, f"{PAUSE}; read v <header; cd {folder}; [ $v = {NEW} ] || {doomed}", env={"TMPDIR": str(lab.scratch)}).heal()
+    assert watcher.events() == [] and (folder / "old").read_text() == "old\n"
+    eventually(lambda: not list(lab.scratch.glob("ahead-*")))
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_a_watcher_hears_once_that_a_file_is_closed_and_then_no_more(lab, folder, exists):
+    if exists:
+        (folder / "result").touch()
+    watcher = Watcher(folder)
+    # The second line is written through the kernel, since reading input waits.
+    behind_a_cut_link(lab, f"{{ echo one; cat </dev/null; /bin/kill -0 1; echo two; }} >{folder}/result")
+    heard = watcher.events()
+    assert (folder / "result").read_text() == "one\ntwo\n" and {name for _, name in heard} == {"result"}
+    kinds = [kind for kind, _ in heard]
+    assert kinds[0] == ("modify" if exists else "create") and kinds.index("close_write") == len(kinds) - 1
+
+
+@pytest.mark.parametrize("race", ["rm ticket", "mv ticket taken$me", "mkdir lock", "ln -s $me lock", "ln ticket lock", "(set -C; : >lock)",
+                                  ": >$me && [ ! -e $other ]", "mkdir $me && [ ! -d $other ]",
+                                  "echo y >flag-$me && [ $(cat flag-$other) = n ]"])
+def test_two_jobs_never_both_win_a_race(lab, folder, race):
+    for name in "ticket", "flag-a", "flag-b":
+        (folder / name).write_text("n\n")
+    outputs = behind_a_cut_link(lab, *(f"cd {folder}; me={me} other={other}; if {race}; then echo won; fi 2>&-" for me, other in ("ab", "ba")))
+    assert outputs.count("won\n") == 1 or ("$other" in race and "won\n" not in outputs)
+
+
+def test_a_lock_on_a_new_file_has_one_holder(lab, folder):
+    script = f"flock {folder}/lock sh -c 'mkdir {folder}/held && sleep 0.2 && rmdir {folder}/held && echo alone'"
+    assert behind_a_cut_link(lab, script, script) == ["alone\n"] * 2
+
+
+def test_a_shell_keeps_the_lock_that_its_child_took_on_a_new_file(lab, folder):
+    script = f"exec 9>{folder}/lock; flock 9; echo mine >&9; flock -n {folder}/lock true || echo held; exec 9>&-; flock -n {folder}/lock cat {folder}/lock"
+    assert behind_a_cut_link(lab, script) == ["held\nmine\n"]
+
+
+def test_a_local_file_is_read_under_the_lock_on_the_share_that_protects_it(lab, folder):
+    """The job's lock is granted, but only after another holder has come and gone."""
+    (folder / "value").write_text(f"{OLD}\n")
+    client, other = lab.client("client"), lab.client("other")
+    client.run(": >lock; cat lock")
+    job = client.start(f"exec 9<lock; {PAUSE}; sleep 0.05; flock 9; cat {folder}/value", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    client.link("--cut")
+    job.tell()
+    local("sleep 0.3")
+    await_rest(job)
+    other.plain(f"flock lock sh -c 'echo {NEW} >{folder}/value'")
+    client.link("--heal")
+    assert job.finish().output == f"{NEW}\n"
