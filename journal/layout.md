@@ -28,8 +28,9 @@ Two things had to move for the edges to hold. The layout of the cache's shared m
 and jobs, so it is in `wire/local` beside the daemon's socket, and a job includes nothing of the client. Deduplicated
 uploads and bundles are messages, so they are in `wire/content`, and the hash trees in `fs/content` know no protocol.
 
-The runtime's layers are not yet clean: at the move, 26 includes reached upward, most of them from the code that waits
-and handles signals into checkpoints and mappings. `tools/upward-includes.txt` lists those that remain, and the check
-refuses any other.
+At the move, 26 of the runtime's includes reached upward. Some were files in the wrong folder. The rest are real: the code
+that waits and handles signals must let checkpoints and mappings act. Those functions are declared in
+`kernel/upcalls.h`, and the check allows no upward include at all. A table of function pointers would have hidden the same
+calls from the reader and from the compiler.
 
 We kept the word "folder". It is a standard word, and the one that our users' documents use.

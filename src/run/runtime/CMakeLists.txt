@@ -21,7 +21,7 @@ target_link_libraries(ahead-runtime gcc)
 
 # Unit tests of the parts that stand alone. The rest runs in the simulator: docs/simulator.md.
 file(GLOB tests CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/tests/unit/runtime/*.cc)
-add_executable(runtime_test EXCLUDE_FROM_ALL ${tests} loader/sites.cc)
+add_executable(runtime_test EXCLUDE_FROM_ALL ${tests} arch/sites.cc)
 add_library(renamed_libc OBJECT EXCLUDE_FROM_ALL arch/libc.cc)
 foreach(function memcpy memmove memset memcmp memchr strlen __throw_out_of_range_fmt)
   target_compile_definitions(renamed_libc PRIVATE ${function}=own_${function})

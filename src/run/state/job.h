@@ -142,7 +142,7 @@ struct InoSupply {
   Range current, spare;
 };
 
-// See run/runtime/loader/patch.h.
+// See run/runtime/mm/patch.h.
 struct PatchedCode {
   // A part of a file, as it was at one time.
   struct Source {

@@ -1,5 +1,5 @@
 // Which signals a rollback takes back, and which it must deliver again. See also
-// run/runtime/checkpoint/signal_log.h.
+// run/runtime/kernel/signal_log.h.
 #pragma once
 
 #include <csignal>

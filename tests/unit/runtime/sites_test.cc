@@ -1,4 +1,4 @@
-#include "run/runtime/loader/sites.h"
+#include "run/runtime/arch/sites.h"
 
 #include <gtest/gtest.h>
 

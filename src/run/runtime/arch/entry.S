@@ -97,7 +97,7 @@ FUNCTION(freeze_entry):
   mov %rbx, %rdi
   jmp return_through
 
-// From a patched call site (loader/sites.h), with signals as the program has them. Like the
+// From a patched call site (arch/sites.h), with signals as the program has them. Like the
 // instruction, it changes only %rax, %rcx and %r11.
 FUNCTION(fast_entry):
   // The kernel would take our leaving the alternate stack to mean that it is free.

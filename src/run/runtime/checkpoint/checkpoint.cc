@@ -4,9 +4,9 @@
 #include <sys/prctl.h>
 
 #include "run/runtime/checkpoint/child_checkpoint.h"
-#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/waiting.h"
 #include "run/runtime/mm/leases.h"

@@ -1,14 +1,9 @@
 #pragma once
 
 #include "run/runtime/kernel/program.h"
+#include "run/runtime/kernel/upcalls.h"
 
 namespace ahead::run {
-
-// Makes may_guess() true. After a rollback this returns a second time, in the clone, with kRestart.
-long take_checkpoint();
-
-// Whether the process can be cloned, and often, without slowing it much.
-bool checkpoint_is_cheap();
 
 // One that may be needed soon and is cheap now: taken only if that means no waiting.
 // A program that has not been loaded yet has next to no memory.
@@ -28,8 +23,5 @@ long clone_for(pid_t& pid);
 void report_key(const siginfo_t& info);
 // Returns only if the supervisor makes this clone the process.
 void park();
-// A process that takes in far more than it has will grow. If the next batch boundary would end its
-// checkpoint, a new one is cheaper now than then.
-void checkpoint_before_growing(uint64_t bytes);
 
 }  // namespace ahead::run

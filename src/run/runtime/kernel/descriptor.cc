@@ -1,8 +1,8 @@
 #include "run/runtime/kernel/descriptor.h"
 
 #include "run/runtime/kernel/program.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
-#include "run/runtime/mm/mappings.h"
 
 namespace ahead::run {
 namespace {

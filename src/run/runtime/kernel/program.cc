@@ -4,8 +4,8 @@
 
 #include <csignal>
 
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
-#include "run/runtime/syscalls/io.h"
 
 namespace ahead::run {
 

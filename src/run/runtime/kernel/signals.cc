@@ -2,17 +2,14 @@
 
 #include <sys/wait.h>
 
-#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/core_limit.h"
 #include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/relay.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/stall.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
-#include "run/runtime/mm/mappings.h"
-#include "run/runtime/mm/write_protection.h"
-#include "run/runtime/syscalls/mutexes.h"
-#include "run/runtime/vfs/cwd.h"
 
 namespace ahead::run {
 

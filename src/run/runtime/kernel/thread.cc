@@ -8,11 +8,11 @@
 #include <bit>
 #include <climits>
 
-#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/program.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
-#include "run/runtime/mm/mappings.h"
+#include "run/runtime/kernel/upcalls.h"
 
 namespace ahead::run {
 

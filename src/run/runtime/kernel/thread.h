@@ -13,8 +13,8 @@
 #include <span>
 
 #include "run/runtime/arch/thread_layout.h"
-#include "run/runtime/checkpoint/pending.h"
-#include "run/runtime/checkpoint/settings.h"
+#include "run/runtime/kernel/pending.h"
+#include "run/runtime/kernel/settings.h"
 #include "run/state/job.h"
 #include "run/state/notes.h"
 

@@ -2,13 +2,11 @@
 
 #include <linux/futex.h>
 
-#include "run/runtime/checkpoint/checkpoint.h"
-#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/job_control.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
-#include "run/runtime/mm/leases.h"
-#include "run/runtime/mm/write_protection.h"
+#include "run/runtime/kernel/upcalls.h"
 
 namespace ahead::run {
 

@@ -7,7 +7,7 @@
 
 #include <cstdint>
 
-#include "run/runtime/checkpoint/settings.h"
+#include "run/runtime/kernel/settings.h"
 
 namespace ahead::run {
 

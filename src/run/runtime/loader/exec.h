@@ -2,12 +2,10 @@
 // make the call fail is found out first, since the loader has nobody to return an error to.
 #pragma once
 
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
-
-long sys_execveat(int base, const char* path, const char* const* arguments,
-                  const char* const* environment, int flags);
 
 // What the old program leaves for the new one's runtime.
 struct Launch {

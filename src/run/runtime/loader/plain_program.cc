@@ -6,9 +6,9 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
-#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/folder_reader.h"
 #include "run/runtime/kernel/relay.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/loader/attributes.h"
 #include "run/runtime/syscalls/hand_over.h"

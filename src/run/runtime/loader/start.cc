@@ -1,14 +1,14 @@
 // Where the runtime starts, in place of every program of a job.
 #include <sys/mman.h>
 
-#include "run/runtime/checkpoint/restart.h"
-#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/relay.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/loader/first.h"
 #include "run/runtime/loader/load.h"
 #include "run/runtime/loader/plain_program.h"
+#include "run/runtime/loader/restart.h"
 #include "run/runtime/syscalls/table.h"
 
 namespace ahead::run {

@@ -7,6 +7,7 @@
 // mappings.
 #pragma once
 
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/table.h"
 
 namespace ahead::run {
@@ -21,13 +22,9 @@ bool has_lease_on(Ino ino);
 void write_stores();
 long follow_leased_file(Mapping& mapping, bool confirm);
 
-// Before a file is used in a way that its holder would not see. If that breaks a lease, the call
-// waits and starts over. With `unless_own`, the caller's own leases stay.
-long break_leases(Ino ino, bool unless_own) REQUIRES_JOB_LOCK;
+// The same as its namesake in kernel/upcalls.h, for a file that is open.
 long break_leases(const Descriptor& file);
 void break_own_leases();
-// Breaks the process's leases if somebody wants one of them. False if nobody does.
-bool heed_lease_breaks();
 
 // A clone shares the leased pages with its process, so a checkpoint needs a private copy of them.
 // This is made while the other threads are frozen, and lives across the fork.

@@ -26,6 +26,7 @@
 // This file has what the rest of the runtime needs. The calls are in syscalls/memory.h.
 #pragma once
 
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/table.h"
 
 namespace ahead::run {
@@ -34,15 +35,6 @@ namespace ahead::run {
 // has its result.
 void mappings_before_call(const SyscallArgs& call);
 void mappings_after_call(const SyscallArgs& call, long result);
-
-// Shared mappings catch up with the job's writes. It is called as a call returns or a signal comes,
-// which is how a process hears of those.
-bool has_writes_to_follow();
-void follow_writes();
-// For the supervisor's reminder, to a process that makes no calls.
-void heed_reminder();
-// After the process itself has written the file by a call.
-void note_own_write(Ino ino);
 
 // Before a lock on the share is given up: stores to real mappings are saved.
 long save_real_mappings();
@@ -58,9 +50,6 @@ long prepare_for_vfork();
 void begin_mappings_of_child();
 // In the new program of an execve, whose table is empty.
 void release_mappings_at_exec() REQUIRES_JOB_LOCK;
-// A descriptor is being closed, which some mappings may have been made from.
-void keep_description_for_mappings(int fd);
-bool is_held_by_mapping(const Description& description);
 
 // The rest is for the calls, and for this folder.
 

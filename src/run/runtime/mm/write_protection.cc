@@ -90,6 +90,10 @@ long allow_stores() {
   return 0;
 }
 
+void allow_stores_now() {
+  if (program().mappings && program().mappings->is_write_protected) retry_on_restart(allow_stores);
+}
+
 bool prepare_for_stores_by(const SyscallArgs& call) {
   constexpr long kNeverStore[] = {SYS_write, SYS_pwrite64, SYS_mmap, SYS_munmap, SYS_msync};
   // These find their buffers through other memory. So may a call that is left to the kernel, which

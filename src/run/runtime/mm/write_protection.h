@@ -13,6 +13,7 @@
 // Where this cannot be done, the process has no checkpoint and waits at each guess.
 #pragma once
 
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/table.h"
 
 namespace ahead::run {
@@ -21,13 +22,8 @@ namespace ahead::run {
 bool protect_from_stores();
 // Waits until the process is committed, and lifts the protection.
 long allow_stores();
-inline void allow_stores_now() {
-  if (program().mappings && program().mappings->is_write_protected) retry_on_restart(allow_stores);
-}
 
 // True if the call may store to shared memory, which is then writable.
 bool prepare_for_stores_by(const SyscallArgs& call);
-// True if the signal is the fault of a store to protected memory, which can now be made.
-bool handle_store_fault(int signal, const siginfo_t& info);
 
 }  // namespace ahead::run

@@ -4,9 +4,9 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "run/runtime/arch/sites.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
-#include "run/runtime/loader/sites.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/arguments.h"
 #include "run/runtime/syscalls/mutexes.h"

@@ -1,6 +1,7 @@
 // Reading and writing. Those that take the raw arguments may hand it to the kernel as it is.
 #pragma once
 
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
@@ -14,6 +15,5 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
                          unsigned flags);
 
 long read_at(int fd, std::span<char> bytes, uint64_t offset);
-long write_bytes(int fd, std::span<const char> bytes);
 
 }  // namespace ahead::run

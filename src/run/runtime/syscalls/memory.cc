@@ -1,9 +1,9 @@
 #include "run/runtime/syscalls/memory.h"
 
 #include "run/runtime/checkpoint/checkpoint.h"
-#include "run/runtime/loader/patch.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/mm/patch.h"
 #include "run/runtime/mm/write_protection.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/pass.h"

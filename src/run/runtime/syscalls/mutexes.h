@@ -5,6 +5,7 @@
 #include <linux/futex.h>
 #include <sys/mman.h>
 
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
@@ -16,10 +17,8 @@ inline constexpr int kTrappedFutexOperations[] = {
     FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI, FUTEX_WAKE_OP};
 long sys_futex(const SyscallArgs& call);
 
-// Each writes the kernel's id into the robust mutexes that are held by those about to end: this
-// thread, or all.
+// Writes the kernel's id into the robust mutexes that this thread holds, as it is about to end.
 void release_own_robust_mutexes();
-void release_all_robust_mutexes();
 // Takes that back, after an execve that has failed.
 void keep_all_robust_mutexes();
 

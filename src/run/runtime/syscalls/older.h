@@ -3,7 +3,7 @@
 
 #include <sched.h>
 
-#include "run/runtime/loader/exec.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/syscalls/limits.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/open.h"

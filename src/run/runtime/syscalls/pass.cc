@@ -6,7 +6,7 @@
 #include <sys/socket.h>
 
 #include <linux/magic.h>
-#include "run/runtime/checkpoint/signal_log.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"

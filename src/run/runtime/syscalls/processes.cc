@@ -6,7 +6,7 @@
 #include <sys/prctl.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
-#include "run/runtime/checkpoint/signal_log.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/signals.h"

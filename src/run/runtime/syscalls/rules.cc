@@ -4,7 +4,7 @@
 
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
-#include "run/runtime/loader/exec.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/groups.h"
 #include "run/runtime/syscalls/io.h"

@@ -2,8 +2,8 @@
 
 #include <sys/signalfd.h>
 #include <sys/wait.h>
-#include "run/runtime/checkpoint/signal_log.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/mm/write_protection.h"
 #include "run/runtime/syscalls/groups.h"
 #include "run/runtime/syscalls/pass.h"

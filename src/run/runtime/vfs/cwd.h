@@ -2,6 +2,7 @@
 // round trip, and it may not exist yet.
 #pragma once
 
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
@@ -9,7 +10,5 @@ namespace ahead::run {
 // `path` is how the program named it, if it did.
 long enter_folder(Target& folder, const char* path);
 long get_cwd(Path& path);
-// For the few things that only the kernel can do relative to it. It follows wait_until_committed().
-long enter_real_cwd();
 
 }  // namespace ahead::run

@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/mappings.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/memo.h"
 #include "run/runtime/vfs/path.h"
 

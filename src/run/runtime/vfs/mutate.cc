@@ -1,8 +1,6 @@
 #include "run/runtime/vfs/mutate.h"
 
-#include "run/runtime/checkpoint/checkpoint.h"
-#include "run/runtime/mm/leases.h"
-#include "run/runtime/mm/mappings.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/state/merge.h"
 

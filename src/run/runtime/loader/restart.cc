@@ -1,4 +1,4 @@
-#include "run/runtime/checkpoint/restart.h"
+#include "run/runtime/loader/restart.h"
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/checkpoint/kernel_state.h"

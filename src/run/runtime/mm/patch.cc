@@ -1,8 +1,8 @@
-#include "run/runtime/loader/patch.h"
+#include "run/runtime/mm/patch.h"
 
 #include <sys/mman.h>
 
-#include "run/runtime/loader/sites.h"
+#include "run/runtime/arch/sites.h"
 
 namespace ahead::run {
 namespace {

@@ -1,4 +1,4 @@
-#include "run/runtime/checkpoint/settings.h"
+#include "run/runtime/kernel/settings.h"
 
 #include <sys/prctl.h>
 #include <sys/resource.h>

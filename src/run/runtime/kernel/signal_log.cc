@@ -1,4 +1,4 @@
-#include "run/runtime/checkpoint/signal_log.h"
+#include "run/runtime/kernel/signal_log.h"
 
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"

@@ -1,10 +1,10 @@
-#include "run/runtime/checkpoint/pending.h"
+#include "run/runtime/kernel/pending.h"
 
 #include <sys/mman.h>
 
 #include <bit>
 
-#include "run/runtime/checkpoint/signal_log.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 
 namespace ahead::run {

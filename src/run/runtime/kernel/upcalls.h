@@ -1,0 +1,67 @@
+// The calls from a lower layer of the runtime into a higher one. Waiting, signals and closing a
+// descriptor are at the bottom, yet each is a moment at which checkpoints and mappings must act.
+// No file includes a higher layer's header, which tools/check-layout enforces.
+// Think twice before adding to it.
+#pragma once
+
+#include <csignal>
+#include <span>
+
+#include "run/runtime/kernel/program.h"
+
+namespace ahead::run {
+
+// ---- Checkpoints: checkpoint/checkpoint.h.
+
+// Makes may_guess() true. After a rollback this returns a second time, in the clone, with kRestart.
+long take_checkpoint();
+// Whether the process can be cloned, and often, without slowing it much.
+bool checkpoint_is_cheap();
+// A process that takes in far more than it has will grow. If the next batch boundary would end its
+// checkpoint, a new one is cheaper now than then.
+void checkpoint_before_growing(uint64_t bytes);
+
+// ---- Mappings: mm/mappings.h.
+
+// Shared mappings catch up with the job's writes. It is called as a call returns or a signal comes,
+// which is how a process hears of those.
+bool has_writes_to_follow();
+void follow_writes();
+// For the supervisor's reminder, to a process that makes no calls.
+void heed_reminder();
+// After the process itself has written the file by a call.
+void note_own_write(Ino ino);
+// A descriptor is being closed, which some mappings may have been made from.
+void keep_description_for_mappings(int fd);
+bool is_held_by_mapping(const Description& description);
+
+// ---- Mapping leases: mm/leases.h.
+
+// Before a file is used in a way that its holder would not see. If that breaks a lease, the call
+// waits and starts over. With `unless_own`, the caller's own leases stay.
+long break_leases(Ino ino, bool unless_own) REQUIRES_JOB_LOCK;
+// Breaks the process's leases if somebody wants one of them. False if nobody does.
+bool heed_lease_breaks();
+
+// ---- Write protection: mm/write_protection.h.
+
+// Waits until the process is committed and lifts the protection, if there is any.
+void allow_stores_now();
+// True if the signal is the fault of a store to protected memory, which can now be made.
+bool handle_store_fault(int signal, const siginfo_t& info);
+
+// ---- What a process does as a signal or a refusal ends it.
+
+// For the few things that only the kernel can do relative to it. It follows wait_until_committed().
+long enter_real_cwd();
+// Writes the kernel's id into the robust mutexes that any thread holds.
+void release_all_robust_mutexes();
+// As the program's own write would.
+long write_bytes(int fd, std::span<const char> bytes);
+
+// ---- The one system call that the loader answers: loader/exec.h.
+
+long sys_execveat(int base, const char* path, const char* const* arguments,
+                  const char* const* environment, int flags);
+
+}  // namespace ahead::run
