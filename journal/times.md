@@ -19,8 +19,8 @@ nothing.
 
 This is timestamp ordering, with a table of read times as in CockroachDB. It needed no new kind of guess. A restamped
 change adds one more to its inodes' versions, so a program that saw the first time has guessed those attributes wrongly,
-and is rolled back. An edit whose time nobody looked at is simply saved. The stream's later changes are moved along with
-it, or the editor's own object would be older than its source.
+and is rolled back. An edit whose time nobody looked at is simply saved. The changes that follow from it are moved along
+with it, or the editor's own object would be older than its source.
 
 **The other direction** needs nothing. An object that is saved late keeps its early time, so a source that was edited
 meanwhile is the newer. If the edit is saved before the read is confirmed, the build is rolled back. If it falls between
@@ -30,13 +30,17 @@ a compiler's read and its write, the object is stale on a local disk too.
 
 - **Reads that are not guesses.** A miss on the mount and a contended fact are fetched afresh, perhaps from a follower,
   and a read lease answers with no message at all. The daemon reports those afterwards, and nobody waits for that.
-- **Renames.** Editors write a new file and rename it over the source. Only the rename is late, so it takes its whole
-  batch with it. If the write was in an earlier batch that had itself waited over 250 ms, the rename touches the file.
+- **Renames.** Editors write a new file and rename it over the source. Only the rename is late, so it takes the
+  batch's writes of that file with it. If the write was in an earlier batch that had itself waited over 250 ms, the rename touches the file.
   That is the one case in which a time that was seen can change. We judged a needless rebuild better than a missed one.
 - **Folders.** We first meant to count every look at a folder. But each `cd`, and the start of each job, asks for its
   attributes, and would have rolled back a colleague who makes files there. Only a listing counts.
-- **A new sequencer** knows of no reads, so all that was stamped before it took office is late. A failover therefore
-  costs a build one rollback if it has just looked at its own output.
+- **Unrelated processes.** We first moved all of a stream's later changes along. The audit's bystander, which only looks
+  at a file of its own, was then rolled back for another process's late change, against promise 4. Each change now names
+  its process, and the time of the last change that this has heard of. One number cannot be exact: a process that has
+  heard of any later change of the job is moved along too.
+- **A new sequencer** knows of no reads. We first took all that was stamped before it took office as late, which rolled
+  back the bystander too. Now an edit that is delayed across a failover is not checked against the reads before that.
 - **A watcher** that lists a folder without pause makes every new file there late, and each retry has a new inode number,
   which never counts as contended. After two such failures the job waits for its changes before it shows their times.
 - **The mount** saves writes in the background, so `stat` of a file with unsaved writes now waits for them, as on NFS.

@@ -37,6 +37,7 @@ struct Mutation {
     kMapped = 1 << 11,      // a lock on part of a file that its owner has mapped for writing
     kOnlyTests = 1 << 12,   // a lock that is refused as any other, but not taken
     kMtimeIsNow = 1 << 13,  // as in `touch -m`, which only the owner may do
+    kHasAuthor = 1 << 14,  // without it, a mutation follows from all that came before in its stream
   };
 
   Verb verb{};
@@ -56,6 +57,10 @@ struct Mutation {
   uint64_t length = 0;
   uint64_t owner = 0;  // of a lock, within the batch's stream
   std::string_view data;
+  // The process that made it, and the time of the last mutation of its stream's other processes
+  // that it could have heard of. These say whose times must stay in order with its own.
+  uint32_t author = 0;
+  Time heard = 0;
 
   bool has(Flag flag) const { return flags & flag; }
   bool is_append() const { return verb == Verb::write && has(kAppend); }

@@ -72,6 +72,15 @@ def test_a_late_build_that_nobody_has_overtaken_is_not_rolled_back(lab):
     assert job.stats["wrong_guesses"] == 0
 
 
+def test_a_process_that_has_not_heard_of_a_late_edit_keeps_its_times(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    office.run(PROJECT)
+    job = edit_behind_a_cut_link(office, "(sleep 0.2; echo x > own; stat -c %y own) & (sleep 0.1; echo new > source); wait")
+    centre.run("cat source")
+    office.link("--heal")
+    assert job.finish().output == centre.plain("stat -c %y own").output and job.stats["wrong_guesses"] == 0
+
+
 def test_an_object_that_is_saved_late_is_older_than_an_edit_made_meanwhile(lab):
     office, centre = lab.client("office"), lab.client("centre")
     office.run(PROJECT)

@@ -98,6 +98,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   std::ranges::copy(parent.name, child.name);
   child.horizon = child.horizon_at_birth = actor.horizon;
   child.antecedents = actor.antecedents;
+  child.hear_from(actor);
   child.reaps_automatically = parent.reaps_automatically;
   for (const Hold& hold : parent.holds) {
     const Pipe* pipe = hold.description->pipe;
@@ -157,6 +158,7 @@ void Processes::end_vfork(Process& child) {
   parent.expire_checkpoint(child, job().journal.tail());
   child.horizon = std::max(child.horizon, parent.horizon);
   child.antecedents.learn(parent.antecedents);
+  child.hear_from(parent);
 }
 
 void Processes::leave_job(Process& process, pid_t launcher) {

@@ -57,6 +57,8 @@ bool merge_write(Process& actor, const Mutation& write, Description* through) {
   if (!extend(*last, *node, write, through) && (through || !replace(actor, *node, write)))
     return false;
   actor.effects++;
+  last->mutation.heard = actor.heard;
+  actor.changed = std::max(actor.changed, write.time);
   if (write.time > node->now.ctime)
     node->now.mtime = node->now.ctime = last->mutation.time = write.time;
   return true;

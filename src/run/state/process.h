@@ -168,6 +168,14 @@ struct Process {
   // Its place in the journal.
   Position horizon = 0;  // it may affect the world once this is released
   Antecedents antecedents;
+  // The times of its own last change to the share, and of the last that it has heard of from
+  // others. If the sequencer gives such a change a later time, its own must follow: see
+  // Mutation::heard.
+  void hear_from(const Process& other) const {
+    heard = std::max({heard, other.heard, other.changed});
+  }
+  Time changed = 0;
+  mutable Time heard = 0;
   Position last_irreversible = 0;   // its last change to the share, or effect on the outside
   Position effect_group = 0;        // the first effect of its latest group
   uint64_t group_stream_bytes = 0;  // how much that group writes to pipes, sockets and terminals

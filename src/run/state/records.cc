@@ -78,6 +78,10 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
     journal.raise_barrier(effect);
   }
   Change& change = append_with<Change>(actor, mutation);
+  change.mutation.flags |= Mutation::kHasAuthor;
+  change.mutation.author = actor.pid;
+  change.mutation.heard = actor.heard;
+  actor.changed = std::max(actor.changed, mutation.time);
   change.plan = plan;
   if (through) change.write_through(*through);
 

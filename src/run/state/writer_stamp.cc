@@ -18,7 +18,9 @@ Antecedents WriterStamp::antecedents() const {
 
 void WriterStamp::expire_makers_checkpoint(const Process& observer) const {
   Process* process = maker();
-  if (process && process != &observer) process->expire_checkpoint(observer, at_);
+  if (!process || process == &observer) return;
+  process->expire_checkpoint(observer, at_);
+  observer.hear_from(*process);
 }
 
 void WriterStamp::affect(Record& record) {

@@ -10,14 +10,20 @@ namespace {
 constexpr Time kFutureTolerance = 100 * kMillisecond;
 // A program that waits for the server takes about this long from its last write to a rename.
 constexpr Time kOrdinaryDelay = 250 * kMillisecond;
+constexpr size_t kMostAuthors = 1024, kMostNamesSearched = 256;
 constexpr Time kDelayedWriteLifetime = 60 * kSecond, kFloorLifetime = 86'400 * kSecond;
 
 }  // namespace
 
+bool Timestamps::Floor::comes_before(const Mutation& mutation) const {
+  return !mutation.has(Mutation::kHasAuthor) || mutation.heard >= first_proposed ||
+         authors.size() == kMostAuthors || authors.contains(mutation.author);
+}
+
 void Timestamps::set_clock(Clock::time_point steady, Time time_of_day) {
   now_ = time_of_day;
   steady_ = std::chrono::nanoseconds(steady.time_since_epoch()).count();
-  if (!reads_) reads_.emplace(kReadTimeBuckets, steady_);
+  if (!reads_) reads_.emplace(kReadTimeBuckets, 0);
 }
 
 void Timestamps::note_reported_read(Ino ino, std::string_view name, Time time_of_day) {
@@ -30,7 +36,8 @@ void Timestamps::note_reported_read(Ino ino, std::string_view name, Time time_of
 void Timestamps::expire() {
   if (steady_ < next_expiry_) return;
   next_expiry_ = steady_ + kDelayedWriteLifetime / 4;
-  absl::erase_if(floors_, [&](const auto& item) { return item.second < now_ - kFloorLifetime; });
+  absl::erase_if(floors_,
+                 [&](const auto& item) { return item.second.last_given < now_ - kFloorLifetime; });
   absl::erase_if(delayed_writes_, [&](const auto& item) {
     return item.second.saved < now_ - kDelayedWriteLifetime;
   });
@@ -40,7 +47,7 @@ BatchStamper::BatchStamper(Timestamps& timestamps, StreamId stream)
     : all_(timestamps), stream_(stream) {
   const auto floor = all_.floors_.find(stream);
   // One in the future is from before the server's clock was set back.
-  if (floor != all_.floors_.end() && floor->second <= all_.now_ + kFutureTolerance)
+  if (floor != all_.floors_.end() && floor->second.last_given <= all_.now_ + kFutureTolerance)
     floor_ = floor->second;
 }
 
@@ -70,19 +77,36 @@ bool BatchStamper::publishes_late(const Mutation& mutation) const {
 
 // Editors and `sed -i` write a new file and rename it over the source. Nobody has read the new
 // file, so only the rename is late, and yet it is the time of the write that `make` will look at.
-// So a late rename or link takes its whole batch with it.
-void BatchStamper::look_ahead(const StepReader& rest) {
+// So the batch's earlier changes to a file that is renamed or linked late count as late too.
+void BatchStamper::look_ahead(const Mutation& mutation, const StepReader& rest, View& share) {
   if (!all_.reads_ || std::exchange(looked_ahead_, true)) return;
+  std::vector<std::tuple<Ino, std::string_view, Ino>> created;
+  const auto look_at = [&](const Mutation& next) {
+    if (next.verb == Verb::create) created.emplace_back(next.folder, next.name, next.ino);
+    if (!publishes_late(next)) return;
+    // It may be a name that the batch has made, so of many the latest are looked at first.
+    const size_t searched = std::min(created.size(), kMostNamesSearched);
+    const auto made = std::find_if(created.rbegin(), created.rbegin() + searched, [&](auto& one) {
+      return std::get<0>(one) == next.folder && std::get<1>(one) == next.name;
+    });
+    Ino file = next.ino;
+    if (next.verb == Verb::rename && made != created.rbegin() + searched) {
+      file = std::get<2>(*made);
+    } else if (next.verb == Verb::rename) {
+      share.find(next.folder, next.name, file);
+    }
+    published_late_.insert(file);
+  };
+  look_at(mutation);
   for (StepReader reader = rest; const Step* step = reader.next();) {
-    const auto* mutation = std::get_if<Mutation>(step);
-    if (!mutation || !publishes_late(*mutation)) continue;
-    floor_ = std::max(floor_.value_or(0), all_.now_);
-    return;
+    if (const auto* next = std::get_if<Mutation>(step)) look_at(*next);
   }
+  published_late_.erase(Ino::none);
 }
 
 bool BatchStamper::is_late(const Mutation& mutation, const Plan& plan) const {
   const Time time = mutation.time;
+  if (time < all_.now_ && published_late_.contains(mutation.ino)) return true;
   if (plan.sets_name && was_read_since(time, mutation.folder, mutation.name)) return true;
   if (plan.sets_to_name && was_read_since(time, mutation.to_folder, mutation.to_name)) return true;
   return std::ranges::any_of(std::span(plan.touches, plan.touch_count), [&](const Touch& touch) {
@@ -95,11 +119,16 @@ Mutation BatchStamper::stamp(const Mutation& mutation, const Plan& plan) {
   proposed_ = mutation.time;
   if (!all_.reads_) return stamped;
   publishes_late_ = publishes_late(mutation);
-  const Time earliest = floor_ ? *floor_ + 1 : INT64_MIN;
-  stamped.time = std::max(mutation.time, earliest);
-  if (mutation.time > all_.now_ + kFutureTolerance || is_late(stamped, plan))
-    stamped.time = std::max(all_.now_, earliest);
-  floor_ = stamped.time == mutation.time ? std::nullopt : std::optional(stamped.time);
+  const bool is_in_future = mutation.time > all_.now_ + kFutureTolerance;
+  if (floor_ && mutation.time > floor_->last_given && !is_in_future) floor_.reset();
+  if (floor_ && floor_->comes_before(mutation)) stamped.time = floor_->last_given + 1;
+  if (is_in_future || is_late(stamped, plan))
+    stamped.time = std::max(all_.now_, floor_ ? floor_->last_given + 1 : 0);
+  if (stamped.time == mutation.time) return stamped;
+  if (!floor_) floor_ = {.first_proposed = mutation.time};
+  floor_->first_proposed = std::min(floor_->first_proposed, mutation.time);
+  floor_->last_given = stamped.time;
+  if (floor_->authors.size() < kMostAuthors) floor_->authors.insert(mutation.author);
   return stamped;
 }
 
@@ -126,7 +155,7 @@ void BatchStamper::edit(Inode& inode, const Touch& touch, const Mutation& stampe
 
 void BatchStamper::commit() {
   if (floor_) {
-    all_.floors_[stream_] = *floor_;
+    all_.floors_[stream_] = *std::move(floor_);
   } else {
     all_.floors_.erase(stream_);
   }

@@ -13,14 +13,17 @@
 //
 // Invariants:
 //  - No mutation has a time earlier than another stream's read of the state before it.
-//  - The times of a stream never go back. Whatever follows a restamped mutation, and was stamped
-//    before it was saved, is restamped too: an object stays newer than its source.
+//  - Whatever follows from a restamped mutation, and was stamped before that was saved, is
+//  restamped
+//    too: an object stays newer than its source. A job's unrelated processes keep their times, or
+//    they would be rolled back for nothing.
 //  - No mutation has a time that is more than a moment in the future.
 //
 // Everything here runs on the sequencer's thread. See journal/times.md for the alternatives.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 
@@ -33,8 +36,7 @@ namespace ahead::server {
 
 class Timestamps {
  public:
-  // Until the first call, every mutation keeps its time, as restoring a backup needs. What an
-  // earlier sequencer knew of reads is lost, so everything counts as read at the first call.
+  // Until the first call, every mutation keeps its time, as restoring a backup needs.
   void set_clock(Clock::time_point steady, Time time_of_day);
   // A read that was answered without a guess, at `time_of_day`. An empty name stands for the inode.
   void note_reported_read(Ino ino, std::string_view name, Time time_of_day);
@@ -44,6 +46,14 @@ class Timestamps {
  private:
   friend class BatchStamper;
 
+  // A stream's restamped mutations, until its own times have caught up with theirs.
+  struct Floor {
+    bool comes_before(const Mutation& mutation) const;
+
+    Time first_proposed = 0;
+    Time last_given = 0;
+    absl::flat_hash_set<uint32_t> authors;
+  };
   // The last write of a file, if it was saved long after its time. See BatchStamper::edit.
   struct DelayedWrite {
     StreamId stream{};
@@ -59,8 +69,7 @@ class Timestamps {
   Time now_ = 0;
   Time steady_ = 0;
   Time next_expiry_ = 0;
-  // The time of a stream's last mutation, for as long as its mutations are being restamped.
-  absl::flat_hash_map<StreamId, Time> floors_;
+  absl::flat_hash_map<StreamId, Floor> floors_;
   absl::flat_hash_map<Ino, DelayedWrite> delayed_writes_;
 };
 
@@ -74,7 +83,7 @@ class BatchStamper {
   // The guess has held. `inode` is its subject, or for a name its folder.
   void note_read(const Guess& guess, const Inode& inode);
   // Before each mutation. `rest` has the steps that follow it.
-  void look_ahead(const StepReader& rest);
+  void look_ahead(const Mutation& mutation, const StepReader& rest, View& share);
   // Returns the mutation with the time that it is to have.
   Mutation stamp(const Mutation& mutation, const Plan& plan);
   // As edit() in fs/rules.h, for the mutation that was stamped last.
@@ -89,7 +98,8 @@ class BatchStamper {
 
   Timestamps& all_;
   const StreamId stream_;
-  std::optional<Time> floor_;
+  std::optional<Timestamps::Floor> floor_;
+  absl::flat_hash_set<Ino> published_late_;
   bool looked_ahead_ = false;
   Time proposed_ = 0;  // by the client, for the last mutation
   bool publishes_late_ = false;

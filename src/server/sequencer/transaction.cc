@@ -42,7 +42,7 @@ bool Transaction::run() {
       continue;
     }
     last_mutation_ = index;
-    stamper_.look_ahead(reader);
+    stamper_.look_ahead(std::get<Mutation>(*step), reader, *this);
     if (const int error = make(std::get<Mutation>(*step))) {
       conflicts_.push_back({index, error});
       break;

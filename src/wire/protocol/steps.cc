@@ -36,6 +36,10 @@ void guess_fields(auto& visit, auto& guess, StepContext& context) {
 void mutation_fields(auto& visit, auto& m, StepContext& context) {
   visit(m.flags);
   relative(visit, m.time, context.time);
+  if (m.has(Mutation::kHasAuthor)) {
+    relative(visit, m.author, context.author);
+    relative(visit, m.heard, context.heard);
+  }
   if (m.verb != Verb::remove && m.verb != Verb::rename) relative(visit, m.ino, context.ino);
   if (m.verb <= Verb::rename) {
     relative(visit, m.folder, context.folder);

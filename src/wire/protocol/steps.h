@@ -18,6 +18,8 @@ struct StepContext {
   uint64_t ino = 0;
   uint64_t folder = 0;
   uint64_t time = 0;
+  uint64_t author = 0;
+  uint64_t heard = 0;
 };
 
 class StepWriter {

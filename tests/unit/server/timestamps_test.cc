@@ -109,11 +109,23 @@ TEST_F(TimestampsTest, AReportedReadCountsAsAGuessDoes) {
   EXPECT_EQ(mtime(source), time(4));
 }
 
-TEST_F(TimestampsTest, ANewSequencerAssumesThatEverythingWasRead) {
-  take_over();
+TEST_F(TimestampsTest, OnlyWhatFollowsFromALateEditIsRestampedWithIt) {
+  const auto by = [](uint32_t author, double heard, Mutation mutation) {
+    mutation.flags |= Mutation::kHasAuthor;
+    mutation.author = author;
+    mutation.heard = time(heard);
+    return mutation;
+  };
+  const Ino own = ann.new_ino(), told = ann.new_ino();
+  bob_builds(2);
   set_time(4);
-  EXPECT_TRUE(passes(ann, {at(1, append(source, "x"))}));
-  EXPECT_EQ(mtime(source), time(4));
+  EXPECT_TRUE(passes(ann, {by(1, 0, at(1, append(source, "x"))),
+                           by(2, 0.5, at(1.1, create(Ino::root, "other", other))),
+                           by(1, 0, at(1.2, create(Ino::root, "own", own))),
+                           by(3, 1, at(1.3, create(Ino::root, "told", told)))}));
+  EXPECT_EQ(mtime(other), time(1.1));
+  EXPECT_GT(mtime(own), mtime(source));
+  EXPECT_GT(mtime(told), mtime(source));
 }
 
 TEST_F(TimestampsTest, NoTimeLiesInTheFutureOrGoesBack) {
