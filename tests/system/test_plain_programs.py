@@ -174,3 +174,43 @@ def test_a_terminal_controls_a_plain_program(lab):
     terminal.type(CONTROL_C, "ready> ")
     terminal.type("exit\n")
     os.waitpid(terminal.pid, 0)
+
+
+@with_and_without_rollbacks
+@pytest.mark.parametrize("place", [".", "$TMPDIR", "$SCRATCH"])
+def test_a_plain_program_shares_its_offsets_with_the_job(lab, place, flags):
+    job = lab.client("client", "10ms").run(f"""cd {place}
+        {{ echo one; {PLAIN} sh -c 'echo two; echo three >&2'; echo four; /bin/echo five; }} >out 2>&1
+        xargs <out
+        {{ read first; {PLAIN} sh -c 'read second; echo $second'; xargs; }} <out
+        {{ echo six; {PLAIN} echo seven; echo eight; }} >>out
+        tail -n 4 out | xargs; rm out""", *flags, env={"SCRATCH": str(lab.scratch)})
+    assert job.output.splitlines() == ["one two three four five", "two", "three four five", "five six seven eight"]
+
+
+@with_and_without_rollbacks
+@pytest.mark.parametrize("place", [".", "$SCRATCH"])
+def test_no_line_is_lost_from_a_log_that_plain_programs_write_beside_the_job(lab, place, flags):
+    job = lab.client("client", "5ms").run(f"""cd {place}
+        lines='for i in $(seq 60); do test -e absent$i || echo $0$i; sleep 0.002; done'
+        for round in 1 2 3; do
+            {{ for name in a b c; do sh -c "$lines" $name & done; sleep 0.05
+               for name in x y; do {PLAIN} sh -c 'for i in $(seq 60); do echo $0$i; done' $name & done; wait; }} >log
+            sort log
+        done""", *flags, env={"SCRATCH": str(lab.scratch)})
+    assert job.output.split() == sorted(f"{name}{i + 1}" for name in "abcxy" for i in range(60)) * 3
+
+
+def test_a_lock_stays_held_while_a_plain_program_has_its_file(lab):
+    client, other = lab.client("client", "5ms"), lab.client("other")
+    taken = f"flock -n {other.mount}/lock echo free || echo taken"
+    job = client.run(f"exec 9>lock; flock 9; {PLAIN} sh -c '{taken}'; {PLAIN} sh -c '{taken}'; flock -u 9; {PLAIN} sh -c '{taken}'")
+    assert job.output.split() == ["taken", "taken", "free"]
+
+
+def test_a_program_that_may_not_be_read_runs(lab):
+    program = shutil.copy("/bin/echo", lab.scratch)
+    os.chmod(program, 0o111)
+    unprivileged = "setpriv --bounding-set=-dac_override,-dac_read_search" if os.geteuid() == 0 else ""
+    job = lab.client("client").plain(f"{unprivileged} {BIN}/ahead run -- sh -c 'cat {program} || {program} ran'")
+    assert job.output == "ran\n"

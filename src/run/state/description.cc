@@ -39,7 +39,7 @@ void Description::release(Process& actor, Process& holder) {
     remark.awaits_clones = true;
     actor.horizon = remark.at;
   }
-  if (is_deferred) {
+  if (is_deferred || is_kernel_file) {
     closing = &append_local_change(actor, Output::Action::close_local, {}, Risk::none);
     closing->opened = this;
     last_use = closing->at;

@@ -71,7 +71,10 @@ struct Description {
   std::atomic<int> kernel_fd = -1;  // the supervisor's, from the open to the close
   LocalChange* closing = nullptr;
   bool has_kernel_lock = false;  // some holder has locked the local file through it
-  bool handed_over = false;      // an epoll set or the end of a pipe, which the kernel has whole
+  // Of a file that a process outside the job shares: see run/runtime/syscalls/hand_over.h.
+  pid_t frozen_by = 0;
+  std::atomic<bool> is_kernel_file = false;  // `kernel_fd` has the offset
+  bool handed_over = false;  // an epoll set or the end of a pipe, which the kernel has whole
 };
 
 // How many jobs have given the kernel's description O_APPEND. The count is kept as its signal, for

@@ -167,7 +167,8 @@ struct Job {
 
   Settings settings;
   Failure failure;
-  std::atomic<uint64_t> real_pipes;  // how many have turned real
+  std::atomic<uint64_t> real_pipes;         // how many have turned real
+  std::atomic<uint64_t> handed_over_files;  // how many have become the kernel's
   alignas(64) Mutex lock;
   alignas(64) Wakeups wakeups;
   WakeupsUnderWay wakeups_under_way;

@@ -106,6 +106,7 @@ struct Delivery {
   int* slot = nullptr;  // keep it, and write its number here
   // Or answer on it, a socket, with the descriptor that it has opened for this description.
   Description* wanted = nullptr;
+  Description* kept_for = nullptr;  // or make it this one's `kernel_fd`
 };
 // Never blocks either, and uses a socket that wakes nobody, since this is done under the job's
 // lock.

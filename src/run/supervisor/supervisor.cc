@@ -287,6 +287,10 @@ void Supervisor::receive_sinks() {
     if (!rights) abandon_job("the supervisor has too many files open");
     int fd;
     std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
+    if (delivery.kept_for) {
+      delivery.kept_for->kernel_fd = fd;
+      continue;
+    }
     if (delivery.wanted) {
       // The asker holds the description open until it has its answer, or has been killed.
       const Fd socket(fd);

@@ -1,5 +1,7 @@
 #include "run/runtime/kernel/descriptor.h"
 
+#include <sys/socket.h>
+
 #include "run/runtime/kernel/program.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
@@ -111,7 +113,36 @@ void forget(int fd, Descriptor becomes) {
     mine.descriptor_end--;
 }
 
+long require_offset(const Description& description) {
+  if (description.is_kernel_file)
+    return program().handed_over_files_noticed == kCouldNotAdopt ? -EMFILE : kRestart;
+  if (description.frozen_by == 0 || description.frozen_by == process().pid) return 0;
+  const Process* freezer = job().processes.find(description.frozen_by);
+  const bool was_killed = !freezer || freezer->state != Process::State::running;
+  return was_killed ? 0 : need_progress("a file that is shared with a process outside the job");
+}
+
+long deliver_to_supervisor(const Delivery& delivery, int fd) {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    job().wakeups.supervisor = true;
+    const long sent = send_to_supervisor(delivery, fd);
+    return sent == -EAGAIN ? need_progress("too many local files with held changes") : sent;
+  });
+}
+
+long fetch_description(Description& description) {
+  int ends[2];
+  AHEAD_PASS(sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends));
+  const OwnedFd ours(ends[0]);
+  OwnedFd theirs(ends[1]);
+  AHEAD_PASS(deliver_to_supervisor({.wanted = &description}, ends[1]));
+  theirs.reset(-1);
+  char byte;
+  return receive_descriptor(ends[0], &byte, sizeof byte);
+}
+
 long observe_state(Description& description) {
+  AHEAD_PASS(require_offset(description));
   return description.moved.observe(actor()) && description.written.observe(actor())
              ? 0
              : need_checkpoint();
@@ -133,7 +164,9 @@ long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expec
     set_own_offset(what, offset);
     return 0;
   }
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  constexpr long kIsKernels = 1;
+  const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    if (what.shared->is_kernel_file) return expected ? -EBUSY : kIsKernels;
     const Description::State state = what.shared->state;
     if ((expected && state.offset != *expected) || (seeks && what.shared->seeks != *seeks))
       return -EBUSY;
@@ -141,6 +174,12 @@ long set_offset(Descriptor& what, uint64_t offset, std::optional<uint64_t> expec
     if (offset != state.offset) what.shared->move(actor(), {offset, state.flags});
     return 0;
   });
+  if (result != kIsKernels) return result;
+  // It has been handed over during a call, such as sendfile, that can no longer start over.
+  AHEAD_PASS(wait_until_committed("seeking outside"));
+  const OwnedFd real(fetch_description(*what.shared));
+  AHEAD_PASS(real.get());
+  return std::min(sys(SYS_lseek, real.get(), offset, SEEK_SET), 0L);
 }
 
 long set_flags(Descriptor& what, int flags) {

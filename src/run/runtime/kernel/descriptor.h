@@ -113,6 +113,15 @@ Description* find_process_locks(Ino ino);
 // The real descriptor is being closed.
 void forget(int fd, Descriptor becomes = {});
 
+// Comes before every use of a shared offset, which may be on its way to the kernel or there already
+// (syscalls/hand_over.h). In the second case the call starts over, and finds an inherited
+// descriptor.
+long require_offset(const Description& description) REQUIRES_JOB_LOCK;
+inline constexpr uint64_t kCouldNotAdopt = UINT64_MAX;
+// Sends the supervisor a descriptor, and wakes it.
+long deliver_to_supervisor(const Delivery& delivery, int fd);
+// Returns a new descriptor for the supervisor's Description::kernel_fd.
+long fetch_description(Description& description);
 // Before using its offset.
 long observe_state(Description& description) REQUIRES_JOB_LOCK;
 // The offset; an append leaves Description::kAtEnd.

@@ -84,6 +84,7 @@ struct SpawnInheritedState : ExecPersistentState {
   pid_t supervisor;  // spares a clone that parks from mapping the job's memory
   CacheView cache;
   uint64_t real_pipes_noticed;
+  uint64_t handed_over_files_noticed;  // or kCouldNotAdopt
   struct {
     uint64_t pages, faults;
   } pages_counted;         // see footprint()

@@ -9,6 +9,7 @@
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/arguments.h"
+#include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
@@ -105,6 +106,7 @@ class Filter {
 
 static long run_call(const SyscallArgs& call) {
   notice_real_pipes();
+  notice_handed_over_files();
   if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;
   if (program().mappings) mappings_before_call(call);
   begin_call();

@@ -8,33 +8,135 @@
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
+namespace {
 
 using Kind = Descriptor::Kind;
 
-long hand_over_descriptor(int fd) {
-  AHEAD_PASS(hand_over_epoll(fd));
-  if (descriptor(fd).kind == Kind::pipe) return make_pipe_real(fd);
+constexpr char kReason[] = "a file that is shared with a process outside the job";
+
+bool is_locked_by_job(Ino ino) REQUIRES_JOB_LOCK {
+  bool locked = false;
+  job().processes.for_each([&](const Process& process) {
+    for (const Hold& hold : process.holds) locked |= hold.description->locked == ino;
+  });
+  return locked;
+}
+
+// Returns a new descriptor of the kernel's for the file, with its flags and at this offset.
+long open_for_real(int fd, uint64_t offset) {
   const Descriptor& file = descriptor(fd);
-  if (!file.is_ours()) return 0;
+  // With O_SYNC no write lingers in the mount, where the job would miss it when it reads by name.
+  Path path;
+  if (file.kind == Kind::share) set_path_by_inode(path, file.ino);
+  const long real = file.kind == Kind::share ? sys(SYS_open, path.c_str(), file.flags() | O_SYNC)
+                                             : sys(SYS_fcntl, fd, F_DUPFD, 0);
+  AHEAD_PASS(real);
+  sys(SYS_fcntl, real, F_SETFL, file.flags());
+  const bool is_at_end = offset == Description::kEndLost;
+  sys(SYS_lseek, real, is_at_end ? 0 : offset, is_at_end ? SEEK_END : SEEK_SET);
+  return real;
+}
+
+// Puts `real` behind the descriptor. A local file usually is that very description already, and
+// closing it would end the process's fcntl locks.
+void replace(int fd, long real) {
+  const Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::local && file.locked_below > 0) return;
+  sys(SYS_dup3, real, fd, file.cloexec ? O_CLOEXEC : 0);
+}
+
+long give_separate_description(int fd) {
+  uint64_t offset = 0;
+  if (!descriptor(fd).is_folder) AHEAD_PASS(current_offset(fd, offset));
+  AHEAD_PASS(wait_until_files_committed(kReason));
+  if (descriptor(fd).kind != Kind::share) return 0;
+  const OwnedFd real(open_for_real(fd, offset));
+  AHEAD_PASS(real.get());
+  for (int other = 0; other < program().descriptor_end; other++) {
+    if (descriptor(other).shared == descriptor(fd).shared) replace(other, real.get());
+  }
+  return 0;
+}
+
+// Step 2. The description is frozen, and nothing that was done to it can be undone any more.
+long give_to_supervisor(int fd, Description& description) {
+  const uint64_t offset = description.state.offset;
+  const OwnedFd real(
+      open_for_real(fd, offset == Description::kAtEnd ? description.appended.end : offset));
+  AHEAD_PASS(real.get());
+  if (description.kernel_fd >= 0) return 0;  // the supervisor opened it in the first place
+  return retry_on_restart([&] {
+    return deliver_to_supervisor({.kept_for = &description}, static_cast<int>(real.get()));
+  });
+}
+
+long hand_over_file(int fd) {
+  Descriptor& file = descriptor(fd);
   AHEAD_PASS(replace_stand_in(fd));
   AHEAD_PASS(break_leases(file));
-  uint64_t offset;
-  AHEAD_PASS(current_offset(fd, offset));
-  AHEAD_PASS(wait_until_files_committed("passing a descriptor"));
-  if (file.kind == Kind::share) {
-    Path path;
-    set_path_by_inode(path, file.ino);
-    const OwnedFd opened(sys(SYS_open, path.c_str(), file.flags()));
-    AHEAD_PASS(opened.get());
-    for (int other = 0; other < program().descriptor_end; other++) {
-      const Descriptor& same = descriptor(other);
-      if (other == fd || (file.shared ? same.shared == file.shared
-                                      : file.dup_group && same.dup_group == file.dup_group))
-        sys(SYS_dup2, opened.get(), other);
-    }
-  }
-  sys(SYS_lseek, fd, offset, SEEK_SET);
+  // First, so that no rollback takes back the wish to hand it over while it is frozen.
+  AHEAD_PASS(wait_until_files_committed(kReason));
+  Position frozen_at = 0;
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    share_description(file);
+    AHEAD_PASS(require_offset(*file.shared));
+    const bool stays = file.is_folder || file.flags() & O_PATH ||
+                       (file.kind == Kind::share && is_locked_by_job(file.ino));
+    if (stays) return 0;
+    file.shared->frozen_by = process().pid;
+    frozen_at = file.shared->last_use;
+    return 0;
+  }));
+  if (frozen_at == 0) return give_separate_description(fd);
+
+  Description& description = *file.shared;
+  retry_on_restart([&] { return wait_until_committed(kReason, frozen_at); });
+  const long result = give_to_supervisor(fd, description);
+  const JobLock lock;
+  description.frozen_by = 0;
+  description.is_kernel_file = result == 0;
+  job().handed_over_files++;
+  job().journal.progress.notify();
+  return result;
+}
+
+Descriptor as_inherited(const Descriptor& file) {
+  const FileId on_share{job().settings.device, static_cast<uint64_t>(file.ino)};
+  return {.kind = Kind::inherited,
+          .cloexec = file.cloexec,
+          .holds_output = true,
+          .stream_type = S_IFREG,
+          .own = {.flags = file.flags()},
+          .id = file.kind == Kind::share ? on_share : file.id};
+}
+
+}  // namespace
+
+long hand_over_descriptor(int fd) {
+  notice_handed_over_files();
+  AHEAD_PASS(hand_over_epoll(fd));
+  if (descriptor(fd).kind == Kind::pipe) return make_pipe_real(fd);
+  if (is_file(fd)) AHEAD_PASS(hand_over_file(fd));
+  notice_handed_over_files();
   return 0;
+}
+
+void adopt_handed_over_files() {
+  Program& mine = program();
+  mine.handed_over_files_noticed = job().handed_over_files;
+  for (int fd = 0; fd < mine.descriptor_end; fd++) {
+    const Descriptor& file = descriptor(fd);
+    if (!is_file(fd) || !file.shared || !file.shared->is_kernel_file) continue;
+    const OwnedFd real(retry_on_restart([&] { return fetch_description(*file.shared); }));
+    if (real.get() < 0) {
+      // Calls on this file fail with EMFILE, until one finds two descriptors free.
+      mine.handed_over_files_noticed = kCouldNotAdopt;
+      return;
+    }
+    replace(fd, real.get());
+    mine.touches_outside = true;
+    forget(fd, as_inherited(file));
+  }
 }
 
 }  // namespace ahead::run

@@ -1,8 +1,32 @@
+// Gives an open file to the kernel, so that a process outside the job can share it.
+//
+// The job keeps the offset of its own files in a Description, where it can be undone. An outsider
+// moves the kernel's instead. In `{ a; strace b; c; } > out` all three must use one offset, or c
+// overwrites what b wrote. So the description becomes the kernel's for good, for all who hold it:
+//
+//   1. The process that hands it over freezes it. Others that want its offset wait.
+//   2. Once every earlier use has been released, it opens the file for real at that offset, and the
+//      supervisor keeps that description for as long as the job's own exists.
+//   3. At its next call, each holder fetches it from the supervisor. From then on it is like a
+//      descriptor that the job has inherited. A holder that is rolled back fetches it again.
+//
+// Invariant: no use of the job's offset that came before the kernel's can be undone, and none comes
+// after it. Every use therefore calls require_offset() under the job's lock.
 #pragma once
+
+#include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 
-// Makes `fd` a descriptor of the kernel's, which can be given to a process outside the job.
+// Makes the kernel's descriptor `fd` usable by itself, whatever it stands for. A folder, and a file
+// of the share on which the job has a lock, stay the job's, since the lock could not go along. For
+// these the kernel gets a description of its own, at the same offset.
 long hand_over_descriptor(int fd);
+
+// Step 3, at the start of a call.
+void adopt_handed_over_files();
+inline void notice_handed_over_files() {
+  if (program().handed_over_files_noticed != job().handed_over_files) adopt_handed_over_files();
+}
 
 }  // namespace ahead::run

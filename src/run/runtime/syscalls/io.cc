@@ -5,6 +5,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/limits.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
@@ -119,7 +120,12 @@ long in_pieces(int fd, std::span<const iovec> parts, Offset offset, auto move) {
   for (const iovec& part : parts) {
     for (std::span rest(static_cast<char*>(part.iov_base), part.iov_len); !rest.empty();) {
       const std::span<char> piece = rest.first(std::min(rest.size(), kLargestWrite));
-      const auto attempt = [&] { return move(piece, offset ? Offset(*offset + done) : offset); };
+      const auto attempt = [&]() -> long {
+        // The kernel has been given the offset meanwhile, so the transfer ends short.
+        const Description* shared = descriptor(fd).shared;
+        if (done > 0 && !offset && shared && shared->is_kernel_file) return 0;
+        return move(piece, offset ? Offset(*offset + done) : offset);
+      };
       // Once part of it is done, the call can no longer start over.
       const bool insists = done > 0 && descriptor(fd).kind != Kind::pipe;
       long moved = insists ? retry_on_restart(attempt) : attempt();
@@ -249,6 +255,7 @@ long read_at(int fd, std::span<char> bytes, uint64_t offset) {
 }
 
 long write_bytes(int fd, std::span<const char> bytes) {
+  notice_handed_over_files();
   return sys_write(syscall_args(SYS_write, fd, bytes.data(), bytes.size()));
 }
 

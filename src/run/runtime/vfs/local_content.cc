@@ -152,6 +152,7 @@ long hold_write(int fd, Descriptor& file, std::span<const char> bytes,
   Description* through = offset ? nullptr : file.shared;
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
   AHEAD_PASS(hold_through(fd, file, [&](LocalView& view, File* subject) REQUIRES_JOB_LOCK -> long {
+    if (through) AHEAD_PASS(require_offset(*through));
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     Risk risk = Risk::testable;
     if (is_private(file.zone)) AHEAD_PASS(reserve_room(file.id, bytes.size(), risk));

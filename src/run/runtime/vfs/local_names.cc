@@ -305,22 +305,6 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   return install_file(unnamed, target, flags, description);
 }
 
-// Returns a new descriptor for a description that the supervisor has opened.
-long fetch_description(Description& description) {
-  int ends[2];
-  AHEAD_PASS(sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends));
-  const OwnedFd ours(ends[0]);
-  OwnedFd theirs(ends[1]);
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    job().wakeups.supervisor = true;
-    const long sent = send_to_supervisor({.wanted = &description}, ends[1]);
-    return sent == -EAGAIN ? need_progress("too many local files with held changes") : sent;
-  }));
-  theirs.reset(-1);
-  char byte;
-  return receive_descriptor(ends[0], &byte, sizeof byte);
-}
-
 }  // namespace
 
 long hold_name_change(Mutation mutation, std::span<Target* const> targets) {

@@ -130,6 +130,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   constexpr long kIsForkCheap = -1010;  // finding out takes system calls, so not under the lock
   std::optional<bool> would_fork;
   const auto attempt = [&]() REQUIRES_JOB_LOCK -> long {
+    if (through) AHEAD_PASS(require_offset(*through));
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     // Another process has changed its description since the call began.
     if (through && (appends ? !(file.flags() & O_APPEND) && !file.follows_end()
