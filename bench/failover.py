@@ -5,6 +5,7 @@ import time
 from measure import RTT, Figure, benchmark, milliseconds
 
 from harness import Job, Lab, local
+from harness.faulty_disks import FaultyDisks
 from harness.writer import Writer
 
 
@@ -32,6 +33,44 @@ def failover(_, options):
         writer.check(lab.client("reader"))
 
 
+def failovers(lab):
+    return sum(log.count("ready: the sequencer") for log in lab.logs().values())
+
+
+@benchmark
+def hung_disk(lab, options):
+    """The longest silence of a client that writes large files when the sequencer's disk hangs, or is only slow"""
+    disks = FaultyDisks(lab)
+    for name, only in ("whole disk", "/"), ("store", "/store/"):
+        stalls = []
+        for _ in range(options.runs):
+            writer = Writer(lab.client(f"office{failovers(lab)}", milliseconds(RTT)), ahead=True, large=3_000_000)
+            writer.goes_on()
+            leader, before, began = lab.leader(), failovers(lab), time.monotonic()
+            disks.hang(leader, only)
+            while failovers(lab) == before:
+                writer.goes_on()
+            writer.goes_on(50)
+            stalls.append(writer.longest_stall(began))
+            disks.heal(leader)
+            writer.finish()
+            time.sleep(3)
+        yield Figure(f"Stall when the sequencer's {name} hangs, worst of {len(stalls)}", max(stalls), "s", "2", max(stalls) < 2)
+
+    writer = Writer(lab.client("office", milliseconds(RTT)), ahead=True, large=300_000)
+    for name, servers in ("the sequencer", [lab.leader()]), ("every server", range(1, lab.servers + 1)):
+        before = failovers(lab)
+        for server in servers:
+            disks.slow(server, 800)
+        time.sleep(5 * options.runs)
+        for server in servers:
+            disks.heal(server)
+        needless = failovers(lab) - before
+        yield Figure(f"Failovers while each sync takes 0.8 s on {name}", needless, "", "0", needless == 0)
+    writer.finish()
+    writer.check(lab.client("reader"))
+
+
 @benchmark
 def saturation(lab, options):
     """Whether the sequencer stays in office while 16 processes a core spin and write to its disk"""
@@ -43,7 +82,7 @@ def saturation(lab, options):
     hogs.kill()
     writer.finish()
     writer.check(lab.client("reader"))
-    changes = sum(log.count("ready: the sequencer") for log in lab.logs().values()) - 1
+    changes = failovers(lab) - 1
     yield Figure(f"False failovers in {20 * options.runs} s of saturation", changes, "", "0", changes == 0)
 
 

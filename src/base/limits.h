@@ -34,6 +34,8 @@ inline constexpr size_t kInlineRecordBytes = 64 * kKiB;  // a larger log record 
 inline constexpr size_t kMaxRecordEntries = 4096;
 inline constexpr size_t kBlobBytes = 2 * kMiB;
 inline constexpr size_t kPeerBacklogBytes = 128 * kMiB;  // sent to one peer and not yet durable
+// Of committed blobs that the sequencer's own disk has yet to take. With more, commits wait for it.
+inline constexpr size_t kOwnBlobBacklogBytes = 128 * kMiB;
 inline constexpr uint64_t kEtcdQuotaBytes = 8 * kGiB;
 
 // The client's cache.

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from cluster_rig import ahead, await_spare, data, fresh_client, load, log, make_leader, roles, state
 from harness import eventually, local
+from harness.faulty_disks import FaultyDisks
 
 SHORT_LOG = ["cluster.retained_log = '1MiB'"]
 
@@ -290,6 +291,31 @@ def test_a_sequencer_whose_disk_hangs_makes_way(lab):
         work.goes_on(), work.goes_on()  # so at least one large file was begun since
         trigger.unlink()
         await_spare(lab.folder, 1)
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=3)
+def test_a_sequencer_whose_disk_hangs_makes_way_though_nobody_writes(lab):
+    disks = FaultyDisks(lab)
+    leader = lab.leader()
+    disks.hang(leader)
+    eventually(lambda: lab.leader() != leader)
+    fresh_client(lab).plain("head -c 1M /dev/urandom > f")
+    disks.heal(leader)
+    await_spare(lab.folder, 1)
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=3, settings=["cluster.failure_timeout = '1s'"])
+def test_large_writes_are_saved_without_the_sequencers_own_disk(lab):
+    disks = FaultyDisks(lab)
+    leader = lab.leader()
+    disks.hang(leader, "/parcels/")
+    check = save_big_file(lab, 20)
+    assert lab.leader() == leader
+    lab.server(leader, "wipe")
+    disks.heal(leader)
+    check(any_server=True)
 
 
 @pytest.mark.lab(servers=3)

@@ -28,19 +28,16 @@ BlobName name_for(Position last, std::string_view bytes) {
 BlobReplication::BlobReplication(Position last, std::string bytes, std::function<void()> progress)
     : bytes_(std::move(bytes)), name_(name_for(last, bytes_)), progress_(std::move(progress)) {}
 
-Result<bool> BlobReplication::arrived(const PeerView& view) const {
+bool BlobReplication::is_held_by_majority(const PeerView& view) const {
   std::lock_guard lock(mutex_);
-  AHEAD_TRY(written_);
   const size_t voters =
       std::ranges::count_if(holders_, [&](ServerId id) { return view.membership().votes(id); });
-  return holders_.contains(view.self.id) && voters >= view.membership().majority();
+  return voters >= view.membership().majority();
 }
 
-bool BlobReplication::is_stuck_here(ServerId self, Clock::duration patience) const {
+bool BlobReplication::is_held_by(ServerId server) const {
   std::lock_guard lock(mutex_);
-  if (holders_.empty() || holders_.contains(self)) return false;
-  // If every disk is slow, another sequencer would only have to begin again.
-  return Clock::now() - began_ > patience + 4 * quickest_;
+  return holders_.contains(server);
 }
 
 std::vector<ServerId> BlobReplication::take_targets(const PeerView& view) {
@@ -56,9 +53,8 @@ std::vector<ServerId> BlobReplication::take_targets(const PeerView& view) {
 
 void BlobReplication::settle(ServerId server, bool holds) {
   std::unique_lock lock(mutex_);
-  if (holds && holders_.empty()) quickest_ = Clock::now() - began_;
   if (holds) holders_.insert(server);
-  if (!holds && written_) not_before_[server] = Clock::now() + kResendAfter;
+  if (!holds) not_before_[server] = Clock::now() + kResendAfter;
   lock.unlock();
   progress_();
 }
@@ -127,19 +123,20 @@ void BlobStore::sweep(Position trimmed) {
 void BlobStore::ship(const std::shared_ptr<BlobReplication>& replication, const PeerView& view) {
   std::vector<ServerId> targets = replication->take_targets(view);
   if (std::erase(targets, view.self.id)) {
-    writing_own_++;
-    asio::post(workers_, [this, replication, self = view.self.id] {
+    own_backlog_bytes_ += replication->bytes_.size();
+    asio::post(writers_, [this, replication, self = view.self.id] {
       const Status written = put(replication->name_, replication->bytes_);
-      writing_own_--;
-      {
-        std::lock_guard lock(replication->mutex_);
-        replication->written_ = written;
+      if (!written) {
+        std::lock_guard lock(mutex_);
+        if (own_status_) own_status_ = written;
       }
+      own_backlog_bytes_ -= replication->bytes_.size();
+      own_writes_++;
       replication->settle(self, bool(written));
     });
   }
   if (targets.empty()) return;
-  asio::post(workers_, [this, replication, targets] {
+  asio::post(senders_, [this, replication, targets] {
     const Question question(PutBlob{.name = replication->name_, .bytes = replication->bytes_});
     // A slow peer must not keep the bytes alive once the others have them.
     const std::weak_ptr<BlobReplication> awaited = replication;
@@ -151,6 +148,11 @@ void BlobStore::ship(const std::shared_ptr<BlobReplication>& replication, const 
       });
     }
   });
+}
+
+Status BlobStore::own_status() const {
+  std::lock_guard lock(mutex_);
+  return own_status_;
 }
 
 Result<std::string> BlobStore::obtain(const BlobName& name) {

@@ -1,6 +1,7 @@
 // The bulk of the log travels beside etcd, as immutable blobs named by their hash. A blob is
 // durable on a majority before etcd refers to it, and every server keeps its own copy of those
-// that it applies until the log is trimmed past them.
+// that it applies until the log is trimmed past them. The sequencer need not be one of that
+// majority, so that nobody waits while its disk is slow or hangs.
 #pragma once
 
 #include <asio/thread_pool.hpp>
@@ -16,14 +17,12 @@ namespace ahead::server::cluster {
 // One blob on its way to a majority.
 class BlobReplication {
  public:
-  // `progress` is called, from any thread, whenever arrived() may have changed.
+  // `progress` is called, from any thread, whenever a server has answered.
   BlobReplication(Position last, std::string bytes, std::function<void()> progress);
 
   const BlobName& name() const { return name_; }
-  // Whether this server and a majority hold it. An error is this server's own disk's.
-  Result<bool> arrived(const PeerView& view) const;
-  // Whether this server's disk has taken over `patience`, and far longer than another's did.
-  bool is_stuck_here(ServerId self, Clock::duration patience) const;
+  bool is_held_by_majority(const PeerView& view) const;
+  bool is_held_by(ServerId server) const;
 
  private:
   friend class BlobStore;
@@ -35,13 +34,10 @@ class BlobReplication {
   const std::string bytes_;
   const BlobName name_;
   const std::function<void()> progress_;
-  const Clock::time_point began_ = Clock::now();
 
   mutable std::mutex mutex_;
   std::set<ServerId> holders_;
-  Clock::duration quickest_{};  // the first holder's time
   std::map<ServerId, Clock::time_point> not_before_;
-  Status written_;
 };
 
 class BlobStore {
@@ -57,8 +53,11 @@ class BlobStore {
 
   // Sends it to every server that is heard and lacks it. Call again until it has arrived.
   void ship(const std::shared_ptr<BlobReplication>& replication, const PeerView& view);
-  // Whether this server's disk has yet to take one that was shipped from here.
-  bool is_writing_own() const { return writing_own_ > 0; }
+  // About the blobs that were shipped from here: how many bytes this server's disk has yet to take,
+  // how many blobs it has taken, and its first error.
+  size_t own_backlog_bytes() const { return own_backlog_bytes_; }
+  uint64_t own_writes() const { return own_writes_; }
+  Status own_status() const;
 
   // From this server's disk, or else from a peer by way of that disk. ENOENT if everyone who is
   // heard lacks it, EAGAIN if someone did not say.
@@ -70,12 +69,14 @@ class BlobStore {
 
   const std::string folder_;
   Peers& peers_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable received_;
   Position newest_ = 0;  // of those received
   Clock::time_point received_at_;
-  std::atomic<int> writing_own_ = 0;
-  asio::thread_pool workers_{8};
+  Status own_status_;
+  std::atomic<size_t> own_backlog_bytes_ = 0;
+  std::atomic<uint64_t> own_writes_ = 0;
+  asio::thread_pool senders_{4}, writers_{8};  // apart, since a hung disk takes all the writers
 };
 
 }  // namespace ahead::server::cluster

@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 constexpr auto kLeastRound = 8ms;
 // A server that is further behind than this many entries has its clients read elsewhere.
 constexpr Position kMostLag = 2000;
+constexpr int kMostDoublings = 4;  // of the time that a read of the log may take
 
 }  // namespace
 
@@ -126,7 +127,12 @@ Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
   };
   while (applied_ < goal) {
     readers_.turn_away(goal - applied_ > kMostLag);
-    const auto records = context_.etcd_log.read(applied_, 2 * context_.config.failure_timeout);
+    // The member that is asked may be that of a sequencer that has just gone silent, and this
+    // thread is the one that has to succeed it. So the first try is short.
+    const auto timeout = context_.config.failure_timeout / 2 * (1 << read_timeouts_);
+    const auto records = context_.etcd_log.read(applied_, timeout);
+    const bool timed_out = !records && records.error().code == ETIMEDOUT;
+    read_timeouts_ = timed_out ? std::min(read_timeouts_ + 1, kMostDoublings) : 0;
     if (!records) return wait_for(records.error());
     for (const LogRecord& record : *records) {
       if (stop.stop_requested()) return false;
@@ -186,14 +192,21 @@ bool ClusterLog::should_claim(const PeerView& view) {
   if (!vacant) return false;
   if (!vacant_since_) vacant_since_ = now;
   if (now < no_claim_before_ || (view.self.full && view.majority_has_room())) return false;
-  if (context_.blobs.is_writing_own()) return false;  // its disk may be why it resigned
+  // Its disk may be why it resigned.
+  if (context_.blobs.own_backlog_bytes() > 0 || view.self.disk_probes == probes_at_hang_) return false;
   if (!context_.config.runs_member()) return true;
 
-  // Commits are quickest beside etcd's leader, so its server has the first chance.
   if (view.self.member == 0) return false;
   if (now - *vacant_since_ > 3 * patience) return true;
   const auto status = context_.own_member().status(patience);
-  return status && status->leader() == view.self.member;
+  if (!status) return false;
+  if (status->leader() == view.self.member) return true;
+  // Commits are quickest beside etcd's leader, so its server has the first chance. But that one may
+  // be far behind, or may just have resigned.
+  const bool etcd_works = std::ranges::count(view.heard, status->leader(), &Report::member) > 0;
+  if (!etcd_works || status->leader() == 0) etcd_works_since_.reset();
+  else if (!etcd_works_since_) etcd_works_since_ = now;
+  return etcd_works_since_ && now - std::max(*etcd_works_since_, *vacant_since_) > patience / 3;
 }
 
 std::optional<Control> ClusterLog::try_claim() {
@@ -227,7 +240,12 @@ std::optional<Control> ClusterLog::try_claim() {
 Status ClusterLog::lead(const Control& control, std::stop_token stop) {
   vacant_since_.reset();
   Leader leader(context_, control.epoch, control.head,
-                [this](Position end) { listener_->saved(end); });
+                {.on_saved = [this](Position end) { listener_->saved(end); },
+ .on_hung = [this](const char* why) {
+   probes_at_hang_ = context_.peers.view().self.disk_probes;
+   listener_->resigned(why);
+ },
+ .has_stuck_read = has_stuck_read_});
   const auto level = apply_up_to(control.head.position, stop);
   AHEAD_TRY(level);
   if (!*level) return {};

@@ -12,8 +12,8 @@ namespace ahead::server::cluster {
 
 class ClusterLog final : public Log {
  public:
-  ClusterLog(const Context& context, std::function<void()> on_destroyed)
-      : context_(context), on_destroyed_(std::move(on_destroyed)) {}
+  ClusterLog(const Context& context, std::function<bool()> has_stuck_read, std::function<void()> on_destroyed)
+      : context_(context), has_stuck_read_(std::move(has_stuck_read)), on_destroyed_(std::move(on_destroyed)) {}
   ~ClusterLog() override {
     stop();
     on_destroyed_();
@@ -48,13 +48,16 @@ class ClusterLog final : public Log {
   void guide();
 
   const Context context_;
+  const std::function<bool()> has_stuck_read_;  // of the store
   const std::function<void()> on_destroyed_;
   LogListener* listener_ = nullptr;
   Position applied_ = 0;
   std::string obstacle_;  // why it is behind
   std::optional<Guidance> guidance_;
   Epoch watched_epoch_{};
-  std::optional<Clock::time_point> vacant_since_;
+  std::optional<Clock::time_point> vacant_since_, etcd_works_since_;
+  std::atomic<uint64_t> probes_at_hang_ = UINT64_MAX;  // when it last resigned for its disk
+  int read_timeouts_ = 0;  // in a row
   Clock::time_point no_claim_before_;
 
   Readers readers_;

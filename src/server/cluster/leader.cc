@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "server/cluster/disk_health.h"
 #include "server/cluster/leadership_check.h"
 #include "server/log/stages.h"
 
@@ -17,15 +18,24 @@ constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
 constexpr size_t kEarlyBlobBytes = 32 * kKiB;
 constexpr size_t kCrowd = 6;
 constexpr auto kLeastCrowdedRound = 2ms;
-// After this many failure timeouts with no progress where another server has made some, that one
-// had better lead. Verdicts do not wait for the store at first, so it gets longer.
-constexpr int kHungDisk = 10, kHungStore = 16;
 constexpr const char* kAlone = "too many servers are silent, or stay out";
 
 // An idle sequencer confirms nothing to anybody, so it troubles etcd only when it may have to
 // resign.
 bool looks_secure(const PeerView& view, Epoch epoch) {
   return view.self.epoch == epoch && view.majority(&Report::votes);
+}
+
+clockid_t this_threads_clock() {
+  clockid_t clock{};
+  AHEAD_CHECK(pthread_getcpuclockid(pthread_self(), &clock) == 0);
+  return clock;
+}
+
+std::chrono::nanoseconds time_on(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace
@@ -37,15 +47,17 @@ void Leader::Shared::stir() {
 }
 
 Leader::Leader(const Context& context, Epoch epoch, Head head,
-               std::function<void(Position)> on_saved)
+               Hooks hooks)
     : context_(context),
       epoch_(epoch),
-      on_saved_(std::move(on_saved)),
+      hooks_(std::move(hooks)),
+ applier_clock_(this_threads_clock()),
       head_(head),
       packed_(head),
       committer_([this] { commit_loop(); }),
       packer_([this] { pack_loop(); }),
-      confirmer_([this] { confirm_loop(); }) {}
+      confirmer_([this] { confirm_loop(); }),
+ watcher_([this] { watch_loop(); }) {}
 
 void Leader::append(std::string entry) {
   AHEAD_CHECK(entry.size() <= kMaxEntryBytes);
@@ -66,10 +78,10 @@ void Leader::confirm(std::function<void()> done) {
 
 Result<std::vector<std::string>> Leader::next_committed() {
   std::unique_lock lock(shared_->mutex);
-  undelivered_for_.reset();
+  applying_ = false;
   to_deliver_.wait(lock, [&] { return over_ || !committed_.empty(); });
   if (committed_.empty()) return *over_;
-  undelivered_for_ = 0ms;
+  applying_ = true;
   return std::exchange(committed_, {});
 }
 
@@ -81,6 +93,7 @@ void Leader::end(Error why) {
   to_pack_.notify_one();
   to_confirm_.notify_one();
   to_deliver_.notify_one();
+  to_watch_.notify_one();
 }
 
 void Leader::commit_loop() {
@@ -111,7 +124,7 @@ bool Leader::commit(std::vector<Group> groups) {
   note_stage(Stage::order, began);
   head_ = records.back().end;
   context_.peers.learn_head(head_.position);  // first, so that any read will wait for them
-  on_saved_(head_.position);
+  hooks_.on_saved(head_.position);
 
   std::lock_guard lock(shared_->mutex);
   for (Group& group : groups) std::ranges::move(group.entries, std::back_inserter(committed_));
@@ -186,21 +199,24 @@ Result<size_t> Leader::pack_and_ship(size_t most_inline) {
   if (Entries entries = take_entries(); !entries.empty()) {
     packed_ = groups_.emplace_back(pack(std::move(entries), packed_, most_inline)).record.end;
   }
+  AHEAD_TRY(context_.blobs.own_status());
+  // This server's own copies may lag behind, but they take memory until they are written.
+  const bool needs_own = context_.blobs.own_backlog_bytes() > kOwnBlobBacklogBytes;
+  bool waits_for_own = false;
   std::optional<PeerView> view;
   size_t ready = groups_.size();
   for (size_t i = 0; i < groups_.size(); i++) {
     for (const auto& replication : groups_[i].replications) {
       if (!view) view = context_.peers.view();
-      const auto arrived = replication->arrived(*view);
-      AHEAD_TRY(arrived);
-      if (*arrived) continue;
-      if (replication->is_stuck_here(view->self.id, kHungDisk * context_.config.failure_timeout)) {
-        return Error{ECANCELED, "its disk has hung"};
+      if (replication->is_held_by_majority(*view)) {
+        if (!needs_own || replication->is_held_by(view->self.id)) continue;
+        waits_for_own = true;
       }
       context_.blobs.ship(replication, *view);
       ready = std::min(ready, i);
     }
   }
+  waits_for_own_disk_ = waits_for_own;
   return ready;
 }
 
@@ -241,13 +257,29 @@ const char* Leader::reason_to_resign(std::chrono::milliseconds elapsed) {
   alone_for_ = view.majority(&Report::admitted) ? 0ms : alone_for_ + elapsed;
   if (alone_for_ > 4 * context_.config.failure_timeout) return kAlone;
   if (view.self.full && view.majority_has_room()) return "its disk is nearly full";
-  const bool behind = std::ranges::any_of(
-      view.heard, [&](const Report& peer) { return peer.applied > view.self.applied; });
-  std::lock_guard lock(shared_->mutex);
-  if (!undelivered_for_ || !behind) return nullptr;
-  *undelivered_for_ += elapsed;
-  return *undelivered_for_ > kHungStore * context_.config.failure_timeout ? "its store has hung"
-                                                                          : nullptr;
+  return nullptr;
+}
+
+// It has a thread of its own, since the others wait for etcd when this server's member hangs too.
+void Leader::watch_loop() {
+  pthread_setname_np(pthread_self(), "watcher");
+  const auto interval = context_.config.failure_timeout / 6;
+  for (HangDetector detector(context_.config.failure_timeout);;) {
+    std::unique_lock lock(shared_->mutex);
+    if (to_watch_.wait_for(lock, interval, [this] { return over_.has_value(); })) return;
+    const bool applying = applying_;
+    lock.unlock();
+    if (const Status own = context_.blobs.own_status(); !own) return end(own.error());
+    const HangDetector::Signs signs{
+        .blobs_written = context_.blobs.own_writes(),
+        .commits_wait_for_disk = waits_for_own_disk_,
+        .reads_wait_for_disk = hooks_.has_stuck_read(),
+        .applier_time = applying ? std::optional(time_on(applier_clock_)) : std::nullopt};
+    if (const char* why = detector.observe(context_.peers.view(), signs, interval)) {
+      end({ECANCELED, why});
+      return hooks_.on_hung(why);
+    }
+  }
 }
 
 bool Leader::persist(const std::function<Result<bool>(etcd::Timeout)>& attempt) {

@@ -1,8 +1,10 @@
 // One epoch as sequencer. One thread packs entries into records and commits them, with a single
 // transaction in flight. While it waits for etcd, a second sends off whatever has grown to a
-// blob. A third confirms the epoch, on request and when idle.
+// blob. A third confirms the epoch, on request and when idle. A fourth watches for a hung disk, and
+// resigns.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <thread>
@@ -14,8 +16,16 @@ namespace ahead::server::cluster {
 
 class Leader {
  public:
-  // `on_saved` hears where the log ends as soon as that has committed.
-  Leader(const Context& context, Epoch epoch, Head head, std::function<void(Position)> on_saved);
+  // These are called on the leader's own threads.
+  struct Hooks {
+    std::function<void(Position)> on_saved;  // hears where the log ends, as soon as that commits
+    // It has resigned, though the caller of next_committed() may be blocked and not learn of it.
+    std::function<void(const char* why)> on_hung;
+    std::function<bool()> has_stuck_read;
+  };
+
+  // Make it on the thread that will call next_committed().
+  Leader(const Context& context, Epoch epoch, Head head, Hooks hooks);
   ~Leader() { end({ECANCELED, "the server is stopping"}); }
 
   Epoch epoch() const { return epoch_; }
@@ -55,12 +65,15 @@ class Leader {
   Group pack(Entries entries, Head after, size_t most_inline);
   void confirm_loop();
   const char* reason_to_resign(std::chrono::milliseconds elapsed);
+  void watch_loop();
   // Tries until etcd says whether the epoch is current, or for too long. False ends the epoch.
   bool persist(const std::function<Result<bool>(etcd::Timeout)>& attempt);
 
   const Context context_;
   const Epoch epoch_;
-  const std::function<void(Position)> on_saved_;
+  const Hooks hooks_;
+  const clockid_t applier_clock_;  // the processor time of the thread that takes committed entries
+  std::atomic<bool> waits_for_own_disk_ = false;
   Head head_;                              // the committing thread's
   std::chrono::milliseconds alone_for_{};  // the confirming thread's
 
@@ -69,7 +82,7 @@ class Leader {
   Head packed_;
 
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
-  std::condition_variable to_pack_, to_confirm_, to_deliver_;
+  std::condition_variable to_pack_, to_confirm_, to_deliver_, to_watch_;
   std::deque<std::string> queue_;
   Clock::time_point queued_;  // its first
   size_t queued_bytes_ = 0;
@@ -77,10 +90,10 @@ class Leader {
   bool committing_ = false, blob_due_ = false;
   std::vector<std::function<void()>> unconfirmed_;
   Entries committed_;
-  std::optional<std::chrono::milliseconds> undelivered_for_;
+  bool applying_ = false;  // next_committed() has returned entries, and has not been called since
   std::optional<Error> over_;
 
-  std::jthread committer_, packer_, confirmer_;
+  std::jthread committer_, packer_, confirmer_, watcher_;
 };
 
 }  // namespace ahead::server::cluster

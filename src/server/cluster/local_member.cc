@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 constexpr auto kCallTimeout = 1s;
 constexpr auto kSteadyWatch = 300ms;
 constexpr auto kSteadyAfter = 10s;  // a member that ran this long did not fail for its disk
+constexpr int kGoodLooksToHandOver = 3;
 constexpr int kFailuresToRebuild = 2;
 constexpr int kSilencesToRestart = 20;
 constexpr int64_t kDefragmentAbove = 256 * kMiB;
@@ -228,7 +229,13 @@ void LocalMember::tend(const etcd::api::StatusResponse& status) {
   const PeerView view = context_.peers.view();
   const Report* sequencer = view.find(view.self.sequencer);
   if (!sequencer || sequencer == &view.self || !sequencer->votes) return;
-  if (status.leader() == view.self.member) {
+  // etcd commits nothing while it tries to hand over to a member whose disk hangs, and a slow one
+  // would only lose the leadership again.
+  const bool disk_works = std::exchange(sequencer_probes_, sequencer->disk_probes) != sequencer->disk_probes;
+  good_looks_ = disk_works ? std::min(good_looks_ + 1, kGoodLooksToHandOver) : 0;
+  if (status.leader() != view.self.member) good_looks_ = 0;
+  if (good_looks_ == kGoodLooksToHandOver) {
+    good_looks_ = 0;
     log_info("handing etcd's leadership to server ", sequencer->id, ", the sequencer");
     std::ignore = context_.own_member().move_leader(sequencer->member, kCallTimeout);
   }

@@ -54,6 +54,8 @@ class LocalMember {
   std::string doubt_;
   bool founding_ = false;
   Position founding_start_ = 0;
+  uint64_t sequencer_probes_ = 0;  // at the last look
+  int good_looks_ = 0;  // in a row, at which the sequencer's disk had finished another probe
   int failures_ = 0;  // of the member, in a row
   std::optional<Position> goal_;
   std::string said_;

@@ -152,15 +152,21 @@ class RunningServer final : public Server, private LogListener {
     return standing_;
   }
 
+  void send_clients_away(Guidance guidance) {
+    std::lock_guard lock(mutex_);
+    auto ended = std::exchange(standing_, {.guidance = std::move(guidance)}).sequencer;
+    if (!ended) return;
+    for (const auto& handler : handlers_) handler->sequencer_stopped(ended.get());
+    resigned_ = std::move(ended);
+  }
+
+  // It waits for the sequencer's thread, which may itself be waiting for the disk.
   void step_down(Guidance guidance) {
-    std::shared_ptr<SequencerThread> ended;
-    {
-      std::lock_guard lock(mutex_);
-      ended = std::exchange(standing_, {.guidance = std::move(guidance)}).sequencer;
-      if (!ended) return;
-      for (const auto& handler : handlers_) handler->sequencer_stopped(ended.get());
-    }
-    ended->stop();
+    send_clients_away(std::move(guidance));
+    std::unique_lock lock(mutex_);
+    const std::shared_ptr<SequencerThread> ended = std::exchange(resigned_, nullptr);
+    lock.unlock();
+    if (ended) ended->stop();
   }
 
   void shut_out(const Revoke& order) {
@@ -213,6 +219,7 @@ class RunningServer final : public Server, private LogListener {
     log_info("ready: the sequencer of epoch ", uint64_t(epoch), ", from entry ", last + 1);
   }
 
+  void resigned(const std::string& why) override { send_clients_away({.trouble = why}); }
   void follow(const Guidance& guidance) override { step_down(guidance); }
 
   void failed(const Error& error) override {
@@ -235,6 +242,7 @@ class RunningServer final : public Server, private LogListener {
   Standing standing_{.guidance = {.trouble = "the server is starting"}};
   absl::flat_hash_set<std::shared_ptr<ConnectionHandler>> handlers_;
   absl::flat_hash_map<uint32_t, unsigned> connections_of_;  // by uid
+  std::shared_ptr<SequencerThread> resigned_;  // until its thread has been stopped
   bool stopping_ = false;
 
   std::vector<Loop> loops_;

@@ -70,6 +70,7 @@ class DatabaseState final : public State {
   }
 
   std::optional<std::string> read(std::string_view key) const override {
+    const ReadWatch::Read watched(database_.reads);
     std::string value;
     const auto status = database_.db().Get(options_, database_.family_of(key), key, &value);
     return status.ok() ? std::move(value) : instead(key, status);
@@ -79,6 +80,7 @@ class DatabaseState final : public State {
       std::span<const std::string> keys) const override {
     std::vector<std::optional<std::string>> values(keys.size());
     if (keys.empty()) return values;
+    const ReadWatch::Read watched(database_.reads);
     const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
     std::vector<rocksdb::PinnableSlice> pinned(keys.size());
     std::vector<rocksdb::Status> statuses(keys.size());

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "server/store/patch.h"
+#include "server/store/read_watch.h"
 #include "server/store/state.h"
 
 namespace ahead::server {
@@ -38,6 +39,7 @@ class Database {
   std::optional<std::string> mend(const Hash& hash, const std::string& why);
   bool sound() const { return sound_; }
 
+  ReadWatch reads;
   std::function<void(Error)> on_damage;
   std::function<std::optional<std::string>(const Hash&)> find_copy;
 

@@ -159,6 +159,8 @@ void Store::drop_snapshot() {
   dropped.swap(snapshot_);
 }
 
+bool Store::has_stuck_read() { return database_->reads.finds_one_stuck(); }
+
 Space Store::space() const {
   struct statvfs disk {};
   ::statvfs(database_->db().GetName().c_str(), &disk);

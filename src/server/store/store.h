@@ -43,6 +43,9 @@ class Store {
   const State& latest() const { return *latest_; }
   std::shared_ptr<const State> snapshot() const;
 
+  // See ReadWatch::finds_one_stuck().
+  bool has_stuck_read();
+
   Space space() const;
   uint64_t chunk_bytes() const;                      // on disk, garbage included
   uint64_t bytes_applied() const { return bytes_; }  // since it was opened

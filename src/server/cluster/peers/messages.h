@@ -53,6 +53,8 @@ struct Report {
   FormatVersion newest_version = kNewestVersion;  // of its program
   FormatVersion cluster_version = 0;              // as its store has it
 
+  uint64_t disk_probes = 0;  // finished since it started: see disk_health.h
+
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
   bool holds(Position position) const { return store_open && applied >= position; }
@@ -65,6 +67,7 @@ struct Report {
   AHEAD_FIELDS(id, client_address, membership, trusted, founding, mark, sightings, tip_term,
                tip_index, admitted, member_made, member, votes, informed, epoch, leading, sequencer,
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
+  AHEAD_ADDED_FIELDS(disk_probes)
 };
 
 struct Nothing {
