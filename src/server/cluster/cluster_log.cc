@@ -193,7 +193,8 @@ bool ClusterLog::should_claim(const PeerView& view) {
   if (!vacant_since_) vacant_since_ = now;
   if (now < no_claim_before_ || (view.self.full && view.majority_has_room())) return false;
   // Its disk may be why it resigned.
-  if (context_.blobs.own_backlog_bytes() > 0 || view.self.disk_probes == probes_at_hang_) return false;
+  if (context_.blobs.own_backlog_bytes() > 0 || view.self.disk_probes == probes_at_hang_)
+    return false;
   if (!context_.config.runs_member()) return true;
 
   if (view.self.member == 0) return false;
@@ -204,8 +205,10 @@ bool ClusterLog::should_claim(const PeerView& view) {
   // Commits are quickest beside etcd's leader, so its server has the first chance. But that one may
   // be far behind, or may just have resigned.
   const bool etcd_works = std::ranges::count(view.heard, status->leader(), &Report::member) > 0;
-  if (!etcd_works || status->leader() == 0) etcd_works_since_.reset();
-  else if (!etcd_works_since_) etcd_works_since_ = now;
+  if (!etcd_works || status->leader() == 0)
+    etcd_works_since_.reset();
+  else if (!etcd_works_since_)
+    etcd_works_since_ = now;
   return etcd_works_since_ && now - std::max(*etcd_works_since_, *vacant_since_) > patience / 3;
 }
 
@@ -241,11 +244,12 @@ Status ClusterLog::lead(const Control& control, std::stop_token stop) {
   vacant_since_.reset();
   Leader leader(context_, control.epoch, control.head,
                 {.on_saved = [this](Position end) { listener_->saved(end); },
- .on_hung = [this](const char* why) {
-   probes_at_hang_ = context_.peers.view().self.disk_probes;
-   listener_->resigned(why);
- },
- .has_stuck_read = has_stuck_read_});
+                 .on_hung =
+                     [this](const char* why) {
+                       probes_at_hang_ = context_.peers.view().self.disk_probes;
+                       listener_->resigned(why);
+                     },
+                 .has_stuck_read = has_stuck_read_});
   const auto level = apply_up_to(control.head.position, stop);
   AHEAD_TRY(level);
   if (!*level) return {};

@@ -12,8 +12,11 @@ namespace ahead::server::cluster {
 
 class ClusterLog final : public Log {
  public:
-  ClusterLog(const Context& context, std::function<bool()> has_stuck_read, std::function<void()> on_destroyed)
-      : context_(context), has_stuck_read_(std::move(has_stuck_read)), on_destroyed_(std::move(on_destroyed)) {}
+  ClusterLog(const Context& context, std::function<bool()> has_stuck_read,
+             std::function<void()> on_destroyed)
+      : context_(context),
+        has_stuck_read_(std::move(has_stuck_read)),
+        on_destroyed_(std::move(on_destroyed)) {}
   ~ClusterLog() override {
     stop();
     on_destroyed_();
@@ -57,7 +60,7 @@ class ClusterLog final : public Log {
   Epoch watched_epoch_{};
   std::optional<Clock::time_point> vacant_since_, etcd_works_since_;
   std::atomic<uint64_t> probes_at_hang_ = UINT64_MAX;  // when it last resigned for its disk
-  int read_timeouts_ = 0;  // in a row
+  int read_timeouts_ = 0;                              // in a row
   Clock::time_point no_claim_before_;
 
   Readers readers_;

@@ -39,7 +39,8 @@ const char* HangDetector::observe(const PeerView& view, const Signs& signs,
 
 bool HangDetector::disk_has_hung(const PeerView& view, const Signs& signs,
                                  std::chrono::milliseconds elapsed) {
-  const uint64_t writes = signs.blobs_written + (signs.commits_wait_for_disk ? 0 : view.self.disk_probes);
+  const uint64_t writes =
+      signs.blobs_written + (signs.commits_wait_for_disk ? 0 : view.self.disk_probes);
   disk_idle_for_ += elapsed;
   if (std::exchange(writes_, writes) != writes) {
     disk_idle_for_ = 0ms;
@@ -65,7 +66,8 @@ bool HangDetector::store_has_hung(const PeerView& view, const Signs& signs,
   const bool waits = signs.applier_time && is_stuck;
   applier_blocked_for_ = waits && is_blocked ? applier_blocked_for_ + elapsed : 0ms;
   applying_for_ = waits && is_overtaken ? applying_for_ + elapsed : 0ms;
-  return (is_overtaken && applier_blocked_for_ >= kBlockedStore * timeout_ && applying_for_ >= timeout_) ||
+  return (is_overtaken && applier_blocked_for_ >= kBlockedStore * timeout_ &&
+          applying_for_ >= timeout_) ||
          applying_for_ >= kCrawlingStore * timeout_;
 }
 

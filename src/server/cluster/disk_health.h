@@ -1,8 +1,8 @@
 // Finds out that the sequencer's disk has hung, as opposed to being slow, so that it can resign.
 //
 // The thread that answers the peers' polls touches no disk, so such a server looks well to them.
-// And a fixed time limit would not do: when every disk is slow, the office would go round and round.
-// So each server syncs a small file several times a second, and reports how often that has
+// And a fixed time limit would not do: when every disk is slow, the office would go round and
+// round. So each server syncs a small file several times a second, and reports how often that has
 // finished. A disk has hung if it has finished nothing at all while another server's did several.
 // That is said quickly only while clients are waiting for it.
 //

@@ -46,18 +46,17 @@ void Leader::Shared::stir() {
   to_commit.notify_one();
 }
 
-Leader::Leader(const Context& context, Epoch epoch, Head head,
-               Hooks hooks)
+Leader::Leader(const Context& context, Epoch epoch, Head head, Hooks hooks)
     : context_(context),
       epoch_(epoch),
       hooks_(std::move(hooks)),
- applier_clock_(this_threads_clock()),
+      applier_clock_(this_threads_clock()),
       head_(head),
       packed_(head),
       committer_([this] { commit_loop(); }),
       packer_([this] { pack_loop(); }),
       confirmer_([this] { confirm_loop(); }),
- watcher_([this] { watch_loop(); }) {}
+      watcher_([this] { watch_loop(); }) {}
 
 void Leader::append(std::string entry) {
   AHEAD_CHECK(entry.size() <= kMaxEntryBytes);

@@ -168,7 +168,9 @@ etcd::Process::Options LocalMember::member_options(std::string members) const {
           .peer_listen_url = "https://" + listening(config.local(peer)).text(),
           .client_url = "https://" + client.text(),
           .client_listen_url = "https://" + listening(config.local(client)).text(),
-          .election_timeout = config.failure_timeout,
+          // etcd waits between one and two of these, and should have a new leader by the time that
+          // the servers notice a silence. A needless election deposes no sequencer.
+          .election_timeout = config.failure_timeout * 2 / 3,
           .initial_members = std::move(members),
           .founding = founding_};
 }
@@ -231,7 +233,8 @@ void LocalMember::tend(const etcd::api::StatusResponse& status) {
   if (!sequencer || sequencer == &view.self || !sequencer->votes) return;
   // etcd commits nothing while it tries to hand over to a member whose disk hangs, and a slow one
   // would only lose the leadership again.
-  const bool disk_works = std::exchange(sequencer_probes_, sequencer->disk_probes) != sequencer->disk_probes;
+  const bool disk_works =
+      std::exchange(sequencer_probes_, sequencer->disk_probes) != sequencer->disk_probes;
   good_looks_ = disk_works ? std::min(good_looks_ + 1, kGoodLooksToHandOver) : 0;
   if (status.leader() != view.self.member) good_looks_ = 0;
   if (good_looks_ == kGoodLooksToHandOver) {

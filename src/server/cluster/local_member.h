@@ -56,7 +56,7 @@ class LocalMember {
   Position founding_start_ = 0;
   uint64_t sequencer_probes_ = 0;  // at the last look
   int good_looks_ = 0;  // in a row, at which the sequencer's disk had finished another probe
-  int failures_ = 0;  // of the member, in a row
+  int failures_ = 0;    // of the member, in a row
   std::optional<Position> goal_;
   std::string said_;
 };

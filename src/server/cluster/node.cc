@@ -5,8 +5,8 @@
 #include "base/durable.h"
 #include "base/log.h"
 #include "server/cluster/cluster_log.h"
-#include "server/cluster/etcd/tip.h"
 #include "server/cluster/disk_health.h"
+#include "server/cluster/etcd/tip.h"
 #include "server/cluster/local_member.h"
 #include "server/cluster/reconfiguration.h"
 #include "server/cluster/snapshots.h"
@@ -196,7 +196,8 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   AHEAD_TRY(remove_tree(folder + "/passing"));
   AHEAD_TRY(make_folder(folder + "/passing"));
   AHEAD_TRY(parts->revoke_removed_servers());
-  for (const auto duty : {&Parts::keep_local_member, &Parts::keep_incarnation, &Parts::keep_probing, &Parts::keep_tidy}) {
+  for (const auto duty : {&Parts::keep_local_member, &Parts::keep_incarnation, &Parts::keep_probing,
+                          &Parts::keep_tidy}) {
     parts->threads.emplace_back([parts, duty](std::stop_token stop) {
       if (const Status done = (parts->*duty)(stop); !done) parts->options.failed(done.error());
     });
@@ -207,10 +208,11 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
 std::unique_ptr<Log> Node::open_log(Store& store) {
   parts_->lender.set_store(&store);
   store.mend_from([this](const Hash& hash) { return borrow_chunk(parts_->peers, hash); });
-  auto log = std::make_unique<ClusterLog>(parts_->context, std::bind_front(&Store::has_stuck_read, &store), [this] {
-    parts_->set_log(nullptr, nullptr);
-    parts_->lender.set_store(nullptr);
-  });
+  auto log = std::make_unique<ClusterLog>(parts_->context,
+                                          std::bind_front(&Store::has_stuck_read, &store), [this] {
+                                            parts_->set_log(nullptr, nullptr);
+                                            parts_->lender.set_store(nullptr);
+                                          });
   parts_->set_log(log.get(), &store);
   return log;
 }

@@ -242,7 +242,7 @@ class RunningServer final : public Server, private LogListener {
   Standing standing_{.guidance = {.trouble = "the server is starting"}};
   absl::flat_hash_set<std::shared_ptr<ConnectionHandler>> handlers_;
   absl::flat_hash_map<uint32_t, unsigned> connections_of_;  // by uid
-  std::shared_ptr<SequencerThread> resigned_;  // until its thread has been stopped
+  std::shared_ptr<SequencerThread> resigned_;               // until its thread has been stopped
   bool stopping_ = false;
 
   std::vector<Loop> loops_;

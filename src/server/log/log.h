@@ -41,8 +41,8 @@ class LogListener {
   // good, and catch_up() on any server waits for them, though committed() may be yet to come.
   virtual void saved(Position) {}
 
-  // Optional, on any thread, and it must not block: this server is no longer the sequencer. It comes
-  // ahead of follow(), which may be held up by a committed() that waits for a hung disk.
+  // Optional, on any thread, and it must not block: this server is no longer the sequencer. It
+  // comes ahead of follow(), which may be held up by a committed() that waits for a hung disk.
   virtual void resigned(const std::string& /*why*/) {}
 
   // This server is now the sequencer, and has heard of every entry there is, up to `last`.

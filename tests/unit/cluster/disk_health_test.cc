@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 
 struct HangDetectorTest : testing::Test {
   // Calls `step` before each look, and returns how long it took to resign; a minute for never.
-  std::chrono::milliseconds time_to_resign(const std::function<void(std::chrono::milliseconds)>& step) {
+  std::chrono::milliseconds time_to_resign(
+      const std::function<void(std::chrono::milliseconds)>& step) {
     auto now = 0ms;
     for (; now < 1min; now += 50ms) {
       step(now);
@@ -19,7 +20,8 @@ struct HangDetectorTest : testing::Test {
     }
     return now;
   }
-  static void probe_every(std::chrono::milliseconds period, Report& server, std::chrono::milliseconds now) {
+  static void probe_every(std::chrono::milliseconds period, Report& server,
+                          std::chrono::milliseconds now) {
     server.disk_probes = now / period;
   }
 

@@ -50,7 +50,7 @@ std::vector<std::string> arguments_for(const Process::Options& o) {
       concat("--initial-cluster-state=", o.founding ? "new" : "existing"),
       concat("--election-timeout=", o.election_timeout.count()),
       // etcd waits between one and two timeouts, in whole ticks; many ticks make ties rare.
-      concat("--heartbeat-interval=", o.election_timeout.count() / 12),
+      concat("--heartbeat-interval=", o.election_timeout.count() / 10),
       "--pre-vote",
       "--snapshot-count=1000",
       "--max-snapshots=2",
