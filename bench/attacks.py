@@ -23,6 +23,8 @@ ATTACKS = [
     ("leases", 16, "leases of numbers"),
     ("streams", 2, "a new stream for each batch"),
     ("open-files", 4, "130,000 files kept open"),
+    ("watches", 16, "two million folders to watch, compressed"),
+    ("pings", 64, "pings"),
     ("deep-tree", 1, "guesses 200,000 folders deep"),
 ]
 
@@ -71,7 +73,7 @@ def attacks(lab, options):
         opening = f"import fcntl, os; file = os.open('{name}', os.O_CREAT | os.O_RDWR)"
         yield row(f"a job's {name}", office.start(f'{PYTHON} -c "{opening}\n{program}"'))
     for name, connections, what in ATTACKS:
-        yield row(f"{what}, on {connections} connections", start(lab, "eve", name, seconds, connections))
+        yield row(f"{what}, on {connections} connection{'s' * (connections > 1)}", start(lab, "eve", name, seconds, connections))
     yield row("fsck of all that", Job(f"{BIN}/ahead fsck {lab.folder}", lab.scratch))
     changes = sum(log.count("ready: the sequencer") for log in lab.logs().values()) - 1
     yield Figure("Failovers meanwhile", changes, "", "0", changes == 0)

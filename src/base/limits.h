@@ -132,6 +132,8 @@ inline constexpr size_t kMaxUnansweredBytesInAll = 256 * kMiB;
 inline constexpr size_t kUserMessageBytes = 128 * kMiB;
 // One connection may go beyond that to finish its message. It is closed if it falls silent.
 inline constexpr int kOverdraftSilenceSeconds = 30;
+// A message below this size is too cheap to decode for its time to be counted against its user.
+inline constexpr size_t kTrivialMessageBytes = 1 * kKiB;
 inline constexpr size_t kMaxFetchesAtOnce = 8;    // long answers to one client
 inline constexpr size_t kMaxUnvisited = 1 << 20;  // folders that a FetchTree remembers
 inline constexpr size_t kMaxWatches = 100'000;    // of one client

@@ -26,6 +26,15 @@ bool is_a_batch(uint32_t kind) {
   return kind == ToServer(Batch{}).index() || kind == ToServer(DeduplicatedBatch{}).index();
 }
 
+// Small batches are most of all messages, and take little time here. Restoring a deduplicated one
+// can take long however small it is, and so can a list of folders to watch.
+bool may_be_costly(std::string_view message) {
+  uint32_t kind = 0;
+  Decoder{message}(kind);
+  if (kind == ToServer(DeduplicatedBatch{}).index()) return true;
+  return message.size() > (is_a_batch(kind) ? kSmallMessageBytes : kTrivialMessageBytes);
+}
+
 size_t bytes_beside_steps(std::string_view message) {
   Decoder decode(message);
   uint32_t kind = 0;
@@ -85,6 +94,33 @@ void ConnectionHandler::later(const std::weak_ptr<ConnectionHandler>& weak,
 }
 
 void ConnectionHandler::receive(std::string bytes) {
+  Ticket ticket = issue_ticket(bytes.size());
+  if (may_be_costly(bytes)) return receive_costly(std::move(bytes), std::move(ticket));
+  decode_and_dispatch(bytes, std::move(ticket));
+}
+
+void ConnectionHandler::receive_costly(std::string bytes, Ticket ticket) {
+  const Clock::time_point now = Clock::now();
+  Clock::time_point due = memory_->rests_until();
+  // A small message has not asked for memory, but a deduplicated batch may come to need much.
+  if (bytes.size() <= kSmallMessageBytes && memory_->is_exhausted()) due = std::max(due, now + 10ms);
+  const bool was_held = std::exchange(holding_a_message_, due > now);
+  if (!holding_a_message_) {
+    decode_and_dispatch(bytes, std::move(ticket));
+    memory_->charge_time(now, Clock::now());
+    if (was_held) regulate();
+    return;
+  }
+  regulate();
+  const auto timer = std::make_shared<asio::steady_timer>(connection_->io(), due);
+  timer->async_wait([timer, weak = weak_from_this(), bytes = std::move(bytes),
+                     ticket = std::move(ticket)](std::error_code) mutable {
+    const auto self = weak.lock();
+    if (self && !self->closed_) self->receive_costly(std::move(bytes), std::move(ticket));
+  });
+}
+
+void ConnectionHandler::decode_and_dispatch(const std::string& bytes, Ticket ticket) {
   // Decoded, a list of tiny items is many times larger.
   if (bytes.size() > kMaxRequestBytes && bytes_beside_steps(bytes) > kMaxRequestBytes) {
     return cut_off("a message is too large");
@@ -100,7 +136,7 @@ void ConnectionHandler::receive(std::string bytes) {
                    true);
   }
   if (!message) return cut_off("a message is malformed");
-  dispatch(std::move(*message), issue_ticket(bytes.size()));
+  dispatch(std::move(*message), std::move(ticket));
 }
 
 void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
@@ -312,7 +348,7 @@ void ConnectionHandler::regulate() {
     const bool crowded = services_.counters.unanswered_bytes > kMaxUnansweredBytesInAll;
     const bool roomy = services_.counters.unanswered_bytes < kMaxUnansweredBytesInAll / 2;
     const size_t extra = roomy ? std::min(admission_.bytes(), kBulkWindowBytes) : 0;
-    return unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes + extra) ||
+    return holding_a_message_ || unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes + extra) ||
            connection_->queued_bytes() > kNotReadingBytes;
   };
   if (!paused_ && !must_wait()) return;

@@ -42,6 +42,8 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   using JobRef = std::list<Job>::iterator;
 
   void receive(std::string bytes);
+  void receive_costly(std::string bytes, Ticket ticket);
+  void decode_and_dispatch(const std::string& bytes, Ticket ticket);
   void dispatch(ToServer message, Ticket ticket);
   void greet(const Hello& hello, Ticket ticket);
   void pong(const Ping& ping);
@@ -92,6 +94,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   std::atomic<bool> paused_ = false;
   std::optional<MemoryBudget::Account> memory_;  // from handlers() on
   bool watching_overdraft_ = false;
+  bool holding_a_message_ = false;  // until its user has rested
 };
 
 }  // namespace ahead::server

@@ -50,6 +50,17 @@ void MemoryBudget::Account::add_unanswered(ptrdiff_t bytes) {
   if (bytes < 0) wake_others(lock);
 }
 
+void MemoryBudget::Account::charge_time(Clock::time_point began, Clock::time_point ended) {
+  const std::lock_guard lock(budget_.mutex_);
+  const auto latest = ended + std::chrono::nanoseconds(kLongestRestNanoseconds);
+  user_.paid_by = std::min(std::max(user_.paid_by, began) + 2 * (ended - began), latest);
+}
+
+Clock::time_point MemoryBudget::Account::rests_until() const {
+  const std::lock_guard lock(budget_.mutex_);
+  return user_.paid_by - std::chrono::nanoseconds(kTimeSliceNanoseconds);
+}
+
 bool MemoryBudget::Account::is_exhausted() const {
   const std::lock_guard lock(budget_.mutex_);
   return user_.partial + user_.unanswered > budget_.limit_;

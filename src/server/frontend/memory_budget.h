@@ -7,6 +7,9 @@
 // If the whole budget is in half-received messages, waiting would free nothing. So then one
 // connection at a time has an overdraft, until it has finished a message.
 //
+// It also counts the time that connection threads spend on a user's costly messages, since each of
+// those threads serves many users. A user gets half of one thread.
+//
 // One mutex guards everything. `wake` is called without it.
 #pragma once
 
@@ -17,6 +20,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/limits.h"
 
 namespace ahead::server {
@@ -39,6 +43,10 @@ class MemoryBudget {
     // For whole messages, which are in memory already.
     void add_unanswered(ptrdiff_t bytes);
 
+    void charge_time(Clock::time_point began, Clock::time_point ended);
+    // The user's next costly message must wait until then.
+    Clock::time_point rests_until() const;
+
     bool is_exhausted() const;
     bool has_overdraft() const;
 
@@ -59,6 +67,7 @@ class MemoryBudget {
     size_t partial = 0, unanswered = 0;
     const Account* overdrawn = nullptr;
     std::vector<Account*> waiting;
+    Clock::time_point paid_by;  // when the time that it has taken will have been made up for
   };
 
   User& user(uint32_t uid);

@@ -19,6 +19,7 @@ using asio::ip::tcp;
 constexpr std::chrono::seconds kPatience(kHandshakeSeconds);  // to open, or to finish
 constexpr size_t kSendBytes = 4 * kRecordBytes;               // for one system call
 constexpr int kRecordsPerTurn = 16;  // before the thread's other connections have one
+constexpr std::chrono::milliseconds kTimePerTurn(1);
 
 Error to_error(const std::error_code& error) {
   const bool is_errno = error.category() == asio::error::get_system_category();
@@ -148,29 +149,33 @@ void TlsConnection::opened(Principal peer) {
 
 void TlsConnection::read() {
   if (tls_->is_revoked(peer_)) return fail({EACCES, "its credentials have been revoked"});
-  if (auto delivered = deliver(std::exchange(unread_, {})); !delivered) {
+  // A few compressed bytes can hold thousands of messages, so a turn is limited by time as well.
+  const Clock::time_point end = Clock::now() + kTimePerTurn;
+  if (auto delivered = deliver(std::exchange(unread_, {}), end); !delivered) {
     return fail(delivered.error());
   }
   char record[kRecordBytes];
   for (int turn = 0; turn < kRecordsPerTurn; turn++) {
-    stalled_ = !wants_input() || !unread_.empty();
+    stalled_ = !wants_input();
     if (stalled_) return;
+    if (!unread_.empty() || reader_.is_held_back()) break;
     const uint64_t before = session_.bytes_received;
     const auto got = session_.read(record);
     if (!got) return fail(got.error());
     if (session_.bytes_received != before) last_heard_ = Clock::now();
     if (*got == 0) return when_ready(Socket::wait_read, &TlsConnection::read);
-    if (auto delivered = deliver({record, *got}); !delivered) return fail(delivered.error());
+    if (auto delivered = deliver({record, *got}, end); !delivered) return fail(delivered.error());
   }
   soon(&TlsConnection::read);
 }
 
-Status TlsConnection::deliver(std::string_view input) {
+Status TlsConnection::deliver(std::string_view input, Clock::time_point end) {
   while ((!input.empty() || reader_.is_held_back()) && wants_input()) {
     auto message = reader_.take(input, handlers_.may_hold);
     AHEAD_TRY(message);
     if (reader_.is_held_back()) paused_ = true;
     if (*message && handlers_.on_message) handlers_.on_message(std::move(**message));
+    if (*message && !input.empty() && Clock::now() > end) break;
   }
   unread_ = input;
   return {};
@@ -201,7 +206,8 @@ void TlsConnection::write() {
   std::string record;
   while (session_.unflushed() < kSendBytes && take_record(record)) session_.write(record);
   if (auto flushed = session_.flush(); !flushed) {
-    read();  // what has arrived may say why the peer has gone
+    // What has arrived may say why the peer has gone.
+    do read(); while (stage_ == Stage::open && !unread_.empty() && wants_input());
     return fail(flushed.error());
   }
 

@@ -52,7 +52,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   void opened(Principal peer);
 
   void read();
-  Status deliver(std::string_view input);
+  Status deliver(std::string_view input, Clock::time_point end);
   bool wants_input() const { return !paused_ && !ending_; }
   void write();
   bool take_record(std::string& record);
@@ -75,7 +75,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   std::atomic<Stage> stage_ = Stage::opening;
 
   FrameReader reader_;
-  std::string unread_;    // decrypted, and left over by a pause
+  std::string unread_;    // decrypted, and left over by a pause or the end of a turn
   bool stalled_ = false;  // read() stopped for a pause, and nothing will call it again
   std::atomic<bool> paused_ = false;
   std::atomic<bool> ending_ = false;

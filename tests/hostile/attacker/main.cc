@@ -131,6 +131,19 @@ class Attacker {
     }
   }
 
+  // It is compressed to a few hundred bytes, and is not answered.
+  void watches() {
+    const Message watch(encode(ToServer{Watch{std::vector(kMaxRequestBytes - kKiB, Ino::root)}}));
+    while (goes_on()) {
+      for (int i = 0; i < 10; i++) client_.connection().send(watch);
+      client_.ask(LeaseInos{});
+    }
+  }
+
+  void pings() {
+    flood([] { return Ping{}; });
+  }
+
   void appends() {
     const Ino file = new_file();
     write_singly([&](std::string_view bytes) {
@@ -242,6 +255,8 @@ const std::map<std::string_view, void (Attacker::*)()> kClients = {
     {"leases", &Attacker::leases},
     {"streams", &Attacker::streams},
     {"open-files", &Attacker::open_files},
+    {"watches", &Attacker::watches},
+    {"pings", &Attacker::pings},
     {"appends", &Attacker::appends},
     {"overwrites", &Attacker::overwrites},
     {"sparse-writes", &Attacker::sparse_writes},

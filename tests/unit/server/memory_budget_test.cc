@@ -32,6 +32,16 @@ TEST_F(MemoryBudgetTest, HalfReceivedMessagesFinishOneAtATime) {
   EXPECT_TRUE(second.hold_partial(200));
 }
 
+TEST_F(MemoryBudgetTest, AllAUsersConnectionsRestAfterOneHasTakenLong) {
+  using namespace std::chrono_literals;
+  const Clock::time_point start(1h);
+  first.charge_time(start, start + 1ms);
+  EXPECT_LE(second.rests_until(), start + 1ms);
+  first.charge_time(start + 1ms, start + 51ms);
+  EXPECT_GT(second.rests_until(), start + 90ms);
+  EXPECT_LT(MemoryBudget::Account(budget, 2, [] {}).rests_until(), start);
+}
+
 TEST_F(MemoryBudgetTest, AClosedConnectionGivesBackWhatItHeld) {
   {
     MemoryBudget::Account closing(budget, 1, [] {});
