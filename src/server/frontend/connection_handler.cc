@@ -103,7 +103,8 @@ void ConnectionHandler::receive_costly(std::string bytes, Ticket ticket) {
   const Clock::time_point now = Clock::now();
   Clock::time_point due = memory_->rests_until();
   // A small message has not asked for memory, but a deduplicated batch may come to need much.
-  if (bytes.size() <= kSmallMessageBytes && memory_->is_exhausted()) due = std::max(due, now + 10ms);
+  if (bytes.size() <= kSmallMessageBytes && memory_->is_exhausted())
+    due = std::max(due, now + 10ms);
   const bool was_held = std::exchange(holding_a_message_, due > now);
   if (!holding_a_message_) {
     decode_and_dispatch(bytes, std::move(ticket));

@@ -207,7 +207,8 @@ void TlsConnection::write() {
   while (session_.unflushed() < kSendBytes && take_record(record)) session_.write(record);
   if (auto flushed = session_.flush(); !flushed) {
     // What has arrived may say why the peer has gone.
-    do read(); while (stage_ == Stage::open && !unread_.empty() && wants_input());
+    do read();
+    while (stage_ == Stage::open && !unread_.empty() && wants_input());
     return fail(flushed.error());
   }
 

@@ -102,8 +102,9 @@ TEST_F(BudgetTest, AFloodOfLeasesMakesFewRowsAndEachStillWorks) {
   std::set<Ino> leases;
   for (size_t i = 0; i < 3 * kLeasesPerExtent; i++) {
     ASSERT_TRUE(leases.insert(*ask<Reply>(ann, Request{1, LeaseInos{}}).lease).second);
-    if (i % 1000 == 0)
+    if (i % 1000 == 0) {
       ASSERT_TRUE(leases.insert(*ask<Reply>(bob, Request{1, LeaseInos{}}).lease).second);
+    }
   }
   size_t rows = 0;
   store->latest().scan(prefix_of(Table::leases), {}, [&](auto, auto) { return ++rows; });

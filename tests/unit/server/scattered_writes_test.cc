@@ -116,7 +116,9 @@ struct SmallWrites : ScatteredWrites {
     const uint64_t stored = store->chunk_bytes(), logged = store->bytes_applied();
     for (size_t i = 1; i <= kWrites; i++) {
       write(next_offset(), noise(kBytes));
-      if (i % 1000 == 0) ASSERT_TRUE(store->flush());
+      if (i % 1000 == 0) {
+        ASSERT_TRUE(store->flush());
+      }
     }
     EXPECT_LT(store->chunk_bytes() - stored, 5 * kWrites * kBytes);
     EXPECT_LT(store->bytes_applied() - logged, 6 * kWrites * kBytes);
@@ -164,7 +166,9 @@ TEST_F(ScatteredWrites, FilesThatKeepBecomingAlikeLoseNothing) {
       if (random() % 2) sequencer->close_entry();
     }
     commit();
-    if (round % 500 == 499) ASSERT_TRUE(sweep(*store, stop));
+    if (round % 500 == 499) {
+      ASSERT_TRUE(sweep(*store, stop));
+    }
     for (const File& one : files) ASSERT_TRUE(content(one.ino) == one.model) << round;
   }
 }
