@@ -7,7 +7,8 @@ from harness import BIN, local
 pytestmark = pytest.mark.skipif(subprocess.run(["unshare", "-m", "true"], stderr=subprocess.DEVNULL).returncode != 0,
                                 reason="bind mounts need root")
 
-SCRIPT = """echo new >$SHARE/project/made; cat $ALIAS/made; echo newer >$ALIAS/made; cat $SHARE/project/made $FILE
+SCRIPT = """: >$SHARE/project/fresh; [ -e $ALIAS/fresh ]; rm $ALIAS/fresh; [ ! -e $SHARE/project/fresh ]
+    echo new >$SHARE/project/made; cat $ALIAS/made; echo newer >$ALIAS/made; cat $SHARE/project/made $FILE
     cd $ALIAS/sub; /bin/pwd -P; ls ../..; cat ../../beside; readlink /proc/self/fd/3 3<../made
     ln ../made $SHARE/link || :; mkdir $FROZEN/x || :; echo x >$FROZEN/project/made || :; rm $FROZEN/project/made || :; cat $FROZEN/project/made"""
 
