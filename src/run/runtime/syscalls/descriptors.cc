@@ -175,6 +175,10 @@ long sys_fcntl(int fd, int command, long argument) {
     case F_OFD_SETLK:
     case F_OFD_SETLKW:
       return lock_range(fd, command, reinterpret_cast<struct flock*>(argument));
+    case F_SETLEASE:
+    case F_NOTIFY:
+      // As with inotify, the kernel would hear nothing of what the job does on the share.
+      return descriptor(fd).kind == Kind::share ? -EINVAL : pass(call, "f", "fcntl");
     case kDuplicateQuery:
     case kCreatedQuery:
       return answer_query(call);

@@ -102,7 +102,7 @@ constexpr Rule kRules[] = {
     OWN(undoable, epoll_wait), OWN(undoable, epoll_pwait), OWN(undoable, epoll_pwait2),
     UNTRAPPED(eventfd), OWN(undoable, eventfd2),
     UNTRAPPED(timerfd_create), STORES(timerfd_gettime), UNTRAPPED(inotify_init),
-    UNTRAPPED(inotify_init1), WAITS(inotify_add_watch, "-p"), WAITS(fanotify_mark, "---dp"),
+    UNTRAPPED(inotify_init1), BY(waits, inotify_add_watch, sys_watch), BY(waits, fanotify_mark, sys_watch),
 
     // Looking at files.
     OWN(undoable, stat), OWN(undoable, lstat), OWN(undoable, fstat), OWN(undoable, newfstatat),

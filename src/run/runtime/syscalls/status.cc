@@ -2,6 +2,8 @@
 
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <sys/fanotify.h>
+#include <sys/inotify.h>
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
@@ -263,6 +265,30 @@ long sys_change_xattr(const SyscallArgs& call) {
     if (const long held = hold_access_list(call, target); held != kUseMount) return held;
   }
   return pass(call, by_descriptor ? "f" : follows ? "p" : "l", "extended attributes");
+}
+
+// The job's changes to the share do not pass through the kernel, so a watch there would stay
+// silent. Programs that are refused one fall back to looking.
+long sys_watch(const SyscallArgs& call) {
+  const long* a = call.arguments;
+  const bool is_inotify = call.number == SYS_inotify_add_watch;
+  const bool follows = !(is_inotify ? a[2] & IN_DONT_FOLLOW : a[1] & FAN_MARK_DONT_FOLLOW);
+  Target target;
+  const long found =
+      find(is_inotify ? AT_FDCWD : static_cast<int>(a[3]),
+           reinterpret_cast<const char*>(a[is_inotify ? 1 : 4]),
+           (follows ? 0 : AT_SYMLINK_NOFOLLOW) | (is_inotify ? 0 : AT_EMPTY_PATH), target);
+  if (found == kRestart) return found;
+  if (found < 0 || !target.in_share) {
+    const char* const roles[2][2] = {{"---dl", "---dp"}, {"-l", "-p"}};
+    return pass(call, roles[is_inotify][follows],
+                is_inotify ? "inotify_add_watch" : "fanotify_mark");
+  }
+  AHEAD_PASS(wait_until_committed("inotify_add_watch"));
+  if (!job().has_refused_watch.exchange(true))
+    complain(
+        "files of the share cannot be watched in a job that runs ahead; use `ahead run --wait`");
+  return -EOPNOTSUPP;
 }
 
 long sys_statfs(const SyscallArgs& call) {

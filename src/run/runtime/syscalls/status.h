@@ -19,6 +19,8 @@ long sys_fchdir(int fd);
 long sys_read_xattrs(const SyscallArgs& call);
 // The six that set or remove one.
 long sys_change_xattr(const SyscallArgs& call);
+// inotify_add_watch and fanotify_mark.
+long sys_watch(const SyscallArgs& call);
 // statfs and fstatfs.
 long sys_statfs(const SyscallArgs& call);
 
