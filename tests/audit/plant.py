@@ -43,7 +43,7 @@ BUGS = {
         ("run/runtime/syscalls/wait.cc", "if (!child->life.observe(actor())) return need_checkpoint();", "")],
         ("leak", "order")),
     "local-file-dependency-dropped": Bug([
-        ("run/runtime/vfs/local_content.cc", "return sink->stamp.observe(actor()) ? 0 : need_checkpoint();", "return 0;")],
+        ("run/runtime/vfs/local_content.cc", 'two ways") : observe(node);', 'two ways") : 0;')],
         ("leak", "order")),
     "bystander-rolled-back": Bug([
         ("run/state/dependents.cc", "  std::vector<Moment> wrong{{process, at}};\n",

@@ -150,3 +150,27 @@ def test_a_local_file_is_read_under_the_lock_on_the_share_that_protects_it(lab, 
     other.plain(f"flock lock sh -c 'echo {NEW} >{folder}/value'")
     client.link("--heal")
     assert job.finish().output == f"{NEW}\n"
+
+
+@pytest.mark.parametrize("place", [".", "$TMPDIR", "{folder}"], ids=["share", "private", "outside"])
+def test_nothing_comes_between_the_parts_of_a_long_append(lab, folder, place):
+    program = """import os, sys
+log = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+if os.fork() == 0:
+    for _ in range(8): os.path.exists("guess"), os.write(log, b"[" + b"." * (5 << 20) + b"]")
+    os._exit(0)
+while not os.waitpid(-1, os.WNOHANG)[0]: os.path.exists("guess"), os.write(log, b"x")
+text = open(sys.argv[1], "rb").read()
+print([len(part.partition(b"]")[0]) >> 20 for part in text.split(b"[")[1:] if b"x" not in part.partition(b"]")[0]])
+os.remove(sys.argv[1])"""
+    client = lab.client("client", "4ms")
+    assert client.run(f"{PYTHON} -c '{program}' {place.format(folder=folder)}/log").output == f"{[5] * 8}\n"
+
+
+def test_watches_and_leases_on_the_share_are_refused_rather_than_silent(lab, folder):
+    program = f"""import ctypes, fcntl, os
+libc = ctypes.CDLL(None)
+print([libc.inotify_add_watch(libc.inotify_init(), path, 0x100) > 0 for path in (b".", b"{folder}")])
+print(libc.fcntl(os.open("f", os.O_RDWR | os.O_CREAT), fcntl.F_SETLEASE, fcntl.F_WRLCK), libc.fcntl(os.open(".", 0), fcntl.F_NOTIFY, fcntl.DN_CREATE))"""
+    job = lab.client("client").run(f"{PYTHON} -c '{program}'")
+    assert job.output == "[False, True]\n-1 -1\n" and "cannot be watched" in job.errors

@@ -27,8 +27,9 @@ namespace {
 using Kind = Descriptor::Kind;
 using Offset = std::optional<uint64_t>;
 
-// One attempt writes this much at most, so a larger append may have another's in its middle.
+// One attempt writes this much at most, since it copies the bytes under the job's lock.
 constexpr size_t kLargestWrite = 1 * kMiB;
+constexpr size_t kLargestTransfer = 2 * kGiB - kPage;  // of the kernel
 
 // The arguments of any call of the read or write families.
 struct Transfer {
@@ -115,11 +116,11 @@ long write_part(int fd, std::span<const char> bytes, Offset offset) {
 }
 
 // Calls `move(bytes, offset)` for one piece after another, until one falls short.
-long in_pieces(int fd, std::span<const iovec> parts, Offset offset, auto move) {
+long in_pieces(int fd, std::span<const iovec> parts, Offset offset, size_t largest, auto move) {
   size_t done = 0;
   for (const iovec& part : parts) {
     for (std::span rest(static_cast<char*>(part.iov_base), part.iov_len); !rest.empty();) {
-      const std::span<char> piece = rest.first(std::min(rest.size(), kLargestWrite));
+      const std::span<char> piece = rest.first(std::min(rest.size(), largest));
       const auto attempt = [&]() -> long {
         // The kernel has been given the offset meanwhile, so the transfer ends short.
         const Description* shared = descriptor(fd).shared;
@@ -141,11 +142,19 @@ long in_pieces(int fd, std::span<const iovec> parts, Offset offset, auto move) {
 
 long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) {
   if (!descriptor(fd).may_write()) return -EBADF;
+  size_t size = 0;
+  for (const iovec& part : parts) size += part.iov_len;
+  // Nobody else's write may come between the pieces. On local disk only the kernel can see to that.
+  const bool is_long = size > kLargestWrite && is_file(fd);
+  const bool is_for_kernel = is_long && descriptor(fd).kind == Kind::local;
+  LongWrite long_write;
   const auto write = [&](std::span<const char> piece, Offset at) -> long {
+    if (is_long && !is_for_kernel) AHEAD_PASS(long_write.claim(descriptor(fd).ino));
     const size_t good = readable_bytes(piece.data(), piece.size());
     return good > 0 ? write_part(fd, piece.first(good), at) : -EFAULT;
   };
-  const long written = in_pieces(fd, parts, transfer.offset, write);
+  const long written = in_pieces(fd, parts, transfer.offset,
+                                 is_for_kernel ? kLargestTransfer : kLargestWrite, write);
   // The supervisor may have a local file open through another, ordinary descriptor.
   const bool syncs =
       transfer.syncs || (descriptor(fd).kind == Kind::local && descriptor(fd).flags() & O_DSYNC);
@@ -268,7 +277,7 @@ long sys_read(const SyscallArgs& call) {
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
   if (is_too_long_to_join(transfer.parts) && is_file(fd)) {
-    return in_pieces(fd, transfer.parts, transfer.offset,
+    return in_pieces(fd, transfer.parts, transfer.offset, kLargestWrite,
                      [&](std::span<char> piece, Offset at) { return read_ours(fd, piece, at); });
   }
   std::span<char> bytes;

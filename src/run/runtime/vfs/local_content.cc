@@ -13,7 +13,7 @@ using Action = Output::Action;
 using File = LocalView::File;
 
 constexpr long kNothingHeld = -ENODATA;
-constexpr size_t kLargestHeldRead = 1 * kMiB;  // it is copied under the job's lock
+constexpr size_t kLargestHeld = 1 * kMiB;  // a read or write is copied under the job's lock
 
 // open() has checked the right to write, so the rules need not ask who the user is.
 constexpr Identity kAnybody{};
@@ -149,6 +149,9 @@ void finish(LocalChange& change, const Descriptor& file) REQUIRES_JOB_LOCK {
 long hold_write(int fd, Descriptor& file, std::span<const char> bytes,
                 std::optional<uint64_t> offset) {
   const bool appends = file.flags() & O_APPEND;
+  // The supervisor makes each record with a call of its own, and an outsider could append between.
+  const size_t largest = appends && !is_private(file.zone) ? kMaxRecordData : kLargestHeld;
+  if (bytes.size() > largest) return kMustWait;
   Description* through = offset ? nullptr : file.shared;
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
   AHEAD_PASS(hold_through(fd, file, [&](LocalView& view, File* subject) REQUIRES_JOB_LOCK -> long {
@@ -343,13 +346,12 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
     AHEAD_PASS(wait_until_committed("a local file under a lock on the share"));
   size_t done = 0;
   while (job().sinks.might_have(file.id)) {
-    const std::span<char> piece =
-        bytes.subspan(done, std::min(bytes.size() - done, kLargestHeldRead));
+    const std::span<char> piece = bytes.subspan(done, std::min(bytes.size() - done, kLargestHeld));
     const long got = read_held(fd, file.id, piece, offset + done);
     if (got == kNothingHeld) break;
     if (got < 0) return got == -EFAULT && done > 0 ? static_cast<long>(done) : got;
     done += got;
-    if (static_cast<size_t>(got) < kLargestHeldRead) return static_cast<long>(done);
+    if (static_cast<size_t>(got) < kLargestHeld) return static_cast<long>(done);
   }
   const long got = sys(SYS_pread64, fd, bytes.data() + done, bytes.size() - done, offset + done);
   return done > 0 ? static_cast<long>(done) + std::max(got, 0L) : got;

@@ -83,6 +83,12 @@ long guard_write(const Mutation& write, bool would_fork) REQUIRES_JOB_LOCK {
   return me.may_guess() || !needs_checkpoint ? 0 : need_checkpoint();
 }
 
+// Its maker may have been killed.
+bool is_anothers_long_write() REQUIRES_JOB_LOCK {
+  const pid_t writer = job().long_write.real_pid;
+  return writer && writer != program().real_pid && job().processes.find_real(writer);
+}
+
 }  // namespace
 
 Time share_time() { return read_clock(CLOCK_REALTIME) + job().settings.clock_offset; }
@@ -121,6 +127,22 @@ long mutate(Mutation& mutation, bool insist) {
   });
 }
 
+long LongWrite::claim(Ino file) {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    if (is_anothers_long_write()) return need_progress("another process's long write");
+    job().long_write = {program().real_pid, file};
+    has_claimed_ = true;
+    return 0;
+  });
+}
+
+LongWrite::~LongWrite() {
+  if (!has_claimed_) return;
+  const JobLock lock;
+  if (job().long_write.real_pid == program().real_pid) job().long_write = {};
+  job().journal.progress.notify();
+}
+
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
   const bool appends = file.flags() & O_APPEND || (!offset && file.follows_end());
   Description* through = offset ? nullptr : file.shared;
@@ -131,6 +153,8 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   std::optional<bool> would_fork;
   const auto attempt = [&]() REQUIRES_JOB_LOCK -> long {
     if (through) AHEAD_PASS(require_offset(*through));
+    if (job().long_write.ino == file.ino && is_anothers_long_write())
+      return need_progress("another process's long write");
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     // Another process has changed its description since the call began.
     if (through && (appends ? !(file.flags() & O_APPEND) && !file.follows_end()

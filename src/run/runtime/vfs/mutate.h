@@ -12,6 +12,20 @@ Time share_time();
 // changing, unless it must `insist`.
 long mutate(Mutation& mutation, bool insist = false);
 
+// Keeps the job's other writers out from between the parts of one write, while it lives.
+class LongWrite {
+ public:
+  LongWrite() = default;
+  LongWrite(const LongWrite&) = delete;
+  ~LongWrite();
+
+  // Before each part, since a rollback gives the process another real pid.
+  long claim(Ino file);
+
+ private:
+  bool has_claimed_ = false;
+};
+
 // At `offset`, or else where the descriptor is. Returns how many bytes were written. If the
 // servers refuse them, the call gets the error.
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset);
