@@ -98,6 +98,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   std::ranges::copy(parent.name, child.name);
   child.horizon = child.horizon_at_birth = actor.horizon;
   child.antecedents = actor.antecedents;
+  actor.streamed_since_fork = 0;
   child.hear_from(actor);
   child.reaps_automatically = parent.reaps_automatically;
   for (const Hold& hold : parent.holds) {

@@ -71,6 +71,12 @@ long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
     risk = Risk::none;
     return 0;
   }
+  // make prints a command and starts it, and that changes the share. A guess here would therefore
+  // raise a barrier, which delays every other line too. Room comes sooner, with the next verdict.
+  const Process& me = actor();
+  if (stream.is_standard && !stream.takes_messages && size <= room &&
+      me.streamed_since_fork + size <= room && journal.last_change > journal.confirmed)
+    return need_progress("room in the job's output");
   // Beyond its room, the guess is that the reader will have made more. That is not worth trying if
   // the reader is in the job and so waits for this very output, or if it has been slow. Nor is it
   // while barriers are waiting: they delay all output, so make would guess every line from then on.
@@ -78,7 +84,6 @@ long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
                           held <= kMaxGuessedOutput && !journal.has_barriers() &&
                           !(trouble && read_clock() < trouble->slow_until);
   if (held > room && !may_exceed) return kMustWait;
-  const Process& me = actor();
   const bool fills_group =
       me.may_join_group() && me.group_stream_bytes + size > stream.buffer.capacity;
   risk = stream.takes_messages || fills_group ? Risk::decisive : Risk::testable;
@@ -113,6 +118,7 @@ long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
     sink->is_standard |= stream.is_standard;
     hold_write(*sink, bytes, risk);
     if (risk != Risk::none && !S_ISREG(stream.type)) actor().group_stream_bytes += bytes.size();
+    actor().streamed_since_fork += bytes.size();
     if (risk == Risk::none) note_in_flight(stream, *sink, bytes.size());
     if (!stream.is_inherited) job().journal.last_sent = job().journal.tail();
     return bytes.size();
