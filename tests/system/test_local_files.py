@@ -174,3 +174,15 @@ print([libc.inotify_add_watch(libc.inotify_init(), path, 0x100) > 0 for path in 
 print(libc.fcntl(os.open("f", os.O_RDWR | os.O_CREAT), fcntl.F_SETLEASE, fcntl.F_WRLCK), libc.fcntl(os.open(".", 0), fcntl.F_NOTIFY, fcntl.DN_CREATE))"""
     job = lab.client("client").run(f"{PYTHON} -c '{program}'")
     assert job.output == "[False, True]\n-1 -1\n" and "cannot be watched" in job.errors
+
+
+@pytest.mark.parametrize("place", [".", "$TMPDIR", "{folder}"], ids=["share", "private", "outside"])
+def test_a_descriptor_that_is_sent_over_a_socket_shares_its_offset(lab, folder, place):
+    program = """import os, socket, sys
+os.path.exists("guess")
+ours, (one, other) = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), socket.socketpair()
+os.write(ours, b"a"), socket.send_fds(one, [b"x"], [ours])
+theirs = socket.recv_fds(other, 1, 1)[1][0]
+os.write(theirs, b"b"), os.path.exists("again"), os.write(ours, b"c"), os.write(theirs, b"d"), os.close(ours), os.close(theirs)
+print(open(sys.argv[1]).read()), os.remove(sys.argv[1])"""
+    assert lab.client("client", "4ms").run(f"{PYTHON} -c '{program}' {place.format(folder=folder)}/file").output == "abcd\n"

@@ -7,6 +7,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/epoll.h"
+#include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
@@ -36,43 +37,25 @@ long prepare_address(long pointer, size_t length, bool must_exist) {
   return path[0] == '/' ? 0 : enter_real_cwd();
 }
 
-// The receiver of a descriptor gets a real one, at the same offset but no longer sharing it.
-long make_passable(int& fd, std::span<int> to_close, size_t& closing) {
+// Sender and receiver go on to share one offset, which must therefore be the kernel's.
+long make_passable(int fd) {
   if (is_hidden(fd)) return -EBADF;
-  AHEAD_PASS(hand_over_epoll(fd));
-  if (descriptor(fd).kind == Descriptor::Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
-  const Descriptor& file = descriptor(fd);
-  if (!file.is_ours()) return 0;
-  AHEAD_PASS(replace_stand_in(fd));
-  if (owns_locks(file)) {
+  if (descriptor(fd).is_ours() && owns_locks(descriptor(fd))) {
     complain("a locked file of the share cannot be sent over a socket; use `ahead run --wait`");
     return -EOPNOTSUPP;
   }
-  AHEAD_PASS(await_verdict());
-  AHEAD_PASS(break_leases(file));
-  uint64_t offset;
-  AHEAD_PASS(current_offset(fd, offset));
-  AHEAD_PASS(wait_until_files_committed("passing a descriptor"));
-  if (file.kind == Descriptor::Kind::share) {
-    Path path;
-    set_path_by_inode(path, file.ino);
-    const long opened = sys(SYS_open, path.c_str(), file.flags() | O_CLOEXEC);
-    AHEAD_PASS(opened);
-    to_close[closing++] = fd = static_cast<int>(opened);
-  }
-  sys(SYS_lseek, fd, offset, SEEK_SET);
-  return 0;
+  return hand_over_descriptor(fd);
 }
 
-long make_all_passable(std::span<char> control, std::span<int> to_close, size_t& closing) {
+long make_all_passable(std::span<char> control) {
   for (size_t at = 0; at + sizeof(cmsghdr) <= control.size();) {
     auto* header = reinterpret_cast<cmsghdr*>(&control[at]);
     if (header->cmsg_len < sizeof *header || header->cmsg_len > control.size() - at) return -EINVAL;
     at += CMSG_ALIGN(header->cmsg_len);
     if (header->cmsg_level != SOL_SOCKET || header->cmsg_type != SCM_RIGHTS) continue;
-    for (int& fd : std::span(reinterpret_cast<int*>(header + 1),
-                             (header->cmsg_len - sizeof *header) / sizeof(int))) {
-      AHEAD_PASS(make_passable(fd, to_close, closing));
+    for (const int fd : std::span(reinterpret_cast<int*>(header + 1),
+                                  (header->cmsg_len - sizeof *header) / sizeof(int))) {
+      AHEAD_PASS(make_passable(fd));
     }
   }
   return 0;
@@ -191,17 +174,12 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
   if (!readable(message)) return -EFAULT;
   AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen, true));
   alignas(cmsghdr) char control[2048];  // more than the most descriptors that one message takes
-  int to_close[sizeof control / sizeof(int)];
-  size_t closing = 0;
   msghdr copy = *message;
   if (copy.msg_controllen > sizeof control) return -ENOBUFS;
   if (readable_bytes(copy.msg_control, copy.msg_controllen) < copy.msg_controllen) return -EFAULT;
   copy.msg_control = memcpy(control, copy.msg_control, copy.msg_controllen);
-  long result = make_all_passable({control, copy.msg_controllen}, to_close, closing);
-  if (result == 0)
-    result = use_socket(syscall_args(SYS_sendmsg, fd, &copy, flags), flags & MSG_DONTWAIT);
-  for (const int real : std::span(to_close, closing)) sys(SYS_close, real);
-  return result;
+  AHEAD_PASS(make_all_passable({control, copy.msg_controllen}));
+  return use_socket(syscall_args(SYS_sendmsg, fd, &copy, flags), flags & MSG_DONTWAIT);
 }
 
 long sys_receive(const SyscallArgs& call) {
