@@ -1,0 +1,62 @@
+# One file layer
+
+## The problem
+
+The first version had two file systems. The share's overlay was keyed by inode and by (folder, name), and followed
+`plan()`. Local disk had a second, keyed by absolute path, with no folders and five guards against races. So `mkdir` in
+`$TMPDIR` waited a round trip, which was the largest wait left ([other-programs](other-programs.md)). An independent review
+also reproduced wrong answers there: two jobs both removed one file, both missed each other's flag, and both held a `flock`
+on a new file; a watcher heard `close_write` for a file that only a wrong guess had opened, and never for one that a right
+guess had made; and through a bind mount a job missed its own writes.
+
+## What we chose
+
+Each local device counts as a volume, so a local file has an `Ino` and the share's overlay, `plan()` and `edit()` serve it
+unchanged. `run/runtime/vfs/local.h` describes the result. These were the decisions.
+
+**What a held creation is.** A purely virtual inode would be cheapest, but its number would change when it reached the
+disk, and a working folder or a descriptor needs something real. A file stays an `O_TMPFILE`. A folder or link is made in a
+staging folder and moved into place. Files outside `$TMPDIR` are staged too, because closing an `O_TMPFILE` is reported to
+whoever watches the folder that it was made in. Renaming a staged file into place would have been simpler than linking it
+and opening it again, but watchers would get `IN_MOVED_TO` for `IN_CREATE`. Folders do; a folder cannot be linked.
+
+**Who opens a file for writing.** Closing a writable descriptor is visible, and a rollback closes it. Waiting at each such
+`open` would cost `echo >> log` a round trip. Opening it again in each process when it first needs to would give parent and
+child two descriptions, and `exec 9>lock; flock 9` would lose its lock. So the supervisor opens it, and a process that
+needs the real description fetches that one.
+
+**Which looks are checked.** A look that follows an unmade local effect, or a guessed lock, is repeated by the supervisor.
+A look after a plain change to the share is not, and that is a known gap. A check holds back later changes to the share as
+an effect does, so a build with `~/bin` in its `PATH` would pay a round trip for each step of its longest chain. For the
+same reason a check is no reason for further checks, and installed software is exempt.
+
+**Below a held folder.** The design counted that as private. It is not, once the `mkdir` has been made: two compilers that
+both run `mkdir -p cache/a` go on to make names there, and a private change that fails has no checkpoint to go back to. So
+only the job's own folders are private. They are a list of paths in the job's settings, to which a user's could be added.
+
+**Keys.** Guesses, folder paths, patched code and directory offsets were all told apart by a 64-bit hash alone. Each now
+compares its key. A guess is compared with the copy that is in the thread's buffer anyway, so that table did not grow. A
+zygote is still matched by a digest of kernel state, which no other user can influence.
+
+## Numbers
+
+Round trips for 20 repeats of an idiom, at 200 ms. Doing nothing between a read and a write takes 2.1.
+
+| Idiom | Round trips |
+|---|---|
+| `mktemp -d`, `mkdir`, `cp`, `ls`, `mv`, `rm -r` in `$TMPDIR` | 2.9 |
+| `mktemp`, `cp`, `cat`, `rm` in `/tmp` | 3.8 |
+| `mkdir -p`, `cp`, `mv`, `touch` in a local cache | 3.6 |
+
+## What we got wrong
+
+- We deleted all five guards, since outside `$TMPDIR` a direct change is just another outsider's. Inside it, a call that
+  has to wait can still race with a held one, which nothing could roll back. The simulator found that at its 1,983rd seed,
+  and one guard came back (`call_with_names`). The other that remains is `ChangeClock`.
+- A check first counted as an effect, so a loop that polled for a file took a checkpoint for every batch.
+- Checking a folder's times at each `stat` rolled `mkdir -p /tmp/x/y` back whenever anybody used `/tmp`. Now only a listing
+  checks them.
+- `link` failing with `ENOENT` looked like the runtime's fault. It was the mount, which turned its own request for a retry
+  into "no such inode".
+- A lock that a child took through an inherited descriptor outlived its last `close`, in the parent's checkpoint. That was
+  so in the first version too.
