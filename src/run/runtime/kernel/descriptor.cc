@@ -23,7 +23,10 @@ void update_dup_group(Descriptor& what) {
 
 Descriptor& descriptor(int fd) {
   static Descriptor none;
-  return fd < 0 || fd >= program().descriptor_end ? none : program().descriptors[fd];
+  if (fd >= 0 && fd < program().descriptor_end) return program().descriptors[fd];
+  // It stands for every number beyond the table, so a change to it would reach them all.
+  AHEAD_CHECK(none == Descriptor{});
+  return none;
 }
 
 void notice_real_pipes() {

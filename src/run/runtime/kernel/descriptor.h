@@ -86,7 +86,7 @@ class OwnedFd {
   long number_;
 };
 
-// An outside one for any number that is out of range.
+// An outside one for any number that is out of range. That one must not be changed.
 Descriptor& descriptor(int fd);
 // Another process may turn a pipe real at any moment. Our descriptors for it become outside ones
 // only here, at the start of a call or when the call itself turns it, so none changes unawares.
