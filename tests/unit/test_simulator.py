@@ -22,8 +22,10 @@ def totals(output):
     ("servers", 400, ["batches failed", "batches recognised as repeats", "batches from zombies", "streams fenced",
                       "messages to a deposed sequencer", "appends lost to an election", "server crashes",
                       "content jobs", "batches that waited for a reserved file"]),
-    ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused", "writes merged", "signals taken", "writes to a broken pipe",
-                  "writes that local disk had no room for", "writes that the servers refused"]),
+    ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused",
+                  "writes merged", "signals taken", "writes to a broken pipe",
+                  "writes that local disk had no room for", "writes that the servers refused",
+                  "writes seen on local disk", "folders renamed"]),
 ])
 def test_hundreds_of_seeds(name, seeds, exercised):
     counts = totals(simulate(name, 1, seeds))

@@ -26,16 +26,22 @@ uint64_t by_end(const Call& call) { return call.kind == Call::Kind::exit ? call.
 
 class Search {
  public:
-  explicit Search(const FinalContent& final_content) : final_content_(final_content) {
+  explicit Search(const FinalContent& final_content) {
+    const auto look_at = [&](const auto& names) {
+      for (const char* name : names) final_files_[name] = final_content(name);
+    };
+    look_at(kReplacedNames), look_at(kAppendedNames), look_at(kBystanderNames);
+    look_at(kPrivateNames), look_at(kLocalNames), look_at(std::array{kFullOnShare, kFullOnDisk});
     for (auto& [life, calls] : history().survivors()) tracks_.push_back({life, std::move(calls)});
     tracks_.push_back({kColleague, history().colleague});
     for (const std::string& line : history().lines) {
       expect(lines_.emplace(line, lines_.size() + 1).second, "a line was shown twice: ", line);
     }
     size_t prints = 0;
-    for (const Track& track : tracks_) {
+    for (Track& track : tracks_) {
       if (track.life != kColleague) count("calls that stood", track.calls.size());
-      for (const Call& call : track.calls) {
+      for (Call& call : track.calls) {
+        if (call.kind == Call::Kind::write) note_where_it_lands(call);
         if (call.kind != Call::Kind::print) continue;
         expect(lines_.contains(call.bytes), "a line was never shown: ", call.bytes);
         prints++;
@@ -120,13 +126,19 @@ class Search {
   }
 
   bool ends_right(const WaitingRun& run) const {
-    const auto agree = [&](const auto& names) {
-      return std::ranges::all_of(
-          names, [&](const char* name) { return run.content_of(name) == final_content_(name); });
-    };
-    return agree(kReplacedNames) && agree(kAppendedNames) && agree(kBystanderNames) &&
-           agree(kPrivateNames) && agree(kLocalNames) &&
-           agree(std::array{kFullOnShare, kFullOnDisk});
+    for (const auto& [name, bytes] : final_files_) {
+      if (run.content_of(name) == bytes) continue;
+      if (!backtracked_) trace("    ", name, " is ", bytes.value_or("absent"), " and not ", run.content_of(name).value_or("absent"));
+      return false;
+    }
+    return true;
+  }
+
+  // Bytes never move within a file, so a wrong order of appends can be dropped at once.
+  void note_where_it_lands(Call& write) const {
+    for (const auto& [name, bytes] : final_files_) {
+      if (bytes) write.lands_at = std::min(write.lands_at, bytes->find(write.bytes));
+    }
   }
 
   void note_obstacle(const std::vector<Track*>& choices, size_t depth) {
@@ -135,7 +147,7 @@ class Search {
     for (const Track* track : choices) furthest_.emplace_back(track->life, track->next());
   }
 
-  const FinalContent& final_content_;
+  std::map<std::string, std::optional<std::string>> final_files_;
   std::vector<Track> tracks_;
   std::map<std::string, size_t> lines_;
   Tactic tactic_;

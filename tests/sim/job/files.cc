@@ -318,6 +318,8 @@ long Files::call(long number, Arguments arguments) {
     case SYS_lstat:
       return call(SYS_newfstatat, {AT_FDCWD, a, b, number == SYS_lstat ? AT_SYMLINK_NOFOLLOW : 0});
     case SYS_newfstatat: {
+      // The runtime looks at a folder before it renames it there, and ignores the answer.
+      if (is_on_mount(pointer<char>(b))) return -ENOSYS;
       const long result = call_with_paths(number, arguments, "dp");
       if (result == 0) disguise(*pointer<struct stat>(c));
       return result;

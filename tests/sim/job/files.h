@@ -38,6 +38,7 @@ long call_host(long number, const Arguments& arguments);
 // Where a simulated absolute path really is.
 std::string host_path(std::string_view path);
 // Makes or replaces a file, by its simulated path.
+bool is_on_mount(const char* path);
 void put_file(std::string_view path, std::string_view bytes);
 
 struct DescriptorTable {

@@ -35,6 +35,7 @@ struct Call {
     signal,         // argument: the Life that it is for
     take_signal,    // without waiting
     send,           // bytes, into the pipe that breaks
+    walk,           // name: the subfolder of the next call's name, or with `argument`, its to_name
     // By a colleague, each at one moment.
     replace,  // name, bytes
     append,   // name, bytes
@@ -51,6 +52,7 @@ struct Call {
   Ino ino{};                  // on the share, that was opened or that the colleague wrote
   Time start = 0, end = 0;    // in History::tick()s
   uint64_t likely_place = 0;  // twice a position in the journal; it only guides the search
+  size_t lands_at = std::string::npos;  // where a write's bytes are in the end, if they survive
   int previous = -1;
 };
 

@@ -52,6 +52,8 @@ std::optional<std::pair<Ino, std::string_view>> place_on_mount(const char* text)
 
 std::string host_path(std::string_view path) { return scratch_folder() + std::string(path); }
 
+bool is_on_mount(const char* path) { return place_on_mount(path).has_value(); }
+
 void put_file(std::string_view path, std::string_view bytes) {
   const auto file = open_file(host_path(path), O_WRONLY | O_CREAT | O_TRUNC, 0666);
   expect(file && write_all(file->get(), bytes), "cannot write ", host_path(path));

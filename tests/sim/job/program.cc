@@ -113,7 +113,8 @@ class Script {
 
   void meet_the_outside() {
     const Workload& has = workload();
-    if (has.subfolders && percent(50)) change_a_folder();
+    if ((has.subfolders || has.renamed_folders) && percent(50)) change_a_folder();
+    if (has.renamed_folders && percent(50)) rename_a_folder();
     if (has.signals) percent(50) ? signal_a_relative() : take_a_signal();
     if (has.full_disk && percent(30)) fill(kFullOnDisk);
     if (has.refused_writes && percent(30)) fill(kFullOnShare);
@@ -126,11 +127,12 @@ class Script {
     return Place::share;
   }
 
-  // The last name of each place is in its subfolder.
+  // The last two names of each place are in its subfolders.
   const char* name_in(Place place) const {
     if (bystander_) return one_of(kBystanderNames);
     const auto draw = [](auto& names) {
-      return names[below(names.size() - !workload().subfolders)];
+      const size_t subfolders = workload().renamed_folders ? 2 : workload().subfolders;
+return names[below(names.size() - 2 + subfolders)];
     };
     if (place == Place::share) return draw(kReplacedNames);
     return draw(place == Place::local_disk ? kLocalNames : kPrivateNames);
@@ -204,13 +206,24 @@ class Script {
       const long result = invoke(SYS_unlinkat, AT_FDCWD, PathFor(name).text, 0);
       return note({.kind = Kind::unlink, .name = name, .result = result});
     }
+    rename(name, to_name);
+  }
+
+  void rename_a_folder() {
+    const auto& names = kFolderNames[int(some_place())];
+    const bool back = percent(50);
+    if (rename(names[back], names[!back]) == 0) count("folders renamed");
+  }
+
+  long rename(const char* name, const char* to_name) {
     const long result =
         invoke(SYS_renameat2, AT_FDCWD, PathFor(name).text, AT_FDCWD, PathFor(to_name).text, 0);
     note({.kind = Kind::rename, .name = name, .to_name = to_name, .result = result});
+    return result;
   }
 
   void change_a_folder() {
-    const char* name = std::array{"d", "/private/d", "/local/d"}[int(some_place())];
+    const char* name = kFolderNames[int(some_place())][workload().renamed_folders && percent(50)];
     if (percent(65)) {
       const long result = invoke(SYS_mkdirat, AT_FDCWD, PathFor(name).text, 0777);
       return note({.kind = Kind::make_folder, .name = name, .result = result});
@@ -368,7 +381,14 @@ class Script {
     }
   }
 
+  // As in Linux, a call finds its folders first, and they may be renamed before it acts in them.
+  void note_walk(const std::string& name, bool is_second) {
+    const std::string folder(folder_of(name));
+    if (is_subfolder(folder)) note({.kind = Kind::walk, .name = folder, .argument = is_second});
+  }
+
   void note(Call call) {
+    if (workload().renamed_folders) note_walk(call.name, false), note_walk(call.to_name, true);
     call.start = start_, call.end = history().tick(), call.previous = last_call_;
     call.likely_place = Kernel::instance().place();
     trace("process ", life_, ": ", describe(call));

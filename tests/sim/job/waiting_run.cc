@@ -21,8 +21,14 @@ WaitingRun::WaitingRun()
       files_{{Id(kLockIno), ""}, {Id(kFullIno), ""}, {kFullLocalFile, ""}, {kFolder, ""}},
       processes_{{0, {}}} {}
 
-bool WaitingRun::make(Life life, const Call& call, size_t line) {
+bool WaitingRun::make(Life life, const Call& given, size_t line) {
   Process& process = processes_.at(life);
+  if (given.kind == Kind::walk) {
+    process.walked_to[given.argument] = names_.contains(given.name) ? names_.at(given.name) : kNobody;
+    return true;
+  }
+  Call call = given;
+  follow_walk(process.walked_to[0], call.name), follow_walk(process.walked_to[1], call.to_name);
   const auto id = [&] { return process.descriptors.at(call.fd); };
   const auto description = [&]() -> Description& { return descriptions_.at(id()); };
   switch (call.kind) {
@@ -37,7 +43,7 @@ bool WaitingRun::make(Life life, const Call& call, size_t line) {
     case Kind::read:
       return read(process, description(), call);
     case Kind::write:
-      return write(process, description(), call.bytes) == call.result;
+      return write(process, description(), call) == call.result;
     case Kind::seek:
       if (call.argument >= 0) description().offset = call.argument;
       return call.result == long(description().offset);
@@ -148,7 +154,8 @@ bool WaitingRun::read(Process& process, Description& from, const Call& call) {
   return true;
 }
 
-long WaitingRun::write(const Process& process, Description& to, const std::string& bytes) {
+long WaitingRun::write(const Process& process, Description& to, const Call& call) {
+  const std::string& bytes = call.bytes;
   if (to.is_pipe) {
     if (!descriptions_.contains(to.object)) return -EPIPE;
     Pipe& pipe = pipes_.at(to.object);
@@ -159,6 +166,7 @@ long WaitingRun::write(const Process& process, Description& to, const std::strin
     const size_t start = to.flags & O_APPEND ? file.size() : to.offset;
     const bool is_full = to.object == Id(kFullIno) || to.object == kFullLocalFile;
     if (is_full && start + bytes.size() > kRoom) return -ENOSPC;
+    if (call.lands_at != bytes.npos && call.lands_at != start) return -ESTALE;
     to.offset = start + bytes.size();
     file.resize(std::max(file.size(), to.offset));
     file.replace(start, bytes.size(), bytes);
@@ -190,6 +198,14 @@ bool WaitingRun::signal(const Call& call) {
   return target->second.has_signal = true, call.result == 0;
 }
 
+// Gives `name` in the folder that was found, under the name that this has by now.
+void WaitingRun::follow_walk(Id& walked_to, std::string& name) const {
+  const Id folder = std::exchange(walked_to, kFolder);
+  if (folder == kFolder) return;
+  const auto found = std::ranges::find(names_, folder, [](const auto& it) { return it.second; });
+  name = (found == names_.end() ? "gone" : found->first) + "/a";
+}
+
 bool WaitingRun::has_folder_for(const std::string& name) const {
   return folder_of(name).empty() || names_.contains(std::string(folder_of(name)));
 }
@@ -204,10 +220,16 @@ std::string WaitingRun::listing(const std::string& folder) const {
 }
 
 long WaitingRun::change_name(const Call& call) {
-  if (call.kind == Kind::make_folder)
-    return names_.emplace(call.name, kFolder).second ? 0 : -EEXIST;
+  if (call.kind == Kind::make_folder) {
+    if (!names_.emplace(call.name, -call.start).second) return -EEXIST;
+    return files_[-call.start] = "", 0;
+  }
   if (!names_.contains(call.name) || !has_folder_for(call.to_name)) return -ENOENT;
   if (call.kind == Kind::remove_folder && listing(call.name) != ". .. ") return -ENOTEMPTY;
+  if (call.kind == Kind::rename && is_subfolder(call.name)) {
+    if (listing(call.to_name) != ". .. ") return -ENOTEMPTY;
+    if (const auto inner = names_.extract(call.name + "/a")) names_[call.to_name + "/a"] = inner.mapped();
+  }
   const Id file = names_.extract(call.name).mapped();
   if (call.kind == Kind::rename) names_[call.to_name] = file;
   return 0;
@@ -235,7 +257,7 @@ uint64_t WaitingRun::hash() const {
   for (const auto& [id, it] : descriptions_) {
     add(it.object, it.offset, it.is_pipe ? pipes_.at(it.object).bytes : files_.at(it.object));
   }
-  for (const auto& [life, process] : processes_) add(process.line, process.has_signal);
+  for (const auto& [life, process] : processes_) add(process.line, process.has_signal, process.walked_to[0], process.walked_to[1]);
   return sum;
 }
 

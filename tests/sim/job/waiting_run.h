@@ -15,7 +15,7 @@ class WaitingRun {
 
   // False if the call would block, or would not have given what it gave. A print must be line
   // `line` of the output, counted from 1.
-  bool make(Life life, const Call& call, size_t line);
+  bool make(Life life, const Call& given, size_t line);
   bool make_as_colleague(const Call& call);
 
   // Whether no other process could tell that it had been made.
@@ -26,7 +26,7 @@ class WaitingRun {
 
  private:
   // A file of the share is named by its inode number. The rest are named by the start of the call
-  // that made them, which for a local file is negated.
+  // that made them, which for a folder or a local file is negated.
   using Id = Time;
   static constexpr Id kNobody = INT64_MAX, kColleague = INT64_MIN;
   static constexpr Id kFolder = 0, kFullLocalFile = INT64_MIN;
@@ -49,12 +49,14 @@ class WaitingRun {
     std::optional<long> status;
     bool has_signal = false;
     size_t line = 0;  // the last that is known to have been printed before now
+    Id walked_to[2] = {kFolder, kFolder};  // by Kind::walk, for its next call
   };
 
   long open(Process& process, const Call& call);
   bool read(Process& process, Description& from, const Call& call);
-  long write(const Process& process, Description& to, const std::string& bytes);
+  long write(const Process& process, Description& to, const Call& call);
   bool wait(Life life, const Call& call);
+  void follow_walk(Id& walked_to, std::string& name) const;
   bool has_folder_for(const std::string& name) const;
   std::string listing(const std::string& folder) const;
   long change_name(const Call& call);

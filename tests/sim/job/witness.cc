@@ -85,7 +85,7 @@ void Witness::look_at_disk() {
   };
   std::ranges::for_each(kLocalNames, look);
   look(kFullOnDisk);
-  look("/local/d");
+  look("/local/d"), look("/local/e");
 }
 
 void Witness::check_nothing_strayed() const {
@@ -102,7 +102,7 @@ void Witness::check_nothing_strayed() const {
       if (call.result < 0) continue;
       if (call.kind == Kind::write) erase_one(saved, call.bytes), on_disk.erase(call.bytes);
       if (call.kind == Kind::send) erase_one(received, call.bytes);
-      if (call.kind == Kind::rename) names.erase(call.to_name);
+      if (call.kind == Kind::rename) names.erase(call.to_name), names.erase(call.to_name + "/a");
       if (call.kind == Kind::make_folder || (call.kind == Kind::open && call.argument & O_CREAT))
         names.erase(call.name);
     }

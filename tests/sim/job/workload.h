@@ -15,6 +15,7 @@ namespace ahead::sim {
 struct Workload {
   bool busy_log;        // everybody is mostly busy with the first appended file
   bool subfolders;      // each place has a subfolder that comes and goes
+  bool renamed_folders; // each has two, and one is renamed to the other
   bool private_files;   // in the job's temporary folder
   bool local_files;     // elsewhere on local disk, where a witness sees them
   bool signals;         // between parents and their children
@@ -27,15 +28,19 @@ const Workload& workload();
 
 // A colleague puts new files under the first kind of name, and writes in place under the second.
 // Close-to-open consistency promises nothing about reading one of those twice, so nobody does.
-inline constexpr std::array kReplacedNames{"a", "b", "c", "d/a"};
+inline constexpr std::array kReplacedNames{"a", "b", "c", "d/a", "e/a"};
 inline constexpr std::array kAppendedNames{"s", "t"};
 inline constexpr char kLockName[] = "lock";
 inline constexpr Ino kLockIno{2};
 // Only the bystanders use these, and they use no others. No guess of theirs is ever wrong.
 inline constexpr std::array kBystanderNames{"x", "y"};
 // "/private" stands for the job's temporary folder, whose name is random.
-inline constexpr std::array kPrivateNames{"/private/a", "/private/b", "/private/d/a"};
-inline constexpr std::array kLocalNames{"/local/a", "/local/b", "/local/d/a"};
+inline constexpr std::array kPrivateNames{"/private/a", "/private/b", "/private/d/a", "/private/e/a"};
+inline constexpr std::array kLocalNames{"/local/a", "/local/b", "/local/d/a", "/local/e/a"};
+
+// The subfolders of each of those three places.
+inline constexpr const char* kFolderNames[][2] = {
+    {"d", "e"}, {"/private/d", "/private/e"}, {"/local/d", "/local/e"}};
 
 // These two exist from the start, and a write that would end beyond kRoom fails with ENOSPC.
 inline constexpr char kFullOnShare[] = "quota", kFullOnDisk[] = "/local/full";
@@ -45,6 +50,7 @@ inline constexpr size_t kRoom = 12;
 inline constexpr int kBreakingPipeFd = 3;
 
 inline bool is_on_share(std::string_view name) { return !name.starts_with('/'); }
+inline bool is_subfolder(std::string_view name) { return name.ends_with('d') || name.ends_with('e'); }
 // "" for the share's root.
 inline std::string_view folder_of(std::string_view name) {
   return name.substr(0, name.rfind('/') == name.npos ? 0 : name.rfind('/'));
