@@ -105,6 +105,18 @@ os.read(0, 1)
 print(os.lseek(log, 0, os.SEEK_CUR), os.lseek(other, 0, os.SEEK_CUR))'""", stdin=subprocess.PIPE).output == "3 11\n"
 
 
+def test_a_shared_offset_is_never_past_bytes_that_are_still_being_written(lab):
+    (lab.scratch / "writers.py").write_text(f"""import os
+log = os.open("{lab.scratch}/log", os.O_WRONLY | os.O_CREAT)
+os.fsync(log), os.fork(), os.fork()
+early = 0
+for _ in range(2000):
+    os.write(log, b"x" * 1000)
+    early += os.lseek(log, 0, os.SEEK_CUR) > os.fstat(log).st_size
+os.write(1, b"%d " % early)""")
+    assert lab.client("a").run(f"{PYTHON} {lab.scratch}/writers.py | cat").output == "0 0 0 0 "
+
+
 def test_duplicates_share_an_offset_through_fork_and_exec(lab):
     script = """printf '%s\\n' 1 2 3 4 5 6 7 >f; exec 3<f 4<&3 5<f 6<&5; read a <&3; read b <&4; read c <&6; exec 3<&-
 (read d <&4); read e <&4; echo $a $b $c $e; exec bash -c 'read a <&5; read b <&6; read c <&4; echo $a $b $c'"""

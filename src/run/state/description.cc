@@ -82,7 +82,14 @@ void Description::add_holder(Process& holder) {
   }
 }
 
+void Description::end_write(const Process& holder) {
+  if (writer != holder.pid) return;
+  writer = 0;
+  if (std::exchange(writer_is_awaited, false)) job().journal.progress.notify();
+}
+
 void Description::remove_holder(Process& holder) {
+  end_write(holder);  // it may have been killed in the middle of one
   Hold* hold = holder.holds.first();
   while (hold && hold->description != this) hold = hold->link.next;
   AHEAD_CHECK(hold && holders > 0);

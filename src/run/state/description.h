@@ -35,6 +35,8 @@ struct Description {
   // These leave no record.
   void add_holder(Process& holder) REQUIRES_JOB_LOCK;
   void remove_holder(Process& holder) REQUIRES_JOB_LOCK;
+  // If this process is the `writer`, it no longer is.
+  void end_write(const Process& holder) REQUIRES_JOB_LOCK;
 
   Link<Description> link;  // in Job::unheld
   bool listed = false;
@@ -49,6 +51,10 @@ struct Description {
   // See read_sequentially.
   std::atomic<uint32_t> seeks = 0;  // how many have begun
   std::atomic<uint32_t> spoiled_reads = 0;
+  // The process that has moved the offset past bytes which it is still giving to the kernel. Others
+  // wait for it, as they would for the kernel's lock on the position.
+  pid_t writer = 0;
+  bool writer_is_awaited = false;
   WriterStamp flagged;
   WriterStamp moved;
   WriterStamp written;  // writers do not learn the offset, so they do not depend on each other

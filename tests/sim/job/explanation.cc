@@ -128,7 +128,9 @@ class Search {
   bool ends_right(const WaitingRun& run) const {
     for (const auto& [name, bytes] : final_files_) {
       if (run.content_of(name) == bytes) continue;
-      if (!backtracked_) trace("    ", name, " is ", bytes.value_or("absent"), " and not ", run.content_of(name).value_or("absent"));
+      if (!backtracked_)
+        trace("    ", name, " is ", bytes.value_or("absent"), " and not ",
+              run.content_of(name).value_or("absent"));
       return false;
     }
     return true;

@@ -132,7 +132,7 @@ class Script {
     if (bystander_) return one_of(kBystanderNames);
     const auto draw = [](auto& names) {
       const size_t subfolders = workload().renamed_folders ? 2 : workload().subfolders;
-return names[below(names.size() - 2 + subfolders)];
+      return names[below(names.size() - 2 + subfolders)];
     };
     if (place == Place::share) return draw(kReplacedNames);
     return draw(place == Place::local_disk ? kLocalNames : kPrivateNames);

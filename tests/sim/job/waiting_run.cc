@@ -24,7 +24,8 @@ WaitingRun::WaitingRun()
 bool WaitingRun::make(Life life, const Call& given, size_t line) {
   Process& process = processes_.at(life);
   if (given.kind == Kind::walk) {
-    process.walked_to[given.argument] = names_.contains(given.name) ? names_.at(given.name) : kNobody;
+    process.walked_to[given.argument] =
+        names_.contains(given.name) ? names_.at(given.name) : kNobody;
     return true;
   }
   Call call = given;
@@ -228,7 +229,8 @@ long WaitingRun::change_name(const Call& call) {
   if (call.kind == Kind::remove_folder && listing(call.name) != ". .. ") return -ENOTEMPTY;
   if (call.kind == Kind::rename && is_subfolder(call.name)) {
     if (listing(call.to_name) != ". .. ") return -ENOTEMPTY;
-    if (const auto inner = names_.extract(call.name + "/a")) names_[call.to_name + "/a"] = inner.mapped();
+    if (const auto inner = names_.extract(call.name + "/a"))
+      names_[call.to_name + "/a"] = inner.mapped();
   }
   const Id file = names_.extract(call.name).mapped();
   if (call.kind == Kind::rename) names_[call.to_name] = file;
@@ -257,7 +259,8 @@ uint64_t WaitingRun::hash() const {
   for (const auto& [id, it] : descriptions_) {
     add(it.object, it.offset, it.is_pipe ? pipes_.at(it.object).bytes : files_.at(it.object));
   }
-  for (const auto& [life, process] : processes_) add(process.line, process.has_signal, process.walked_to[0], process.walked_to[1]);
+  for (const auto& [life, process] : processes_)
+    add(process.line, process.has_signal, process.walked_to[0], process.walked_to[1]);
   return sum;
 }
 

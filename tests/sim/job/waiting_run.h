@@ -48,7 +48,7 @@ class WaitingRun {
     std::map<int, Id> descriptors;
     std::optional<long> status;
     bool has_signal = false;
-    size_t line = 0;  // the last that is known to have been printed before now
+    size_t line = 0;                       // the last that is known to have been printed before now
     Id walked_to[2] = {kFolder, kFolder};  // by Kind::walk, for its next call
   };
 

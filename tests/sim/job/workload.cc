@@ -15,7 +15,7 @@ const Workload& workload() {
     return Workload{.busy_log = has("busy_log", 25),
                     .subfolders = has("subfolders", 40),
                     .renamed_folders = has("renamed_folders", 30),
-.private_files = has("private_files", 30),
+                    .private_files = has("private_files", 30),
                     .local_files = has("local_files", 40),
                     .signals = has("signals", 30),
                     .full_disk = has("full_disk", 15),

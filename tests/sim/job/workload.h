@@ -13,15 +13,15 @@ namespace ahead::sim {
 // Each seed draws which of these it has. SIMULATE in the environment, such as "signals,subfolders",
 // gives every seed exactly those.
 struct Workload {
-  bool busy_log;        // everybody is mostly busy with the first appended file
-  bool subfolders;      // each place has a subfolder that comes and goes
-  bool renamed_folders; // each has two, and one is renamed to the other
-  bool private_files;   // in the job's temporary folder
-  bool local_files;     // elsewhere on local disk, where a witness sees them
-  bool signals;         // between parents and their children
-  bool full_disk;       // a local file has little room
-  bool refused_writes;  // so has a file of the share
-  bool broken_pipe;     // the reader of an inherited pipe goes away
+  bool busy_log;         // everybody is mostly busy with the first appended file
+  bool subfolders;       // each place has a subfolder that comes and goes
+  bool renamed_folders;  // each has two, and one is renamed to the other
+  bool private_files;    // in the job's temporary folder
+  bool local_files;      // elsewhere on local disk, where a witness sees them
+  bool signals;          // between parents and their children
+  bool full_disk;        // a local file has little room
+  bool refused_writes;   // so has a file of the share
+  bool broken_pipe;      // the reader of an inherited pipe goes away
 };
 
 const Workload& workload();
@@ -35,7 +35,8 @@ inline constexpr Ino kLockIno{2};
 // Only the bystanders use these, and they use no others. No guess of theirs is ever wrong.
 inline constexpr std::array kBystanderNames{"x", "y"};
 // "/private" stands for the job's temporary folder, whose name is random.
-inline constexpr std::array kPrivateNames{"/private/a", "/private/b", "/private/d/a", "/private/e/a"};
+inline constexpr std::array kPrivateNames{"/private/a", "/private/b", "/private/d/a",
+                                          "/private/e/a"};
 inline constexpr std::array kLocalNames{"/local/a", "/local/b", "/local/d/a", "/local/e/a"};
 
 // The subfolders of each of those three places.
@@ -50,7 +51,9 @@ inline constexpr size_t kRoom = 12;
 inline constexpr int kBreakingPipeFd = 3;
 
 inline bool is_on_share(std::string_view name) { return !name.starts_with('/'); }
-inline bool is_subfolder(std::string_view name) { return name.ends_with('d') || name.ends_with('e'); }
+inline bool is_subfolder(std::string_view name) {
+  return name.ends_with('d') || name.ends_with('e');
+}
 // "" for the share's root.
 inline std::string_view folder_of(std::string_view name) {
   return name.substr(0, name.rfind('/') == name.npos ? 0 : name.rfind('/'));

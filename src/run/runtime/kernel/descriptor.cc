@@ -19,6 +19,13 @@ void update_dup_group(Descriptor& what) {
   if (count == 1) what.dup_group = 0;
 }
 
+// One that has been killed holds nothing up.
+bool is_another_living_process(pid_t pid) REQUIRES_JOB_LOCK {
+  if (pid == 0 || pid == process().pid) return false;
+  const Process* other = job().processes.find(pid);
+  return other && other->state == Process::State::running;
+}
+
 }  // namespace
 
 Descriptor& descriptor(int fd) {
@@ -116,13 +123,16 @@ void forget(int fd, Descriptor becomes) {
     mine.descriptor_end--;
 }
 
-long require_offset(const Description& description) {
+long require_offset(Description& description) {
   if (description.is_kernel_file)
     return program().handed_over_files_noticed == kCouldNotAdopt ? -EMFILE : kRestart;
-  if (description.frozen_by == 0 || description.frozen_by == process().pid) return 0;
-  const Process* freezer = job().processes.find(description.frozen_by);
-  const bool was_killed = !freezer || freezer->state != Process::State::running;
-  return was_killed ? 0 : need_progress("a file that is shared with a process outside the job");
+  if (is_another_living_process(description.writer)) {
+    description.writer_is_awaited = true;
+    return need_progress("another process's write");
+  }
+  return is_another_living_process(description.frozen_by)
+             ? need_progress("a file that is shared with a process outside the job")
+             : 0;
 }
 
 long deliver_to_supervisor(const Delivery& delivery, int fd) {

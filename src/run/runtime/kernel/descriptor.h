@@ -116,7 +116,7 @@ void forget(int fd, Descriptor becomes = {});
 // Comes before every use of a shared offset, which may be on its way to the kernel or there already
 // (syscalls/hand_over.h). In the second case the call starts over, and finds an inherited
 // descriptor.
-long require_offset(const Description& description) REQUIRES_JOB_LOCK;
+long require_offset(Description& description) REQUIRES_JOB_LOCK;
 inline constexpr uint64_t kCouldNotAdopt = UINT64_MAX;
 // Sends the supervisor a descriptor, and wakes it.
 long deliver_to_supervisor(const Delivery& delivery, int fd);

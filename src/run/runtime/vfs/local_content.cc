@@ -195,28 +195,45 @@ long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
   return written;
 }
 
+long write_at(int fd, const Descriptor& file, std::span<const char> bytes, uint64_t offset) {
+  AHEAD_PASS(wait_until_committed("writing a local file"));
+  const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
+  const long written =
+      sys(SYS_pwritev2, fd, &part, 1, offset, 0, file.flags() & O_APPEND ? RWF_APPEND : 0);
+  note_direct_change(file.id);
+  return written;
+}
+
+// Moves the offset past `size` bytes, and gives where it was. Description::end_write() must follow.
+long claim_offset(Descriptor& file, size_t size, uint64_t& at) {
+  if (!file.shared) return at = file.own.offset, set_offset(file, at + size);
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Description& description = *file.shared;
+    AHEAD_PASS(observe_state(description));
+    if (!is_committed()) return kRestart;  // the offset itself depends on a guess
+    at = description.state.offset;
+    description.move(actor(), {at + size, description.state.flags});
+    description.writer = process().pid;
+    return 0;
+  });
+}
+
 long write_now(int fd, Descriptor& file, std::span<const char> bytes,
                std::optional<uint64_t> offset) {
   AHEAD_PASS(replace_stand_in(fd));
-  const bool appends = file.flags() & O_APPEND;
-  if (appends && !offset) return append_now(fd, file, bytes);
-  uint64_t at = offset.value_or(0);
-  if (!offset) {
-    long claimed;
-    do {
-      AHEAD_PASS(get_offset(file, at));
-      if (!is_committed()) return kRestart;  // the offset itself depends on a guess
-      claimed = set_offset(file, at + bytes.size(), at);
-    } while (claimed == -EBUSY);
-    AHEAD_PASS(claimed);
-  }
-  AHEAD_PASS(wait_until_committed("writing a local file"));
-  const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
-  const long written = sys(SYS_pwritev2, fd, &part, 1, at, 0, appends ? RWF_APPEND : 0);
-  note_direct_change(file.id);
-  if (!offset && static_cast<size_t>(written) != bytes.size()) {
+  if (offset) return write_at(fd, file, bytes, *offset);
+  if (file.flags() & O_APPEND) return append_now(fd, file, bytes);
+  if (!is_committed()) return kRestart;
+  uint64_t at;
+  AHEAD_PASS(claim_offset(file, bytes.size(), at));
+  const long written = write_at(fd, file, bytes, at);
+  if (static_cast<size_t>(written) != bytes.size()) {
     retry_on_restart(
         [&] { return set_offset(file, at + std::max(written, 0L), at + bytes.size()); });
+  }
+  if (file.shared) {
+    const JobLock lock;
+    file.shared->end_write(process());
   }
   return written;
 }
