@@ -1,10 +1,12 @@
 """System calls that the runtime answers by itself give the results, and the errors, that Linux gives."""
 import re
+import subprocess
 from itertools import zip_longest
 from pathlib import Path
 
 import pytest
 from harness import BIN, local
+from harness.stale import await_rest
 
 SOURCE = Path(__file__).with_name("programs") / "like_linux.c"
 PROBES = re.findall(r'\{"(\w+)", \1\}', SOURCE.read_text())
@@ -47,3 +49,18 @@ def test_a_user_namespace_renumbers_owners_as_it_does_on_the_mount(lab):
     expected = client.plain(f"{unshare} {script}").output
     assert expected.startswith("4242:4343\nown\n")
     assert client.plain(f"{unshare} {BIN}/ahead run -- {script}").output == expected
+
+
+def test_a_wrong_guess_wakes_nobody_through_a_shared_futex(lab):
+    office, centre, woken = lab.client("office", "20ms"), lab.client("centre"), lab.scratch / "woken"
+    local(f"gcc -w {SOURCE.with_name('futex_after_guess.c')} -o program", lab.scratch)
+    centre.plain("echo old >name")
+    job = office.start(f"cat name >/dev/null; {lab.scratch}/program {woken}", stdin=subprocess.PIPE)
+    job.read_line()
+    office.link("--cut")
+    centre.plain("echo new >name")
+    job.tell()
+    await_rest(job)
+    office.link("--heal")
+    assert job.finish().output == "new\n" and job.stats["wrong_guesses"] > 0
+    assert not woken.exists()

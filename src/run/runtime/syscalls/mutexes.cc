@@ -137,11 +137,19 @@ void stop_watcher() {
 long sys_futex(const SyscallArgs& call) {
   auto* word = reinterpret_cast<Word*>(call.arguments[0]);
   const int operation = static_cast<int>(call.arguments[1]);
-  if ((operation & FUTEX_CMD_MASK) == FUTEX_WAKE_OP) return call_now(call);
+  const int command = operation & FUTEX_CMD_MASK;
+  const bool inherits_priority =
+      command != FUTEX_WAKE_OP && std::ranges::count(kTrappedFutexOperations, command) > 0;
+  if (!inherits_priority) {
+    if (operation & FUTEX_PRIVATE_FLAG) return call_now(call);
+    // A wake-up tells another process something even if no store comes with it. No rollback could
+    // take one back from the process that got it, or give it to that process a second time.
+    AHEAD_PASS(wait_until_committed("a futex in shared memory"));
+    return sleep_in(call);
+  }
   if (as_word(word) % sizeof *word != 0) return -EINVAL;
   if (!writable(word)) return -EFAULT;
   AHEAD_PASS(await_verdict());
-  const int command = operation & FUTEX_CMD_MASK;
   if (command == FUTEX_WAIT_REQUEUE_PI || command == FUTEX_CMP_REQUEUE_PI) return -ENOSYS;
   const bool is_private = operation & FUTEX_PRIVATE_FLAG, waits = command != FUTEX_TRYLOCK_PI;
   if (command == FUTEX_UNLOCK_PI)
