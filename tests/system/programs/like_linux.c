@@ -85,6 +85,7 @@ static void bad_descriptors(void) {
   }
   subject = "";
   CALL(write, good, buffer, -1L);
+  CALL(mmap, -4096L, 4096L, PROT_READ, MAP_SHARED | MAP_FIXED, good, 0L);
   CALL(mmap, 0L, 1L, PROT_READ, 0, good, 0L);
   CALL(pwrite64, good, buffer, 2L, LONG_MAX);
   CALL(fallocate, good, FALLOC_FL_KEEP_SIZE, LONG_MAX, 2L);
@@ -146,12 +147,21 @@ static void asynchronous_pipes(void) {
   }
 }
 
+static void remapped_pages(void) {
+  const int file = make_file();
+  pwrite(file, "second", 6, 4096);
+  char* pages = mmap(0, 8192, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  CALL(remap_file_pages, pages, 4096L, 0L, 1L, 0L);
+  printf("%.6s\n", pages);
+}
+
 int main(int count, char** arguments) {
   static const struct {
     const char* name;
     void (*run)(void);
   } probes[] = {{"bad_descriptors", bad_descriptors},
                 {"bad_flags", bad_flags},
+                {"remapped_pages", remapped_pages},
                 {"exclusive_epoll", exclusive_epoll},
                 {"asynchronous_pipes", asynchronous_pipes}};
   setbuf(stdout, 0);

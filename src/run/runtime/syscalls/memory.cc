@@ -31,7 +31,10 @@ class Place {
  public:
   Place(char* wanted, size_t length, int flags) : length_(length) {
     if (flags & MAP_FIXED) {
-      result_ = as_word(wanted) % kPage == 0 ? as_word(wanted) : -EINVAL;
+      // An address in the kernel's half would pass for an error, or for a result of our own.
+      result_ = as_word(wanted) % kPage != 0 ? -EINVAL
+                : as_word(wanted) < 0        ? -ENOMEM
+                                             : as_word(wanted);
       return;
     }
     char* const free = wanted || flags & kPlacing ? nullptr : program().mappings->reserve(length);
@@ -369,6 +372,12 @@ long sys_madvise(const SyscallArgs& call) {
   if (advice != MADV_REMOVE) return call_now(call);
   // It punches a hole in the file.
   AHEAD_PASS(make_real(start, length));
+  return pass(call, "", "shared memory");
+}
+
+// It rearranges the pages of a file, so they must be the file's own and not a copy.
+long sys_remap_file_pages(const SyscallArgs& call) {
+  AHEAD_PASS(make_real(reinterpret_cast<char*>(call.arguments[0]), whole_pages(call.arguments[1])));
   return pass(call, "", "shared memory");
 }
 

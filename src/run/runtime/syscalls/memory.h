@@ -12,6 +12,7 @@ long sys_mremap(const SyscallArgs& call);
 long sys_munmap(char* address, size_t length);
 long sys_mprotect(const SyscallArgs& call);
 long sys_madvise(const SyscallArgs& call);
+long sys_remap_file_pages(const SyscallArgs& call);
 // A call after which a clone would not be a true copy, so that the process waits for every guess.
 long give_up_cloning(const SyscallArgs& call);
 

@@ -76,7 +76,7 @@ constexpr Rule kRules[] = {
     BY(undoable, msync, call_now), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), STORES(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), BY(harmless, pkey_mprotect, sys_mprotect),
-    OWN(undoable, mmap), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning),
+    OWN(undoable, mmap), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning), OWN(waits, remap_file_pages),
     OWN(undoable, memfd_create), REFUSED(userfaultfd),
 
     // Reading and writing.
