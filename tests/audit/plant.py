@@ -53,7 +53,7 @@ BUGS = {
                 if (later > at) wrong.push_back({other, later});\n""")],
         ("bystander",)),
     "failed-look-up-not-validated": Bug([
-        ("server/sequencer/transaction.cc", "return found == Ino{guess.value};", "return guess.value == 0 || found == Ino{guess.value};")],
+        ("server/sequencer/transaction.cc", "if (found != Ino{guess.value})", "if (guess.value != 0 && found != Ino{guess.value})")],
         ("order",)),
     "acknowledged-before-fsync": Bug([
         ("server/log/local_log.cc", "  if (::fdatasync(tail_.get()) != 0)",  # its mark too, or the server notices by itself

@@ -25,6 +25,8 @@ inline constexpr JobLockName kJobLock;
 }  // namespace ahead::run
 
 #define REQUIRES_JOB_LOCK AHEAD_LOCK_ANNOTATION(requires_capability(::ahead::run::kJobLock))
+// For a template that calls what it is given, which may or may not be marked.
+#define NO_LOCK_ANALYSIS AHEAD_LOCK_ANNOTATION(no_thread_safety_analysis)
 // For the JobLock classes: the class, its constructor and its destructor.
 #define HOLDS_JOB_LOCK AHEAD_LOCK_ANNOTATION(scoped_lockable)
 #define ACQUIRES_JOB_LOCK AHEAD_LOCK_ANNOTATION(acquire_capability(::ahead::run::kJobLock))

@@ -17,7 +17,7 @@ bool is_kept(Ino file, const Change& change) {
 }
 
 // Once the overlay has the change.
-BatchCost::Context cost_context(const Change& change) {
+BatchCost::Context cost_context(const Change& change) REQUIRES_JOB_LOCK {
   BatchCost::Context context{.offset = change.patch.offset, .ancestors = change.plan.ancestors};
   for (const Touch& touch : std::span(change.plan.touches, change.plan.touch_count)) {
     if (touch.role == Touch::Role::folder) continue;

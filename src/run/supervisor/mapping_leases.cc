@@ -34,7 +34,7 @@ void remind_every_thread(pid_t pid) {
 // rollback can bring the holder back to a time before, may others have the file.
 void revoke_from_stopped(Process& holder) REQUIRES_JOB_LOCK {
   Journal& journal = job().journal;
-  const auto for_each_lease = [&](auto visit) {
+  const auto for_each_lease = [&](auto visit) REQUIRES_JOB_LOCK {
     for (MappingLease& lease : job().leases.all()) {
       if (lease.holder == &holder && lease.is_held()) visit(lease);
     }

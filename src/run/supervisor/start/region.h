@@ -42,7 +42,7 @@ void tell_user(const std::string& line);
 
 // Calls `visit` with each record after the boundary `after`, up to and including `last`, that
 // stands.
-void for_each_record(Record& after, const Record& last, auto visit) {
+void for_each_record(Record& after, const Record& last, auto visit) NO_LOCK_ANALYSIS {
   for (Record* record = &after; record != &last;) {
     record = record->next;
     if (!record->undone) visit(*record);

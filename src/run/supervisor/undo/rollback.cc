@@ -21,7 +21,7 @@ class Rollback {
                     [&](Record& record) { records_.push_back(&record); });
   }
 
-  void find_dependents(const std::vector<JournalStep>& wrong) {
+  void find_dependents(const std::vector<JournalStep>& wrong) REQUIRES_JOB_LOCK {
     Dependents dependents;
     for (const Checkpoint& checkpoint : job().checkpoints)
       dependents.add_checkpoint(id_of(checkpoint.process), checkpoint.at);
