@@ -3,6 +3,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/change.h"
+#include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/open.h"
@@ -12,8 +13,6 @@
 
 namespace ahead::run {
 namespace {
-
-using Kind = Descriptor::Kind;
 
 Mutation setting(const Target& target, uint32_t flags) {
   return {.verb = Verb::set_attributes, .flags = flags, .ino = target.inode.ino};
@@ -32,13 +31,6 @@ bool is_holdable(const timespec& time) { return time.tv_sec >= 0 && time.tv_sec 
 
 Time local_time(const timespec& time) {
   return time.tv_nsec == UTIME_NOW ? read_clock(CLOCK_REALTIME) : to_time(time);
-}
-
-long change_bytes(const SyscallArgs& call, Mutation mutation) {
-  AHEAD_PASS(stop_following_end(mutation.ino));
-  const long result = job().overlay.is_mapped(mutation.ino) ? kUseMount : mutate(mutation);
-  return result == kUseMount ? pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file")
-                             : result;
 }
 
 }  // namespace
@@ -126,18 +118,22 @@ long sys_utime(const char* path, const utimbuf* times) {
   return sys_utimensat(AT_FDCWD, path, finer, 0);
 }
 
-long sys_ftruncate(int fd, int64_t size) {
-  const SyscallArgs call = syscall_args(SYS_ftruncate, fd, size);
+long change_bytes(const SyscallArgs& call, Mutation mutation) {
+  AHEAD_PASS(stop_following_end(mutation.ino));
+  const long result = job().overlay.is_mapped(mutation.ino) ? kUseMount : mutate(mutation);
+  return result == kUseMount ? pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file")
+                             : result;
+}
+
+long SeekableOps::truncate(int fd, int64_t size) const {
   const Descriptor& file = descriptor(fd);
-  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
-  if (!file.is_ours()) return pass(call, "", "ftruncate");
   if (file.flags() & O_PATH) return -EBADF;
   if (size < 0 || !file.may_write()) return -EINVAL;
-  if (exceeds_size_limit(size)) return pass(call, "f", "a limit on the size of files");
-  if (file.kind == Kind::local) return resize_local(fd, file, size);
-  return change_bytes(
-      call, {.verb = Verb::resize, .ino = file.ino, .offset = static_cast<uint64_t>(size)});
+  if (!exceeds_size_limit(size)) return resize(fd, size);
+  return pass(syscall_args(SYS_ftruncate, fd, size), "f", "a limit on the size of files");
 }
+
+long sys_ftruncate(int fd, int64_t size) { return ops_of(fd).truncate(fd, size); }
 
 long sys_truncate(const char* path, int64_t size) {
   if (size < 0) return -EINVAL;
@@ -163,35 +159,12 @@ long sys_truncate(const char* path, int64_t size) {
 }
 
 long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
-  const SyscallArgs call = syscall_args(SYS_fallocate, fd, mode, offset, length);
-  const Descriptor& file = descriptor(fd);
   if (offset < 0 || length <= 0) return -EINVAL;
-  if (file.is_ours() && !file.may_write()) return -EBADF;
-  if (file.kind != Kind::share)
-    return file.kind == Kind::pipe ? -ESPIPE : pass(call, "f", "fallocate");
-  const uint64_t start = offset, end = start + length;
-  if (mode == (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
-    return change_bytes(
-        call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
-  }
-  if (mode == FALLOC_FL_KEEP_SIZE) return 0;
-  if (mode != 0 || exceeds_size_limit(end)) return pass(call, "f", "fallocate");
-  Inode inode;
-  AHEAD_PASS(read_and_guess(file.ino, Aspect::content, inode));
-  if (end <= inode.size) return 0;
-  // Unlike a resize, an empty write cannot cut off what somebody else has added meanwhile.
-  return change_bytes(call, {.verb = Verb::write, .ino = file.ino, .offset = end});
+  if (descriptor(fd).is_ours() && !descriptor(fd).may_write()) return -EBADF;
+  return ops_of(fd).allocate(fd, mode, offset, length);
 }
 
-// On the share it returns at once: nobody can learn that it has returned until the write is saved.
-long sys_fsync(int fd) {
-  const Descriptor& file = descriptor(fd);
-  if (file.kind == Kind::local) return take_sync_error() ?: sync_local(fd, file);
-  if (file.kind == Kind::share && !job().overlay.is_mapped(file.ino))
-    return file.flags() & O_PATH ? -EBADF : 0;
-  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return sys(SYS_fsync, fd);
-  return pass(syscall_args(SYS_fsync, fd), "f", "fsync");
-}
+long sys_fsync(int fd) { return ops_of(fd).sync(fd); }
 
 long sys_umask(mode_t mask) { return sys(SYS_umask, program().umask = mask & 0777); }
 

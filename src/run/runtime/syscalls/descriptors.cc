@@ -4,6 +4,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/epoll.h"
+#include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/groups.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/locks.h"
@@ -44,49 +45,6 @@ long set_cloexec(int fd, bool cloexec) {
   if (!cloexec) AHEAD_PASS(hand_over_epoll(fd));
   if (descriptor(fd) != Descriptor{}) descriptor(fd).cloexec = cloexec;
   return sys(SYS_fcntl, fd, F_SETFD, cloexec ? FD_CLOEXEC : 0);
-}
-
-long get_status_flags(int fd) {
-  Descriptor& file = descriptor(fd);
-  if (!file.is_ours()) return sys(SYS_fcntl, fd, F_GETFL) | (file.own.flags & O_APPEND);
-  if (file.shared) {
-    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
-      return file.shared->flagged.observe(actor()) ? 0 : need_checkpoint();
-    }));
-  }
-  return file.flags() | (file.kind == Kind::pipe || file.flags() & O_PATH ? 0 : kLargeFile);
-}
-
-long set_status_flags(int fd, int flags) {
-  Descriptor& file = descriptor(fd);
-  if (file.flags() & O_PATH) return -EBADF;
-  // Only the kernel sends SIGIO.
-  if (file.kind == Kind::pipe && flags & O_ASYNC) AHEAD_PASS(make_pipe_real(fd));
-  if (file.is_ours())
-    return set_flags(file, (file.flags() & ~kChangeableFlags) | (flags & kChangeableFlags));
-  if (file.kind == Kind::harmless) return sys(SYS_fcntl, fd, F_SETFL, flags);
-  const long now = sys(SYS_fcntl, fd, F_GETFL);
-  if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT)))
-    return std::min(now, 0L);
-  if (file.holds_output && flags == (now | O_APPEND) && !is_committed())
-    return hold_append_mode(fd, file);
-  AHEAD_PASS(pass(syscall_args(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl"));
-  if (file.kind == Kind::inherited)
-    file.own.flags = (file.own.flags & ~O_APPEND) | (flags & O_APPEND);
-  return 0;
-}
-
-long count_unread(int fd, int* count) {
-  if (descriptor(fd).kind == Kind::pipe) {
-    const long unread = unread_in_pipe(fd);
-    AHEAD_PASS(unread);
-    return give(count, static_cast<int>(unread));
-  }
-  uint64_t offset;
-  struct stat status;
-  AHEAD_PASS(current_offset(fd, offset));
-  AHEAD_PASS(sys_fstat(fd, &status));
-  return give(count, static_cast<int>(status.st_size - offset));
 }
 
 // Asks whether two descriptors have one description, or whether open() created the file. The kernel
@@ -165,20 +123,19 @@ long sys_fcntl(int fd, int command, long argument) {
     case F_SETFD:
       return set_cloexec(fd, argument & FD_CLOEXEC);
     case F_GETFL:
-      return get_status_flags(fd);
+      return ops_of(fd).get_flags(fd);
     case F_SETFL:
-      return set_status_flags(fd, static_cast<int>(argument));
+      return ops_of(fd).set_flags(fd, static_cast<int>(argument));
     case F_GETLK:
     case F_OFD_GETLK:
     case F_SETLK:
     case F_SETLKW:
     case F_OFD_SETLK:
     case F_OFD_SETLKW:
-      return lock_range(fd, command, reinterpret_cast<struct flock*>(argument));
+      return ops_of(fd).lock_range(fd, command, reinterpret_cast<struct flock*>(argument));
     case F_SETLEASE:
     case F_NOTIFY:
-      // As with inotify, the kernel would hear nothing of what the job does on the share.
-      return descriptor(fd).kind == Kind::share ? -EINVAL : pass(call, "f", "fcntl");
+      return ops_of(fd).watch(call);
     case kDuplicateQuery:
     case kCreatedQuery:
       return answer_query(call);
@@ -192,22 +149,48 @@ long sys_fcntl(int fd, int command, long argument) {
   }
 }
 
-long sys_ioctl(int fd, unsigned request, long argument) {
+long FileOps::get_flags(int fd) const {
+  return sys(SYS_fcntl, fd, F_GETFL) | (descriptor(fd).own.flags & O_APPEND);
+}
+
+long OwnOps::get_flags(int fd) const {
+  const Descriptor& file = descriptor(fd);
+  if (file.shared) {
+    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
+      return file.shared->flagged.observe(actor()) ? 0 : need_checkpoint();
+    }));
+  }
+  return file.flags();
+}
+
+long SeekableOps::get_flags(int fd) const {
+  const long flags = OwnOps::get_flags(fd);
+  return flags < 0 || flags & O_PATH ? flags : flags | kLargeFile;
+}
+
+long FileOps::set_flags(int fd, int flags) const {
+  Descriptor& file = descriptor(fd);
+  if (file.flags() & O_PATH) return -EBADF;
+  const long now = sys(SYS_fcntl, fd, F_GETFL);
+  if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT)))
+    return std::min(now, 0L);
+  if (file.holds_output && flags == (now | O_APPEND) && !is_committed())
+    return hold_append_mode(fd, file);
+  AHEAD_PASS(pass(syscall_args(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl"));
+  if (file.kind == Kind::inherited)
+    file.own.flags = (file.own.flags & ~O_APPEND) | (flags & O_APPEND);
+  return 0;
+}
+
+long OwnOps::set_flags(int fd, int flags) const {
+  Descriptor& file = descriptor(fd);
+  if (file.flags() & O_PATH) return -EBADF;
+  return run::set_flags(file, (file.flags() & ~kChangeableFlags) | (flags & kChangeableFlags));
+}
+
+long FileOps::control(int fd, unsigned request, long argument) const {
   const SyscallArgs call = syscall_args(SYS_ioctl, fd, request, argument);
   auto* number = reinterpret_cast<int*>(argument);
-  const Kind kind = descriptor(fd).kind;
-  if (is_hidden(fd)) return -EBADF;
-  if (request == FIOCLEX || request == FIONCLEX) return set_cloexec(fd, request == FIOCLEX);
-  if (request == FIONBIO) {
-    const long flags = get_status_flags(fd);
-    AHEAD_PASS(flags);
-    if (!readable(number)) return -EFAULT;
-    return set_status_flags(fd,
-                            static_cast<int>(*number ? flags | O_NONBLOCK : flags & ~O_NONBLOCK));
-  }
-  if (request == FIONREAD && descriptor(fd).is_ours()) return count_unread(fd, number);
-  if (request == FICLONE || request == FICLONERANGE) return -EOPNOTSUPP;
-  if (kind == Kind::share || kind == Kind::pipe) return -ENOTTY;
   if (request == TIOCGPGRP || request == TIOCGSID) {
     AHEAD_PASS(call_now(call));
     *number = known_group(*number);
@@ -218,13 +201,35 @@ long sys_ioctl(int fd, unsigned request, long argument) {
     return pass(syscall_args(SYS_ioctl, fd, request, &group), "", "changing the process group");
   }
   if (request == FIONREAD) AHEAD_PASS(await_held_streams());
-  if (only_asks(request) && kind == Kind::local) return -ENOTTY;
-  if (only_asks(request) || kind == Kind::harmless) return call_now(call);
-  if (kind != Kind::local) {  // a terminal's new modes must not apply to earlier output
-    AHEAD_PASS(wait_until_committed("ioctl"));
-    if (const long waited = await_backlog(fd); waited != -EAGAIN) AHEAD_PASS(waited);
+  if (only_asks(request)) return call_now(call);
+  // A terminal's new modes must not apply to earlier output.
+  AHEAD_PASS(wait_until_committed("ioctl"));
+  if (const long waited = await_backlog(fd); waited != -EAGAIN) AHEAD_PASS(waited);
+  return pass(call, "", "ioctl");
+}
+
+long SeekableOps::control(int fd, unsigned request, long argument) const {
+  if (request != FIONREAD) return -ENOTTY;
+  uint64_t offset;
+  struct stat status;
+  AHEAD_PASS(current_offset(fd, offset));
+  AHEAD_PASS(sys_fstat(fd, &status));
+  return give(reinterpret_cast<int*>(argument), static_cast<int>(status.st_size - offset));
+}
+
+long sys_ioctl(int fd, unsigned request, long argument) {
+  auto* number = reinterpret_cast<int*>(argument);
+  if (is_hidden(fd)) return -EBADF;
+  if (request == FIOCLEX || request == FIONCLEX) return set_cloexec(fd, request == FIOCLEX);
+  if (request == FIONBIO) {
+    const long flags = ops_of(fd).get_flags(fd);
+    AHEAD_PASS(flags);
+    if (!readable(number)) return -EFAULT;
+    return ops_of(fd).set_flags(
+        fd, static_cast<int>(*number ? flags | O_NONBLOCK : flags & ~O_NONBLOCK));
   }
-  return pass(call, kind == Kind::local ? "f" : "", "ioctl");
+  if (request == FICLONE || request == FICLONERANGE) return -EOPNOTSUPP;
+  return ops_of(fd).control(fd, request, argument);
 }
 
 }  // namespace ahead::run

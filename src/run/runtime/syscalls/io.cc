@@ -4,21 +4,17 @@
 #include <sys/uio.h>
 
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/limits.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
-#include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/signals.h"
 #include "run/runtime/syscalls/status.h"
-#include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
-#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
-#include "run/runtime/vfs/proc_view.h"
 #include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
@@ -79,13 +75,6 @@ long read_sequentially(int fd, std::span<char> bytes) {
   }
 }
 
-long read_ours(int fd, std::span<char> bytes, Offset offset) {
-  const Descriptor& file = descriptor(fd);
-  if (!file.may_read()) return -EBADF;
-  if (file.kind == Kind::pipe) return offset ? -ESPIPE : read_pipe(fd, bytes);
-  return offset ? read_at(fd, bytes, *offset) : read_sequentially(fd, bytes);
-}
-
 long keep_to_size_limit(int fd, std::span<const char>& bytes, Offset offset) {
   uint64_t start = offset.value_or(0);
   if (descriptor(fd).flags() & O_APPEND) {
@@ -98,21 +87,6 @@ long keep_to_size_limit(int fd, std::span<const char>& bytes, Offset offset) {
   const uint64_t limit = *program().size_limit;
   bytes = bytes.first(std::min(bytes.size(), limit - std::min(limit, start)));
   return bytes.empty() ? refuse_oversize() : 0;
-}
-
-long write_part(int fd, std::span<const char> bytes, Offset offset) {
-  Descriptor& file = descriptor(fd);
-  if (file.kind == Kind::pipe) return offset ? -ESPIPE : write_pipe(fd, bytes);
-  if (program().size_limit) AHEAD_PASS(keep_to_size_limit(fd, bytes, offset));
-  if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));
-  if (file.kind == Kind::local) return write_local(fd, file, bytes, offset);
-  if (!(file.flags() & O_APPEND) && (offset || !file.follows_end()))
-    AHEAD_PASS(stop_following_end(file.ino));
-  note_own_write(file.ino);
-  if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
-  const long number = offset ? SYS_pwrite64 : SYS_write;
-  return pass(syscall_args(number, fd, bytes.data(), bytes.size(), offset.value_or(0)), "f",
-              "a mapped file");
 }
 
 // Calls `move(bytes, offset)` for one piece after another, until one falls short.
@@ -148,10 +122,13 @@ long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) 
   const bool is_long = size > kLargestWrite && is_file(fd);
   const bool is_for_kernel = is_long && descriptor(fd).kind == Kind::local;
   LongWrite long_write;
+  const OwnOps& ops = own_ops_of(fd);
   const auto write = [&](std::span<const char> piece, Offset at) -> long {
+    // Between two pieces a pipe or file may have become the kernel's. The write then ends short.
+    if (!descriptor(fd).is_ours()) return 0;
     if (is_long && !is_for_kernel) AHEAD_PASS(long_write.claim(descriptor(fd).ino));
     const size_t good = readable_bytes(piece.data(), piece.size());
-    return good > 0 ? write_part(fd, piece.first(good), at) : -EFAULT;
+    return good > 0 ? ops.write_piece(fd, piece.first(good), at) : -EFAULT;
   };
   const long written = in_pieces(fd, parts, transfer.offset,
                                  is_for_kernel ? kLargestTransfer : kLargestWrite, write);
@@ -252,37 +229,36 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
 
 }  // namespace
 
-long read_at(int fd, std::span<char> bytes, uint64_t offset) {
-  Descriptor& file = descriptor(fd);
-  if (file.is_folder) return -EISDIR;
-  if (file.proc.is_text()) AHEAD_PASS(generate_proc_text(fd, offset));
-  if (file.kind == Kind::local) return read_local(fd, file, bytes, offset);
-  if (!job().overlay.is_mapped(file.ino))
-    return read_share(file.ino, file.validated, bytes, offset);
-  return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
-              "a mapped file");
+long FileOps::read(const SyscallArgs& call) const {
+  const bool takes_signals =
+      descriptor(static_cast<int>(call.arguments[0])).reads_signals && call.number == SYS_read;
+  return takes_signals ? read_signals(call) : take_input(call, "reading from outside");
 }
 
-long write_bytes(int fd, std::span<const char> bytes) {
-  notice_handed_over_files();
-  return sys_write(syscall_args(SYS_write, fd, bytes.data(), bytes.size()));
+long FileOps::write(const SyscallArgs& call) const {
+  const Descriptor& to = descriptor(static_cast<int>(call.arguments[0]));
+  if (is_committed()) return write_stream_now(call, to);
+  Transfer transfer;
+  AHEAD_PASS(transfer.decode(call));
+  std::span<char> bytes;
+  AHEAD_PASS(join(transfer.parts, true, bytes));
+  const bool holdable =
+      !transfer.offset && !transfer.syncs && bytes.size() <= kLargestWrite && !program().size_limit;
+  return holdable ? write_stream(call, bytes) : write_stream_now(call, to);
 }
 
-long sys_read(const SyscallArgs& call) {
+long OwnOps::read(const SyscallArgs& call) const {
   const int fd = call.arguments[0];
-  if (is_hidden(fd)) return -EBADF;
-  if (descriptor(fd).kind == Kind::harmless) return sleep_in(call);
-  if (descriptor(fd).reads_signals && call.number == SYS_read) return read_signals(call);
-  if (!descriptor(fd).is_ours()) return take_input(call, "reading from outside");
+  if (!descriptor(fd).may_read()) return -EBADF;
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
   if (is_too_long_to_join(transfer.parts) && is_file(fd)) {
     return in_pieces(fd, transfer.parts, transfer.offset, kLargestWrite,
-                     [&](std::span<char> piece, Offset at) { return read_ours(fd, piece, at); });
+                     [&](std::span<char> piece, Offset at) { return read_piece(fd, piece, at); });
   }
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, false, bytes));
-  const long got = read_ours(fd, bytes, transfer.offset);
+  const long got = read_piece(fd, bytes, transfer.offset);
   if (got <= 0 || transfer.parts.size() == 1) return got;
   bytes = bytes.first(got);
   for (const iovec& part : transfer.parts) {
@@ -293,23 +269,45 @@ long sys_read(const SyscallArgs& call) {
   return got;
 }
 
-long sys_write(const SyscallArgs& call) {
+long OwnOps::write(const SyscallArgs& call) const {
   const int fd = call.arguments[0];
-  const Descriptor& to = descriptor(fd);
-  if (is_hidden(fd)) return -EBADF;
-  if (to.kind == Kind::harmless) return call_now(call);
-  if (!to.is_ours() && is_committed()) return write_stream_now(call, to);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
-  if (to.is_ours() && is_too_long_to_join(transfer.parts))
-    return write_ours(fd, transfer.parts, transfer);
+  if (is_too_long_to_join(transfer.parts)) return write_ours(fd, transfer.parts, transfer);
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, true, bytes));
   const iovec whole{bytes.data(), bytes.size()};
-  if (to.is_ours()) return write_ours(fd, {&whole, 1}, transfer);
-  const bool holdable =
-      !transfer.offset && !transfer.syncs && bytes.size() <= kLargestWrite && !program().size_limit;
-  return holdable ? write_stream(call, bytes) : write_stream_now(call, to);
+  return write_ours(fd, {&whole, 1}, transfer);
+}
+
+long SeekableOps::read_piece(int fd, std::span<char> bytes, Offset offset) const {
+  return offset ? read_at(fd, bytes, *offset) : read_sequentially(fd, bytes);
+}
+
+long SeekableOps::write_piece(int fd, std::span<const char> bytes, Offset offset) const {
+  if (program().size_limit) AHEAD_PASS(keep_to_size_limit(fd, bytes, offset));
+  if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));
+  return store(fd, bytes, offset);
+}
+
+long read_at(int fd, std::span<char> bytes, uint64_t offset) {
+  const Descriptor& file = descriptor(fd);
+  return file.is_folder ? -EISDIR : seekable_ops_of(file).load(fd, bytes, offset);
+}
+
+long sys_read(const SyscallArgs& call) {
+  const int fd = call.arguments[0];
+  return is_hidden(fd) ? -EBADF : ops_of(fd).read(call);
+}
+
+long sys_write(const SyscallArgs& call) {
+  const int fd = call.arguments[0];
+  return is_hidden(fd) ? -EBADF : ops_of(fd).write(call);
+}
+
+long write_bytes(int fd, std::span<const char> bytes) {
+  notice_handed_over_files();
+  return sys_write(syscall_args(SYS_write, fd, bytes.data(), bytes.size()));
 }
 
 long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
@@ -334,6 +332,21 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
     return pass(syscall_args(SYS_copy_file_range, from, from_offset, to, to_offset, count, 0),
                 "f-f", "a copy within one file");
   return copy(from, from_offset, to, to_offset, count);
+}
+
+long SeekableOps::list(int fd, std::span<char> buffer) const {
+  Descriptor& folder = descriptor(fd);
+  if (folder.flags() & O_PATH) return -EBADF;
+  if (!folder.is_folder) return -ENOTDIR;
+  uint64_t offset;
+  AHEAD_PASS(get_offset(folder, offset));
+  const long used = read_names(fd, buffer, offset);
+  if (used > 0) AHEAD_PASS(set_offset(folder, offset));
+  return used;
+}
+
+long sys_getdents64(int fd, char* buffer, unsigned size) {
+  return ops_of(fd).list(fd, {buffer, size});
 }
 
 }  // namespace ahead::run

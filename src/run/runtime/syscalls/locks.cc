@@ -4,6 +4,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
@@ -125,9 +126,25 @@ long lock_on_disk(const SyscallArgs& call) {
 
 }  // namespace
 
-long sys_flock(int fd, int operation) {
-  if (descriptor(fd).kind != Descriptor::Kind::share)
-    return lock_on_disk(syscall_args(SYS_flock, fd, operation));
+long FileOps::lock_whole(int fd, int operation) const {
+  return lock_on_disk(syscall_args(SYS_flock, fd, operation));
+}
+
+long FileOps::lock_range(int fd, int command, struct flock* range) const {
+  const bool is_lock_of_process = command == F_SETLK || command == F_SETLKW;
+  const long result = lock_on_disk(syscall_args(SYS_fcntl, fd, command, range));
+  if (result < 0 || !is_lock_of_process) return result;
+  if (fd < program().descriptor_end)
+    note_local_lock(descriptor(fd), *range);
+  else
+    program().unclonable = true;
+  program().took_local_locks = true;
+  return 0;
+}
+
+long sys_flock(int fd, int operation) { return ops_of(fd).lock_whole(fd, operation); }
+
+long lock_whole_on_share(int fd, int operation) {
   if (descriptor(fd).flags() & O_PATH) return -EBADF;
   const int kind = operation & ~LOCK_NB;
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return -EINVAL;
@@ -145,20 +162,10 @@ long sys_flock(int fd, int operation) {
   return set(mode, !(operation & LOCK_NB));
 }
 
-long lock_range(int fd, int command, struct flock* range) {
+long lock_range_on_share(int fd, int command, struct flock* range) {
   const bool by_process = command == F_SETLK || command == F_SETLKW || command == F_GETLK;
   const bool tests = command == F_GETLK || command == F_OFD_GETLK;
   const Descriptor& file = descriptor(fd);
-  if (file.kind != Descriptor::Kind::share) {
-    const long result = lock_on_disk(syscall_args(SYS_fcntl, fd, command, range));
-    if (result < 0 || !by_process || tests) return result;
-    if (fd < program().descriptor_end)
-      note_local_lock(descriptor(fd), *range);
-    else
-      program().unclonable = true;
-    program().took_local_locks = true;
-    return 0;
-  }
   if (!(tests ? writable(range) : readable(range))) return -EFAULT;
   const short type = range->l_type;
   if (type != F_RDLCK && type != F_WRLCK && type != F_UNLCK) return -EINVAL;

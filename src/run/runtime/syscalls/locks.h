@@ -7,6 +7,7 @@
 namespace ahead::run {
 
 long sys_flock(int fd, int operation);
-long lock_range(int fd, int command, struct flock* range);
+long lock_whole_on_share(int fd, int operation);
+long lock_range_on_share(int fd, int command, struct flock* range);
 
 }  // namespace ahead::run

@@ -20,6 +20,8 @@ long sys_fchownat(int base, const char* path, uid_t uid, gid_t gid, int flags);
 long sys_utimensat(int base, const char* path, const timespec* times, int flags);
 long sys_futimesat(int base, const char* path, const timeval* times);
 long sys_utime(const char* path, const utimbuf* times);
+// Runs ahead of a change to the bytes of a file of the share, or else waits and makes the call.
+long change_bytes(const SyscallArgs& call, Mutation mutation);
 long sys_truncate(const char* path, int64_t size);
 long sys_ftruncate(int fd, int64_t size);
 long sys_fallocate(int fd, int mode, int64_t offset, int64_t length);

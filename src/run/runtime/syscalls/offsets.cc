@@ -1,10 +1,9 @@
 #include "run/runtime/syscalls/offsets.h"
 
+#include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/facts.h"
-#include "run/runtime/vfs/holes.h"
-#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
@@ -13,32 +12,14 @@ namespace {
 using Kind = Descriptor::Kind;
 using Offset = std::optional<uint64_t>;
 
-constexpr long kWrittenSince = -ENODATA;
-
-// The file's size, if the last append through its description is its last
-// change.
-long size_after_append(const Descriptor& file) REQUIRES_JOB_LOCK {
-  const Description& description = *file.shared;
-  if (file.kind == Kind::local) {
-    std::optional<uint64_t> size;
-    AHEAD_PASS(size_after_local_append(file, size));
-    return size ? static_cast<long>(*size) : kWrittenSince;
-  }
-  Inode inode;
-  AHEAD_PASS(read_unguessed_locked(file.ino, inode));
-  if (inode.content_version != description.appended.version) return kWrittenSince;
-  // A predicted version is never above the true one, so if it is right nobody has come between.
-  AHEAD_PASS(read_and_guess_locked(file.ino, Aspect::content, inode));
-  return inode.size;
-}
-
 long end_of_append(const Descriptor& file) REQUIRES_JOB_LOCK {
   const uint64_t end = file.shared->appended.end;
   const bool released = file.shared->written.at() <= job().journal.released;
   if (released && end != Description::kEndLost) return end;
   const bool contended = !released && job().contended.has(key_of(file.ino, Aspect::content));
-  const long size = contended ? kWrittenSince : size_after_append(file);
-  if (size != kWrittenSince) return size;
+  Offset size;
+  if (!contended) AHEAD_PASS(seekable_ops_of(file).size_after_append(file, size));
+  if (size) return static_cast<long>(*size);
   return released ? -EIO : need_progress("where an append ended");
 }
 
@@ -102,23 +83,25 @@ long stop_following_end(Ino ino) {
   return 0;
 }
 
-long sys_lseek(int fd, int64_t offset, int whence) {
+long FileOps::seek(int fd, int64_t offset, int whence) const {
+  const SyscallArgs call = syscall_args(SYS_lseek, fd, offset, whence);
+  const Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::inherited && offset == 0 && whence == SEEK_CUR)
+    return stream_offset(fd, file);
+  AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_CUR));
+  return pass(call, "", "seeking outside");
+}
+
+long SeekableOps::seek(int fd, int64_t offset, int whence) const {
   const SyscallArgs call = syscall_args(SYS_lseek, fd, offset, whence);
   Descriptor& file = descriptor(fd);
-  if (file.kind == Kind::harmless || file.kind == Kind::pipe) return call_now(call);
-  if (!file.is_ours()) {
-    if (file.kind == Kind::inherited && offset == 0 && whence == SEEK_CUR)
-      return stream_offset(fd, file);
-    AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_CUR));
-    return pass(call, "", "seeking outside");
-  }
   if (file.flags() & O_PATH) return -EBADF;
   if (whence < 0 || whence > SEEK_HOLE) return -EINVAL;
   if (whence >= SEEK_DATA) {
-    const long edge = find_edge(fd, offset, whence);
+    const long edge = file.is_folder ? kUseMount : find_edge(fd, offset, whence);
     if (edge == kUseMount) return pass(call, "f", "looking for holes");
     AHEAD_PASS(edge);
-    return sys_lseek(fd, edge, SEEK_SET);
+    return seek(fd, edge, SEEK_SET);
   }
   for (;;) {
     if (file.shared) begin_seek(*file.shared);
@@ -141,5 +124,7 @@ long sys_lseek(int fd, int64_t offset, int whence) {
     if (moved != -EBUSY) return moved < 0 ? moved : to;
   }
 }
+
+long sys_lseek(int fd, int64_t offset, int whence) { return ops_of(fd).seek(fd, offset, whence); }
 
 }  // namespace ahead::run

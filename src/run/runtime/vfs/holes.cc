@@ -22,6 +22,8 @@ long is_hole(Descriptor& file, uint64_t block) {
   return 1;
 }
 
+}  // namespace
+
 long find_edge_in_share(Descriptor& file, uint64_t offset, int whence) {
   Inode inode;
   if (job().overlay.is_mapped(file.ino)) return kUseMount;
@@ -34,17 +36,6 @@ long find_edge_in_share(Descriptor& file, uint64_t offset, int whence) {
     if (hole == (whence == SEEK_HOLE)) return std::max(offset, block);
   }
   return whence == SEEK_HOLE ? static_cast<long>(inode.size) : -ENXIO;
-}
-
-}  // namespace
-
-long find_edge(int fd, uint64_t offset, int whence) {
-  Descriptor& file = descriptor(fd);
-  if (file.is_folder) return kUseMount;
-  if (file.kind == Descriptor::Kind::share) return find_edge_in_share(file, offset, whence);
-  // A pending append may have left its end in the real descriptor's offset.
-  if (job().sinks.might_have(file.id) || file.may_write()) return kUseMount;
-  return sys(SYS_lseek, fd, offset, whence);
 }
 
 }  // namespace ahead::run

@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "run/runtime/kernel/pointers.h"
 #include "run/runtime/vfs/local_view.h"
 
 namespace ahead::run {
@@ -163,6 +164,12 @@ long finish_listing(Ino folder) {
   return 0;
 }
 
+constexpr size_t kNameAt = offsetof(dirent64, d_name);
+
+size_t size_of(const FolderEntry& entry) {
+  return (kNameAt + entry.listed->name().size() + 8) & ~size_t{7};
+}
+
 long append_name_of(SharedFile file, Path& path) {
   std::span<const FolderEntry> entries;
   AHEAD_PASS(list_folder(file.folder, true, entries));
@@ -208,6 +215,34 @@ long list_local_folder(int fd, bool afresh, std::span<const FolderEntry>& entrie
   }
   entries = Builder::entries();
   return 0;
+}
+
+// An offset cannot tell apart names that have the same cookie, so they are returned together or
+// not at all, and only the last of them moves the offset on.
+long copy_entries(std::span<const FolderEntry> entries, std::span<char> buffer, uint64_t& offset) {
+  UserBuffer room(buffer);
+  size_t used = 0, good = 0;
+  auto next = std::ranges::upper_bound(entries, offset, {}, &FolderEntry::cookie);
+  while (next != entries.end()) {
+    size_t needed = used;
+    auto end = next;
+    for (; end != entries.end() && end->cookie == next->cookie; ++end) needed += size_of(*end);
+    if (needed > buffer.size()) return used > 0 ? static_cast<long>(used) : -EINVAL;
+    // The program's memory is tried a page at a time.
+    if (needed > good) good = std::max(room.fit(needed + kPage), 0L);
+    if (needed > good) return used > 0 ? static_cast<long>(used) : -EFAULT;
+    for (; next != end; used += size_of(*next++)) {
+      if (next + 1 == end) offset = end == entries.end() ? kLastCookie : next->cookie;
+      const std::string_view name = next->listed->name();
+      auto* entry = reinterpret_cast<dirent64*>(buffer.data() + used);
+      entry->d_ino = static_cast<uint64_t>(next->listed->ino);
+      entry->d_off = static_cast<off_t>(offset);
+      entry->d_reclen = size_of(*next);
+      entry->d_type = next->listed->type;
+      buffer[used + kNameAt + name.copy(&buffer[used + kNameAt], name.size())] = '\0';
+    }
+  }
+  return static_cast<long>(used);
 }
 
 long append_path_of(SharedFile file, Path& path) {

@@ -21,6 +21,9 @@ long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries)
 // The same for a local folder of the job's own, whose held names the kernel would leave out.
 long list_local_folder(int fd, bool afresh, std::span<const FolderEntry>& entries);
 
+// Fills a buffer for getdents64 with the entries after `offset`, and moves that on.
+long copy_entries(std::span<const FolderEntry> entries, std::span<char> buffer, uint64_t& offset);
+
 // Appends the absolute path of a file, found by reading the folders above it.
 long append_path_of(SharedFile file, Path& path);
 

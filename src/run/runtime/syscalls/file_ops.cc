@@ -1,0 +1,260 @@
+// The kinds of open description. What they inherit is defined beside the handlers of the calls.
+#include "run/runtime/syscalls/file_ops.h"
+
+#include <asm/ioctls.h>
+#include <dirent.h>
+#include <linux/falloc.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/locks.h"
+#include "run/runtime/syscalls/names.h"
+#include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/holes.h"
+#include "run/runtime/vfs/listing.h"
+#include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/mutate.h"
+#include "run/runtime/vfs/proc_view.h"
+
+namespace ahead::run {
+namespace {
+
+using Kind = Descriptor::Kind;
+
+class KernelOps final : public FileOps {};
+
+class HarmlessOps final : public FileOps {
+ public:
+  long read(const SyscallArgs& call) const override { return sleep_in(call); }
+  long write(const SyscallArgs& call) const override { return call_now(call); }
+  long seek(int fd, int64_t offset, int whence) const override {
+    return sys(SYS_lseek, fd, offset, whence);
+  }
+  long truncate(int fd, int64_t size) const override { return sys(SYS_ftruncate, fd, size); }
+  long sync(int fd) const override { return sys(SYS_fsync, fd); }
+  long set_flags(int fd, int flags) const override { return sys(SYS_fcntl, fd, F_SETFL, flags); }
+  long control(int fd, unsigned request, long argument) const override {
+    return sys(SYS_ioctl, fd, request, argument);
+  }
+};
+
+// The kernel's descriptor is a real pipe, eventfd or socket, and gives the right errors.
+class PipeOps final : public OwnOps {
+ public:
+  long read_piece(int fd, std::span<char> bytes, Offset offset) const override {
+    return offset ? -ESPIPE : read_pipe(fd, bytes);
+  }
+  long write_piece(int fd, std::span<const char> bytes, Offset offset) const override {
+    return offset ? -ESPIPE : write_pipe(fd, bytes);
+  }
+  long seek(int fd, int64_t offset, int whence) const override {
+    return sys(SYS_lseek, fd, offset, whence);
+  }
+  long truncate(int fd, int64_t size) const override { return sys(SYS_ftruncate, fd, size); }
+  long allocate(int, int, uint64_t, uint64_t) const override { return -ESPIPE; }
+  long sync(int fd) const override { return sys(SYS_fsync, fd); }
+
+  long set_flags(int fd, int flags) const override {
+    // Only the kernel sends SIGIO.
+    if (flags & O_ASYNC) AHEAD_PASS(make_pipe_real(fd));
+    return descriptor(fd).is_ours() ? OwnOps::set_flags(fd, flags)
+                                    : ops_of(fd).set_flags(fd, flags);
+  }
+
+  long control(int fd, unsigned request, long argument) const override {
+    if (request != FIONREAD) return -ENOTTY;
+    const long unread = unread_in_pipe(fd);
+    return unread < 0 ? unread : give(reinterpret_cast<int*>(argument), static_cast<int>(unread));
+  }
+};
+
+// A file that some process has mapped through the mount is read and written through it by all.
+class ShareOps final : public SeekableOps {
+ public:
+  long load(int fd, std::span<char> bytes, uint64_t offset) const override {
+    Descriptor& file = descriptor(fd);
+    if (!job().overlay.is_mapped(file.ino))
+      return read_share(file.ino, file.validated, bytes, offset);
+    return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
+                "a mapped file");
+  }
+
+  long store(int fd, std::span<const char> bytes, Offset offset) const override {
+    Descriptor& file = descriptor(fd);
+    if (!(file.flags() & O_APPEND) && (offset || !file.follows_end()))
+      AHEAD_PASS(stop_following_end(file.ino));
+    note_own_write(file.ino);
+    if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
+    const long number = offset ? SYS_pwrite64 : SYS_write;
+    return pass(syscall_args(number, fd, bytes.data(), bytes.size(), offset.value_or(0)), "f",
+                "a mapped file");
+  }
+
+  long resize(int fd, uint64_t size) const override {
+    return change_bytes(syscall_args(SYS_ftruncate, fd, size),
+                        {.verb = Verb::resize, .ino = descriptor(fd).ino, .offset = size});
+  }
+
+  long allocate(int fd, int mode, uint64_t offset, uint64_t length) const override {
+    const SyscallArgs call = syscall_args(SYS_fallocate, fd, mode, offset, length);
+    const Descriptor& file = descriptor(fd);
+    const uint64_t start = offset, end = start + length;
+    if (mode == (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
+      return change_bytes(
+          call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
+    }
+    if (mode == FALLOC_FL_KEEP_SIZE) return 0;
+    if (mode != 0 || exceeds_size_limit(end)) return pass(call, "f", "fallocate");
+    Inode inode;
+    AHEAD_PASS(read_and_guess(file.ino, Aspect::content, inode));
+    if (end <= inode.size) return 0;
+    // Unlike a resize, an empty write cannot cut off what somebody else has added meanwhile.
+    return change_bytes(call, {.verb = Verb::write, .ino = file.ino, .offset = end});
+  }
+
+  // It returns at once: nobody can learn that it has returned until the write is saved.
+  long sync(int fd) const override {
+    const Descriptor& file = descriptor(fd);
+    if (job().overlay.is_mapped(file.ino)) return FileOps::sync(fd);
+    return file.flags() & O_PATH ? -EBADF : 0;
+  }
+
+  long read_names(int fd, std::span<char> buffer, uint64_t& offset) const override {
+    const Ino folder = descriptor(fd).ino;
+    if (offset == kLastCookie) return 0;
+    Inode inode;
+    AHEAD_PASS(read_unguessed(folder, inode));
+    if (inode.links == 0) {
+      AHEAD_PASS(read_and_guess(folder, Aspect::access, inode));
+      if (inode.links == 0) return -ENOENT;
+    }
+    std::span<const FolderEntry> entries;
+    AHEAD_PASS(list_folder(folder, offset == 0, entries));
+    return copy_entries(entries, buffer, offset);
+  }
+
+  long find_edge(int fd, uint64_t offset, int whence) const override {
+    return find_edge_in_share(descriptor(fd), offset, whence);
+  }
+
+  long size_after_append(const Descriptor& file, Offset& size) const REQUIRES_JOB_LOCK override {
+    Inode inode;
+    AHEAD_PASS(read_unguessed_locked(file.ino, inode));
+    if (inode.content_version != file.shared->appended.version) return 0;
+    // A predicted version is never above the true one, so if it is right nobody has come between.
+    AHEAD_PASS(read_and_guess_locked(file.ino, Aspect::content, inode));
+    size = inode.size;
+    return 0;
+  }
+
+  long lock_whole(int fd, int operation) const override {
+    return lock_whole_on_share(fd, operation);
+  }
+  long lock_range(int fd, int command, struct flock* range) const override {
+    return lock_range_on_share(fd, command, range);
+  }
+  // As with inotify, the kernel would hear nothing of what the job does on the share.
+  long watch(const SyscallArgs&) const override { return -EINVAL; }
+};
+
+class LocalOps final : public SeekableOps {
+ public:
+  long load(int fd, std::span<char> bytes, uint64_t offset) const override {
+    if (descriptor(fd).proc.is_text()) AHEAD_PASS(generate_proc_text(fd, offset));
+    return read_local(fd, descriptor(fd), bytes, offset);
+  }
+  long store(int fd, std::span<const char> bytes, Offset offset) const override {
+    return write_local(fd, descriptor(fd), bytes, offset);
+  }
+  long resize(int fd, uint64_t size) const override {
+    return resize_local(fd, descriptor(fd), size);
+  }
+  long sync(int fd) const override { return take_sync_error() ?: sync_local(fd, descriptor(fd)); }
+
+  long read_names(int fd, std::span<char> buffer, uint64_t& offset) const override {
+    if (descriptor(fd).proc.lists_ids()) return list_proc_folder(fd, buffer, offset);
+    const Descriptor& folder = descriptor(fd);
+    if (folder.zone == Zone::own && job().local.inos.assign(folder.id) != Ino::none) {
+      if (offset == kLastCookie) return 0;
+      std::span<const FolderEntry> entries;
+      AHEAD_PASS(list_local_folder(fd, offset == 0, entries));
+      return copy_entries(entries, buffer, offset);
+    }
+    // Where others make names too, the kernel lists them all, once ours are there.
+    if (offset == 0) AHEAD_PASS(await_held_names(folder.id) ?: verify_listing(fd));
+    AHEAD_PASS(sys(SYS_lseek, fd, offset, SEEK_SET));
+    const long used = sys(SYS_getdents64, fd, buffer.data(), buffer.size());
+    for (long at = 0; at < used;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + at);
+      offset = entry->d_off;
+      at += entry->d_reclen;
+    }
+    return used;
+  }
+
+  long find_edge(int fd, uint64_t offset, int whence) const override {
+    const Descriptor& file = descriptor(fd);
+    // A pending append may have left its end in the real descriptor's offset.
+    if (job().sinks.might_have(file.id) || file.may_write()) return kUseMount;
+    return sys(SYS_lseek, fd, offset, whence);
+  }
+
+  long size_after_append(const Descriptor& file, Offset& size) const REQUIRES_JOB_LOCK override {
+    return size_after_local_append(file, size);
+  }
+
+  // Every program asks whether its files are terminals, and must not wait to hear that they are
+  // not.
+  long control(int fd, unsigned request, long argument) const override {
+    constexpr unsigned kTerminalRequests = 'T';
+    if ((request >> 8 & 0xff) == kTerminalRequests && request != FIOQSIZE && request != FIOASYNC)
+      return SeekableOps::control(fd, request, argument);
+    return pass(syscall_args(SYS_ioctl, fd, request, argument), "f", "ioctl");
+  }
+};
+
+constexpr KernelOps kKernelOps;
+constexpr HarmlessOps kHarmlessOps;
+constexpr PipeOps kPipeOps;
+constexpr ShareOps kShareOps;
+constexpr LocalOps kLocalOps;
+
+}  // namespace
+
+long FileOps::truncate(int fd, int64_t size) const {
+  return pass(syscall_args(SYS_ftruncate, fd, size), "", "ftruncate");
+}
+
+long FileOps::allocate(int fd, int mode, uint64_t offset, uint64_t length) const {
+  return pass(syscall_args(SYS_fallocate, fd, mode, offset, length), "f", "fallocate");
+}
+
+long FileOps::sync(int fd) const { return pass(syscall_args(SYS_fsync, fd), "f", "fsync"); }
+
+long FileOps::list(int fd, std::span<char> buffer) const {
+  return sys(SYS_getdents64, fd, buffer.data(), buffer.size());
+}
+
+long FileOps::watch(const SyscallArgs& call) const { return pass(call, "f", "fcntl"); }
+
+const SeekableOps& seekable_ops_of(const Descriptor& file) {
+  AHEAD_CHECK(file.kind == Kind::share || file.kind == Kind::local);
+  if (file.kind == Kind::share) return kShareOps;
+  return kLocalOps;
+}
+
+const OwnOps& own_ops_of(int fd) {
+  if (descriptor(fd).kind == Kind::pipe) return kPipeOps;
+  return seekable_ops_of(descriptor(fd));
+}
+
+const FileOps& ops_of(int fd) {
+  if (descriptor(fd).is_ours()) return own_ops_of(fd);
+  if (descriptor(fd).kind == Kind::harmless) return kHarmlessOps;
+  return kKernelOps;
+}
+
+}  // namespace ahead::run
