@@ -1,11 +1,12 @@
 """System calls that the runtime answers by itself give the results, and the errors, that Linux gives."""
+import fcntl
 import re
 import subprocess
 from itertools import zip_longest
 from pathlib import Path
 
 import pytest
-from harness import BIN, local
+from harness import BIN, PYTHON, local
 from harness.stale import await_rest
 
 SOURCE = Path(__file__).with_name("programs") / "like_linux.c"
@@ -64,3 +65,16 @@ def test_a_wrong_guess_wakes_nobody_through_a_shared_futex(lab):
     office.link("--heal")
     assert job.finish().output == "new\n" and job.stats["wrong_guesses"] > 0
     assert not woken.exists()
+
+
+def test_a_pipe_loses_nothing_when_it_is_given_to_a_smaller_one_of_the_kernels(lab):
+    job = lab.client("client").start(f"""{PYTHON} -uc 'import os
+reader, writer = os.pipe()
+os.write(writer, bytes(60000))
+print(f"/proc/{{os.getpid()}}/fd/{{writer}}")
+input()
+print(os.splice(reader, os.open("/dev/null", os.O_WRONLY), 60000))'""", stdin=subprocess.PIPE)
+    with open(job.read_line().strip(), "wb") as kernel_pipe:
+        fcntl.fcntl(kernel_pipe, fcntl.F_SETPIPE_SZ, 8192)
+    job.tell()
+    assert job.finish().output == "60000\n"

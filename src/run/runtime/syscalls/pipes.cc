@@ -114,7 +114,8 @@ long move_into_kernel(int fd, Pipe& pipe) {
   const std::span<char> room = scratch<char>(Thread::kScratchBytes);
   const size_t ours = pipe.unread();
   const long theirs = std::max(0L, sys(SYS_read, real.get(), &room[ours], room.size() - ours));
-  if (ours + theirs > kPipeBytes)
+  // The kernel gives a user who has very many pipes small ones, which would take only a part.
+  if (static_cast<long>(ours) + theirs > sys(SYS_fcntl, real.get(), F_GETPIPE_SZ))
     AHEAD_PASS(sys(SYS_fcntl, real.get(), F_SETPIPE_SZ, ours + theirs));
   pipe.drain(room.first(ours));
   return sys(SYS_write, real.get(), room.data(), ours + theirs);
