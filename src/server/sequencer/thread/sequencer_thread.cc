@@ -153,6 +153,7 @@ std::list<SequencerThread::Loop::Group>::iterator SequencerThread::Loop::next_to
 
 void SequencerThread::Loop::tick() {
   sequencer_.tick(kTick.count(), !log_.has_room());
+  sequencer_.raise_version(log_.common_version());
   crowded_ = std::exchange(batches_since_tick_, 0) >= kCrowdBatchesPerTick;
   scheduler_.set_crowded(crowded_);
   work_per_tick_ += (std::min(std::exchange(worked_since_tick_, {}), kTick) - work_per_tick_) / 8;
