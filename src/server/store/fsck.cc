@@ -74,6 +74,7 @@ void Fsck::check_xattrs(const Inode& inode) {
 }
 
 void Fsck::check_target(const Inode& symlink) {
+  if (symlink.links == 0) return;  // removing it is the cure, and no backup holds it then
   const std::optional<std::string> target =
       symlink.content.empty() ? "" : state_.read(chunk_key(symlink.content));
   if (!target) return;  // check_more_content() says so
