@@ -228,7 +228,7 @@ def test_a_disk_smaller_than_the_cache_serves_reads_and_a_full_one_says_so(lab):
     office = lab.client("office")
     office.daemon("stop")
     cache = office.folder / "state/cache"
-    if local(f"mount -t tmpfs -o size=12m small {cache}", status=None).status != 0:
+    if local(f"mount -t tmpfs -o size=12m,mode=700 small {cache}", status=None).status != 0:
         pytest.skip("making a small disk needs root")
     try:
         office.daemon("start")
