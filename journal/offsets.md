@@ -26,19 +26,20 @@ between, it starts again. It used to stop checking after 100 tries, lest it star
 seeker had since replaced. Now it never stops checking; instead the seeker sleeps 20 µs for each try that it has
 spoiled.
 
-## A log that jobs share
+## An inherited description
 
 `(ahead run a & ahead run b; wait) > log`, with the log on the share, lost lines: each job took the offset at its start,
-and wrote from there.
+and wrote from there. A `flock` on the starter's descriptor excluded nobody, for the same reason: the job worked on a
+copy of a description that is not its own.
 
 | Option | Outcome |
 |---|---|
-| Leave such a file to the mount, as held output | Not built: every exit closes it, and a close waits for the server |
 | Claim each range by moving the kernel's offset as its batch is sent | Not built: a batch that fails leaves a hole |
-| If the offset is at the end, append, and give the kernel's description `O_APPEND` so that the starter does too | Chosen |
+| If the offset is at the end, append, and give the kernel's description `O_APPEND` so that the starter does too | Removed. It needed a count of jobs in `F_SETSIG`, helped only logs, and made the starter's `pwrite` append |
+| Keep the real descriptor, and make the job's writes through it as held output | Chosen |
 
-`make` does the last to its output for good. We take it back when the last job ends, since the starter may seek. The
-jobs count themselves in the one number that a description has to spare, its `F_SETSIG`. We first did this for every
-inherited file, and a reader pointed out that a database's descriptor may be inherited by mere accident: now it is only
-for write-only standard output and error. A job that seeks, resizes or writes elsewhere in the file stops appending, so
-a program that reserves room first still gets its bytes where it expects them.
+We had turned the last one down because every exit closes the log, and a close waits for the server. Now the supervisor
+makes the writes, and a close on the mount waits only for those of its own process. A `make` of 60 files that logs 300
+lines at 60 ms takes 3.0 to 3.3 s with the log on the share, and 2.6 to 2.9 s with it on local disk.
+
+The job then has two ways to one file, so it uses the mount for both, as it does for a file that is mapped for real.

@@ -191,7 +191,6 @@ inline constexpr size_t kMaxPendingSignals = 65536;  // blocked ones that it kee
 inline constexpr size_t kMaxTimers =
     32;  // that a process may ever create and still be checkpointed
 inline constexpr size_t kMaxInterests = 256;  // of its pipes in epoll sets; further ones turn real
-inline constexpr size_t kMaxInheritedOutputs = 32;  // on the share; further ones wait on the mount
 inline constexpr uint32_t kMaxOwnLocks = 1024;  // that a job remembers; the server knows them all
 inline constexpr size_t kMaxBarriers = 8;  // batches that wait for local effects; then processes do
 inline constexpr uint64_t kMaxGuessedOutput = 16 * kMiB;   // held for one pipe or socket

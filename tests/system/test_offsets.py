@@ -172,3 +172,45 @@ def test_a_starter_can_seek_in_its_log_again_however_the_job_ends(lab, end):
         eventually(lambda: not fcntl.fcntl(log, fcntl.F_GETFL) & os.O_APPEND)
         log.write(b"two\n"), os.pwrite(log.fileno(), b"O", 0)
     assert (client.mount / "log").read_text() == "One\ntwo\n"
+
+
+def test_two_jobs_share_the_offset_of_any_inherited_descriptor(lab):
+    job = f"{BIN}/ahead run sh -c 'sleep 0.3; [ -e guess ]; echo $0 >&3'"
+    script = f"{{ {job} aaa & {job} bbb & wait; echo ccc >&3; }} 3<>report; sort report"
+    assert lab.client("a", "20ms").plain(script).output.split() == ["aaa", "bbb", "ccc"]
+
+
+def test_a_lock_on_an_inherited_descriptor_is_its_starters_too(lab):
+    office, centre = lab.client("a", "20ms"), lab.client("b")
+    attempt = f"flock -n {centre.mount}/lock echo free || echo held"
+    script = f"exec 9>lock; {BIN}/ahead run flock 9; {attempt}; {BIN}/ahead run flock -u 9; {attempt}"
+    assert office.plain(script).output.split() == ["held", "free"]
+
+
+def test_a_starter_can_seek_in_a_log_while_the_job_writes_it(lab):
+    client = lab.client("a", "10ms")
+    with open(client.mount / "log", "wb", 0) as log:
+        with subprocess.Popen([BIN / "ahead", "run", "sh", "-c", "echo one; echo >&2; read x; echo TWO"],
+                              cwd=client.mount, stdout=log, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as front:
+            front.stderr.readline()
+            log.write(b"two\nthree\n"), os.pwrite(log.fileno(), b"O", 0), log.seek(4)
+            front.communicate(b"\n")
+        assert log.tell() == 8
+    assert (client.mount / "log").read_text() == "One\nTWO\nthree\n"
+
+
+@pytest.mark.parametrize("chaos", ["0", "20"])
+def test_a_job_finds_its_output_when_it_opens_the_log_by_name(lab, chaos):
+    (lab.scratch / "script").write_text("""for n in 1 2 3; do
+        [ -e guess$n ]; echo $n; stat -c %s log >&2; cat log >&2; echo by name >>log
+    done; mv log old; echo last; cat old >&2""")
+    script = f"$run bash {lab.scratch}/script 2>&1 >>log"
+    seen = lab.client("a", "10ms").plain(script, env={"run": f"{BIN}/ahead run --chaos {chaos}"})
+    assert seen.output == local(script, lab.scratch).output
+
+
+def test_what_a_job_wrote_to_an_inherited_file_is_saved_before_a_later_flag(lab):
+    office, centre = lab.client("a", "40ms"), lab.client("b")
+    watcher = Job("until [ -e done ]; do sleep 0.002; done; cat data", centre.mount)
+    office.plain(f"{BIN}/ahead run sh -c 'echo result >&3; : >done; sleep 1' 3>data")
+    assert watcher.finish().output == "result\n"

@@ -35,7 +35,8 @@ class JobServer {
     std::shared_ptr<Warmer> warmer;
     bool greeted = false;
     std::optional<StreamId> stream;
-    std::vector<StreamId> guards;  // the mount's locks, under which it was started
+    std::vector<StreamId> guards;               // the mount's locks, under which it has run
+    std::optional<uint64_t> guards_generation;  // of the locks, when `guards` was last added to
     uint64_t sent_before = 0, received_before = 0;
     uint64_t undo_share = 0;
 

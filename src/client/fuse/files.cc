@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include <thread>
+#include "base/log.h"
 #include "client/fuse/operations.h"
 #include "fs/blocks.h"
 #include "fs/content/walk.h"
@@ -110,8 +111,27 @@ Status read_bytes(Request& request, fuse_ino_t, size_t size, off_t offset, fuse_
 }
 
 Status save(Handle& handle) {
+  std::unique_lock lock(handle.mutex);
+  const uint64_t writes = handle.write_count;
+  lock.unlock();
   handle.inode->drain();
+  lock.lock();
+  std::erase_if(handle.unsaved_writers,
+                [&](const auto& writer) { return writer.second <= writes; });
   return handle.inode->report_loss_since(handle.earlier_losses);
+}
+
+// Every program of `make > log` closes the log as it ends, and few have written to it. So a close
+// waits only for the writes of its own process. If that cannot be told, it waits for all.
+bool may_have_unsaved_writes(Handle& handle, pid_t closer) {
+  const std::lock_guard lock(handle.mutex);
+  if (!handle.inode->has_unsaved()) return handle.unsaved_writers.clear(), false;
+  const auto exists = [](const std::string& path) { return ::access(path.c_str(), F_OK) == 0; };
+  return std::ranges::any_of(handle.unsaved_writers, [&](const auto& unsaved) {
+    const pid_t writer = unsaved.first;
+    return writer == closer || closer == 0 || !exists(concat("/proc/", writer)) ||
+           exists(concat("/proc/", closer, "/task/", writer));
+  });
 }
 
 // The file's own locks need no guard, as they are in the stream of its writes.
@@ -140,6 +160,8 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
                                  .data = {bytes, size}},
                                 guards_of_write(request, handle, file->writepage));
   }
+  if (const std::lock_guard lock(handle.mutex); taken)
+    handle.unsaved_writers[request.thread] = ++handle.write_count;
   // The kernel's pages hold these bytes already, and a refusal leaves the version as it is.
   request.mount.handles.forget_pages(handle.inode->ino());
   AHEAD_TRY(taken);
@@ -153,7 +175,12 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
 Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
-  const Status saved = (*handle)->writes ? save(**handle) : Status{};
+  Status saved;
+  if ((*handle)->writes) {
+    saved = may_have_unsaved_writes(**handle, request.thread)
+                ? save(**handle)
+                : (*handle)->inode->report_loss_since((*handle)->earlier_losses);
+  }
   const Status unlocked = (*handle)->inode->release_locks(LockOwner{file->lock_owner});
   return saved ? unlocked : saved;
 }

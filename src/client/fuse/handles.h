@@ -34,6 +34,9 @@ struct Handle {
   // The thread that opened it or wrote last, and its guards as of that generation of HeldLocks.
   pid_t writer = 0;
   Guards guards;
+  // The threads whose writes may be unsaved, each with the count of `write_count` at its last.
+  std::map<pid_t, uint64_t> unsaved_writers;
+  uint64_t write_count = 0;
   std::optional<uint64_t> guards_generation;
   std::map<uint64_t, uint64_t> lock_owners;  // our name for each of the kernel's
 };

@@ -62,7 +62,7 @@ void Description::move(Process& actor, State to) {
   AHEAD_CHECK(holders > 0);
   Move& record = record_use<Move>(*this, actor);
   record.before = state;
-  if (to.flags != state.flags || to.follows_end != state.follows_end) flagged.affect(record);
+  if (to.flags != state.flags) flagged.affect(record);
   record.after = state = to;
   moved.supersede(record);
 }
@@ -101,8 +101,6 @@ void Description::remove_holder(Process& holder) {
   if (!listed) job().unheld.push(*this);
   listed = true;
 }
-
-int jobs_appending_to(int fd) { return static_cast<int>(sys(SYS_fcntl, fd, F_GETSIG)); }
 
 void sweep_descriptions() {
   for (Description& description : job().unheld) {

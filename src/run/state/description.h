@@ -21,7 +21,6 @@ struct Description {
   struct State {
     uint64_t offset = 0;
     int flags = 0;
-    bool follows_end = false;  // its writes append: see run/supervisor/start/common_logs.h
 
     bool operator==(const State&) const = default;
   };
@@ -82,10 +81,6 @@ struct Description {
   std::atomic<bool> is_kernel_file = false;  // `kernel_fd` has the offset
   bool handed_over = false;  // an epoll set or the end of a pipe, which the kernel has whole
 };
-
-// How many jobs have given the kernel's description O_APPEND. The count is kept as its signal, for
-// which a file of the share has no other use.
-int jobs_appending_to(int fd);
 
 // Frees the descriptions that nobody holds and no record names.
 void sweep_descriptions() REQUIRES_JOB_LOCK;

@@ -208,14 +208,6 @@ struct Job {
   Time writes_refused_until;  // the servers have refused a write, so until then each one waits
   PatchedCode patched_code[256];
   uint64_t patched_bytes;
-  // Files of the share that were open for writing when the job began. See run/supervisor/ending.h.
-  struct {
-    int fd;
-    uint64_t offset;
-    Ino ino;
-    Description* description;
-  } inherited_outputs[kMaxInheritedOutputs];
-  size_t inherited_output_count;
   ContendedFacts contended;
   Processes processes;
   Table<Zygote> zygotes;

@@ -106,9 +106,10 @@ class Journal {
     if (published_.load(std::memory_order_relaxed) != tail_) published_ = tail_;
   }
 
-  Position last_change = 0;  // of the share
-  Position last_local = 0;   // of a local file
-  Position last_sent = 0;    // of a stream that the job opened itself
+  Position last_on_mount = 0;  // held write to an inherited file of the share
+  Position last_change = 0;    // of the share
+  Position last_local = 0;     // of a local file
+  Position last_sent = 0;      // of a stream that the job opened itself
   Position last_rollback = 0;
   std::atomic<Position> last_in_flight;  // on standard output or error
   Position last_effect = 0;  // on the outside, that is made before its batch is confirmed

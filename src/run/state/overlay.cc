@@ -208,6 +208,13 @@ bool Overlay::map(Ino ino) {
   return true;
 }
 
+bool Overlay::keep_on_mount(Ino ino) {
+  if (std::ranges::count(kept_, ino) > 0) return true;
+  if (!map(ino)) return false;
+  *std::ranges::find(kept_, Ino::none) = ino;
+  return true;
+}
+
 void Overlay::unmap(Ino ino) {
   auto* slot = std::find(mapped_, mapped_ + kMaxMapped, ino);
   AHEAD_CHECK(slot != mapped_ + kMaxMapped);

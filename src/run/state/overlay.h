@@ -107,6 +107,8 @@ class Overlay {
   // A file that some process has mapped through the mount is read and written through it by all.
   bool is_mapped(Ino ino) const;
   bool map(Ino ino);
+  // The same for the rest of the job, and for a file that it has inherited for writing.
+  bool keep_on_mount(Ino ino) REQUIRES_JOB_LOCK;
   void unmap(Ino ino);
 
  private:
@@ -140,6 +142,7 @@ class Overlay {
   alignas(64) ChangeClock retired_;
   std::atomic<int> mapped_end_;
   std::atomic<Ino> mapped_[kMaxMapped];
+  Ino kept_[kMaxMapped];  // those of them that stay
 };
 
 }  // namespace ahead::run

@@ -33,12 +33,37 @@ Sink* Sinks::add(int fd, FileId id, Sink::Kind kind) {
   return &sink;
 }
 
+long stat_without_asking(int fd, struct stat& status) {
+  struct statx known;
+  const long result =
+      sys(SYS_statx, fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &known);
+  if (result < 0) return result;
+  const auto device = [](uint64_t major, uint64_t minor) {
+    return (minor & 0xff) | major << 8 | (minor & ~0xff) << 12;
+  };
+  const auto time = [](statx_timestamp given) { return timespec{given.tv_sec, given.tv_nsec}; };
+  status = {.st_dev = device(known.stx_dev_major, known.stx_dev_minor),
+            .st_ino = known.stx_ino,
+            .st_nlink = known.stx_nlink,
+            .st_mode = known.stx_mode,
+            .st_uid = known.stx_uid,
+            .st_gid = known.stx_gid,
+            .st_rdev = device(known.stx_rdev_major, known.stx_rdev_minor),
+            .st_size = static_cast<off_t>(known.stx_size),
+            .st_blksize = known.stx_blksize,
+            .st_blocks = static_cast<blkcnt_t>(known.stx_blocks),
+            .st_atim = time(known.stx_atime),
+            .st_mtim = time(known.stx_mtime),
+            .st_ctim = time(known.stx_ctime)};
+  return 0;
+}
+
 Sink* Sinks::open_stream(int fd, FileId id) {
   Sink* const sink = add(fd, id, Sink::Kind::stream);
   if (!sink) return nullptr;
   // Whoever writes the stream itself looks for a sink afterwards, so one of us sees the other.
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  sys(SYS_fstat, fd, &sink->status);
+  stat_without_asking(fd, sink->status);
   sink->saved_size = sink->status.st_size;
   if (S_ISREG(sink->status.st_mode) && !(sys(SYS_fcntl, fd, F_GETFL) & O_APPEND))
     sink->saved_size = sys(SYS_lseek, fd, 0, SEEK_CUR);

@@ -9,6 +9,9 @@ namespace ahead::run {
 
 struct Output;
 
+// As fstat, but for a file on the mount it gives what the kernel remembers, and so never waits.
+long stat_without_asking(int fd, struct stat& status);
+
 struct Sink {
   enum class Kind : uint8_t {
     stream,  // written where the kernel's offset is, and not read back

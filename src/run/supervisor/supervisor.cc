@@ -5,7 +5,6 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include "run/supervisor/ending.h"
 #include "run/supervisor/mapping_leases.h"
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/start/region.h"
@@ -36,7 +35,7 @@ bool has_spare_cores() {
 }  // namespace
 
 Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front,
-                       CommonLogs logs, Time start)
+                       Time start)
     : options_(options),
       client_(std::move(client)),
       questions_(
@@ -44,7 +43,6 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
           [this](pid_t parked, int signal) { interrupts_.note_key(parked, signal); }),
       sinks_(std::move(launched.sinks)),
       front_(std::move(front)),
-      logs_(std::move(logs)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       account_{.start = start},
       outside_(std::move(launched.reserve_places), spool_folder_of(client_.welcome)),
@@ -96,13 +94,7 @@ void Supervisor::run() {
       });
     }
     if (status_ != kRunning && !std::exchange(asked_for_totals_, true)) send(AskLink{});
-    const bool ended = ended_;
-    const auto logs_are_in_use = [] {
-      const JobLock lock;
-      return writes_inherited_files();
-    };
-    if (!front_ && !logs_.empty() && !logs_are_in_use()) leave_logs();
-    if (ended && !front_) end_supervisor(0);
+    if (ended_ && !front_) end_supervisor(0);
   }
 }
 
@@ -307,7 +299,6 @@ void Supervisor::hear_front() {
   FrontSignal signal;
   if (::read(front_.get(), &signal, sizeof signal) != sizeof signal) {
     restore_terminal(::getpid());
-    leave_logs();
     end_supervisor(125);
   }
   if (bit_of(signal.number) & kInterrupts) told_to_end_ = {signal.number, read_clock()};
@@ -335,11 +326,6 @@ void Supervisor::give_up_if_told_to(Time now) {
     abandon_job(std::string(::strsignal(signal)) + ", with " + trouble_, 128 + signal);
 }
 
-void Supervisor::leave_logs() {
-  logs_.seek_to_end();
-  logs_.leave();
-}
-
 void Supervisor::finish_command(const LinkReport& link) {
   account_.end = read_clock();
   if (!account_.command_end) account_.command_end = account_.end;
@@ -357,12 +343,7 @@ void Supervisor::finish_command(const LinkReport& link) {
     status = W_EXITCODE(125, 0);
   }
   ::dup2(STDIN_FILENO, STDERR_FILENO);  // both are /dev/null now
-  const Ending ending = [&] {
-    const JobLock lock;
-    return Ending::of_job(status);
-  }();
-  if (!ending.goes_on_writing) logs_.forget();
-  std::ignore = write_all(front_.get(), {reinterpret_cast<const char*>(&ending), sizeof ending});
+  std::ignore = write_all(front_.get(), {reinterpret_cast<const char*>(&status), sizeof status});
   front_ = Fd();
 }
 

@@ -9,7 +9,7 @@
 #include "run/supervisor/interrupts.h"
 #include "run/supervisor/output/outside.h"
 #include "run/supervisor/questions.h"
-#include "run/supervisor/start/common_logs.h"
+#include "run/supervisor/start/client.h"
 #include "run/supervisor/start/huge_pages.h"
 #include "run/supervisor/start/launch.h"
 
@@ -25,8 +25,7 @@ class Supervisor {
  public:
   // `front` is a socket to `ahead run`, which sends signals to pass on, and gets the command's
   // status.
-  Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front,
-             CommonLogs logs, Time start);
+  Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front, Time start);
 
   [[noreturn]] void run();
 
@@ -42,7 +41,6 @@ class Supervisor {
   void hear_daemon();
   void hear_front();
   void give_up_if_told_to(Time now);
-  void leave_logs();
   void receive_sinks();
   void send(ToDaemon message);
 
@@ -54,7 +52,6 @@ class Supervisor {
   Questions questions_;
   Fd sinks_;
   Fd front_;
-  CommonLogs logs_;
   Fd wake_;  // an eventfd for the releaser's news
   Account account_;
   Checkpoints checkpoints_;

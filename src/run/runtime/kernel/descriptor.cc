@@ -202,7 +202,7 @@ long set_flags(Descriptor& what, int flags) {
   if (!what.shared) return 0;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(observe_state(*what.shared));
-    what.shared->move(actor(), {what.shared->state.offset, flags, what.shared->state.follows_end});
+    what.shared->move(actor(), {what.shared->state.offset, flags});
     return 0;
   });
 }

@@ -34,7 +34,6 @@ struct Descriptor {
   bool operator==(const Descriptor&) const = default;
   bool is_ours() const { return kind >= Kind::local; }
   int flags() const { return shared ? shared->state.flags : own.flags; }
-  bool follows_end() const { return shared && shared->state.follows_end; }
   bool may_read() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_WRONLY; }
   bool may_write() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_RDONLY; }
 

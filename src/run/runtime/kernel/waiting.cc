@@ -182,7 +182,8 @@ long wait_until_files_committed(const char* reason) {
   Position last;
   {
     const JobLock lock;
-    last = std::max(job().journal.last_change, job().journal.last_local);
+    last = std::max(
+        {job().journal.last_change, job().journal.last_local, job().journal.last_on_mount});
   }
   return wait_until_committed(reason, last);
 }

@@ -1,8 +1,6 @@
 #include "run/runtime/loader/first.h"
 
-#include <asm/termbits.h>
 #include <dirent.h>
-#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
@@ -11,6 +9,7 @@
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/cwd.h"
+#include "run/runtime/vfs/inherited.h"
 #include "run/state/probes.h"
 
 namespace ahead::run {
@@ -18,66 +17,21 @@ namespace {
 
 using Kind = Descriptor::Kind;
 
-// Output is held by inode, and one inode can stand for many devices or eventfds.
-bool can_hold_output(int fd, const struct stat& status) {
-  if (!S_ISCHR(status.st_mode))
-    return S_ISREG(status.st_mode) || S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode);
-  constexpr dev_t kTerminalMasters = 5 << 8 | 2;
-  termios settings;
-  return status.st_rdev != kTerminalMasters && sys(SYS_ioctl, fd, TCGETS, &settings) == 0;
-}
-
-// Left to the mount, a folder would not show the job's changes, and each fstat of the log in `ahead
-// run make > log` would take a round trip.
-void adopt_from_share(int fd, Descriptor& adopted) {
-  adopted.kind = Kind::share;
-  adopted.ino = Ino{adopted.id.inode};
-  if (!adopted.is_folder) adopted.own.offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
-  adopted.own.follows_end = !adopted.is_folder && jobs_appending_to(fd) > 0;
-  if (adopted.own.follows_end) adopted.own.flags &= ~O_APPEND;
-  sys(SYS_dup3, kPlaceholderFd, fd, 0);
-  const JobLock lock;
-  for (int other = 0; other < fd && !adopted.shared && !adopted.is_folder; other++) {
-    const Descriptor& earlier = descriptor(other);
-    // Others may be moving a common log's offset.
-    const bool alike =
-        earlier.own == adopted.own || (earlier.own.follows_end && adopted.own.follows_end &&
-                                       earlier.own.flags == adopted.own.flags);
-    if (earlier.ino == adopted.ino && alike) adopted.shared = earlier.shared;
-  }
-  if (adopted.shared || adopted.is_folder) return;
-  share_description(adopted);
-  adopted.shared->holders++;  // for whoever started the job
-  job().inherited_outputs[job().inherited_output_count++] = {fd, adopted.own.offset, adopted.ino,
-                                                             adopted.shared};
-}
-
+// Folders are the job's own, or a listing would not show the job's changes.
 void adopt(int fd) {
-  struct statx status;
-  if (sys(SYS_statx, fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) <
-      0)
-    return;
-  const auto device = [](uint64_t major, uint64_t minor) {
-    return (minor & 0xff) | major << 8 | (minor & ~0xff) << 12;
-  };
-  const struct stat brief {
-    .st_mode = status.stx_mode, .st_rdev = device(status.stx_rdev_major, status.stx_rdev_minor)
-  };
-  Descriptor adopted{.kind = kind_of(brief) == Kind::harmless ? Kind::harmless : Kind::inherited,
-                     .is_folder = S_ISDIR(status.stx_mode),
+  struct stat status;
+  if (stat_without_asking(fd, status) < 0) return;
+  const Kind kind = kind_of(status);
+  if (kind != Kind::harmless && !S_ISDIR(status.st_mode))
+    return adopt_inherited(fd, fd == STDOUT_FILENO || fd == STDERR_FILENO);
+  Descriptor adopted{.kind = kind,
+                     .is_folder = S_ISDIR(status.st_mode),
                      .own = {.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL))},
-                     .id = {device(status.stx_dev_major, status.stx_dev_minor), status.stx_ino}};
-  const bool is_output = S_ISREG(status.stx_mode) && adopted.may_write() &&
-                         job().inherited_output_count < kMaxInheritedOutputs;
-  const bool in_share = adopted.id.device == job().settings.device;
-  if (in_share && (is_output || adopted.is_folder)) {
-    adopt_from_share(fd, adopted);
-  } else if (adopted.is_folder) {
-    adopted.kind = Kind::local;
-  } else {
-    adopted.holds_output = can_hold_output(fd, brief);
-    adopted.is_standard = adopted.holds_output && (fd == STDOUT_FILENO || fd == STDERR_FILENO);
-    adopted.stream_type = status.stx_mode & S_IFMT;
+                     .id = FileId::of(status)};
+  if (adopted.is_folder && status.st_dev == job().settings.device) {
+    adopted.kind = Kind::share;
+    adopted.ino = Ino{status.st_ino};
+    sys(SYS_dup3, kPlaceholderFd, fd, 0);
   }
   OwnedFd kept(fd);
   install(kept, adopted);

@@ -14,6 +14,7 @@
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/status.h"
+#include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
@@ -191,6 +192,7 @@ long OwnOps::set_flags(int fd, int flags) const {
 long FileOps::control(int fd, unsigned request, long argument) const {
   const SyscallArgs call = syscall_args(SYS_ioctl, fd, request, argument);
   auto* number = reinterpret_cast<int*>(argument);
+  if (is_inherited_from_share(descriptor(fd)) && request != FIONREAD) return -ENOTTY;
   if (request == TIOCGPGRP || request == TIOCGSID) {
     AHEAD_PASS(call_now(call));
     *number = known_group(*number);

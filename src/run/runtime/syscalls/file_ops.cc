@@ -84,8 +84,6 @@ class ShareOps final : public SeekableOps {
 
   long store(int fd, std::span<const char> bytes, Offset offset) const override {
     Descriptor& file = descriptor(fd);
-    if (!(file.flags() & O_APPEND) && (offset || !file.follows_end()))
-      AHEAD_PASS(stop_following_end(file.ino));
     note_own_write(file.ino);
     if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
     const long number = offset ? SYS_pwrite64 : SYS_write;

@@ -104,7 +104,8 @@ Descriptor as_inherited(const Descriptor& file) {
   const FileId on_share{job().settings.device, static_cast<uint64_t>(file.ino)};
   return {.kind = Kind::inherited,
           .cloexec = file.cloexec,
-          .holds_output = true,
+          // The job still reads a file of the share through its overlay, and would miss held bytes.
+          .holds_output = file.kind != Kind::share,
           .stream_type = S_IFREG,
           .own = {.flags = file.flags()},
           .id = file.kind == Kind::share ? on_share : file.id};

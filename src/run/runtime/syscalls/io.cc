@@ -14,6 +14,7 @@
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/streams.h"
 
@@ -170,6 +171,8 @@ long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
 
 long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   const FileId id = stream.id;
+  // Its parent must not hear of its exit before the mount has saved this.
+  if (is_inherited_from_share(stream)) program().touches_outside = program().has_held_output = true;
   AHEAD_PASS(wait_until_committed("writing outside"));
   AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0])));
   const long written = pass(call, "", "writing outside");
@@ -237,7 +240,8 @@ long FileOps::read(const SyscallArgs& call) const {
 
 long FileOps::write(const SyscallArgs& call) const {
   const Descriptor& to = descriptor(static_cast<int>(call.arguments[0]));
-  if (is_committed()) return write_stream_now(call, to);
+  // If it wrote a log on the share itself, its next close or exit would wait for the server.
+  if (is_committed() && !is_inherited_from_share(to)) return write_stream_now(call, to);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
   std::span<char> bytes;

@@ -23,11 +23,6 @@ long end_of_append(const Descriptor& file) REQUIRES_JOB_LOCK {
   return released ? -EIO : need_progress("where an append ended");
 }
 
-// Unlike any other move, this leaves it following the end, if it was.
-void note_end(Description& description, uint64_t end) REQUIRES_JOB_LOCK {
-  description.move(actor(), {end, description.state.flags, description.state.follows_end});
-}
-
 void begin_seek(Description& description) {
   constexpr Time kPauseForEachTry = 20'000;
   if (const uint32_t tries = description.spoiled_reads.exchange(0); tries > 1) {
@@ -49,7 +44,7 @@ long current_offset(int fd, uint64_t& offset) {
     if (description.state.offset == Description::kAtEnd) {
       const long end = end_of_append(file);
       AHEAD_PASS(end);
-      note_end(description, end);
+      description.move(actor(), {static_cast<uint64_t>(end), description.state.flags});
     }
     offset = description.state.offset;
     return 0;
@@ -66,21 +61,7 @@ long prepare_offset_for_write(int fd) {
   }
   const bool unknown = file.shared && file.shared->state.offset == Description::kAtEnd;
   uint64_t offset;
-  return unknown && !(file.flags() & O_APPEND) && !file.follows_end() ? current_offset(fd, offset)
-                                                                      : 0;
-}
-
-long stop_following_end(Ino ino) {
-  for (const auto& output : std::span(job().inherited_outputs, job().inherited_output_count)) {
-    if (output.ino != ino) continue;
-    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-      Description& log = *output.description;
-      if (!log.state.follows_end) return log.flagged.observe(actor()) ? 0 : need_checkpoint();
-      AHEAD_PASS(observe_state(log));
-      return log.move(actor(), {log.state.offset, log.state.flags}), 0;
-    }));
-  }
-  return 0;
+  return unknown && !(file.flags() & O_APPEND) ? current_offset(fd, offset) : 0;
 }
 
 long FileOps::seek(int fd, int64_t offset, int whence) const {
@@ -114,10 +95,6 @@ long SeekableOps::seek(int fd, int64_t offset, int whence) const {
     }
     int64_t to;
     if (__builtin_add_overflow(from, offset, &to) || to < 0) return -EINVAL;
-    if (whence == SEEK_END && offset == 0 && file.follows_end())
-      return with_job_lock([&]() REQUIRES_JOB_LOCK {
-        return observe_state(*file.shared) ?: (note_end(*file.shared, to), to);
-      });
     const long moved =
         set_offset(file, to, whence == SEEK_CUR && file.shared ? Offset(from) : std::nullopt);
     file.met_end &= whence == SEEK_CUR;

@@ -9,8 +9,6 @@ long current_offset(int fd, uint64_t& offset);
 // Before a write that goes to the offset, or moves it.
 long prepare_offset_for_write(int fd);
 
-// Before the file's end moves by anything but an append: an inherited offset would stay behind.
-long stop_following_end(Ino ino);
 long sys_lseek(int fd, int64_t offset, int whence);
 
 }  // namespace ahead::run

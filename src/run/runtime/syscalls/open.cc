@@ -85,6 +85,14 @@ long create_shared(Target& target, int flags, mode_t mode) {
   return install_shared(placeholder, {create.ino, create.folder, target.mount}, false, flags);
 }
 
+// The job's earlier writes to such a file are the mount's, and must come first.
+long truncate_through_mount(Ino ino) {
+  AHEAD_PASS(wait_until_files_committed("a mapped file"));
+  Path path;
+  set_path_by_inode(path, ino);
+  return call_outside(syscall_args(SYS_truncate, path.c_str(), 0));
+}
+
 long open_in_share(Target& target, int flags, mode_t mode) {
   if (!target.present || is_unnamed(flags)) return create_shared(target, flags, mode);
   if (flags & O_PATH) return open_shared(target, flags);
@@ -99,8 +107,8 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   OwnedFd placeholder(make_placeholder(flags));
   AHEAD_PASS(placeholder.get());
   Mutation truncate{.verb = Verb::resize, .ino = inode.ino};
-  AHEAD_PASS(stop_following_end(inode.ino));
-  AHEAD_PASS(mutate(truncate, true));
+  AHEAD_PASS(job().overlay.is_mapped(inode.ino) ? truncate_through_mount(inode.ino)
+                                                : mutate(truncate, true));
   return install_shared(placeholder, {inode.ino, target.folder, target.mount}, false, flags);
 }
 

@@ -10,6 +10,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/cwd.h"
+#include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 
@@ -18,6 +19,8 @@ namespace {
 
 // Leaves it in target.status.
 long get_status(Target& target) {
+  if (!target.in_share && is_inherited_from_share(descriptor(target.fd)))
+    return stat_inherited_from_share(target.fd, target.status);
   if (!target.in_share) {
     AHEAD_PASS(add_held_changes(target));
     AHEAD_PASS(verify_content(target));
@@ -185,7 +188,8 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   const FileId id = FileId::of(target.status);
-  if (!target.in_share && !target.held && !job().sinks.might_have(id)) {
+  if (!target.in_share && !target.held && !job().sinks.might_have(id) &&
+      !is_inherited_from_share(descriptor(target.fd))) {
     AHEAD_PASS(verify_content(target));
     return sys(SYS_statx, target.base, target.path,
                (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);

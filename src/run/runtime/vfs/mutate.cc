@@ -94,6 +94,9 @@ bool is_anothers_long_write() REQUIRES_JOB_LOCK {
 Time share_time() { return read_clock(CLOCK_REALTIME) + job().settings.clock_offset; }
 
 long mutate(Mutation& mutation, bool insist) {
+  // Writes that are still on their way through the mount would undo a time that is set here.
+  if (!insist && mutation.has(Mutation::kSetMtime) && job().overlay.is_mapped(mutation.ino))
+    return kUseMount;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (OwnLocks::Held* held =
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
@@ -144,7 +147,7 @@ LongWrite::~LongWrite() {
 }
 
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
-  const bool appends = file.flags() & O_APPEND || (!offset && file.follows_end());
+  const bool appends = file.flags() & O_APPEND;
   Description* through = offset ? nullptr : file.shared;
   Mutation write{.verb = Verb::write, .flags = appends ? Mutation::kAppend : 0u, .ino = file.ino};
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
@@ -157,8 +160,8 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
       return need_progress("another process's long write");
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     // Another process has changed its description since the call began.
-    if (through && (appends ? !(file.flags() & O_APPEND) && !file.follows_end()
-                            : through->state.offset == Description::kAtEnd))
+    if (through &&
+        (appends ? !(file.flags() & O_APPEND) : through->state.offset == Description::kAtEnd))
       return kRestart;
     AHEAD_PASS(break_leases(file.ino, true));
     TrustingView view;

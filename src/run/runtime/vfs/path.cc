@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/walk.h"
 #include "wire/protocol/by_inode.h"
@@ -150,6 +151,7 @@ long find_descriptor(int fd, Target& target) {
   target.base = AT_FDCWD;
   target.given = target.path = target.buffers[0].c_str();
   target.kernel_follows = true;
+  if (is_inherited_from_share(found)) return stat_without_asking(fd, target.status);
   return sys(SYS_fstat, fd, &target.status);
 }
 

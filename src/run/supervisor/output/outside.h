@@ -29,6 +29,8 @@ class Outside {
   // Everything up to this position has been made. Calls `done`, on any thread, once the streams
   // that were full have taken their part of it too.
   void when_drained(Position position, std::function<void()> done);
+  // Waits until what was written to streams on the share has been saved.
+  void save_to_share() { streams_.save_to_share(); }
 
   // These are for the main thread.
   Reserves& reserves() { return reserves_; }

@@ -69,7 +69,7 @@ void Releaser::retire(const BatchRange& range) {
   const Position end = range.boundary->at;
   std::vector<Fd> closing;
   std::vector<Sink::Staged> abandoned;
-  bool all_ended;
+  bool all_ended, closes_share_file = false;
   {
     const JobLock lock;
     Retirement retirement;
@@ -77,6 +77,7 @@ void Releaser::retire(const BatchRange& range) {
     job().sinks.sweep(range.boundary->at, [&](const Sink& sink) {
       if (sink.staged.number) abandoned.push_back(sink.staged);
       if (sink.writer_fd >= 0) closing.emplace_back(sink.writer_fd);
+      closes_share_file |= sink.id.device == job().settings.device;
       closing.emplace_back(sink.fd);
       // Its peer must see it closed by the time that this counts as released.
       if (S_ISSOCK(sink.status.st_mode) || S_ISFIFO(sink.status.st_mode)) closing.pop_back();
@@ -99,6 +100,7 @@ void Releaser::retire(const BatchRange& range) {
     }
     all_ended = job().processes.count() == 0;
   }
+  if (status || closes_share_file) outside_.save_to_share();
   closing.clear();
   for (const Sink::Staged& staged : abandoned) remove_staged(staged);
   outside_.when_drained(end, [this, status, all_ended] {

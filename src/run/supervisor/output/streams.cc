@@ -100,13 +100,29 @@ int Streams::make(Output& output) {
   }
   if (const auto promised = promised_.find(&sink); promised != promised_.end() && output.group)
     promised->second -= std::min(promised->second, output.patch.length);
+  if (sink.id.device == job().settings.device) {
+    Fd& kept = unsaved_[sink.id.inode];
+    if (!kept) kept = Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0));
+    is_awaited_by_share_ |= output.group != 0;
+  }
   gathered_for_ = &sink;
   gathered_.append(output.patch.data, output.patch.length);
   // Each datagram is the first of a group, so it is sent by itself.
   return is_first_of_group ? write_gathered(true) : 0;
 }
 
-void Streams::flush() { write_gathered(false); }
+// Later changes to the share wait for a write that was a guess, so it counts as made only once
+// saved.
+void Streams::flush() {
+  write_gathered(false);
+  if (std::exchange(is_awaited_by_share_, false)) save_to_share();
+}
+
+void Streams::save_to_share() {
+  for (const auto& [inode, file] : std::exchange(unsaved_, {})) {
+    if (::fsync(file.get()) < 0) abandon_job(system_error("cannot save the job's output").message);
+  }
+}
 
 // Gives an error only if it `may_refuse`, and then has written nothing.
 int Streams::write_gathered(bool may_refuse) {

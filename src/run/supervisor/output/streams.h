@@ -25,6 +25,8 @@ class Streams {
   int test(std::span<Output* const> group);
   int make(Output& output);
   void flush();
+  // Waits until the servers have what has been written to inherited files of the share.
+  void save_to_share();
   void when_drained(std::function<void()> done);
 
  private:
@@ -44,6 +46,8 @@ class Streams {
   Reserves& reserves_;
   Sink* gathered_for_ = nullptr;
   std::string gathered_;
+  std::map<uint64_t, Fd> unsaved_;  // files of the share, by inode number
+  bool is_awaited_by_share_ = false;
   // Of files: bytes for which test() has found room, and which have not been made yet.
   std::map<const Sink*, uint64_t> promised_;
   Time waited_ = 0;  // for readers, in this batch

@@ -8,8 +8,6 @@
 
 #include <sys/wait.h>
 
-#include "run/supervisor/ending.h"
-#include "run/supervisor/start/common_logs.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/supervisor.h"
@@ -132,7 +130,7 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
 }
 
 [[noreturn]] void supervise(const JobOptions& options, JobClient client, const TempFolder& temp,
-                            const sigset_t& mask, Fd front, CommonLogs logs, Time start) {
+                            const sigset_t& mask, Fd front, Time start) {
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_BLOCK, &all, nullptr);
@@ -141,17 +139,14 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   const int spare = static_cast<int>(std::min(8 * kMaxOpenBytes, options.max_undo / 16));
   ::mallopt(M_MMAP_THRESHOLD, spare / 4);
   ::mallopt(M_TRIM_THRESHOLD, spare);
-  std::vector<int> keep = logs.descriptors();
-  keep.insert(keep.end(), {client.socket.fd(), front.get()});
+  std::vector<int> keep = {client.socket.fd(), front.get()};
   auto launched = launch(options, client, temp.path(), mask, keep);
   if (!launched) abandon_job(launched.error().message);
-  Supervisor(options, std::move(client), std::move(*launched), std::move(front), std::move(logs),
-             start)
-      .run();
+  Supervisor(options, std::move(client), std::move(*launched), std::move(front), start).run();
 }
 
 // Empty if the supervisor ended without a status.
-std::optional<int> await_status(const Fd& supervisor, const Signals& signals, CommonLogs& logs) {
+std::optional<int> await_status(const Fd& supervisor, const Signals& signals) {
   // For a user who will not wait even for the command to clean up, or for its output to be read.
   constexpr int kInterruptsToGiveUp = 3;
   Time last_interrupt = 0;
@@ -159,11 +154,9 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Co
     pollfd sources[] = {{supervisor.get(), POLLIN}, {signals.fd(), POLLIN}};
     ::poll(sources, std::size(sources), -1);
     if (sources[0].revents) {
-      Ending ending;
-      if (::read(supervisor.get(), &ending, sizeof ending) != sizeof ending) return std::nullopt;
-      ending.hand_back_offsets();
-      if (!ending.goes_on_writing) logs.leave();
-      return ending.status;
+      int status;
+      if (::read(supervisor.get(), &status, sizeof status) != sizeof status) return std::nullopt;
+      return status;
     }
     if (!sources[1].revents) continue;
     const signalfd_siginfo info = signals.next();
@@ -191,7 +184,6 @@ void fill_standard_descriptors() {
 Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals& signals,
                       Time start) {
   const TempFolder temp(client.mount);
-  CommonLogs logs(client);
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
     return system_error("socketpair");
@@ -200,18 +192,15 @@ Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals
   const pid_t supervisor = ::fork();
   if (supervisor < 0) return system_error("fork");
   if (supervisor == 0)
-    supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs),
-              std::move(logs), start);
+    supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), start);
   theirs = Fd();
 
-  const std::optional<int> status = await_status(ours, signals, logs);
+  const std::optional<int> status = await_status(ours, signals);
   if (!status || WIFSIGNALED(*status)) {
     restore_terminal(supervisor);
     mention_spool(spool_folder_of(client.welcome));
   }
   if (status) return *status;
-  logs.seek_to_end();
-  logs.leave();
   temp.remove();
   int ending = 0;
   ::waitpid(supervisor, &ending, 0);

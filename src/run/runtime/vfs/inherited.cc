@@ -1,0 +1,53 @@
+#include "run/runtime/vfs/inherited.h"
+
+#include <asm/termbits.h>
+#include <sys/ioctl.h>
+
+#include "run/runtime/vfs/path.h"
+
+namespace ahead::run {
+namespace {
+
+// Output is held by inode, and one inode can stand for many devices or eventfds.
+bool can_hold_output(int fd, const struct stat& status) {
+  if (!S_ISCHR(status.st_mode))
+    return S_ISREG(status.st_mode) || S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode);
+  constexpr dev_t kTerminalMasters = 5 << 8 | 2;
+  termios settings;
+  return status.st_rdev != kTerminalMasters && sys(SYS_ioctl, fd, TCGETS, &settings) == 0;
+}
+
+}  // namespace
+
+void adopt_inherited(int fd, bool is_standard) {
+  struct stat status;
+  if (stat_without_asking(fd, status) < 0) return;
+  Descriptor adopted{.kind = Descriptor::Kind::inherited,
+                     .cloexec = (sys(SYS_fcntl, fd, F_GETFD) & FD_CLOEXEC) != 0,
+                     .own = {.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL))},
+                     .id = FileId::of(status)};
+  adopted.holds_output = can_hold_output(fd, status);
+  adopted.is_standard = adopted.holds_output && is_standard;
+  adopted.stream_type = status.st_mode & S_IFMT;
+  if (is_inherited_from_share(adopted) && adopted.may_write()) {
+    const bool has_room = [&] {
+      const JobLock lock;
+      return job().overlay.keep_on_mount(Ino{status.st_ino});
+    }();
+    if (!has_room) die("the job has inherited too many files of the share");
+  }
+  OwnedFd kept(fd);
+  install(kept, adopted);
+}
+
+// Nearly every program asks this of its standard output as it starts, to choose a buffer. The mount
+// would first save the log, so such a program gets what the kernel remembers.
+long stat_inherited_from_share(int fd, struct stat& status) {
+  if (descriptor(fd).may_write() && !program().has_held_output)
+    return stat_without_asking(fd, status);
+  if (descriptor(fd).may_write())
+    AHEAD_PASS(wait_until_committed("the status of the job's output"));
+  return sys(SYS_fstat, fd, &status);
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,30 @@
+// Descriptions that the job shares with processes outside it, such as the log in `ahead run make >
+// log`, or the lock in `(ahead run flock 9; ...) 9> lock`.
+//
+// Their offsets, flags and locks are the outsiders' too, so only the kernel can keep them. Such a
+// description is therefore an outside object, wherever its file lies. The job keeps the real
+// descriptor. Its writes are held output, which the supervisor makes through that descriptor
+// (streams.h), and nearly all else waits and is left to the kernel.
+//
+// If the file is on the share, those writes go through the mount and not through the job's journal.
+// So the job also reads and writes that file through the mount when it opens it by name, as it does
+// one that is mapped for real.
+#pragma once
+
+#include "run/runtime/kernel/waiting.h"
+
+namespace ahead::run {
+
+// Makes an open descriptor of the kernel's an inherited one. It never waits. `is_standard` is for
+// the job's own standard output and error.
+void adopt_inherited(int fd, bool is_standard = false);
+
+inline bool is_inherited_from_share(const Descriptor& file) {
+  return file.kind == Descriptor::Kind::inherited && file.id.device == job().settings.device &&
+         S_ISREG(file.stream_type);
+}
+
+// fstat for such a file.
+long stat_inherited_from_share(int fd, struct stat& status);
+
+}  // namespace ahead::run
