@@ -50,13 +50,14 @@ class SequencerThread::Loop {
   void run();
 
  private:
-  // A queue in our hands, and how many of its messages have had their rows prefetched.
+  // A queue in our hands, and those of its messages that have had their rows prefetched.
   struct Visit {
     Queue* queue = nullptr;
-    size_t messages = 0;
+    size_t first = 0, end = 0;  // in its group's `messages`
   };
   struct Group {
     std::vector<Visit> visits;
+    std::vector<const Work*> messages;  // each lasts only until its visit is over
     size_t visited = 0;
     std::shared_ptr<const Loader::Load> load;  // null once there is nothing left to read
     size_t rounds = 0;
@@ -73,13 +74,13 @@ class SequencerThread::Loop {
   void tick();
 
   void gather_group();
-  size_t gather(Queue& queue, size_t most_messages, Gathered& gathered);
+  void gather(Queue& queue, size_t most_messages, Group& group, Gathered& gathered);
   void load(Group& group, std::vector<std::string> keys);
   void land_loaded();
 
   void handle_group(std::list<Group>::iterator group);
   void warm_ahead(const Group& group, size_t next);
-  void visit(Queue& queue, size_t messages);
+  void visit(const Group& group, const Visit& next);
   void run_job(Queue& queue, ContentJob& job, bool is_large);
 
   SequencerThread& owner_;
@@ -167,14 +168,15 @@ void SequencerThread::Loop::gather_group() {
          gathered.rows < kRowsPrefetchedAtOnce) {
     Queue* const queue = scheduler_.take();
     if (!queue) break;
-    group.visits.push_back({queue, gather(*queue, share, gathered)});
+    const size_t first = group.messages.size();
+    gather(*queue, share, group, gathered);
+    group.visits.push_back({queue, first, group.messages.size()});
   }
   if (group.visits.empty()) return;
   load(groups_.emplace_back(std::move(group)), sequencer_.prepare(gathered.wants));
 }
 
-size_t SequencerThread::Loop::gather(Queue& queue, size_t most_messages, Gathered& gathered) {
-  size_t messages = 0;
+void SequencerThread::Loop::gather(Queue& queue, size_t most_messages, Group& group, Gathered& gathered) {
   const Batch* doomed = nullptr;
   for (Work& work : queue.work) {
     // Pings and doomed batches cost next to nothing, so they do not use up the queue's share.
@@ -183,7 +185,7 @@ size_t SequencerThread::Loop::gather(Queue& queue, size_t most_messages, Gathere
         batch && (follows(*batch, doomed) || Sequencer::is_doomed(*work.caller, *batch));
     if (is_doomed) doomed = batch;
     if (is_doomed || work.is_ping()) {
-      messages++;
+      group.messages.push_back(&work);
       continue;
     }
     if (batch) {
@@ -194,11 +196,10 @@ size_t SequencerThread::Loop::gather(Queue& queue, size_t most_messages, Gathere
       if (work.rows_prefetched < work.wants.rows.size()) break;
       gathered.bytes += batch->steps.size();
     }
-    messages++;
+    group.messages.push_back(&work);
     gathered.messages++;
     if (--most_messages == 0 || gathered.bytes >= kGroupBytes) break;
   }
-  return messages;
 }
 
 void SequencerThread::Loop::load(Group& group, std::vector<std::string> keys) {
@@ -227,9 +228,7 @@ void SequencerThread::Loop::handle_group(std::list<Group>::iterator group) {
   // The rest waits for a later pass, so that answers which are due meanwhile are not held up.
   const Clock::time_point end = now_ + std::chrono::nanoseconds(kTimeSliceNanoseconds);
   while (group->visited < group->visits.size() && now_ < end && !sequencer_.congested()) {
-    warm_ahead(*group, group->visited);
-    const Visit next = group->visits[group->visited++];
-    visit(*next.queue, next.messages);
+    visit(*group, group->visits[group->visited++]);
   }
   if (group->visited == group->visits.size()) groups_.erase(group);
 }
@@ -240,8 +239,8 @@ void SequencerThread::Loop::warm_ahead(const Group& group, size_t next) {
   constexpr size_t kMostRows = 2048, kMostBytes = 4 * kKiB;  // more would not stay in the cache
   for (size_t step = 0; step < StateCache::kWarmingSteps; step++) {
     const size_t index = next + StateCache::kWarmingSteps - step;
-    if (index >= group.visits.size()) continue;
-    const Work& work = group.visits[index].queue->work.front();
+    if (index >= group.messages.size()) continue;
+    const Work& work = *group.messages[index];
     const Batch* const batch = work.batch();
     if (!batch) continue;
     if (step == 0) prefetch(work.caller.get(), sizeof(Caller));
@@ -251,9 +250,11 @@ void SequencerThread::Loop::warm_ahead(const Group& group, size_t next) {
   }
 }
 
-void SequencerThread::Loop::visit(Queue& queue, size_t messages) {
+void SequencerThread::Loop::visit(const Group& group, const Visit& next) {
+  Queue& queue = *next.queue;
   const Clock::time_point end = now_ + std::chrono::nanoseconds(kTimeSliceNanoseconds);
-  for (; messages > 0 && now_ < end && scheduler_.may_go_on(queue); messages--) {
+  for (size_t index = next.first; index < next.end && now_ < end && scheduler_.may_go_on(queue); index++) {
+    warm_ahead(group, index);
     Work& work = queue.work.front();
     const std::shared_ptr<ContentJob> earlier_job = work.job;
     const uint64_t logged = sequencer_.bytes_logged();
@@ -267,7 +268,7 @@ void SequencerThread::Loop::visit(Queue& queue, size_t messages) {
     scheduler_.charge(queue, began, now_, sequencer_.bytes_logged() - logged,
                       sequencer_.last_written());
     // Those who waited for its files go first, or a stream of large writes would starve them.
-    if (earlier_job && scheduler_.release_job(queue, earlier_job.get())) messages = 1;
+    if (earlier_job && scheduler_.release_job(queue, earlier_job.get())) index = next.end;
 
     if (progress.kind == Kind::needs_content) return scheduler_.wait_for_own_job(queue);
     if (progress.kind == Kind::file_reserved)
