@@ -176,7 +176,8 @@ void SequencerThread::Loop::gather_group() {
   load(groups_.emplace_back(std::move(group)), sequencer_.prepare(gathered.wants));
 }
 
-void SequencerThread::Loop::gather(Queue& queue, size_t most_messages, Group& group, Gathered& gathered) {
+void SequencerThread::Loop::gather(Queue& queue, size_t most_messages, Group& group,
+                                   Gathered& gathered) {
   const Batch* doomed = nullptr;
   for (Work& work : queue.work) {
     // Pings and doomed batches cost next to nothing, so they do not use up the queue's share.
@@ -253,7 +254,8 @@ void SequencerThread::Loop::warm_ahead(const Group& group, size_t next) {
 void SequencerThread::Loop::visit(const Group& group, const Visit& next) {
   Queue& queue = *next.queue;
   const Clock::time_point end = now_ + std::chrono::nanoseconds(kTimeSliceNanoseconds);
-  for (size_t index = next.first; index < next.end && now_ < end && scheduler_.may_go_on(queue); index++) {
+  for (size_t index = next.first; index < next.end && now_ < end && scheduler_.may_go_on(queue);
+       index++) {
     warm_ahead(group, index);
     Work& work = queue.work.front();
     const std::shared_ptr<ContentJob> earlier_job = work.job;
