@@ -34,7 +34,7 @@ def test_a_confirmed_crash_leaves_a_core_if_the_limit_allows(lab):
 
 @pytest.mark.parametrize("what, kept", [
     ("own_signals", f"[(10, True), ({QUEUED}, True), ({QUEUED}, True)]\n[(10, True)]"), ("processor_time", "True"), ("thread_name", "0"),
-    ("timers", "True -1 0"), ("thread_settings", "True")], ids=lambda text: text.isidentifier() and text or "")
+    ("timers", "True -1 0"), ("thread_timer", "True"), ("thread_settings", "True")], ids=lambda text: text.isidentifier() and text or "")
 def test_a_rollback_keeps(lab, what, kept):
     job = Stale(lab, f"{KEEPS} {what}").heal()
     assert job.output == f"{NEW} {kept}\n" and "a process that cannot be checkpointed" not in job.stats["waits"]

@@ -95,6 +95,21 @@ def processor_time():
     print(guess(), all(now >= then for now, then in zip(clocks(), before)))
 
 
+def thread_timer():
+    """A timer that signals one thread, as libc makes for SIGEV_THREAD."""
+    libc, timer, rang, SIGEV_THREAD_ID = ctypes.CDLL(None), ctypes.c_void_p(), [], 4
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    other = threading.Thread(target=lambda: rang.append(signal.sigtimedwait([signal.SIGUSR1], 60)))
+    other.start()
+    event = (ctypes.c_int * 16)(0, 0, signal.SIGUSR1, SIGEV_THREAD_ID, other.native_id)
+    libc.timer_create(time.CLOCK_MONOTONIC, event, ctypes.byref(timer))
+    pause()
+    value = guess()
+    libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, 10**7), None)
+    other.join()
+    print(value, rang[0] is not None)
+
+
 def timers():
     libc, made = ctypes.CDLL(None), [ctypes.c_void_p() for _ in range(2)]
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])

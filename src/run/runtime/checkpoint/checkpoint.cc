@@ -68,8 +68,9 @@ bool clone_into(Checkpoint& checkpoint) {
   if (pid == 0) {
     park();
     leased.restore();
-    state.restore();
     revive_threads();
+    state.restore();
+    thaw_other_threads();
     start_redelivery();
   } else {
     thaw_other_threads();

@@ -10,14 +10,18 @@ long create(const Timer& timer, int& id) {
   sigevent event{.sigev_value = timer.value,
                  .sigev_signo = timer.signal,
                  .sigev_notify = timer.signal ? SIGEV_SIGNAL : SIGEV_NONE};
+  if (timer.thread) {
+    const Thread* named = find_thread(timer.thread);
+    event.sigev_notify = named ? SIGEV_THREAD_ID : SIGEV_NONE;
+    event._sigev_un._tid = named ? named->real_tid : 0;
+  }
   return sys(SYS_timer_create, timer.clock, &event, &id);
 }
 
-// One of processor time, or for a thread, could not be made again as it was.
-bool can_be_saved(clockid_t clock, const sigevent& event) {
+// One of processor time could not be made again as it was.
+bool can_be_saved(clockid_t clock) {
   return (clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME) &&
-         (event.sigev_notify == SIGEV_SIGNAL || event.sigev_notify == SIGEV_NONE) &&
-         program().timer_count < kMaxTimers;
+                  program().timer_count < kMaxTimers;
 }
 
 }  // namespace
@@ -60,18 +64,20 @@ long sys_timer_create(clockid_t clock, const sigevent* given, int* id) {
                          : sigevent{.sigev_value = {static_cast<int>(mine.timer_count)},
                                     .sigev_signo = SIGALRM,
                                     .sigev_notify = SIGEV_SIGNAL};
-  if (event.sigev_notify & SIGEV_THREAD_ID) {
-    if (const Thread* named = find_thread(event._sigev_un._tid))
+  // libc makes one of these for SIGEV_THREAD, which is how vim times its searches.
+  const pid_t thread = event.sigev_notify & SIGEV_THREAD_ID ? event._sigev_un._tid : 0;
+  if (thread) {
+    if (const Thread* named = find_thread(thread))
       event._sigev_un._tid = named->real_tid;
   }
-  const bool saved = can_be_saved(clock, event);
+  const bool saved = can_be_saved(clock);
 
   AHEAD_PASS(sys(SYS_timer_create, real_clock(clock), given ? &event : nullptr, id));
   const int signal = event.sigev_notify == SIGEV_NONE ? 0 : event.sigev_signo;
   if (signal) process().raised |= bit_of(signal);
   // A number is skipped after a failure, and numbers go on through execve.
   mine.unclonable |= !saved || static_cast<size_t>(*id) != mine.timer_count;
-  if (!mine.unclonable) mine.timers[mine.timer_count++] = {clock, signal, event.sigev_value};
+  if (!mine.unclonable) mine.timers[mine.timer_count++] = {clock, signal, event.sigev_value, thread};
   return 0;
 }
 

@@ -29,6 +29,7 @@ struct Timer {
   clockid_t clock;
   int signal;
   sigval value;
+  pid_t thread;  // that it signals; 0 for the process
   bool deleted;
 };
 

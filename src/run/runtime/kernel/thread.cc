@@ -109,6 +109,11 @@ extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
   leave_runtime();
 }
 
+void await_thaw(const Thread& me, uint32_t round) {
+  std::atomic<uint32_t>& now = me.program->freezing.round;
+  while (now == round) sys(SYS_futex, &now, FUTEX_WAIT_PRIVATE, round);
+}
+
 extern "C" [[gnu::used]] void on_freeze(int, siginfo_t*, Frame* frame) {
   Thread& me = thread();
   auto& freezing = me.program->freezing;
@@ -121,8 +126,9 @@ extern "C" [[gnu::used]] void on_freeze(int, siginfo_t*, Frame* frame) {
   me.frozen.signals.save(false);
   me.frozen.settings.save();
   const uint32_t round = freezing.round;
+  me.frozen.round = round;
   if (--freezing.awaited == 0) sys(SYS_futex, &freezing.awaited, FUTEX_WAKE_PRIVATE, 1);
-  while (freezing.round == round) sys(SYS_futex, &freezing.round, FUTEX_WAIT_PRIVATE, round);
+  await_thaw(me, round);
   me.frozen.signals.forget();
 }
 
@@ -132,6 +138,7 @@ extern "C" [[gnu::used, noreturn]] void begin_thread(Thread* me) {
   sys(SYS_arch_prctl, ARCH_SET_GS, me);
   restore_kernel_state(*me);
   me->frozen.settings.restore();
+  if (me->frozen.round) await_thaw(*me, *me->frozen.round);
   if (me->program->borrows_memory) {
     me->masked = true;
     begin_child();

@@ -110,6 +110,7 @@ struct Thread {
     void* robust_list;
     size_t robust_list_bytes;
     Time used;
+    std::optional<uint32_t> round;  // see Program::freezing; none for a new thread
     PendingSignals signals;
     ThreadSettings settings;
   } frozen;
@@ -196,7 +197,7 @@ void stop_lock_free_stats();
 
 void catch_freezes();
 // A checkpoint stops the other threads in a signal handler, so that their registers are in the
-// memory that is cloned. The clone, if it is resumed, makes them anew.
+// memory that is cloned. The clone, if it is resumed, makes them anew, still frozen.
 void freeze_other_threads();
 void thaw_other_threads();
 void revive_threads();
