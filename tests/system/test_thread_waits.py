@@ -71,3 +71,29 @@ for _ in range(3): threading.Thread(target=guess, daemon=True).start()
 for _ in range(10): os.close(os.open("fifo", os.O_RDWR))
 print("done", flush=True); os._exit(0)'""", timeout=60)
     assert job.output == "done\n"
+
+
+def test_a_slow_local_disk_stops_only_the_thread_that_reads_it(lab):
+    """A second client's mount is local disk to the job, and hangs while that client's link is cut."""
+    office, slow = lab.client("office"), lab.client("slow")
+    lab.client("centre").plain("truncate -s 2G large; echo 1 | dd of=large bs=1M seek=900 conv=notrunc")
+    job = office.start(f"""exec {PYTHON} -uc 'import ctypes, os, threading, time
+file = os.open("{slow.mount}/large", os.O_RDONLY); print(); input()
+reader = threading.Thread(target=lambda: print(os.pread(file, 1, 900 << 20).decode())); reader.start()
+time.sleep(0.3); {take_name(lab)}'""", stdin=subprocess.PIPE)
+    job.read_line()
+    slow.link("--cut")
+    job.tell()
+    await_name(lab)
+    slow.link("--heal")
+    assert job.finish().output == "1\n"
+
+
+def test_threads_that_read_one_local_descriptor_get_each_byte_once(lab):
+    (lab.scratch / "bytes").write_bytes(bytes(range(256)) * 100)
+    job = lab.client("office").run(f"""{PYTHON} -c 'import os
+from concurrent.futures import ThreadPoolExecutor
+file = os.open("{lab.scratch}/bytes", os.O_RDONLY)
+parts = ThreadPoolExecutor(4).map(lambda _: b"".join(iter(lambda: os.read(file, 1), b"")), range(4))
+print(sorted(b"".join(parts)) == sorted(bytes(range(256)) * 100))'""")
+    assert job.output == "True\n"

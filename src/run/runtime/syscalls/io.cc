@@ -67,6 +67,7 @@ long read_sequentially(int fd, std::span<char> bytes) {
     // Who reads again at the end is waiting for the file to grow, and wants a new answer.
     if (file.met_end) file.validated = {};
     const long got = read_at(fd, bytes, offset);
+    if (got > 0 && !file.shared && file.own.offset != offset) continue;  // another thread has read
     file.met_end = got == 0;
     if (got <= 0) return got;
     const long moved =

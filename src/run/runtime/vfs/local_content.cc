@@ -2,9 +2,11 @@
 #include <linux/fs.h>
 #include <sys/uio.h>
 #include <unistd.h>
+#include <tuple>
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/vfs/local_view.h"
+#include "run/runtime/kernel/stall.h"
 
 namespace ahead::run {
 namespace {
@@ -370,7 +372,11 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
     done += got;
     if (static_cast<size_t>(got) < kLargestHeld) return static_cast<long>(done);
   }
-  const long got = sys(SYS_pread64, fd, bytes.data() + done, bytes.size() - done, offset + done);
+  // The disk may be slow, or itself on a network. Another thread may close the file meanwhile.
+  const auto before = std::tuple(file.kind, file.id, file.shared);
+  const long got = call_unlocked(
+      syscall_args(SYS_pread64, fd, bytes.data() + done, bytes.size() - done, offset + done));
+  if (std::tuple(file.kind, file.id, file.shared) != before) return kRestart;
   return done > 0 ? static_cast<long>(done) + std::max(got, 0L) : got;
 }
 
@@ -423,7 +429,7 @@ long sync_local(int fd, const Descriptor& file) {
     AHEAD_PASS(wait_until_files_committed("fsync"));
   }
   AHEAD_PASS(replace_stand_in(fd));
-  return sys(SYS_fsync, fd);
+  return call_unlocked(syscall_args(SYS_fsync, fd));
 }
 
 long size_after_local_append(const Descriptor& file, std::optional<uint64_t>& size) {
