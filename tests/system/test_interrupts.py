@@ -122,6 +122,8 @@ def test_control_z_gives_the_prompt_back_and_the_command_goes_on_later(lab, comm
     terminal.type(CONTROL_Z, "Suspended")
     terminal.expect("ready> ")
     terminal.office.link("--heal")
+    terminal.type("wc -c victim\n", "9 victim")
+    assert "precious" not in terminal.transcript and terminal.transcript.count("Suspended") == 1
     terminal.type("fg\n", "precious")
     terminal.type(CONTROL_C, "ready> ")
 

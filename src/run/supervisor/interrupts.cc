@@ -54,8 +54,7 @@ void Interrupts::advance(Time now) {
     }
     Blame blame;
     for (const auto& [process, signal] : interrupted) {
-      // A shell hears that its child has stopped without coming to depend on it.
-      const Checkpoint* target = process->is_stopped ? nullptr : first_in_doubt(*process);
+      const Checkpoint* target = first_in_doubt(*process);
       if (target && target->at <= pressed_at_) add_to(blame, *target, signal);
     }
     pipeline_.cancel(std::move(blame));

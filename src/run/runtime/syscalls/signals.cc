@@ -36,6 +36,7 @@ long take_pending(uint64_t wanted, siginfo_t& got) {
 // SIGCONT withdraws a stop that has not been waited for, before the reaper hears of it. A stopped
 // process that is rolled back stops a second time, which must not look like a new stop after `fg`.
 void withdraw_stop(Process& process) REQUIRES_JOB_LOCK {
+  process.stops_again = process.is_stopped = false;
   if (WIFSTOPPED(process.job_status)) job().processes.stop_or_continue(process, __W_CONTINUED);
 }
 

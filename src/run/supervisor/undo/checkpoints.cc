@@ -80,6 +80,7 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
 
   if (process.signals_logged || !process.queued.empty())
     process.signals_in_checkpoint = pending_signals(pid);
+  process.stops_again = process.is_stopped && signals & bit_of(SIGSTOP);
   if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);
   for (; signals; signals &= signals - 1) ::kill(pid, std::countr_zero(signals) + 1);
   job().wakeups.wake_thread({pid, pid});
