@@ -31,6 +31,8 @@ three entries below are the place to start.
 | [outside-effects](outside-effects.md) | How does a held write that fails give its error to the right call? It replaces the rules about copies. |
 | [rollback-bugs](rollback-bugs.md) | What did real programs find wrong with rollback? |
 | [exactness](exactness.md) | What could still leak or be silently wrong, and which waits can go without risking that? |
+| [interrupts](interrupts.md) | What should Ctrl-C do to a command that has run ahead, and how does a waiting thread let the others in? |
+| [process-identity](process-identity.md) | How does a process keep its pid, for its job and for outsiders, when a rollback replaces it? |
 | [borrowed-mappings](borrowed-mappings.md) | How can a process with a writable shared mapping run ahead? |
 | [mappings](mappings.md) | How do those lose no store and keep no outsider waiting, and who knows what is mapped? |
 | [build-speed](build-speed.md) | Where does the main job's time go, and what won some of it back? |
