@@ -1,9 +1,11 @@
 """Ctrl-C, Ctrl-Z and SIGTERM while the link is cut, and the terminal after a job that was killed."""
 import os
+import re
 import select
 import signal
 import subprocess
 import termios
+import time
 import types
 
 import pytest
@@ -148,3 +150,25 @@ def test_a_shell_hears_of_a_killed_child_without_waiting_for_its_guesses(lab):
         job.tell()
         await_rest(job)
     assert select.select([job.process.stdout], [], [], 20)[0] and job.read_line() == "143\n"
+
+
+@pytest.mark.parametrize("chaos", ["0", "20"])
+def test_what_an_interrupted_command_has_shown_is_saved_and_nothing_follows_the_prompt(lab, chaos):
+    """The key comes at any moment of a working link, so some commands are cancelled and others just die."""
+    office, centre = lab.client("office", "100ms"), lab.client("centre")
+    office.plain("seq 3 >input")
+    terminal = Terminal([str(BIN / "ahead"), "run", "--chaos", chaos, "bash", "--norc"], office.mount,
+                        {"PS1": "ready> ", "HISTFILE": "/dev/null"})
+    terminal.expect("ready> ")
+    saved = {}
+    for round_ in range(12):
+        step = f"cat input | wc -l >/dev/null; [ $((i % {1 + round_ % 3 * 9})) != 0 ] || {{ : >made.{round_}.$i; echo \"<{round_}.$i>\"; }}"
+        terminal.type(f"sh -c 'expr 6 + 36; i=0; while i=$((i + 1)); do {step}; sleep 0.02; done'\n", "42\r")  # bash itself can miss a key before this
+        time.sleep(round_ * 0.07)
+        terminal.type(CONTROL_C, "ready> ")
+        saved[round_] = centre.plain(f"ls | grep '^made.{round_}\\.' || :").output.split()
+        assert {f"made.{shown}" for shown in re.findall(rf"<({round_}\.\d+)>", terminal.transcript)} <= set(saved[round_])
+        assert not terminal.shows("<", seconds=0.2)
+    terminal.type("exit\n")
+    os.waitpid(terminal.pid, 0)
+    assert sorted(centre.plain("ls | grep ^made").output.split()) == sorted(sum(saved.values(), []))
