@@ -26,7 +26,10 @@ class Terminal:
         while text not in self.unread:
             if not select.select([self.master], [], [], seconds)[0]:
                 return False
-            more = os.read(self.master, 4096).decode(errors="replace")
+            try:
+                more = os.read(self.master, 4096).decode(errors="replace")
+            except OSError:
+                raise AssertionError(f"the terminal was closed after {self.transcript[-500:]!r}") from None
             self.unread += more
             self.transcript += more
         self.unread = self.unread.partition(text)[2]
