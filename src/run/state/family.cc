@@ -55,6 +55,9 @@ void Processes::note_group(Process& process) {
 }
 
 Process* Processes::find_real(pid_t real_pid) {
+  // A signal that reaches a group during a fork comes to the child with 0 for its sender. That must
+  // not match a newborn whose pid the kernel has yet to write.
+  if (real_pid == 0) return nullptr;
   if (Process* process = by_real_pid_.find(real_pid)) return process;
   for (const Newborn& newborn : newborns_) {
     Process& process = *newborn.process;

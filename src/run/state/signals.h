@@ -23,8 +23,10 @@ inline constexpr uint64_t kInterrupts =
 
 inline constexpr uint64_t kKeySignals = bit_of(SIGINT) | bit_of(SIGQUIT) | bit_of(SIGTSTP);
 
+// A child that was being forked as the key was pressed gets the signal with no origin at all.
 inline bool is_from_key(const siginfo_t& info) {
-  return bit_of(info.si_signo) & kKeySignals && info.si_code == SI_KERNEL;
+  const bool has_no_origin = info.si_code == SI_USER && info.si_pid == 0;
+  return bit_of(info.si_signo) & kKeySignals && (info.si_code == SI_KERNEL || has_no_origin);
 }
 
 inline bool names_sender(const siginfo_t& info) {

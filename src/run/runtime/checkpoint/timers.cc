@@ -21,7 +21,7 @@ long create(const Timer& timer, int& id) {
 // One of processor time could not be made again as it was.
 bool can_be_saved(clockid_t clock) {
   return (clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME) &&
-                  program().timer_count < kMaxTimers;
+         program().timer_count < kMaxTimers;
 }
 
 }  // namespace
@@ -67,8 +67,7 @@ long sys_timer_create(clockid_t clock, const sigevent* given, int* id) {
   // libc makes one of these for SIGEV_THREAD, which is how vim times its searches.
   const pid_t thread = event.sigev_notify & SIGEV_THREAD_ID ? event._sigev_un._tid : 0;
   if (thread) {
-    if (const Thread* named = find_thread(thread))
-      event._sigev_un._tid = named->real_tid;
+    if (const Thread* named = find_thread(thread)) event._sigev_un._tid = named->real_tid;
   }
   const bool saved = can_be_saved(clock);
 
@@ -77,7 +76,8 @@ long sys_timer_create(clockid_t clock, const sigevent* given, int* id) {
   if (signal) process().raised |= bit_of(signal);
   // A number is skipped after a failure, and numbers go on through execve.
   mine.unclonable |= !saved || static_cast<size_t>(*id) != mine.timer_count;
-  if (!mine.unclonable) mine.timers[mine.timer_count++] = {clock, signal, event.sigev_value, thread};
+  if (!mine.unclonable)
+    mine.timers[mine.timer_count++] = {clock, signal, event.sigev_value, thread};
   return 0;
 }
 

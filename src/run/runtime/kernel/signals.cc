@@ -135,7 +135,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   note_ending(signal);
   me.interrupted = true;
-  me.got_control_c = signal == SIGINT && info->si_code == SI_KERNEL;
+  me.got_control_c = signal == SIGINT && is_from_key(*info);
   me.restarts = me.program->actions[signal].flags & SA_RESTART;
   if (!std::exchange(me.masked, true)) me.fast_frame.mask = frame->mask;
   frame->mask = kAllSignals;

@@ -5,8 +5,8 @@
 #include <tuple>
 
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/vfs/local_view.h"
 #include "run/runtime/kernel/stall.h"
+#include "run/runtime/vfs/local_view.h"
 
 namespace ahead::run {
 namespace {
