@@ -93,6 +93,11 @@ class Script {
     if (percent(30)) Kernel::instance().sleep(delay_of(2 * kMillisecond));
     while (workload().busy_log && !bystander_ && percent(50))
       visit_an_appended_file(kAppendedNames[0]);
+    // Processes meet in a local file too seldom by chance.
+    if (const Place place = some_place(); place != Place::share && percent(60)) {
+      if (percent(50)) look_up(name_in(Place::share));
+      visit_an_appended_file(place == Place::local_disk ? kLocalNames[0] : kPrivateNames[0]);
+    }
     if (!bystander_ && percent(25)) meet_the_outside();
     const uint64_t choice = below(100);
     if (choice < 12) return open(name_in(some_place()));
