@@ -186,3 +186,20 @@ theirs = socket.recv_fds(other, 1, 1)[1][0]
 os.write(theirs, b"b"), os.path.exists("again"), os.write(ours, b"c"), os.write(theirs, b"d"), os.close(ours), os.close(theirs)
 print(open(sys.argv[1]).read()), os.remove(sys.argv[1])"""
     assert lab.client("client", "4ms").run(f"{PYTHON} -c '{program}' {place.format(folder=folder)}/file").output == "abcd\n"
+
+
+@pytest.mark.parametrize("chaos", ["0", "10"])
+@pytest.mark.parametrize("place", ["$TMPDIR", "{folder}"], ids=["private", "outside"])
+def test_processes_that_fight_over_folders_lose_no_file(lab, folder, place, chaos):
+    """Each moves its files through folders that the others keep making, moving and removing, partly by calls that wait."""
+    script = f"""share=$PWD; cd {place.format(folder=folder)}; mkdir done
+    for me in 1 2 3 4; do for n in $(seq 12); do
+        [ -e $share/guess$n ] || echo $me.$n >file$me
+        until mkdir -p a/b && mv file$me a/b/$me.$n; do :; done
+        mkfifo a/b/fifo && rm a/b/fifo || :
+        mv -T a moved$me.$n && ln -s ../moved$me.$n done/$me.$n || :
+        rmdir a/b a || :
+    done 2>/dev/null & done; wait
+    find . -type f -exec cat {{}} + | sort -u | wc -l; find -L done -type l | wc -l; rm -r *"""
+    assert lab.client("client", "10ms").run(script, "--chaos", chaos).output == "48\n0\n"
+    assert not list(folder.iterdir())
