@@ -44,40 +44,61 @@ long install_file(OwnedFd& fd, const Target& target, int flags, Description* def
                       .opened_after = job().journal.published()});
 }
 
-// Has the kernel change names. In the job's own folders held changes are not guesses, and could not
-// be rolled back if this one came between them and their making. So there it starts over if one has
-// been held since we looked, and none can be held meanwhile.
-long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) {
-  const long* a = call.arguments;
-  const auto make_call = [&] { return sys(call.number, a[0], a[1], a[2], a[3], a[4]); };
-  if (std::ranges::none_of(targets, [](const Target* one) { return one->zone == Zone::own; }))
-    return make_call();
-  Ino inos[4] = {};  // for each target, its folder and the folder that it is
-  for (size_t i = 0; i < targets.size(); i++) {
-    Path path;
-    folder_path_of(*targets[i], path);
-    struct stat folder;
-    if (sys(SYS_newfstatat, targets[i]->base, path.c_str(), &folder, 0) == 0)
-      inos[2 * i] = job().local.inos.assign(FileId::of(folder));
-    if (targets[i]->present && targets[i]->is_folder())
-      inos[2 * i + 1] = job().local.inos.assign(FileId::of(targets[i]->status));
+// While it lives, no other process holds a change of local names. See LocalDisk::name_changer.
+class NameChanger {
+ public:
+  NameChanger() = default;
+  NameChanger(const NameChanger&) = delete;
+  ~NameChanger() {
+    if (!has_begun_) return;
+    const JobLock lock;
+    for (const Ino ino : inos_) job().overlay.note_kernel_change(ino);
+    job().local.name_changer = 0;
+    job().journal.progress.notify();
   }
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    if (is_kernel_changing_names()) return need_progress("another change of local names");
+
+  // kRestart if a change that concerns these names has been held since we looked.
+  long begin(std::span<Target* const> targets) {
+    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+      if (is_kernel_changing_names()) return need_progress("another change of local names");
+      job().local.name_changer = program().real_pid;
+      return has_begun_ = true, 0;
+    }));
+    // The kernel's path may lead through a folder that a held change is about to move or remove.
+    if (job().overlay.has_local_folder_names())
+      AHEAD_PASS(wait_until_files_committed("a held change to a local folder"));
     for (size_t i = 0; i < targets.size(); i++) {
-      const Overlay::Node* moved = job().overlay.find(inos[2 * i + 1]);
-      if (job().overlay.find(inos[2 * i], targets[i]->name) || (moved && !moved->names.empty()))
+      Path path;
+      folder_path_of(*targets[i], path);
+      struct stat status;
+      if (sys(SYS_newfstatat, targets[i]->base, path.c_str(), &status, 0) == 0)
+        inos_[2 * i] = job().local.inos.assign(FileId::of(status));
+      if (sys(SYS_newfstatat, targets[i]->base, targets[i]->path, &status, AT_SYMLINK_NOFOLLOW) ==
+          0)
+        inos_[2 * i + 1] = job().local.inos.assign(FileId::of(status));
+    }
+    const JobLock lock;
+    for (size_t i = 0; i < targets.size(); i++) {
+      const Overlay::Node* named = job().overlay.find(inos_[2 * i + 1]);
+      if (job().overlay.find(inos_[2 * i], targets[i]->name) || (named && !named->names.empty()))
         return kRestart;
     }
-    job().local.name_changer = program().real_pid;
     return 0;
-  }));
-  const long result = make_call();
-  const JobLock lock;
-  for (const Ino ino : inos) job().overlay.note_kernel_change(ino);
-  job().local.name_changer = 0;
-  job().journal.progress.notify();
-  return result;
+  }
+
+ private:
+  bool has_begun_ = false;
+  Ino inos_[4] = {};  // for each target, its folder and what it names
+};
+
+// Has the kernel change names. In the job's own folders held changes are not guesses, and could not
+// be rolled back if this one came between them and their making.
+long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) {
+  NameChanger changer;
+  if (std::ranges::any_of(targets, [](const Target* one) { return one->zone == Zone::own; }))
+    AHEAD_PASS(changer.begin(targets));
+  const long* a = call.arguments;
+  return sys(call.number, a[0], a[1], a[2], a[3], a[4]);
 }
 
 // Finds a staging folder in which a new file gets just the owner, mode and rights that it would get

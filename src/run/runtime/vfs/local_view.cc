@@ -136,7 +136,7 @@ long LocalView::find_out_if_empty(const Target& target, File& folder) {
       return 0;
     }));
   }
-  if (is_empty) folder.empty_as_of = version;
+  if (is_empty) folder.empty_as_of = version, folder.listed_at = target.asked_at;
   return 0;
 }
 
@@ -156,7 +156,9 @@ long LocalView::validate() {
     }
   }
   for (const File& file : std::span(files_, file_count_)) {
-    if (file.empty_as_of && *file.empty_as_of != last_change_of(file.ino)) return kRestart;
+    if (file.empty_as_of && (*file.empty_as_of != last_change_of(file.ino) ||
+                             overlay.retired().has_changed(file.ino, file.listed_at)))
+      return kRestart;
     if (const Overlay::Node* node = overlay.find(file.ino)) {
       if (node->outdated) return need_progress("a file that is written in two ways");
     } else if (file.fd < 0) {

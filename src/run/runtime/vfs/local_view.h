@@ -34,6 +34,7 @@ class LocalView final : public View {
     uint32_t direct_writes = 0;
     // Of a folder that has been found empty: its last held change then.
     std::optional<Position> empty_as_of;
+    uint64_t listed_at = 0;  // like `asked_at`
     Sink* sink = nullptr;
   };
 
