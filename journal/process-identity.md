@@ -24,7 +24,7 @@ reads a byte at a time.
 [exactness](exactness.md) turned the relay down for three reasons. It must leave its group: it does, and where it cannot,
 as the leader of a session, the second copy of a signal is recognised. It does nothing for a process that has exited under
 a guess: so such a process now becomes a relay by itself, by unmapping its memory in place of exiting. And it loses the
-order between a signal and later input, which is still so.
+order between a signal and later input: so after taking input a process sends a marker through its relay, and waits for it.
 
 Every compiler of a build exits under a guess, so we feared the cost of that. On a tenth of the main job (701 processes,
 `make -j8`, 60 ms; twelve alternating runs each on a busy machine):

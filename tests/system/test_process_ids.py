@@ -107,3 +107,16 @@ while True:
     try: print(os.wait()[1]); break
     except ChildProcessError: pass'""", "--chaos", "30")
     assert job.output == f"{signal.SIGTERM}\n"
+
+
+def test_a_signal_to_the_first_pid_is_not_overtaken_by_later_input(lab):
+    program = DAEMON.format(start="pass", stale="pass").rpartition("\n")[0] + """
+while os.read(0, 1): print(bool(signal.sigtimedwait([signal.SIGUSR1], 0)))"""
+    stale = Stale(lab, f"{PYTHON} -uc '{program}' {lab.scratch}/pid; exit")
+    stale.office.link("--heal")
+    assert stale.job.read_line() == f"{NEW}\n"
+    pid = int((lab.scratch / "pid").read_text())
+    for _ in range(200):
+        os.kill(pid, signal.SIGUSR1)
+        stale.job.tell()
+        assert stale.job.read_line() == "True\n"

@@ -97,6 +97,9 @@ void Questions::hear() {
     const Fd passed(fd);
     if (note.kind == Note::Kind::start_launcher) {
       start_launcher(passed);
+    } else if (note.kind == Note::Kind::relayed && note.relayed.si_signo == kWakeSignal) {
+      note.question = reinterpret_cast<uint64_t>(note.relayed.si_ptr);  // await_relayed_signals()
+      answer(note, 0);
     } else if (note.kind == Note::Kind::relayed) {
       pass_on_relayed(note.asker, note.relayed);
     } else if (note.kind == Note::Kind::key) {

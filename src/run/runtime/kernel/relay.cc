@@ -5,6 +5,7 @@
 #include <sys/signalfd.h>
 
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/stall.h"
 
 extern "C" const char __executable_start[];
 
@@ -43,7 +44,7 @@ bool drop_memory() {
     if (sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals) < 0) continue;
     // If it has had to stay in the group, the successor gets time to log a copy of its own.
     constexpr timespec kTimeForCopy = to_span(20 * kMillisecond);
-    if (sys(SYS_getpgid, 0) != supervisor) sys(SYS_nanosleep, &kTimeForCopy, 0);
+    if (info.si_signo != kWakeSignal && sys(SYS_getpgid, 0) != supervisor) sys(SYS_nanosleep, &kTimeForCopy, 0);
     const auto me = static_cast<pid_t>(sys(SYS_getpid));
     deliver_note({.kind = Note::Kind::relayed, .asker = me, .relayed = info});
   }
@@ -65,6 +66,23 @@ extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t superv
     sys(SYS_execveat, kRuntimeFd, "", arguments, &arguments[2], AT_EMPTY_PATH);
   sys(SYS_exit_group, 0);
   __builtin_unreachable();
+}
+
+// The kernel hands over the lowest signal first, so ours goes through behind all of the program's.
+void await_relayed_signals() {
+  const uint64_t question = ++job().questions;
+  siginfo_t marker{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
+  marker.si_ptr = reinterpret_cast<void*>(question);
+  process().answers.expect(thread().number, question);
+  if (sys(SYS_rt_sigqueueinfo, process().pid, kWakeSignal, &marker) < 0) return;
+  retry_on_restart([&] {
+    return retry_until_ready([&]() -> long {
+      const JobLock lock;
+      Answers& answers = process().answers;
+      if (answers.last.question == question || !process().has_relay) return 0;
+      return need_progress("signals to its first pid", answers.arrived);
+    });
+  });
 }
 
 void run_relay() { pass_on_signals(static_cast<pid_t>(sys(SYS_getppid))); }

@@ -1,5 +1,5 @@
-// What a process does once another real process has taken its place: see run/state/relay.h. Every
-// signal is blocked, and nothing here takes the job's lock.
+// What a process does once another real process has taken its place: see run/state/relay.h. A relay
+// has every signal blocked, and never takes the job's lock.
 #pragma once
 
 #include <sys/types.h>
@@ -14,6 +14,10 @@ extern "C" [[noreturn]] void relay_entry(RelayStart how, pid_t supervisor);
 // A relay that has had threads sheds them and its memory by starting the runtime with this option.
 inline constexpr char kRelayOption[] = "--relay";
 [[noreturn]] void run_relay();
+
+// By a process that has a relay, once it has taken input. A signal that was sent before that input
+// must act before the program sees it, so this waits until the relay has passed on all that it has.
+void await_relayed_signals();
 
 // For a process that has left the job (loader/plain_program.h), and whose relay keeps its locks and
 // may have to stand in for it on a terminal. Passes signals straight on to `successor`, of which

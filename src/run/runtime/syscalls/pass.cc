@@ -18,6 +18,7 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/path.h"
 #include "run/runtime/vfs/streams.h"
+#include "run/runtime/kernel/relay.h"
 
 namespace ahead::run {
 namespace {
@@ -175,7 +176,9 @@ long take_input(const SyscallArgs& call, const char* reason, bool nonblocking) {
   if ((!is_committed() || program().is_threaded()) && !is_too_short(call)) {
     AHEAD_PASS(await_input(static_cast<int>(call.arguments[0]), nonblocking));
   }
-  return pass(call, "", reason);
+  const long result = pass(call, "", reason);
+  if (result >= 0 && process().has_relay) await_relayed_signals();
+  return result;
 }
 
 }  // namespace ahead::run
