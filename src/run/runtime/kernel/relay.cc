@@ -44,7 +44,8 @@ bool drop_memory() {
     if (sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals) < 0) continue;
     // If it has had to stay in the group, the successor gets time to log a copy of its own.
     constexpr timespec kTimeForCopy = to_span(20 * kMillisecond);
-    if (info.si_signo != kWakeSignal && sys(SYS_getpgid, 0) != supervisor) sys(SYS_nanosleep, &kTimeForCopy, 0);
+    if (info.si_signo != kWakeSignal && sys(SYS_getpgid, 0) != supervisor)
+      sys(SYS_nanosleep, &kTimeForCopy, 0);
     const auto me = static_cast<pid_t>(sys(SYS_getpid));
     deliver_note({.kind = Note::Kind::relayed, .asker = me, .relayed = info});
   }

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <linux/magic.h>
+#include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/io.h"
@@ -18,7 +19,6 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/path.h"
 #include "run/runtime/vfs/streams.h"
-#include "run/runtime/kernel/relay.h"
 
 namespace ahead::run {
 namespace {

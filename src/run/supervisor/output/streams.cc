@@ -100,7 +100,7 @@ int Streams::make(Output& output) {
   }
   if (const auto promised = promised_.find(&sink); promised != promised_.end() && output.group)
     promised->second -= std::min(promised->second, output.patch.length);
-  if (sink.id.device == job().settings.device) {
+  if (sink.id.device == job().settings.device && S_ISREG(sink.status.st_mode)) {
     Fd& kept = unsaved_[sink.id.inode];
     if (!kept) kept = Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0));
     is_awaited_by_share_ |= output.group != 0;
