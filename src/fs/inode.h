@@ -63,6 +63,7 @@ struct Identity {
   uint32_t group_count = 0;
   std::array<uint32_t, kMaxGroups> groups{};
 
+  bool operator==(const Identity&) const = default;
   bool is_root() const { return uid == 0; }
   bool owns(const Inode& inode) const { return is_root() || uid == inode.uid; }
   bool in_group(uint32_t group) const;

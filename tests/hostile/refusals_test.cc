@@ -95,6 +95,19 @@ TEST_F(Refusals, AWriteLockNeedsTheRightToWrite) {
   EXPECT_EQ(alice->run({Mutation{.verb = Verb::lock, .ino = readable, .mode = F_RDLCK}}), 0);
 }
 
+TEST_F(Refusals, NoChangeLeavesAFilesCtimeAsItWas) {
+  const Ino shared = alice->create(Ino::root, "shared", S_IFREG | 0666, "original");
+  const Time first = eve->look_up("shared").ctime;
+  Time before = first;
+  for (const Time claimed : {first, first - 1, Time{1}, INT64_MIN, INT64_MAX, INT64_MAX, first}) {
+    EXPECT_EQ(eve->run({Mutation{.verb = Verb::write, .time = claimed, .ino = shared, .data = "x"}}), 0);
+    const Time after = eve->look_up("shared").ctime;
+    EXPECT_GT(after, before) << "after claiming " << claimed;
+    EXPECT_LT(after, wall_time().count() + 60 * kSecond);
+    before = after;
+  }
+}
+
 TEST_F(Refusals, NothingIsTakenThatCouldNotBeRestored) {
   using namespace std::string_literals;
   for (const std::string& target : {"\0"s, "a\0"s, "a\0b"s}) {

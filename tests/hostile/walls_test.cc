@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "base/log.h"
 #include "fs/content/chunk.h"
 #include "hostile/lab.h"
@@ -73,8 +75,15 @@ struct FormerMember : testing::Test {
     folder = bob->create(project, "rtl", S_IFDIR | 0775);
     file = bob->create(folder, "top.v", S_IFREG | 0664, "draft");
     kept = {handle_of(bob->look_up("project/rtl")), handle_of(bob->look_up("project/rtl/top.v"))};
+    EXPECT_EQ(bob->run({Mutation{.verb = Verb::lock, .ino = file, .mode = F_WRLCK}}), 0);
+    Hello again;
+    again.session = bob->session();
+    again.connection = 2;
     lab.revoke("bob");
-    bob = lab.session("bob", "1002:1002");
+    // He takes up his old session, so that its locks do not lapse.
+    lab.add_user("bob", "1002:1002");
+    bob = lab.connect("bob", 1);
+    EXPECT_TRUE(bob->begin_session(again));
     bob->send(PresentHandles{kept});
   }
 
@@ -119,6 +128,15 @@ TEST_F(FormerMember, DoesNotGetHisOwnFileBackOnceItIsRemoved) {
                         Mutation{.verb = Verb::remove, .folder = folder, .name = "top.v"}}),
             0);
   EXPECT_FALSE(reaches(*bob, file));
+}
+
+TEST_F(FormerMember, LosesHisLocksOnceTheyStandInAMembersWay) {
+  const Mutation lock{.verb = Verb::lock, .ino = file, .mode = F_WRLCK};
+  for (int tries = 0; tries < 300 && alice->run({lock}) == EAGAIN; tries++) {
+    bob->ask(FetchSpace{});
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_EQ(alice->run({lock}), 0);
 }
 
 struct Walls : testing::Test {
@@ -195,6 +213,19 @@ TEST_F(Walls, ReadLeasesEndWhenAFolderAboveIsClosed) {
   EXPECT_TRUE(eve->ask(RenewLeases{}).renewal->afresh);
   EXPECT_EQ(alice->run({write_to(file, "edit")}), 0);
   EXPECT_TRUE(eve->ask(RenewLeases{}).renewal->broken.empty());
+}
+
+TEST_F(Walls, ALockBelowAnUnlistedNameOutlastsAReconnect) {
+  const Mutation lock{.verb = Verb::lock, .ino = eve->look_up("drop/k3j9x7q2/file").ino, .mode = F_RDLCK};
+  EXPECT_EQ(eve->run({lock}), 0);
+  Hello again;
+  again.session = eve->session();
+  again.connection = 2;
+  const auto reconnected = lab.connect("eve", 1);
+  EXPECT_TRUE(reconnected->begin_session(again));
+  for (int tries = 0; tries < 5; tries++, std::this_thread::sleep_for(100ms)) {
+    EXPECT_EQ(alice->run({Mutation{.verb = Verb::lock, .ino = file, .mode = F_WRLCK}}), EAGAIN);
+  }
 }
 
 TEST(LaggingFollower, StreamsNothingToAUserWhoWasRevokedMeanwhile) {

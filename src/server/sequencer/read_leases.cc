@@ -13,7 +13,8 @@ LeaseRenewal ReadLeases::renew(const Caller& caller, const RenewLeases& question
                                Clock::time_point now) {
   Holder& holder = holders_[&caller];
   const size_t most = std::max(holder.inos.size(), holder.folders_above.size());
-  if (most + question.inodes.size() > kMaxLeasedInodes) release(holder);
+  const bool same_groups = std::exchange(holder.user, caller.user) == caller.user;
+  if (!same_groups || most + question.inodes.size() > kMaxLeasedInodes) release(holder);
   holder.until = now + std::chrono::nanoseconds(kReadLeaseNanoseconds);
   LeaseRenewal answer{.afresh = std::exchange(holder.forgotten, false),
                       .broken = std::exchange(holder.broken, {})};

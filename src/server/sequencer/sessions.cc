@@ -53,6 +53,27 @@ bool Sessions::end_stream(const Caller& caller, StreamId stream) {
   return !row || row->uid != caller.user.uid || retire(stream, Fate::erased, budget);
 }
 
+void Sessions::fence_if_shut_out(Ino file, StreamId stream) {
+  const StreamRow* const row = state_.find(stream_key(stream));
+  if (!row || row->fenced) return;
+  // The locks of a session that has no connection lapse by themselves.
+  const std::shared_ptr<Caller>& holder = sessions_.at({row->uid, row->session}).caller;
+  const InodeRow* const locked = state_.find(file);
+  if (!holder || !locked) return;
+  // A row that the budget withheld would look like a wall.
+  bool saw_every_folder = true;
+  Reach reach(holder->user, *holder->handles, [&](Ino ino) {
+    const InodeRow* const folder = state_.find_within_budget(ino);
+    saw_every_folder &= folder != nullptr;
+    return folder;
+  });
+  reach.assume_all_names_known();
+  if (reach.reaches(*locked) || !saw_every_folder) return;
+  state_.change(stream_key(stream))->fenced = true;
+  state_.keep();
+  retiring_.emplace_back(stream, Fate::fenced);
+}
+
 void Sessions::expire(Time now) {
   // Looking at ten thousand sessions takes milliseconds, so it is not done at every tick.
   if (now >= next_expiry_ && retiring_.empty()) {

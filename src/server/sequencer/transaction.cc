@@ -176,7 +176,8 @@ int Transaction::lock(const Mutation& mutation) {
   const bool held_before = holds_any(locks, batch_.stream);
   if (mutation.mode == F_UNLCK) {
     unlock(locks, wanted);
-  } else if (find_conflict(locks, wanted)) {
+  } else if (const std::optional<Lock> held = find_conflict(locks, wanted)) {
+    obstacle_ = {mutation.ino, held->stream};
     return EAGAIN;
   } else if (!mutation.has(Mutation::kOnlyTests)) {
     add_lock(locks, wanted);

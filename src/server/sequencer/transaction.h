@@ -35,6 +35,8 @@ class Transaction final : private View {
 
   // After finish(): tells what the batch did. The verdict gets its inodes.
   Change describe(Verdict& verdict);
+  // The file and the stream of the lock that refused one of the batch's, if any did.
+  const std::optional<std::pair<Ino, StreamId>>& obstacle() const { return obstacle_; }
   // Folders whose mode, owner or place the batch changed, which may put others out of reach.
   const std::vector<Ino>& changed_walls() const { return changed_walls_; }
   // Once its changes have been kept or undone: lets later batches and fetches use by number what
@@ -84,6 +86,7 @@ class Transaction final : private View {
   absl::btree_map<Ino, bool> locked_;
   size_t newly_locked_ = 0;
   std::vector<Ino> changed_walls_;
+  std::optional<std::pair<Ino, StreamId>> obstacle_;
 };
 
 // Starts a removed inode's grace period afresh.

@@ -49,7 +49,7 @@ void Reach::note_named(Ino ino) {
 }
 
 bool Reach::knows_name(Ino ino, Version named_at) const {
-  return named_.contains(ino) || handles_.holds(ino, named_at);
+  return knows_all_names_ || named_.contains(ino) || handles_.holds(ino, named_at);
 }
 
 // Climbs until it meets the root or a folder that it knows, and then works its way back down.

@@ -47,6 +47,10 @@ class Reach {
   // The first folder with a name of the inode through which the user reaches it, or Ino::none.
   Ino way_to(const InodeRow& row);
 
+  // Leaves only the rule about folders' modes. It is for a question about a user who is not asking,
+  // and so has had no occasion to present handles.
+  void assume_all_names_known() { knows_all_names_ = true; }
+
   // The user has given a name of the inode, and so needs no handle for it.
   void note_named(Ino ino);
   // The same, for a name that was found in `folder`. It does nothing if that can be listed.
@@ -71,6 +75,7 @@ class Reach {
   absl::flat_hash_map<Ino, Passage> open_;  // folders that the user reaches, and may search
   absl::flat_hash_set<Ino> closed_;         // so that a deep tree behind a wall is climbed once
   absl::flat_hash_set<Ino> named_;
+  bool knows_all_names_ = false;
 };
 
 // As in NFS, an owner may always read, and so may one who may run it.
