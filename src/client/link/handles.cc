@@ -16,12 +16,22 @@ bool PresentedHandles::could_help(Ino ino, const HandlesFor& handles_for) {
   if (handles.empty()) return false;
   trying_.insert(ino);
   for (const SignedHandle& handle : handles) {
-    if (covered_.insert(handle.ino).second) unsent_.push_back(handle);
+    if (handle.ino == ino) {
+      unsent_.push_back(handle);
+    } else if (covered_.insert(handle.ino).second) {
+      unsent_above_.push_back(handle);
+    }
   }
   return true;
 }
 
 std::vector<PresentHandles> PresentedHandles::take() {
+  // A server remembers only the latest kMaxHandles. When a whole build is refused for want of one
+  // unlisted folder, that folder must come last, and whatever was pushed out gets another try.
+  unsent_.insert(unsent_.end(), unsent_above_.rbegin(), unsent_above_.rend());
+  unsent_above_.clear();
+  if (unsent_.size() > kMaxHandles && !std::exchange(overflowed_, true)) trying_.clear();
+
   std::vector<PresentHandles> messages;
   for (const SignedHandle& handle : std::exchange(unsent_, {})) {
     if (messages.empty() || messages.back().handles.size() == kHandlesPerMessage) {

@@ -32,8 +32,9 @@ class PresentedHandles {
  private:
   absl::flat_hash_set<Ino> tried_;    // before the last take()
   absl::flat_hash_set<Ino> trying_;   // since then
-  absl::flat_hash_set<Ino> covered_;  // by `unsent_`
-  std::vector<SignedHandle> unsent_;
+  absl::flat_hash_set<Ino> covered_;  // by `unsent_above_`
+  std::vector<SignedHandle> unsent_, unsent_above_;
+  bool overflowed_ = false;
 };
 
 // The part of a question that is about these inodes.
