@@ -176,7 +176,8 @@ class World {
     }
     if (!request || Sequencer::answers(*request)) return encode(send(intruder_, message));
     std::string told;
-    Fetch fetch(share_, intruder_.caller->user, *intruder_.caller->handles, request->question, true);
+    Fetch fetch(share_, intruder_.caller->user, *intruder_.caller->handles, request->question,
+                true);
     for (Reply reply{.more = true}; reply.more;) {
       told += encode(reply = fetch.next());
       keep_handles(reply.facts);
@@ -235,28 +236,27 @@ class World {
               {owner_.ino(10), owner_.ino(11)}};
     const std::string content = private_content(), known = block_of("known");
     const std::string xattrs = encode_xattrs({{"user.a", secret_}});
-    must_run(owner_,
-             {create(root, "project", project, S_IFDIR | 02770),
-              Mutation{.verb = Verb::set_attributes,
-                       .flags = Mutation::kSetGid,
-                       .ino = project,
-                       .gid = kProject},
-              create(root, "closed", closed_, S_IFDIR | 0755),
-              create(closed_, "a", areas_[1].folder, S_IFDIR | 0777),
-              create(root, "drop", drop_, S_IFDIR | 0711),
-              create(root, "public", areas_[2].folder, S_IFDIR | 0777),
-              create(root, "a", never_open, S_IFDIR | 0700),
-              create(never_open, secret_, inside, S_IFREG | 0666), write(inside, content),
-              create(root, "b", own, S_IFREG | 0600), write(own, content),
-              Mutation{.verb = Verb::set_xattrs, .ino = own, .data = xattrs},
-              create(root, "c", readable, S_IFREG | 0644), write(readable, known)});
+    must_run(owner_, {create(root, "project", project, S_IFDIR | 02770),
+                      Mutation{.verb = Verb::set_attributes,
+                               .flags = Mutation::kSetGid,
+                               .ino = project,
+                               .gid = kProject},
+                      create(root, "closed", closed_, S_IFDIR | 0755),
+                      create(closed_, "a", areas_[1].folder, S_IFDIR | 0777),
+                      create(root, "drop", drop_, S_IFDIR | 0711),
+                      create(root, "public", areas_[2].folder, S_IFDIR | 0777),
+                      create(root, "a", never_open, S_IFDIR | 0700),
+                      create(never_open, secret_, inside, S_IFREG | 0666), write(inside, content),
+                      create(root, "b", own, S_IFREG | 0600), write(own, content),
+                      Mutation{.verb = Verb::set_xattrs, .ino = own, .data = xattrs},
+                      create(root, "c", readable, S_IFREG | 0644), write(readable, known)});
     must_run(intruder_, {create(project, "a", areas_[0].folder, S_IFDIR | 0777)});
     for (const Area& area : areas_) {
       must_run(&area == areas_.data() ? intruder_ : owner_,
                {create(area.folder, "f", area.file, S_IFREG | 0666), write(area.file, known)});
     }
-    inodes_ = {root, intruder_.ino(1), intruder_.ino(2), intruder_.ino(3), Ino::none,
-               areas_[0].folder, areas_[0].file};
+    inodes_ = {root,      intruder_.ino(1), intruder_.ino(2), intruder_.ino(3),
+               Ino::none, areas_[0].folder, areas_[0].file};
     for (uint64_t index = 1; index <= 11; index++) inodes_.push_back(owner_.ino(index));
     for (uint64_t index = 0; index < 3; index++) inodes_.push_back(owner_.ino(kFirstMade + index));
   }
@@ -351,12 +351,41 @@ class Siege {
   explicit Siege(Inventor& inventor) : inventor_(inventor) {
     inventor.inos = busy_.inodes();
     inventor.hashes = {hash_chunk(busy_.private_content()), hash_chunk(block_of("known"))};
-    inventor.names = {"x", "", "y", "a", "b", "c", "f", "project", "closed", "drop", "public",
-                      ".", "..", "a/b", std::string(1, '\0'), std::string(5000, 'z'),
+    inventor.names = {"x",
+                      "",
+                      "y",
+                      "a",
+                      "b",
+                      "c",
+                      "f",
+                      "project",
+                      "closed",
+                      "drop",
+                      "public",
+                      ".",
+                      "..",
+                      "a/b",
+                      std::string(1, '\0'),
+                      std::string(5000, 'z'),
                       encode_xattrs({{"user.a", "x"}})};
-    inventor.numbers = {0, 1, 2, S_IFREG | 0644, S_IFDIR | 0755, S_IFDIR | 0311, S_IFLNK | 0777,
-                        S_IFREG | 06777, kOwner, kIntruder, kProject, kBlockBytes, kBlockBytes + 1,
-                        kMaxFileSize - 1, kMaxFileSize, INT64_MAX, UINT64_MAX, busy_.owner().lease,
+    inventor.numbers = {0,
+                        1,
+                        2,
+                        S_IFREG | 0644,
+                        S_IFDIR | 0755,
+                        S_IFDIR | 0311,
+                        S_IFLNK | 0777,
+                        S_IFREG | 06777,
+                        kOwner,
+                        kIntruder,
+                        kProject,
+                        kBlockBytes,
+                        kBlockBytes + 1,
+                        kMaxFileSize - 1,
+                        kMaxFileSize,
+                        INT64_MAX,
+                        UINT64_MAX,
+                        busy_.owner().lease,
                         busy_.intruder().lease};
   }
 
@@ -398,7 +427,8 @@ class Siege {
       for (World* world : {&busy_, &quiet_}) world->pass_time();
     } else {
       const size_t area = inventor_.below(World::kAreas), action = inventor_.below(World::kActions);
-      for (World* world : {&busy_, &quiet_}) world->let_the_owner_work(area, action, world == &busy_);
+      for (World* world : {&busy_, &quiet_})
+        world->let_the_owner_work(area, action, world == &busy_);
     }
   }
 

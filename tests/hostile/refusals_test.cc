@@ -100,7 +100,8 @@ TEST_F(Refusals, NoChangeLeavesAFilesCtimeAsItWas) {
   const Time first = eve->look_up("shared").ctime;
   Time before = first;
   for (const Time claimed : {first, first - 1, Time{1}, INT64_MIN, INT64_MAX, INT64_MAX, first}) {
-    EXPECT_EQ(eve->run({Mutation{.verb = Verb::write, .time = claimed, .ino = shared, .data = "x"}}), 0);
+    EXPECT_EQ(
+        eve->run({Mutation{.verb = Verb::write, .time = claimed, .ino = shared, .data = "x"}}), 0);
     const Time after = eve->look_up("shared").ctime;
     EXPECT_GT(after, before) << "after claiming " << claimed;
     EXPECT_LT(after, wall_time().count() + 60 * kSecond);

@@ -216,7 +216,8 @@ TEST_F(Walls, ReadLeasesEndWhenAFolderAboveIsClosed) {
 }
 
 TEST_F(Walls, ALockBelowAnUnlistedNameOutlastsAReconnect) {
-  const Mutation lock{.verb = Verb::lock, .ino = eve->look_up("drop/k3j9x7q2/file").ino, .mode = F_RDLCK};
+  const Mutation lock{
+      .verb = Verb::lock, .ino = eve->look_up("drop/k3j9x7q2/file").ino, .mode = F_RDLCK};
   EXPECT_EQ(eve->run({lock}), 0);
   Hello again;
   again.session = eve->session();

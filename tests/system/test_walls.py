@@ -37,6 +37,16 @@ def test_a_former_member_reads_nothing_by_number(lab):
     assert alice.plain("cat project/rtl/*").output == "secret\n" * 2
 
 
+def test_numbers_find_nothing_that_is_unlisted_or_removed_and_closed(lab):
+    alice, bob = two_users(lab)
+    numbers = alice.plain("""umask 022; mkdir -m 711 drop; mkdir drop/k3j9; echo secret >drop/k3j9/a; echo secret >removed
+                             stat -c %i drop/k3j9 drop/k3j9/a removed""").output.split()
+    bob.plain("cat removed")
+    alice.plain("rm removed")
+    for number in numbers:
+        bob.plain(f"stat .ahead-inodes/{number}", status=1)
+
+
 @ON_THE_MOUNT_AND_IN_A_JOB
 def test_work_below_an_unlisted_name_goes_on_after_a_reconnect(lab, start):
     alice, bob = two_users(lab)

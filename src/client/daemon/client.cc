@@ -65,6 +65,7 @@ class Daemon final : public Client {
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
   CacheView cache() const override { return cache_->view(); }
   std::string index_path() const override { return cache_->index().path(); }
+  bool has_jobs() const override { return jobs_.running() > 0; }
 
   bool is_leased(std::span<const Guess> guesses) override {
     if (!engine_.lease_holder().covers(guesses)) return false;

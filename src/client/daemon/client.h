@@ -40,6 +40,7 @@ class Client {
   // Committed state, perhaps stale. Any thread may read it, for as long as the client lives.
   virtual CacheView cache() const = 0;
   virtual std::string index_path() const = 0;
+  virtual bool has_jobs() const = 0;
 
   // Whether the server is sure to confirm these guesses, so that it need not be asked.
   virtual bool is_leased(std::span<const Guess> guesses) = 0;

@@ -89,7 +89,7 @@ void JobServer::finish(Job& job) {
 
 void JobServer::share_undo() {
   const auto runs = [](const JobPtr& job) { return job->stream.has_value(); };
-  const uint64_t count = std::ranges::count_if(jobs_, runs);
+  const uint64_t count = running_ = std::ranges::count_if(jobs_, runs);
   for (const JobPtr& job : jobs_) {
     if (!runs(job)) continue;
     // In powers of two, so that most arrivals change nothing.

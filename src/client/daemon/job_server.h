@@ -23,6 +23,7 @@ class JobServer {
   // `folder` is the client's, which the caller has locked.
   Status listen(const Fd& folder);
   void report_trouble();
+  uint64_t running() const { return running_; }  // for any thread
 
  private:
   struct Job {
@@ -66,6 +67,7 @@ class JobServer {
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;
+  std::atomic<uint64_t> running_ = 0;
   std::optional<Space> space_;
   Clock::time_point next_space_;
 };

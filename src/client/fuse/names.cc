@@ -40,6 +40,14 @@ Status reply_entry(Request& request, fuse_ino_t folder, const char* name,
   return {};
 }
 
+// The servers would let this client have a colleague's removed file, since it was shown the file
+// while it had a name. But that is meant for programs that have it open. Only a job knows what it
+// has open, so while one runs, it may be any.
+bool is_removed_and_closed(MountState& mount, const Inode& inode) {
+  return inode.links == 0 && !mount.share.user().owns(inode) &&
+         !mount.handles.open_inode(inode.ino) && !mount.share.client().has_jobs();
+}
+
 Status look_up_by_number(Request& request, const char* name) {
   uint64_t number = 0;
   if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
@@ -49,7 +57,7 @@ Status look_up_by_number(Request& request, const char* name) {
   // a link has gained another link meanwhile. The kernel must then try again.
   const bool is_gone = !inode && inode.error().code == ESTALE &&
                        (request.is_self_access() || !request.mount.share.inode(Ino{number}, true));
-  if (is_gone) return Error{ENOENT};
+  if (is_gone || (inode && is_removed_and_closed(request.mount, *inode))) return Error{ENOENT};
   return reply_entry(request, kByInodeNode, name, inode);
 }
 

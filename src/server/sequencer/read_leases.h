@@ -32,7 +32,7 @@ class ReadLeases {
     absl::flat_hash_set<Ino> inos;
     std::vector<Ino> broken;  // since its last question
     absl::flat_hash_set<Ino> folders_above;
-    Identity user;  // as they were when those folders were checked
+    Identity user;          // as they were when those folders were checked
     bool forgotten = true;  // and it has yet to be told so
   };
 

@@ -232,7 +232,8 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   judgement.verdict.outcome = Outcome::failed;
   state_.reset_budget();
   if (conflicts.back().error != E2BIG) explain_conflicts(state_, caller, batch, judgement);
-  if (const auto& lock = transaction.obstacle()) sessions_.fence_if_shut_out(lock->first, lock->second);
+  if (const auto& lock = transaction.obstacle())
+    sessions_.fence_if_shut_out(lock->first, lock->second);
   add_alone(counters_.batches_failed, 1);
   add_alone(counters_.conflicts, conflicts.size());
   return {};
