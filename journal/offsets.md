@@ -43,3 +43,7 @@ makes the writes, and a close on the mount waits only for those of its own proce
 lines at 60 ms takes 3.0 to 3.3 s with the log on the share, and 2.6 to 2.9 s with it on local disk.
 
 The job then has two ways to one file, so it uses the mount for both, as it does for a file that is mapped for real.
+
+Held output leaves after the verdict, so later changes to the share overtake it unless they wait. Making them wait for
+every write took that `make` to 12 s. They wait only once the writer has closed the file, which is all that
+close-to-open asks; and not even then in append mode, since each `echo` of a makefile is a process that closes the log.

@@ -209,8 +209,12 @@ def test_a_job_finds_its_output_when_it_opens_the_log_by_name(lab, chaos):
     assert seen.output == local(script, lab.scratch).output
 
 
-def test_what_a_job_wrote_to_an_inherited_file_is_saved_before_a_later_flag(lab):
+@pytest.mark.parametrize("writer, redirection", [
+    ("echo result >&3", "3>data"), ("/bin/echo result", ">data"), ("(echo result)", ">data"),
+    ("(echo result; exec true)", ">data"), ("echo result; exec >/dev/null", ">data")])
+def test_what_a_job_wrote_to_an_inherited_file_is_saved_before_a_later_flag(lab, writer, redirection):
     office, centre = lab.client("a", "40ms"), lab.client("b")
+    office.run("touch data; ls; /bin/echo")
     watcher = Job("until [ -e done ]; do sleep 0.002; done; cat data", centre.mount)
-    office.plain(f"{BIN}/ahead run sh -c 'echo result >&3; : >done; sleep 1' 3>data")
+    office.plain(f"{BIN}/ahead run sh -c '{writer}; touch done; sleep 1' {redirection}")
     assert watcher.finish().output == "result\n"

@@ -34,7 +34,7 @@ enum class Risk : uint8_t {
   // log. It takes no checkpoint and raises no barrier.
   none,
   // It must come before later changes to the share, but there is no call that could be told of a
-  // failure, which therefore ends the job. Stores to a mapped local file are such effects.
+  // failure, which therefore ends the job. Saving standard output on the share is one.
   unguarded,
   // Whether it will work can be found out without doing it, as fallocate tells of a write.
   testable,

@@ -177,10 +177,11 @@ struct Process {
   }
   Time changed = 0;
   mutable Time heard = 0;
-  Position last_irreversible = 0;    // its last change to the share, or effect on the outside
-  Position effect_group = 0;         // the first effect of its latest group
-  uint64_t group_stream_bytes = 0;   // how much that group writes to pipes, sockets and terminals
-  uint64_t streamed_since_fork = 0;  // tells `cat`, whose output is bulk, from make
+  Position last_irreversible = 0;      // its last change to the share, or effect on the outside
+  Position effect_group = 0;           // the first effect of its latest group
+  uint64_t group_stream_bytes = 0;     // how much that group writes to pipes, sockets and terminals
+  uint64_t streamed_since_fork = 0;    // tells `cat`, whose output is bulk, from make
+  bool wrote_output_to_share = false;  // see save_output_at_close
   // An effect has failed, so it makes the next few directly, and gets the kernel's own answer.
   uint32_t effects_to_wait_for = 0;
   std::atomic<int> sync_error = 0;  // of the fsync that it was rolled back for

@@ -10,6 +10,7 @@
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/signals.h"
+#include "run/runtime/vfs/inherited.h"
 
 #include "run/runtime/checkpoint/child_checkpoint.h"
 #include "run/runtime/checkpoint/usage.h"
@@ -216,6 +217,7 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
 
 long sys_exit_group(int status) {
   AHEAD_PASS(redeliver_all_signals());
+  for (int fd = 0; fd < program().descriptor_end; fd++) AHEAD_PASS(save_output_at_close(fd));
   stop_lock_free_stats();
   if (process().speculative()) keep_pending_signals();
   release_all_robust_mutexes();

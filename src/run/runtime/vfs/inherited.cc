@@ -3,6 +3,7 @@
 #include <asm/termbits.h>
 #include <sys/ioctl.h>
 
+#include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
@@ -38,6 +39,19 @@ void adopt_inherited(int fd, bool is_standard) {
   }
   OwnedFd kept(fd);
   install(kept, adopted);
+}
+
+long save_output_at_close(int fd) {
+  if (!process().wrote_output_to_share) return 0;
+  const Descriptor& file = descriptor(fd);
+  if (!is_inherited_from_share(file) || !file.is_standard) return 0;
+  if ((file.flags() | sys(SYS_fcntl, fd, F_GETFL)) & O_APPEND) return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Sink* sink;
+    AHEAD_PASS(find_sink(fd, file.id, sink));
+    hold(Output::Action::patch, sink, {}, Risk::unguarded).patch = {.verb = Verb::write};
+    return 0;
+  });
 }
 
 // Nearly every program asks this of its standard output as it starts, to choose a buffer. The mount

@@ -24,6 +24,11 @@ inline bool is_inherited_from_share(const Descriptor& file) {
          S_ISREG(file.stream_type);
 }
 
+// Before a close. Changes to the share may overtake standard output, as on the mount, until its
+// writer closes it: then what follows waits for it to be saved. A file that is appended to is taken
+// for a log, and is exempt, or each `echo` of a makefile would cost two round trips.
+long save_output_at_close(int fd);
+
 // fstat for such a file.
 long stat_inherited_from_share(int fd, struct stat& status);
 

@@ -103,7 +103,7 @@ int Streams::make(Output& output) {
   if (sink.id.device == job().settings.device && S_ISREG(sink.status.st_mode)) {
     Fd& kept = unsaved_[sink.id.inode];
     if (!kept) kept = Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0));
-    is_awaited_by_share_ |= output.group != 0;
+    is_awaited_by_share_ |= output.risk != Risk::none;
   }
   gathered_for_ = &sink;
   gathered_.append(output.patch.data, output.patch.length);
