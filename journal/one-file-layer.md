@@ -54,6 +54,8 @@ Round trips for 20 repeats of an idiom, at 200 ms. Doing nothing between a read 
   has to wait can still race with a held one, which nothing could roll back. The simulator found that at its 1,983rd seed,
   and one guard came back (`NameChanger`). Its first form let `mkfifo` into a folder whose `rmdir` was held, once in 120 runs
   of four processes fighting over folders. The other guard that remains is `ChangeClock`.
+- The same fight then failed 4 times in 400. A path from a removed working folder was remembered as lying outside, and the
+  next new folder got that inode number, and with it the wrong zone. With that mended it passed 400 of 400.
 - A check first counted as an effect, so a loop that polled for a file took a checkpoint for every batch.
 - Checking a folder's times at each `stat` rolled `mkdir -p /tmp/x/y` back whenever anybody used `/tmp`. Now only a listing
   checks them.

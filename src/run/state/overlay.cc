@@ -91,6 +91,9 @@ void Overlay::edit_nodes(Writing& change, const Mutation& mutation, const Plan& 
       if (sets_rights) last_change_of_rights_ = change.at;
     }
     edit(node->now, touch, mutation);
+    // The kernel's count of a folder's links need not be 2 when it is empty: on btrfs it is 1.
+    if (node->now.is_folder() && touch.role == Touch::Role::named && touch.links < 0)
+      node->now.links = 0;
     moves_paths |= LocalInos::is_local(touch.ino) && touch.role != Touch::Role::folder &&
                    touch.role != Touch::Role::subject && !node->now.is_file();
     if (!node->is_busy || touch.role != Touch::Role::folder) note_writer(node->stamp, change);

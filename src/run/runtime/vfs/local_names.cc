@@ -58,14 +58,15 @@ class NameChanger {
   }
 
   // kRestart if a change that concerns these names has been held since we looked.
-  long begin(std::span<Target* const> targets) {
+  long begin(std::span<Target* const> targets, bool concerns_folder) {
     AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
       if (is_kernel_changing_names()) return need_progress("another change of local names");
       job().local.name_changer = program().real_pid;
       return has_begun_ = true, 0;
     }));
     // The kernel's path may lead through a folder that a held change is about to move or remove.
-    if (job().overlay.has_local_folder_names())
+    // And the overlay's count of a folder's links would miss a subfolder that the kernel made.
+    if (job().overlay.has_local_folder_names() || concerns_folder)
       AHEAD_PASS(wait_until_files_committed("a held change to a local folder"));
     for (size_t i = 0; i < targets.size(); i++) {
       Path path;
@@ -95,10 +96,20 @@ class NameChanger {
 // be rolled back if this one came between them and their making.
 long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) {
   NameChanger changer;
+  const auto is_folder = [](const Target* one) { return one->present && one->is_folder(); };
   if (std::ranges::any_of(targets, [](const Target* one) { return one->zone == Zone::own; }))
-    AHEAD_PASS(changer.begin(targets));
+    AHEAD_PASS(changer.begin(
+        targets, call.number == SYS_mkdirat || std::ranges::any_of(targets, is_folder)));
   const long* a = call.arguments;
-  return sys(call.number, a[0], a[1], a[2], a[3], a[4]);
+  const long result = sys(call.number, a[0], a[1], a[2], a[3], a[4]);
+  const auto moves_paths = [](const Target* target) {
+    return target->present && !S_ISREG(target->status.st_mode);
+  };
+  // A new folder may have the inode number of one that a remembered path started from.
+  if (call.number == SYS_symlinkat || call.number == SYS_mkdirat ||
+      std::ranges::any_of(targets, moves_paths))
+    job().local.folders_changed++;
+  return result;
 }
 
 // Finds a staging folder in which a new file gets just the owner, mode and rights that it would get
@@ -379,13 +390,7 @@ long change_names_now(std::span<Target* const> targets, const SyscallArgs& call,
   // guesses, and this call is just another outsider's.
   AHEAD_PASS(is_worth_holding(targets) ? wait_until_files_committed(reason)
                                        : wait_until_committed(reason));
-  const long result = call_with_names(targets, call);
-  const auto moves_paths = [](const Target* target) {
-    return target->present && !S_ISREG(target->status.st_mode);
-  };
-  if (call.number == SYS_symlinkat || std::ranges::any_of(targets, moves_paths))
-    job().local.folders_changed++;
-  return result;
+  return call_with_names(targets, call);
 }
 
 long open_local_file(Target& target, int flags, mode_t mode) {

@@ -96,6 +96,8 @@ class Walk::Cursor {
     }
   }
 
+  // Not in a removed folder, whose inode number the next new one may get.
+  bool knows_place() const { return knows_place_; }
   Zone zone() const { return knows_place_ ? zone_of(place.text()) : Zone::outside; }
   // Whether the path is still in the text of a link, where no name of the call's own shows.
   bool is_in_link() const { return rest.size() > after_links_; }
@@ -244,7 +246,8 @@ long Walk::finish_on_disk(long result) {
   // A path that ends at a missing folder stays plain until the job makes a folder or link.
   const bool is_plain =
       !cursor.met_overlay && (end == 0 || (end == -ENOENT && !cursor.is_in_link()));
-  if (is_plain && may_remember) job().local.plain_folders.add(folder, target_.zone);
+  if (is_plain && may_remember && cursor.knows_place())
+    job().local.plain_folders.add(folder, target_.zone);
   if (!cursor.met_overlay) return finish_on_disk(examine());
   if (end < 0) {
     if (end == -ENOENT || end == -ENOTDIR) AHEAD_PASS(verify_name(target_, end));
