@@ -214,3 +214,10 @@ def test_a_program_that_may_not_be_read_runs(lab):
     unprivileged = "setpriv --bounding-set=-dac_override,-dac_read_search" if os.geteuid() == 0 else ""
     job = lab.client("client").plain(f"{unprivileged} {BIN}/ahead run -- sh -c 'cat {program} || {program} ran'")
     assert job.output == "ran\n"
+
+
+def test_a_job_can_share_any_number_of_files_with_plain_programs(lab):
+    job = lab.client("client").run(f"""for i in $(seq 150); do
+        {{ {PLAIN} echo one; echo two; xargs <out$i >&3; }} 3>&1 >out$i
+    done""")
+    assert job.output == "one two\n" * 150

@@ -211,6 +211,11 @@ bool Overlay::map(Ino ino) {
   return true;
 }
 
+bool Overlay::keep_on_mount_if_spare(Ino ino) {
+  const bool is_spare = kept_[kMaxMapped / 2 - 1] == Ino::none;
+  return (is_spare || std::ranges::count(kept_, ino) > 0) && keep_on_mount(ino);
+}
+
 bool Overlay::keep_on_mount(Ino ino) {
   if (std::ranges::count(kept_, ino) > 0) return true;
   if (!map(ino)) return false;

@@ -109,6 +109,8 @@ class Overlay {
   bool map(Ino ino);
   // The same for the rest of the job, and for a file that it has inherited for writing.
   bool keep_on_mount(Ino ino) REQUIRES_JOB_LOCK;
+  // The same, unless that would leave mappings less than half of the room.
+  bool keep_on_mount_if_spare(Ino ino) REQUIRES_JOB_LOCK;
   void unmap(Ino ino);
 
  private:

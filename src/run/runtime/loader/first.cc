@@ -1,6 +1,5 @@
 #include "run/runtime/loader/first.h"
 
-#include <dirent.h>
 #include <unistd.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
@@ -11,6 +10,7 @@
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/state/probes.h"
+#include "run/runtime/kernel/folder_reader.h"
 
 namespace ahead::run {
 namespace {
@@ -38,15 +38,10 @@ void adopt(int fd) {
 }
 
 void adopt_descriptors() {
-  const OwnedFd list(sys(SYS_open, "/proc/self/fd", O_RDONLY | O_DIRECTORY));
-  alignas(dirent64) char buffer[4096];
-  for (long got; (got = sys(SYS_getdents64, list.get(), buffer, sizeof buffer)) > 0;) {
-    for (long at = 0; at < got;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(buffer + at);
-      at += entry->d_reclen;
-      const int fd = static_cast<int>(parse_decimal(entry->d_name).value_or(list.get()));
-      if (fd != list.get() && !is_hidden(fd)) adopt(fd);
-    }
+  FolderReader list("/proc/self/fd");
+  while (const char* name = list.next()) {
+    const int fd = static_cast<int>(parse_decimal(name).value_or(list.fd()));
+    if (fd != list.fd() && !is_hidden(fd)) adopt(fd);
   }
 }
 

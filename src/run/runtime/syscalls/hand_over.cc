@@ -23,12 +23,11 @@ bool is_locked_by_job(Ino ino) REQUIRES_JOB_LOCK {
 }
 
 // Returns a new descriptor of the kernel's for the file, with its flags and at this offset.
-long open_for_real(int fd, uint64_t offset) {
+long open_for_real(int fd, uint64_t offset, int extra_flags) {
   const Descriptor& file = descriptor(fd);
-  // With O_SYNC no write lingers in the mount, where the job would miss it when it reads by name.
   Path path;
   if (file.kind == Kind::share) set_path_by_inode(path, file.ino);
-  const long real = file.kind == Kind::share ? sys(SYS_open, path.c_str(), file.flags() | O_SYNC)
+  const long real = file.kind == Kind::share ? sys(SYS_open, path.c_str(), file.flags() | extra_flags)
                                              : sys(SYS_fcntl, fd, F_DUPFD, 0);
   AHEAD_PASS(real);
   sys(SYS_fcntl, real, F_SETFL, file.flags());
@@ -45,12 +44,12 @@ void replace(int fd, long real) {
   sys(SYS_dup3, real, fd, file.cloexec ? O_CLOEXEC : 0);
 }
 
-long give_separate_description(int fd) {
+long give_separate_description(int fd, int extra_flags) {
   uint64_t offset = 0;
   if (!descriptor(fd).is_folder) AHEAD_PASS(current_offset(fd, offset));
   AHEAD_PASS(wait_until_files_committed(kReason));
   if (descriptor(fd).kind != Kind::share) return 0;
-  const OwnedFd real(open_for_real(fd, offset));
+  const OwnedFd real(open_for_real(fd, offset, extra_flags));
   AHEAD_PASS(real.get());
   for (int other = 0; other < program().descriptor_end; other++) {
     if (descriptor(other).shared == descriptor(fd).shared) replace(other, real.get());
@@ -59,10 +58,10 @@ long give_separate_description(int fd) {
 }
 
 // Step 2. The description is frozen, and nothing that was done to it can be undone any more.
-long give_to_supervisor(int fd, Description& description) {
+long give_to_supervisor(int fd, Description& description, int extra_flags) {
   const uint64_t offset = description.state.offset;
   const OwnedFd real(
-      open_for_real(fd, offset == Description::kAtEnd ? description.appended.end : offset));
+      open_for_real(fd, offset == Description::kAtEnd ? description.appended.end : offset, extra_flags));
   AHEAD_PASS(real.get());
   if (description.kernel_fd >= 0) return 0;  // the supervisor opened it in the first place
   return retry_on_restart([&] {
@@ -70,7 +69,7 @@ long give_to_supervisor(int fd, Description& description) {
   });
 }
 
-long hand_over_file(int fd) {
+long hand_over_file(int fd, int extra_flags) {
   Descriptor& file = descriptor(fd);
   AHEAD_PASS(replace_stand_in(fd));
   AHEAD_PASS(break_leases(file));
@@ -87,11 +86,11 @@ long hand_over_file(int fd) {
     frozen_at = file.shared->last_use;
     return 0;
   }));
-  if (frozen_at == 0) return give_separate_description(fd);
+  if (frozen_at == 0) return give_separate_description(fd, extra_flags);
 
   Description& description = *file.shared;
   retry_on_restart([&] { return wait_until_committed(kReason, frozen_at); });
-  const long result = give_to_supervisor(fd, description);
+  const long result = give_to_supervisor(fd, description, extra_flags);
   const JobLock lock;
   description.frozen_by = 0;
   description.is_kernel_file = result == 0;
@@ -104,7 +103,7 @@ Descriptor as_inherited(const Descriptor& file) {
   const FileId on_share{job().settings.device, static_cast<uint64_t>(file.ino)};
   return {.kind = Kind::inherited,
           .cloexec = file.cloexec,
-          // The job still reads a file of the share through its overlay, and would miss held bytes.
+          // For a file of the share, see may_hold_for_handed_over().
           .holds_output = file.kind != Kind::share,
           .stream_type = S_IFREG,
           .own = {.flags = file.flags()},
@@ -113,13 +112,21 @@ Descriptor as_inherited(const Descriptor& file) {
 
 }  // namespace
 
-long hand_over_descriptor(int fd) {
+long hand_over_descriptor(int fd, Recipient recipient) {
   notice_handed_over_files();
   AHEAD_PASS(hand_over_epoll(fd));
   if (descriptor(fd).kind == Kind::pipe) return make_pipe_real(fd);
-  if (is_file(fd)) AHEAD_PASS(hand_over_file(fd));
+  // A process of this job that receives the file cannot tell that it is on the share. With O_SYNC
+  // none of its writes lingers in the mount, where the job would miss it when it reads by name.
+  if (is_file(fd)) AHEAD_PASS(hand_over_file(fd, recipient == Recipient::anybody ? O_SYNC : 0));
   notice_handed_over_files();
   return 0;
+}
+
+bool may_hold_for_handed_over(int fd) {
+  const JobLock lock;
+  const Ino ino{descriptor(fd).id.inode};
+  return program().descriptors[fd].holds_output = job().overlay.keep_on_mount_if_spare(ino);
 }
 
 void adopt_handed_over_files() {

@@ -18,10 +18,18 @@
 
 namespace ahead::run {
 
+enum class Recipient : uint8_t { plain_program, anybody };
+
 // Makes the kernel's descriptor `fd` usable by itself, whatever it stands for. A folder, and a file
 // of the share on which the job has a lock, stay the job's, since the lock could not go along. For
 // these the kernel gets a description of its own, at the same offset.
-long hand_over_descriptor(int fd);
+long hand_over_descriptor(int fd, Recipient recipient);
+
+// Before a process of the job writes to a file of the share that has been handed over. Such a write
+// can be held only if the job goes through the mount for that file from now on (vfs/inherited.h).
+// There is room for few such files, so this is put off until now: after `strace x > out` nobody
+// else writes. If it returns false, the write must be made and saved at once.
+bool may_hold_for_handed_over(int fd);
 
 // Step 3, at the start of a call.
 void adopt_handed_over_files();

@@ -240,7 +240,13 @@ long FileOps::read(const SyscallArgs& call) const {
 }
 
 long FileOps::write(const SyscallArgs& call) const {
-  const Descriptor& to = descriptor(static_cast<int>(call.arguments[0]));
+  const int fd = static_cast<int>(call.arguments[0]);
+  const Descriptor& to = descriptor(fd);
+  const bool is_handed_over = is_inherited_from_share(to) && to.may_write() && !to.holds_output;
+  if (is_handed_over && !may_hold_for_handed_over(fd)) {
+    const long written = write_stream_now(call, to);
+    return written > 0 ? sys(SYS_fsync, fd) ?: written : written;
+  }
   // If it wrote a log on the share itself, its next close or exit would wait for the server.
   if (is_committed() && !is_inherited_from_share(to)) return write_stream_now(call, to);
   Transfer transfer;

@@ -44,7 +44,7 @@ long make_passable(int fd) {
     complain("a locked file of the share cannot be sent over a socket; use `ahead run --wait`");
     return -EOPNOTSUPP;
   }
-  return hand_over_descriptor(fd);
+  return hand_over_descriptor(fd, Recipient::anybody);
 }
 
 long make_all_passable(std::span<char> control) {
