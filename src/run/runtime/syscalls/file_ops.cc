@@ -18,6 +18,7 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/proc_view.h"
+#include "run/runtime/vfs/direct_write.h"
 
 namespace ahead::run {
 namespace {
@@ -86,9 +87,15 @@ class ShareOps final : public SeekableOps {
     Descriptor& file = descriptor(fd);
     note_own_write(file.ino);
     if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
-    const long number = offset ? SYS_pwrite64 : SYS_write;
-    return pass(syscall_args(number, fd, bytes.data(), bytes.size(), offset.value_or(0)), "f",
-                "a mapped file");
+    const auto write_on_mount = [&](long number, uint64_t at) {
+      return pass(syscall_args(number, fd, bytes.data(), bytes.size(), at), "f", "a mapped file");
+    };
+    if (offset) return write_on_mount(SYS_pwrite64, *offset);
+    if (!file.shared || file.flags() & O_APPEND) return write_on_mount(SYS_write, 0);
+    AHEAD_PASS(wait_until_files_committed("a mapped file"));
+    return write_at_offset(file, bytes.size(), [&](uint64_t at) {
+      return retry_on_restart([&] { return write_on_mount(SYS_pwrite64, at); });
+    });
   }
 
   long resize(int fd, uint64_t size) const override {

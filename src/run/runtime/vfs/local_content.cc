@@ -7,6 +7,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/vfs/local_view.h"
+#include "run/runtime/vfs/direct_write.h"
 
 namespace ahead::run {
 namespace {
@@ -206,38 +207,13 @@ long write_at(int fd, const Descriptor& file, std::span<const char> bytes, uint6
   return written;
 }
 
-// Moves the offset past `size` bytes, and gives where it was. Description::end_write() must follow.
-long claim_offset(Descriptor& file, size_t size, uint64_t& at) {
-  if (!file.shared) return at = file.own.offset, set_offset(file, at + size);
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Description& description = *file.shared;
-    AHEAD_PASS(observe_state(description));
-    if (!is_committed()) return kRestart;  // the offset itself depends on a guess
-    at = description.state.offset;
-    description.move(actor(), {at + size, description.state.flags});
-    description.writer = process().pid;
-    return 0;
-  });
-}
-
 long write_now(int fd, Descriptor& file, std::span<const char> bytes,
                std::optional<uint64_t> offset) {
   AHEAD_PASS(replace_stand_in(fd));
   if (offset) return write_at(fd, file, bytes, *offset);
   if (file.flags() & O_APPEND) return append_now(fd, file, bytes);
-  if (!is_committed()) return kRestart;
-  uint64_t at;
-  AHEAD_PASS(claim_offset(file, bytes.size(), at));
-  const long written = write_at(fd, file, bytes, at);
-  if (static_cast<size_t>(written) != bytes.size()) {
-    retry_on_restart(
-        [&] { return set_offset(file, at + std::max(written, 0L), at + bytes.size()); });
-  }
-  if (file.shared) {
-    const JobLock lock;
-    file.shared->end_write(process());
-  }
-  return written;
+  return write_at_offset(file, bytes.size(),
+ [&](uint64_t at) { return write_at(fd, file, bytes, at); });
 }
 
 // Where the kernel makes a check of rights for us, it goes by the mode that it has.
