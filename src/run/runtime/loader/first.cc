@@ -4,13 +4,13 @@
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/core_limit.h"
+#include "run/runtime/kernel/folder_reader.h"
 #include "run/runtime/syscalls/limits.h"
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/state/probes.h"
-#include "run/runtime/kernel/folder_reader.h"
 
 namespace ahead::run {
 namespace {

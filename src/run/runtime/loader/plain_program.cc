@@ -77,7 +77,8 @@ long become_real(WorkingFolder& cwd) {
   const long found = get_cwd(cwd.name);
   if (found == kRestart) return found;
   if (found < 0) cwd.name.cut_to(0);  // it has been removed
-  for (int fd = 0; fd < program().descriptor_end; fd++) AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
+  for (int fd = 0; fd < program().descriptor_end; fd++)
+    AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
   AHEAD_PASS(wait_until_files_committed(kReason));
   return redeliver_all_signals();
 }

@@ -13,12 +13,12 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/direct_write.h"
 #include "run/runtime/vfs/holes.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/proc_view.h"
-#include "run/runtime/vfs/direct_write.h"
 
 namespace ahead::run {
 namespace {

@@ -27,8 +27,9 @@ long open_for_real(int fd, uint64_t offset, int extra_flags) {
   const Descriptor& file = descriptor(fd);
   Path path;
   if (file.kind == Kind::share) set_path_by_inode(path, file.ino);
-  const long real = file.kind == Kind::share ? sys(SYS_open, path.c_str(), file.flags() | extra_flags)
-                                             : sys(SYS_fcntl, fd, F_DUPFD, 0);
+  const long real = file.kind == Kind::share
+                        ? sys(SYS_open, path.c_str(), file.flags() | extra_flags)
+                        : sys(SYS_fcntl, fd, F_DUPFD, 0);
   AHEAD_PASS(real);
   sys(SYS_fcntl, real, F_SETFL, file.flags());
   const bool is_at_end = offset == Description::kEndLost;
@@ -60,8 +61,8 @@ long give_separate_description(int fd, int extra_flags) {
 // Step 2. The description is frozen, and nothing that was done to it can be undone any more.
 long give_to_supervisor(int fd, Description& description, int extra_flags) {
   const uint64_t offset = description.state.offset;
-  const OwnedFd real(
-      open_for_real(fd, offset == Description::kAtEnd ? description.appended.end : offset, extra_flags));
+  const OwnedFd real(open_for_real(
+      fd, offset == Description::kAtEnd ? description.appended.end : offset, extra_flags));
   AHEAD_PASS(real.get());
   if (description.kernel_fd >= 0) return 0;  // the supervisor opened it in the first place
   return retry_on_restart([&] {

@@ -6,8 +6,8 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/stall.h"
-#include "run/runtime/vfs/local_view.h"
 #include "run/runtime/vfs/direct_write.h"
+#include "run/runtime/vfs/local_view.h"
 
 namespace ahead::run {
 namespace {
@@ -213,7 +213,7 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes,
   if (offset) return write_at(fd, file, bytes, *offset);
   if (file.flags() & O_APPEND) return append_now(fd, file, bytes);
   return write_at_offset(file, bytes.size(),
- [&](uint64_t at) { return write_at(fd, file, bytes, at); });
+                         [&](uint64_t at) { return write_at(fd, file, bytes, at); });
 }
 
 // Where the kernel makes a check of rights for us, it goes by the mode that it has.
