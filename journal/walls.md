@@ -29,6 +29,10 @@ Its thread took 2,238 ns for each step before (2,147 to 2,367), and 2,282 after 
 open folders that outlives a batch, and did not build it: it would need invalidating at each `chmod`, move and change of
 groups, and there was nothing left for it to win.
 
+**Cost on the wire.** An ordinary user built 15 blocks of the workspace below a 0711 folder, over 60 ms, once with 0.1
+and once with all of this and the round's other changes. A cold build brought down 3.78 and 3.90 MB, a warm one sent 363
+and 351 KB and brought down 46 and 90 KB, and a no-op build moved the same bytes. We did not find out why the 46 doubled.
+
 **What failed.** When a colleague replaces a header, a job's guess about the old file is refused for want of a handle,
 though its guess about the name is wrong anyway. At first the client then skipped the second try, and dropped the doubtful
 conflicts from the verdict. But a verdict promises to list every wrong guess, and the simulator's model checks that. So
@@ -71,6 +75,8 @@ only behind the walls, and requires the same bytes from both. Each of these plan
 | Read leases outlast a closed folder and a lost group | 2,400 |
 | A number that is out of reach gets `EACCES`, and an unused one `ESTALE` | 2,700 |
 | The change stream checks only the folder's own mode | 2,600 |
+
+Without a planted bug, 25,000 inputs in seven minutes found nothing, starting from those runs' corpora.
 
 It tries about 70 inputs a second on a busy machine, since each builds two shares. So it starts on long inputs at once:
 with libFuzzer's default, they were still six bytes long after 20 s.
