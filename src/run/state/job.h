@@ -107,7 +107,7 @@ struct Settings {
   Path private_folders;
   Path mount;
   Path segments;
-  size_t alias_count;
+  uint8_t alias_count;
   ShareMount aliases[kMaxShareAliases];
   Path plain_programs;  // names from the configuration, each followed by a slash
   IdMap users, groups;
