@@ -36,6 +36,10 @@ What we got wrong:
   `make` then printed its held output at the prompt when the link came back. They are cancelled too.
 - vim could not be cancelled at all, and took 0.88 s of waits to open and save a small file over 60 ms. It has a timer
   that signals a thread, which we could not make again after a rollback. Now we can, and it waits 0.12 s.
+- A test that presses the key at random moments ended the job about once in 200 times under `--chaos`. We suspected the new
+  rollback, and then the relays. The fault was older: a child that is being forked as its group is signalled gets the
+  signal with 0 for its sender, and looking up pid 0 matched a newborn whose pid the kernel had yet to write. After the fix,
+  none of 576 failed.
 
 ## A thread that waits
 
