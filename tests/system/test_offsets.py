@@ -218,3 +218,8 @@ def test_what_a_job_wrote_to_an_inherited_file_is_saved_before_a_later_flag(lab,
     watcher = Job("until [ -e done ]; do sleep 0.002; done; cat data", centre.mount)
     office.plain(f"{BIN}/ahead run sh -c '{writer}; touch done; sleep 1' {redirection}")
     assert watcher.finish().output == "result\n"
+
+
+def test_held_output_to_a_fifo_on_the_share_is_not_taken_for_a_files(lab):
+    script = f"mkfifo fifo; cat fifo & {BIN}/ahead run sh -c 'test -e guess; echo text' >fifo; wait $!"
+    assert lab.client("a", "20ms").plain(script).output == "text\n"

@@ -117,7 +117,7 @@ long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
     program().has_held_output |= stream.is_inherited;
     sink->is_standard |= stream.is_standard;
     hold_write(*sink, bytes, risk);
-    if (stream.id.device == job().settings.device) {
+    if (S_ISREG(stream.type) && stream.id.device == job().settings.device) {
       job().journal.last_on_mount = job().journal.tail();
       actor().wrote_output_to_share |= risk == Risk::none;
     }
