@@ -52,6 +52,11 @@ For a pipe, the room is what the kernel says less what is held. We did not enlar
 64 KiB. The first version closed a batch early only when held output passed half the pipe, and so missed its moment
 whenever the pipe stayed over half. It now does so for each quarter that the open batch adds.
 
+A line that does not fit was at first a guess, like bulk output. But make's next step is to start the command that it has
+printed, which raised a barrier, which delayed all other lines by a round trip. So a process that has printed little since
+it last forked waits for room instead, while the job is changing the share. That halved the waiting, summed over all the
+makes, from 23 s to 12.
+
 ## A job that dies with output in flight
 
 `tar --remove-files -cf - dir > backup` commits its removals a round trip before the archive is written.
@@ -71,3 +76,18 @@ come of guesses that were never confirmed, which the servers' way would have avo
 A write to the share used to take no checkpoint. Now it needs one like any other change, which nearly always serves
 already. A process too large to fork at every batch goes without while the servers report 2 GiB to spare. A refusal then
 still ends the job. Quotas must therefore be part of that report.
+
+## What it costs
+
+A full build of the main job's workspace with `make -j32`, over 60 ms, on a machine that ran nothing else. Without `-s`
+it prints 2 MB, in lines of up to 15 KB. Medians and ranges of three runs, six for `tee`, alternating with 7a3fd9a. The
+newer version has other changes too, and one of the older version's rounds met a busy host.
+
+| | 7a3fd9a, s | Now, s | Checkpoints before | Now |
+|---|---|---|---|---|
+| `make -s` | 4.86 (4.49 to 5.86) | 4.58 (4.38 to 4.67) | 12,700 | 12,700 |
+| `make > log` | 4.90 (4.51 to 5.49) | 4.46 (4.42 to 4.71) | 13,000 | 12,900 |
+| `make \| tee log` | 4.87 (4.36 to 6.28) | 4.97 (4.82 to 5.38) | 12,800 | 15,100 |
+
+Through a pipe the build now takes a tenth longer than with a file, where it used to take the same. That is the price of
+being exact: a pipeful each round trip is 1 MB/s at best, and this log comes in bursts at half that rate.

@@ -89,10 +89,11 @@ def test_a_failed_effect_leaves_the_saved_work_of_others_alone(lab):
     """The bystander's appends are committed in the very batch whose effect fails."""
     office, job, _ = run_ahead_of_cut_link(lab, """
         (for n in {1..20}; do echo $n >>log; done; cat log >copy) &
-        cp dir/1 $SMALL 2>/dev/null && echo ok >status || echo failed >status; wait; cat status copy log""",
+        cat dir/1 >$SMALL/copy 2>/dev/null && echo ok >status || echo failed >status; wait; cat status copy log""",
                                            small_disk="100k")
     office.link("--heal")
     assert job.finish().output.split() == ["failed", *[str(n) for n in range(1, 21)] * 2]
+    assert job.stats["processes_rolled_back"] > 0
 
 
 def test_a_log_on_a_disk_that_fills_up_has_its_room_reserved(lab):
@@ -214,11 +215,12 @@ one.setblocking(False), other.setblocking(False), one.shutdown(socket.SHUT_RD)
 def until_blocked(move, count=0):
     try:
         while True:
-            open("guess", "w").close()
+            if count % 1000 == 0:
+                open("guess", "w").close()
             count += move()
     except BlockingIOError:
         return count
-print(until_blocked(lambda: one.send(bytes(700))) == until_blocked(lambda: len(other.recv(1 << 20))) > 0)""")
+print(until_blocked(lambda: one.send(b"x" if "{kind}" != "SOCK_STREAM" else bytes(500))) == until_blocked(lambda: len(other.recv(1 << 20))) > 0)""")
     assert lab.client("office", "4ms").run(f"{PYTHON} {lab.scratch}/fill.py", timeout=60).output == "True\n"
 
 
