@@ -35,6 +35,9 @@ uses of it. Instead, a write that would block is a wrong guess: its process goes
 holds up nobody. A reader gets 0.2 s to take something. Output that can no longer be taken back, and finds that another
 writer has used its room, is left to a thread for that stream.
 
+Held writes used to be gathered into one. Three writers of 4,000-byte records under `--chaos` showed that this splits them
+when the pipe fills, and lets a direct writer into the middle. Nothing over `PIPE_BUF` is now gathered for a pipe.
+
 ## What must stay free
 
 Every compiler writes a temporary file and then an object on the share, and every line of make's log comes before a change.

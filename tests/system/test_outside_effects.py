@@ -1,8 +1,10 @@
 """An effect on the outside is a guess: if it fails, the program gets the error from that very call, and no change to
 the share that follows from it is made before it."""
+import fcntl
 import os
 import signal
 import subprocess
+import termios
 from pathlib import Path
 
 import pytest
@@ -237,6 +239,23 @@ print(count, file=sys.stderr)""")
         office, job, _ = run_ahead_of_cut_link(lab, f"{PYTHON} $LOCAL/fill.py", ">$LOCAL/fifo")
         office.link("--heal")
         assert job.finish(timeout=60).errors == "65536\n"
+
+
+def test_a_small_held_write_is_not_split_when_the_pipe_fills(lab):
+    """Another writer could otherwise get into the middle of it, which PIPE_BUF forbids."""
+    fifo = lab.scratch / "fifo"
+    os.mkfifo(fifo)
+    with open(os.open(fifo, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as reader:
+        office, job, _ = run_ahead_of_cut_link(lab, "dd if=dir/1 bs=3000 count=5 status=none", f">{fifo}")
+        local(f"dd if=/dev/zero of={fifo} bs=4k count=15")  # which leaves one page
+        office.link("--heal")
+
+        def arrived():
+            return int.from_bytes(fcntl.ioctl(reader, termios.FIONREAD, bytes(4)), "little") - 15 * 4096
+        assert eventually(arrived) == 3000
+        os.set_blocking(reader.fileno(), True)
+        assert reader.readall()[15 * 4096:] == (office.mount / "dir/1").read_bytes()[:15000]
+    job.finish()
 
 
 def test_output_that_removals_have_overtaken_outlives_the_job(lab):

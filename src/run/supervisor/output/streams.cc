@@ -92,7 +92,7 @@ int Streams::await_room(const Sink& sink, uint64_t bytes) {
 int Streams::make(Output& output) {
   Sink& sink = *output.sink;
   const bool is_first_of_group = output.group == output.at;
-  if (&sink != gathered_for_ || gathered_.size() > kMiB || is_first_of_group) write_gathered(false);
+  if (&sink != gathered_for_ || is_first_of_group) write_gathered(false);
   if (output.action == Output::Action::append_from_now) {
     write_gathered(false);
     ::fcntl(sink.fd, F_SETFL, ::fcntl(sink.fd, F_GETFL) | O_APPEND);
@@ -105,14 +105,23 @@ int Streams::make(Output& output) {
     if (!kept) kept = Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0));
     is_awaited_by_share_ |= output.risk != Risk::none;
   }
-  gathered_for_ = &sink;
-  gathered_.append(output.patch.data, output.patch.length);
+  gather(sink, {output.patch.data, output.patch.length});
   // Each datagram is the first of a group, so it is sent by itself.
   return is_first_of_group ? write_gathered(true) : 0;
 }
 
 // Later changes to the share wait for a write that was a guess, so it counts as made only once
 // saved.
+// A write of up to PIPE_BUF is never split, which keeps the lines of parallel writers whole. As
+// part of a larger write it could be, if the pipe fills while another process writes directly.
+void Streams::gather(Sink& sink, std::string_view bytes) {
+  const bool may_split = S_ISFIFO(sink.status.st_mode) || S_ISSOCK(sink.status.st_mode);
+  const size_t most = may_split ? kAtomicWrite : kMiB;
+  if (gathered_.empty() || gathered_.back().size() + bytes.size() > most) gathered_.emplace_back();
+  gathered_.back() += bytes;
+  gathered_for_ = &sink;
+}
+
 void Streams::flush() {
   write_gathered(false);
   if (std::exchange(is_awaited_by_share_, false)) save_to_share();
@@ -127,21 +136,27 @@ void Streams::save_to_share() {
 // Gives an error only if it `may_refuse`, and then has written nothing.
 int Streams::write_gathered(bool may_refuse) {
   const Sink* sink = std::exchange(gathered_for_, nullptr);
-  std::string bytes = std::exchange(gathered_, {});
+  Pieces pieces = std::exchange(gathered_, {});
   if (!sink) return 0;
-  if (is_file(*sink)) return write_to_file(*sink, bytes);
-  if (const std::lock_guard lock(mutex_); !busy_writer_of(sink->id)) {
-    const ssize_t written = write_without_blocking(*sink, bytes);
-    const int error = written < 0 && errno != EOPNOTSUPP ? errno : 0;
-    if (error && may_refuse) return error;
-    if (error && error != EAGAIN) return note_broken(sink->id), 0;
-    bytes.erase(0, std::max<ssize_t>(written, 0));
+  if (is_file(*sink)) {
+    for (const std::string& piece : pieces) write_to_file(*sink, piece);
+    return 0;
   }
-  return bytes.empty() ? 0 : write_in_background(*sink, std::move(bytes));
+  if (const std::lock_guard lock(mutex_); !busy_writer_of(sink->id)) {
+    for (; !pieces.empty(); pieces.pop_front(), may_refuse = false) {
+      const ssize_t written = write_without_blocking(*sink, pieces.front());
+      const int error = written < 0 && errno != EOPNOTSUPP ? errno : 0;
+      if (error && may_refuse) return error;
+      if (error && error != EAGAIN) return note_broken(sink->id), 0;
+      if (!pieces.front().erase(0, std::max<ssize_t>(written, 0)).empty()) break;
+    }
+  }
+  if (!pieces.empty()) write_in_background(*sink, std::move(pieces));
+  return 0;
 }
 
 // There is room for it, either in a reserve or in blocks that test() has allocated.
-int Streams::write_to_file(const Sink& sink, std::string_view bytes) {
+void Streams::write_to_file(const Sink& sink, std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t written = ::write(sink.fd, bytes.data(), bytes.size());
     const int error = written < 0 ? errno : 0;
@@ -149,20 +164,20 @@ int Streams::write_to_file(const Sink& sink, std::string_view bytes) {
       abandon_job(std::string("cannot write the job's output: ") + std::strerror(error));
     bytes.remove_prefix(std::max<ssize_t>(written, 0));
   }
-  return 0;
 }
 
 // Usually the write is over at once, and then it is not counted as a backlog.
-int Streams::write_in_background(const Sink& sink, std::string bytes) {
+void Streams::write_in_background(const Sink& sink, Pieces pieces) {
   struct Task {
     Fd fd;  // the sink may be gone before a backlog is
-    std::string bytes;
+    Pieces pieces;
     bool is_done = false;
     TroubledStream* backlog_of = nullptr;
   };
-  const auto size = static_cast<int64_t>(bytes.size());
+  int64_t size = 0;
+  for (const std::string& piece : pieces) size += std::ssize(piece);
   const auto task =
-      std::make_shared<Task>(Task{Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0)), std::move(bytes)});
+      std::make_shared<Task>(Task{Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0)), std::move(pieces)});
   if (!task->fd) abandon_job("the supervisor has too many files open");
 
   std::unique_lock lock(mutex_);
@@ -175,7 +190,10 @@ int Streams::write_in_background(const Sink& sink, std::string bytes) {
   }
   writer->unfinished++;
   writer->thread.post([this, task, writer, size, stream = sink.id] {
-    if (!write_all(task->fd.get(), task->bytes)) note_broken(stream);
+    const auto is_taken = [&](const std::string& piece) {
+      return static_cast<bool>(write_all(task->fd.get(), piece));
+    };
+    if (!std::ranges::all_of(task->pieces, is_taken)) note_broken(stream);
     task->fd = Fd();
     const std::lock_guard done(mutex_);
     task->is_done = true;
@@ -186,13 +204,12 @@ int Streams::write_in_background(const Sink& sink, std::string bytes) {
     job().streams.add_backlog(*task->backlog_of, -size);
   });
   const auto is_done = [&] { return task->is_done; };
-  if (finished_.wait_for(lock, std::chrono::nanoseconds(patience), is_done)) return 0;
+  if (finished_.wait_for(lock, std::chrono::nanoseconds(patience), is_done)) return;
   if (const JobLock job_lock; (task->backlog_of = job().streams.find_or_add(sink.id))) {
     job().streams.add_backlog(*task->backlog_of, size);
-    return 0;
+    return;
   }
   finished_.wait(lock, is_done);  // there are too many backlogs to keep track of another
-  return 0;
 }
 
 // Needs mutex_.

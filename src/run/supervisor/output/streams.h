@@ -7,6 +7,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <list>
 #include <map>
 #include <mutex>
@@ -37,15 +38,19 @@ class Streams {
     Worker thread;
   };
 
+  // Each is given to the kernel in one write.
+  using Pieces = std::deque<std::string>;
+
+  void gather(Sink& sink, std::string_view bytes);
   int await_room(const Sink& sink, uint64_t bytes);
   int write_gathered(bool may_refuse);
-  int write_to_file(const Sink& sink, std::string_view bytes);
-  int write_in_background(const Sink& sink, std::string bytes);
+  void write_to_file(const Sink& sink, std::string_view bytes);
+  void write_in_background(const Sink& sink, Pieces pieces);
   Writer* busy_writer_of(FileId stream);
 
   Reserves& reserves_;
   Sink* gathered_for_ = nullptr;
-  std::string gathered_;
+  Pieces gathered_;
   std::map<uint64_t, Fd> unsaved_;  // files of the share, by inode number
   bool is_awaited_by_share_ = false;
   // Of files: bytes for which test() has found room, and which have not been made yet.
