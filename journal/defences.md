@@ -49,6 +49,14 @@ from a probe where the batch is sent.
 - `thread()` read `%gs` with an `asm` that depended on nothing, so the compiler was free to move it above the call that sets
   `%gs`. It did so in the simulator's build; the real one was right by luck.
 - Once a local write took a checkpoint, a process that could not be cloned moved its offset before the verdict: 8 seeds in 800.
+- A direct write to a local file moved a shared offset first and wrote afterwards, so that a sibling could seek and write in
+  between: 1 seed in 30,000. The search had only given up on that seed. It became a clear failure once the search used the
+  final files to drop wrong orders, so do not dismiss a search that gives up.
+
+With local files switched on, we planted three bugs in the local overlay, and two passed the suite's 600 seeds: processes
+seldom met in one local file. Now they often do, and those two fail 25 and 5 of the 600. Renamed folders first failed for a
+fault of the model, which took a call for one step. Linux too finds the folder first, and gives `ENOENT` if it is replaced
+before the file is made in it.
 
 ## What we got wrong
 
