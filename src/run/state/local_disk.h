@@ -134,6 +134,9 @@ struct LocalDisk {
   std::atomic<uint32_t>& direct_writes_to(FileId id) {
     return direct_writes[id.inode % std::size(direct_writes)];
   }
+  std::atomic<uint32_t>& direct_writers_of(FileId id) {
+    return direct_writers[id.inode % std::size(direct_writers)];
+  }
 
   LocalInos inos;
   // Rises whenever the job adds, moves or removes a local folder or symbolic link.
@@ -146,6 +149,9 @@ struct LocalDisk {
   // Counts the writes that committed processes have left to the kernel. See
   // Overlay::Node::outdated.
   alignas(64) std::atomic<uint32_t> direct_writes[256];
+  // How many of those are under way. A writer that is killed is never taken off, which makes the
+  // files of its slot wait more often.
+  alignas(64) std::atomic<uint32_t> direct_writers[256];
   alignas(64) PlainFolders plain_folders;
 };
 

@@ -122,4 +122,19 @@ long size_after_local_append(const Descriptor& file,
 // After the kernel has changed a local file's bytes for us. See Overlay::Node::outdated.
 void note_direct_change(FileId id);
 
+// A change to a file's bytes that is left to the kernel, while it is under way. Other processes may
+// begin to hold changes of the file at any moment, and must predict nothing without this one.
+class DirectChange {
+ public:
+  DirectChange() = default;
+  DirectChange(const DirectChange&) = delete;
+  ~DirectChange();
+
+  // Waits until the process is committed, and for held changes that somebody may have seen.
+  long begin(FileId id);
+
+ private:
+  std::optional<FileId> id_;
+};
+
 }  // namespace ahead::run

@@ -184,10 +184,10 @@ long hold_write(int fd, Descriptor& file, std::span<const char> bytes,
 }
 
 long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
-  AHEAD_PASS(wait_until_committed("writing a local file"));
+  DirectChange change;
+  AHEAD_PASS(change.begin(file.id));
   const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
   const long written = sys(SYS_pwritev2, fd, &part, 1, -1, 0, RWF_APPEND);
-  note_direct_change(file.id);
   AHEAD_PASS(written);
   {
     // Under the lock, so that of two who share the description the later has the last word.
@@ -199,12 +199,10 @@ long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
 }
 
 long write_at(int fd, const Descriptor& file, std::span<const char> bytes, uint64_t offset) {
-  AHEAD_PASS(wait_until_committed("writing a local file"));
+  DirectChange change;
+  AHEAD_PASS(change.begin(file.id));
   const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
-  const long written =
-      sys(SYS_pwritev2, fd, &part, 1, offset, 0, file.flags() & O_APPEND ? RWF_APPEND : 0);
-  note_direct_change(file.id);
-  return written;
+  return sys(SYS_pwritev2, fd, &part, 1, offset, 0, file.flags() & O_APPEND ? RWF_APPEND : 0);
 }
 
 long write_now(int fd, Descriptor& file, std::span<const char> bytes,
@@ -381,10 +379,9 @@ long resize_local(int fd, const Descriptor& file, uint64_t size) {
     AHEAD_PASS(wait_until_files_committed("writing a local file"));
   }
   AHEAD_PASS(replace_stand_in(fd));
-  AHEAD_PASS(wait_until_committed("writing a local file"));
-  const long result = sys(SYS_ftruncate, fd, size);
-  note_direct_change(file.id);
-  return result;
+  DirectChange change;
+  AHEAD_PASS(change.begin(file.id));
+  return sys(SYS_ftruncate, fd, size);
 }
 
 long sync_local(int fd, const Descriptor& file) {
@@ -418,6 +415,25 @@ long size_after_local_append(const Descriptor& file, std::optional<uint64_t>& si
   AHEAD_PASS(observe_file(*node));
   size = node->now.size;
   return 0;
+}
+
+// Either a process that holds a change sees the count, or we see its node.
+long DirectChange::begin(FileId id) {
+  constexpr const char* kReason = "writing a local file";
+  AHEAD_PASS(wait_until_committed(kReason));
+  id_ = id;
+  job().local.direct_writers_of(id)++;
+  if (!might_have_held_changes(id)) return 0;
+  Position last = 0;
+  if (const JobLock lock; Overlay::Node* node = job().overlay.find(local_ino(id)))
+    node->outdated = true, last = node->last_change;
+  return wait_until_committed(kReason, last);
+}
+
+DirectChange::~DirectChange() {
+  if (!id_) return;
+  note_direct_change(*id_);
+  job().local.direct_writers_of(*id_)--;
 }
 
 void note_direct_change(FileId id) {

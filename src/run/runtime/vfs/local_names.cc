@@ -112,6 +112,23 @@ long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) 
   return result;
 }
 
+// After the kernel has changed these names. A held change of the same name may have been made just
+// before, and must not hide ours from our own next look while it is still in the overlay.
+void await_held_namesakes(std::span<Target* const> targets) {
+  if (job().journal.last_local <= job().journal.released) return;
+  for (const Target* target : targets) {
+    Path path;
+    folder_path_of(*target, path);
+    struct stat folder;
+    if (sys(SYS_newfstatat, target->base, path.c_str(), &folder, 0) < 0) continue;
+    Position held_at = 0;
+    if (const JobLock lock; job().overlay.find(local_ino(FileId::of(folder)), target->name))
+      held_at = job().journal.last_local;
+    if (held_at == 0) continue;
+    retry_on_restart([&] { return wait_until_committed("a name that changes in two ways", held_at); });
+  }
+}
+
 // Finds a staging folder in which a new file gets just the owner, mode and rights that it would get
 // in the folder at `path`, and from which it can be moved there.
 long find_staging(int base, const char* path, const StagingFolder*& staging) {
@@ -237,6 +254,9 @@ long open_now(Target& target, int flags, mode_t mode, const char* reason) {
   AHEAD_PASS(is_committed() && !target.held && !might_have_held_changes(FileId::of(target.status))
                  ? wait_until_committed(reason)
                  : wait_until_files_committed(reason));
+  DirectChange truncation;
+  if (flags & O_TRUNC && target.present && S_ISREG(target.status.st_mode))
+    AHEAD_PASS(truncation.begin(FileId::of(target.status)));
   const int no_links = target.kernel_follows ? 0 : O_NOFOLLOW;
   Target* const named = &target;
   const SyscallArgs call =
@@ -247,6 +267,7 @@ long open_now(Target& target, int flags, mode_t mode, const char* reason) {
   AHEAD_PASS(opened.get());
   AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
   if (flags & O_TRUNC) note_direct_change(FileId::of(target.status));
+  if (flags & O_CREAT) await_held_namesakes({&named, 1});
   return install_file(opened, target, flags);
 }
 
@@ -390,7 +411,9 @@ long change_names_now(std::span<Target* const> targets, const SyscallArgs& call,
   // guesses, and this call is just another outsider's.
   AHEAD_PASS(is_worth_holding(targets) ? wait_until_files_committed(reason)
                                        : wait_until_committed(reason));
-  return call_with_names(targets, call);
+  const long result = call_with_names(targets, call);
+  if (result >= 0) await_held_namesakes(targets);
+  return result;
 }
 
 long open_local_file(Target& target, int flags, mode_t mode) {
