@@ -52,6 +52,10 @@ from a probe where the batch is sent.
 - A direct write to a local file moved a shared offset first and wrote afterwards, so that a sibling could seek and write in
   between: 1 seed in 30,000. The search had only given up on that seed. It became a clear failure once the search used the
   final files to drop wrong orders, so do not dismiss a search that gives up.
+- A committed process leaves its changes to the kernel, and raced with siblings that held theirs: a reader saw a held append
+  without a direct one that landed before it, and a process missed the file that it had just created. And a reader whose file
+  was replaced between the look and the open saw the old file's held writes in the new one. Together 7 seeds in 50,000. Only
+  the simulator tests these three fixes.
 
 With local files switched on, we planted three bugs in the local overlay, and two passed the suite's 600 seeds: processes
 seldom met in one local file. Now they often do, and those two fail 25 and 5 of the 600. Renamed folders first failed for a

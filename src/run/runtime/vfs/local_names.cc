@@ -125,7 +125,8 @@ void await_held_namesakes(std::span<Target* const> targets) {
     if (const JobLock lock; job().overlay.find(local_ino(FileId::of(folder)), target->name))
       held_at = job().journal.last_local;
     if (held_at == 0) continue;
-    retry_on_restart([&] { return wait_until_committed("a name that changes in two ways", held_at); });
+    retry_on_restart(
+        [&] { return wait_until_committed("a name that changes in two ways", held_at); });
   }
 }
 
@@ -281,8 +282,11 @@ long open_at_once(Target& target, int flags) {
   // A held chmod may allow it.
   if (opened.get() == -EACCES && might_have_held_changes(id)) return kMustWait;
   AHEAD_PASS(opened.get());
-  // What we looked at may have been replaced since, which matters only if we hold writes for it.
-  if (!target.held && writes(flags)) AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
+  // What we looked at may have been replaced since, which matters if the job holds writes for
+  // either file. Installed software is spared the question.
+  const bool may_be_written = target.zone != Zone::system && S_ISREG(target.status.st_mode);
+  if (!target.held && (writes(flags) || may_be_written))
+    AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
   if (flags & O_TRUNC && S_ISREG(target.status.st_mode)) {
     // A temporary file is often made by one process and truncated by the next, which need not
     // count.

@@ -238,7 +238,8 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
     // A direct writer counts its write and then looks for the node, so one of us sees the other.
     std::atomic_thread_fence(std::memory_order_seq_cst);
     node.outdated =
-        node.now.is_file() && (job().local.direct_writers_of(file.id) > 0 || file.direct_writes != job().local.direct_writes_to(file.id));
+        node.now.is_file() && (job().local.direct_writers_of(file.id) > 0 ||
+                               file.direct_writes != job().local.direct_writes_to(file.id));
   }
   LocalChange& change = append_local_change(actor(), action, mutation, risk);
   change.plan = plan_;
