@@ -110,8 +110,6 @@ int Streams::make(Output& output) {
   return is_first_of_group ? write_gathered(true) : 0;
 }
 
-// Later changes to the share wait for a write that was a guess, so it counts as made only once
-// saved.
 // A write of up to PIPE_BUF is never split, which keeps the lines of parallel writers whole. As
 // part of a larger write it could be, if the pipe fills while another process writes directly.
 void Streams::gather(Sink& sink, std::string_view bytes) {
@@ -122,6 +120,8 @@ void Streams::gather(Sink& sink, std::string_view bytes) {
   gathered_for_ = &sink;
 }
 
+// Later changes to the share wait for a write that was a guess, so it counts as made only once
+// saved.
 void Streams::flush() {
   write_gathered(false);
   if (std::exchange(is_awaited_by_share_, false)) save_to_share();
