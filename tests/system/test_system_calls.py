@@ -68,11 +68,12 @@ def test_a_wrong_guess_wakes_nobody_through_a_shared_futex(lab):
 
 
 def test_a_pipe_loses_nothing_when_it_is_given_to_a_smaller_one_of_the_kernels(lab):
-    job = lab.client("client").start(f"""{PYTHON} -uc 'import os
+    job = lab.client("client").start(f"""{PYTHON} -uc 'import fcntl, os
 reader, writer = os.pipe()
 os.write(writer, bytes(60000))
 print(f"/proc/{{os.getpid()}}/fd/{{writer}}")
 input()
+assert fcntl.fcntl(reader, fcntl.F_GETPIPE_SZ) >= 60000
 print(os.splice(reader, os.open("/dev/null", os.O_WRONLY), 60000))'""", stdin=subprocess.PIPE)
     with open(job.read_line().strip(), "wb") as kernel_pipe:
         fcntl.fcntl(kernel_pipe, fcntl.F_SETPIPE_SZ, 8192)

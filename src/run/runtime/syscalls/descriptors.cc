@@ -118,9 +118,12 @@ long sys_fcntl(int fd, int command, long argument) {
     case F_DUPFD:
     case F_DUPFD_CLOEXEC:
       return duplicate(fd, command == F_DUPFD_CLOEXEC, [&] { return call_now(call); });
+    case F_GETPIPE_SZ: {
+      // Our own pipes hold the usual amount even where the kernel has given the user a small one.
+      const long size = call_now(call);
+      return size > 0 && descriptor(fd).is_ours() ? static_cast<long>(kPipeBytes) : size;
+    }
     case F_GETFD:
-    case F_GETPIPE_SZ:
-
     case F_GET_SEALS:
       return call_now(call);
     case F_SETFD:
