@@ -64,12 +64,15 @@ three entries below are the place to start.
 | [server-validation](server-validation.md) | How are guesses checked, on more data than fits in memory? |
 | [times](times.md) | How is an edit that is saved late kept newer than what was built meanwhile? |
 | [server-storage](server-storage.md) | Where does content live, and how is it collected and backed up? |
+| [small-writes](small-writes.md) | How does a write of 100 bytes come to cost under 500 on disk? |
+| [budgets](budgets.md) | How is one user kept from stalling the sequencer, without refusing an honest program? |
 | [server-scale](server-scale.md) | What was the bottleneck under 2,400 clients, from each fix to the next? |
 | [server-latency](server-latency.md) | Where did a server's milliseconds go, and what caused its stalls? |
 | [server-last-write](server-last-write.md) | How does a single server tell a damaged last write from a torn one? |
 | [server-followers](server-followers.md) | How do followers serve fetches and changes without ever being stale? |
 | [cluster-log](cluster-log.md) | What goes through etcd, and what goes beside it? |
 | [cluster-failover](cluster-failover.md) | Who becomes the sequencer, and how long do clients wait? |
+| [hung-disks](hung-disks.md) | How is a hung disk told from a slow one, and what else delayed a failover? |
 | [cluster-old-disks](cluster-old-disks.md) | What stops a server that has forgotten writes from erasing them? |
 | [connections](connections.md) | How do TLS, priorities and compression fit on one connection? |
 | [formats](formats.md) | How can a message or a row change while the firm keeps working? |
