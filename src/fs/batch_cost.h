@@ -29,10 +29,10 @@ class BatchCost {
 
   void add(const Mutation& mutation, const Context& context) {
     const auto [offset, size, ancestors, links] = context;
-    // A mutation looks up about a dozen rows, and changes up to three that no earlier one did.
-    constexpr uint64_t kLookUps = 16, kRows = 3;
-    work_ += kWorkPerStep + kLookUps + ancestors + links * (kWorkPerCopiedItem + 1);
-    work_ += (mutation.verb == Verb::write ? 1 : kRows) * (kWorkPerChange + kWorkPerChangedRow);
+    constexpr uint64_t kLookUps = 24;
+    constexpr uint64_t kWorkPerRow = kWorkPerMiss + kWorkPerChangedRow + 2 * kWorkPerChange;
+    work_ += kWorkPerStep + kLookUps + ancestors + most_rows(mutation.verb) * kWorkPerRow;
+    work_ += links * (kWorkPerCopiedItem + 1);
     if (mutation.verb == Verb::lock) work_ += kMaxLocksPerFile / kItemsScannedPerWork;
     if (!mutation.changes_bytes()) return;
 
@@ -63,6 +63,13 @@ class BatchCost {
   }
 
  private:
+  // How many rows it can change. A rename has two names, four inodes and an entry in the queue of
+  // removed ones. Locks and extended attributes are not prefetched, which costs as much as a row.
+  static constexpr uint64_t most_rows(Verb verb) {
+    if (verb == Verb::rename) return 7;
+    return verb == Verb::write || verb == Verb::set_attributes ? 1 : 4;
+  }
+
   // A database writes the same few blocks over and over, and each is hashed once for the batch. A
   // block counts again whenever its cost has doubled, since its file may be growing.
   bool is_new(Ino ino, uint64_t block, uint64_t bytes) {

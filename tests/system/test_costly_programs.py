@@ -8,6 +8,13 @@ file = os.open('f', os.O_CREAT | os.O_RDWR)
 for n in range(6000): os.pwrite(file, b'x', n * 65536 + 65535)
 os.fsync(file)
 assert os.pread(file, 2, 65535 + 5998 * 65536) == b'x' + bytes(1)""",
+    "scattered stores to a mapping": """
+import mmap
+file = os.open('f', os.O_CREAT | os.O_RDWR)
+os.ftruncate(file, 5000 << 16)
+with mmap.mmap(file, 0) as view:
+    for n in range(5000): view[n * 65536 + 65535] = 1
+    view.flush()""",
     "locks": """
 file = os.open('f', os.O_CREAT | os.O_RDWR)
 for n in range(9000): fcntl.lockf(file, fcntl.LOCK_EX, 1, 2 * n)""",

@@ -98,6 +98,35 @@ TEST_F(BudgetTest, RenamesInADeepTree) {
   expect_taken_in_parts(2000, rename, kDepth / 2);
 }
 
+// The rig's cache keeps nothing, so every row is a miss.
+TEST_F(BudgetTest, TheCostliestRenamesFitBesideAllTheGuessesThatAJobMayAdd) {
+  constexpr size_t kFolders = 12'000, kLeastGuessBytes = 32;
+  std::deque<std::string> names;
+  std::vector<Ino> folders;
+  expect_taken_in_parts(2 * kFolders, [&](uint64_t index) {
+    if (index % 2) return create(folders.back(), "f", ann.new_ino());
+    return create(Ino::root, names.emplace_back(std::to_string(index)),
+                  folders.emplace_back(ann.new_ino()), S_IFDIR | 0755);
+  });
+
+  std::vector<Step> steps;
+  while (steps.size() < kMaxOpenMixedGuessBytes / kLeastGuessBytes) {
+    steps.emplace_back(name_is(folders[steps.size() % kFolders],
+                               names.emplace_back(std::to_string(steps.size())), Ino::none));
+  }
+  BatchCost cost;
+  for (size_t next = 0; !cost.is_full(); next += 2) {
+    const Mutation replace{.verb = Verb::rename,
+                           .folder = folders.at(next),
+                           .name = "f",
+                           .to_folder = folders.at(next + 1),
+                           .to_name = "f"};
+    steps.emplace_back(replace);
+    cost.add(replace);
+  }
+  EXPECT_TRUE(passes(ann, steps));
+}
+
 TEST_F(BudgetTest, AFloodOfLeasesMakesFewRowsAndEachStillWorks) {
   std::set<Ino> leases;
   for (size_t i = 0; i < 3 * kLeasesPerExtent; i++) {
