@@ -78,7 +78,11 @@ budget. A step now costs 16, and a job closes a batch at 40,000 guesses.
 The margin is thin for the largest batches that are allowed. 30 MiB take 250 ms on a link of 1 Gbit/s between the servers,
 so there the bar needs a faster network or smaller messages.
 
-**A mistake.** The new loop warmed the processor's cache only for the first message of each queue. Nothing failed, but a
+At saturation, with 600 simulated clients on an otherwise idle machine, three servers confirmed 224,000 to 286,000 operations
+a second before these changes and 278,000 to 328,000 after, in three runs each. Other changes came in between.
+
+**Two mistakes.** Rewriting the sequencer's loop dropped the call that raises the cluster's version, which the test of a
+rolling upgrade caught. And the new loop warmed the processor's cache only for the first message of each queue. Nothing failed, but a
 profile beside the old one showed a sixth of the thread's time waiting for rows.
 
 ## What else was unbounded
