@@ -55,7 +55,7 @@ from a probe where the batch is sent.
 - A committed process leaves its changes to the kernel, and raced with siblings that held theirs: a reader saw a held append
   without a direct one that landed before it, and a process missed the file that it had just created. And a reader whose file
   was replaced between the look and the open saw the old file's held writes in the new one. Together 7 seeds in 50,000. Only
-  the simulator tests these three fixes.
+  the simulator tests these fixes. A last seed had the kernel refuse to replace a folder that a held removal had emptied.
 
 With local files switched on, we planted three bugs in the local overlay, and two passed the suite's 600 seeds: processes
 seldom met in one local file. Now they often do, and those two fail 25 and 5 of the 600. Renamed folders first failed for a

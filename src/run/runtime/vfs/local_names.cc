@@ -27,7 +27,9 @@ Identity local_user() {
 // job's own folders the overlay alone decides who was first, so every change goes through it.
 bool is_worth_holding(std::span<Target* const> targets) {
   return !is_committed() || std::ranges::any_of(targets, [](const Target* target) {
-    return target->held || is_private(target->zone);
+    // The kernel does not know whether such a folder is empty.
+    const bool has_held_names = target->present && target->is_folder() && might_have_held_changes(FileId::of(target->status));
+    return target->held || has_held_names || is_private(target->zone);
   });
 }
 
