@@ -28,7 +28,8 @@ Identity local_user() {
 bool is_worth_holding(std::span<Target* const> targets) {
   return !is_committed() || std::ranges::any_of(targets, [](const Target* target) {
     // The kernel does not know whether such a folder is empty.
-    const bool has_held_names = target->present && target->is_folder() && might_have_held_changes(FileId::of(target->status));
+    const bool has_held_names = target->present && target->is_folder() &&
+                                might_have_held_changes(FileId::of(target->status));
     return target->held || has_held_names || is_private(target->zone);
   });
 }
