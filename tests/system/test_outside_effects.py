@@ -2,6 +2,7 @@
 the share that follows from it is made before it."""
 import fcntl
 import os
+import resource
 import signal
 import subprocess
 import termios
@@ -63,6 +64,44 @@ def test_nothing_is_destroyed_if_the_local_disk_refuses_the_copy(lab, how):
     job.finish(status=None)
     assert job.status in (1, 2) and ("No space left" in job.errors or "Wrote only" in job.errors), job.errors
     assert lab.client("centre").plain(SUMS).output == sums
+
+
+def fail_local_writes(job):
+    """From now on the disk fails the supervisor's writes even where it has reserved room, as a dying disk would."""
+    resource.prlimit(supervisor_of(job), resource.RLIMIT_FSIZE, (1000, 1000))
+
+
+@pytest.mark.parametrize("how", [how for how in DESTROYERS if how != "mv" and "temporary" not in how])
+def test_output_that_a_failing_disk_loses_is_kept_if_the_share_has_changed(lab, how):
+    script = DESTROYERS[how].replace("]; done", "]; sleep 0.01; done")
+    office, job, sums = run_ahead_of_cut_link(lab, script, ">$LOCAL/backup")
+    centre = lab.client("centre")
+    local(f"cp -a {centre.mount}/dir .", lab.scratch)
+    local(f"bash -e -c '{script}' >expected", lab.scratch)
+    fail_local_writes(job)
+    office.link("--heal")
+    assert "File too large" in job.finish(status=125).errors
+    if centre.plain(SUMS, status=None).output != sums:
+        folder = Path(job.errors.split("is kept in ")[1].split()[0])
+        kept = b"".join(part.read_bytes() for part in sorted(folder.iterdir()))
+        arrived, expected = ((lab.scratch / name).read_bytes() for name in ("backup", "expected"))
+        # What an earlier batch wrote before the disk failed is in the backup alone.
+        is_whole = arrived[:len(expected) - len(kept)] + kept == expected
+        assert is_whole, f"{len(arrived)} bytes arrived and {len(kept)} were kept, of {len(expected)}"
+
+
+@pytest.mark.parametrize("folder", ["$LOCAL", "$TMPDIR"])
+def test_nothing_is_shown_after_a_held_write_that_a_failing_disk_loses(lab, folder):
+    office, job, _ = run_ahead_of_cut_link(lab, f"seq 10000 >{folder}/file; : >done; echo saved")
+    fail_local_writes(job)
+    office.link("--heal")
+    if job.finish(status=None).status == 0 and folder == "$LOCAL":
+        # The supervisor's test for room met the fault first, so the program went back and made the writes itself.
+        assert job.stats["processes_rolled_back"] > 0 and (lab.scratch / "file").read_text() == local("seq 10000").output
+        return
+    assert job.status == 125 and job.output == "" and "cannot write held output" in job.errors
+    if folder == "$LOCAL":
+        assert "done" not in os.listdir(lab.client("centre").mount)
 
 
 @pytest.mark.parametrize("chaos", [0, 30])
@@ -165,6 +204,14 @@ def test_a_change_does_not_wait_for_effects_that_it_has_not_heard_of(lab):
     os.kill(supervisor_of(job), signal.SIGSTOP)
     office.link("--heal")
     eventually((lab.client("centre").mount / "independent").exists)
+
+
+def test_a_removal_does_not_wait_for_output_that_it_has_not_heard_of(lab):
+    """The reader takes nothing until the file has gone."""
+    office = lab.client("office", "4ms")
+    office.run(MAKE)
+    assert office.plain(f"""{BIN}/ahead run sh -c 'exec 3<dir/1; (sleep 0.3; rm dir/1) & cat <&3; wait' |
+        (while [ -e dir/1 ]; do sleep 0.05; done; wc -c)""", timeout=60).output == "300000\n"
 
 
 def test_a_writer_whose_reader_goes_is_told_within_a_pipeful(lab):
@@ -288,6 +335,18 @@ def test_the_log_and_temporary_files_hold_up_neither_processes_nor_batches(lab, 
     """Barriers would stop the script after a few steps, and keep its last change from the server."""
     office, job, _ = run_ahead_of_cut_link(
         lab, f"echo 0 >n; for i in {{1..30}}; do {step}; done; : >done; exec -a reached-the-end sleep 100", redirection)
+    eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
+
+
+@pytest.mark.parametrize("steps, step", [
+    (30, "echo $n; rm old$n"), (30, "echo $n; echo >new$n; read <new$n; rm new$n"), (4, "read <old$n; echo $n; rm old$n")],
+    ids=["unread", "read since", "a few that may have been copied"])
+def test_removals_after_output_do_not_hold_processes_up(lab, steps, step):
+    office = lab.client("office")
+    office.run("for n in {1..30}; do echo >old$n; done"), office.run("ls -l; cat old*")
+    job = office.start(f"""echo ready; read; for n in {{1..{steps}}}; do {step}; done
+        exec -a reached-the-end sleep 100""", stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), job.tell()
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
 
 
