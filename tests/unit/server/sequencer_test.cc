@@ -88,7 +88,7 @@ TEST_F(SequencerTest, ALargeWriteSpansEntriesButCommitsWhole) {
     steps.push_back(
         Mutation{.verb = Verb::write,
                  .ino = file,
-                 .offset = block * kBlockBytes,
+                 .offset = block * kBlockBytes - 8,  // so that each write touches two blocks
                  .data = numbers.emplace_back(std::string(60'000, 'x') + std::to_string(block))});
   }
   send(ann, batch(ann, steps));
