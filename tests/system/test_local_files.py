@@ -203,3 +203,23 @@ def test_processes_that_fight_over_folders_lose_no_file(lab, folder, place, chao
     find . -type f -exec cat {{}} + | sort -u | wc -l; find -L done -type l | wc -l; rm -r *"""
     assert lab.client("client", "10ms").run(script, "--chaos", chaos).output == "48\n0\n"
     assert not list(folder.iterdir())
+
+
+ESCAPES = {"moved": "mv $TMPDIR/d/f {folder}/f", "linked": "ln $TMPDIR/d/f {folder}/f", "folder": "mv -T $TMPDIR/d {folder}",
+           "opened again": "ln $TMPDIR/d/f {folder}/f; exec 5>>$TMPDIR/d/f",
+           "second name": "ln $TMPDIR/d/f $TMPDIR/g; mv $TMPDIR/g {folder}/f; exec 5>>$TMPDIR/d/f"}
+
+
+@pytest.mark.parametrize("guess", [":", "read x <header"], ids=["committed", "held"])
+@pytest.mark.parametrize("how", ESCAPES)
+def test_a_file_that_leaves_the_private_folder_is_written_before_the_share_says_so(lab, folder, how, guess):
+    client, colleague = lab.client("client", "300ms"), lab.client("colleague")
+    colleague.plain("echo x >header")
+    job = client.start(f"""cat header >/dev/null; [ ! -e flag ]; /bin/kill -0 $$; {guess}; mkdir $TMPDIR/d; exec 5>$TMPDIR/d/f
+        {ESCAPES[how].format(folder=folder)}; {PAUSE}; read x <header; echo data >&5; : >flag""",
+                       stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    assert job.read_line() == "ready\n", job.errors
+    job.tell()
+    eventually(lambda: (colleague.mount / "flag").exists())
+    assert (folder / "f").read_text() == "data\n"
+    job.finish()

@@ -109,6 +109,36 @@ class PlainFolders {
   Slot<kLong> long_[64];
 };
 
+// Files of the job's own folders that outsiders can reach after all, as after `mv $TMPDIR/log /var`
+// with the log still open. A path gives a moved file its new zone, so a move concerns only those
+// who found the file before it. Each of them notes now() before it looks. Files share slots, so
+// is_exposed() may say yes without cause, which costs only time.
+class Exposures {
+ public:
+  uint32_t now() const { return now_; }
+  bool is_exposed(FileId id, uint32_t found_at) const { return last_[slot_of(id)] > found_at; }
+
+  // Callers must take turns. A file that has a name on each side is exposed however it is found.
+  void note_file(FileId id, bool keeps_both_names) {
+    raise(last_[slot_of(id)], keeps_both_names ? UINT32_MAX : ++now_);
+  }
+  // Any open file may lie below a folder that has been moved.
+  void note_folder() {
+    const uint32_t moved_at = ++now_;
+    for (std::atomic<uint32_t>& last : last_) raise(last, moved_at);
+  }
+
+ private:
+  static constexpr size_t kSlots = 1000;
+  static size_t slot_of(FileId id) { return id.inode % kSlots; }
+  static void raise(std::atomic<uint32_t>& last, uint32_t to) {
+    last = last > to ? last.load() : to;
+  }
+
+  std::atomic<uint32_t> now_;
+  std::atomic<uint32_t> last_[kSlots];
+};
+
 // A folder in which files, folders and links wait, without their names, until their creation is
 // confirmed. They can only be moved within a mount, so there is one for each of a few likely ones.
 struct StagingFolder {
@@ -152,6 +182,7 @@ struct LocalDisk {
   // How many of those are under way. A writer that is killed is never taken off, which makes the
   // files of its slot wait more often.
   alignas(64) std::atomic<uint32_t> direct_writers[256];
+  alignas(64) Exposures exposures;
   alignas(64) PlainFolders plain_folders;
 };
 

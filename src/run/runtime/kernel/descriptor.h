@@ -46,6 +46,7 @@ struct Descriptor {
   uint16_t stream_type = 0;   // S_IFMT, if it holds output
   bool reads_signals = false;
   Zone zone = Zone::outside;  // of a local file
+  uint32_t found_at = 0;      // when `zone` was true: see Exposures
   ShareMount::Id mount{};     // through which a file of the share was opened
   bool is_stand_in = false;   // for a local file that the supervisor opens: see vfs/local.h
   bool in_epoll = false;      // its Interests still stand

@@ -137,6 +137,7 @@ long sys_memfd_create(const char* name, unsigned flags) {
   return install(made, {.kind = Descriptor::Kind::local,
                         .cloexec = (flags & MFD_CLOEXEC) != 0,
                         .zone = Zone::own,
+                        .found_at = job().local.exposures.now(),
                         .own = {.flags = O_RDWR},
                         .id = FileId::of(status)});
 }

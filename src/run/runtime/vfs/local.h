@@ -40,6 +40,14 @@ inline bool might_have_held_changes(FileId id) {
 // Whether nobody but the job looks at a file in this zone. A program that has left the filter, such
 // as gdb, is an outsider that knows the job's $TMPDIR.
 inline bool is_private(Zone zone) { return zone == Zone::own && job().processes.outside == 0; }
+// The same for a file's bytes and attributes, which go with it if it is moved or linked outside.
+inline bool is_private(const Descriptor& file) {
+  return is_private(file.zone) && !job().local.exposures.is_exposed(file.id, file.found_at);
+}
+inline bool is_private(const Target& file) {
+  return is_private(file.zone) &&
+         !job().local.exposures.is_exposed(FileId::of(file.status), file.found_at);
+}
 
 // local_paths.cc: finding things.
 

@@ -34,7 +34,7 @@ long await_own_output(FileId id) REQUIRES_JOB_LOCK {
 // If an outsider has changed the file's size, only the kernel will know what comes of that and the
 // held writes.
 long notice_outsiders(Overlay::Node& node, const Target& target) REQUIRES_JOB_LOCK {
-  if (target.held || is_private(target.zone) || !node.now.is_file() ||
+  if (target.held || is_private(target) || !node.now.is_file() ||
       static_cast<uint64_t>(target.status.st_size) == node.saved.size)
     return 0;
   // Our own writes may be reaching the disk just now.
@@ -153,7 +153,7 @@ long hold_write(int fd, Descriptor& file, std::span<const char> bytes,
                 std::optional<uint64_t> offset) {
   const bool appends = file.flags() & O_APPEND;
   // The supervisor makes each record with a call of its own, and an outsider could append between.
-  const size_t largest = appends && !is_private(file.zone) ? kMaxRecordData : kLargestHeld;
+  const size_t largest = appends && !is_private(file) ? kMaxRecordData : kLargestHeld;
   if (bytes.size() > largest) return kMustWait;
   Description* through = offset ? nullptr : file.shared;
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
@@ -161,7 +161,7 @@ long hold_write(int fd, Descriptor& file, std::span<const char> bytes,
     if (through) AHEAD_PASS(require_offset(*through));
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     Risk risk = Risk::testable;
-    if (is_private(file.zone)) AHEAD_PASS(reserve_room(file.id, bytes.size(), risk));
+    if (is_private(file)) AHEAD_PASS(reserve_room(file.id, bytes.size(), risk));
     Mutation write{.verb = Verb::write,
                    .flags = appends ? Mutation::kAppend : 0u,
                    .time = read_clock(CLOCK_REALTIME),
@@ -255,7 +255,7 @@ long add_held_changes(Target& target) {
 // is made. It does the same around the listing of a folder, whose time of change moves too.
 long steady_change_time(Descriptor& file, Target& target) {
   struct stat& status = target.status;
-  if (file.is_folder && !is_private(file.zone) && job().sinks.might_have(file.id)) {
+  if (file.is_folder && !is_private(file) && job().sinks.might_have(file.id)) {
     AHEAD_PASS(await_held_names(file.id));
     return sys(SYS_fstat, target.fd, &status);
   }
@@ -312,7 +312,7 @@ long hold_attributes(Target& target, Mutation mutation) {
   // Where the job has been able to change the file, its owner can also set its attributes. Any
   // other may be immutable, or on a read-only disk.
   return view.run([&]() REQUIRES_JOB_LOCK -> long {
-    const Risk risk = is_private(target.zone)            ? Risk::none
+    const Risk risk = is_private(target)                 ? Risk::none
                       : job().overlay.find(subject->ino) ? Risk::testable
                                                          : Risk::decisive;
     AHEAD_PASS(view.prepare(&mutation, user, risk));
@@ -335,7 +335,8 @@ long await_held_names(FileId folder) {
 long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset) {
   // A lock on the share may protect this file. If it was opened under the lock, that was checked.
   const Position lock = actor().antecedents.lock;
-  if (lock > file.opened_after && lock > job().journal.confirmed && file.zone == Zone::outside)
+  if (lock > file.opened_after && lock > job().journal.confirmed && file.zone != Zone::system &&
+      !is_private(file))
     AHEAD_PASS(wait_until_committed("a local file under a lock on the share"));
   size_t done = 0;
   while (job().sinks.might_have(file.id)) {
@@ -366,8 +367,8 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
 
 long resize_local(int fd, const Descriptor& file, uint64_t size) {
   if (must_hold(file)) {
-    const Risk risk = is_private(file.zone) ? Risk::none : Risk::testable;
     const long held = hold_through(fd, file, [&](LocalView& view, File* subject) REQUIRES_JOB_LOCK {
+      const Risk risk = is_private(file) ? Risk::none : Risk::testable;
       const Mutation resize{.verb = Verb::resize,
                             .time = read_clock(CLOCK_REALTIME),
                             .ino = subject->ino,
@@ -387,12 +388,12 @@ long resize_local(int fd, const Descriptor& file, uint64_t size) {
 long sync_local(int fd, const Descriptor& file) {
   if (file.flags() & O_PATH) return -EBADF;
   if (must_hold(file)) {
-    const Risk risk = is_private(file.zone) ? Risk::none : Risk::decisive;
     LocalView view;
     File* subject;
     const long held =
         view.add_descriptor(fd, file.id, file.may_write() && !opened_by_supervisor(file), subject)
             ?: view.run([&]() REQUIRES_JOB_LOCK -> long {
+                const Risk risk = is_private(file) ? Risk::none : Risk::decisive;
                 AHEAD_PASS(view.prepare(nullptr, kAnybody, risk));
                 LocalChange& change = view.record(Action::sync_local, {}, subject, risk);
                 change.is_sync = true;
@@ -409,7 +410,7 @@ long size_after_local_append(const Descriptor& file, std::optional<uint64_t>& si
   Overlay::Node* node = job().overlay.find(local_ino(file.id));
   const Position append = file.shared->written.at();
   // Nothing could confirm that no outsider appends first, except where only the job makes files.
-  if (!is_private(file.zone) || !node || node->last_change != append ||
+  if (!is_private(file) || !node || node->last_change != append ||
       append <= job().journal.last_rollback)
     return 0;
   AHEAD_PASS(observe_file(*node));

@@ -40,11 +40,32 @@ long install_file(OwnedFd& fd, const Target& target, int flags, Description* def
                       .cloexec = (flags & O_CLOEXEC) != 0,
                       .is_folder = S_ISDIR(target.status.st_mode),
                       .zone = target.zone,
+                      .found_at = target.found_at,
                       .is_stand_in = deferred != nullptr,
                       .shared = deferred,
                       .own = {.flags = flags & ~kOnlyForOpen},
                       .id = FileId::of(target.status),
                       .opened_after = job().journal.published()});
+}
+
+// Whether a link or a rename has one name in the job's own folders and the other outside them.
+bool crosses_zones(std::span<Target* const> targets) {
+  return (targets.front()->zone == Zone::own) != (targets.back()->zone == Zone::own);
+}
+
+// For such a call. What it brings into the job's own folders counts too, if a name stays outside.
+void expose(std::span<Target* const> targets, bool is_link) REQUIRES_JOB_LOCK {
+  for (const Target* target : targets) {
+    if (!target->present) continue;
+    const FileId id = FileId::of(target->status);
+    const Overlay::Node* node = job().overlay.find(local_ino(id));
+    if (target->is_folder()) {
+      job().local.exposures.note_folder();
+    } else {
+      const uint64_t links = node ? node->now.links : target->status.st_nlink;
+      job().local.exposures.note_file(id, is_link || links > 1);
+    }
+  }
 }
 
 // While it lives, no other process holds a change of local names. See LocalDisk::name_changer.
@@ -104,7 +125,15 @@ long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) 
     AHEAD_PASS(changer.begin(
         targets, call.number == SYS_mkdirat || std::ranges::any_of(targets, is_folder)));
   const long* a = call.arguments;
+  // Beforehand for those who have the file open, and afterwards for those who found it meanwhile.
+  const auto expose_if_crossing = [&] {
+    if (targets.empty() || !crosses_zones(targets)) return;
+    const JobLock lock;
+    expose(targets, call.number == SYS_linkat);
+  };
+  expose_if_crossing();
   const long result = sys(call.number, a[0], a[1], a[2], a[3], a[4]);
+  expose_if_crossing();
   const auto moves_paths = [](const Target* target) {
     return target->present && !S_ISREG(target->status.st_mode);
   };
@@ -294,7 +323,8 @@ long open_at_once(Target& target, int flags) {
     // A temporary file is often made by one process and truncated by the next, which need not
     // count.
     if (target.held) AHEAD_PASS(add_held_changes(target));
-    const Descriptor file{.zone = target.zone, .id = FileId::of(target.status)};
+    const Descriptor file{
+        .zone = target.zone, .found_at = target.found_at, .id = FileId::of(target.status)};
     if (!target.held || target.status.st_size > 0)
       AHEAD_PASS(resize_local(static_cast<int>(opened.get()), file, 0));
   }
@@ -312,7 +342,7 @@ long try_to_open(Target& target, int flags) {
       might_have_held_changes(id))
     AHEAD_PASS(require_local((reads ? R_OK : 0) | (changes ? W_OK : 0), target, AT_EACCESS));
   if (flags & O_TRUNC && !writes(flags)) return kMustWait;
-  if (is_private(target.zone)) return open_at_once(target, flags);
+  if (is_private(target)) return open_at_once(target, flags);
   if (!changes) {
     // A file that is still in a staging folder would go by that folder's name in /proc.
     const long deferred = target.held ? open_deferred(target, flags) : kMustWait;
@@ -408,6 +438,7 @@ long hold_name_change(Mutation mutation, std::span<Target* const> targets) {
     if (mutation.verb == Verb::create) change.sink->staged = staged.keep();
     if (replaced) change.replaced = replaced->id;
     job().overlay.apply(change);
+    if (crosses_zones(targets)) expose(targets, mutation.verb == Verb::link);
     return 0;
   });
 }

@@ -134,7 +134,8 @@ bool has_just_changed(const struct stat& status) {
 
 // What is read through a descriptor is covered by the check that was made when it was opened.
 bool must_verify(const Target& target) {
-  return target.zone != Zone::system && !is_private(target.zone) && !target.kernel_follows &&
+  const bool is_own = target.present ? is_private(target) : is_private(target.zone);
+  return target.zone != Zone::system && !is_own && !target.kernel_follows &&
          actor().awaits_effects();
 }
 

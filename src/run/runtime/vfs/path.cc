@@ -85,6 +85,7 @@ void Target::start_looking() {
   asked_at = job().overlay.retired().now();
   streams_dropped = job().sinks.streams_dropped;
   folders_changed = job().local.folders_changed;
+  found_at = job().local.exposures.now();
 }
 
 void Target::use_mount() {
@@ -147,6 +148,7 @@ long find_descriptor(int fd, Target& target) {
   if (is_hidden(fd)) return -EBADF;
   target.start_looking();
   target.zone = found.zone;
+  target.found_at = found.found_at;
   set_path_by_descriptor(target.buffers[0], fd);
   target.base = AT_FDCWD;
   target.given = target.path = target.buffers[0].c_str();

@@ -40,6 +40,7 @@ struct Target {
   bool has_held_changes = false;  // `status` has been brought up to date with some
   // From before the kernel was asked. See ChangeClock, Sinks and LocalDisk.
   uint64_t asked_at = 0, streams_dropped = 0, folders_changed = 0;
+  uint32_t found_at = 0;        // likewise: see Exposures
   bool kernel_follows = false;  // it is in /proc, whose links are not text
   int fd = -1;                  // it is this descriptor of ours
 
