@@ -223,3 +223,19 @@ def test_a_file_that_leaves_the_private_folder_is_written_before_the_share_says_
     eventually(lambda: (colleague.mount / "flag").exists())
     assert (folder / "f").read_text() == "data\n"
     job.finish()
+
+
+def test_a_socket_and_a_held_file_never_both_get_one_private_name(lab):
+    """The child asks for the name while its parent's bind waits for a guess."""
+    program = """import os, socket, time
+name = os.environ["TMPDIR"] + "/name"
+os.path.exists("guess"), os.kill(os.getppid(), 0)
+is_child = os.fork() == 0
+time.sleep(0.25 * is_child), os.path.exists("guess")
+try:
+    os.open(name, os.O_CREAT | os.O_EXCL | os.O_WRONLY) if is_child else socket.socket(socket.AF_UNIX).bind(name)
+    print("won")
+except OSError:
+    print("lost")
+is_child or os.wait()"""
+    assert sorted(lab.client("client", "500ms").run(f"{PYTHON} -c '{program}'; :").output.split()) == ["lost", "won"]

@@ -20,21 +20,47 @@
 namespace ahead::run {
 namespace {
 
-// Readies the file system for a call that names a socket by its path.
-long prepare_address(long pointer, size_t length, bool must_exist) {
+using SocketPath = char[sizeof sockaddr_un::sun_path + 1];
+
+// False unless the address names a socket by its path.
+bool read_socket_path(long pointer, size_t length, SocketPath& path) {
   const auto* address = reinterpret_cast<const sockaddr_un*>(pointer);
   constexpr size_t kPathAt = offsetof(sockaddr_un, sun_path);
   if (length <= kPathAt || length > sizeof *address || !address ||
       readable_bytes(address, length) < length)
-    return 0;
-  if (address->sun_family != AF_UNIX || address->sun_path[0] == '\0') return 0;
-  char path[sizeof address->sun_path + 1] = {};
+    return false;
+  if (address->sun_family != AF_UNIX || address->sun_path[0] == '\0') return false;
   memcpy(path, address->sun_path, length - kPathAt);
-  // Every look-up of a user first tries a daemon that is seldom there. That need not wait.
-  Target target;
-  if (must_exist) AHEAD_PASS(find(AT_FDCWD, path, 0, target));
+  path[length - kPathAt] = '\0';
+  return true;
+}
+
+// Afterwards the kernel follows the path as the job would.
+long prepare_path(const char* path) {
   AHEAD_PASS(wait_until_files_committed("a socket"));
   return path[0] == '/' ? 0 : enter_real_cwd();
+}
+
+// Readies the file system for a call that reaches an existing socket.
+long prepare_address(long pointer, size_t length) {
+  SocketPath path;
+  if (!read_socket_path(pointer, length, path)) return 0;
+  // Every look-up of a user first tries a daemon that is seldom there. That need not wait.
+  Target target;
+  AHEAD_PASS(find(AT_FDCWD, path, 0, target));
+  return prepare_path(path);
+}
+
+// This makes a name, as mkfifo does. In the job's own folders it must not take one that another
+// process has been promised while this one waited.
+long bind_to_path(const SyscallArgs& call, const char* path) {
+  Target target;
+  AHEAD_PASS(resolve_name(AT_FDCWD, path, target));
+  AHEAD_PASS(prepare_path(path));
+  program().touches_outside = true;
+  return !target.in_share && target.zone == Zone::own
+             ? change_names_now(std::array{&target}, call, "a socket")
+             : pass(call, "", "a socket");
 }
 
 // Sender and receiver go on to share one offset, which must therefore be the kernel's.
@@ -144,8 +170,10 @@ long sys_memfd_create(const char* name, unsigned flags) {
 
 long sys_use_address(const SyscallArgs& call) {
   AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
-  AHEAD_PASS(prepare_address(call.arguments[1], static_cast<socklen_t>(call.arguments[2]),
-                             call.number == SYS_connect));
+  const auto length = static_cast<socklen_t>(call.arguments[2]);
+  if (SocketPath path; call.number == SYS_bind && read_socket_path(call.arguments[1], length, path))
+    return bind_to_path(call, path);
+  AHEAD_PASS(prepare_address(call.arguments[1], length));
   program().touches_outside = true;
   return pass(call, "", "a socket");
 }
@@ -160,7 +188,7 @@ long sys_sendto(const SyscallArgs& call) {
     return readable(bytes.data(), bytes.size()) ? write_pipe(fd, bytes, static_cast<int>(a[3]))
                                                 : -EFAULT;
   AHEAD_PASS(require_socket(fd));
-  AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5]), true));
+  AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5])));
   // One of this size is held whole or not at all.
   if (as_write && bytes.size() <= kAtomicWrite && !is_committed() &&
       descriptor(fd).kind == Descriptor::Kind::outside) {
@@ -173,7 +201,7 @@ long sys_sendto(const SyscallArgs& call) {
 long sys_sendmsg(int fd, const msghdr* message, int flags) {
   AHEAD_PASS(require_socket(fd));
   if (!readable(message)) return -EFAULT;
-  AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen, true));
+  AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen));
   alignas(cmsghdr) char control[2048];  // more than the most descriptors that one message takes
   msghdr copy = *message;
   if (copy.msg_controllen > sizeof control) return -ENOBUFS;
