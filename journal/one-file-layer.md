@@ -36,7 +36,7 @@ only the job's own folders are private. They are a list of paths in the job's se
 
 **Keys.** Guesses, folder paths, patched code and directory offsets were all told apart by a 64-bit hash alone. Each now
 compares its key. A guess is compared with the copy that is in the thread's buffer anyway, so that table did not grow. A
-zygote is still matched by a digest of kernel state, which no other user can influence.
+zygote keeps the kernel state that it stands for, about 1 KiB, and is matched by that.
 
 ## Numbers
 

@@ -67,3 +67,11 @@ subprocess.run([sys.executable, "{lab.scratch}/child.py"])'); exit""")
         os.killpg(group, queued)
     await_rest(stale.job)
     assert stale.heal().output == f"{NEW} {os.getpid()} {os.getpid()}\n"
+
+
+def test_programs_come_back_right_with_more_descriptors_than_a_zygote_records(lab):
+    """The two differ only in their last descriptor."""
+    start = """(for fd in {10..400}; do eval "exec $fd</dev/null"; done; exec 401</dev/%s; exec bash -c 'read v <header; echo $v
+        exec readlink /proc/self/fd/401')"""
+    stale = Stale(lab, f"{PAUSE}; {start % 'null'} >a & {start % 'zero'} >b; wait; cat a b")
+    assert stale.heal().output.split() == [NEW, "/dev/null", NEW, "/dev/zero"]

@@ -6,13 +6,21 @@
 
 #include <sys/types.h>
 
+#include <string_view>
+
 #include "run/state/containers.h"
 
 namespace ahead::run {
 
 struct Zygote {
-  Entry<Zygote> entry;  // by what the kernel keeps
-  pid_t pid = 0;        // the kernel writes it
+  // What the kernel keeps for its users, as a KernelState gives it. The bytes follow this record.
+  char* state_start() { return reinterpret_cast<char*>(this + 1); }
+  std::string_view state() const { return {reinterpret_cast<const char*>(this + 1), state_bytes}; }
+  bool serves(std::string_view wanted) const { return pid > 0 && !retired && state() == wanted; }
+
+  Entry<Zygote> entry;  // by a hash of state()
+  uint32_t state_bytes = 0;
+  pid_t pid = 0;  // the kernel writes it
   uint32_t users = 0;
   uint64_t cost = 0;
   // What was sent to its group is meant for its users so far, so it then takes no new ones.

@@ -8,19 +8,6 @@ namespace {
 
 using Kind = Descriptor::Kind;
 
-class Digest {
- public:
-  void add(auto... words) { ((hash_ = mix(hash_, static_cast<uint64_t>(words))), ...); }
-  template <class T>
-  void add_bytes(const T& object) {
-    hash_ = hash_text({reinterpret_cast<const char*>(&object), sizeof object}, hash_);
-  }
-  Key hash() const { return hash_; }
-
- private:
-  Key hash_ = 0;
-};
-
 // Some calls that make descriptors are not trapped, so the table cannot tell.
 bool has_unknown_descriptors() {
   pollfd asked[128];
@@ -36,24 +23,28 @@ bool has_unknown_descriptors() {
   return false;
 }
 
-bool add_descriptor(int fd, bool is_program, Digest& digest) {
+}  // namespace
+
+bool KernelState::add_descriptor(int fd, bool is_program) {
   const Descriptor& open = descriptor(fd);
   if (open.kind == Kind::outside) return true;
-  digest.add(fd, open.kind, open.cloexec);
+  // The first words tell how many follow, so that different states never give the same bytes.
+  add(fd, open.kind, open.cloexec);
   if (open.kind == Kind::share) return true;  // placeholders are all alike
+  add(open.shared != nullptr);
   if (open.shared) {
-    digest.add(open.shared->opened_at);
+    add(open.shared->opened_at);
     return true;
   }
   struct stat status;
   if (open.kind == Kind::harmless && sys(SYS_fstat, fd, &status) == 0)
-    digest.add(status.st_rdev, sys(SYS_fcntl, fd, F_GETFL));
-  digest.add(open.id.key(), open.flags() & O_ACCMODE);
+    add(status.st_rdev, sys(SYS_fcntl, fd, F_GETFL));
+  add(open.id.device, open.id.inode, open.flags() & O_ACCMODE);
   return open.kind != Kind::local || is_program;
 }
 
 // Asked rather than tracked, since outsiders can change some of them too.
-void add_attributes(Digest& digest) {
+void KernelState::add_attributes() {
   struct {
     rlimit limits[RLIM_NLIMITS];
     uint64_t processors[16];
@@ -67,16 +58,14 @@ void add_attributes(Digest& digest) {
   sys(SYS_get_mempolicy, &kept.memory_policy, kept.memory_nodes, 8 * sizeof kept.memory_nodes, 0,
       0);
   sys(SYS_getresgid, &kept.real_group, &kept.effective_group, &kept.saved_group);
-  digest.add(sys(SYS_getgroups, std::size(kept.groups), kept.groups));
-  digest.add_bytes(kept);
-  digest.add(sys(SYS_getpgid, 0), sys(SYS_getpriority, PRIO_PROCESS, 0),
-             sys(SYS_sched_getscheduler, 0), sys(SYS_personality, ~0u));
+  add(sys(SYS_getgroups, std::size(kept.groups), kept.groups));
+  add_bytes(kept);
+  add(sys(SYS_getpgid, 0), sys(SYS_getpriority, PRIO_PROCESS, 0), sys(SYS_sched_getscheduler, 0),
+      sys(SYS_personality, ~0u));
   struct statx folder {};
   sys(SYS_statx, AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &folder);
-  digest.add(folder.stx_mnt_id, folder.stx_dev_major, folder.stx_dev_minor, folder.stx_ino);
+  add(folder.stx_mnt_id, folder.stx_dev_major, folder.stx_dev_minor, folder.stx_ino);
 }
-
-}  // namespace
 
 bool holds_nothing_outside(int program_fd) {
   for (int fd = 0; fd < program().descriptor_end; fd++) {
@@ -85,18 +74,19 @@ bool holds_nothing_outside(int program_fd) {
   return program().descriptor_end <= kFirstHiddenFd && !has_unknown_descriptors();
 }
 
-std::optional<Key> kernel_state(int program_fd) {
+bool KernelState::read(int program_fd) {
   const Program& mine = program();
   if (mine.has_interval_timers || mine.took_local_locks || mine.leads_session ||
       touches_outside() || mine.descriptor_end > kFirstHiddenFd || has_unknown_descriptors())
-    return std::nullopt;
-  Digest digest;
-  digest.add(mine.untracked_state_tag, mine.umask, mine.ignored);
+    return false;
+  add(mine.untracked_state_tag, mine.umask, mine.ignored);
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
-    if (!add_descriptor(fd, fd == program_fd, digest)) return std::nullopt;
+    if (!add_descriptor(fd, fd == program_fd)) return false;
   }
-  add_attributes(digest);
-  return digest.hash();
+  add_attributes();
+  if (size_ > sizeof bytes_) return false;
+  hash_ = hash_text(bytes(), 0);
+  return true;
 }
 
 }  // namespace ahead::run

@@ -78,14 +78,15 @@ void make_wanted_clones(Zygote& zygote, GroupSignals& signals, void (*resume)(Ha
 
 }  // namespace
 
-Zygote* find_zygote(Key state) {
-  const auto is_open = [](const Zygote& zygote) { return zygote.pid > 0 && !zygote.retired; };
-  return job().zygotes.find(state, is_open);
+Zygote* find_zygote(const KernelState& state) {
+  return job().zygotes.find(state.hash(),
+                            [&](const Zygote& zygote) { return zygote.serves(state.bytes()); });
 }
 
-Zygote& add_zygote(Key state, uint64_t cost) {
-  Zygote& made = job().heap.make<Zygote>();
-  job().zygotes.add(state, made);
+Zygote& add_zygote(const KernelState& state, uint64_t cost) {
+  Zygote& made = job().heap.make<Zygote>(state.bytes().size());
+  made.state_bytes = state.bytes().copy(made.state_start(), state.bytes().size());
+  job().zygotes.add(state.hash(), made);
   job().checkpoint_bytes += made.cost = cost;
   return made;
 }

@@ -37,8 +37,8 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
   sys(SYS_rt_sigpending, &pending, sizeof pending);
   const std::string_view strings = stack.strings();
   const bool copyable = !pending && !strings.empty() && strings.size() <= kMostStringBytes;
-  const std::optional<Key> state = copyable ? kernel_state(launch.program_fd) : std::nullopt;
-  if (!state) return checkpoint_in_advance(true);
+  KernelState state;
+  if (!copyable || !state.read(launch.program_fd)) return checkpoint_in_advance(true);
 
   launch.again = {own_usage(), process().raised, process().reaps_automatically};
   Checkpoint* checkpoint;
@@ -48,8 +48,8 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
     const JobLock lock;
     checkpoint = reserve_checkpoint(actor(), strings.size() + 4 * kKiB);
     if (!checkpoint) return;
-    found = find_zygote(*state);
-    use_zygote(*checkpoint, found ? *found : add_zygote(*state, 2 * kProcessCost),
+    found = find_zygote(state);
+    use_zygote(*checkpoint, found ? *found : add_zygote(state, 2 * kProcessCost),
                reserve_handoff(launch, strings));
   }
   checkpoint->start->argument_count = stack.top[0];

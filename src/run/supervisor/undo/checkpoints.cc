@@ -51,7 +51,7 @@ void Checkpoints::end_idle_zygotes() {
       dismiss(zygote->pid);
       dying_zygotes_[zygote->pid] = zygote;
     } else {
-      job().heap.destroy(*zygote);
+      job().heap.destroy(*zygote, zygote->state_bytes);
     }
   }
 }
@@ -99,7 +99,8 @@ std::vector<pid_t> Checkpoints::take_lingering(bool all) {
 }
 
 void Checkpoints::note_death(pid_t pid, bool by_signal) {
-  if (const auto dead = dying_zygotes_.extract(pid)) job().heap.destroy(*dead.mapped());
+  if (const auto dead = dying_zygotes_.extract(pid))
+    job().heap.destroy(*dead.mapped(), dead.mapped()->state_bytes);
   if (dismissed_.erase(pid) || !by_signal) return;
   job().zygotes.for_each([&](Zygote& zygote) {
     if (zygote.pid == pid) zygote.pid = Checkpoint::kDied;
