@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import PYTHON, eventually, local
+from harness import BIN, PYTHON, eventually, local
 from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
 
 PROGRAM = Path(__file__).with_name("programs") / "random_calls.py"
@@ -239,3 +239,13 @@ except OSError:
     print("lost")
 is_child or os.wait()"""
     assert sorted(lab.client("client", "500ms").run(f"{PYTHON} -c '{program}'; :").output.split()) == ["lost", "won"]
+
+
+@pytest.mark.parametrize("outer", [">", ">>"])
+@pytest.mark.parametrize("inner", [">", ">>", "1<>"])
+def test_standard_output_is_opened_again_as_linux_does_it(lab, folder, outer, inner):
+    client = lab.client("client", "20ms")
+    script = f"[ -e guess ]; echo a long first line; echo second {inner}/dev/stdout; [ -e guess ]; echo third; /bin/echo 4 {inner}/dev/fd/1; echo 5"
+    for log, launcher in ("plain", ""), ("ahead", f"{BIN}/ahead run --"):
+        local(f"{launcher} bash -c '{script}' {outer}{folder}/{log}", client.mount)
+    assert (folder / "ahead").read_bytes() == (folder / "plain").read_bytes()

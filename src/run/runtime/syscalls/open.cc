@@ -118,8 +118,11 @@ bool is_as_good_as_new(const Target& target, int flags) {
   const Descriptor& open = descriptor(target.fd);
   if (open.kind != Kind::pipe && open.kind != Kind::inherited) return false;
   if ((flags ^ open.flags()) & O_NONBLOCK) return false;
-  if (writes(flags)) return open.may_write();
-  return open.may_read() && !S_ISREG(target.status.st_mode);  // a file is read from its start
+  // A file gets a new offset, which matters unless both append, and `>/dev/stderr` truncates it.
+  const bool only_appends =
+      (flags & (O_ACCMODE | O_TRUNC)) == O_WRONLY && flags & open.flags() & O_APPEND;
+  if (S_ISREG(target.status.st_mode) && !only_appends) return false;
+  return writes(flags) ? open.may_write() : open.may_read();
 }
 
 long open_on_disk(Target& target, int flags, mode_t mode) {
