@@ -107,7 +107,9 @@ struct Settings {
   Path private_folders;
   Path mount;
   Path segments;
-  uint8_t alias_count;
+  // The exception: a mount that is made later is added, under the job's lock, when a path enters
+  // it.
+  std::atomic<uint8_t> alias_count;
   ShareMount aliases[kMaxShareAliases];
   Path plain_programs;  // names from the configuration, each followed by a slash
   IdMap users, groups;

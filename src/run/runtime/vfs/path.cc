@@ -1,5 +1,6 @@
 #include "run/runtime/vfs/path.h"
 
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
@@ -56,6 +57,31 @@ ShareMount::Id mount_holding(std::string_view path) {
       return ShareMount::Id{i};
   }
   return {};
+}
+
+ShareMount::Id mount_at(const Path& point, Ino root) {
+  Settings& settings = job().settings;
+  const auto find_known = [&]() -> std::optional<ShareMount::Id> {
+    for (uint8_t i = 0; i <= settings.alias_count; i++) {
+      const ShareMount::Id mount{i};
+      if (point_of(mount) == point.text() && root_of(mount) == root) return mount;
+    }
+    return std::nullopt;
+  };
+  if (const std::optional<ShareMount::Id> known = find_known()) return *known;
+  struct statfs system;
+  if (settings.alias_count == kMaxShareAliases || point.length > sizeof ShareMount::point ||
+      sys(SYS_statfs, point.c_str(), &system) < 0)
+    return mount_holding(point.text());
+
+  const JobLock lock;
+  if (const std::optional<ShareMount::Id> known = find_known()) return *known;
+  if (settings.alias_count == kMaxShareAliases) return mount_holding(point.text());
+  ShareMount& alias = settings.aliases[settings.alias_count];
+  alias.root = root;
+  alias.is_read_only = system.f_flags & ST_RDONLY;
+  alias.length = point.text().copy(alias.point, sizeof alias.point);
+  return ShareMount::Id{++settings.alias_count};
 }
 
 bool strip_mount(std::string_view& path, ShareMount::Id id) {

@@ -77,6 +77,8 @@ Ino root_of(ShareMount::Id mount);
 bool is_read_only(ShareMount::Id mount);
 // The newest mount that holds an absolute path that has neither links nor dots.
 ShareMount::Id mount_holding(std::string_view path);
+// The mount at such a path, whose top is `root`. It may have been made after the job started.
+ShareMount::Id mount_at(const Path& point, Ino root);
 
 // Takes the first name off a path; empty at its end.
 std::string_view next_name(std::string_view& path);

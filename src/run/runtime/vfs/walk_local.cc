@@ -107,6 +107,7 @@ class Walk::Cursor {
   Glimpse here;
   std::string_view rest;
   bool met_overlay = false;
+  bool entered_mount = false;  // `place` is where the share, or a part of it, is mounted
 
  private:
   long go_to_root() {
@@ -159,6 +160,7 @@ class Walk::Cursor {
     if (S_ISLNK(found.mode) && !in_share) return follow_link(held.is_held, found.id, route_before);
     if (!S_ISDIR(found.mode) && !in_share) return -ENOTDIR;
     knows_place_ = knows_place_ && place.append("/") && place.append(name);
+    entered_mount = in_share && knows_place_ && here.id.device != found.id.device;
     here = found;
     if (is_last) rest.remove_prefix(rest.size());
     if (in_share) return kInShare;
@@ -237,8 +239,8 @@ long Walk::finish_on_disk(long result) {
   if (end == Cursor::kInProc) return go_on({"/proc", cursor.rest});
   if (end == Cursor::kInShare) {
     folder_ = Ino{cursor.here.id.inode};
-    target_.mount = mount_holding(cursor.place.text());
-
+    target_.mount =
+        cursor.entered_mount ? mount_at(cursor.place, folder_) : mount_holding(cursor.place.text());
     return go_on({cursor.rest.empty() ? "" : ".", cursor.rest});
   }
   if (end == kRestart || end == -EINTR) return end;
