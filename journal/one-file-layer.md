@@ -30,6 +30,21 @@ A look after a plain change to the share is not, and that is a known gap. A chec
 an effect does, so a build with `~/bin` in its `PATH` would pay a round trip for each step of its longest chain. For the
 same reason a check is no reason for further checks, and installed software is exempt.
 
+We measured it, by setting `antecedents.change` in `record_change()`. A warm `make -j16` of 200 sources at 60 ms went from
+0.83 s (0.80 to 0.94) to 3.25 s (3.04 to 3.38), in three alternating runs on a busy machine. It was the same with or
+without headers or a folder of the `PATH` added on local disk, so the build already made such looks there. Checkpoints
+rose from 1,400 to 2,400, and the processes themselves waited, behind the bound on barriers. So it stays off.
+
+**Files that leave `$TMPDIR`.** A descriptor keeps the zone that it was opened in, and no process can reach another's
+table. So a move or link across the border marks the file in `Exposures`. A move counts only for those who found the file
+before it. Otherwise a compiler's next temporary file, which often gets the same inode number, would raise barriers too.
+
+**Modification times outside.** The share restamps a change if somebody has read the old content since
+([times](times.md)). On local disk we do not know who has read: access times are not kept exactly. Always taking the
+kernel's time would make the job's own later objects older than their source, and waiting would cost each write a round
+trip. Neither was built, and the gap is documented. An inotify watch for reads, from the call until the change is made,
+could fail the guess instead. It would have to tell the job's own reads from others', and to cope with `tail -f`.
+
 **Below a held folder.** The design counted that as private. It is not, once the `mkdir` has been made: two compilers that
 both run `mkdir -p cache/a` go on to make names there, and a private change that fails has no checkpoint to go back to. So
 only the job's own folders are private. They are a list of paths in the job's settings, to which a user's could be added.
