@@ -22,7 +22,7 @@ struct Hello {
   SessionId session{};
   // Rises with each attempt. It closes the earlier ones, whose late batches so never apply.
   uint64_t connection = 0;
-  FormatVersion oldest_version = kOldestVersion;
+  FormatVersion oldest_version = 0;  // that the client can work with
 
   AHEAD_FIELDS(version, session, connection)
   AHEAD_ADDED_FIELDS(oldest_version)
