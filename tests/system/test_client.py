@@ -55,6 +55,16 @@ def test_the_cache_outlasts_a_restart_and_gives_nothing_stale(lab, ending):
     assert down < MIB / 2
 
 
+def test_a_colleagues_new_folder_is_not_taken_to_stay_empty(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    before = office.wire_bytes()[1]
+    centre.plain("mkdir new")
+    eventually(lambda: office.wire_bytes()[1] > before + 60)  # more than a pong
+    centre.plain("echo filled >new/file")
+    job = office.run("cat new/file")
+    assert job.output == "filled\n" and job.stats["processes_rolled_back"] == 0
+
+
 def test_damage_from_an_unclean_stop_is_never_served(lab):
     _, digest = share_tree(lab)
     office = lab.client("office")

@@ -84,7 +84,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
 
 void Engine::on_changes(Changes changes) {
   if (changes.missed) note_gap();
-  std::ignore = cache_filler_.take(changes.facts);  // only a hint
+  cache_filler_.take_hint(changes.facts);
   tell_of_names(changes.facts);
   save_later();
 }

@@ -27,6 +27,15 @@ Status CacheFiller::take(Facts& facts) {
   return take(facts, pages);
 }
 
+void CacheFiller::take_hint(Facts& facts) {
+  // A colleague's new folder is empty when we hear of it, and is filled a moment later. We do not
+  // watch it yet, so we would go on guessing that it is empty, and nearly always be wrong.
+  std::erase_if(facts.inodes, [this](const Inode& inode) {
+    return inode.is_folder() && inode.size == 0 && !index_.last_known(inode.ino);
+  });
+  std::ignore = take(facts);  // a full cache loses only a hint
+}
+
 // A reader that finds a name goes on to its inode and then its content, so those come first.
 Status CacheFiller::take(Facts& facts, Pages& pages) {
   Status status = take_chunks(facts.chunks);

@@ -25,6 +25,8 @@ class CacheFiller {
   // An error means that the cache had no room for some of it.
   Status take(Facts& facts, Pages& pages);
   Status take(Facts& facts);
+  // For what the change stream tells.
+  void take_hint(Facts& facts);
 
   // Leaves the cache as a job may expect it on hearing the verdict.
   void take(const Batch& batch, BlockHashes& hashes, Judgement& judgement);
