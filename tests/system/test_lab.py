@@ -12,6 +12,14 @@ def is_alive(pid):
     return local(f"ps -o stat= -p {pid}", status=None).output[:1] not in ("", "Z")
 
 
+def birth_of(pid):
+    """Tells a process from a later one with its number: on a busy machine the numbers wrap within seconds."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+    except OSError:
+        return None
+
+
 def is_mounted(path):
     return f" {path} " in Path("/proc/self/mounts").read_text()
 
@@ -31,10 +39,11 @@ def test_down_leaves_nothing_even_of_paused_parts(lab):
     groups = ",".join(str(lab.pid(part)) for part in ("emulator", "client", "server-1", "server-2", "server-3"))
     processes = local(f"pgrep -g {groups}").output.split()
     assert len(processes) >= 8  # with the etcd members
+    births = {pid: birth_of(pid) for pid in processes}
     lab.server("all", "pause")
     client.daemon("pause")
     lab.down()
-    assert not any(map(is_alive, processes))
+    assert [pid for pid in processes if is_alive(pid) and birth_of(pid) == births[pid]] == []
     assert not is_mounted(client.mount)
 
 

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from cluster_rig import ahead, await_spare, data, fresh_client, load, make_leader, state
-from harness import BIN, eventually
+from harness import BIN, eventually, local
 
 
 @contextlib.contextmanager
@@ -20,6 +20,10 @@ def running(*command):
 
 def server(folder, number):
     return running(BIN / "ahead", "server", "--config", folder / f"server-{number}/server.toml")
+
+
+def bytes_in(folder):
+    return int(local(f"du -sb {folder}", status=None).output.split()[0])
 
 
 def spare_host(lab, number):
@@ -80,7 +84,8 @@ def test_the_last_full_copies_are_not_removed_while_another_server_copies(lab):
     lab.server(3, "kill")
     checksum = client.plain("head -c 70M /dev/urandom | tee big | cksum").output
     # Once the log has been trimmed, server 3 can only catch up by copying a store.
-    eventually(lambda: not any(list((data(lab, number) / "cluster/parcels").iterdir()) for number in (1, 2)))
+    # Up to the retained mebibyte may stay.
+    eventually(lambda: all(bytes_in(data(lab, number) / "cluster/parcels") < 2 << 20 for number in (1, 2)))
     # Nobody can lend a copy of its store while a file is in the place where it would freeze one.
     lending = [data(lab, number) / "cluster/passing" for number in (1, 2)]
     for folder in lending:
