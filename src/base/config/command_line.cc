@@ -8,6 +8,8 @@
 #include "base/log.h"
 #include "base/units.h"
 
+extern const char kAheadCommit[];  // written by cmake/commit.cmake
+
 namespace ahead::inline base {
 namespace {
 
@@ -65,7 +67,7 @@ Result<std::chrono::nanoseconds> Arguments::duration(const std::string& name) co
 
 int CommandLine::main(int argc, char** argv) const {
   CLI::App root(summary, name);
-  root.set_version_flag("--version", name + " " AHEAD_VERSION);
+  root.set_version_flag("--version", name + " " AHEAD_VERSION " (commit " + kAheadCommit + ")");
   std::map<std::string, CLI::App*> parsers;
   for (const Command& command : commands) {
     const size_t space = command.name.rfind(' ');
