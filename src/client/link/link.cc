@@ -207,7 +207,8 @@ void Link::on_pong(Line& line, const Pong& pong) {
                       current_->connection->last_heard() < line.dialled;
   if (!line.said_hello && (!current_ || pong.epoch > epoch_ || outran)) {
     line.said_hello = true;
-    line.connection->send(encode(ToServer(Hello{.session = session_id_, .connection = ++hellos_, .oldest_version = kOldestVersion})));
+    line.connection->send(encode(ToServer(
+        Hello{.session = session_id_, .connection = ++hellos_, .oldest_version = kOldestVersion})));
   }
   if (!line.said_hello) return;
   hint_.clear();

@@ -27,13 +27,17 @@ class Layout {
 
  private:
   template <Scalar T>
-  void add(const T&) { text += 'n'; }
+  void add(const T&) {
+    text += 'n';
+  }
   void add(const std::string&) { text += 's'; }
   void add(const std::string_view&) { text += 's'; }
   void add(const Hash&) { text += 'h'; }
   void add(const Homes&) { add(std::vector<Home>()); }
   template <class... T>
-  void add(const std::variant<T...>&) { text += 'v'; }
+  void add(const std::variant<T...>&) {
+    text += 'v';
+  }
   template <class T, size_t N>
   void add(const std::array<T, N>&) {
     text += concat(N, '*');
