@@ -152,6 +152,44 @@ def test_a_local_file_is_read_under_the_lock_on_the_share_that_protects_it(lab, 
     assert job.finish().output == f"{NEW}\n"
 
 
+def overtaken(lab, preparation, script, outsider):
+    """Runs `script` as far as it gets behind a cut link, and then the outsider's on another client. Returns both outputs."""
+    client, other = lab.client("client"), lab.client("other")
+    job = client.start(f"{preparation}; {PAUSE}; {script}", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    client.link("--cut")
+    job.tell()
+    local("sleep 0.3")
+    await_rest(job)
+    theirs = other.plain(outsider).output
+    client.link("--heal")
+    return job.finish().output, theirs
+
+
+LOCK_NAMES = {"mkdir": ("mkdir lock", "rmdir lock"), "exclusive": ("(set -C; : >lock)", "rm lock"),
+              "link": ("ln token lock", "rm lock"), "symlink": ("ln -s me lock", "rm lock"), "rename": ("mv token lock", "mv lock token")}
+
+
+@pytest.mark.parametrize("opened", ["under the lock", "before"])
+@pytest.mark.parametrize("way", LOCK_NAMES)
+def test_a_name_on_the_share_can_lock_a_local_counter(lab, folder, way, opened):
+    """The job's guess that the name is free comes true, but another holder has come and gone meanwhile."""
+    counter, (lock, unlock) = folder / "counter", LOCK_NAMES[way]
+    counter.write_text("0\n")
+    add_one = f"{lock}; read v <SOURCE; echo $((v + 1)) >{counter}; {unlock}"
+    overtaken(lab, f": >token; {lock}; {unlock}; ls >/dev/null; exec 8<{counter}",
+              add_one.replace("SOURCE", "&8" if opened == "before" else str(counter)), add_one.replace("SOURCE", str(counter)))
+    assert counter.read_text() == "2\n"
+
+
+@pytest.mark.parametrize("change, is_unchanged", [(": >new", "[ ! -e new ]"), ("echo up >>old", "[ ! -s old ]"), ("rm old", "[ -e old ]")],
+                         ids=["create", "write", "remove"])
+def test_a_job_that_raises_a_flag_on_the_share_sees_an_earlier_one_on_local_disk(lab, folder, change, is_unchanged):
+    outputs = overtaken(lab, ": >old; ls >/dev/null", f"{change}; if [ -e {folder}/flag ]; then echo seen; fi",
+                        f": >{folder}/flag; if {is_unchanged}; then echo first; fi")
+    assert outputs == ("seen\n", "first\n")
+
+
 @pytest.mark.parametrize("place", [".", "$TMPDIR", "{folder}"], ids=["share", "private", "outside"])
 def test_nothing_comes_between_the_parts_of_a_long_append(lab, folder, place):
     program = """import os, sys

@@ -44,7 +44,7 @@ enum class Risk : uint8_t {
   check,
 };
 
-// The last events of four kinds in a process's causal past. Each matters only until it has been
+// The last events of six kinds in a process's causal past. Each matters only until it has been
 // confirmed. They pass from process to process as dependencies do, and never fall.
 struct Antecedents {
   void learn(const Antecedents& more) {
@@ -52,6 +52,8 @@ struct Antecedents {
     risk = std::max(risk, more.risk);
     lock = std::max(lock, more.lock);
     change = std::max(change, more.change);
+    share_change = std::max(share_change, more.share_change);
+    share_metadata = std::max(share_metadata, more.share_metadata);
   }
 
   Position effect = 0;  // an effect that changes to the share must wait for
@@ -60,6 +62,12 @@ struct Antecedents {
   // An effect that is more than a check. Looks at local disk are checked until it has been made. If
   // checks counted, a build that keeps looking at local tools would never stop making them.
   Position change = 0;
+  // Any change to the share. Looks at local disk are checked until it has been confirmed, because
+  // it may be a flag, or a `mkdir` that serves as a lock on a local file.
+  Position share_change = 0;
+  // One that changes names or attributes. Local files that are open already cannot be read until it
+  // has been confirmed. If writes counted, `gzip <local >share` would wait for each block.
+  Position share_metadata = 0;
 };
 
 }  // namespace ahead::run

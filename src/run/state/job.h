@@ -105,6 +105,8 @@ struct Settings {
   // The folders below which only the job makes names, its temporary one among them. Each path is
   // free of links and dots, and ends in a zero byte.
   Path private_folders;
+  // The folders of the PATH that the job was started with, each followed by a colon.
+  Path program_folders;
   Path mount;
   Path segments;
   // The exception: a mount that is made later is added, under the job's lock, when a path enters

@@ -88,6 +88,9 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   actor.note_effect(change);
   actor.horizon = actor.last_irreversible = journal.last_change = change.at;
   if (mutation.verb == Verb::lock && mutation.mode != F_UNLCK) actor.antecedents.lock = change.at;
+  actor.antecedents.share_change = change.at;
+  if (!mutation.changes_bytes() && mutation.verb != Verb::lock)
+    actor.antecedents.share_metadata = change.at;
   job().overlay.apply(change);
   journal.cost.add(mutation, cost_context(change));
   if (mutation.verb == Verb::lock) job().locks.apply(change);

@@ -64,7 +64,7 @@ bool WriterStamp::observe(Process& observer, Key fact) {
     needs_checkpoint |= observer.may_hear_from() != one;
   }
   if (needs_checkpoint && !observer.may_guess()) return false;
-  const Antecedents learned = antecedents();
+  Antecedents learned = antecedents();
   const bool takes_new_risk = learned.risk > std::max(observer.antecedents.risk, confirmed);
   if (depends && takes_new_risk && !observer.may_risk_effect()) {
     observer.expire_checkpoint();
@@ -84,8 +84,8 @@ bool WriterStamp::observe(Process& observer, Key fact) {
     if (others) observer.horizon = std::max(observer.horizon, other_->horizon);
   }
   // A risk counts as taken only with the checkpoint for it.
-  observer.antecedents.learn(
-      {learned.effect, depends ? learned.risk : 0, learned.lock, learned.change});
+  if (!depends) learned.risk = 0;
+  observer.antecedents.learn(learned);
   return true;
 }
 

@@ -6,7 +6,8 @@
 // before it is confirmed (supervisor/output/local_effects.cc), by *at calls on descriptors. Who
 // confirms the change itself depends on the folder's Zone. In the job's own nobody needs to.
 // Elsewhere it is a guess, which run/state/effects.h describes, and so is a look that comes after
-// such a change: of two jobs that each raise a flag and then look for the other's, one must see it.
+// such a change, or after one to the share: of two jobs that each raise a flag and then look for
+// the other's, one must see it.
 //
 // Whatever a held change creates is real from the start, but has no name: a file is an O_TMPFILE,
 // and a folder or link waits under a number in a staging folder. So its inode number, its
@@ -30,6 +31,10 @@
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
+
+inline bool is_below(std::string_view path, std::string_view folder) {
+  return path.starts_with(folder) && (path.size() == folder.size() || path[folder.size()] == '/');
+}
 
 inline Ino local_ino(FileId id) { return job().local.inos.find(id); }
 // Needs no lock, and may say yes without cause.
@@ -83,7 +88,7 @@ bool are_on_one_mount(const Target& one, const Target& other);
 long is_within_local(const Target& target, FileId folder);
 long read_local_link(const Target& link, Path& text);
 
-// These have the supervisor repeat a look, if it follows an effect that has not been made yet. The
+// These have the supervisor repeat a look, if it follows a change that is still held. The
 // first is for which file a name led to, or what `error` it gave. The others are for a file's or a
 // folder's size and times as well.
 long verify_name(const Target& target, long error);

@@ -132,11 +132,33 @@ bool has_just_changed(const struct stat& status) {
   });
 }
 
+// Whether this look only asks how the machine is laid out, as nearly every process of a build does:
+// realpath() examines /usr and each folder above the mount and $TMPDIR, mkdir and mv look for
+// /selinux, and a search of the PATH misses in each folder before the right one. To check those
+// would cost a build a round trip for each of its steps. A program that the search finds is checked
+// like any other file.
+bool looks_at_layout(const Target& target) {
+  const Settings& settings = job().settings;
+  const std::string_view path = target.given;
+  if (!path.starts_with('/')) return false;
+  const std::string_view folder = path.substr(0, path.rfind('/'));
+  if (folder.empty()) return !target.present || !S_ISREG(target.status.st_mode);
+  if (target.present)
+    return is_below(settings.mount.text(), path) || is_below(settings.temp_folder.text(), path);
+  for (std::string_view list = settings.program_folders.text(); !list.empty();) {
+    const std::string_view entry = list.substr(0, list.find(':'));
+    if (entry == folder) return true;
+    list.remove_prefix(entry.size() + 1);
+  }
+  return false;
+}
+
 // What is read through a descriptor is covered by the check that was made when it was opened.
 bool must_verify(const Target& target) {
   const bool is_own = target.present ? is_private(target) : is_private(target.zone);
-  return target.zone != Zone::system && !is_own && !target.kernel_follows &&
-         actor().awaits_effects();
+  if (target.zone == Zone::system || is_own || target.kernel_follows) return false;
+  return actor().awaits_effects() ||
+         (actor().antecedents.share_change > job().journal.confirmed && !looks_at_layout(target));
 }
 
 long verify(const Target& target, long error, bool content) {

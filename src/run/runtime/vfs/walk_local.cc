@@ -14,10 +14,6 @@ namespace {
 
 std::string_view last_name_of(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
-bool is_below(std::string_view path, std::string_view folder) {
-  return path.starts_with(folder) && (path.size() == folder.size() || path[folder.size()] == '/');
-}
-
 // `folder` is absolute, and has neither links nor dots.
 Zone zone_of(std::string_view folder) {
   for (std::string_view list = job().settings.private_folders.text(); !list.empty();) {

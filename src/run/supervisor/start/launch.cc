@@ -106,6 +106,8 @@ void fill_settings(const JobOptions& options, const JobClient& client,
     settings.private_folders.assign({real, std::strlen(real) + 1});
     name_staging_folders(temp_folder);
   }
+  if (const char* path = std::getenv("PATH"))
+    settings.program_folders.assign(path + std::string(":"));
   settings.mount.assign(client.mount.point);
   for (const std::string& name : client.welcome.plain_programs)
     settings.plain_programs.append(name + "/");
