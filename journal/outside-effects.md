@@ -74,6 +74,20 @@ in the client's private cache folder, for one round trip, and only while a chang
 death is no more durable than the page cache, which is all that a waiting run would have had without `fsync`. Its tail may
 come of guesses that were never confirmed, which the servers' way would have avoided.
 
+The first version kept only the standard streams, before any change, and ignored its own errors, on the reasoning that a full
+cache disk was harmless unless the job was also killed. An independent reader showed two losses on a disk that fails a write
+after reserving room for it: `cp dir/1 $TMPDIR; rm dir/1` left no copy, and a spool on the same failing disk left a stub.
+Now the spool also takes temporary files that outlive their batch, it is written only for a batch that destroys data, and such
+a batch is never sent past output that is neither made nor kept.
+
+| Option | Outcome |
+|---|---|
+| A barrier before each destructive change that follows a live temporary file | Not built: `as` replaces the old object while its input is alive, so each compile of a rebuild would take a round trip |
+| The same, only for files that the job has read | Not built: it is the old rules and their filter, and make reads the `.d` files that gcc then replaces |
+| Spool temporary files too | Chosen. The original may be gone, and the user has to fetch the copy |
+| End the job if the spool cannot be written | Only for a change without a checkpoint: a full cache disk is no reason to stop |
+| Roll the destructive changes back, and make all output raise barriers for a while | Chosen. A batch cannot wait for its own output, which leaves only after its verdict |
+
 ## Writes that the servers refuse
 
 A write to the share used to take no checkpoint. Now it needs one like any other change, which nearly always serves

@@ -90,6 +90,83 @@ def test_output_that_a_failing_disk_loses_is_kept_if_the_share_has_changed(lab, 
         assert is_whole, f"{len(arrived)} bytes arrived and {len(kept)} were kept, of {len(expected)}"
 
 
+def spooled_temporary(job, folder):
+    """The job's one temporary file, with what the spool has kept laid over it."""
+    content = bytearray(b"".join(file.read_bytes() for file in folder.glob("*/1")))
+    for part in sorted(Path(job.errors.split("is kept in ")[1].split()[0]).iterdir()):
+        offset, kept = int(part.name.split(".at-")[1]), part.read_bytes()
+        content[offset:offset + len(kept)] = kept
+    return content
+
+
+@pytest.mark.parametrize("how", [how for how in DESTROYERS if "temporary" in how])
+def test_a_temporary_copy_that_a_failing_disk_loses_is_kept_if_the_original_is_destroyed(lab, how):
+    office, job, sums = run_ahead_of_cut_link(lab, DESTROYERS[how], before="export TMPDIR=$SMALL")
+    centre = lab.client("centre")
+    original = (centre.mount / "dir/1").read_bytes()
+    fail_local_writes(job)
+    office.link("--heal")
+    assert "File too large" in job.finish(status=125).errors
+    assert centre.plain(SUMS).output == sums or spooled_temporary(job, lab.scratch / "small") == original
+
+
+def test_the_part_of_a_temporary_copy_that_was_written_outlives_the_job_too(lab):
+    office = lab.client("office")
+    office.run(MAKE), office.run(f"ls -la . dir; {SUMS}")
+    original = (office.mount / "dir/1").read_bytes()
+    job = office.start("""head -c 1000 dir/1 >$TMPDIR/1; echo $TMPDIR; read
+        [ -d dir ]; tail -c +1001 dir/1 >>$TMPDIR/1; rm dir/1""", stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    folder = Path(job.read_line().strip())
+    office.link("--cut"), job.tell(), await_rest(job)
+    fail_local_writes(job)
+    office.link("--heal")
+    assert "File too large" in job.finish(status=125).errors
+    saved = lab.client("centre").mount / "dir/1"
+    assert (saved.read_bytes() if saved.exists() else spooled_temporary(job, folder.parent)) == original
+
+
+def test_nothing_is_destroyed_if_the_output_can_be_neither_written_nor_kept(lab):
+    """The first line gets room reserved for the log. The disk fails before the removal is sent."""
+    office = lab.client("office")
+    office.run(MAKE)
+    sums = office.run(f"ls -la . dir >/dev/null; {SUMS}").output
+    script = "echo first; sleep 0.5; echo ready >&3; read; cat dir/1; rm dir/1"
+    job = lab.adopt(Job(f"exec {BIN}/ahead run bash -ec '{script}' 3>&1 >{lab.scratch}/backup", office.mount, stdin=subprocess.PIPE))
+    assert job.read_line() == "ready\n", job.errors
+    fail_local_writes(job)
+    office.link("--cut"), job.tell(), await_rest(job), office.link("--heal")
+    assert "File too large" in job.finish(status=125).errors
+    assert lab.client("centre").plain(SUMS).output == sums
+
+
+@pytest.mark.parametrize("how", [how for how in DESTROYERS if "temporary" in how])
+def test_nothing_is_destroyed_if_a_temporary_copy_can_be_neither_written_nor_kept(lab, how):
+    office = lab.client("office")
+    office.run(MAKE)
+    sums = office.run(f"ls -la . dir >/dev/null; {SUMS}").output
+    job = office.start(f"set -e; [ -d dir ]; echo first >$TMPDIR/first; sleep 0.5; echo ready; read; [ -d dir ]; {DESTROYERS[how]}",
+                       stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    fail_local_writes(job)
+    office.link("--cut"), job.tell(), await_rest(job), office.link("--heal")
+    assert "File too large" in job.finish(status=125).errors and "is kept in" not in job.errors
+    assert lab.client("centre").plain(SUMS).output == sums
+
+
+@pytest.mark.parametrize("chaos", ["0", "30"])
+def test_a_job_whose_spool_cannot_be_written_waits_instead(lab, chaos):
+    """Its output goes to a pipe, so that only the spool meets the fault."""
+    office = lab.client("office")
+    office.run("for n in {1..6}; do seq $n 1000 >$n; done")
+    expected = office.run("ls -l >/dev/null; cat [1-6]").output
+    job = office.start("echo ready; read; for n in {1..6}; do cat $n; rm $n; done", "--chaos", chaos, stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    fail_local_writes(job)
+    job.tell()
+    assert job.finish().output == expected and job.stats["processes_rolled_back"] > 0
+    assert os.listdir(lab.client("centre").mount) == [] and not list(office.folder.rglob("cache/unwritten-*"))
+
+
 @pytest.mark.parametrize("folder", ["$LOCAL", "$TMPDIR"])
 def test_nothing_is_shown_after_a_held_write_that_a_failing_disk_loses(lab, folder):
     office, job, _ = run_ahead_of_cut_link(lab, f"seq 10000 >{folder}/file; : >done; echo saved")

@@ -19,7 +19,8 @@
 //      cannot lose both copies, and why a colleague never sees a flag before the data behind it.
 //
 // Standard output and error are exempt as far as they are sure to be taken: see
-// run/runtime/vfs/streams.h. Everything here is guarded by the job's lock.
+// run/runtime/vfs/streams.h. So are the job's temporary files. What keeps those two safe from a
+// failing disk is in run/supervisor/output/spool.h. Everything here is guarded by the job's lock.
 #pragma once
 
 #include <algorithm>

@@ -113,6 +113,8 @@ class Journal {
   Position last_rollback = 0;
   std::atomic<Position> last_in_flight;  // on standard output or error
   Position last_effect = 0;  // on the outside, that is made before its batch is confirmed
+  // While this is set, all output raises barriers: see run/supervisor/output/spool.h.
+  std::atomic<bool> spool_is_failing;
   // These three concern the open batch, and only when it is closed.
   BatchCost cost;           // to the sequencer
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept

@@ -29,6 +29,20 @@ BatchCost::Context cost_context(const Change& change) REQUIRES_JOB_LOCK {
   return context;
 }
 
+// Before the overlay has the change. Sizes are not always guessed, so they count only for a write.
+bool destroys_data(const Change& change) REQUIRES_JOB_LOCK {
+  const Mutation& mutation = change.mutation;
+  if (mutation.verb == Verb::write) {
+    const uint64_t start = change.description ? change.description->state.offset : mutation.offset;
+    return !change.appends && start < job().overlay.find(mutation.ino)->now.size;
+  }
+  return mutation.changes_bytes() ||
+         std::ranges::any_of(std::span(change.plan.touches, change.plan.touch_count),
+                             [](const Touch& touch) {
+                               return touch.role == Touch::Role::named && touch.links == -1;
+                             });
+}
+
 // Journals a record with a copy of the mutation, and the patch that stands for its bytes.
 template <class R>
 R& append_with(Process& actor, const Mutation& mutation) REQUIRES_JOB_LOCK {
@@ -84,6 +98,7 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   actor.changed = std::max(actor.changed, mutation.time);
   change.plan = plan;
   if (through) change.write_through(*through);
+  change.destroys = destroys_data(change);
 
   actor.note_effect(change);
   actor.horizon = actor.last_irreversible = journal.last_change = change.at;

@@ -68,6 +68,7 @@ struct Change : Writing {
   Mutation mutation;
   Plan plan;
   bool is_guess;  // its process has a checkpoint to go back to, should the server refuse it
+  bool destroys;  // it may remove or replace bytes, of which output in flight may be the only copy
   bool is_saved;  // the server has committed it, and the overlay has let go of it
 };
 
@@ -100,10 +101,11 @@ struct Output : Writing {
 
   Action action;
   Risk risk;
-  bool is_sync;    // the kernel reports its error only once, so the program is given ours
-  bool is_made;    // by the supervisor, which may have to stop in the middle of a batch
-  Position group;  // the first effect of its group, if it is a guess
-  Sink* sink;      // null for a check or a close
+  bool is_sync;           // the kernel reports its error only once, so the program is given ours
+  bool is_made;           // by the supervisor, which may have to stop in the middle of a batch
+  bool may_be_overtaken;  // by changes to the share that follow from it
+  Position group;         // the first effect of its group, if it is a guess
+  Sink* sink;             // null for a check or a close
 
   char* data() { return reinterpret_cast<char*>(this + 1); }
 };

@@ -50,7 +50,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
                 {.command_ended =
                      [this](int status) { status_ = status, ::eventfd_write(wake_.get(), 1); },
                  .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); },
-                 .attempt_ended = [this] { ::eventfd_write(wake_.get(), 1); }}),
+                 .progressed = [this] { ::eventfd_write(wake_.get(), 1); }}),
       pipeline_({client_.welcome.stream, options.chaos, launched.cache, checkpoints_, releaser_,
                  outside_.spool(), account_, [this](Batch batch) { send(std::move(batch)); },
                  [this] { receive_sinks(); }},

@@ -41,6 +41,7 @@ void Pipeline::advance() {
 bool Pipeline::advance_oldest() {
   Pending& batch = pending_.front();
   if (batch.state == Pending::State::failed) return undo_failed_batch(batch), true;
+  if (batch.state == Pending::State::unsent && batch.spool_error) return undo_destruction(batch);
   if (batch.state != Pending::State::passed) return false;
   parts_.receive_sinks();
   job().journal.passed = batch.range.boundary->at;
@@ -73,8 +74,22 @@ void Pipeline::send_ready() {
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
     if (end_of(pending_[sent_].range).barrier > job().journal.confirmed) return;
     if (is_held_back_ && !steps_in(pending_[sent_].range).empty()) return probe_link();
+    if (!is_output_safe(pending_[sent_])) return;
     send(pending_[sent_]);
   }
+}
+
+// If the spool cannot be written, as when the cache's disk is full, the batch waits for the output
+// of those before it. For its own, see undo_destruction().
+bool Pipeline::is_output_safe(Pending& batch) {
+  if (!batch.spool_error) batch.spool_error = parts_.spool.add(batch.range);
+  return !batch.spool_error || !parts_.spool.has_unkept_through(batch.range.boundary->at);
+}
+
+void Pipeline::cool(Time now) {
+  contention_.cool(now);
+  if (job().journal.spool_is_failing && now >= spool_paused_until_)
+    job().journal.spool_is_failing = false;
 }
 
 // An empty batch. Its verdict says at once that the link is back, and the daemon ends the job if
@@ -126,7 +141,6 @@ void Pipeline::send(Pending& batch) {
   batch.has_changes = std::ranges::any_of(all_steps, &JournalStep::change);
   batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(all_steps) : nullptr;
   batch.state = all_steps.empty() ? Pending::State::passed : Pending::State::sent;
-  parts_.spool.add(batch.range);
   if (all_steps.empty()) return;
   batch.id = ++last_id_;
   // A failed effect could bring back a process that has such a file open, after it is committed.
@@ -209,6 +223,28 @@ void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
   save_passed_changes();
   parts_.account.wrong_guesses++;
   undo(close_unconfirmed(), std::move(blame), start);
+}
+
+// A batch cannot wait for its own output. So the changes that destroy data are rolled back, and are
+// made again in a later batch, behind a barrier. False if older output has to leave first.
+bool Pipeline::undo_destruction(const Pending& batch) {
+  if (parts_.spool.has_unkept_through(batch.range.after->at) ||
+      !parts_.spool.has_unkept_through(batch.range.boundary->at))
+    return false;
+  const Time start = read_clock();
+  const std::string reason = std::strerror(batch.spool_error);
+  Blame blame{.causes = {{"the copy of held output in the cache", "was refused: " + reason}}};
+  for (const JournalStep& step : steps_in(batch.range)) {
+    if (!step.change || !step.change->destroys) continue;
+    if (!step.change->is_guess) abandon_job("cannot keep held output in the cache: " + reason);
+    blame.wrong.push_back({.at = step.at, .process = step.process});
+  }
+  AHEAD_CHECK(sent_ == 0 && !blame.wrong.empty());
+  const JobLock lock;
+  if (!job().journal.spool_is_failing.exchange(true))
+    spool_paused_until_ = start + (spool_pause_ *= 2);
+  undo(close_unconfirmed(), std::move(blame), start);
+  return true;
 }
 
 // A rollback lays the unsaved changes over the cache again, which has these already.

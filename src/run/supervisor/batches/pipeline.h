@@ -5,6 +5,7 @@
 //                  -> failed -> (rollback) -> unsent
 //
 // A batch with a barrier is not sent until the effects that it follows from have been confirmed.
+// Nor is one that destroys data, while output up to its end is neither made nor in the spool.
 // Only the oldest batch ever leads to a rollback, so none runs while an effect is being made. One
 // for a failed effect first waits for the verdicts on all that has been sent, since it must know
 // which changes the server has committed.
@@ -47,7 +48,7 @@ class Pipeline {
   void judge(const Verdict& verdict, Time round_trip);
   // Does whatever has become possible: sends, confirms or rolls back.
   void advance();
-  void cool(Time now) { contention_.cool(now); }
+  void cool(Time now);
 
   // Whether all that the server has yet to answer is guesses, which may be forgotten.
   bool may_cancel() const;
@@ -70,6 +71,7 @@ class Pipeline {
     uint64_t id = 0;  // 0 if it has no steps, or is not on its way
     bool may_be_spoiled = true;
     bool has_changes = false;
+    int spool_error = 0;  // why the output that it would overtake could not be kept
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;
     Verdict verdict;
@@ -78,6 +80,7 @@ class Pipeline {
 
   void collect(Position boundary);
   void send_ready();
+  bool is_output_safe(Pending& batch);
   void send(Pending& batch);
   void probe_link();
   const BufferedGuess* choose_to_spoil(const std::vector<JournalStep>& all_steps);
@@ -86,6 +89,7 @@ class Pipeline {
   void confirm(Pending& batch);
   void undo_failed_batch(const Pending& batch);
   void undo_failed_effect(const Releaser::Outcome& outcome);
+  bool undo_destruction(const Pending& batch);
   void save_passed_changes() REQUIRES_JOB_LOCK;
   BatchRange close_unconfirmed() REQUIRES_JOB_LOCK;
   // Rolls back, and has every batch that the server has not passed sent again.
@@ -103,6 +107,9 @@ class Pipeline {
   bool is_attempting_ = false;  // the oldest batch's effects
   std::optional<Releaser::Outcome> failed_effect_;
   Time round_trip_ = 0;
+  // How long the job does without a spool that has failed. It doubles each time.
+  Time spool_pause_ = 2 * kSecond;
+  Time spool_paused_until_ = 0;
   Contention contention_;
   std::mt19937_64 random_{std::random_device()()};
 };

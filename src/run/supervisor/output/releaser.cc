@@ -15,7 +15,7 @@ void Releaser::attempt(BatchRange range) {
       AHEAD_CHECK(!outcome_);
       outcome_ = outcome;
     }
-    events_.attempt_ended();
+    events_.progressed();
   });
 }
 
@@ -104,6 +104,7 @@ void Releaser::retire(const BatchRange& range) {
   closing.clear();
   for (const Sink::Staged& staged : abandoned) remove_staged(staged);
   outside_.when_drained(end, [this, status, all_ended] {
+    events_.progressed();
     if (status) events_.command_ended(*status);
     if (all_ended) events_.job_ended();
   });

@@ -22,7 +22,7 @@ class Releaser {
   struct Events {
     std::function<void(int status)> command_ended;
     std::function<void()> job_ended;
-    std::function<void()> attempt_ended;  // take_outcome() has something to give
+    std::function<void()> progressed;  // an attempt has ended, or a batch's output has left
   };
 
   struct Outcome {
