@@ -78,3 +78,12 @@ def test_losing_it_costs_only_time(lab, fault):
     office.job.process.send_signal(fault)
     assert reader.finish().output == digest
     assert "lost the office cache" in lab.logs()["desk"]
+
+
+def test_it_stops_cleanly_while_a_client_is_connected(lab):
+    """Under ASan, the exit status also says whether the client's connection was leaked."""
+    office = OfficeCache(lab)
+    lab.client("centre").plain("echo text > file")
+    assert office.client("desk").plain("cat file").output == "text\n"
+    office.job.process.terminate()
+    office.job.finish()

@@ -30,7 +30,8 @@ void OfficeCache::accept() {
     }
     socket.set_option(asio::ip::tcp::no_delay(true), error);
     socket.set_option(asio::socket_base::keep_alive(true), error);
-    const auto peer = std::make_shared<Peer>(std::make_shared<PlainSocket>(std::move(socket)));
+    const auto connection = std::make_shared<PlainSocket>(std::move(socket));
+    const auto peer = std::make_shared<Peer>(connection);
     const auto on_message = [this, peer](std::string_view bytes) {
       const auto message = decode<ToOffice>(bytes);
       const bool sound =
@@ -38,7 +39,7 @@ void OfficeCache::accept() {
       flush();
       return sound;
     };
-    peer->socket->start(
+    connection->start(
         {on_message, [peer] { peer->closed = true; }, [this, peer] { send_ready(*peer); }});
     accept();
   });
@@ -97,7 +98,9 @@ void OfficeCache::flush() {
 }
 
 void OfficeCache::send_ready(Peer& peer) {
-  while (!peer.closed && !peer.ready.empty() && peer.socket->unsent_bytes() < kUnsentBytes) {
+  const auto socket = peer.socket.lock();
+  if (!socket || peer.closed) return;
+  while (!peer.ready.empty() && socket->unsent_bytes() < kUnsentBytes) {
     Got got{peer.ready.front().id};
     size_t bytes = 0;
     for (; !peer.ready.empty() && peer.ready.front().id == got.id && bytes < kUnsentBytes;
@@ -107,7 +110,7 @@ void OfficeCache::send_ready(Peer& peer) {
       bytes += got.found.back().encrypted.size();
       peer.open_labels--;
     }
-    peer.socket->send(encode(got));
+    socket->send(encode(got));
   }
 }
 
@@ -135,7 +138,9 @@ void OfficeCache::review_claims() {
       for (const Asker& asker : claim.waiting) waiting.insert(asker.peer);
       ++at;
     }
-    for (const PeerPtr& peer : waiting) peer->socket->send(encode(Got{}));
+    for (const PeerPtr& peer : waiting) {
+      if (const auto socket = peer->socket.lock()) socket->send(encode(Got{}));
+    }
     flush();
     review_claims();
   });

@@ -31,7 +31,9 @@ class OfficeCache {
   };
 
   struct Peer {
-    std::shared_ptr<PlainSocket> socket;
+    // The socket's handlers own the peer, so owning the socket in turn would leak both if the
+    // cache stopped while the client was connected.
+    std::weak_ptr<PlainSocket> socket;
     bool closed = false;
     size_t open_labels = 0;
     std::deque<Question> ready;  // their blobs are read only when the socket has room
