@@ -51,6 +51,7 @@ def test_new_credentials_come_with_a_configuration_that_works(lab):
     assert "--ids" in local(f"{BIN}/ahead user add {lab.folder} no-such-user", lab.scratch, status=1).errors
 
 
+@pytest.mark.unsanitized  # TSan sets the exit status when libfuse cancels its threads
 def test_the_client_tells_systemd_once_the_share_is_mounted(lab):
     client = lab.client("client")
     client.plain("echo there >file")
