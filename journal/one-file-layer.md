@@ -26,14 +26,32 @@ child two descriptions, and `exec 9>lock; flock 9` would lose its lock. So the s
 needs the real description fetches that one.
 
 **Which looks are checked.** A look that follows an unmade local effect, or a guessed lock, is repeated by the supervisor.
-A look after a plain change to the share is not, and that is a known gap. A check holds back later changes to the share as
+At first a look after a plain change to the share was not. A check holds back later changes to the share as
 an effect does, so a build with `~/bin` in its `PATH` would pay a round trip for each step of its longest chain. For the
 same reason a check is no reason for further checks, and installed software is exempt.
 
 We measured it, by setting `antecedents.change` in `record_change()`. A warm `make -j16` of 200 sources at 60 ms went from
 0.83 s (0.80 to 0.94) to 3.25 s (3.04 to 3.38), in three alternating runs on a busy machine. It was the same with or
 without headers or a folder of the `PATH` added on local disk, so the build already made such looks there. Checkpoints
-rose from 1,400 to 2,400, and the processes themselves waited, behind the bound on barriers. So it stays off.
+rose from 1,400 to 2,400, and the processes themselves waited, behind the bound on barriers. So we left it off.
+
+That was a mistake. An independent audit showed that `mkdir share/lock` around a local counter lost an update every time.
+A log of the repeated looks then showed that a build needs none of them: what is left of its looks at local disk, once
+misses in the `PATH`, names directly in `/` (such as `/usr`, and `/selinux` for `mkdir` and `mv`) and the folders above the
+mount and `$TMPDIR` are taken out, is nothing. So every change to the share now counts, except for those looks. Counting
+only what can serve as a lock (`O_EXCL`, `mkdir`, links and renames) would have saved little, since `cp` and `tar` create
+with `O_EXCL`, and builds run `mkdir` and `mv`. On a busy machine, at 60 ms unless it says otherwise:
+
+| | Before | After |
+|---|---|---|
+| Warm `make -j16` of 100 sources, median of six | 1.06 s | 1.05 s |
+| The same with `cc` in a local folder outside `/usr`, median of three | 1.08 s | 3.06 s |
+| `cp -r` of 50 files from local disk | 0.15 s | 6.7 s |
+| `cp -r` of 598 files from local disk, beside the servers | not measured | 4.9 s |
+| 50 files by `tar -c` piped into `tar -x` | 0.15 s | 0.28 s |
+
+The barrier cannot be left out: a check that fails after the next change has been committed has nothing to roll back to.
+A server that could hold a batch prepared while the client repeats its looks would make a copy both exact and fast.
 
 **Files that leave `$TMPDIR`.** A descriptor keeps the zone that it was opened in, and no process can reach another's
 table. So a move or link across the border marks the file in `Exposures`. A move counts only for those who found the file
