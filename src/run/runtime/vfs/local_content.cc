@@ -175,6 +175,9 @@ long hold_write(int fd, Descriptor& file, std::span<const char> bytes,
       LocalChange& change = view.record(Action::change_local, write, subject, risk);
       if (through) change.write_through(*through);
       finish(change, file);
+      // The overlay never lets two changes share a time, and the disk must get the one that it
+      // shows.
+      write.time++;
     }
     return 0;
   }));
