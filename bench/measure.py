@@ -105,7 +105,8 @@ class Twin:
         self.folder.mkdir()
         create(self.folder)
         self.centre = lab.client(f"centre-{name}", mbit=0)
-        self.centre.run(f"cp -a {self.folder} {name}", timeout=PATIENCE)
+        # One process that both reads local disk and changes the share would pay for each file: see the README's limits.
+        self.centre.run(f"mkdir {name}; tar -C {self.folder} --format=posix -cf - . | tar -C {name} -xpf -", timeout=PATIENCE)
 
     def both(self, script):
         """The colleague runs it on both, and must see the same."""
