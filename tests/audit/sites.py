@@ -152,6 +152,7 @@ class Daemon:
         elif action == "kill":
             self._job.kill()
             local(f"fusermount3 -uz {self.mount}", status=None)
+            self._job.process.wait(30)  # Until it has gone, it holds its folder's lock against a successor.
         else:
             self._job.process.send_signal(signal.SIGSTOP if action == "pause" else signal.SIGCONT)
 
