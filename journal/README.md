@@ -20,6 +20,7 @@ three entries below are the place to start.
 | Entry | The question |
 |---|---|
 | [guesses-and-batches](guesses-and-batches.md) | What does a guess say, and why does a batch pass whole or not at all? |
+| [price-of-exactness](price-of-exactness.md) | What did removing the wrong answers at a job's edges cost the main job, and a copy? |
 | [layout](layout.md) | How is the source laid out, and why are three namespaces inline? |
 | [interception](interception.md) | How do we get between an unmodified program and the kernel? |
 | [undo](undo.md) | How are dependents found, processes brought back, and local files held? |
