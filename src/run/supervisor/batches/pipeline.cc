@@ -144,7 +144,8 @@ void Pipeline::send(Pending& batch) {
   if (all_steps.empty()) return;
   batch.id = ++last_id_;
   // A failed effect could bring back a process that has such a file open, after it is committed.
-  const bool may_revive = end_of(batch.range).last_effect > job().journal.confirmed;
+  // dead_temporaries() allows for this batch's own effects.
+  const bool may_revive = batch.range.after->as<Boundary>()->last_effect > job().journal.confirmed;
   const std::unordered_set<Ino> dead =
       may_revive ? std::unordered_set<Ino>() : dead_temporaries(batch.range, all_steps);
   const std::vector<JournalStep> steps = without_repeats(std::move(all_steps), batch.spoiled);

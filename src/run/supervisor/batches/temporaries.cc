@@ -28,12 +28,15 @@ std::unordered_set<Ino> made_and_removed(const std::vector<JournalStep>& all_ste
   return files;
 }
 
-// Those that have ended, as have all that they begot in the range.
+// Those that have ended for good, as have all that they begot in the range. One that ended after an
+// effect that may yet fail could depend on it, and be brought back with the file open.
 std::unordered_set<const Process*> exited_subtrees(const BatchRange& range) {
   std::unordered_set<const Process*> exited;
   std::vector<const Birth*> births;
+  bool may_be_revived = false;
   for_each_record(*range.after, *range.boundary, [&](Record& record) {
-    if (record.as<Exit>()) exited.insert(record.process);
+    if (const Output* output = record.as<Output>()) may_be_revived |= output->risk != Risk::none;
+    if (record.as<Exit>() && !may_be_revived) exited.insert(record.process);
     if (const Birth* birth = record.as<Birth>()) births.push_back(birth);
   });
   for (auto birth = births.rbegin(); birth != births.rend(); ++birth) {
