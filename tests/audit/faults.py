@@ -21,7 +21,8 @@ def _replace(folder, copy):
 
 def _copy(folder, copy):
     shutil.rmtree(copy, ignore_errors=True)
-    shutil.copytree(folder, copy)
+    # Jobs make and remove their spools in the cache's folder even while the daemon is paused.
+    shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("unwritten-*"))
 
 
 class Faults:
