@@ -51,6 +51,12 @@ They missed one that an independent audit found on real programs: a version that
 server's. Our programs never read after `fstat`. With that added, the old code still passed 20,000 seeds; once a quarter
 of the seeds had everybody at one log, it failed 19 of 10,000.
 
+**A signal to a process that was exiting** (seed 8249 of 10,000, reported as "the search gave up"). An exit under a guess first
+moves its pending signals into the job's memory, since it may be undone. A sibling's `kill` just after that went to a real
+process that never looked again, and the rollback brought the target back without it. A sender now sees that its target is on
+its way out, and leaves the signal with the checkpoint. With that alone changed, the seed runs as before up to the rollback,
+and then passes.
+
 ## Planted bugs
 
 Each was put in alone, run on the first 400 or 600 seeds, and taken out. A `+` means that the run was stopped after

@@ -172,7 +172,7 @@ void Process::keep_queued(siginfo_t info) {
 }
 
 void Process::send(int signal) {
-  if (real_pid) {
+  if (real_pid && !is_ending()) {
     await_wakeups();
     sys(SYS_kill, real_pid, signal);
   } else if (checkpoint) {

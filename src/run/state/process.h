@@ -103,6 +103,8 @@ struct Process {
   // Once its threads are dead, or about to be.
   void drop_pollers() REQUIRES_JOB_LOCK;
 
+  // It is in exit, and has kept its pending signals. The kernel would drop any that came now.
+  bool is_ending() const { return real_pid && real_pid == ending_pid; }
   // A signal that no rollback takes back. If it has ended, it gets that should it come back.
   void send(int signal) REQUIRES_JOB_LOCK;
   // Adds a pending signal to `queued`, unless a rollback sees to it in another way.
@@ -139,6 +141,7 @@ struct Process {
   std::atomic<uint32_t> awaiting_redelivery = 0;  // since its last rollback; a bit for each
   Time redelivery_planned_at = 0;
   List<QueuedSignal> queued;
+  pid_t ending_pid = 0;  // its real process that last began an exit which could be undone
   uint64_t signals_in_checkpoint = 0;  // pending there when it was resumed
   int death_signal = 0;                // it gets this when its parent ends
   int cancelled_by = 0;  // the signal for which it is being rolled back: supervisor/interrupts.h

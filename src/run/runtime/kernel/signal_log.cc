@@ -94,6 +94,11 @@ void start_redelivery() {
 
 void keep_pending_signals() {
   const uint64_t kept = ~(kReservedSignals | bit_of(SIGCHLD));
+  {
+    // The job's processes send signals under this lock, and from now on they go by this mark.
+    const JobLock lock;
+    process().ending_pid = program().real_pid;
+  }
   uint64_t pending = 0;
   sys(SYS_rt_sigpending, &pending, sizeof pending);
   if (!(pending & kept)) return;

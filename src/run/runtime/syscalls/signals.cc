@@ -54,6 +54,7 @@ long signal_other(pid_t pid, int signal) {
       if (signal != 0 && !is_committed()) return kUncommitted;
       if (target->state == Process::State::reaped) return -ESRCH;
       if (signal && bit_of(signal) & kReservedSignals) return -EINVAL;
+      if (signal && target->is_ending()) return target->send(signal), 0;
       if (signal != 0) await_wakeups();
       if (signal == SIGCONT) withdraw_stop(*target);
       // It may merge with one that the target has sent itself, and that a rollback takes back.

@@ -248,7 +248,8 @@ void pass_on_relayed(pid_t relay, siginfo_t info) {
   const JobLock lock;
   Process* process = job().processes.find(relay);
   if (!process || has_own_copy(*process, info)) return;
-  if (!process->real_pid || process->is_outside || !has_sender) return process->send(signal);
+  if (!process->real_pid || process->is_ending() || process->is_outside || !has_sender)
+    return process->send(signal);
   if (info.si_code == SI_USER || info.si_code == SI_TKILL) info.si_code = kRelayedUserCode;
   await_wakeups();
   sys(SYS_rt_sigqueueinfo, process->real_pid, signal, &info);
