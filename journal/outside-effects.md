@@ -88,6 +88,27 @@ a batch is never sent past output that is neither made nor kept.
 | End the job if the spool cannot be written | Only for a change without a checkpoint: a full cache disk is no reason to stop |
 | Roll the destructive changes back, and make all output raise barriers for a while | Chosen. A batch cannot wait for its own output, which leaves only after its verdict |
 
+## A disk that fails after all
+
+The spool left one wrong answer, which an independent audit would not accept: when a disk fails a write that it had room
+for, `cp x $TMPDIR && rm x` had removed `x`, and 0.1 had kept it. We had weakened the test to fit.
+
+| Option | Outcome |
+|---|---|
+| The old rules: a barrier if the job has read the file | Not built: 4.4 s against 1.9 s for a rebuild with a log, unless contents are compared as well ([copies](copies.md)) |
+| Write temporary files early, as if they were the job's own storage | Not built: it does nothing for standard output, and a file that has a name would need undo on disk |
+| The servers keep a row for each destroyed file until the job reports | Not built, for the reasons above |
+| Put the files back from what is kept anyway | Chosen. It costs a right guess a copy of one inode for each destructive change |
+
+We had overlooked that nearly all of the design's plan already existed. The servers keep a removed file for ten minutes, for
+those who have it open, and its owner may link it again. Bytes that are overwritten are in the client's cache if the job has
+read them, and if it has not, its output is no copy of them. So the supervisor takes the changes back with ordinary batches,
+each of which guesses that no colleague has been there since. The tests of 0.1 pass unchanged. The spool remains for a
+supervisor that is killed.
+
+When the spool itself failed, every destructive change of the batch was rolled back, even that of a process which had never
+heard of the output. That broke promise 4. A change now carries the position of the last output in its causal past.
+
 ## Writes that the servers refuse
 
 A write to the share used to take no checkpoint. Now it needs one like any other change, which nearly always serves

@@ -71,58 +71,58 @@ def fail_local_writes(job):
     resource.prlimit(supervisor_of(job), resource.RLIMIT_FSIZE, (1000, 1000))
 
 
-@pytest.mark.parametrize("how", [how for how in DESTROYERS if how != "mv" and "temporary" not in how])
-def test_output_that_a_failing_disk_loses_is_kept_if_the_share_has_changed(lab, how):
-    script = DESTROYERS[how].replace("]; done", "]; sleep 0.01; done")
+RESTORED = {**{how: script for how, script in DESTROYERS.items() if how != "mv"},
+            "tar of the folder": "tar --remove-files -cf - dir",
+            "a name that is used again": "cat dir/*; rm dir/1; echo new >dir/1; mv dir/1 dir/2",
+            "overwritten and then removed": "cat dir/*; echo new 1<>dir/1; echo more >>dir/1; rm -r dir"}
+
+
+@pytest.mark.parametrize("how", RESTORED)
+def test_nothing_is_destroyed_if_the_disk_fails_a_copy_that_had_room(lab, how):
+    script = RESTORED[how].replace("]; done", "]; sleep 0.01; done")
     office, job, sums = run_ahead_of_cut_link(lab, script, ">$LOCAL/backup")
-    centre = lab.client("centre")
-    local(f"cp -a {centre.mount}/dir .", lab.scratch)
-    local(f"bash -e -c '{script}' >expected", lab.scratch)
     fail_local_writes(job)
     office.link("--heal")
-    assert "File too large" in job.finish(status=125).errors
-    if centre.plain(SUMS, status=None).output != sums:
-        folder = Path(job.errors.split("is kept in ")[1].split()[0])
-        kept = b"".join(part.read_bytes() for part in sorted(folder.iterdir()))
-        arrived, expected = ((lab.scratch / name).read_bytes() for name in ("backup", "expected"))
-        # What an earlier batch wrote before the disk failed is in the backup alone.
-        is_whole = arrived[:len(expected) - len(kept)] + kept == expected
-        assert is_whole, f"{len(arrived)} bytes arrived and {len(kept)} were kept, of {len(expected)}"
+    assert "File too large" in job.finish(status=125).errors and "is kept in" not in job.errors
+    assert lab.client("centre").plain(SUMS).output == sums
 
 
-def spooled_temporary(job, folder):
-    """The job's one temporary file, with what the spool has kept laid over it."""
-    content = bytearray(b"".join(file.read_bytes() for file in folder.glob("*/1")))
-    for part in sorted(Path(job.errors.split("is kept in ")[1].split()[0]).iterdir()):
-        offset, kept = int(part.name.split(".at-")[1]), part.read_bytes()
-        content[offset:offset + len(kept)] = kept
-    return content
-
-
-@pytest.mark.parametrize("how", [how for how in DESTROYERS if "temporary" in how])
-def test_a_temporary_copy_that_a_failing_disk_loses_is_kept_if_the_original_is_destroyed(lab, how):
-    office, job, sums = run_ahead_of_cut_link(lab, DESTROYERS[how], before="export TMPDIR=$SMALL")
-    centre = lab.client("centre")
-    original = (centre.mount / "dir/1").read_bytes()
+def test_a_new_file_that_has_the_bytes_of_a_removed_one_is_put_back_too(lab):
+    script = "cp dir/small a; rm dir/small; cp a b; rm a; cat b dir/1; rm b"
+    office, job, _ = run_ahead_of_cut_link(lab, script, ">$LOCAL/backup")
     fail_local_writes(job)
     office.link("--heal")
-    assert "File too large" in job.finish(status=125).errors
-    assert centre.plain(SUMS).output == sums or spooled_temporary(job, lab.scratch / "small") == original
+    job.finish(status=125)
+    assert "small\n" in lab.client("centre").plain("cat dir/small a b || true").output
 
 
-def test_the_part_of_a_temporary_copy_that_was_written_outlives_the_job_too(lab):
+def test_putting_a_file_back_does_not_overwrite_a_colleagues_later_work(lab):
+    office, job, _ = run_ahead_of_cut_link(lab, "cat dir/1; : >dir/1; rm dir/2", ">$LOCAL/backup")
+    centre, supervisor = lab.client("centre"), supervisor_of(job)
+    original, other = ((centre.mount / name).read_bytes() for name in ("dir/1", "dir/2"))
+    fail_local_writes(job)
+    os.kill(supervisor, signal.SIGSTOP)
+    office.link("--heal")
+    eventually(lambda: not (centre.mount / "dir/2").exists())
+    centre.plain("echo later >dir/1")
+    os.kill(supervisor, signal.SIGCONT)
+    folder = Path(job.finish(status=125).errors.split("is kept in ")[1].split()[0])
+    assert centre.plain("cat dir/1").output == "later\n" and (centre.mount / "dir/2").read_bytes() == other
+    assert b"".join(part.read_bytes() for part in sorted(folder.iterdir())) == original
+
+
+def test_a_file_is_put_back_if_only_a_part_of_its_temporary_copy_was_written(lab):
     office = lab.client("office")
     office.run(MAKE), office.run(f"ls -la . dir; {SUMS}")
     original = (office.mount / "dir/1").read_bytes()
     job = office.start("""head -c 1000 dir/1 >$TMPDIR/1; echo $TMPDIR; read
         [ -d dir ]; tail -c +1001 dir/1 >>$TMPDIR/1; rm dir/1""", stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
-    folder = Path(job.read_line().strip())
+    job.read_line()
     office.link("--cut"), job.tell(), await_rest(job)
     fail_local_writes(job)
     office.link("--heal")
     assert "File too large" in job.finish(status=125).errors
-    saved = lab.client("centre").mount / "dir/1"
-    assert (saved.read_bytes() if saved.exists() else spooled_temporary(job, folder.parent)) == original
+    assert (lab.client("centre").mount / "dir/1").read_bytes() == original
 
 
 def test_nothing_is_destroyed_if_the_output_can_be_neither_written_nor_kept(lab):
@@ -165,6 +165,19 @@ def test_a_job_whose_spool_cannot_be_written_waits_instead(lab, chaos):
     job.tell()
     assert job.finish().output == expected and job.stats["processes_rolled_back"] > 0
     assert os.listdir(lab.client("centre").mount) == [] and not list(office.folder.rglob("cache/unwritten-*"))
+
+
+def test_a_failing_spool_rolls_back_no_bystander(lab):
+    """The two share a batch, and the one that removes a file has not heard of the other's output."""
+    office = lab.client("office", "60ms")
+    office.run("for n in {1..40}; do seq 500 >in$n; echo >old$n; done"), office.run("ls -l; cat in* old*")
+    job = office.start("""echo ready; read; (for n in {1..40}; do printf %s "$(<in$n)"; done) &
+        (for n in {1..40}; do : >old$n; : $(:); done) & wait""", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    fail_local_writes(job)
+    job.tell()
+    assert job.finish().stats["processes_rolled_back"] == 0
+    assert lab.client("centre").plain("cat old*").output == ""
 
 
 @pytest.mark.parametrize("folder", ["$LOCAL", "$TMPDIR"])

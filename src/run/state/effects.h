@@ -20,7 +20,8 @@
 //
 // Standard output and error are exempt as far as they are sure to be taken: see
 // run/runtime/vfs/streams.h. So are the job's temporary files. What keeps those two safe from a
-// failing disk is in run/supervisor/output/spool.h. Everything here is guarded by the job's lock.
+// failing disk is in run/supervisor/batches/restorer.h, and from the job's death in
+// run/supervisor/output/spool.h. Everything here is guarded by the job's lock.
 #pragma once
 
 #include <algorithm>
@@ -45,11 +46,12 @@ enum class Risk : uint8_t {
   check,
 };
 
-// The last events of six kinds in a process's causal past. Each matters only until it has been
+// The last events of several kinds in a process's causal past. Each matters only until it has been
 // confirmed. They pass from process to process as dependencies do, and never fall.
 struct Antecedents {
   void learn(const Antecedents& more) {
     effect = std::max(effect, more.effect);
+    in_flight = std::max(in_flight, more.in_flight);
     risk = std::max(risk, more.risk);
     lock = std::max(lock, more.lock);
     change = std::max(change, more.change);
@@ -57,9 +59,10 @@ struct Antecedents {
     share_metadata = std::max(share_metadata, more.share_metadata);
   }
 
-  Position effect = 0;  // an effect that changes to the share must wait for
-  Position risk = 0;    // the first of a group of effects that may cause a rollback
-  Position lock = 0;    // the taking of a lock on the share
+  Position effect = 0;     // an effect that changes to the share must wait for
+  Position in_flight = 0;  // output that they may overtake, such as a line of the log
+  Position risk = 0;       // the first of a group of effects that may cause a rollback
+  Position lock = 0;       // the taking of a lock on the share
   // An effect that is more than a check. Looks at local disk are checked until it has been made. If
   // checks counted, a build that keeps looking at local tools would never stop making them.
   Position change = 0;

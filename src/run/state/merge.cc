@@ -58,6 +58,7 @@ bool merge_write(Process& actor, const Mutation& write, Description* through) {
     return false;
   actor.effects++;
   last->mutation.heard = actor.heard;
+  last->overtakes = actor.antecedents.in_flight;
   actor.changed = std::max(actor.changed, write.time);
   if (write.time > node->now.ctime)
     node->now.mtime = node->now.ctime = last->mutation.time = write.time;

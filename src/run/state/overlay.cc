@@ -174,6 +174,7 @@ void Overlay::confirm(const Inode& saved) {
   if (!node) return;
   node->root = node->saved.content = saved.content;
   node->root_size = saved.size;
+  node->root_is_newer = saved.content_version != node->saved.content_version;
 }
 
 void Overlay::drop(Node& folder, Name& name) {

@@ -39,6 +39,7 @@ class Overlay {
     // Where the saved bytes are. Unlike `saved`, this is the server's word and not our prediction.
     Hash root;
     uint64_t root_size = 0;
+    bool root_is_newer = false;  // it may show changes that `saved` does not
     Body body;
     List<Name> names;
     WriterStamp stamp;

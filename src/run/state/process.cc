@@ -105,6 +105,7 @@ void Process::note_outside_effect(Output& output, Risk risk) {
     depend_through(output.at);
   }
   output.may_be_overtaken = risk == Risk::none && !job().journal.spool_is_failing;
+  if (output.may_be_overtaken) antecedents.in_flight = output.at;
   if (!output.may_be_overtaken) antecedents.effect = job().journal.last_effect = output.at;
   if (risk != Risk::none && risk != Risk::check) antecedents.change = output.at;
   // A check is like a guess: it leaves the checkpoint good for more, even past the end of its

@@ -99,6 +99,7 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   change.plan = plan;
   if (through) change.write_through(*through);
   change.destroys = destroys_data(change);
+  change.overtakes = actor.antecedents.in_flight;
 
   actor.note_effect(change);
   actor.horizon = actor.last_irreversible = journal.last_change = change.at;

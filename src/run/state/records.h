@@ -70,6 +70,7 @@ struct Change : Writing {
   bool is_guess;  // its process has a checkpoint to go back to, should the server refuse it
   bool destroys;  // it may remove or replace bytes, of which output in flight may be the only copy
   bool is_saved;  // the server has committed it, and the overlay has let go of it
+  Position overtakes;  // the last output in flight that it follows from
 };
 
 // What a refusal of this mutation is remembered by. On its way back to the refused call a process

@@ -41,6 +41,7 @@ class Supervisor {
   void hear_daemon();
   void hear_front();
   void give_up_if_told_to(Time now);
+  [[noreturn]] void end_for_lost_output();
   void receive_sinks();
   void send(ToDaemon message);
 
@@ -58,6 +59,7 @@ class Supervisor {
   Worker sender_;
   Worker killer_;
   HugePages huge_pages_{Fd(kIndexFd)};
+  OutputLoss loss_;
   Outside outside_;
   Releaser releaser_;
   Pipeline pipeline_;

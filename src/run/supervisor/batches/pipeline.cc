@@ -2,7 +2,6 @@
 
 #include "run/state/probes.h"
 #include "run/supervisor/batches/temporaries.h"
-#include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/rollback.h"
 
@@ -14,6 +13,15 @@ namespace {
 constexpr size_t kMostEffectsToWaitFor = 16;
 
 const Boundary& end_of(const BatchRange& range) { return *range.boundary->as<Boundary>(); }
+
+// The changes of a batch that destroy data, and follow from output in flight of the same batch.
+std::vector<JournalStep> destruction_after_own_output(const BatchRange& range) {
+  std::vector<JournalStep> steps = steps_in(range);
+  std::erase_if(steps, [&](const JournalStep& step) {
+    return !step.change || !step.change->destroys || step.change->overtakes <= range.after->at;
+  });
+  return steps;
+}
 
 }  // namespace
 
@@ -83,7 +91,10 @@ void Pipeline::send_ready() {
 // of those before it. For its own, see undo_destruction().
 bool Pipeline::is_output_safe(Pending& batch) {
   if (!batch.spool_error) batch.spool_error = parts_.spool.add(batch.range);
-  return !batch.spool_error || !parts_.spool.has_unkept_through(batch.range.boundary->at);
+  if (!batch.spool_error) return true;
+  return !parts_.spool.has_unkept_through(batch.range.after->at) &&
+         (!parts_.spool.has_unkept_through(batch.range.boundary->at) ||
+          destruction_after_own_output(batch.range).empty());
 }
 
 void Pipeline::cool(Time now) {
@@ -184,7 +195,7 @@ void Pipeline::confirm(Pending& batch) {
   std::vector<pid_t> lingering;
   {
     const JobLock lock;
-    for (Record* record : records) run::confirm(*record, confirmation);
+    for (Record* record : records) confirm(*record, confirmation);
     for (const Inode& inode : batch.verdict.inodes) job().overlay.confirm(inode);
     job().journal.confirmed = batch.range.boundary->at;
     job().journal.progress.notify();
@@ -192,6 +203,33 @@ void Pipeline::confirm(Pending& batch) {
     lingering = parts_.checkpoints.take_lingering(confirmation.awaits_clones);
   }
   parts_.releaser.release(batch.range, std::move(lingering));
+}
+
+void Pipeline::confirm(Record& record, Confirmation& confirmation) {
+  if (const Change* change = record.as<Change>()) restorer_.note(*change);
+  run::confirm(record, confirmation);
+}
+
+bool Pipeline::restore_after(Position lost, const std::function<Verdict()>& await_verdict) {
+  const auto send = [&](std::string steps, uint64_t after) {
+    parts_.send(Batch{parts_.stream, ++last_id_, after, std::move(steps)});
+    return last_id_;
+  };
+  // Verdicts come in order, so once this empty batch has had its own, we know all that is saved.
+  const uint64_t last = send({}, 0);
+  for (Verdict verdict; (verdict = await_verdict()).id != last;) {
+    const auto batch = std::ranges::find(pending_, verdict.id, &Pending::id);
+    if (batch == pending_.end() || verdict.outcome != Verdict::Outcome::passed) continue;
+    batch->verdict = verdict;
+    batch->state = Pending::State::passed;
+  }
+  Record* released;
+  {
+    const JobLock lock;
+    save_passed_changes();
+    released = &job().journal.oldest();
+  }
+  return restorer_.restore({released, last_boundary_}, lost, {send, await_verdict});
 }
 
 void Pipeline::undo_failed_batch(const Pending& batch) {
@@ -226,17 +264,18 @@ void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
   undo(close_unconfirmed(), std::move(blame), start);
 }
 
-// A batch cannot wait for its own output. So the changes that destroy data are rolled back, and are
-// made again in a later batch, behind a barrier. False if older output has to leave first.
+// A batch cannot wait for its own output. So the changes that follow from it and destroy data are
+// rolled back, and are made again in a later batch, behind a barrier. A process that has not heard
+// of the output is left alone. False if older output has to leave first.
 bool Pipeline::undo_destruction(const Pending& batch) {
-  if (parts_.spool.has_unkept_through(batch.range.after->at) ||
+  const std::vector<JournalStep> steps = destruction_after_own_output(batch.range);
+  if (steps.empty() || parts_.spool.has_unkept_through(batch.range.after->at) ||
       !parts_.spool.has_unkept_through(batch.range.boundary->at))
     return false;
   const Time start = read_clock();
   const std::string reason = std::strerror(batch.spool_error);
   Blame blame{.causes = {{"the copy of held output in the cache", "was refused: " + reason}}};
-  for (const JournalStep& step : steps_in(batch.range)) {
-    if (!step.change || !step.change->destroys) continue;
+  for (const JournalStep& step : steps) {
     if (!step.change->is_guess) abandon_job("cannot keep held output in the cache: " + reason);
     blame.wrong.push_back({.at = step.at, .process = step.process});
   }
@@ -255,7 +294,7 @@ void Pipeline::save_passed_changes() {
     Confirmation confirmation{.append_ends = batch.verdict.append_ends};
     for_each_record(*batch.range.after, *batch.range.boundary,
                     [&](Record& record) REQUIRES_JOB_LOCK {
-                      if (record.as<Change>()) run::confirm(record, confirmation);
+                      if (record.as<Change>()) confirm(record, confirmation);
                     });
     for (const Inode& inode : std::exchange(batch.verdict.inodes, {})) job().overlay.confirm(inode);
   }

@@ -5,10 +5,10 @@
 //                  -> failed -> (rollback) -> unsent
 //
 // A batch with a barrier is not sent until the effects that it follows from have been confirmed.
-// Nor is one that destroys data, while output up to its end is neither made nor in the spool.
-// Only the oldest batch ever leads to a rollback, so none runs while an effect is being made. One
-// for a failed effect first waits for the verdicts on all that has been sent, since it must know
-// which changes the server has committed.
+// Nor is one that destroys data, while output that it follows from is neither made nor in the
+// spool. Only the oldest batch ever leads to a rollback, so none runs while an effect is being
+// made. One for a failed effect first waits for the verdicts on all that has been sent, since it
+// must know which changes the server has committed.
 #pragma once
 
 #include <deque>
@@ -17,7 +17,9 @@
 #include "run/supervisor/account.h"
 #include "run/supervisor/batches/blame.h"
 #include "run/supervisor/batches/contention.h"
+#include "run/supervisor/batches/restorer.h"
 #include "run/supervisor/output/releaser.h"
+#include "run/supervisor/record_rules.h"
 #include "run/supervisor/undo/checkpoints.h"
 #include "wire/local/cache_view.h"
 #include "wire/protocol/batch.h"
@@ -41,7 +43,7 @@ class Pipeline {
 
   // `first_boundary` opens the journal.
   Pipeline(Parts parts, Record& first_boundary)
-      : parts_(std::move(parts)), last_boundary_(&first_boundary) {}
+      : parts_(std::move(parts)), last_boundary_(&first_boundary), restorer_(parts_.cache) {}
 
   // Takes on the batches up to this boundary, which is the newest.
   void admit(Position boundary);
@@ -58,6 +60,10 @@ class Pipeline {
   void hold_back(bool link_is_silent) { is_held_back_ = link_is_silent; }
   // Whether a batch has gone unanswered, or has been held back, since then.
   bool is_waiting_since(Time then) const;
+
+  // The output at this position has been lost, and the job is ending: see restorer.h. It blocks
+  // until the servers have answered, and returns whether all is back.
+  bool restore_after(Position lost, const std::function<Verdict()>& await_verdict);
 
   Position last_boundary() const { return last_boundary_->at; }
   uint64_t open_guesses() const;
@@ -90,6 +96,7 @@ class Pipeline {
   void undo_failed_batch(const Pending& batch);
   void undo_failed_effect(const Releaser::Outcome& outcome);
   bool undo_destruction(const Pending& batch);
+  void confirm(Record& record, Confirmation& confirmation) REQUIRES_JOB_LOCK;
   void save_passed_changes() REQUIRES_JOB_LOCK;
   BatchRange close_unconfirmed() REQUIRES_JOB_LOCK;
   // Rolls back, and has every batch that the server has not passed sent again.
@@ -97,6 +104,7 @@ class Pipeline {
 
   Parts parts_;
   Record* last_boundary_;
+  Restorer restorer_;
   std::deque<Pending> pending_;
   size_t sent_ = 0;  // of those
   uint64_t last_id_ = 0;

@@ -35,6 +35,12 @@ int Outside::make(Output& output) {
   return had_room && reserves_.give_up() ? local_.make(output) : error;
 }
 
+void Outside::lose(Output& output, int error) {
+  flush();
+  loss_.report(output.at, "cannot write held output to " + describe_target(output) + ": " +
+                              std::strerror(error));
+}
+
 void Outside::flush() {
   local_.flush();
   streams_.flush();

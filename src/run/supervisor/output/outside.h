@@ -14,8 +14,11 @@ namespace ahead::run {
 
 class Outside {
  public:
-  Outside(std::vector<ReservePlace> places, std::string spool_folder)
-      : reserves_(std::move(places)), streams_(reserves_), spool_(std::move(spool_folder)) {}
+  Outside(std::vector<ReservePlace> places, std::string spool_folder, OutputLoss& loss)
+      : loss_(loss),
+        reserves_(std::move(places)),
+        streams_(reserves_, loss),
+        spool_(std::move(spool_folder)) {}
 
   // These are called on the releaser's thread, in the journal's order, without the job's lock. The
   // first two return 0 or an errno.
@@ -24,6 +27,8 @@ class Outside {
   int test(std::span<Output* const> group);
   // If the first of a group fails, it must have changed nothing.
   int make(Output& output);
+  // An effect has failed that had passed its test, or had room reserved.
+  [[noreturn]] void lose(Output& output, int error);
   // Ends a run of calls to make(), which may have gathered several writes into one.
   void flush();
   // Everything up to this position has been made. Calls `done`, on any thread, once the streams
@@ -37,6 +42,7 @@ class Outside {
   Spool& spool() { return spool_; }
 
  private:
+  OutputLoss& loss_;
   Reserves reserves_;
   Streams streams_;
   LocalEffects local_;

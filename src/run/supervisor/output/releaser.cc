@@ -52,11 +52,7 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range) {
       outcome = {output, error, groups[output->group].size()};
       break;
     }
-    // It had passed its test, or had room reserved, so this is a failing disk or the like. Nothing
-    // that follows from it has been sent.
-    if (error != 0)
-      abandon_job("cannot write held output to " + describe_target(*output) + ": " +
-                  std::strerror(error));
+    if (error != 0) outside_.lose(*output, error);
     output->is_made = true;
   }
   outside_.flush();

@@ -2,14 +2,16 @@
 //
 // `tar --remove-files -cf - dir > backup` sends its removals in the same batch as the archive that
 // replaces them, and the archive leaves only when the verdict is back. If the job is killed in
-// between, or the disk fails, the files are gone and the archive was never written. The same goes
+// between, the files are gone and the archive was never written. The same goes
 // for `mv dir/file $TMPDIR`. Hence the invariant: a batch that destroys data on the share is sent
-// only when the output that raises no barrier, its own and that of earlier batches, has either been
-// made or been written to a folder beside the client's cache. Only what went to a terminal, or to a
-// temporary file that its own batch then removes, is exempt.
+// only when the output that raises no barrier, and that the destruction may follow from, has either
+// been made or been written to a folder beside the client's cache. Only what went to a terminal, or
+// to a temporary file that its own batch then removes, is exempt.
 //
 // Each file is removed once its bytes have left, and what is there after a job has died is the
-// user's to take. Like a pipe or the page cache, it is not proof against a power cut.
+// user's to take. Like a pipe or the page cache, it is not proof against a power cut. A job whose
+// disk fails lives long enough to put the files back instead: see
+// run/supervisor/batches/restorer.h.
 #pragma once
 
 #include <map>

@@ -105,6 +105,7 @@ int Streams::make(Output& output) {
     if (!kept) kept = Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0));
     is_awaited_by_share_ |= output.risk != Risk::none;
   }
+  if (gathered_.empty()) first_gathered_ = output.at;
   gather(sink, {output.patch.data, output.patch.length});
   // Each datagram is the first of a group, so it is sent by itself.
   return is_first_of_group ? write_gathered(true) : 0;
@@ -161,7 +162,8 @@ void Streams::write_to_file(const Sink& sink, std::string_view bytes) {
     const ssize_t written = ::write(sink.fd, bytes.data(), bytes.size());
     const int error = written < 0 ? errno : 0;
     if (error && !((error == ENOSPC || error == EDQUOT) && reserves_.give_up()))
-      abandon_job(std::string("cannot write the job's output: ") + std::strerror(error));
+      loss_.report(first_gathered_,
+                   std::string("cannot write the job's output: ") + std::strerror(error));
     bytes.remove_prefix(std::max<ssize_t>(written, 0));
   }
 }

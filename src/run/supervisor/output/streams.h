@@ -13,6 +13,7 @@
 #include <mutex>
 #include <span>
 
+#include "run/supervisor/output/loss.h"
 #include "run/supervisor/output/reserves.h"
 #include "run/supervisor/output/worker.h"
 
@@ -21,7 +22,7 @@ namespace ahead::run {
 // See Outside for what each call must do.
 class Streams {
  public:
-  explicit Streams(Reserves& reserves) : reserves_(reserves) {}
+  Streams(Reserves& reserves, OutputLoss& loss) : reserves_(reserves), loss_(loss) {}
 
   int test(std::span<Output* const> group);
   int make(Output& output);
@@ -49,7 +50,9 @@ class Streams {
   Writer* busy_writer_of(FileId stream);
 
   Reserves& reserves_;
+  OutputLoss& loss_;
   Sink* gathered_for_ = nullptr;
+  Position first_gathered_ = 0;
   Pieces gathered_;
   std::map<uint64_t, Fd> unsaved_;  // files of the share, by inode number
   bool is_awaited_by_share_ = false;
