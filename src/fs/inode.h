@@ -12,7 +12,7 @@
 namespace ahead::inline fs {
 
 // An inode number. Clients take them from leased ranges, and none is ever used twice.
-// The top byte names the volume.
+// Its high bits name its volume: see fs/volume.h.
 enum class Ino : uint64_t { none = 0, root = 1 };
 
 // Nanoseconds since 1970.

@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "fs/rules.h"
+#include "fs/volume.h"
 
 namespace ahead::inline fs {
 
@@ -68,7 +69,12 @@ class Planner {
     if (const int error = enter(folder, place.folder)) return error;
     Ino found{};
     if (const int error = view_.find(folder, name, found)) return error;
-    return found == Ino::none ? 0 : view_.get(found, Aspect::access, place.inode);
+    if (!is_volume_root(found)) {
+      return found == Ino::none ? 0 : view_.get(found, Aspect::access, place.inode);
+    }
+    // Its inode is another sequencer's, and no rule needs more of it than this.
+    place.inode = {.ino = found, .mode = S_IFDIR};
+    return 0;
   }
 
   int may_fill(const Place& place) const {
@@ -79,6 +85,7 @@ class Planner {
   int may_vacate(const Place& place) const {
     if (!place.taken()) return ENOENT;
     if (!user_.may(W_OK, place.folder)) return EACCES;
+    if (is_volume_root(place.inode.ino)) return EBUSY;  // as for a mount point
     const bool sticky = place.folder.mode & S_ISVTX;
     return sticky && !user_.owns(place.folder) && !user_.owns(place.inode) ? EPERM : 0;
   }
@@ -136,6 +143,8 @@ class Planner {
     if (const int error = may_fill(place)) return error;
     if (mutation_.ino == Ino::none || mutation_.ino == place.folder.ino) return EINVAL;
 
+    if (volume_of(mutation_.ino) != volume_of(place.folder.ino)) return attach_volume(place);
+
     const bool inherits = place.folder.mode & S_ISGID;
     const uint32_t gid = inherits ? place.folder.gid : user_.gid;
     if (!user_.is_root() && !user_.in_group(gid)) mode &= ~S_ISGID;
@@ -152,7 +161,16 @@ class Planner {
     return 0;
   }
 
+  // Gives a name to the root of another volume, which has its inode already.
+  int attach_volume(const Place& place) {
+    if (!is_volume_root(mutation_.ino) || !S_ISDIR(mutation_.mode)) return EINVAL;
+    count_name(place.folder, true, +1);
+    set_name(mutation_.ino);
+    return 0;
+  }
+
   int link() {
+    if (volume_of(mutation_.ino) != volume_of(mutation_.folder)) return EXDEV;
     Inode inode;
     Place place;
     if (const int error = view_.get(mutation_.ino, Aspect::access, inode)) return error;
@@ -185,7 +203,7 @@ class Planner {
     if (!from.inode.is_folder() || from.folder.ino == to.folder.ino) return 0;
     Ino at = to.folder.ino;
     // A client's cache can be stale enough to hold a cycle.
-    for (size_t depth = 0; at != Ino::root && at != from.folder.ino; depth++) {
+    for (size_t depth = 0; !is_volume_root(at) && at != from.folder.ino; depth++) {
       if (at == from.inode.ino) return refusal;
       if (depth == kMaxPath) return ELOOP;
       plan_.ancestors++;
@@ -204,6 +222,7 @@ class Planner {
   int rename() {
     const bool exchange = mutation_.has(Mutation::kExchange);
     if (exchange && mutation_.has(Mutation::kNoReplace)) return EINVAL;
+    if (volume_of(mutation_.folder) != volume_of(mutation_.to_folder)) return EXDEV;
     Place from, to;
     if (const int error = look_at(mutation_.folder, mutation_.name, from)) return error;
     if (const int error = look_at(mutation_.to_folder, mutation_.to_name, to)) return error;

@@ -94,10 +94,10 @@ class Daemon final : public Client {
     });
   }
 
-  Result<Ino> new_ino() override {
+  Result<Ino> new_ino(Ino folder) override {
     const auto number = take_number(inos_);
     AHEAD_TRY(number);
-    return Ino{*number};
+    return in_volume(volume_of(folder), *number);
   }
 
   Result<StreamId> open_stream() override {

@@ -56,8 +56,8 @@ class Client {
   // Runs `call` on the client's own thread, unless that has stopped. It must not wait.
   virtual void after(std::chrono::nanoseconds delay, std::function<void()> call) = 0;
 
-  // Rarely waits. Numbers taken one after another are mostly consecutive.
-  virtual Result<Ino> new_ino() = 0;
+  // For an inode in `folder`. Rarely waits. Numbers taken one after another are mostly consecutive.
+  virtual Result<Ino> new_ino(Ino folder) = 0;
 
   // A stream orders batches and owns locks. Closing it releases them, after its batches.
   virtual Result<StreamId> open_stream() = 0;

@@ -12,12 +12,10 @@ Result<fuse_ino_t> node_of(Request& request, fuse_ino_t folder, const char* name
   const auto node = static_cast<fuse_ino_t>(inode.ino);
   const bool moved = folder != kByInodeNode && !request.is_self_access() &&
                      request.mount.dentries.saw({ino_of(folder), name}, inode.ino);
-  const auto stand_in = [&] {
-    return node + (1 + stand_ins++ % (kByInodeNode / kFirstStandIn - 1)) * kFirstStandIn;
-  };
+  const auto stand_in = [&] { return node_for(inode.ino, 1 + stand_ins++ % kStandIns); };
   if (!inode.is_folder())
     return !request.is_self_access() && request.walk().met_source_again() ? stand_in() : node;
-  if (high_bits_of(folder)) return node | high_bits_of(folder);
+  if (const Alias alias = alias_of(folder)) return node_for(inode.ino, alias);
   if (!moved) return node;
   const Result<bool> may_move = request.walk().may_move_folder();
   AHEAD_TRY(may_move);
@@ -34,7 +32,7 @@ Status reply_entry(Request& request, fuse_ino_t folder, const char* name,
   }
   const auto entry = entry_of(request, folder, name, *inode);
   AHEAD_TRY(entry);
-  const bool placed = inode->is_folder() && !high_bits_of(entry->ino);
+  const bool placed = inode->is_folder() && !alias_of(entry->ino);
   if (placed) dentries.told(inode->ino, {ino_of(folder), name});
   if (!request.reply(fuse_reply_entry, &*entry) && placed) dentries.forgot(inode->ino, 1);
   return {};
@@ -77,7 +75,7 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
 void forget(fuse_req_t request, fuse_ino_t node, uint64_t times) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
   mount.handles.forget_pages(ino_of(node));
-  if (!high_bits_of(node)) mount.dentries.forgot(ino_of(node), times);
+  if (!alias_of(node)) mount.dentries.forgot(ino_of(node), times);
   fuse_reply_none(request);
 }
 
@@ -131,7 +129,7 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
                               .to_folder = ino_of(to_folder),
                               .to_name = to_name}}));
   const Place from{ino_of(folder), name}, to{ino_of(to_folder), to_name};
-  if (high_bits_of(folder | to_folder)) {
+  if (alias_of(folder) || alias_of(to_folder)) {
     for (const Place& place : {from, to}) request.mount.dentries.saw(place, Ino::none);
   } else {
     request.mount.dentries.renamed(from, to, flags & RENAME_EXCHANGE);
@@ -153,7 +151,7 @@ Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const cha
 Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
                            std::string_view target) {
   if (folder == kByInodeNode) return Error{EACCES};
-  const Result<Ino> ino = request.mount.share.client().new_ino();
+  const Result<Ino> ino = request.mount.share.client().new_ino(ino_of(folder));
   AHEAD_TRY(ino);
   AHEAD_TRY(request.walk().change({{.verb = Verb::create,
                                     .ino = *ino,

@@ -1,6 +1,7 @@
 // The FUSE operations, by family. Each is a function that takes a Request and returns a Status.
 #pragma once
 
+#include "client/fuse/nodes.h"
 #include "client/fuse/request.h"
 
 namespace ahead::client::mount {
@@ -19,15 +20,6 @@ void serve(fuse_req_t raw, Arguments... arguments) {
   const Status status = operation(request, arguments...);
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
 }
-
-// A FUSE node's number is its Ino. But the kernel keeps a folder in one place only, and would move
-// it, with everyone whose working folder it is. So the high bits make further nodes for a folder:
-// one under kByInodeFolder, and stand-ins for while the kernel has yet to move it.
-inline constexpr auto kByInodeNode = static_cast<fuse_ino_t>(kByInodeIno);
-inline constexpr fuse_ino_t kFirstStandIn = uint64_t{1} << 54;
-
-inline Ino ino_of(fuse_ino_t node) { return Ino{node % kFirstStandIn}; }
-inline fuse_ino_t high_bits_of(fuse_ino_t node) { return node - node % kFirstStandIn; }
 
 inline struct stat by_inode_status() {
   return to_stat({.ino = kByInodeIno, .mode = S_IFDIR | 0111, .links = 2}, 0);

@@ -34,8 +34,8 @@ enum class Zone : uint8_t {
 };
 
 // Gives local files inode numbers of the same type as the share's, so that one overlay and one set
-// of rules serve both. The top byte of an Ino names its volume, and each local device counts as one
-// of the last 64 volumes.
+// of rules serve both. No inode of the share has the top two bits (fs/volume.h), so those mark a
+// local file, and the next six name its device.
 class LocalInos {
  public:
   static bool is_local(Ino ino) { return static_cast<uint64_t>(ino) >> kShift >= kFirstVolume; }

@@ -44,12 +44,13 @@ std::string store_folder(const ServerConfig& config) { return config.data + "/st
 Status serve(const ServerConfig& config, std::shared_ptr<Tls> tls, std::stop_token stop,
              const std::function<Result<std::unique_ptr<Log>>(Store&)>& open_log) {
   Alarm alarm;
+  const Directory directory;
   const auto store = Store::open(store_folder(config), config.store_cache_bytes());
   if (!store) return from_store(store.error());
   const auto log = open_log(**store);
   AHEAD_TRY(log);
   const auto server =
-      Server::start(config, std::move(tls), **store, **log,
+      Server::start(config, std::move(tls), directory, **store, **log,
                     {.store_damaged = [&](Error why) { alarm.raise(from_store(why)); },
                      .log_failed = [&](Error why) { alarm.raise(why); }});
   AHEAD_TRY(server);

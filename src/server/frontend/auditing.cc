@@ -27,6 +27,10 @@ void audit_request(const Connection& connection, const Request::Question& questi
     }
   } else if (std::holds_alternative<FetchBackup>(question)) {
     audit(connection, event, "asks for a backup of the whole share");
+  } else if (const auto* const manage = std::get_if<ManageVolumes>(&question)) {
+    if (!std::holds_alternative<ReadVolumeTable>(manage->order)) {
+      audit(connection, event, "asks to change the volumes");
+    }
   } else if (std::holds_alternative<CheckShare>(question)) {
     audit(connection, event, "asks to check the share");
   }

@@ -9,6 +9,7 @@
 
 #include "base/config/config.h"
 #include "base/limits.h"
+#include "wire/protocol/volumes.h"
 
 namespace ahead::server {
 
@@ -27,6 +28,12 @@ struct ServerConfig {
   std::chrono::nanoseconds sweep_every = std::chrono::minutes(10);
   uint32_t root_owner = ::geteuid();
   uint32_t root_group = ::getegid();
+  GroupId group = kFirstGroup;
+
+  // These are not in the file. Each volume in a process has a copy of the rest, with its own
+  // `listen` and `data`.
+  VolumeId volume{};
+  uint32_t generation = 0;
 
   // Leaves finish() to the caller, who may read more.
   void read(ConfigFile& file);

@@ -80,7 +80,7 @@ void ConnectionHandler::begin_stream(SessionId session) {
   if (watcher_) return;
   subscribed_ = true;
   watcher_.reset(new ChangeStream::Watcher{connection_, session, caller_->handles});
-  watched_.insert(Ino::root);
+  watched_.insert(root_of(services_.config.volume));
   services_.changes.watch(watcher_, {watched_.begin(), watched_.end()});
 }
 

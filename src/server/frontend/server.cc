@@ -59,8 +59,10 @@ Inode new_root(const ServerConfig& config) {
 
 class RunningServer final : public Server, private LogListener {
  public:
-  RunningServer(const ServerConfig& config, Store& store, Log& log, Alarms alarms)
+  RunningServer(const ServerConfig& config, const Directory& directory, Store& store, Log& log,
+                Alarms alarms)
       : config_(config),
+        directory_(directory),
         store_(store),
         log_(log),
         alarms_(std::move(alarms)),
@@ -210,6 +212,7 @@ class RunningServer final : public Server, private LogListener {
                                      .cache_bytes = config_.row_cache_bytes(),
                                      .lock_lease = config_.lock_lease.count(),
                                      .orphan_grace = config_.orphan_grace.count(),
+                                     .volume = config_.volume,
                                      .cluster = random_cluster_id(),
                                      .root = new_root(config_),
                                      .secret = random_secret()};
@@ -228,6 +231,7 @@ class RunningServer final : public Server, private LogListener {
   }
 
   const ServerConfig config_;
+  const Directory& directory_;
   Store& store_;
   Log& log_;
   const Alarms alarms_;
@@ -235,8 +239,9 @@ class RunningServer final : public Server, private LogListener {
   Counters counters_;
   MemoryBudget memory_;
   ChangeStream changes_{store_, log_, counters_};
-  Services services_{config_,  store_,   log_,    counters_,
-                     changes_, readers_, memory_, [this] { return standing(); }};
+  Services services_{config_,  directory_, store_,
+                     log_,     counters_,  changes_,
+                     readers_, memory_,    [this] { return standing(); }};
 
   std::mutex mutex_;
   Standing standing_{.guidance = {.trouble = "the server is starting"}};
@@ -256,8 +261,9 @@ class RunningServer final : public Server, private LogListener {
 }  // namespace
 
 Result<std::unique_ptr<Server>> Server::start(const ServerConfig& config, std::shared_ptr<Tls> tls,
-                                              Store& store, Log& log, Alarms alarms) {
-  auto server = std::make_unique<RunningServer>(config, store, log, std::move(alarms));
+                                              const Directory& directory, Store& store, Log& log,
+                                              Alarms alarms) {
+  auto server = std::make_unique<RunningServer>(config, directory, store, log, std::move(alarms));
   AHEAD_TRY(server->open(std::move(tls)));
   return std::unique_ptr<Server>(std::move(server));
 }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "server/frontend/config.h"
+#include "server/frontend/directory.h"
 #include "server/log/log.h"
 #include "server/store/store.h"
 #include "wire/net/tls.h"
@@ -22,7 +23,8 @@ class Server {
   };
 
   static Result<std::unique_ptr<Server>> start(const ServerConfig& config, std::shared_ptr<Tls> tls,
-                                               Store& store, Log& log, Alarms alarms);
+                                               const Directory& directory, Store& store, Log& log,
+                                               Alarms alarms);
   virtual ~Server() = default;
 
   virtual uint16_t port() const = 0;

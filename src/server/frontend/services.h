@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "server/frontend/config.h"
+#include "server/frontend/directory.h"
 #include "server/frontend/memory_budget.h"
 #include "server/frontend/reading/change_stream.h"
 #include "server/sequencer/thread/sequencer_thread.h"
@@ -19,6 +20,7 @@ struct Standing {
 // What a server's connections share.
 struct Services {
   const ServerConfig& config;
+  const Directory& directory;
   Store& store;
   Log& log;
   Counters& counters;

@@ -3,8 +3,8 @@
 namespace ahead::server {
 namespace {
 
-// The top byte of a number is kept for its volume.
-constexpr uint64_t kLeases = (uint64_t{1} << 56) / kLeaseInos;
+// The high bits of a number are kept for its volume.
+constexpr uint64_t kLeases = (uint64_t{1} << kVolumeShift) / kLeaseInos;
 
 }  // namespace
 
@@ -26,6 +26,23 @@ std::optional<Ino> NumberLeases::grant(uint32_t uid) {
   state_.keep();
   if (is_extent) user.next = first + 1;
   return Ino{first * kLeaseInos};
+}
+
+uint64_t NumberLeases::signature_of(uint64_t first, uint32_t uid) {
+  std::string text = "number lease";
+  append_encoded(text, first, uid, state_.find(share_key())->secret);
+  const Hash hash = hash_chunk(text + '.');
+  uint64_t signature = 0;
+  std::memcpy(&signature, hash.bytes.data(), sizeof signature);
+  return signature;
+}
+
+void NumberLeases::adopt(std::span<const SignedLease> leases, uint32_t uid) {
+  for (const auto& [first, signature] : leases.first(std::min(leases.size(), kMaxLeasesPerBatch))) {
+    if (is_leased_to(state_, first, uid) || signature != signature_of(first, uid)) continue;
+    state_.change(lease_key(first)) = LeaseRow{uid};
+    state_.keep();
+  }
 }
 
 bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid) {

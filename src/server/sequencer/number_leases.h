@@ -17,6 +17,10 @@ class NumberLeases {
 
   // The first of kLeaseInos numbers. Nothing if the share has used up its numbers.
   std::optional<Ino> grant(uint32_t uid);
+  // Only the root volume grants. Any other takes a user's lease on the word of this signature, the
+  // first time that a batch brings it, and from then on has a row for it too.
+  uint64_t signature_of(uint64_t first, uint32_t uid);
+  void adopt(std::span<const SignedLease> leases, uint32_t uid);
 
  private:
   struct User {

@@ -4,6 +4,7 @@
 #include "server/sequencer/corrections.h"
 #include "server/sequencer/locks.h"
 #include "server/sequencer/transaction.h"
+#include "server/sequencer/volume_orders.h"
 
 namespace ahead::server {
 
@@ -24,8 +25,13 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
 }
 
 void Sequencer::found_share() {
-  state_.change(share_key()) = ShareRow{options_.cluster};
-  state_.change(inode_key(Ino::root)) = InodeRow{options_.root};
+  ShareRow& share = state_.change(share_key()).emplace(ShareRow{options_.cluster});
+  if (options_.volume == VolumeId::root) {
+    state_.change(inode_key(Ino::root)) = InodeRow{options_.root};
+  } else {  // it gets its root from AnchorVolume
+    share.volume = options_.volume;
+    share.raised_to = kVolumesVersion;
+  }
   state_.keep();
 }
 
@@ -39,6 +45,7 @@ bool Sequencer::answers(const Request& request) {
          std::holds_alternative<RenewLeases>(request.question) ||
          std::holds_alternative<ReportReads>(request.question) ||
          std::holds_alternative<LeaseInos>(request.question) ||
+         std::holds_alternative<ManageVolumes>(request.question) ||
          std::holds_alternative<Revoke>(request.question);
 }
 
@@ -122,8 +129,11 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   caller->session = hello.session;
   caller->connection = hello.connection;
   const ShareRow* const share = state_.find(share_key());
-  const InodeRow* const root = state_.find(Ino::root);
-  if (!share || !root) return Refusal{.reason = "the server's store is damaged"};
+  const InodeRow* const root = state_.find(root_of(options_.volume));
+  if (!share || (!root && options_.volume == VolumeId::root)) {
+    return Refusal{.reason = "the server's store is damaged"};
+  }
+  if (!root && !caller->is_server) return Refusal{.reason = "the volume is still being made"};
   if (hello.oldest_version > share->cluster_version()) {
     return Refusal{.final = true,
                    .reason = concat("the client speaks protocol ", hello.oldest_version,
@@ -134,10 +144,11 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
     return Refusal{.reason = "this client has made a newer connection"};
   }
   caller->handles->set_secret(share->secret);
+  const bool shows_root = root && reach_of(*caller, state_).reaches(*root);
   return Welcome{.cluster = share->cluster,
                  .epoch = static_cast<uint64_t>(options_.epoch),
                  .user = caller->user,
-                 .root = root->inode,
+                 .root = shows_root ? root->inode : Inode{.ino = root_of(options_.volume)},
                  .lock_lease = options_.lock_lease,
                  .orphan_grace = options_.orphan_grace,
                  .version = std::min(hello.version, share->cluster_version())};
@@ -149,6 +160,7 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
     sessions_.disconnect(caller);
     return Refusal{.reason = why};
   };
+  number_leases_.adopt(batch.leases, caller.user.uid);
   if (!is_leased_to(state_, static_cast<uint64_t>(batch.stream), caller.user.uid)) {
     return refuse("that stream is not this user's");
   }
@@ -287,8 +299,16 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
   if (const auto* report = std::get_if<ReportReads>(&question))
     return note_reads(caller, id, *report);
+  if (const auto* order = std::get_if<ManageVolumes>(&question)) {
+    Reply reply = caller.is_server ? manage_volumes(state_, *order) : Reply{.error = EACCES};
+    reply.id = id;
+    return reply;
+  }
+  if (options_.volume != VolumeId::root) return {.id = id, .error = EINVAL};
   const std::optional<Ino> lease = number_leases_.grant(caller.user.uid);
-  return {.id = id, .error = lease ? 0 : ENOSPC, .lease = lease};
+  if (!lease) return {.id = id, .error = ENOSPC};
+  const uint64_t signature = number_leases_.signature_of(uint64_t(*lease), caller.user.uid);
+  return {.id = id, .lease = lease, .lease_signature = signature};
 }
 
 // A read that is noted can cost its file's next writer a rollback, so it must have been possible.

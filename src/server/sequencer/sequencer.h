@@ -42,6 +42,7 @@ class Sequencer {
     uint64_t inline_content_bytes = kInlineContentBytes;
     Time lock_lease = 0;
     Time orphan_grace = 0;
+    VolumeId volume{};
     // For a share that is new.
     ClusterId cluster{};
     Inode root;

@@ -23,6 +23,7 @@ Transaction::Transaction(StateCache& state, BatchStamper& stamper, const Caller&
     : state_(state),
       stamper_(stamper),
       user_(caller.user),
+      is_server_(caller.is_server),
       session_(caller.session),
       batch_(batch),
       disk_full_(disk_full),
@@ -119,6 +120,8 @@ int Transaction::make(const Mutation& proposed) {
     if (const int error = check_new_ino(proposed.ino)) return error;
   }
 
+  if (changes_pinned_folder(planned, proposed)) return EBUSY;
+
   const Mutation mutation = stamper_.stamp(proposed, planned);
   for (int i = 0; i < planned.touch_count; i++) touch(planned.touches[i], mutation);
   if (mutation.verb == Verb::set_xattrs) {
@@ -164,8 +167,18 @@ bool Transaction::takes_room(const Mutation& mutation) {
 }
 
 int Transaction::check_new_ino(Ino ino) {
-  return is_leased_to(state_, static_cast<uint64_t>(ino), user_.uid) && !state_.find(ino) ? 0
-                                                                                          : EINVAL;
+  if (is_volume_root(ino)) return is_server_ && ino != Ino::root && !state_.find(ino) ? 0 : EINVAL;
+  const bool is_ours = is_leased_to(state_, number_within_volume(ino), user_.uid);
+  return is_ours && !state_.find(ino) ? 0 : EINVAL;
+}
+
+// The volumes below such a folder have copies of its place, mode and owner, which must stay true.
+bool Transaction::changes_pinned_folder(const Plan& plan, const Mutation& mutation) {
+  if (mutation.verb != Verb::rename && mutation.verb != Verb::set_attributes) return false;
+  return std::any_of(plan.touches, plan.touches + plan.touch_count, [&](const Touch& touch) {
+    return (touch.role == Touch::Role::named || touch.changes_access) &&
+           state_.find(touch.ino)->newest_below != VolumeId::root;
+  });
 }
 
 int Transaction::lock(const Mutation& mutation) {
@@ -226,7 +239,7 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
 }
 
 void Transaction::add_home(Ino ino, Ino folder) {
-  if (ino == Ino::none) return;
+  if (ino == Ino::none || is_volume_root(ino)) return;
   InodeRow& row = *state_.change(inode_key(ino));
   if (!row.lives_in(folder)) row.homes.push_back({folder});
   std::ranges::find(row.homes, folder, &Home::folder)->names++;
@@ -241,7 +254,10 @@ void Transaction::set_name(Ino folder, std::string_view name, Ino ino) {
     if (--home->names == 0 && homes.size() > 1) homes.erase(home);
   }
   row.reset();
-  if (ino != Ino::none) row = {ino, static_cast<uint8_t>(IFTODT(state_.find(ino)->inode.mode))};
+  if (is_volume_root(ino)) {
+    row = {ino, DT_DIR};
+  } else if (ino != Ino::none)
+    row = {ino, static_cast<uint8_t>(IFTODT(state_.find(ino)->inode.mode))};
   names_[{folder, name}] = row.value_or(NameRow{});
 }
 

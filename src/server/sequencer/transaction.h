@@ -61,6 +61,7 @@ class Transaction final : private View {
   int make(const Mutation& proposed);
   bool takes_room(const Mutation& mutation);
   int check_new_ino(Ino ino);
+  bool changes_pinned_folder(const Plan& plan, const Mutation& mutation);
   int lock(const Mutation& mutation);
   void touch(const Touch& touch, const Mutation& mutation);
   void add_home(Ino ino, Ino folder);
@@ -69,6 +70,7 @@ class Transaction final : private View {
   StateCache& state_;
   BatchStamper& stamper_;
   const Identity& user_;
+  const bool is_server_;
   const SessionId session_;
   const Batch& batch_;
   const bool disk_full_;

@@ -19,6 +19,7 @@ Passage passage_through(const Identity& user, const Inode& folder) {
 }
 
 bool Reach::reaches(const InodeRow& row) {
+  if (row.is_ghost) return false;
   return user_.is_root() || row.inode.ino == Ino::root || way_to(row) != Ino::none;
 }
 

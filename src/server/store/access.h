@@ -12,6 +12,9 @@
 //  3. A removed inode has no name. It is kept for those who have it open, so it needs a handle or
 //     ownership, and its last folder must still pass the first two rules.
 //
+// The folders above a volume's root belong to other volumes. It keeps copies of their rows, called
+// ghosts, so the same rules hold across the boundary without a question to another server.
+//
 // Whatever is out of reach is answered exactly as if it did not exist.
 //
 // No decision outlasts the request or batch for which it was made, and a handle grants no right.

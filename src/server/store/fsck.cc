@@ -41,7 +41,7 @@ Findings Fsck::next() {
   });
   if (cursor_.empty() && std::exchange(table_, Table::names) == Table::names) {
     done_ = true;
-    expect(state_.get(inode_key(Ino::root)).has_value(), Ino::root, "is missing");
+    expect(state_.get(inode_key(root_)).has_value(), root_, "is missing");
     if (unmatched_homes_ != 0) findings_.problems.push_back("names and links differ in number");
   }
   return std::exchange(findings_, {});
@@ -49,13 +49,15 @@ Findings Fsck::next() {
 
 void Fsck::check_inode(const InodeRow& row) {
   const Inode& inode = row.inode;
+  if (row.is_ghost) return;
+  expect(volume_of(inode.ino) == volume_of(root_), inode.ino, "belongs to another volume");
   findings_.inodes++;
   check_xattrs(inode);
   if (inode.is_symlink()) check_target(inode);
   if (inode.links == 0) {
     expect(state_.get(orphan_key(row.kept_since, inode.ino)).has_value(), inode.ino,
            "is removed, but would never be collected");
-  } else if (inode.ino != Ino::root) {
+  } else if (inode.ino != root_) {
     check_homes(row);
   }
   if (inode.is_folder()) return check_folder(inode);
@@ -97,7 +99,7 @@ void Fsck::check_homes(const InodeRow& row) {
 
 bool Fsck::leads_to_root(Ino folder) {
   absl::flat_hash_set<Ino> passed;
-  for (Ino at = folder; at != Ino::root && !rooted_.contains(at); rows_read_++) {
+  for (Ino at = folder; at != root_ && !rooted_.contains(at); rows_read_++) {
     const auto above = state_.get(inode_key(at));
     if (!above || above->inode.links == 0 || !passed.insert(at).second) return false;
     at = above->inode.parent;
@@ -140,9 +142,10 @@ void Fsck::check_more_content() {
 
 void Fsck::check_name(Ino folder, std::string_view text, const NameRow& name) {
   expect(fs::check_name(text) == 0, folder, "holds a name that no folder may hold");
-  unmatched_homes_--;
   const auto holder = state_.get(inode_key(folder));
   expect(holder && holder->inode.is_folder(), folder, "holds a name, but is no folder");
+  if (is_volume_root(name.ino)) return expect(name.ino != root_, name.ino, "is inside itself");
+  unmatched_homes_--;
   const auto row = state_.get(inode_key(name.ino));
   if (!row || row->inode.links == 0) return expect(false, name.ino, "has a name, but is gone");
   expect(IFTODT(row->inode.mode) == name.type, name.ino, "has a name of another type");

@@ -29,6 +29,7 @@ class Fsck {
   void expect(bool holds, Ino ino, std::string_view otherwise);
 
   const State& state_;
+  const Ino root_ = state_.root();
   Table table_ = Table::inodes;  // then the names
   std::string cursor_;
   bool done_ = false;

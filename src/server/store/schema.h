@@ -24,6 +24,7 @@ enum class Table : char {
   origins = 'b',  // only in entries that version 0.1 wrote, and ignored
   chunks = 'c',
   patches = 'd',
+  freeze = 'F',
   inodes = 'i',
   locks = 'l',
   share = 'm',
@@ -32,6 +33,7 @@ enum class Table : char {
   progress = 'p',
   leases = 'r',
   streams = 's',
+  volumes = 'V',
   revoked = 'v',
   xattrs = 'x',
 };
@@ -45,9 +47,10 @@ struct ShareRow {
   Hash secret;  // from which the servers derive keys; no client ever sees it
   // Rises whenever a user loses a group or their account, which changes every OfficeKey.
   uint64_t key_generation = 0;
+  VolumeId volume{};  // which this store holds
 
   AHEAD_FIELDS(cluster, leases)
-  AHEAD_ADDED_FIELDS(raised_to, secret, key_generation)
+  AHEAD_ADDED_FIELDS(raised_to, secret, key_generation, volume)
 };
 
 // A folder that holds names of an inode.
@@ -81,9 +84,13 @@ struct InodeRow {
   // Its version when it was last moved, linked, or lost one of several names. An older handle does
   // not show that its holder knows where it is now.
   Version named_at = 0;
+  // Of a folder: the volume that was last made below it, if any. Each of those has a copy of this
+  // row, for its mode and owner, so the folder cannot be changed as freely as others.
+  VolumeId newest_below{};
+  bool is_ghost = false;  // this is such a copy, and nobody may reach it here
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)
-  AHEAD_ADDED_FIELDS(named_at)
+  AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost)
 };
 
 struct NameRow {
@@ -138,6 +145,13 @@ struct StreamRow {
   AHEAD_FIELDS(uid, session, applied, fenced, locked)
 };
 
+// The last entry of a volume that is about to be served elsewhere: see VolumeEntry::freeze.
+struct FreezeRow {
+  uint32_t number = 0;
+
+  AHEAD_FIELDS(number)
+};
+
 // The store's own row, which no entry holds.
 struct ProgressRow {
   uint8_t format = kStoreFormat;
@@ -184,6 +198,8 @@ inline uint64_t number_of(std::string_view key) {
 
 inline KeyBytes change_key() { return {Table::changes, 0}; }
 inline Key<ShareRow> share_key() { return {Table::share, 0}; }
+inline Key<VolumeTable> volume_table_key() { return {Table::volumes, 0}; }
+inline Key<FreezeRow> freeze_key() { return {Table::freeze, 0}; }
 inline Key<ProgressRow> progress_key() { return {Table::progress, 0}; }
 inline Key<InodeRow> inode_key(Ino ino) { return {Table::inodes, uint64_t(ino)}; }
 inline Key<XattrsRow> xattrs_key(Ino ino) { return {Table::xattrs, uint64_t(ino)}; }

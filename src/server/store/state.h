@@ -41,6 +41,8 @@ class State {
     const auto value = read(key);
     return value ? parse<Row>(*value) : std::nullopt;
   }
+  // The root of the volume that these rows make up.
+  Ino root() const { return root_of(get(share_key()).value_or(ShareRow{}).volume); }
   // For a chunk that this state refers to, so that its absence is damage: EIO.
   Result<std::string> chunk(const Hash& hash) const;
 };

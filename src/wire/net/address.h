@@ -17,4 +17,15 @@ struct Address {
   std::string text() const;
 };
 
+// "host:port/route" as its two parts. The second is empty if there is no slash.
+inline std::pair<std::string, std::string> split_route(const std::string& address) {
+  const size_t slash = address.find('/');
+  if (slash == std::string::npos) return {address, ""};
+  return {address.substr(0, slash), address.substr(slash + 1)};
+}
+
+// A connection with a route begins with this byte, the route's length and the route. One without
+// begins with TLS's own first byte, which differs.
+inline constexpr char kRouteMark = '/';
+
 }  // namespace ahead::inline wire

@@ -59,6 +59,7 @@ class Connection {
   // These two are valid once the connection is open.
   virtual const Principal& peer() const = 0;
   virtual const std::string& peer_address() const = 0;
+  virtual const std::string& route() const = 0;  // that the dialler asked for, or empty
 
   // On the wire: compressed, with TLS's own bytes.
   virtual uint64_t bytes_sent() const = 0;
@@ -69,8 +70,13 @@ class Connection {
   virtual asio::io_context& io() const = 0;
 };
 
-// Connects to the server at "host:port". Messages may be sent at once. Any of the cluster's
-// servers is accepted, whatever the address. Gives up after kHandshakeSeconds.
+// Several listeners of one process can share a port, as the volumes on a server do. Each but one
+// has a name, its route, and the address "host:port/route". The dialler sends the route ahead of
+// the TLS handshake, and again inside it as the server's name, so that nobody can redirect it.
+inline constexpr char kAnyRoute[] = "*";  // gets the connections for which there is no listener
+
+// Connects to the server at "host:port" or "host:port/route". Messages may be sent at once. Any of
+// the cluster's servers is accepted, whatever the address. Gives up after kHandshakeSeconds.
 std::shared_ptr<Connection> dial(asio::io_context& io, std::shared_ptr<Tls> tls,
                                  const std::string& address, Connection::Handlers handlers);
 
@@ -78,7 +84,7 @@ std::shared_ptr<Connection> dial(asio::io_context& io, std::shared_ptr<Tls> tls,
 class Listener {
  public:
   struct Options {
-    std::string address;  // "host:port"; port 0 takes any free one
+    std::string address;  // as for dial(); port 0 takes any free one
     // Called on the new connection's thread, once the peer is authenticated.
     std::function<Connection::Handlers(std::shared_ptr<Connection>)> on_accept;
     // Where each new connection is to live; by default on the listener's own context.
@@ -86,8 +92,8 @@ class Listener {
     // Runs a step of a handshake on some other thread. A step takes about a millisecond, and a
     // crowd of newcomers would hold up the connections that are open.
     std::function<void(std::function<void()>)> offload;
-    // Further ones wait in the kernel, so that a crowd cannot take all the process's descriptors.
-    // Those that have not proved who they are may be closed to make room.
+    // For the whole port. Further ones wait in the kernel, so that a crowd cannot take all the
+    // process's descriptors. Those that have not proved who they are may be closed to make room.
     size_t most_connections = SIZE_MAX;
   };
 

@@ -1,9 +1,13 @@
+#include <fcntl.h>
+
 #include <algorithm>
 #include <asio/post.hpp>
 #include <map>
+#include <thread>
 
 #include "base/log.h"
 #include "wire/net/acceptor.h"
+#include "wire/net/address.h"
 #include "wire/net/tls_connection.h"
 
 namespace ahead::inline wire {
@@ -14,14 +18,58 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMostStepsWaiting = 64;
 
+// What a Listener asked for. Connections that are still in their handshakes keep it alive.
+struct Route {
+  Connection::Handlers admit(const std::shared_ptr<Connection>& connection) const {
+    if (!stopped) return options.on_accept(connection);
+    connection->close();
+    return {};
+  }
+
+  asio::io_context& io;
+  const std::shared_ptr<Tls> tls;
+  const Listener::Options options;
+  std::mutex stopping;
+  std::atomic<bool> stopped = false;
+};
+
+// A socket that has been accepted. The port holds it until its route is known.
+struct Newcomer {
+  bool is_opening() const {
+    return socket.is_open() || with_connection(&TlsConnection::is_opening);
+  }
+  // The port outlives the contexts of a listener that has stopped, so it may not touch their
+  // connections, nor be the one to destroy them.
+  bool with_connection(const auto& call) const {
+    if (!route) return false;
+    const std::lock_guard lock(route->stopping);
+    const auto handed_over = route->stopped ? nullptr : connection.lock();
+    return handed_over && std::invoke(call, *handed_over);
+  }
+  void close() {
+    std::error_code ignored;
+    socket.close(ignored);
+    deadline.cancel();
+    counted.reset();
+    with_connection([](TlsConnection& handed_over) { return handed_over.close(), true; });
+  }
+
+  tcp::socket socket;
+  asio::steady_timer deadline;
+  std::shared_ptr<void> counted;  // among the port's open connections, for as long as this lives
+  std::string head;               // what it has sent ahead of TLS
+  std::shared_ptr<Route> route;
+  std::weak_ptr<TlsConnection> connection;
+};
+
 // The connections that have yet to prove who they are. Anybody who can reach the port can open
 // these, so they must not be able to use up the room that servers and users need. It is used on
-// the listener's thread only.
+// the port's thread only.
 class Handshakes {
  public:
-  void add(const std::shared_ptr<TlsConnection>& connection, const asio::ip::address& source) {
+  void add(const std::shared_ptr<Newcomer>& newcomer, const asio::ip::address& source) {
     if (all_.size() >= 2 * size_after_pruning_ + kFewHandshakes) prune();
-    all_.push_back({connection, source, Clock::now()});
+    all_.push_back({newcomer, source, Clock::now()});
   }
 
   bool are_too_many() {
@@ -43,7 +91,7 @@ class Handshakes {
     const size_t closed = std::erase_if(all_, [&, source = source, count = count](Handshake& one) {
       if (left == 0 || one.source != source) return false;
       if (count <= kFewHandshakes && one.began > old) return false;
-      if (const auto connection = one.connection.lock()) connection->close();
+      one.newcomer->close();
       left--;
       return true;
     });
@@ -52,16 +100,14 @@ class Handshakes {
 
  private:
   struct Handshake {
-    std::weak_ptr<TlsConnection> connection;
+    std::shared_ptr<Newcomer> newcomer;
     asio::ip::address source;
     Clock::time_point began;
   };
 
   void prune() {
-    std::erase_if(all_, [](const Handshake& handshake) {
-      const auto connection = handshake.connection.lock();
-      return !connection || !connection->is_opening();
-    });
+    std::erase_if(all_,
+                  [](const Handshake& handshake) { return !handshake.newcomer->is_opening(); });
     size_after_pruning_ = all_.size();
   }
 
@@ -69,67 +115,144 @@ class Handshakes {
   size_t size_after_pruning_ = 0;
 };
 
-// Outlives the Listener for as long as a wait is pending.
-struct Accepting : std::enable_shared_from_this<Accepting> {
-  Accepting(asio::io_context& io, std::shared_ptr<Tls> tls, Listener::Options options,
-            tcp::acceptor acceptor)
-      : io(io), tls(std::move(tls)), options(std::move(options)), acceptor(std::move(acceptor)) {}
+// Accepts a port's connections on a thread of its own, and hands each to the listener of its route.
+class Port {
+ public:
+  // The one that this process has open at that address, or else a new one.
+  static Result<std::shared_ptr<Port>> at(const std::string& address) {
+    static std::mutex mutex;
+    static std::map<std::string, std::weak_ptr<Port>> all;
+    const std::lock_guard lock(mutex);
+    if (auto port = all[address].lock(); port && !address.ends_with(":0")) return port;
+    const auto port = std::make_shared<Port>();
+    auto acceptor = listen_on(port->io_.get_executor(), address);
+    AHEAD_TRY(acceptor);
+    port->acceptor_ = std::move(*acceptor);
+    port->number_ = port->acceptor_.local_endpoint().port();
+    all[address] = port;
+    return port;
+  }
+
+  ~Port() {
+    io_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  uint16_t number() const { return number_; }
+
+  // False if the route has a listener already.
+  bool add(const std::string& name, std::shared_ptr<Route> route) {
+    const std::lock_guard lock(mutex_);
+    most_connections_ = std::min<size_t>(most_connections_, route->options.most_connections);
+    if (!routes_.emplace(name, std::move(route)).second) return false;
+    if (thread_.joinable()) return true;
+    thread_ = std::thread([this] {
+      pthread_setname_np(pthread_self(), "port");
+      accept_next();
+      io_.run();
+    });
+    return true;
+  }
+
+  // Once it returns, nothing more is posted to the route's contexts.
+  void remove(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    const std::shared_ptr<Route> route = routes_.extract(name).mapped();
+    const std::lock_guard stopping(route->stopping);
+    route->stopped = true;
+  }
+
+ private:
+  struct Counts {
+    std::atomic<size_t> open = 0, steps_waiting = 0;
+  };
 
   void accept_next() {
-    if (stopped) return;
-    if (*open >= options.most_connections || handshakes.are_too_many()) return make_room();
+    if (counts_->open >= most_connections_ || handshakes_.are_too_many()) return make_room();
     // Handshakes that have begun come first, or in a crowd all would end late.
-    if (steps_waiting > kMostStepsWaiting) return pause_for(2ms);
-    asio::io_context& home = options.place ? options.place() : io;
-    acceptor.async_accept(
-        home, [self = shared_from_this(), &home](std::error_code error, tcp::socket socket) {
-          if (self->stopped) return;
-          if (error) return self->rest(error.message());
-          const auto connection = self->make_connection(home);
-          self->handshakes.add(connection, socket.remote_endpoint(error).address());
-          asio::post(home, [self, connection, socket = std::move(socket)]() mutable {
-            connection->accept(
-                std::move(socket), [self](auto opened) { return self->admit(opened); },
-                self->offload());
-          });
-          self->accept_next();
-        });
+    if (counts_->steps_waiting > kMostStepsWaiting) return pause_for(2ms);
+    acceptor_.async_accept([this](std::error_code error, tcp::socket socket) {
+      if (error) return rest(error.message());
+      ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+      const asio::ip::address source = socket.remote_endpoint(error).address();
+      counts_->open++;
+      const auto newcomer = std::make_shared<Newcomer>(
+          std::move(socket), asio::steady_timer(io_, std::chrono::seconds(kHandshakeSeconds)),
+          std::shared_ptr<void>(nullptr, [counts = counts_](void*) { counts->open--; }));
+      newcomer->deadline.async_wait([newcomer](std::error_code cancelled) {
+        if (!cancelled) newcomer->close();
+      });
+      handshakes_.add(newcomer, source);
+      read_route(newcomer);
+      accept_next();
+    });
   }
 
-  void make_room() {
-    const auto source = handshakes.evict();
-    if (!source) return rest(concat("there are ", open->load(), " already"));
-    if (const auto now = Clock::now(); now > quiet_until) {
-      log_warning("closing connections from ", *source, " that have not proved who they are");
-      quiet_until = now + 10s;
+  void read_route(const std::shared_ptr<Newcomer>& newcomer) {
+    if (!newcomer->socket.is_open()) return;
+    const int fd = newcomer->socket.native_handle();
+    std::string& head = newcomer->head;
+    for (char byte = 0; head.size() < 2 || head.size() < 2 + size_t{uint8_t(head[1])};) {
+      // The first byte is left where it is unless it is ours.
+      const bool is_first = head.empty() && byte != kRouteMark;
+      const ssize_t got = ::recv(fd, &byte, 1, MSG_DONTWAIT | (is_first ? MSG_PEEK : 0));
+      if (got < 0 && errno == EAGAIN) {
+        return newcomer->socket.async_wait(tcp::socket::wait_read,
+                                           [this, newcomer](auto) { read_route(newcomer); });
+      }
+      if (got <= 0) return newcomer->close();
+      if (is_first && byte != kRouteMark) return hand_over(*newcomer, "");
+      if (!is_first) head += byte;
     }
-    pause_for(5ms);  // they are closed on their own threads
+    hand_over(*newcomer, head.substr(2));
   }
 
-  std::shared_ptr<TlsConnection> make_connection(asio::io_context& home) {
-    ++*open;
-    return {new TlsConnection(home, tls, TlsSession::Side::accepting),
-            [open = open](TlsConnection* connection) {
-              delete connection;
-              --*open;
-            }};
+  void hand_over(Newcomer& newcomer, std::string name) {
+    const std::lock_guard lock(mutex_);
+    const auto found = routes_.find(routes_.contains(name) ? name : kAnyRoute);
+    std::error_code error;
+    const tcp::endpoint local = newcomer.socket.local_endpoint(error);
+    if (found == routes_.end() || error) return newcomer.close();
+    const std::shared_ptr<Route> route = found->second;
+    asio::io_context& home = route->options.place ? route->options.place() : route->io;
+    const std::shared_ptr<TlsConnection> connection(
+        new TlsConnection(home, route->tls, TlsSession::Side::accepting),
+        [counted = std::move(newcomer.counted)](TlsConnection* ended) mutable {
+          delete ended;
+          counted.reset();
+        });
+    tcp::socket socket(home);
+    socket.assign(local.protocol(), newcomer.socket.release(error), error);
+    newcomer.close();
+    newcomer.route = route;
+    newcomer.connection = connection;
+    asio::post(home, [=, offload = offload(route), socket = std::move(socket)]() mutable {
+      connection->accept(
+          std::move(socket), name, [route](auto opened) { return route->admit(opened); }, offload);
+    });
   }
 
-  TlsConnection::Offload offload() {
-    if (!options.offload) return {};
-    return [self = shared_from_this()](std::function<void()> step) {
-      self->steps_waiting++;
-      self->options.offload([self, step = std::move(step)] {
-        self->steps_waiting--;
+  TlsConnection::Offload offload(const std::shared_ptr<Route>& route) const {
+    if (!route->options.offload) return {};
+    return [route, counts = counts_](std::function<void()> step) {
+      counts->steps_waiting++;
+      // A step is dropped without being run if its listener stops.
+      std::shared_ptr<void> waiting(nullptr, [counts](void*) { counts->steps_waiting--; });
+      route->options.offload([waiting = std::move(waiting), step = std::move(step)]() mutable {
+        waiting.reset();
         step();
       });
     };
   }
 
-  Connection::Handlers admit(const std::shared_ptr<Connection>& connection) const {
-    if (!stopped) return options.on_accept(connection);
-    connection->close();
-    return {};
+  void make_room() {
+    const auto source = handshakes_.evict();
+    if (!source) return rest(concat("there are ", counts_->open.load(), " already"));
+    if (const auto now = Clock::now(); now > quiet_until_) {
+      log_warning("closing connections from ", *source, " that have not proved who they are");
+      quiet_until_ = now + 10s;
+    }
+    pause_for(5ms);  // they are closed on their own threads
   }
 
   // Out of descriptors, most likely. Trying again at once would spin.
@@ -139,49 +262,49 @@ struct Accepting : std::enable_shared_from_this<Accepting> {
   }
 
   void pause_for(Clock::duration time) {
-    pause.expires_after(time);
-    pause.async_wait([self = shared_from_this()](std::error_code) { self->accept_next(); });
+    pause_.expires_after(time);
+    pause_.async_wait([this](std::error_code) { accept_next(); });
   }
 
-  asio::io_context& io;
-  std::shared_ptr<Tls> tls;
-  Listener::Options options;
-  tcp::acceptor acceptor;
-  asio::steady_timer pause{io};
-  const uint16_t port = acceptor.local_endpoint().port();
-  Handshakes handshakes;
-  Clock::time_point quiet_until;  // so that a stranger cannot fill the log
-  std::atomic<bool> stopped = false;
-  std::atomic<size_t> steps_waiting = 0;
-  const std::shared_ptr<std::atomic<size_t>> open = std::make_shared<std::atomic<size_t>>();
+  asio::io_context io_{1};
+  tcp::acceptor acceptor_{io_};
+  asio::steady_timer pause_{io_};
+  uint16_t number_ = 0;
+  Handshakes handshakes_;
+  Clock::time_point quiet_until_;  // so that a stranger cannot fill the log
+  std::atomic<size_t> most_connections_ = SIZE_MAX;
+  const std::shared_ptr<Counts> counts_ = std::make_shared<Counts>();
+
+  std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<Route>> routes_;
+  std::thread thread_;
 };
 
 class TlsListener final : public Listener {
  public:
-  explicit TlsListener(std::shared_ptr<Accepting> state) : state_(std::move(state)) {
-    asio::post(state_->io, [state = state_] { state->accept_next(); });
-  }
-  ~TlsListener() override {
-    state_->stopped = true;
-    // Safe from any thread: it frees the port at once, and fails the pending accept.
-    ::shutdown(state_->acceptor.native_handle(), SHUT_RDWR);
-  }
+  TlsListener(std::shared_ptr<Port> port, std::string route)
+      : port_(std::move(port)), route_(std::move(route)) {}
+  ~TlsListener() override { port_->remove(route_); }
 
-  uint16_t port() const override { return state_->port; }
+  uint16_t port() const override { return port_->number(); }
 
  private:
-  std::shared_ptr<Accepting> state_;
+  const std::shared_ptr<Port> port_;
+  const std::string route_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Listener>> Listener::open(asio::io_context& io, std::shared_ptr<Tls> tls,
                                                  Options options) {
-  auto acceptor = listen_on(io.get_executor(), options.address);
-  AHEAD_TRY(acceptor);
-  auto state =
-      std::make_shared<Accepting>(io, std::move(tls), std::move(options), std::move(*acceptor));
-  return std::unique_ptr<Listener>(std::make_unique<TlsListener>(std::move(state)));
+  const std::string address = options.address;
+  const auto [place, route] = split_route(address);
+  const auto port = Port::at(place);
+  AHEAD_TRY(port);
+  if (!(*port)->add(route, std::make_shared<Route>(io, std::move(tls), std::move(options)))) {
+    return Error{EADDRINUSE, "cannot listen on " + address + ": Address already in use"};
+  }
+  return std::unique_ptr<Listener>(std::make_unique<TlsListener>(*port, route));
 }
 
 }  // namespace ahead::inline wire

@@ -48,8 +48,12 @@ TlsConnection::TlsConnection(asio::io_context& io, std::shared_ptr<Tls> tls, Tls
 void TlsConnection::dial(const std::string& address, Handlers handlers) {
   handlers_ = std::move(handlers);
   peer_address_ = address;
-  const auto parsed = Address::parse(address);
+  const auto [place, route] = split_route(address);
+  const auto parsed = Address::parse(place);
   if (!parsed) return fail(parsed.error());
+  if (route.size() > UINT8_MAX) return fail({EINVAL, "the route is too long"});
+  route_ = route;
+  if (!route.empty()) session_.ask_for_route(route);
   close_at(Clock::now() + kPatience);
 
   std::error_code is_a_name;
@@ -63,8 +67,9 @@ void TlsConnection::dial(const std::string& address, Handlers handlers) {
                           });
 }
 
-void TlsConnection::accept(Socket socket, Acceptor on_accept, Offload offload) {
+void TlsConnection::accept(Socket socket, std::string route, Acceptor on_accept, Offload offload) {
   if (stage_ == Stage::closed) return;
+  route_ = std::move(route);
   offload_ = std::move(offload);
   socket_ = std::move(socket);
   on_accept_ = std::move(on_accept);
@@ -126,6 +131,9 @@ void TlsConnection::after_handshake_step(Result<std::optional<Principal>> peer) 
     return fail(peer.error());
   }
   if (!flushed) return fail(flushed.error());
+  if (*peer && on_accept_ && session_.route_asked_for() != route_) {
+    return fail({EPROTO, "its route was changed on the way"});
+  }
   if (*peer) return opened(std::move(**peer));
   when_ready(session_.unflushed() ? Socket::wait_write : Socket::wait_read,
              &TlsConnection::handshake);

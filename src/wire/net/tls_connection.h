@@ -23,7 +23,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   // Call one of these, on the connection's thread.
   void dial(const std::string& address, Handlers handlers);
-  void accept(Socket socket, Acceptor on_accept, Offload offload);
+  void accept(Socket socket, std::string route, Acceptor on_accept, Offload offload);
 
   bool is_opening() const { return stage_ == Stage::opening; }
 
@@ -35,6 +35,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   void finish() override;
   const Principal& peer() const override { return peer_; }
   const std::string& peer_address() const override { return peer_address_; }
+  const std::string& route() const override { return route_; }
   uint64_t bytes_sent() const override { return session_.bytes_sent; }
   uint64_t bytes_received() const override { return session_.bytes_received; }
   Clock::time_point last_heard() const override { return last_heard_; }
@@ -72,6 +73,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   Handlers handlers_;
   Principal peer_;
   std::string peer_address_;
+  std::string route_;
   std::atomic<Stage> stage_ = Stage::opening;
 
   FrameReader reader_;

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/log.h"
+#include "wire/net/address.h"
 
 namespace ahead::inline wire {
 namespace {
@@ -68,6 +69,17 @@ TlsSession::TlsSession(const Tls& tls, Side side) : ssl_(SSL_new(tls.context()))
   } else {
     SSL_set_accept_state(ssl_.get());
   }
+}
+
+void TlsSession::ask_for_route(const std::string& route) {
+  AHEAD_CHECK(outgoing_.empty() && route.size() <= UINT8_MAX);
+  outgoing_ = std::string{kRouteMark, static_cast<char>(route.size())} + route;
+  AHEAD_CHECK(SSL_set_tlsext_host_name(ssl_.get(), route.c_str()));
+}
+
+std::string_view TlsSession::route_asked_for() const {
+  const char* const name = SSL_get_servername(ssl_.get(), TLSEXT_NAMETYPE_host_name);
+  return name ? name : "";
 }
 
 Result<std::optional<Principal>> TlsSession::handshake() {

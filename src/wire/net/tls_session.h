@@ -21,6 +21,10 @@ class TlsSession {
 
   void attach(int socket) { socket_ = socket; }
 
+  // Before the handshake, when dialling; and after it, when accepting.
+  void ask_for_route(const std::string& route);
+  std::string_view route_asked_for() const;
+
   // The peer once it is authenticated; nothing while more must be read.
   Result<std::optional<Principal>> handshake();
   // 0 when nothing has arrived.

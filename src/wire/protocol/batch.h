@@ -15,6 +15,14 @@ enum class SessionId : uint64_t {};
 // Taken from the client's leased range, like an inode number.
 enum class StreamId : uint64_t {};
 
+// The root volume's word that a range of kLeaseInos numbers is this user's.
+struct SignedLease {
+  uint64_t first = 0;
+  uint64_t signature = 0;
+
+  AHEAD_FIELDS(first, signature)
+};
+
 struct Batch {
   StreamId stream{};
   // Rises within the stream. Sent again after a reconnect, a batch keeps its id and applies once.
@@ -24,8 +32,11 @@ struct Batch {
   std::string steps;  // see wire/protocol/steps.h
   // Other streams whose locks it counts on. If one has been fenced or has ended, it is fenced too.
   std::vector<StreamId> guards;
+  // Those that hold its stream's and its new inodes' numbers. The root volume needs none.
+  std::vector<SignedLease> leases;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
+  AHEAD_ADDED_FIELDS(leases)
 };
 
 // A step that the server would not accept.

@@ -35,7 +35,7 @@ struct Welcome {
   uint64_t epoch = 0;  // a later sequencer has a higher one
   Identity user;
   Time now = 0;
-  Inode root;
+  Inode root;             // of the volume; only its number, if the user cannot reach it
   Time lock_lease = 0;    // a session that is silent for this long loses its locks
   Time orphan_grace = 0;  // a removed inode lasts this long after the latest KeepOpen
   // If not 0, it has this many connections: please take fetches and the change stream elsewhere.
@@ -70,8 +70,11 @@ struct Pong {
   uint64_t epoch = 0;     // as in its Welcome, which is never 0; 0 if it is not the sequencer
   std::string sequencer;  // otherwise, as in a Refusal
   std::string reason;     // why the cluster does not work, if this server knows
+  // Not empty if this server does not hold the volume: those that it believes do.
+  std::vector<std::string> elsewhere;
 
   AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
+  AHEAD_ADDED_FIELDS(elsewhere)
 };
 
 // Each Batch gets one Judgement, in its stream's order. Whenever it sends a batch, for the first

@@ -9,6 +9,7 @@
 
 #include "wire/protocol/batch.h"
 #include "wire/protocol/facts.h"
+#include "wire/protocol/volumes.h"
 
 namespace ahead::inline wire {
 
@@ -144,7 +145,8 @@ struct Space {
   AHEAD_FIELDS(total_bytes, free_bytes, inodes)
 };
 
-// Answered with Reply::lease: kLeaseInos numbers for inodes and streams, this user's for ever.
+// For the root volume. Answered with Reply::lease: kLeaseInos numbers for inodes and streams, this
+// user's for ever.
 struct LeaseInos {
   AHEAD_FIELDS()
 };
@@ -232,9 +234,10 @@ struct ReportReads {
 // any order, and may see batches that were sent after them. The session then watches what it was
 // told about.
 struct Request {
-  using Question = std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent,
-                                FetchXattrs, TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup,
-                                CheckShare, RenewLeases, ListRevocations, ReportReads>;
+  using Question =
+      std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent, FetchXattrs,
+                   TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases,
+                   ListRevocations, ReportReads, ManageVolumes>;
 
   uint64_t id = 0;
   Question question;
@@ -267,9 +270,15 @@ struct Reply {
   std::optional<LeaseRenewal> renewal;
   std::vector<Revoke> revocations;
   std::vector<OfficeKey> office_keys;
+  uint64_t lease_signature = 0;  // see SignedLease
+  // For a FetchPath that stops at another volume's root: shows there that the user gave its name.
+  std::optional<SignedHandle> junction;
+  std::optional<VolumeTable> volumes;
+  std::optional<Inheritance> inheritance;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
+  AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance)
 };
 
 }  // namespace ahead::inline wire

@@ -17,6 +17,6 @@ inline constexpr FormatVersion kFirstNegotiatedVersion = 6;
 
 // This program works with peers, clients and stores of any version between these two.
 inline constexpr FormatVersion kOldestVersion = 6;
-inline constexpr FormatVersion kNewestVersion = 6;
+inline constexpr FormatVersion kNewestVersion = 7;
 
 }  // namespace ahead::inline wire

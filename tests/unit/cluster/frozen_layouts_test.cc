@@ -85,7 +85,7 @@ std::set<std::string> layouts_of_today() {
   // Stored.
   ADD(ShareRow), ADD(InodeRow), ADD(NameRow), ADD(XattrsRow), ADD(LocksRow), ADD(OrphanRow);
   ADD(LeaseRow), ADD(RevokedRow), ADD(StreamRow), ADD(ProgressRow), ADD(Row), ADD(Change);
-  ADD(Head), ADD(LogRecord), ADD(Membership);
+  ADD(VolumeTable), ADD(FreezeRow), ADD(Head), ADD(LogRecord), ADD(Membership);
   // Sent.
   ADD(ToServer), ADD(ToClient), ADD(Request::Question);
   ADD(PeerCall), ADD(PeerReply), ADD(PeerRequest), ADD(Report), ADD(Snapshot);

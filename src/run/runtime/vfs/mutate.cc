@@ -1,5 +1,6 @@
 #include "run/runtime/vfs/mutate.h"
 
+#include "fs/volume.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/state/merge.h"
@@ -107,6 +108,7 @@ long mutate(Mutation& mutation, bool insist) {
     if (mutation.verb == Verb::create) {
       mutation.ino = job().inos.peek();
       if (mutation.ino == Ino::none) return need_progress("inode numbers");
+      mutation.ino = in_volume(volume_of(mutation.folder), static_cast<uint64_t>(mutation.ino));
     }
     GuessingView view(insist);
     Plan planned;

@@ -47,6 +47,7 @@ void Fetch::begin(const FetchPath& question) {
                                   .kind = Names::Kind::some,
                                   .version = at->inode.content_version,
                                   .names = {{name, found.ino, found.type}}});
+    if (is_volume_root(found.ino)) return stop_at_volume(found.ino);
     const Passage passage = passage_through(user_, at->inode);
     at = found.ino == Ino::none ? std::nullopt : state_.get(inode_key(found.ino));
     if (!at) return;
@@ -54,6 +55,14 @@ void Fetch::begin(const FetchPath& question) {
     if (&name == &question.names.back()) return tell_with_content(at->inode);
     tell(at->inode);
   }
+}
+
+// The client goes on with the other volume's servers. A volume's root is never renamed, so a handle
+// of any version shows that its holder knows the name.
+void Fetch::stop_at_volume(Ino root) {
+  Inode inode{.ino = root};
+  handles_.sign({&inode, 1});
+  reply_.junction = SignedHandle{root, inode.version, inode.signature};
 }
 
 void Fetch::begin(const FetchListing& question) {
@@ -99,7 +108,7 @@ void Fetch::begin(const FetchXattrs& question) {
 
 void Fetch::begin(const FetchBackup&) {
   if (!user_.is_root()) return refuse(EACCES);
-  begin(FetchTree{{Ino::root}, UINT64_MAX, UINT64_MAX});
+  begin(FetchTree{{state_.root()}, UINT64_MAX, UINT64_MAX});
   everything_ = true;
 }
 
@@ -180,7 +189,7 @@ void Fetch::step_listing() {
   });
   for (const Name& name : names) {
     count(name.name.size() + 6);
-    if (!listing.searchable) continue;
+    if (!listing.searchable || is_volume_root(name.ino)) continue;
     children.push_back(name.ino);
     if (descends_ && name.type == DT_DIR && (everything_ || unvisited_.size() < kMaxUnvisited)) {
       unvisited_.push_back(name.ino);

@@ -45,6 +45,7 @@ class Fetch {
   void refuse(int error) { reply_.error = error; }
 
   // Each does a bounded piece of what is left.
+  void stop_at_volume(Ino root);
   bool step();
   void step_walk();
   void step_listing();

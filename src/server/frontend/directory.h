@@ -1,0 +1,30 @@
+// What the server of one volume knows of the others.
+#pragma once
+
+#include <memory>
+
+#include "wire/protocol/volumes.h"
+
+namespace ahead::server {
+
+// By itself it knows of no other volume. Safe on any thread.
+class Directory {
+ public:
+  virtual ~Directory() = default;
+
+  // The newest that this server has heard of, which may be a moment out of date. Never null.
+  virtual std::shared_ptr<const VolumeTable> table() const {
+    return std::make_shared<VolumeTable>();
+  }
+  // The volumes in this process.
+  virtual std::vector<VolumeStatus> hosted() const { return {}; }
+
+  // Addresses to dial, of which one is the volume's sequencer. They change when it moves.
+  std::vector<std::string> servers_of(VolumeId volume) const {
+    std::vector<std::string> servers = table()->servers_of(volume);
+    for (std::string& server : servers) server = address_of(volume, server);
+    return servers;
+  }
+};
+
+}  // namespace ahead::server

@@ -1,0 +1,154 @@
+// The table that says where each volume is, and what an administrator's commands ask of a volume's
+// sequencer. docs/volumes.md explains how they are used.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "fs/volume.h"
+#include "wire/protocol/codec.h"
+#include "wire/protocol/version.h"
+
+namespace ahead::inline wire {
+
+inline constexpr FormatVersion kVolumesVersion = 7;
+
+// Counts from 1, and is never used twice. The first group holds the root volume.
+using GroupId = uint32_t;
+inline constexpr GroupId kFirstGroup = 1;
+
+// Servers that share one etcd and each hold all the group's volumes, or else a single server.
+struct GroupEntry {
+  GroupId id = 0;
+  std::vector<std::string> servers;  // "host:port", for clients
+
+  bool operator==(const GroupEntry&) const = default;
+  AHEAD_FIELDS(id, servers)
+};
+
+struct VolumeEntry {
+  VolumeId id{};
+  std::string path;        // of its root, from the share's, with no slash at either end
+  std::vector<Ino> above;  // the folders on that path, from its root's parent up to Ino::root
+  GroupId group = kFirstGroup;
+  // Rises with each move. Each generation has a store and a log of its own.
+  uint32_t generation = 0;
+  uint64_t first_position = 0;  // this generation's log begins after that entry
+
+  // While a move is under way.
+  GroupId moving_to = 0;
+  uint32_t next_generation = 0;  // never falls, so a move that was given up leaves nothing to reuse
+  // The volume is frozen while its log holds a freeze with this number: see volumes/mover.h.
+  uint32_t freeze = 1;
+
+  bool operator==(const VolumeEntry&) const = default;
+  AHEAD_FIELDS(id, path, above, group, generation, first_position, moving_to, next_generation,
+               freeze)
+};
+
+// One row of the root volume. It is empty until a second group or volume is added.
+struct VolumeTable {
+  const VolumeEntry* find(VolumeId id) const {
+    return static_cast<size_t>(id) < volumes.size() ? &volumes[static_cast<size_t>(id)] : nullptr;
+  }
+  const GroupEntry* find_group(GroupId id) const {
+    const auto group = std::ranges::find(groups, id, &GroupEntry::id);
+    return group == groups.end() ? nullptr : &*group;
+  }
+  // "host:port" of each server that holds the volume. Empty if the table does not have it.
+  std::vector<std::string> servers_of(VolumeId id) const {
+    const GroupEntry* const group = find(id) ? find_group(find(id)->group) : nullptr;
+    return group ? group->servers : std::vector<std::string>();
+  }
+
+  uint64_t version = 0;
+  std::vector<GroupEntry> groups;
+  std::vector<VolumeEntry> volumes;  // each at the index of its id
+
+  AHEAD_FIELDS(version, groups, volumes)
+};
+
+// What to dial to reach a volume on the server at "host:port": see wire/net/connection.h.
+inline std::string address_of(VolumeId volume, const std::string& server) {
+  if (volume == VolumeId::root) return server;
+  return server + "/" + std::to_string(static_cast<uint32_t>(volume));
+}
+
+// A folder above a volume's root, as the volume keeps a copy of it.
+struct Ancestor {
+  Inode inode;
+  Version named_at = 0;
+
+  AHEAD_FIELDS(inode, named_at)
+};
+
+// What the volumes above a new one hand down to it.
+struct Inheritance {
+  uint64_t cluster = 0;
+  Hash secret;  // all volumes share it, so that one can check what another has signed
+  uint64_t key_generation = 0;
+  std::vector<Ancestor> above;  // from the root's parent upwards
+
+  AHEAD_FIELDS(cluster, secret, key_generation, above)
+};
+
+// These two are for the root volume, and are answered with the table.
+struct ReadVolumeTable {
+  AHEAD_FIELDS()
+};
+// EAGAIN unless its version is one higher than the present one's.
+struct WriteVolumeTable {
+  VolumeTable table;
+
+  AHEAD_FIELDS(table)
+};
+
+// Marks the folder, and all above it in its own volume, as having that volume below them. Answered
+// with an Inheritance that lists those folders.
+struct PinFolders {
+  Ino folder{};
+  VolumeId below{};
+
+  AHEAD_FIELDS(folder, below)
+};
+
+// Gives a new volume its root. It does nothing to one that has a root already.
+struct AnchorVolume {
+  Inheritance inheritance;
+  Inode root;
+
+  AHEAD_FIELDS(inheritance, root)
+};
+
+// Only with a server's credentials, or else EACCES. Each is safe to repeat.
+struct ManageVolumes {
+  std::variant<ReadVolumeTable, WriteVolumeTable, PinFolders, AnchorVolume> order;
+
+  AHEAD_FIELDS(order)
+};
+
+// How a volume is doing on one server.
+struct VolumeStatus {
+  VolumeId id{};
+  uint32_t generation = 0;
+  bool is_arriving = false;  // the server is copying it, for a move
+  bool is_sequencer = false;
+  uint64_t applied = 0;  // the last entry in its store
+  uint64_t durable = 0;  // while it is arriving: the last that a power cut would leave there
+  uint64_t inodes = 0;   // an estimate
+  uint64_t content_bytes = 0;
+  uint64_t connections = 0;
+  // Running totals, since the server began to hold it.
+  uint64_t guesses = 0;
+  uint64_t mutations = 0;
+  uint64_t fetches = 0;
+  uint64_t busy_nanoseconds = 0;  // of the sequencer's thread
+  std::string trouble;
+
+  AHEAD_FIELDS(id, generation, is_arriving, is_sequencer, applied, durable, inodes, content_bytes,
+               connections, guesses, mutations, fetches, busy_nanoseconds, trouble)
+};
+
+}  // namespace ahead::inline wire
