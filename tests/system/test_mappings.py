@@ -202,6 +202,10 @@ def test_a_call_that_is_not_trapped_can_store_in_write_protected_memory(lab):
     assert lab.client("client", "20ms").run(f"{MAPS} fills_a_semaphore {lab.scratch}/mapped").output == "32\n"
 
 
+def test_a_program_can_switch_to_a_stack_in_write_protected_memory(lab):
+    assert lab.client("client", "20ms").run(f"{MAPS} switches_stack {lab.scratch}/mapped").output == "back\n"
+
+
 def test_a_store_that_waits_for_a_cut_link_keeps_no_outsider_from_a_local_file(lab):
     client, file = lab.client("client"), lab.scratch / "mapped"
     client.run("ls")

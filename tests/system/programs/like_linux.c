@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <poll.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -17,6 +18,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 #define COUNT(array) (sizeof array / sizeof *array)
@@ -155,6 +157,64 @@ static void remapped_pages(void) {
   printf("%.6s\n", pages);
 }
 
+static void resident_pages(void) {
+  const int file = make_file();
+  ftruncate(file, 1 << 20);
+  char* pages = mmap(0, 1 << 20, PROT_READ, MAP_PRIVATE, file, 0) + (1 << 19);
+  if (fork() == 0) _exit(mlock(pages, 8192));
+  wait(0);
+  unsigned char resident[2];
+  mincore(pages, 8192, resident);
+  printf("%d %d\n", resident[0] & 1, resident[1] & 1);
+}
+
+static char alternate[1 << 16] __attribute__((aligned(4096)));
+static volatile int is_done;
+
+static void show_stack(int signal) {
+  stack_t now;
+  sigaltstack(0, &now);
+  printf("%d: on it %d, flags %x\n", signal, (size_t)((char*)&now - alternate) < sizeof alternate, now.ss_flags);
+  if (signal == SIGUSR1) raise(SIGUSR2);
+}
+
+// It must not write to its stack, which may be read-only by then.
+__attribute__((naked)) static void do_nothing(int) { asm("ret"); }
+
+static void* keep_protecting(void*) {
+  while (!is_done) mprotect(alternate, sizeof alternate, PROT_READ), mprotect(alternate, sizeof alternate, PROT_READ | PROT_WRITE);
+}
+
+static void call_on_little_stack(void) { syscall(SYS_getppid); }
+
+// A system call needs no room on any stack, and a handler's frame goes where Linux puts it.
+static void signal_stacks(void) {
+  static ucontext_t here, there;
+  char* little = mmap(0, 8192, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  mprotect(little, 4096, PROT_NONE), call_on_little_stack(), getcontext(&there);
+  there.uc_stack = (stack_t){.ss_sp = little + 4096, .ss_size = 256}, there.uc_link = &here;
+  makecontext(&there, call_on_little_stack, 0), swapcontext(&here, &there);
+
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = show_stack, .sa_flags = SA_ONSTACK}, 0);
+  signal(SIGUSR2, show_stack);
+  const int modes[] = {SS_DISABLE, 1 << 31, 77, 0};
+  for (size_t i = 0; i < COUNT(modes); i++) {
+    CALL(sigaltstack, &(stack_t){alternate, modes[i], sizeof alternate}, 0);
+    raise(SIGUSR1), raise(SIGUSR2), show_stack(0);
+  }
+  CALL(sigaltstack, &(stack_t){alternate, 0, 100}, 0);
+
+  sigaction(SIGHUP, &(struct sigaction){.sa_handler = do_nothing, .sa_flags = SA_ONSTACK}, 0);
+  signal(SIGSEGV, show_stack);
+  mprotect(alternate, sizeof alternate, PROT_READ), raise(SIGHUP);
+  signal(SIGSEGV, do_nothing);
+  pthread_t other;
+  pthread_create(&other, 0, keep_protecting, 0);
+  for (int i = 0; i < 3000; i++) raise(SIGHUP);
+  is_done = 1;
+  show("joined", pthread_join(other, 0));
+}
+
 int main(int count, char** arguments) {
   static const struct {
     const char* name;
@@ -162,6 +222,8 @@ int main(int count, char** arguments) {
   } probes[] = {{"bad_descriptors", bad_descriptors},
                 {"bad_flags", bad_flags},
                 {"remapped_pages", remapped_pages},
+                {"resident_pages", resident_pages},
+                {"signal_stacks", signal_stacks},
                 {"exclusive_epoll", exclusive_epoll},
                 {"asynchronous_pipes", asynchronous_pipes}};
   setbuf(stdout, 0);

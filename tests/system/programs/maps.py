@@ -131,6 +131,15 @@ def watches():
         pass
 
 
+def switches_stack():
+    """Runs a function on a stack in a shared mapping, which the guess has just had write-protected."""
+    pages, here, there = mapped(), *(ctypes.create_string_buffer(2048) for _ in "12")
+    libc.getcontext(there)
+    (ctypes.c_void_p * 5).from_buffer(there)[1:] = ctypes.addressof(here), ctypes.addressof(pages), 0, SIZE
+    libc.makecontext(there, libc.sync_file_range, 0), guess(), libc.swapcontext(here, there)
+    print("back")
+
+
 def shares_a_guess(how):
     """A child watches memory that its parent stores a guess in, in one way or another."""
     pages = mmap.mmap(create(), 0)

@@ -45,9 +45,10 @@ leave_with_mask:
   syscall
   ret
 
-// SIGSYS, with every signal blocked: the filter has trapped a system call.
+// SIGSYS, with every signal blocked: the filter has trapped a system call. Like every signal, it
+// comes on the runtime's own stack (kernel/handler_frame.h).
 FUNCTION(trap_entry):
-  mov %gs:THREAD_STACK, %rsp
+  and $-16, %rsp
   mov %rdx, %rdi
   call handle_trap
   mov %rax, %rdi
@@ -58,31 +59,22 @@ FUNCTION(return_from_signal):
   mov $__NR_rt_sigreturn, %eax
   syscall
 
+// What a handler returns to if SS_AUTODISARM has taken the alternate stack away while it runs.
+FUNCTION(rearm_and_return):
+  movb $0, %gs:THREAD_DISARMED
+  jmp return_from_signal
+
 // A signal that the program catches, with every signal blocked. Its handler never runs inside the
-// runtime, and finds the frame as the kernel made it.
+// runtime: handle_signal() changes the frame so that returning through it starts the handler.
 FUNCTION(signal_entry):
   mov %rsi, %gs:THREAD_IN_HAND
   cmpl $0, %gs:THREAD_INSIDE
   jne defer_signal
-  mov %rsp, %rbx
-  mov %edi, %r12d
-  mov %rsi, %r13
-  mov %rdx, %r14
-  mov %gs:THREAD_STACK, %rsp
+  mov %rdx, %rbx
+  and $-16, %rsp
   call handle_signal
-  mov %r14, %rdi
-  test %rax, %rax
-  jz return_through
-  mov %rax, %r15
-  mov %rbx, %rsp
-  mov %gs:THREAD_SELF, %rsi
-  add $THREAD_HANDLER_MASK, %rsi
-  call leave_with_mask
-  mov %r12d, %edi
-  mov %r13, %rsi
-  mov %r14, %rdx
-  xor %eax, %eax
-  jmp *%r15
+  mov %rbx, %rdi
+  jmp return_through
 
 // The runtime's own signal: from another thread, to freeze, or else a reminder of its mappings.
 FUNCTION(freeze_entry):
@@ -92,7 +84,7 @@ FUNCTION(freeze_entry):
   cmpl $0, %gs:THREAD_INSIDE
   jne end_sleep
   mov %rdx, %rbx
-  mov %gs:THREAD_STACK, %rsp
+  and $-16, %rsp
   call handle_reminder
   mov %rbx, %rdi
   jmp return_through
@@ -100,11 +92,6 @@ FUNCTION(freeze_entry):
 // From a patched call site (arch/sites.h), with signals as the program has them. Like the
 // instruction, it changes only %rax, %rcx and %r11.
 FUNCTION(fast_entry):
-  // The kernel would take our leaving the alternate stack to mean that it is free.
-  mov %rsp, %r11
-  sub %gs:THREAD_ALTERNATE_STACK, %r11
-  cmp %gs:THREAD_ALTERNATE_BYTES, %r11
-  jb 2f
   movl $1, %gs:THREAD_INSIDE
   mov %rsp, %r11
   mov %rsp, %gs:THREAD_FAST_STACK_POINTER
@@ -126,7 +113,6 @@ FUNCTION(fast_entry):
   movl $0, %gs:THREAD_INSIDE
   cmpb $0, %gs:THREAD_MASKED
   jne 3f
-2:
   jmp *%rcx
 3:
   lea -RED_ZONE(%rsp), %rsp
@@ -153,6 +139,12 @@ FUNCTION(try_touch):
   ret
 1:
   orb $0, (%rdi)
+  ret
+// try_copy(to, from, size): false if it faults. The faults must not be blocked.
+FUNCTION(try_copy):
+  mov %rdx, %rcx
+  rep movsb
+  mov $1, %eax
   ret
 FUNCTION(try_touch_failed):
   xor %eax, %eax

@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include "run/runtime/kernel/core_limit.h"
+#include "run/runtime/kernel/handler_frame.h"
 #include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/relay.h"
@@ -48,7 +49,7 @@ long install_action(int signal, const SignalAction* action, SignalAction* old = 
 }
 
 SignalAction ours(void* handler, unsigned long flags) {
-  return {handler, flags | SA_SIGINFO | kHasRestorer, reinterpret_cast<void*>(return_from_signal),
+  return {handler, flags | SA_ONSTACK | SA_SIGINFO | kHasRestorer, reinterpret_cast<void*>(return_from_signal),
           kAllSignals};
 }
 
@@ -56,10 +57,10 @@ SignalAction wrapped(int signal, const SignalAction& action) {
   void* entry = reinterpret_cast<void*>(signal_entry);
   if (is_ignored(action)) return action;
   if (is_default(action) && program().stops_itself && bit_of(signal) & kTerminalStops)
-    return ours(entry, SA_ONSTACK | SA_RESTART);
+    return ours(entry, SA_RESTART);
   if (is_default(action))
-    return bit_of(signal) & caught_by_default() ? ours(entry, SA_ONSTACK) : action;
-  return {entry, (action.flags | SA_SIGINFO) & ~SA_RESETHAND, action.restorer, kAllSignals};
+    return bit_of(signal) & caught_by_default() ? ours(entry, 0) : action;
+  return ours(entry, action.flags & ~SA_RESETHAND);
 }
 
 void raise_with_default_action(int signal) {
@@ -80,15 +81,10 @@ void die_of(int signal) {
   raise_with_default_action(signal);
 }
 
-// A handler wants an alternate stack that could not be written when the program set it. If it can
-// be by now, the signal comes again there. Otherwise it turns into SIGSEGV, as the kernel has it.
-void try_unwritable_stack(siginfo_t& info, Frame& frame) {
-  Thread& me = thread();
-  if (use_alternate_stack(me.unwritable_stack) == 0 && me.unwritable_stack.ss_size == 0)
-    return queue_signal(info, true);
-  receive_signal(info.si_signo, info);
+// A signal whose frame does not fit on the program's stack turns into SIGSEGV, as the kernel has it.
+void fail_to_deliver(int signal, Frame& frame) {
   constexpr uint64_t kSegv = bit_of(SIGSEGV);
-  if (info.si_signo == SIGSEGV || (frame.mask | program().ignored) & kSegv) {
+  if (signal == SIGSEGV || (frame.mask | program().ignored) & kSegv) {
     const SignalAction none{};
     set_action(SIGSEGV, &none, nullptr);
     frame.mask &= ~kSegv;
@@ -153,60 +149,39 @@ extern "C" [[gnu::used]] void end_sleep(Frame* frame) {
   (*frame)[REG_RIP] += 2;
 }
 
-// Returns the program's handler, or null if there is none to run.
-extern "C" [[gnu::used]] void* handle_signal(int signal, siginfo_t* info, Frame* frame) {
+extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* frame) {
   Thread& me = thread();
   if (is_default_stop(signal)) {
     stop_by_signal(signal);
     me.in_hand = nullptr;
-    return nullptr;
+    return;
   }
   log_signal(*info, how_met(signal));
   note_ending(signal);
   enter_runtime(*frame);
-  if (handle_store_fault(signal, *info)) {
-    leave_runtime();
-    return nullptr;
-  }
+  if (handle_store_fault(signal, *info)) return leave_runtime();
   const SignalAction action = program().actions[signal];
-  if (is_default(action) && bit_of(signal) & caught_by_default()) {
-    die_of(signal);
-    return nullptr;
-  }
+  if (is_default(action) && bit_of(signal) & caught_by_default()) return die_of(signal);
   if (is_default(action)) {  // another thread has just changed it
     sys(SYS_rt_tgsigqueueinfo, program().real_pid, me.real_tid, signal, info);
-    leave_runtime();
-    return nullptr;
+    return leave_runtime();
   }
-  if (action.flags & SA_ONSTACK && me.unwritable_stack.ss_size > 0) {
-    try_unwritable_stack(*info, *frame);
-    leave_runtime();
-    return nullptr;
-  }
-  if (!receive_signal(signal, *info) || is_ignored(action)) {
-    leave_runtime();
-    return nullptr;
-  }
+  if (!receive_signal(signal, *info) || is_ignored(action)) return leave_runtime();
   follow_writes();
   if (action.flags & SA_RESETHAND) {
     SignalAction reset = action;
     reset.handler = nullptr;
     set_action(signal, &reset, nullptr);
   }
-  me.handler_mask =
+  const uint64_t handler_mask =
       real_mask(frame->mask | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal)));
   frame->mask = me.mask_after_handler.value_or(frame->mask);
   me.mask_after_handler.reset();
   me.may_block_faults_unseen |= (frame->mask & kMemoryFaults) != 0;
-  note_signal_mask(me, me.handler_mask);
+  note_signal_mask(me, handler_mask);
   if (me.blocks_faults) allow_stores_now();
-  if (me.alternate_stack_off) {
-    const stack_t on{.ss_sp = frame->alternate_stack.ss_sp,
-                     .ss_size = frame->alternate_stack.ss_size};
-    sys(SYS_sigaltstack, &on, 0);
-  }
+  if (!start_handler(action, *info, handler_mask)) fail_to_deliver(signal, *frame);
   leave_runtime();
-  return action.handler;
 }
 
 siginfo_t describe_child(pid_t pid, int status) {
@@ -247,7 +222,7 @@ bool receive_signal(int signal, siginfo_t& info) {
 }
 
 void catch_reserved(int signal, void* handler) {
-  const SignalAction action = ours(handler, SA_ONSTACK | SA_RESTART);
+  const SignalAction action = ours(handler, SA_RESTART);
   install_action(signal, &action);
 }
 
@@ -325,34 +300,6 @@ void catch_endings(uint64_t endings) {
   }
 }
 
-// The trap's frame may be at the top of the alternate stack, where the kernel, seeing us on another
-// stack, would put the next one. Returning through the frame turns the alternate stack on again.
-void prepare_for_nested_signals() {
-  Thread& me = thread();
-  if (me.alternate_stack_off || me.frame->alternate_stack.ss_size == 0) return;
-  const stack_t off{.ss_flags = SS_DISABLE};
-  sys(SYS_sigaltstack, &off, 0);
-  me.alternate_stack_off = true;
-}
-
-// Returning from the trap installs what the frame holds.
-long use_alternate_stack(stack_t stack) {
-  Thread& me = thread();
-  AHEAD_PASS(sys(SYS_sigaltstack, &stack, 0));
-  sys(SYS_sigaltstack, 0, &stack);
-  const bool usable =
-      stack.ss_size == 0 || writable(static_cast<char*>(stack.ss_sp) + stack.ss_size - 1);
-  me.unwritable_stack = usable ? stack_t{} : stack;
-  if (!usable) {
-    stack = {.ss_flags = SS_DISABLE};
-    sys(SYS_sigaltstack, &stack, 0);
-  }
-  me.frame->alternate_stack = stack;
-  me.alternate_stack = stack.ss_sp;
-  me.alternate_bytes = stack.ss_size;
-  return 0;
-}
-
 void deliver_under_mask(uint64_t mask) {
   thread().mask_after_handler = std::exchange(thread().frame->mask, mask);
 }
@@ -361,7 +308,6 @@ void lock_program() {
   if (program().lock.spin_to_acquire(1)) return;
   // The holder may be waiting for us to freeze.
   block_signals();
-  prepare_for_nested_signals();
   set_signal_mask(~bit_of(kFreezeSignal));
   contend_for_program();
   set_signal_mask(kAllSignals);
@@ -375,7 +321,7 @@ void unlock_program() {
 
 static void enter(Frame& frame) {
   Thread& me = thread();
-  me.interrupted = me.alternate_stack_off = me.cautious = false;
+  me.interrupted = me.cautious = false;
   me.frame = &frame;
   lock_program();
 }

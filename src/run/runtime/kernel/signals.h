@@ -38,11 +38,6 @@ uint64_t endings_that_need_no_care();
 // See kernel/job_control.h. They do not count among Program::caught, so no stall blocks them.
 void catch_terminal_stops();
 
-// As sigaltstack. The runtime's own traps come on that stack too, so one that cannot be written is
-// kept from the kernel until a handler wants it.
-long use_alternate_stack(stack_t stack);
-// Before any signal is unblocked inside the runtime.
-void prepare_for_nested_signals();
 // The deferred signal's handler runs as if under `mask`, and the program's own comes back after it.
 void deliver_under_mask(uint64_t mask);
 // The program learns of a signal, by a handler or by waiting for it. False if it has already.

@@ -53,7 +53,6 @@ bool sleep_until(EventCount::Ticket ticket, Time longest, uint64_t wanted) {
   const SyscallArgs sleep =
       syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &timeout);
   const uint64_t mask = program_mask() | (program().caught & ~wanted) | kReservedSignals;
-  if (wanted || program().stops_itself) prepare_for_nested_signals();
   const bool earlier = std::exchange(me.interrupted, false);
   set_signal_mask(mask);
   guarded_syscall(&sleep);
@@ -166,7 +165,6 @@ long end_yielded_call(const SyscallArgs& call) {
 }
 
 void act_on_interrupt(int signal) {
-  prepare_for_nested_signals();
   set_signal_mask(program_mask() | ~bit_of(signal));
   set_signal_mask(kAllSignals);
   thread().stall.has_yielded = thread().interrupted && thread().stall.may_yield;

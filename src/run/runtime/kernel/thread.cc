@@ -79,6 +79,15 @@ bool is_gone(Thread& ended) {
   return ended.real_tid == 0;
 }
 
+stack_t signal_stack_of(const Thread& one) {
+  return {.ss_sp = one.stack_top - STACK_BYTES, .ss_size = STACK_BYTES};
+}
+
+void use_own_stack_for_signals(const Thread& me) {
+  const stack_t stack = signal_stack_of(me);
+  sys(SYS_sigaltstack, &stack, 0);
+}
+
 void save_kernel_state(Thread& me) {
   me.frozen.used = me.used_before + read_clock(CLOCK_THREAD_CPUTIME_ID);
   sys(SYS_arch_prctl, ARCH_GET_FS, &me.frozen.tls);
@@ -136,6 +145,7 @@ extern "C" [[gnu::used]] void on_freeze(int, siginfo_t*, Frame* frame) {
 
 extern "C" [[gnu::used, noreturn]] void begin_thread(Thread* me) {
   sys(SYS_arch_prctl, ARCH_SET_GS, me);
+  use_own_stack_for_signals(*me);
   restore_kernel_state(*me);
   me->frozen.settings.restore();
   if (me->frozen.round) await_thaw(*me, *me->frozen.round);
@@ -152,6 +162,7 @@ void begin_first_thread() {
   me.inside = me.masked = true;
   me.program->threads.push(me);
   sys(SYS_arch_prctl, ARCH_SET_GS, &me);
+  use_own_stack_for_signals(me);
 }
 
 Thread* make_thread() {
@@ -168,14 +179,18 @@ Thread* make_thread() {
 
 Thread* make_thread_with_program() { return map_thread<MemoryWithProgram>(); }
 
-Frame& copy_frame(const Frame& frame, char* below) {
+size_t Frame::register_bytes() const {
   constexpr size_t kExtendedSizeAt = 468;  // in the kernel's note within the xsave area
-  const auto* registers = reinterpret_cast<const char*>(frame.machine.fpregs);
   uint32_t bytes;
-  memcpy(&bytes, registers + kExtendedSizeAt, sizeof bytes);
+  memcpy(&bytes, reinterpret_cast<const char*>(machine.fpregs) + kExtendedSizeAt, sizeof bytes);
+  return bytes;
+}
+
+Frame& copy_frame(const Frame& frame, char* below) {
+  const size_t bytes = frame.register_bytes();
   auto* copied =
       reinterpret_cast<char*>(reinterpret_cast<uintptr_t>(below - bytes) & ~uintptr_t{63});
-  memcpy(copied, registers, bytes);
+  memcpy(copied, frame.machine.fpregs, bytes);
   Frame& copy = *new (copied - 512) Frame(frame);
   copy.machine.fpregs = reinterpret_cast<fpregset_t>(copied);
   return copy;
@@ -188,9 +203,10 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
     catch_endings(kCommonEndings);
   }
   child.inside = child.interrupted = child.masked = child.in_lock_free_stat = false;
-  child.alternate_stack = frame.alternate_stack.ss_sp;
-  child.alternate_bytes = frame.alternate_stack.ss_size;
-  child.unwritable_stack = {};
+  // As in the kernel, a vfork child inherits the alternate stack and a thread does not.
+  child.alternate_stack = flags & CLONE_VFORK ? thread().alternate_stack : stack_t{};
+  child.disarmed = flags & CLONE_VFORK && thread().disarmed;
+  frame.alternate_stack = signal_stack_of(child);
   child.mask_after_handler.reset();
   child.may_block_faults_unseen = child.call_may_store = false;
   note_signal_mask(child, frame.mask);

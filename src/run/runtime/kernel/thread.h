@@ -1,5 +1,6 @@
 // The runtime lives inside every process of a job. A seccomp filter sends it each system call that
-// is not known to be harmless, and it runs on a stack of its own with every signal blocked.
+// is not known to be harmless, and it runs on a stack of its own with every signal blocked. That
+// stack is also the thread's signal stack: see kernel/handler_frame.h.
 //
 // Lock order: the Program's lock, which a thread holds whenever it is inside and neither asleep nor
 // in a lock-free stat, and then the job's.
@@ -42,6 +43,8 @@ struct Frame {
   uint64_t mask;
 
   greg_t& operator[](int which) { return machine.gregs[which]; }
+  // Of the vector registers, which lie apart, at machine.fpregs.
+  size_t register_bytes() const;
 };
 
 // Why an attempt could not go on.
@@ -71,12 +74,11 @@ struct Thread {
   Thread* self;
   char* stack_top;
   uint32_t inside;
-  uint32_t interrupted;   // a signal waits for us to leave
-  uint64_t handler_mask;  // for the handler that is about to run
+  uint32_t interrupted;  // a signal waits for us to leave
+  Program* program;
   void (*fast_entry)();
-  void* alternate_stack;
-  size_t alternate_bytes;
   bool masked;   // the fast path blocks signals only if it comes to need that
+  bool disarmed;  // its alternate stack, by SS_AUTODISARM, until the handler returns
   Frame* frame;  // the program's; on the fast path, `fast_frame`, which has only a mask and %rsp
   // Where a rollback finds a signal that has been handed over and not logged yet: to the handler,
   // and to sigtimedwait.
@@ -85,7 +87,6 @@ struct Thread {
   Frame fast_frame;
 
   Link<Thread> link;
-  Program* program;
   pid_t tid;
   pid_t real_tid;
   int* clear_tid;
@@ -93,8 +94,7 @@ struct Thread {
 
   bool restarts;             // the signal that waits has SA_RESTART
   bool got_control_c;        // it is a SIGINT from the terminal
-  stack_t unwritable_stack;  // see use_alternate_stack()
-  bool alternate_stack_off;
+  stack_t alternate_stack;   // the program's, which the kernel never sees: kernel/handler_frame.h
   bool blocks_faults;
   bool call_may_store;                         // to shared memory: see mm/write_protection.h
   bool may_block_faults_unseen;                // by returning from a handler
@@ -137,10 +137,8 @@ struct Thread {
 static_assert(offsetof(Thread, self) == THREAD_SELF && offsetof(Thread, stack_top) == THREAD_STACK);
 static_assert(offsetof(Thread, inside) == THREAD_INSIDE);
 static_assert(offsetof(Thread, interrupted) == THREAD_INTERRUPTED);
-static_assert(offsetof(Thread, handler_mask) == THREAD_HANDLER_MASK);
 static_assert(offsetof(Thread, fast_entry) == THREAD_FAST_ENTRY);
-static_assert(offsetof(Thread, alternate_stack) == THREAD_ALTERNATE_STACK);
-static_assert(offsetof(Thread, alternate_bytes) == THREAD_ALTERNATE_BYTES);
+static_assert(offsetof(Thread, disarmed) == THREAD_DISARMED);
 static_assert(offsetof(Thread, masked) == THREAD_MASKED && offsetof(Thread, frame) == THREAD_FRAME);
 static_assert(offsetof(Thread, fast_frame.machine.gregs[REG_RSP]) == THREAD_FAST_STACK_POINTER);
 static_assert(offsetof(Thread, in_hand) == THREAD_IN_HAND);

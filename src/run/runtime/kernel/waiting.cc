@@ -27,7 +27,6 @@ long need(Need::Kind kind, const char* reason = nullptr, EventCount::Ticket tick
 class Asleep {
  public:
   Asleep() {
-    prepare_for_nested_signals();
     process().asleep = true;
     if (process().came_to_rest.is_awaited()) {
       const JobLock lock;

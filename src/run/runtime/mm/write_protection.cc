@@ -33,12 +33,8 @@ bool holds_robust_mutex(Thread& one) {
 bool could_wait_at_faults() {
   const Program& mine = program();
   if (mine.calls_outside > 0 || mine.ignored & kMemoryFaults) return false;
-  if (Mapping* stack = writable_mapping_at(reinterpret_cast<void*>((*thread().frame)[REG_RSP])))
-    stack->must_stay_writable = true;
   for (const Thread& one : mine.threads) {
-    if (one.call_may_store || one.blocks_faults || writable_mapping_at(one.alternate_stack) ||
-        writable_mapping_at(one.clear_tid))
-      return false;
+    if (one.call_may_store || one.blocks_faults || writable_mapping_at(one.clear_tid)) return false;
   }
   return std::ranges::none_of(all_mappings(), [](const Mapping& one) {
     return one.shows_stores() &&
@@ -99,6 +95,11 @@ bool prepare_for_stores_by(const SyscallArgs& call) {
   // These find their buffers through other memory. So may a call that is left to the kernel, which
   // call_outside() sees to.
   constexpr long kIndirect[] = {SYS_readv, SYS_preadv, SYS_preadv2, SYS_recvmsg, SYS_recvmmsg};
+  // The fast path pushes on the program's stack as it leaves, with faults blocked.
+  if (Mapping* stack = writable_mapping_at(reinterpret_cast<void*>((*thread().frame)[REG_RSP]))) {
+    stack->must_stay_writable = true;
+    allow_stores_now();
+  }
   if (std::ranges::count(kNeverStore, call.number) > 0) return false;
   const auto points_there = [](long argument) {
     return writable_mapping_at(reinterpret_cast<void*>(argument)) != nullptr;

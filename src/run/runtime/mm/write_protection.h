@@ -6,8 +6,8 @@
 // The danger is a store that cannot wait at a fault, and each kind is ruled out:
 //  - The kernel or the runtime stores for a call. A call that may do so lifts the protection first,
 //    and the filter traps even the harmless ones if they point into the arena.
-//  - The kernel stores later: a thread's id as it ends, a robust mutex as its holder dies, or a
-//    signal's frame on a stack. Memory that could be used so is never protected.
+//  - The kernel stores later: a thread's id as it ends, or a robust mutex as its holder dies.
+//    Memory that could be used so is never protected.
 //  - SIGSEGV is blocked or ignored, which would make the fault fatal.
 //
 // Where this cannot be done, the process has no checkpoint and waits at each guess.

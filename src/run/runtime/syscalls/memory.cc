@@ -363,6 +363,19 @@ long sys_mprotect(const SyscallArgs& call) {
   return result;
 }
 
+// The holes of a copy are anonymous memory, of which the kernel counts only what this process has
+// touched. For a file it counts all that can be had without I/O, as the whole of a copy can.
+long sys_mincore(char* start, size_t length, unsigned char* resident) {
+  AHEAD_PASS(sys(SYS_mincore, start, length, resident));
+  for (const Mapping& mapping : mappings_in(start, length)) {
+    if (mapping.state != State::copy) continue;
+    for (char* page = std::max(start, mapping.start); page < std::min(start + length, mapping.end());
+         page += kPage)
+      resident[(page - start) / kPage] = 1;
+  }
+  return 0;
+}
+
 long sys_madvise(const SyscallArgs& call) {
   auto* const start = reinterpret_cast<char*>(call.arguments[0]);
   const size_t length = whole_pages(call.arguments[1]);

@@ -39,7 +39,6 @@ long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* c
   if (!child) return -ENOMEM;
   child->program = &program();
   Frame& frame = frame_for(*child, stack);
-  frame.alternate_stack = {.ss_flags = SS_DISABLE};
   const long tid = start_thread(*child, frame, flags, parent_tid, child_tid, tls);
   (tid < 0 ? program().ended_threads : program().threads).push(*child);
   if (tid > 0) child->tid = child->real_tid = static_cast<pid_t>(tid);
@@ -153,9 +152,6 @@ long spawn_child(void* stack) {
   AHEAD_PASS(add_child(true, child, [] {}));
   Thread& borrower = *lend_thread();
   borrower.program->process = child;
-  // The child will overwrite our frame, which is below the program's stack pointer.
-  Thread& me = thread();
-  me.frame = &copy_frame(*me.frame, me.stack_top - STACK_BYTES + 32 * kKiB);
   const long pid = start_thread(borrower, frame_for(borrower, stack),
                                 kAsSibling | CLONE_VM | CLONE_VFORK, &child->real_pid, nullptr, 0);
   return finish_birth(*child, pid);

@@ -2,6 +2,7 @@
 
 #include <sys/signalfd.h>
 #include <sys/wait.h>
+#include "run/runtime/kernel/handler_frame.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/mm/write_protection.h"
@@ -157,13 +158,8 @@ long read_signals(const SyscallArgs& call) {
 }
 
 long sys_sigaltstack(const stack_t* stack, stack_t* old) {
-  Thread& me = thread();
-  Frame& frame = *me.frame;
-  stack_t before = me.unwritable_stack.ss_size ? me.unwritable_stack : frame.alternate_stack;
-  const bool in_use = static_cast<size_t>(frame[REG_RSP] - as_word(before.ss_sp)) < before.ss_size;
-  before.ss_flags = in_use ? SS_ONSTACK : before.ss_size ? 0 : SS_DISABLE;
-  if (stack && !readable(stack)) return -EFAULT;
-  if (stack) AHEAD_PASS(in_use ? -EPERM : use_alternate_stack(*stack));
+  const stack_t before = describe_alternate_stack();
+  if (stack) AHEAD_PASS(readable(stack) ? set_alternate_stack(*stack) : -EFAULT);
   return give_if_wanted(old, before);
 }
 
