@@ -47,3 +47,21 @@ a compiler's read and its write, the object is stale on a local disk too.
 - **Clocks.** Skews under 250 ms used to be left alone, which was time enough to hide an edit. A client now never lets
   its times contradict a ping, and the sequencer restamps what lies in the future. What remains is a skew too small for
   a ping to show, of at most the link's delay.
+
+## Local files
+
+A held write to local disk had the same fault, and we had documented it: the supervisor gave the file the time that the
+job had seen, so a `make` outside the job that read the old content meanwhile never compiled the edit.
+
+| Option | Outcome |
+|---|---|
+| Leave every file the time at which its change is made, and let `stat` wait | Not built. Python asks for the status of each file that it opens. And what the job then writes on the share would look older than its local source, in every run |
+| Make writes to existing files wait | Not built. A round trip for each line of a log in `/tmp` |
+| Tell a reader by the access time | Not built. With `relatime` only the first read of a day moves it |
+| Watch each such file with inotify, and restamp a change that an outsider's open has overtaken | Chosen: `run/supervisor/output/outside_readers.h` |
+
+It is the sequencer's rule again, with the same exception for a rename. We count opens and not reads, or `tail -f` would
+overtake every line. The first change of an existing file waits until the watch is in place, about 0.1 ms, and a file
+that cannot be watched is written directly. inotify does not name the opener, so the job counts its own opens. The kernel
+joins equal events that are next to each other in its queue, so an outsider's open within microseconds of the job's own
+open of the same file can go unnoticed. The kernel's own times are coarser than that.

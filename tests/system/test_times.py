@@ -3,7 +3,7 @@ import subprocess
 import time
 
 import pytest
-from harness import PYTHON, eventually
+from harness import PYTHON, eventually, local
 from harness.stale import await_rest
 
 PROJECT = r"printf 'object: source\n\tcp source object\n' > Makefile; echo old > source; cat Makefile source; ls"
@@ -123,3 +123,24 @@ def test_a_job_gets_on_while_a_colleague_watches_all_that_it_makes(lab):
     eventually((office.mount / "watching").exists)
     job = office.run("for i in $(seq 20); do echo $i > out/$i; stat -c '%n %y' out/$i; done")
     assert job.output == centre.plain("stat -c '%n %y' out/{1..20}").output
+
+
+@pytest.mark.parametrize("edit", ["in place", "appended", "by sed", "made anew", "and seen"])
+def test_a_local_edit_that_is_made_late_is_newer_than_what_an_outsider_built_meanwhile(lab, edit):
+    office = lab.client("office")
+    office.run("echo x > shared; cat shared"), local(PROJECT, lab.scratch)
+    script = EDITS.get(edit, "echo new > source; stat -c %y source")
+    job = edit_behind_a_cut_link(office, f"cat shared >/dev/null; cd {lab.scratch}; {script}")
+    assert local("make -s; cat object", lab.scratch).output == "old\n"
+    time.sleep(0.02), office.link("--heal"), job.finish()
+    assert local("make -s; tail -1 object", lab.scratch).output == "new\n"
+    assert job.output in ("", local("stat -c %y source", lab.scratch).output)
+    assert (job.stats["wrong_guesses"] > 0) == (edit == "and seen")
+
+
+def test_the_jobs_own_reads_of_a_local_file_do_not_make_its_edit_late(lab):
+    office = lab.client("office")
+    office.run("echo x > shared; cat shared"), local(PROJECT, lab.scratch)
+    job = edit_behind_a_cut_link(office, f"cat shared >/dev/null; cd {lab.scratch}; echo new >> source; make -s; stat -c %y source")
+    office.link("--heal")
+    assert job.finish().output == local("make -q; stat -c %y source", lab.scratch).output and job.stats["wrong_guesses"] == 0

@@ -10,6 +10,7 @@
 namespace ahead::run {
 
 struct Description;
+struct Sink;
 
 // Something that the cache lacks. See Want in wire/protocol/local.h.
 struct Miss {
@@ -107,6 +108,7 @@ struct Delivery {
   // Or answer on it, a socket, with the descriptor that it has opened for this description.
   Description* wanted = nullptr;
   Description* kept_for = nullptr;  // or make it this one's `kernel_fd`
+  Sink* watched = nullptr;          // or watch who opens this file
 };
 // Never blocks either, and uses a socket that wakes nobody, since this is done under the job's
 // lock.

@@ -138,6 +138,14 @@ struct LocalChange : Output {
   bool opens;
   int open_flags;
   LookCheck look;
+
+  // Whether it gives its file the present time as that of its last modification.
+  bool stamps_file() const {
+    const bool touches = mutation.verb == Verb::set_attributes &&
+                         mutation.has(Mutation::kSetMtime) && mutation.has(Mutation::kTimesAreNow);
+    return action == Action::change_local &&
+           (mutation.changes_bytes() || mutation.verb == Verb::create || touches);
+  }
 };
 
 inline LocalChange* as_local_change(Output& output) {

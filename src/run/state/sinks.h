@@ -43,6 +43,18 @@ struct Sink {
   bool awaits_writer = false;
   int writer_fd = -1;
   Staged staged;
+
+  // Of a regular file that outsiders can read. See run/supervisor/output/outside_readers.h.
+  struct Readers {
+    enum class Watch : uint8_t { none, asked, on, failed } watch{};
+    std::atomic<uint32_t> own_opens_begun = 0, own_opens_done = 0;
+    // The last held change that gave the file the present time, and whether the job has seen that.
+    std::atomic<Position> stamped_at = 0;
+    std::atomic<Time> stamp = 0;
+    std::atomic<bool> stamp_was_seen = false;
+    // The changes up to here get the time at which they are made instead.
+    std::atomic<Position> late_through = 0;
+  } readers;
 };
 
 class Sinks {
@@ -66,7 +78,8 @@ class Sinks {
   // Frees what nothing is held for up to `released`, and calls `close` with each sink.
   void sweep(Position released, auto close) REQUIRES_JOB_LOCK {
     for (Sink& sink : all_) {
-      if (sink.last_use > released || sink.fd < 0 || (sink.awaits_writer && sink.writer_fd < 0))
+      if (sink.last_use > released || sink.fd < 0 || (sink.awaits_writer && sink.writer_fd < 0) ||
+          sink.readers.watch == Sink::Readers::Watch::asked)
         continue;
       close(sink);
       drop(sink);

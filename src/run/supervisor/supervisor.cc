@@ -70,11 +70,13 @@ void Supervisor::run() {
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
                         {front_.get(), POLLIN},
                         {wake_.get(), POLLIN},
-                        {questions_.fd(), POLLIN}};
+                        {questions_.fd(), POLLIN},
+                        {outside_.readers().fd(), POLLIN}};
     ::ppoll(sources, std::size(sources), &timeout, nullptr);
     if (sources[0].revents) hear_daemon();
     if (sources[1].revents) hear_front();
     if (sources[3].revents) questions_.hear();
+    if (sources[4].revents) outside_.readers().hear();
     eventfd_t count;
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
     if (loss_.position()) end_for_lost_output();
@@ -298,6 +300,13 @@ void Supervisor::receive_sinks() {
     std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
     if (delivery.kept_for) {
       delivery.kept_for->kernel_fd = fd;
+      continue;
+    }
+    if (Sink* file = delivery.watched) {
+      const bool is_watched = outside_.readers().watch(*file, Fd(fd).get());
+      const JobLock lock;
+      file->readers.watch = is_watched ? Sink::Readers::Watch::on : Sink::Readers::Watch::failed;
+      job().sinks.arrivals.notify();
       continue;
     }
     if (delivery.wanted) {

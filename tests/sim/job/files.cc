@@ -263,6 +263,14 @@ long Files::call(long number, Arguments arguments) {
       return adopt(call_host(number, arguments), b & O_CLOEXEC);
     case SYS_signalfd4:  // nobody signals the supervisor, so one that is never ready will do
       return adopt(call_host(SYS_eventfd2, {}), d & O_CLOEXEC);
+    case SYS_inotify_init1:  // and nobody outside the job opens a local file
+      return adopt(call_host(SYS_eventfd2, {0, O_NONBLOCK}), a & O_CLOEXEC);
+    case SYS_inotify_add_watch: {
+      static long last_watch = 0;
+      return ++last_watch;
+    }
+    case SYS_inotify_rm_watch:
+      return 0;
     case SYS_pipe2:
       return adopt_pair(number, arguments, 0, b & O_CLOEXEC);
     case SYS_socketpair:

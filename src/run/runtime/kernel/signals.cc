@@ -49,8 +49,8 @@ long install_action(int signal, const SignalAction* action, SignalAction* old = 
 }
 
 SignalAction ours(void* handler, unsigned long flags) {
-  return {handler, flags | SA_ONSTACK | SA_SIGINFO | kHasRestorer, reinterpret_cast<void*>(return_from_signal),
-          kAllSignals};
+  return {handler, flags | SA_ONSTACK | SA_SIGINFO | kHasRestorer,
+          reinterpret_cast<void*>(return_from_signal), kAllSignals};
 }
 
 SignalAction wrapped(int signal, const SignalAction& action) {
@@ -58,8 +58,7 @@ SignalAction wrapped(int signal, const SignalAction& action) {
   if (is_ignored(action)) return action;
   if (is_default(action) && program().stops_itself && bit_of(signal) & kTerminalStops)
     return ours(entry, SA_RESTART);
-  if (is_default(action))
-    return bit_of(signal) & caught_by_default() ? ours(entry, 0) : action;
+  if (is_default(action)) return bit_of(signal) & caught_by_default() ? ours(entry, 0) : action;
   return ours(entry, action.flags & ~SA_RESETHAND);
 }
 
@@ -81,7 +80,8 @@ void die_of(int signal) {
   raise_with_default_action(signal);
 }
 
-// A signal whose frame does not fit on the program's stack turns into SIGSEGV, as the kernel has it.
+// A signal whose frame does not fit on the program's stack turns into SIGSEGV, as the kernel has
+// it.
 void fail_to_deliver(int signal, Frame& frame) {
   constexpr uint64_t kSegv = bit_of(SIGSEGV);
   if (signal == SIGSEGV || (frame.mask | program().ignored) & kSegv) {

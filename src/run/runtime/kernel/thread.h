@@ -77,9 +77,9 @@ struct Thread {
   uint32_t interrupted;  // a signal waits for us to leave
   Program* program;
   void (*fast_entry)();
-  bool masked;   // the fast path blocks signals only if it comes to need that
+  bool masked;    // the fast path blocks signals only if it comes to need that
   bool disarmed;  // its alternate stack, by SS_AUTODISARM, until the handler returns
-  Frame* frame;  // the program's; on the fast path, `fast_frame`, which has only a mask and %rsp
+  Frame* frame;   // the program's; on the fast path, `fast_frame`, which has only a mask and %rsp
   // Where a rollback finds a signal that has been handed over and not logged yet: to the handler,
   // and to sigtimedwait.
   siginfo_t* volatile in_hand;
@@ -92,9 +92,9 @@ struct Thread {
   int* clear_tid;
   char* scratch;
 
-  bool restarts;             // the signal that waits has SA_RESTART
-  bool got_control_c;        // it is a SIGINT from the terminal
-  stack_t alternate_stack;   // the program's, which the kernel never sees: kernel/handler_frame.h
+  bool restarts;            // the signal that waits has SA_RESTART
+  bool got_control_c;       // it is a SIGINT from the terminal
+  stack_t alternate_stack;  // the program's, which the kernel never sees: kernel/handler_frame.h
   bool blocks_faults;
   bool call_may_store;                         // to shared memory: see mm/write_protection.h
   bool may_block_faults_unseen;                // by returning from a handler

@@ -369,8 +369,8 @@ long sys_mincore(char* start, size_t length, unsigned char* resident) {
   AHEAD_PASS(sys(SYS_mincore, start, length, resident));
   for (const Mapping& mapping : mappings_in(start, length)) {
     if (mapping.state != State::copy) continue;
-    for (char* page = std::max(start, mapping.start); page < std::min(start + length, mapping.end());
-         page += kPage)
+    for (char* page = std::max(start, mapping.start);
+         page < std::min(start + length, mapping.end()); page += kPage)
       resident[(page - start) / kPage] = 1;
   }
   return 0;

@@ -44,6 +44,15 @@ long notice_outsiders(Overlay::Node& node, const Target& target) REQUIRES_JOB_LO
   return 0;
 }
 
+// The supervisor gives a held change another time only while the job has not seen the first.
+long rely_on_time(FileId id) REQUIRES_JOB_LOCK {
+  Sink::Readers& readers = job().sinks.find(id)->readers;
+  readers.stamp_was_seen = true;
+  const bool is_being_restamped =
+      readers.late_through > job().journal.released && readers.stamped_at <= readers.late_through;
+  return is_being_restamped ? need_progress("the time of a file that others watch") : 0;
+}
+
 // The kernel's status is newer than the node's, so only what the job has changed is taken from the
 // node. The status of a held name, though, is as old as the node.
 void lay_over(const Overlay::Node& node, bool is_held, struct stat& status) {
@@ -245,6 +254,7 @@ long add_held_changes(Target& target) {
     if (node->is_busy) return lay_over_busy(*node, status);
     if (!target.has_held_changes) AHEAD_PASS(notice_outsiders(*node, target));
     AHEAD_PASS(observe_file(*node));
+    AHEAD_PASS(rely_on_time(id));
     lay_over(*node, target.held, status);
     target.has_held_changes = true;
     return 0;

@@ -245,6 +245,12 @@ Description* defer_open(LocalChange& change, int flags) REQUIRES_JOB_LOCK {
 // stand-in.
 bool may_defer_open() { return !program().took_local_locks; }
 
+long open_as_found(const Target& target, int flags) {
+  const FileId id = FileId::of(target.status);
+  const OwnOpen own(id, flags);
+  return target.held ? open_held(id, flags) : sys(SYS_openat, target.base, target.path, flags);
+}
+
 // Returns the stand-in.
 long open_deferred(Target& target, int flags) {
   const bool reads = (flags & O_ACCMODE) != O_WRONLY;
@@ -255,8 +261,7 @@ long open_deferred(Target& target, int flags) {
   }
   const int stand_in_flags = (reads ? O_RDONLY : O_PATH) | O_NOFOLLOW | (flags & O_CLOEXEC);
   const FileId id = FileId::of(target.status);
-  OwnedFd stand_in(target.held ? open_held(id, stand_in_flags)
-                               : sys(SYS_openat, target.base, target.path, stand_in_flags));
+  OwnedFd stand_in(open_as_found(target, stand_in_flags));
   if (stand_in.get() < 0) return stand_in.get() == kRestart ? kRestart : kMustWait;
 
   LocalView view;
@@ -309,8 +314,7 @@ long open_at_once(Target& target, int flags) {
   const FileId id = FileId::of(target.status);
   const int real_flags = (flags & ~(kOurFlags | O_CREAT | O_EXCL | O_TRUNC)) |
                          (target.kernel_follows ? 0 : O_NOFOLLOW);
-  OwnedFd opened(target.held ? open_held(id, real_flags)
-                             : sys(SYS_openat, target.base, target.path, real_flags));
+  OwnedFd opened(open_as_found(target, real_flags));
   // A held chmod may allow it.
   if (opened.get() == -EACCES && might_have_held_changes(id)) return kMustWait;
   AHEAD_PASS(opened.get());

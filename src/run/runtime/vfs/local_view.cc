@@ -50,6 +50,23 @@ long observe_names(Overlay::Node& folder) {
   return 0;
 }
 
+OwnOpen::OwnOpen(FileId id, int flags) {
+  if (flags & O_PATH || !job().sinks.might_have(id)) return;
+  const JobLock lock;
+  Sink* sink = job().sinks.find(id);
+  if (!sink || sink->readers.watch == Sink::Readers::Watch::none) return;
+  sink->readers.own_opens_begun++;
+  id_ = id;
+}
+
+OwnOpen::~OwnOpen() {
+  if (!id_) return;
+  const JobLock lock;
+  Sink* sink = job().sinks.find(*id_);
+  if (sink && sink->readers.own_opens_done < sink->readers.own_opens_begun)
+    sink->readers.own_opens_done++;
+}
+
 long LocalView::add(FileId id, File*& file) {
   const Ino ino = job().local.inos.assign(id);
   if (ino == Ino::none || id.device == job().settings.device) return kMustWait;
@@ -212,6 +229,25 @@ long LocalView::give_sink(File& file) {
   return is_ready ? 0 : need_progress("too many local files with held changes");
 }
 
+// See run/supervisor/output/outside_readers.h. A new file has no name until the supervisor, which
+// watches it by then, gives it one.
+long LocalView::await_watch(File& file) {
+  using enum Sink::Readers::Watch;
+  Sink& sink = *file.sink;
+  if (!S_ISREG(sink.status.st_mode)) return 0;
+  if (sink.readers.watch == none && file.fd >= 0) {
+    if (send_to_supervisor({.watched = &sink}, file.fd) < 0) return kMustWait;
+    sink.readers.watch = asked;
+    job().wakeups.supervisor = true;
+  }
+  const Overlay::Node* node = job().overlay.find(file.ino);
+  if (file.is_new || (node && node->created_at > job().journal.passed)) return 0;
+  if (sink.readers.watch != asked) return sink.readers.watch == failed ? kMustWait : 0;
+  sink.last_use = std::max(sink.last_use, job().journal.tick());
+  job().journal.ask_to_close_batch(Journal::Urgency::due);
+  return need_progress("a watch on a local file", job().sinks.arrivals);
+}
+
 long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk risk) {
   if (const long error = mutation ? -plan(*this, user, *mutation, plan_) : 0) {
     // Rights also hang on access lists and capabilities, and outside the job's own folders an
@@ -223,6 +259,8 @@ long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk ris
   if (mutation && plan_.touch_count == 0) return kMustWait;
   AHEAD_PASS(admit_effect(risk));
   for (File& file : std::span(files_, file_count_)) AHEAD_PASS(give_sink(file));
+  if (!mutation || risk == Risk::none) return 0;
+  for (File& file : std::span(files_, file_count_)) AHEAD_PASS(await_watch(file));
   return 0;
 }
 
@@ -245,6 +283,13 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
   change.plan = plan_;
   for (File& file : std::span(files_, file_count_)) file.sink->last_use = change.at;
   change.sink = subject->sink;
+  if (Sink::Readers& readers = change.sink->readers;
+      change.stamps_file() ||
+      (mutation.verb == Verb::set_attributes && mutation.has(Mutation::kSetMtime))) {
+    readers.stamp_was_seen = false;
+    readers.stamp = mutation.time;
+    readers.stamped_at = change.stamps_file() ? change.at : 0;
+  }
   if (name_count_ > 0) change.folder = names_[0].folder->sink;
   if (name_count_ > 1) change.to_folder = names_[1].folder->sink;
   return change;

@@ -114,6 +114,7 @@ int open_description(const LocalChange& change) {
   if (change.opened->kernel_fd >= 0) return 0;
   const std::string name(change.mutation.name);
   if (const int error = expect(*change.folder, name, change.sink->id)) return error;
+  const OwnOpen own(*change.sink);
   Fd opened(::openat(change.folder->fd, name.c_str(),
                      change.open_flags | O_NONBLOCK | O_NOFOLLOW | O_NOCTTY | O_CLOEXEC));
   struct stat status;
@@ -128,6 +129,7 @@ int sync(const LocalChange& change) {
   if (::fsync(fd) == 0) return 0;
   if (errno != EBADF) return errno;
   // The file came to us through an O_PATH descriptor.
+  const OwnOpen own(*change.sink);
   const Fd opened(::open(link_to(fd).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   return opened ? error_of(::fsync(opened.get())) : errno;
 }
@@ -168,6 +170,10 @@ void remove_staged(const Sink::Staged& staged) {
 int LocalEffects::test(std::span<Output* const> group) {
   // An open always begins its group, and the writes that follow cannot be tested without it.
   if (group.empty()) return 0;
+  readers_.hear();
+  for (Output* output : group) {
+    if (!readers_.judge(*as_local_change(*output))) return ESTALE;
+  }
   const LocalChange* first = as_local_change(*group.front());
   const bool opens = first && first->opens && first->mutation.verb != Verb::create;
   if (const int error = opens ? open_description(*first) : 0) return error;
@@ -204,6 +210,9 @@ int LocalEffects::make(Output& output) {
   }
   const int error = mutate(change);
   if (error != 0 && change.opens) close_description(*change.opened);
+  const bool is_late = change.at <= change.sink->readers.late_through;
+  if (error == 0 && is_late && (change.stamps_file() || change.mutation.verb == Verb::rename))
+    times_[change.sink] = std::nullopt;
   return error;
 }
 
@@ -251,10 +260,10 @@ int LocalEffects::mutate(LocalChange& change) {
   check_failed("a local change has a verb that is never held", __FILE__, __LINE__);
 }
 
-// A file keeps the time that the job has seen it have.
 void LocalEffects::flush() {
   for (const auto& [file, time] : std::exchange(times_, {})) {
-    const timespec times[2] = {{.tv_nsec = UTIME_OMIT}, to_span(time)};
+    const timespec times[2] = {{.tv_nsec = UTIME_OMIT},
+                               time ? to_span(*time) : timespec{.tv_nsec = UTIME_NOW}};
     ::utimensat(AT_FDCWD, link_to(file->fd).c_str(), times, 0);
   }
 }

@@ -8,7 +8,7 @@
 #include <map>
 #include <span>
 
-#include "run/state/job.h"
+#include "run/supervisor/output/outside_readers.h"
 
 namespace ahead::run {
 
@@ -17,12 +17,14 @@ class LocalEffects {
   int test(std::span<Output* const> group);
   int make(Output& output);
   void flush();
+  OutsideReaders& readers() { return readers_; }
 
  private:
   int mutate(LocalChange& change);
 
-  std::map<const Sink*, Time>
-      times_;  // what the job has seen as the time of each file's last change
+  OutsideReaders readers_;
+  // The time that each changed file is to have: what the job has seen, or else the present one.
+  std::map<const Sink*, std::optional<Time>> times_;
 };
 
 // Of a folder or link that will never get its name, or has got it.

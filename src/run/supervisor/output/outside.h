@@ -39,6 +39,7 @@ class Outside {
 
   // These are for the main thread.
   Reserves& reserves() { return reserves_; }
+  OutsideReaders& readers() { return local_.readers(); }
   Spool& spool() { return spool_; }
 
  private:

@@ -71,6 +71,7 @@ void Releaser::retire(const BatchRange& range) {
     Retirement retirement;
     for (Record* record : records) run::retire(*record, retirement);
     job().sinks.sweep(range.boundary->at, [&](const Sink& sink) {
+      outside_.readers().forget(sink);
       if (sink.staged.number) abandoned.push_back(sink.staged);
       if (sink.writer_fd >= 0) closing.emplace_back(sink.writer_fd);
       closes_share_file |= sink.id.device == job().settings.device;
