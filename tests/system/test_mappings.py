@@ -202,6 +202,11 @@ def test_a_call_that_is_not_trapped_can_store_in_write_protected_memory(lab):
     assert lab.client("client", "20ms").run(f"{MAPS} fills_a_semaphore {lab.scratch}/mapped").output == "32\n"
 
 
+@pytest.mark.parametrize("how", ["running", "stopped"])
+def test_a_read_only_mapping_shows_a_write_as_soon_as_it_has_returned(lab, how):
+    assert lab.client("client", "4ms").run(f"{MAPS} hears_of_a_write mapped {how}", timeout=30).output == "new\n"
+
+
 def test_a_program_can_switch_to_a_stack_in_write_protected_memory(lab):
     assert lab.client("client", "20ms").run(f"{MAPS} switches_stack {lab.scratch}/mapped").output == "back\n"
 

@@ -112,6 +112,7 @@ void sweep_descriptions() {
       description.pipe->partner->forget(description);
     if (description.pipe) description.pipe->forget(description);
     if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
+    if (description.copy) job().leases.end(*description.copy);
     if (description.lease) job().leases.end(*description.lease);
     job().heap.destroy(description);
   }

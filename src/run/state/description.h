@@ -8,6 +8,7 @@ struct Change;
 struct LocalChange;
 struct MappingLease;
 class Pipe;
+struct SharedCopy;
 
 // An open file description that several descriptors share. The kernel's own would be shared with
 // checkpoints too, so the offset and flags are kept here, where they can be undone.
@@ -60,7 +61,14 @@ struct Description {
   WriterStamp released;
 
   // Some things that are not descriptors end as they do, and are kept the same way.
-  enum class Role : uint8_t { descriptor, shared_mapping, process_locks, mapping_lease } role{};
+  enum class Role : uint8_t {
+    descriptor,
+    shared_mapping,
+    process_locks,
+    mapping_lease,
+    shared_copy
+  } role{};
+  SharedCopy* copy = nullptr;
   MappingLease* lease = nullptr;
   Pipe* pipe = nullptr;
   Ino mapped{};

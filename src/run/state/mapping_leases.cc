@@ -120,6 +120,40 @@ MappingLease* MappingLeases::acquire(Process& holder, const Inode& file, uint64_
   return &lease;
 }
 
+SharedCopy& MappingLeases::add_copy(Process& holder, Ino ino) {
+  SharedCopy& copy = job().heap.make<SharedCopy>();
+  copy.ino = ino;
+  copy.description = &Description::open(holder, holder, {});
+  copy.description->role = Description::Role::shared_copy;
+  copy.description->copy = &copy;
+  copies_.add(key_of(ino, Aspect::content), copy);
+  return copy;
+}
+
+bool MappingLeases::break_copies(Ino ino, const Process& writer) {
+  const auto is_held = [&](const SharedCopy& one) {
+    return one.ino == ino && one.description->holders > 0;
+  };
+  if (!copies_.find(key_of(ino, Aspect::content), is_held)) return false;
+  bool must_wait = false;
+  job().processes.for_each([&](Process& other) REQUIRES_JOB_LOCK {
+    for (const Hold& hold : other.holds) {
+      SharedCopy* const copy = hold.description->copy;
+      if (!copy || copy->ino != ino || &other == &writer) continue;
+      copy->is_breaking = true;
+      if (other.copies == Process::Copies::current) other.copies = Process::Copies::breaking;
+      must_wait |= other.copies == Process::Copies::breaking;
+    }
+  });
+  if (must_wait) has_breaking_copies = job().wakeups.supervisor = true;
+  return must_wait;
+}
+
+void MappingLeases::end(SharedCopy& copy) {
+  copies_.remove(copy);
+  job().heap.destroy(copy);
+}
+
 void MappingLeases::write_last_stores_of(const Process& holder) {
   for (MappingLease& lease : all_) {
     if (lease.holder == &holder && lease.is_held()) lease.write_last_stores();

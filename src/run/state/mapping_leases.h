@@ -50,9 +50,25 @@ struct MappingLease {
   bool is_revoked = false;
 };
 
+// A read-only shared mapping is a private copy until somebody is about to write its file. The
+// writer waits until every other process that holds this has mapped the file for real.
+struct SharedCopy {
+  Entry<SharedCopy> entry;
+  Description* description = nullptr;
+  Ino ino{};
+  std::atomic<bool> is_breaking = false;
+};
+
 class MappingLeases {
  public:
-  bool any() const { return count_ > 0; }
+  bool any() const { return count_ > 0 || has_breaking_copies; }
+  bool might_have_copy_of(Ino ino) const {
+    return copies_.might_have(key_of(ino, Aspect::content));
+  }
+  SharedCopy& add_copy(Process& holder, Ino ino) REQUIRES_JOB_LOCK;
+  // Asks the processes but `writer` that have a copy of the file to replace it. False if none has.
+  bool break_copies(Ino ino, const Process& writer) REQUIRES_JOB_LOCK;
+  void end(SharedCopy& copy) REQUIRES_JOB_LOCK;
   const List<MappingLease>& all() const REQUIRES_JOB_LOCK { return all_; }
 
   // Null if somebody outside the job has the file, or there is no room.
@@ -66,10 +82,13 @@ class MappingLeases {
   void revoke(MappingLease& lease) REQUIRES_JOB_LOCK;
   void end(MappingLease& lease) REQUIRES_JOB_LOCK;
 
+  std::atomic<bool> has_breaking_copies;
+
  private:
   void unlock_if_free(Ino ino) REQUIRES_JOB_LOCK;
 
   List<MappingLease> all_;
+  Table<SharedCopy> copies_;
   std::atomic<uint32_t> count_;
   uint64_t bytes_;
 };

@@ -210,7 +210,10 @@ struct Process {
   std::atomic<bool> asleep = false;
   std::atomic<bool> reminded = false;  // of its mappings, by a signal that it has yet to take
   std::atomic<bool> has_shared_copies = false;  // read-only mappings that must follow their files
-  EventCount came_to_rest;                      // notified when it falls asleep or ends
+  // See SharedCopy. It is `revoked` while it is stopped, and cannot run on without replacing them.
+  enum class Copies : uint8_t { current, breaking, revoked };
+  std::atomic<Copies> copies = Copies::current;
+  EventCount came_to_rest;  // notified when it falls asleep or ends
   std::atomic<const Waits::Reason*> waiting_for = nullptr;
 
   std::atomic<bool> guessing = false;  // one of its buffers is open

@@ -73,6 +73,20 @@ void break_wanted_leases() {
       remind(*holder);
     }
   }
+  if (!job().leases.has_breaking_copies.exchange(false)) return;
+  job().processes.for_each([](Process& holder) REQUIRES_JOB_LOCK {
+    if (holder.copies != Process::Copies::breaking) return;
+    job().leases.has_breaking_copies = true;
+    if (!holder.real_pid) {
+      holder.copies = Process::Copies::current;
+    } else if (is_stopped(holder.real_pid)) {
+      remind_every_thread(holder.real_pid);
+      if (is_stopped(holder.real_pid)) holder.copies = Process::Copies::revoked;
+    } else {
+      return remind(holder);
+    }
+    job().journal.progress.notify();
+  });
 }
 
 void remind_busy_processes() {

@@ -131,6 +131,25 @@ def watches():
         pass
 
 
+def hears_of_a_write(how):
+    """A child learns of a write through other memory, and so without a call."""
+    os.write(create(), b"old")
+    flag, view = mmap.mmap(-1, 2), mmap.mmap(os.open(PATH, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    if (child := os.fork()) == 0:
+        flag[0] = 1
+        while not flag[1]:
+            pass
+        os._exit(print(view[:3].decode()) or 0)
+    view.close()
+    while not flag[0]:
+        time.sleep(0.01)
+    if how == "stopped":
+        os.kill(child, signal.SIGSTOP), os.waitpid(child, os.WUNTRACED)
+    os.write(os.open(PATH, os.O_WRONLY), b"new")
+    flag[1] = 1
+    os.kill(child, signal.SIGCONT), os.wait()
+
+
 def switches_stack():
     """Runs a function on a stack in a shared mapping, which the guess has just had write-protected."""
     pages, here, there = mapped(), *(ctypes.create_string_buffer(2048) for _ in "12")

@@ -42,7 +42,8 @@ bool may_lease(const Mapping& wanted, const Inode& file) {
 }
 
 long acquire(Mapping& mapping, const Inode& file) REQUIRES_JOB_LOCK {
-  if (job().overlay.is_mapped(mapping.ino)) return kUseMount;
+  if (job().overlay.is_mapped(mapping.ino) || job().leases.might_have_copy_of(mapping.ino))
+    return kUseMount;
   const MappingLease* last = nullptr;
   for (const MappingLease& other : job().leases.all()) {
     if (other.file.ino != mapping.ino) continue;
@@ -174,7 +175,7 @@ long follow_leased_file(Mapping& mapping, bool confirm) {
 
 long break_leases(Ino ino, bool unless_own) {
   if (unless_own && has_lease_on(ino)) return 0;
-  bool is_breaking = false;
+  bool is_breaking = job().leases.break_copies(ino, actor());
   for (MappingLease& lease : job().leases.all()) {
     if (lease.file.ino != ino || lease.is_revoked) continue;
     // A vfork child's parent sleeps, and looks for the child's writes afterwards.
@@ -190,7 +191,7 @@ long break_leases(Ino ino, bool unless_own) {
 }
 
 long break_leases(const Descriptor& file) {
-  if (file.ino == Ino::none || !job().leases.any()) return 0;
+  if (file.ino == Ino::none) return 0;
   return with_job_lock([&]() REQUIRES_JOB_LOCK { return break_leases(file.ino, false); });
 }
 
@@ -222,7 +223,7 @@ bool heed_lease_breaks() {
   bool is_wanted = false;
   for_each_leased([&](const Mapping& mapping) { is_wanted |= mapping.lease->is_breaking; });
   if (is_wanted) break_own_leases();
-  return is_wanted;
+  return replace_breaking_copies() || is_wanted;
 }
 
 size_t LeaseSnapshot::bytes_needed() {

@@ -44,8 +44,9 @@ long open_through_mount(Ino ino, int access) {
 long replace_copy(Mapping& copy) {
   AHEAD_PASS(hold_real_file(copy.ino));
   AHEAD_PASS(wait_until_files_committed("a mapped file"));
-  map_through_mount(copy);
+  if (copy.only_seems_shared()) map_through_mount(copy);
   note_real_mapping();
+  release_unmapped_files();
   return 0;
 }
 
@@ -84,7 +85,7 @@ Ino file_opened_by(const SyscallArgs& call, long result) {
 void mappings_before_call(const SyscallArgs& call) {
   const MappingTable& table = *program().mappings;
   thread().call_may_store = table.summary.shows_stores && prepare_for_stores_by(call);
-  if (table.summary.has_leases && !heed_lease_breaks() && !only_looks(call)) write_stores();
+  if (!heed_lease_breaks() && table.summary.has_leases && !only_looks(call)) write_stores();
 }
 
 void mappings_after_call(const SyscallArgs& call, long result) {
@@ -203,12 +204,13 @@ void begin_mappings_of_child() {
 void release_mappings_at_exec() {
   using Role = Description::Role;
   process().has_shared_copies = false;
+  process().copies = Process::Copies::current;
   job().leases.write_last_stores_of(process());
   for (const Hold& hold : process().holds) {
     Description& held = *hold.description;
     const bool kept_by_mapping =
         held.role == Role::descriptor && held.locked != Ino::none && !is_held(held);
-    if (kept_by_mapping || held.role == Role::shared_mapping || held.role == Role::mapping_lease)
+    if (kept_by_mapping || held.role == Role::shared_mapping || held.lease || held.copy)
       held.release(actor(), process());
   }
 }
@@ -255,15 +257,59 @@ long hold_real_file(Ino ino) {
       [&]() REQUIRES_JOB_LOCK { return break_leases(ino, false) ?: hold_real_file_locked(ino); });
 }
 
+long hold_shared_copy(Ino ino) {
+  // A vfork child has no table that could outlive it.
+  if (program().borrows_memory) return kUseMount;
+  expect_reminders();
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    for (const MappingLease& lease : job().leases.all()) {
+      if (lease.file.ino == ino && lease.is_held()) return kUseMount;
+    }
+    if (job().overlay.is_mapped(ino)) return kUseMount;
+    for (const Hold& hold : process().holds) {
+      if (hold.description->copy && hold.description->copy->ino == ino) return 0;
+    }
+    job().leases.add_copy(process(), ino);
+    return 0;
+  });
+}
+
+bool replace_breaking_copies() {
+  if (process().copies == Process::Copies::current) return false;
+  break_own_leases();
+  const auto is_breaking = [](const Mapping& one) {
+    if (one.state != State::copy || !one.is_shared) return false;
+    const JobLock lock;
+    for (const Hold& hold : process().holds) {
+      const SharedCopy* copy = hold.description->copy;
+      if (!copy || copy->ino != one.ino || !copy->is_breaking) continue;
+      if (hold_real_file_locked(one.ino) < 0) die("the job has too many files of the share mapped");
+      return true;
+    }
+    return false;
+  };
+  process().copies = Process::Copies::current;
+  for (Mapping& mapping : all_mappings()) {
+    if (!is_breaking(mapping)) continue;
+    retry_on_restart([] { return wait_until_files_committed("a mapped file"); });
+    map_through_mount(mapping);
+    note_real_mapping();
+  }
+  release_unmapped_files();
+  return true;
+}
+
 void release_unmapped_files() {
   const JobLock lock;
   for (const Hold& hold : process().holds) {
-    const Ino ino = hold.description->mapped;
+    const SharedCopy* copy = hold.description->copy;
+    const Ino ino = copy ? copy->ino : hold.description->mapped;
     const auto maps_it = [&](const Mapping& one) {
-      return one.state == State::real && one.ino == ino;
+      return one.is_shared && one.state == (copy ? State::copy : State::real) && one.ino == ino;
     };
-    if (ino != Ino::none && std::ranges::none_of(all_mappings(), maps_it))
-      hold.description->release(actor(), process());
+    if (ino == Ino::none || std::ranges::any_of(all_mappings(), maps_it)) continue;
+    if (copy && copy->is_breaking) job().journal.progress.notify();
+    hold.description->release(actor(), process());
   }
 }
 
@@ -302,9 +348,9 @@ void forget_range(char* start, size_t length) {
   if (mappings_in(start, length).empty()) return;
   MappingTable& table = *program().mappings;
   const std::span<Mapping> gone = table.split_out(start, length);
-  bool had_real_share_file = false;
+  bool had_share_file = false;
   for (Mapping& mapping : gone) {
-    had_real_share_file |= mapping.state == State::real && mapping.is_of_share();
+    had_share_file |= mapping.is_shared && mapping.is_of_share();
     if (mapping.lease) release_lease(mapping);
     Description* const description = std::exchange(mapping.description, nullptr);
     if (!description || is_held(*description)) continue;
@@ -312,7 +358,7 @@ void forget_range(char* start, size_t length) {
     description->release(actor(), process());
   }
   table.erase(gone);
-  if (had_real_share_file) release_unmapped_files();
+  if (had_share_file) release_unmapped_files();
 }
 
 void expect_reminders() {

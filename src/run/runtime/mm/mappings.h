@@ -18,8 +18,8 @@
 //  - If it can store to a real mapping, its process is committed.
 //  - If a file of the share is mapped for real, the process is committed, and has no checkpoint.
 //  - A process with leases has neither of those, through which it could tell of its stores unseen.
-//  - A shared mapping shows every write of the job that the process could have heard of by a call
-//    or a signal. Other writes follow within a second.
+//  - A shared mapping of the share shows every write of the job. Other clients' follow within a
+//    second of reaching the cache.
 //
 // Lock order: the Program's lock, then the job's. Threads are frozen only under the first.
 //
@@ -57,6 +57,10 @@ void release_mappings_at_exec() REQUIRES_JOB_LOCK;
 long hold_real_file(Ino ino);
 long hold_real_file_locked(Ino ino) REQUIRES_JOB_LOCK;
 void release_unmapped_files();
+// Before a read-only shared mapping is made as a copy. kUseMount if it must be real.
+long hold_shared_copy(Ino ino);
+// Replaces the copies whose files another process is about to write. False if there are none.
+bool replace_breaking_copies();
 // Replaces a mapping of the share by the kernel's. The process is committed, and holds the file.
 void map_through_mount(Mapping& mapping);
 // Makes real whatever only seems shared in the range; with `only_parts`, only what reaches beyond.

@@ -117,12 +117,10 @@ long establish(Mapping& mapping, const SyscallArgs& call, int fd) {
   if (is_ordinary && mapping.may_write) {
     if (const long leased = map_leased(mapping); leased != kUseMount) return leased;
   }
-  // One that shares memory through the share may hear of a write without making a call.
   if (is_ordinary && !mapping.may_write && mapping.length <= kMaxCopiedMapping &&
-      !has_lease_on(mapping.ino) && !job().overlay.is_mapped(mapping.ino) &&
       !mapping_summary().has_real_share_files) {
-    expect_reminders();
-    return fill_copy(mapping, fd, flags);
+    if (const long held = hold_shared_copy(mapping.ino); held != kUseMount)
+      return held ?: fill_copy(mapping, fd, flags);
   }
   return map_real(mapping, call);
 }

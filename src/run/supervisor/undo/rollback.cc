@@ -98,6 +98,7 @@ class Rollback {
         process->asleep = process->reminded = process->call_failed = false;
         process->waiting_for = nullptr;
         job().leases.discard_stores_of(*process);
+        process->copies = Process::Copies::current;
         checkpoints_.resume(*rewind.checkpoint,
                             rewind.signals | std::exchange(rewind.checkpoint->signals_due, 0));
       } else {
