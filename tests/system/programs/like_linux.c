@@ -1,6 +1,7 @@
 // Probes of system calls, each of which must print the same in a job as on local disk.
 // The only argument names the probe to run.
 #define _GNU_SOURCE
+#include <alloca.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -159,7 +160,7 @@ static void remapped_pages(void) {
 
 static void resident_pages(void) {
   const int file = make_file();
-  ftruncate(file, 1 << 20);
+  ftruncate(file, 1 << 20), syncfs(file);
   char* pages = mmap(0, 1 << 20, PROT_READ, MAP_PRIVATE, file, 0) + (1 << 19);
   if (fork() == 0) _exit(mlock(pages, 8192));
   wait(0);
@@ -215,6 +216,21 @@ static void signal_stacks(void) {
   show("joined", pthread_join(other, 0));
 }
 
+static void* use_stack(void*) { return memset(alloca(60000), 1, 60000); }
+
+// A thread's stack grows into a gap, in which the runtime must not put that thread's own memory.
+static void growing_stack(void) {
+  system("true");
+  const size_t gap = 6 << 20, size = 1 << 17, mapped = 1 << 14;
+  char* end = mmap(0, gap, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + gap;
+  munmap(end - gap, gap);
+  mmap(end - mapped, mapped, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN, -1, 0);
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes), pthread_attr_setstack(&attributes, end - size, size);
+  pthread_t thread;
+  show("joined", pthread_create(&thread, &attributes, use_stack, 0) ?: pthread_join(thread, 0));
+}
+
 int main(int count, char** arguments) {
   static const struct {
     const char* name;
@@ -223,6 +239,7 @@ int main(int count, char** arguments) {
                 {"bad_flags", bad_flags},
                 {"remapped_pages", remapped_pages},
                 {"resident_pages", resident_pages},
+                {"growing_stack", growing_stack},
                 {"signal_stacks", signal_stacks},
                 {"exclusive_epoll", exclusive_epoll},
                 {"asynchronous_pipes", asynchronous_pipes}};

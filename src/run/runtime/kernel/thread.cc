@@ -19,6 +19,7 @@ namespace ahead::run {
 namespace {
 
 constexpr uintptr_t kThreadMemoryAddress = 0x5508'0000'0000;
+std::atomic<uintptr_t> thread_memory_taken;  // by threads and vfork children alike
 
 // What a process uses most lies together, since every page table costs each fork and execve.
 // A Thread shares a page with the top of its stack. Zeros are a valid Program.
@@ -65,8 +66,8 @@ Thread& lay_out(Layout& memory) {
 template <class Layout>
 Thread* map_thread() {
   // Among the program's own mappings it could take the room that a MAP_GROWSDOWN stack needs.
-  static std::atomic<uintptr_t> taken;
-  const uintptr_t place = kThreadMemoryAddress + taken.fetch_add(std::bit_ceil(sizeof(Layout)));
+  const uintptr_t place =
+      kThreadMemoryAddress + thread_memory_taken.fetch_add(std::bit_ceil(sizeof(Layout)));
   const long memory = sys(SYS_mmap, place, sizeof(Layout), PROT_READ | PROT_WRITE,
                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   return memory < 0 ? nullptr : &lay_out(*reinterpret_cast<Layout*>(memory));
