@@ -13,8 +13,8 @@ its records is got the wrong place for 20 of 30, with three others appending.
 A predicted version is never above the true one. So if the version that the append should have given is still right,
 nobody has come between, and the size is the answer.
 
-The ends are not in the log, so the verdict on a batch that was sent twice lacks them. If somebody else has also
-written, the call fails with `EIO`: promise 5 allows an error, and not a wrong answer.
+At first the ends were not in the log, so the verdict on a batch that was sent twice lacked them, and `lseek` failed with
+`EIO` if somebody else had also written. They now have a row for each batch, which goes once the client has heard.
 
 **What failed.** For a local file we first left the answer in the kernel's offset, to be read when asked for. An
 independent audit showed that a later held append moves that. It is now read at once.
@@ -47,3 +47,21 @@ The job then has two ways to one file, so it uses the mount for both, as it does
 Held output leaves after the verdict, so later changes to the share overtake it unless they wait. Making them wait for
 every write took that `make` to 12 s. They wait only once the writer has closed the file, which is all that
 close-to-open asks; and not even then in append mode, since each `echo` of a makefile is a process that closes the log.
+
+## One write in several batches
+
+A `write` of over 1 MiB was saved in parts, and another client's could come between them. Three programs that appended
+records of 3 MiB to one log corrupted it in every run.
+
+| Option | Outcome |
+|---|---|
+| Keep the whole write in one batch | Not built: a message holds 32 MiB, and a call may write 2 GiB |
+| Return a short count | Not built: a program that loops is interleaved as before, and one that does not loses data |
+| Reserve the range with the first part | Not built: `tail -f` would read zeros, and they would stay if the writer died |
+| Stage the bytes in an unnamed file, and splice them in at once | Not built: an append is not aligned, so one batch would have to hash up to 2 GiB again |
+| Keep the file for the writer, and queue the others on the server | Not built: two jobs of one client share a connection, so the waiter's 32 MiB of batches would shut out the writer's next part |
+| Keep the file for the writer, and send the others' batches back | Chosen |
+
+The price is that a waiter sends its first batch once a round trip, and that a writer who is cut off in mid-call holds up
+other writers of that one file for 15 s. Two jobs that each write two logs could wait for each other, so a job changes no
+other file's bytes while its long write is in two batches, and closes the batch at that write's end.

@@ -19,7 +19,8 @@ inline constexpr size_t kMaxGroups = 32;
 inline constexpr int kMaxSymlinks = 40;
 inline constexpr uint32_t kMaxLinks = 65000;
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 48;
-inline constexpr size_t kMaxXattrBytes = 64 * kKiB;  // all of one file's together
+inline constexpr uint64_t kLargestTransfer = 2 * kGiB - kPage;  // by one call, as in Linux
+inline constexpr size_t kMaxXattrBytes = 64 * kKiB;             // all of one file's together
 
 // The log.
 inline constexpr size_t kMaxEntryBytes = 64 * kMiB;
@@ -128,6 +129,10 @@ inline constexpr uint64_t kDiskReserveBytes = 1 * kGiB;  // with less free, writ
 inline constexpr size_t kMaxStreamsPerSession = 100'000;
 inline constexpr size_t kMaxStreamsPerUser = 250'000;  // that have a row; further ones get EDQUOT
 inline constexpr int64_t kStreamLifetimeNanoseconds = kSecond * 30 * 86'400;  // if silent
+// Other writers of a file wait this long for the next part of a long write, and then go ahead.
+inline constexpr int64_t kLongWritePatienceNanoseconds = 15 * kSecond;
+// Of one stream. Where their appends ended is kept until the client has heard their verdicts.
+inline constexpr uint64_t kMaxBatchesWithAppendEnds = 8192;
 inline constexpr size_t kOrphansPerTick = 2'000;
 inline constexpr size_t kMaxUnansweredBytes = 8 * kMiB;  // of one client, which then has to wait
 inline constexpr size_t kMaxUnansweredBytesInAll = 256 * kMiB;
@@ -172,6 +177,8 @@ inline constexpr uint64_t kMaxOpenGuessBytes = 128 * kKiB;
 inline constexpr uint64_t kMaxOpenMixedGuessBytes = 1280 * kKiB;
 inline constexpr uint64_t kMaxOpenRewrittenBytes = kMaxMessageBytes * 3 / 4;
 inline constexpr uint64_t kLargeOutputBytes = 512 * kKiB;  // its writer's exit closes the batch
+// One attempt writes this much at most, since it copies the bytes under the job's lock.
+inline constexpr size_t kLargestWrite = 1 * kMiB;
 inline constexpr uint64_t kMaxRecordData = 64 * kKiB;
 inline constexpr uint64_t kProcessCost = 64 * kKiB;  // what the kernel spends on a small process
 inline constexpr uint64_t kAtomicWrite = 4 * kKiB;   // PIPE_BUF

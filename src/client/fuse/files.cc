@@ -157,7 +157,8 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
     taken = handle.inode->write({.offset = static_cast<uint64_t>(offset),
                                  .append = (file->flags & O_APPEND) && !file->writepage,
                                  .paged = !handle.direct,
-                                 .data = {bytes, size}},
+                                 .data = {bytes, size},
+                                 .thread = file->writepage ? 0 : request.thread},
                                 guards_of_write(request, handle, file->writepage));
   }
   if (const std::lock_guard lock(handle.mutex); taken)

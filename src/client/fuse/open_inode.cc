@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "client/fuse/system_call.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -10,6 +11,17 @@ namespace {
 constexpr std::chrono::milliseconds kPatienceForTheRest(200);
 
 uint64_t end_of(const Write& write) { return write.offset + write.data.size(); }
+
+// A request holds at most 256 pages: of the file, or without the page cache of the caller's memory,
+// where writev may have given it a byte of each. It also ends with a page that it only partly
+// fills.
+bool may_be_only_a_part(const Write& write) {
+  constexpr size_t kPagesOfARequest = 256;
+  if (write.thread == 0) return false;
+  if (!write.paged) return write.data.size() >= kPagesOfARequest;
+  return end_of(write) % kPage == 0 && (write.append || write.offset % kPage != 0 ||
+                                        write.data.size() >= kPagesOfARequest * kPage);
+}
 
 }  // namespace
 
@@ -127,19 +139,21 @@ Status OpenInode::write(Write write, const Guards& guards) {
   budget_.wait_for_room();
   const Lock turn(turn_);
   Lock lock(mutex_);
+  place_in_its_call(write, lock);
   AHEAD_TRY(need_stream(lock));
 
-  // An append must stay in one piece.
   writes_++;
-  unfinished_ = write.append && write.paged && end_of(write) % kPage == 0;
-  if (unfinished_) await_the_rest();
+  if (unfinished_ || call_.left > 0) await_the_rest();
   write.time = share_.client().now();
+  // Other clients may be waiting for this.
+  const bool finishes_call = write.flags == Mutation::kContinues && write.append;
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
   const bool continues = last && last->append == write.append && end_of(*last) == write.offset;
   const size_t bytes = write.data.size() + (continues ? 0 : sizeof write);
   if (continues) {
     last->data += write.data;
     last->time = write.time;
+    last->flags = (last->flags & Mutation::kContinues) | (write.flags & Mutation::kUnfinished);
   } else {
     unsent_.writes.push_back(std::move(write));
   }
@@ -149,8 +163,46 @@ Status OpenInode::write(Write write, const Guards& guards) {
   // As in Nagle's algorithm, writes gather only while an earlier batch is on its way.
   const bool is_full =
       unsent_.bytes >= kBatchTargetBytes || unsent_.writes.size() >= kBatchTargetScatteredWrites;
-  if (is_full || (sent_.empty() && !unfinished_)) send_unsent();
+  if (unfinished_) {
+    if (is_full) send_all_but_the_last_byte();
+  } else if (is_full || finishes_call || (sent_.empty() && call_.left == 0)) {
+    send_unsent();
+  }
   return {};
+}
+
+// One write() must stay in one piece, but a request does not say whether more of it will follow.
+// The caller's system call does.
+void OpenInode::place_in_its_call(Write& write, Lock& lock) {
+  const bool continues = call_.left >= write.data.size() && call_.thread == write.thread &&
+                         (write.append || call_.offset == write.offset);
+  std::optional<uint64_t> left = continues ? call_.left : write.data.size();
+  if (!continues && may_be_only_a_part(write)) {
+    lock.unlock();
+    left = Caller(write.thread).bytes_to_write();
+    lock.lock();
+  }
+  call_ = {write.thread, end_of(write),
+           left.value_or(0) - std::min(left.value_or(0), write.data.size())};
+  write.flags =
+      (continues ? Mutation::kContinues : 0u) | (call_.left > 0 ? Mutation::kUnfinished : 0u);
+  unfinished_ =
+      !left && write.append && (write.paged || write.data.size() > kBatchTargetBytes - kPage);
+}
+
+// Whether or not the call goes on, a later batch then has a byte with which to finish it.
+void OpenInode::send_all_but_the_last_byte() {
+  Write& last = unsent_.writes.back();
+  Write rest{.offset = end_of(last) - 1,
+             .append = last.append,
+             .data = {last.data.back()},
+             .time = last.time};
+  const std::set<StreamId> guards = unsent_.guards;
+  last.data.pop_back();
+  last.flags |= Mutation::kUnfinished;
+  unsent_.bytes--;
+  send_unsent();
+  unsent_ = {{std::move(rest)}, 1, guards};
 }
 
 void OpenInode::await_the_rest() {
@@ -202,7 +254,7 @@ void OpenInode::send_unsent() {
   StepWriter steps;
   for (const Write& write : unsent_.writes) {
     steps.add(Mutation{.verb = Verb::write,
-                       .flags = write.append ? Mutation::kAppend : 0u,
+                       .flags = write.flags | (write.append ? Mutation::kAppend : 0u),
                        .time = write.time,
                        .ino = ino_,
                        .offset = write.append ? 0 : write.offset,
@@ -233,7 +285,7 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict) {
     log_warning("writes to inode ", static_cast<uint64_t>(ino_),
                 " were not saved: ", verdict ? strerror(loss_error_) : verdict.error().message);
   }
-  if (sent_.empty() && !unfinished_) send_unsent();
+  if (sent_.empty() && !unfinished_ && call_.left == 0) send_unsent();
   budget_.count_batches(-1);
   changed_.notify_all();
 }

@@ -20,7 +20,9 @@ struct Write {
   bool append = false;
   bool paged = false;  // the kernel may have split it at the end of a page
   std::string data;
+  pid_t thread = 0;  // whose call this is, or a part of; 0 for the pages of a mapping
   Time time = 0;
+  uint32_t flags = 0;  // Mutation::kUnfinished and kContinues
 };
 
 struct LockOwner {
@@ -83,7 +85,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void drain_appends(Lock& lock);
   void drain(Lock& lock);
   Status need_stream(Lock& lock);
+  void place_in_its_call(Write& write, Lock& lock);
   void send_unsent();
+  void send_all_but_the_last_byte();
   void await_the_rest();
   void on_verdict(const Result<Verdict>& verdict);
   void lose_stream();
@@ -104,7 +108,15 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   std::optional<Stream> stream_;
   std::deque<Parcel> sent_;
   Parcel unsent_;
-  bool unfinished_ = false;  // unsent_ ends with what may be only a part of one append
+  // The kernel passes on one write() as several requests, and holds the inode's lock meanwhile.
+  // This is the call that the latest request left unfinished.
+  struct {
+    pid_t thread = 0;
+    uint64_t offset = 0;  // of its next request
+    uint64_t left = 0;
+  } call_;
+  // If its caller cannot be seen: unsent_ ends with what may be only a part of one append.
+  bool unfinished_ = false;
   uint64_t writes_ = 0;
   uint64_t parcels_sent_ = 0;
   uint64_t losses_ = 0;

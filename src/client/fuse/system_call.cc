@@ -6,9 +6,11 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <climits>
 #include <cstdio>
 #include <cstring>
 #include <fstream>
+#include <sstream>
 
 #include "base/durable.h"
 #include "base/limits.h"
@@ -163,6 +165,25 @@ std::optional<std::string> Caller::read_string(uint64_t address) const {
     address = used < length ? 0 : address + length;
   }
   return text;
+}
+
+std::optional<uint64_t> Caller::bytes_to_write() {
+  long number = -1;
+  uint64_t fd = 0, address = 0, count = 0;
+  std::istringstream registers(read_registers());
+  if (!(registers >> number >> std::hex >> fd >> address >> count)) return std::nullopt;
+  if (number == SYS_write || number == SYS_pwrite64) return std::min(count, kLargestTransfer);
+  const bool gathers = number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;
+  if (!gathers || count > IOV_MAX) return std::nullopt;
+  // The kernel has just read this list, so none of it has to come from this very mount.
+  std::vector<iovec> parts(count);
+  const iovec here{parts.data(), count * sizeof(iovec)};
+  const iovec there{reinterpret_cast<void*>(address), here.iov_len};
+  if (process_vm_readv(thread_, &here, 1, &there, 1, 0) != static_cast<ssize_t>(here.iov_len))
+    return std::nullopt;
+  uint64_t total = 0;
+  for (const iovec& part : parts) total += std::min<uint64_t>(part.iov_len, kLargestTransfer);
+  return std::min(total, kLargestTransfer);
 }
 
 std::optional<SystemCall> Caller::system_call() {

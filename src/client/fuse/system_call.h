@@ -56,6 +56,8 @@ class Caller {
 
   // Empty if the system does not let us look, as under Yama or for a setuid program.
   std::optional<SystemCall> system_call();
+  // How many bytes its call is to write in all. Likewise empty, and also for a call such as splice.
+  std::optional<uint64_t> bytes_to_write();
 
  private:
   std::string read_registers();

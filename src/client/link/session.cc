@@ -143,6 +143,9 @@ void Session::receive(Judgement judgement) {
   if (judgement.busy && !judgement.verdict.conflicts.empty()) stream.window = kBusyWindow;
   if (judgement.fenced) {
     stream.broken = Error{ENOLCK, "its locks were lost while the servers could not be reached"};
+  } else if (judgement.deferred) {
+    stream.obsolete = std::exchange(stream.sent, 0) - 1;
+    stream.window = 1;  // it may be deferred again, and all that follows it is then sent in vain
   } else if (judgement.verdict.outcome == Verdict::Outcome::skipped &&
              stream.open.front().sendings == 1 && stream.open.front().content->deduplicated) {
     stream.obsolete = std::exchange(stream.sent, 0) - 1;

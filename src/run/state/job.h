@@ -201,7 +201,10 @@ struct Job {
   // file wait, as they would for the kernel's lock on its inode.
   struct {
     pid_t real_pid;
+    uint32_t thread;
     Ino ino;
+    Position began;  // no record of it is older
+    uint32_t flags;  // of the piece that is being written: kUnfinished and kContinues
   } long_write;
   Statistics statistics;
   struct {

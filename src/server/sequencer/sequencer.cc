@@ -1,6 +1,7 @@
 #include "server/sequencer/sequencer.h"
 
 #include "base/log.h"
+#include "server/sequencer/append_ends.h"
 #include "server/sequencer/corrections.h"
 #include "server/sequencer/locks.h"
 #include "server/sequencer/transaction.h"
@@ -145,13 +146,15 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   }
   caller->handles->set_secret(share->secret);
   const bool shows_root = root && reach_of(*caller, state_).reaches(*root);
+  caller->own_version = hello.version;
+  caller->version = std::min(hello.version, share->cluster_version());
   return Welcome{.cluster = share->cluster,
                  .epoch = static_cast<uint64_t>(options_.epoch),
                  .user = caller->user,
                  .root = shows_root ? root->inode : Inode{.ino = root_of(options_.volume)},
                  .lock_lease = options_.lock_lease,
                  .orphan_grace = options_.orphan_grace,
-                 .version = std::min(hello.version, share->cluster_version())};
+                 .version = caller->version};
 }
 
 ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) {
@@ -167,12 +170,18 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
   if (caller.streams.size() > kMaxStreamsPerSession) return refuse("too many streams");
   if (batch.guards.size() > kMaxStreamsPerSession) return refuse("too many guards");
 
+  // An upgrade may have ended since it connected.
+  if (caller.version < std::min(caller.own_version, kNewestVersion))
+    caller.version = std::min(caller.own_version, state_.find(share_key())->cluster_version());
+
   const StreamRow* const stream = state_.find(stream_key(batch.stream));
   const uint64_t applied = stream ? stream->applied : 0;
   Caller::Latest& latest = caller.streams[batch.stream];
   Judgement judgement{.verdict = {batch.stream, batch.id, Outcome::passed}, .busy = busy_};
   if (batch.id <= applied) {
     explain_repeat(state_, caller, batch, judgement);
+    if (stream && stream->uid == caller.user.uid)
+      judgement.verdict.append_ends = find_append_ends(state_, *stream, batch);
     add_alone(counters_.batches_repeated, 1);
   } else if ((stream && stream->fenced) || lost_a_guard(caller, batch)) {
     judgement.fenced = true;
@@ -200,10 +209,19 @@ bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
 Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement,
                             Attempt& attempt) {
   BatchStamper stamper(timestamps_, batch.stream);
-  Transaction transaction(state_, stamper, caller, batch, disk_full_);
+  Transaction transaction(state_, stamper, long_writes_, caller, batch, disk_full_);
   if (!transaction.run()) return Error{EPROTO, "a batch is malformed"};
   std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
   conflicts = std::move(transaction.conflicts());
+  if (!conflicts.empty() && conflicts.back().error == LongWrites::kDeferred) {
+    conflicts.pop_back();
+    if (conflicts.empty()) {
+      state_.undo();
+      judgement.verdict.outcome = Outcome::skipped;
+      judgement.deferred = true;
+      return {};
+    }
+  }
 
   const bool first =
       conflicts.empty() && transaction.mutations() > 0 && !state_.find(stream_key(batch.stream));
@@ -285,6 +303,9 @@ void Sequencer::record(const Caller& caller, const Batch& batch, const Transacti
   auto& stream = state_.change(stream_key(batch.stream));
   if (!stream) stream = StreamRow{caller.user.uid, caller.session};
   stream->applied = batch.id;
+  keep_append_ends(
+      state_, *stream, batch,
+      caller.version >= kLongWritesVersion ? transaction.append_ends() : std::vector<uint64_t>());
   if (transaction.locked().empty()) return;
   std::erase_if(stream->locked, [&](Ino ino) { return transaction.locked().contains(ino); });
   for (const auto& [ino, held] : transaction.locked()) {
@@ -385,6 +406,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   disk_full_ = disk_full;
   sessions_.expire(now_);
   orphans_.collect(now_);
+  long_writes_.tick(now_);
   read_leases_.expire(clock_);
   timestamps_.expire();
 }

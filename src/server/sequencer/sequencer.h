@@ -145,6 +145,7 @@ class Sequencer {
   Orphans orphans_;
   ReadLeases read_leases_{state_};
   Timestamps timestamps_;
+  LongWrites long_writes_{state_};
   NumberLeases number_leases_{state_};
   absl::flat_hash_map<Ino, const ContentJob*> reserved_;  // the files of the jobs that are out
   Clock::time_point clock_;

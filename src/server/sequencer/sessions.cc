@@ -1,5 +1,7 @@
 #include "server/sequencer/sessions.h"
 
+#include "server/sequencer/append_ends.h"
+
 namespace ahead::server {
 
 Sessions::Sessions(StateCache& state, Time lock_lease) : state_(state), lock_lease_(lock_lease) {
@@ -124,6 +126,8 @@ bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
   }
   const bool done = row->locked.empty();
   if (done && fate == Fate::erased) {
+    spend(row->next_ends - row->oldest_ends);
+    forget_append_ends(state_, *row, stream);
     row.reset();
     AHEAD_CHECK(sessions_.at(owner).streams.erase(stream) == 1);
     stream_counts_[owner.first]--;

@@ -29,6 +29,8 @@ struct Caller {
   std::shared_ptr<Handles> handles = std::make_shared<Handles>();
   SessionId session{};
   uint64_t connection = 0;
+  // The newest that it understands, and the newest that the whole cluster does too.
+  FormatVersion own_version = 0, version = 0;
   bool current = false;  // it has been welcomed, and has been neither replaced nor refused
   Time heard = 0;
   Respond dismiss;

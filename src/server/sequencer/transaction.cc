@@ -18,10 +18,12 @@ void begin_grace(StateCache& state, InodeRow& row) {
   state.change(orphan_key(row.kept_since, row.inode.ino)) = OrphanRow{row.inode.ino};
 }
 
-Transaction::Transaction(StateCache& state, BatchStamper& stamper, const Caller& caller,
-                         const Batch& batch, bool disk_full)
+Transaction::Transaction(StateCache& state, BatchStamper& stamper, LongWrites& long_writes,
+                         const Caller& caller, const Batch& batch, bool disk_full)
     : state_(state),
       stamper_(stamper),
+      long_writes_(long_writes),
+      caller_(caller),
       user_(caller.user),
       is_server_(caller.is_server),
       session_(caller.session),
@@ -118,6 +120,11 @@ int Transaction::make(const Mutation& proposed) {
   if (proposed.verb == Verb::lock) return lock(proposed);
   if (proposed.verb == Verb::create) {
     if (const int error = check_new_ino(proposed.ino)) return error;
+  }
+  if (proposed.changes_bytes()) {
+    const bool is_first = !touched_.contains(proposed.ino);
+    if (const int error = long_writes_.admit(caller_, batch_.stream, proposed, is_first))
+      return error;
   }
 
   if (changes_pinned_folder(planned, proposed)) return EBUSY;

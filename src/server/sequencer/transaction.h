@@ -6,6 +6,7 @@
 #include "fs/rules.h"
 #include "server/sequencer/change.h"
 #include "server/sequencer/content_job.h"
+#include "server/sequencer/long_writes.h"
 #include "server/sequencer/sessions.h"
 #include "server/sequencer/timestamps.h"
 
@@ -15,8 +16,8 @@ namespace ahead::server {
 class Transaction final : private View {
  public:
   // With `disk_full`, mutations that need more room are refused.
-  Transaction(StateCache& state, BatchStamper& stamper, const Caller& caller, const Batch& batch,
-              bool disk_full);
+  Transaction(StateCache& state, BatchStamper& stamper, LongWrites& long_writes,
+              const Caller& caller, const Batch& batch, bool disk_full);
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   bool run();
@@ -32,6 +33,7 @@ class Transaction final : private View {
   uint32_t last_mutation() const { return last_mutation_; }  // its index among the steps
   // Whether the stream now holds a lock on each file that the batch locked or unlocked.
   const absl::btree_map<Ino, bool>& locked() const { return locked_; }
+  const std::vector<uint64_t>& append_ends() const { return append_ends_; }
 
   // After finish(): tells what the batch did. The verdict gets its inodes.
   Change describe(Verdict& verdict);
@@ -69,6 +71,8 @@ class Transaction final : private View {
 
   StateCache& state_;
   BatchStamper& stamper_;
+  LongWrites& long_writes_;
+  const Caller& caller_;
   const Identity& user_;
   const bool is_server_;
   const SessionId session_;

@@ -25,6 +25,7 @@ enum class Table : char {
   chunks = 'c',
   patches = 'd',
   freeze = 'F',
+  append_ends = 'e',
   inodes = 'i',
   locks = 'l',
   share = 'm',
@@ -88,9 +89,10 @@ struct InodeRow {
   // row, for its mode and owner, so the folder cannot be changed as freely as others.
   VolumeId newest_below{};
   bool is_ghost = false;  // this is such a copy, and nobody may reach it here
+  StreamId writer{};      // that is in the middle of a long write to it, unless it has ended
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)
-  AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost)
+  AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost, writer)
 };
 
 struct NameRow {
@@ -141,8 +143,19 @@ struct StreamRow {
   uint64_t applied = 0;  // the id of its last batch that changed anything
   bool fenced = false;
   std::vector<Ino> locked;
+  Ino interrupted{};  // a file that it lost to another writer in the middle of a long write
+  uint64_t oldest_ends = 0, next_ends = 0;  // the numbers of its AppendEndsRows
 
   AHEAD_FIELDS(uid, session, applied, fenced, locked)
+  AHEAD_ADDED_FIELDS(interrupted, oldest_ends, next_ends)
+};
+
+// Where each append of one batch ended: see server/sequencer/append_ends.h.
+struct AppendEndsRow {
+  uint64_t batch = 0;
+  std::vector<uint64_t> ends;
+
+  AHEAD_FIELDS(batch, ends)
 };
 
 // The last entry of a volume that is about to be served elsewhere: see VolumeEntry::freeze.
@@ -205,6 +218,9 @@ inline Key<InodeRow> inode_key(Ino ino) { return {Table::inodes, uint64_t(ino)};
 inline Key<XattrsRow> xattrs_key(Ino ino) { return {Table::xattrs, uint64_t(ino)}; }
 inline Key<LocksRow> locks_key(Ino ino) { return {Table::locks, uint64_t(ino)}; }
 inline Key<StreamRow> stream_key(StreamId id) { return {Table::streams, uint64_t(id)}; }
+inline Key<AppendEndsRow> append_ends_key(StreamId id, uint64_t number) {
+  return {Table::append_ends, uint64_t(id), encode(number)};
+}
 inline Key<RevokedRow> revoked_key(const Revoke& order) {
   return {Table::revoked, order.name.empty() ? order.serial : 0, order.name};
 }

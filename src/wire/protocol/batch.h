@@ -58,7 +58,7 @@ struct Verdict {
   std::vector<Conflict> conflicts;
   // Passed: each inode that the batch touched, as it left them or newer.
   std::vector<Inode> inodes;
-  // Passed: where each append ended, in order. Empty if the batch had been judged before.
+  // Passed: where each append ended, in order.
   std::vector<uint64_t> append_ends;
 };
 

@@ -92,8 +92,11 @@ struct Judgement {
   bool fenced = false;
   // Clients are queueing for the sequencer. A stream that fails should send little ahead.
   bool busy = false;
+  // With Outcome::skipped: the batch could not be judged yet, and is to be sent again.
+  bool deferred = false;
 
   AHEAD_FIELDS(verdict, facts, fenced, busy)
+  AHEAD_ADDED_FIELDS(deferred)
 };
 
 // A block of a file that the user may read.

@@ -19,4 +19,8 @@ inline constexpr FormatVersion kFirstNegotiatedVersion = 6;
 inline constexpr FormatVersion kOldestVersion = 6;
 inline constexpr FormatVersion kNewestVersion = 7;
 
+// From this one on, a write that takes several batches keeps other writers out, and the servers
+// remember where appends ended.
+inline constexpr FormatVersion kLongWritesVersion = 7;
+
 }  // namespace ahead::inline wire

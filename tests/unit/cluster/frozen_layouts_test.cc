@@ -86,6 +86,7 @@ std::set<std::string> layouts_of_today() {
   ADD(ShareRow), ADD(InodeRow), ADD(NameRow), ADD(XattrsRow), ADD(LocksRow), ADD(OrphanRow);
   ADD(LeaseRow), ADD(RevokedRow), ADD(StreamRow), ADD(ProgressRow), ADD(Row), ADD(Change);
   ADD(VolumeTable), ADD(FreezeRow), ADD(Head), ADD(LogRecord), ADD(Membership);
+  ADD(AppendEndsRow);
   // Sent.
   ADD(ToServer), ADD(ToClient), ADD(Request::Question);
   ADD(PeerCall), ADD(PeerReply), ADD(PeerRequest), ADD(Report), ADD(Snapshot);

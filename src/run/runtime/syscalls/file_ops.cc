@@ -86,7 +86,8 @@ class ShareOps final : public SeekableOps {
   long store(int fd, std::span<const char> bytes, Offset offset) const override {
     Descriptor& file = descriptor(fd);
     note_own_write(file.ino);
-    if (!job().overlay.is_mapped(file.ino)) return write_share(file, bytes, offset);
+    if (!job().overlay.is_mapped(file.ino))
+      return write_share(file, bytes.first(std::min(bytes.size(), kLargestWrite)), offset);
     const auto write_on_mount = [&](long number, uint64_t at) {
       return pass(syscall_args(number, fd, bytes.data(), bytes.size(), at), "f", "a mapped file");
     };

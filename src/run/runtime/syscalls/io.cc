@@ -24,10 +24,6 @@ namespace {
 using Kind = Descriptor::Kind;
 using Offset = std::optional<uint64_t>;
 
-// One attempt writes this much at most, since it copies the bytes under the job's lock.
-constexpr size_t kLargestWrite = 1 * kMiB;
-constexpr size_t kLargestTransfer = 2 * kGiB - kPage;  // of the kernel
-
 // The arguments of any call of the read or write families.
 struct Transfer {
   long decode(const SyscallArgs& call) {
@@ -91,7 +87,7 @@ long keep_to_size_limit(int fd, std::span<const char>& bytes, Offset offset) {
   return bytes.empty() ? refuse_oversize() : 0;
 }
 
-// Calls `move(bytes, offset)` for one piece after another, until one falls short.
+// Calls `move(bytes, offset, done)` for one piece after another, until one falls short.
 long in_pieces(int fd, std::span<const iovec> parts, Offset offset, size_t largest, auto move) {
   size_t done = 0;
   for (const iovec& part : parts) {
@@ -101,7 +97,7 @@ long in_pieces(int fd, std::span<const iovec> parts, Offset offset, size_t large
         // The kernel has been given the offset meanwhile, so the transfer ends short.
         const Description* shared = descriptor(fd).shared;
         if (done > 0 && !offset && shared && shared->is_kernel_file) return 0;
-        return move(piece, offset ? Offset(*offset + done) : offset);
+        return move(piece, offset ? Offset(*offset + done) : offset, done);
       };
       // Once part of it is done, the call can no longer start over.
       const bool insists = done > 0 && descriptor(fd).kind != Kind::pipe;
@@ -120,16 +116,20 @@ long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) 
   if (!descriptor(fd).may_write()) return -EBADF;
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
-  // Nobody else's write may come between the pieces. On local disk only the kernel can see to that.
-  const bool is_long = size > kLargestWrite && is_file(fd);
-  const bool is_for_kernel = is_long && descriptor(fd).kind == Kind::local;
+  // Nobody else's write may come between the pieces. On local disk only the kernel can see to that,
+  // and so it is for a file of the share that is written through the mount.
+  const bool is_shared = descriptor(fd).kind == Kind::share;
+  const bool is_long = is_file(fd) && (size > kLargestWrite || (is_shared && parts.size() > 1));
+  const bool is_for_kernel = is_long && (!is_shared || job().overlay.is_mapped(descriptor(fd).ino));
   LongWrite long_write;
   const OwnOps& ops = own_ops_of(fd);
-  const auto write = [&](std::span<const char> piece, Offset at) -> long {
+  const auto write = [&](std::span<const char> piece, Offset at, size_t done) -> long {
     // Between two pieces a pipe or file may have become the kernel's. The write then ends short.
     if (!descriptor(fd).is_ours()) return 0;
-    if (is_long && !is_for_kernel) AHEAD_PASS(long_write.claim(descriptor(fd).ino));
     const size_t good = readable_bytes(piece.data(), piece.size());
+    if (is_long && !is_for_kernel)
+      AHEAD_PASS(long_write.claim(descriptor(fd).ino, done == 0,
+                                  good < piece.size() || done + good == size));
     return good > 0 ? ops.write_piece(fd, piece.first(good), at) : -EFAULT;
   };
   const long written = in_pieces(fd, parts, transfer.offset,
@@ -264,8 +264,9 @@ long OwnOps::read(const SyscallArgs& call) const {
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
   if (is_too_long_to_join(transfer.parts) && is_file(fd)) {
-    return in_pieces(fd, transfer.parts, transfer.offset, kLargestWrite,
-                     [&](std::span<char> piece, Offset at) { return read_piece(fd, piece, at); });
+    return in_pieces(
+        fd, transfer.parts, transfer.offset, kLargestWrite,
+        [&](std::span<char> piece, Offset at, size_t) { return read_piece(fd, piece, at); });
   }
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, false, bytes));

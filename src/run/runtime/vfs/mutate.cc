@@ -84,10 +84,25 @@ long guard_write(const Mutation& write, bool would_fork) REQUIRES_JOB_LOCK {
   return me.may_guess() || !needs_checkpoint ? 0 : need_checkpoint();
 }
 
+bool is_own_long_write() REQUIRES_JOB_LOCK {
+  return job().long_write.real_pid == program().real_pid &&
+         job().long_write.thread == thread().number;
+}
+
 // Its maker may have been killed.
 bool is_anothers_long_write() REQUIRES_JOB_LOCK {
   const pid_t writer = job().long_write.real_pid;
-  return writer && writer != program().real_pid && job().processes.find_real(writer);
+  return writer && !is_own_long_write() && job().processes.find_real(writer);
+}
+
+// Once a long write is in two batches, the server keeps its file for this job. If the job's next
+// batch then had to wait for a file that is kept for another job, each could wait for the other.
+// So until the write is finished, the job changes no other file's bytes either.
+long await_long_write(Ino file) REQUIRES_JOB_LOCK {
+  const bool is_in_the_way =
+      job().long_write.ino == file || job().long_write.began <= job().journal.last_boundary();
+  return is_in_the_way && is_anothers_long_write() ? need_progress("another process's long write")
+                                                   : 0;
 }
 
 }  // namespace
@@ -103,6 +118,7 @@ long mutate(Mutation& mutation, bool insist) {
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
       return held->stamp.observe(actor()) ? -EAGAIN : need_checkpoint();
     AHEAD_PASS(take_refusal(mutation));
+    if (mutation.changes_bytes()) AHEAD_PASS(await_long_write(mutation.ino));
     if (mutation.changes_bytes()) AHEAD_PASS(break_leases(mutation.ino, true));
     if (mutation.changes_bytes()) note_own_write(mutation.ino);
     if (mutation.verb == Verb::create) {
@@ -132,19 +148,24 @@ long mutate(Mutation& mutation, bool insist) {
   });
 }
 
-long LongWrite::claim(Ino file) {
+long LongWrite::claim(Ino file, bool is_first, bool is_last) {
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (is_anothers_long_write()) return need_progress("another process's long write");
-    job().long_write = {program().real_pid, file};
-    has_claimed_ = true;
+    if (!began_) began_ = job().journal.tail() + 1;
+    job().long_write = {
+        program().real_pid, thread().number, file, began_,
+        (is_first ? 0u : Mutation::kContinues) | (is_last ? 0u : Mutation::kUnfinished)};
     return 0;
   });
 }
 
 LongWrite::~LongWrite() {
-  if (!has_claimed_) return;
+  if (!began_) return;
   const JobLock lock;
-  if (job().long_write.real_pid == program().real_pid) job().long_write = {};
+  if (is_own_long_write()) job().long_write = {};
+  // What comes next may have to wait for another client, and must not hold up the last piece.
+  if (began_ <= job().journal.last_boundary())
+    job().journal.close_batch_that_holds(job().journal.last_change);
   job().journal.progress.notify();
 }
 
@@ -158,8 +179,8 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   std::optional<bool> would_fork;
   const auto attempt = [&]() REQUIRES_JOB_LOCK -> long {
     if (through) AHEAD_PASS(require_offset(*through));
-    if (job().long_write.ino == file.ino && is_anothers_long_write())
-      return need_progress("another process's long write");
+    AHEAD_PASS(await_long_write(file.ino));
+    const uint32_t piece = is_own_long_write() ? job().long_write.flags : 0;
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     // Another process has changed its description since the call began.
     if (through &&
@@ -177,7 +198,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     const bool is_guess = actor().may_guess();
     actor().bytes_written += bytes.size();
     write.time = share_time();
-    if (merge_write(actor(), write, through)) return 0;
+    if (!piece && merge_write(actor(), write, through)) return 0;
     const bool comparable = file.validated.in_overlay || !job().overlay.find(file.ino);
     AHEAD_PASS(adopt_inodes(planned));
     const Inode& inode = job().overlay.find(file.ino)->now;
@@ -185,7 +206,11 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
       write.offset = appends ? 0 : start + done;
       write.data = {bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData)};
-      Change& change = record_change(actor(), write, planned, through);
+      Mutation part = write;
+      if (done == 0) part.flags |= piece & Mutation::kContinues;
+      if (piece && (done + write.data.size() < bytes.size() || piece & Mutation::kUnfinished))
+        part.flags |= Mutation::kUnfinished;
+      Change& change = record_change(actor(), part, planned, through);
       change.is_guess = is_guess;
       if (is_guess) actor().depend_through(change.at);
     }

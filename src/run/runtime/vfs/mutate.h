@@ -12,18 +12,19 @@ Time share_time();
 // changing, unless it must `insist`.
 long mutate(Mutation& mutation, bool insist = false);
 
-// Keeps the job's other writers out from between the parts of one write, while it lives.
+// Keeps other writers out from between the pieces of one write, while it lives: the job's own here,
+// and other clients' on the server (server/sequencer/long_writes.h).
 class LongWrite {
  public:
   LongWrite() = default;
   LongWrite(const LongWrite&) = delete;
   ~LongWrite();
 
-  // Before each part, since a rollback gives the process another real pid.
-  long claim(Ino file);
+  // Before each piece, since a rollback gives the process another real pid.
+  long claim(Ino file, bool is_first, bool is_last);
 
  private:
-  bool has_claimed_ = false;
+  Position began_ = 0;
 };
 
 // At `offset`, or else where the descriptor is. Returns how many bytes were written. If the

@@ -155,6 +155,7 @@ void StateCache::close_entry() {
   cache<NameRow>().trim(rows_per_cache_, committed_);
   cache<XattrsRow>().trim(0, committed_);
   cache<OrphanRow>().trim(0, committed_);
+  cache<AppendEndsRow>().trim(kFewRows, committed_);
   cache<LocksRow>().trim(kFewRows, committed_);
   cache<LeaseRow>().trim(kFewRows, committed_);
   cache<StreamRow>().trim(kFewRows, committed_);

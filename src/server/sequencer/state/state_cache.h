@@ -124,7 +124,7 @@ class StateCache {
 
   std::tuple<RowCache<InodeRow>, RowCache<NameRow>, RowCache<XattrsRow>, RowCache<LocksRow>,
              RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>,
-             RowCache<RevokedRow>, RowCache<VolumeTable>>
+             RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<AppendEndsRow>>
       caches_;
   std::vector<NewChunk> tentative_chunks_;
   PendingChunks pending_chunks_;
