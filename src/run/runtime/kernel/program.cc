@@ -10,7 +10,7 @@
 namespace ahead::run {
 
 void ExecPersistentState::start_afresh() {
-  took_local_locks = has_interval_timers = leads_session = false;
+  took_local_locks = has_interval_timers = leads_session = shows_cwd = false;
   children = used_before = {};
   std::ranges::fill(signals_taken, 0);
 }

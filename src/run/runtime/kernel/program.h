@@ -57,6 +57,7 @@ struct ExecPersistentState {
   bool took_local_locks = false;
   bool has_interval_timers = false;
   bool leads_session = false;
+  bool shows_cwd = false;                    // see vfs/cwd.h
   bool stops_itself = false;                 // see kernel/job_control.h
   bool asked_for_no_new_privileges = false;  // the kernel cannot tell: the filter needs that too
   bool gets_reminders = false;               // of its mappings; one may come even after execve

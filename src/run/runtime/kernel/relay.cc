@@ -62,7 +62,7 @@ extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t superv
   if (how == RelayStart::exited && drop_memory()) pass_on_signals(supervisor);
   const char* const arguments[] = {kRelayName, kRelayOption, nullptr};
   sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);  // only the first thread had it
-  sys(SYS_chdir, "/");
+  if (!program().shows_cwd) sys(SYS_chdir, "/");
   if (sys(SYS_getppid) == supervisor)
     sys(SYS_execveat, kRuntimeFd, "", arguments, &arguments[2], AT_EMPTY_PATH);
   sys(SYS_exit_group, 0);

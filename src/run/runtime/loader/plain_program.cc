@@ -25,7 +25,6 @@ constexpr char kReason[] = "a program that runs on the plain mount";
 struct WorkingFolder {
   Ino ino;
   Path name;
-  Path by_inode;
 };
 
 // The first thing that the launcher is sent. The arguments and the environment follow, end to end,
@@ -73,7 +72,6 @@ bool receive_all(int socket, void* start, size_t size) {
 // Gives the kernel all that the runtime has kept for the process. It may be run more than once.
 long become_real(WorkingFolder& cwd) {
   cwd.ino = program().cwd;
-  set_path_by_inode(cwd.by_inode, cwd.ino);
   const long found = get_cwd(cwd.name);
   if (found == kRestart) return found;
   if (found < 0) cwd.name.cut_to(0);  // it has been removed
@@ -203,16 +201,6 @@ void receive_descriptors() {
   }
 }
 
-// By its name if that still leads there, since the kernel's getcwd goes by the name that was used.
-long enter_share_folder(const WorkingFolder& cwd) {
-  struct statx folder;
-  const bool entered =
-      sys(SYS_chdir, cwd.name.c_str()) == 0 &&
-      sys(SYS_statx, AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &folder) == 0 &&
-      Ino{folder.stx_ino} == cwd.ino;
-  return entered ? 0 : sys(SYS_chdir, cwd.by_inode.c_str());
-}
-
 // The old program is gone, so the error can only be told as a shell would tell it.
 [[noreturn]] void report_failure(const Path& name, long error) {
   Path line;
@@ -267,7 +255,8 @@ void launch_plain_program() {
   const bool joins_group = request.session == sys(SYS_getsid, 0);
   if ((joins_group ? sys(SYS_setpgid, 0, request.group) : sys(SYS_setsid)) < 0) abandon_launch();
   receive_descriptors();
-  if (request.cwd.ino != Ino::none && enter_share_folder(request.cwd) < 0) abandon_launch();
+  if (request.cwd.ino != Ino::none && enter_share_folder(request.cwd.ino, request.cwd.name) < 0)
+    abandon_launch();
   if (request.attributes.apply() < 0) abandon_launch();
 
   const auto pid = static_cast<pid_t>(sys(SYS_getpid));

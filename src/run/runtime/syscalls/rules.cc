@@ -132,7 +132,7 @@ constexpr Rule kRules[] = {
     HARMLESS(socket, ""), OWN(undoable, socketpair), OWN(waits, setsockopt),
     BY(waits, shutdown, sys_use_socket), BY(waits, sendmmsg, sys_use_socket),
     STORES(getsockname), STORES(getpeername), OWN(harmless, getsockopt),
-    BY(waits, bind, sys_use_address), BY(waits, connect, sys_use_address), OWN(undoable, sendto),
+    OWN(waits, listen), BY(waits, bind, sys_use_address), BY(waits, connect, sys_use_address), OWN(undoable, sendto),
     OWN(waits, sendmsg), BY(waits, accept, sys_receive), BY(waits, accept4, sys_receive),
     BY(undoable, recvfrom, sys_receive), BY(waits, recvmsg, sys_receive), BY(waits, recvmmsg, sys_receive),
 

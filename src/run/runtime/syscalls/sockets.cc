@@ -178,6 +178,11 @@ long sys_use_address(const SyscallArgs& call) {
   return pass(call, "", "a socket");
 }
 
+long sys_listen(const SyscallArgs& call) {
+  show_cwd_if_server();
+  return pass(call, "", "a socket");
+}
+
 long sys_sendto(const SyscallArgs& call) {
   const long* a = call.arguments;
   const int fd = static_cast<int>(a[0]);

@@ -14,6 +14,7 @@ long sys_use_socket(const SyscallArgs& call);
 long sys_memfd_create(const char* name, unsigned flags);
 // bind and connect.
 long sys_use_address(const SyscallArgs& call);
+long sys_listen(const SyscallArgs& call);
 long sys_sendto(const SyscallArgs& call);
 long sys_sendmsg(int fd, const msghdr* message, int flags);
 // accept, accept4, recvfrom, recvmsg and recvmmsg.

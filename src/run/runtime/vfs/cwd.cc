@@ -34,6 +34,16 @@ long leads_straight_to(std::string_view path, Ino folder, ShareMount::Id mount) 
   return at == folder;
 }
 
+void show_cwd() {
+  if (program().cwd == Ino::none) return;
+  retry_on_restart([]() -> long {
+    Path name;
+    AHEAD_PASS(get_cwd(name));
+    AHEAD_PASS(wait_until_files_committed("a server's working folder"));
+    return enter_share_folder(program().cwd, name);
+  });
+}
+
 }  // namespace
 
 long enter_folder(Target& folder, const char* path) {
@@ -61,7 +71,23 @@ long enter_folder(Target& folder, const char* path) {
   mine.cwd = folder.inode.ino;
   mine.cwd_mount = folder.mount;
   mine.cwd_in_proc = {};
+  if (mine.shows_cwd) show_cwd();
   return 0;
+}
+
+long enter_share_folder(Ino folder, const Path& name) {
+  struct statx entered;
+  if (sys(SYS_chdir, name.c_str()) == 0 &&
+      sys(SYS_statx, AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &entered) == 0 &&
+      Ino{entered.stx_ino} == folder)
+    return 0;
+  Path by_inode;
+  set_path_by_inode(by_inode, folder);
+  return sys(SYS_chdir, by_inode.c_str());
+}
+
+void show_cwd_if_server() {
+  if (program().leads_session && !std::exchange(program().shows_cwd, true)) show_cwd();
 }
 
 long get_cwd(Path& path) {

@@ -11,4 +11,13 @@ namespace ahead::run {
 long enter_folder(Target& folder, const char* path);
 long get_cwd(Path& path);
 
+// Enters it by its name if that still leads there, since the kernel's getcwd and /proc go by the
+// name that was used.
+long enter_share_folder(Ino folder, const Path& name);
+
+// For a process that has begun to listen. If it leads a session it is a server, which other jobs
+// may ask about: Bazel's client restarts a server whose /proc/PID/cwd is not the workspace. From
+// now on the kernel has its true working folder, at the price of a wait for each chdir.
+void show_cwd_if_server();
+
 }  // namespace ahead::run

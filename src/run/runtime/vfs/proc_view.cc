@@ -337,7 +337,7 @@ long locate_zombie(std::string_view rest, Path& real, ProcName& name) {
 
 }  // namespace
 
-bool is_hidden_process(pid_t real_pid) {
+bool is_hidden_process(pid_t real_pid, bool is_asked_for) {
   Path path;
   set_path(path, {"/proc/", Decimal(real_pid), "/stat"});
   const OwnedFd file(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -349,7 +349,8 @@ bool is_hidden_process(pid_t real_pid) {
   std::string_view fields = stat.substr(close + 2);
   next_word(fields, ' ');
   const pid_t parent = to_pid(next_word(fields, ' '));
-  return name == kParkedName || name == kRelayName || parent == job().settings.supervisor;
+  return name == kParkedName || (name == kRelayName && !is_asked_for) ||
+         parent == job().settings.supervisor;
 }
 
 long locate_process(pid_t pid, std::string_view rest, Path& real, ProcName& name, bool& is_own) {
@@ -366,7 +367,7 @@ long locate_process(pid_t pid, std::string_view rest, Path& real, ProcName& name
     if (found < 0) return found == -ESRCH ? -ENOENT : found;
     name = name_below(pid, 0, rest);
     if (who.real_pid == 0) return locate_zombie(rest, real, name);
-  } else if (is_hidden_process(pid)) {
+  } else if (is_hidden_process(pid, true)) {
     return -ENOENT;
   }
   set_path(real, {"/proc/", Decimal(who.real_pid)});

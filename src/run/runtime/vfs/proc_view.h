@@ -21,7 +21,9 @@ namespace ahead::run {
 
 // A checkpoint, a zygote, a relay, or a process that is on its way out: any child of the supervisor
 // that is not running the program of one of the job's processes. Another job's go by their names.
-bool is_hidden_process(pid_t real_pid);
+// Another job's relay is left out of listings, but one who asks for it by its pid, as from a
+// server's pid file, must find that the process lives.
+bool is_hidden_process(pid_t real_pid, bool is_asked_for = false);
 
 // Gives the path that the kernel knows for "/proc/PID" followed by `rest`, and what that names.
 // `is_own` is set if it is the caller's folder. -ENOENT if the job is not to see such a process.

@@ -1,0 +1,56 @@
+"""Gradle and Bazel leave a server behind, which does the work of later commands, in other jobs too."""
+import os
+import signal
+
+import pytest
+from harness import PYTHON, eventually
+from harness.stale import proc_file
+
+SERVER = """
+import os, socket, sys
+workspace, address = os.getcwd(), sys.argv[1]
+def ask():
+    with socket.socket(socket.AF_UNIX) as peer:
+        peer.connect(address)
+        peer.send(sys.argv[2].encode())
+        return peer.recv(99).decode()
+if not os.path.exists(address):
+    started, starting = os.pipe()
+    if os.fork() == 0:
+        os.setsid()
+        for fd in range(3):
+            os.dup2(os.open("/dev/null", os.O_RDWR), fd)
+        os.chdir("/tmp"), os.chdir(workspace)  # as a JVM does for its counters
+        listener = socket.socket(socket.AF_UNIX)
+        listener.bind(address), listener.listen(), os.close(starting)
+        while True:
+            with listener.accept()[0] as peer:
+                name = peer.recv(99).decode()
+                os.makedirs(name), os.chdir(name)
+                with open("built", "w") as result:
+                    result.write(open(workspace + "/source").read())
+                peer.send(str(os.getpid()).encode())
+    os.close(starting), os.read(started, 1)
+pid = ask()
+print(pid, os.path.relpath(os.readlink(f"/proc/{pid}/cwd")))
+"""
+
+
+@pytest.mark.parametrize("chaos", ["0", "30"])
+def test_a_server_outlives_its_command_and_its_writes_are_saved_before_its_answer(lab, chaos):
+    office, centre = lab.client("office", "10ms"), lab.client("centre")
+    (lab.scratch / "build.py").write_text(SERVER)
+    pids = set()
+    try:
+        for name, path in ("a", "a"), ("b", "a/b"):
+            centre.plain(f"echo {name} >source")
+            pid, folder = office.run(f"{PYTHON} {lab.scratch}/build.py {lab.scratch}/socket {name}", "--chaos", chaos,
+                                     timeout=60).output.split()
+            pids.add(int(pid))
+            assert (centre.mount / path / "built").read_text() == f"{name}\n"
+            assert folder == path or (chaos != "0" and name == "b")  # another job may find a relay at that pid
+        assert len(pids) == 1
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGTERM)
+    eventually(lambda: not proc_file(pid, "cmdline"))
