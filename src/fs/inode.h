@@ -66,6 +66,10 @@ struct Identity {
   bool operator==(const Identity&) const = default;
   bool is_root() const { return uid == 0; }
   bool owns(const Inode& inode) const { return is_root() || uid == inode.uid; }
+  // Whether new files may be given this group, and would not get it anyway.
+  bool may_choose_group(uint32_t group) const {
+    return group != gid && (is_root() || in_group(group));
+  }
   bool in_group(uint32_t group) const;
   // `wanted` combines R_OK, W_OK and X_OK.
   bool may(int wanted, const Inode& inode) const;

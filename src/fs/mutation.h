@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/stat.h>
 #include <string_view>
 
 #include "fs/inode.h"
@@ -71,5 +72,17 @@ struct Mutation {
     return verb == Verb::write || verb == Verb::resize || verb == Verb::zero;
   }
 };
+
+// A creation gives its file the user's primary group. This follows it if the process has another.
+inline Mutation regrouping_of(const Mutation& creation, uint32_t group) {
+  // A change of group would otherwise drop these bits.
+  const bool is_privileged = S_ISREG(creation.mode) && creation.mode & (S_ISUID | S_ISGID);
+  return {.verb = Verb::set_attributes,
+          .flags = Mutation::kSetGid | (is_privileged ? Mutation::kSetMode : 0u),
+          .time = creation.time,
+          .ino = creation.ino,
+          .mode = creation.mode & 07777,
+          .gid = group};
+}
 
 }  // namespace ahead::inline fs

@@ -1,4 +1,5 @@
 """Rare uses of common calls, which must come out as they do outside a job."""
+import os
 import subprocess
 import time
 from pathlib import Path
@@ -26,12 +27,36 @@ def test_a_job_does_as_the_kernel_does(lab, case):
 
 @pytest.mark.parametrize("case", [
     "a_failed_upgrade_gives_up", "two_upgrade_at_once", "both_kinds_end_at_close", "a_mapping_keeps_it", "split_and_joined",
-    "at_the_last_offset", "of_an_open_file"])
+    "at_the_last_offset", "of_an_open_file", "names_its_holder"])
 def test_a_lock_on_the_share_is_as_the_kernels(lab, case):
     client, script = lab.client("client", "4ms"), f"{PYTHON} -u {PROGRAMS}/locks.py {case}"
     expected = local(script, lab.scratch).output
     for chaos in "0", "20":
         assert client.run(f"mkdir {chaos}; cd {chaos}; {script}", "--chaos", chaos, timeout=60).output == expected
+
+
+def test_the_mount_names_the_holder_of_a_lock(lab):
+    """To F_GETLK, that is. The kernel itself hides it from F_OFD_GETLK."""
+    script = f"{PYTHON} -u {PROGRAMS}/locks.py names_its_holder | sed -n 1~2p"
+    assert lab.client("client").plain(script).output == local(script, lab.scratch).output
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can choose any group")
+def test_new_files_get_the_group_of_their_process(lab):
+    script = f"""{PYTHON} -c 'import os; os.mkdir("inherits"); os.chmod("inherits", 0o2777); os.setegid(77)
+os.close(os.open("file", os.O_CREAT, 0o2755)); os.mkdir("folder"); os.symlink("x", "link"); os.mkdir("inherits/x")'
+        stat -c '%n %g %a' file folder link inherits/x"""
+    expected, client = local(script, lab.scratch).output, lab.client("client")
+    assert client.run(script, "--chaos", "20").output == expected
+    assert lab.client("other").plain("stat -c '%n %g %a' file folder link inherits/x").output == expected
+
+
+def test_calls_that_cannot_apply_to_a_job_or_its_files_say_so(lab):
+    job = lab.client("client").run(f"""{PYTHON} -c 'import ctypes, errno, os
+libc, file = ctypes.CDLL(None, use_errno=True), os.open("file", os.O_CREAT)
+print(libc.timerfd_gettime(file, bytes(32)), errno.errorcode[ctypes.get_errno()])
+print(libc.setfsuid(77) == libc.setfsuid(77) == os.getuid())'""")
+    assert job.output == "-1 EINVAL\nTrue\n"
 
 
 def test_a_lock_is_not_lost_by_sending_its_descriptor(lab):

@@ -157,7 +157,8 @@ class Daemon final : public Client {
     const auto& held = reply->conflict;
     if (!held) return std::optional<HeldLock>();
     return std::optional(
-        HeldLock{uint32_t(held->exclusive ? F_WRLCK : F_RDLCK), held->offset, held->length});
+        HeldLock{uint32_t(held->exclusive ? F_WRLCK : F_RDLCK), held->offset, held->length,
+                 held->stream == stream ? std::optional(held->owner) : std::nullopt});
   }
 
   Result<Space> space() override {

@@ -24,6 +24,7 @@ struct HeldLock {
   uint32_t type = 0;  // F_RDLCK or F_WRLCK
   uint64_t offset = 0;
   uint64_t length = 0;
+  std::optional<uint64_t> owner;  // if it was taken in the asker's own stream
 };
 
 class Client {

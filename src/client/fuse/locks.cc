@@ -70,13 +70,17 @@ Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, s
   AHEAD_TRY(handle);
   Mutation lock = lock_request(node, range_owner(request, **handle, *file), *range);
   const bool partial = lock.offset != 0 || lock.length != 0;
-  if (!partial || !(*handle)->writes || !maps_for_writing(request.thread, node))
-    return take(request, *file, lock, waits);
-  lock.flags = Mutation::kMapped;
-  (*handle)->inode->locked_while_mapped = true;
-  if (lock.mode == F_UNLCK) save_everything(request.mount, lock.ino);
+  const bool is_mapped = partial && (*handle)->writes && maps_for_writing(request.thread, node);
+  if (is_mapped) {
+    lock.flags = Mutation::kMapped;
+    (*handle)->inode->locked_while_mapped = true;
+    if (lock.mode == F_UNLCK) save_everything(request.mount, lock.ino);
+  }
   AHEAD_TRY(take(request, *file, lock, waits));
-  return lock.mode == F_UNLCK ? Status{} : request.mount.handles.refresh_each();
+  if (lock.mode == F_UNLCK) return {};
+  // A lock of an open file belongs to no process.
+  if (lock.owner != file->fh) (*handle)->inode->note_process(lock.owner, range->l_pid);
+  return is_mapped ? request.mount.handles.refresh_each() : Status{};
 }
 
 Status set_whole_lock(Request& request, fuse_ino_t node, fuse_file_info* file, int operation) {
@@ -103,7 +107,8 @@ Status test_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file,
   const HeldLock lock = held->value_or(HeldLock{.type = F_UNLCK});
   const struct flock answer = {.l_type = static_cast<short>(lock.type),
                                .l_start = static_cast<off_t>(lock.offset),
-                               .l_len = static_cast<off_t>(lock.length)};
+                               .l_len = static_cast<off_t>(lock.length),
+                               .l_pid = lock.owner ? (*handle)->inode->process_of(*lock.owner) : 0};
   request.reply(fuse_reply_lock, &answer);
   return {};
 }

@@ -68,6 +68,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Status release_locks(LockOwner owner);
   void release_locks(HandleId taken_through);
   bool has_locks();
+  // For F_GETLK: which process an owner of fcntl locks is, or 0 if it is not known.
+  void note_process(uint64_t owner, pid_t process);
+  pid_t process_of(uint64_t owner);
 
   std::atomic<bool> locked_while_mapped = false;  // see Mutation::kMapped
 
@@ -122,6 +125,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   uint64_t losses_ = 0;
   int loss_error_ = EIO;
   std::map<LockOwner, HandleId> lock_owners_;
+  std::map<uint64_t, pid_t> lock_processes_;
   bool fenced_ = false;  // their locks are lost; lasts until they have all let go
 };
 

@@ -42,6 +42,7 @@ Status OpenInode::unlock(const Mutation& request) {
   if (const Lock lock(mutex_); !lock_owners_.contains(owner)) return {};
   const auto forget = [&] {
     if (request.offset == 0 && request.length == 0) lock_owners_.erase(owner);
+    if (!lock_owners_.contains({owner.id, false})) lock_processes_.erase(owner.id);
     if (lock_owners_.empty()) share_.client().held_locks().remove(ino_);
     fenced_ &= !lock_owners_.empty();
     changed_.notify_all();
@@ -62,6 +63,17 @@ Result<std::optional<HeldLock>> OpenInode::test_lock(const Mutation& request) {
   const StreamId stream = stream_->id;
   lock.unlock();
   return share_.client().test_lock(stream, request);
+}
+
+void OpenInode::note_process(uint64_t owner, pid_t process) {
+  const Lock lock(mutex_);
+  if (lock_owners_.contains({owner, false})) lock_processes_[owner] = process;
+}
+
+pid_t OpenInode::process_of(uint64_t owner) {
+  const Lock lock(mutex_);
+  const auto found = lock_processes_.find(owner);
+  return found == lock_processes_.end() ? 0 : found->second;
 }
 
 void OpenInode::wait_for_unlock(std::chrono::nanoseconds at_most) {

@@ -17,16 +17,29 @@ bool overlaps(const OwnLocks::Held& held, const Mutation& lock) {
          held.start < end_of(lock) && lock.offset < held.end;
 }
 
+bool conflicts(const OwnLocks::Held& held, const Mutation& lock) {
+  return held.owner != lock.owner && overlaps(held, lock) &&
+         (held.exclusive || lock.mode == F_WRLCK);
+}
+
 }  // namespace
 
 OwnLocks::Held* OwnLocks::in_way_of(const Mutation& lock) const {
   if (lock.mode == F_UNLCK) return nullptr;
   for (Held& held : all_) {
-    if (held.owner != lock.owner && overlaps(held, lock) &&
-        (held.exclusive || lock.mode == F_WRLCK))
-      return &held;
+    if (conflicts(held, lock)) return &held;
   }
   return nullptr;
+}
+
+OwnLocks::Held* OwnLocks::lowest_in_way_of(const Mutation& lock) {
+  Held* lowest = in_way_of(lock);
+  if (!lowest || has_forgotten(lowest->owner)) return nullptr;
+  for (Held& held : all_) {
+    if (held.owner == lowest->owner && held.start < lowest->start && conflicts(held, lock))
+      lowest = &held;
+  }
+  return lowest->is_whole ? lowest : nullptr;
 }
 
 void OwnLocks::apply(Change& change) {

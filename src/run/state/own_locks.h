@@ -27,6 +27,8 @@ class OwnLocks {
   static constexpr uint64_t kEndless = UINT64_MAX;
 
   Held* in_way_of(const Mutation& lock) const;
+  // What F_GETLK reports, which is the lowest of its owner's. Null unless that is known for sure.
+  Held* lowest_in_way_of(const Mutation& lock);
   void apply(Change& lock) REQUIRES_JOB_LOCK;
   // One of its locks or unlocks has been undone.
   void forget_owner(uint64_t owner) REQUIRES_JOB_LOCK;

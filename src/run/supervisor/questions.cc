@@ -57,9 +57,11 @@ AskLock to_ask_lock(const Note& note) {
             .length = lock.length}}};
 }
 
-LockRange to_range(const std::optional<Lock>& lock) {
+// It names the owner only if that is one of the job's.
+LockRange to_range(const std::optional<Lock>& lock, StreamId job_stream) {
   if (!lock) return {.type = F_UNLCK};
-  return {.type = static_cast<uint32_t>(lock->exclusive ? F_WRLCK : F_RDLCK),
+  return {.owner = lock->stream == job_stream ? lock->owner : 0,
+          .type = static_cast<uint32_t>(lock->exclusive ? F_WRLCK : F_RDLCK),
           .offset = lock->offset,
           .length = lock->length};
 }
@@ -122,9 +124,9 @@ void Questions::pass_back(const Supplied& supplied) {
   if (const auto asked = open_.extract(supplied.id)) answer(asked.mapped(), supplied.error);
 }
 
-void Questions::pass_back(const LockReport& report) {
+void Questions::pass_back(const LockReport& report, StreamId job_stream) {
   if (const auto asked = open_.extract(report.id))
-    answer(asked.mapped(), report.error, to_range(report.conflict));
+    answer(asked.mapped(), report.error, to_range(report.conflict, job_stream));
 }
 
 }  // namespace ahead::run

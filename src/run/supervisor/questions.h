@@ -23,7 +23,7 @@ class Questions {
   // Takes every note that has come.
   void hear();
   void pass_back(const Supplied& supplied);
-  void pass_back(const LockReport& report);
+  void pass_back(const LockReport& report, StreamId job_stream);
 
  private:
   Fd notes_;

@@ -243,7 +243,7 @@ void Supervisor::hear_daemon() {
   } else if (const auto* supplied = std::get_if<Supplied>(&*message)) {
     questions_.pass_back(*supplied);
   } else if (const auto* report = std::get_if<LockReport>(&*message)) {
-    questions_.pass_back(*report);
+    questions_.pass_back(*report, client_.welcome.stream);
   } else if (const auto* share = std::get_if<UndoShare>(&*message)) {
     const JobLock lock;
     job().settings.max_undo = std::clamp(share->bytes, kLeastMaxUndo, options_.max_undo);

@@ -28,6 +28,12 @@ bool mapped_apart(const Lock& a, const Lock& b) {
   return a.mapped_on != SessionId{} && b.mapped_on != SessionId{} && a.mapped_on != b.mapped_on;
 }
 
+bool conflicts(const Lock& held, const Lock& wanted) {
+  return mapped_apart(held, wanted) ||
+         (held.flock == wanted.flock && !same_owner(held, wanted) && overlap(held, wanted) &&
+          (held.exclusive || wanted.exclusive));
+}
+
 }  // namespace
 
 Lock lock_of(SessionId session, StreamId stream, const Mutation& mutation) {
@@ -42,13 +48,19 @@ Lock lock_of(SessionId session, StreamId stream, const Mutation& mutation) {
 
 std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& wanted) {
   for (const Lock& held : locks) {
-    if (mapped_apart(held, wanted)) return held;
-    if (held.flock == wanted.flock && !same_owner(held, wanted) && overlap(held, wanted) &&
-        (held.exclusive || wanted.exclusive)) {
-      return held;
-    }
+    if (conflicts(held, wanted)) return held;
   }
   return std::nullopt;
+}
+
+std::optional<Lock> find_lowest_conflict(const std::vector<Lock>& locks, const Lock& wanted) {
+  std::optional<Lock> lowest = find_conflict(locks, wanted);
+  for (const Lock& held : locks) {
+    if (lowest && same_owner(held, *lowest) && held.offset < lowest->offset &&
+        conflicts(held, wanted))
+      lowest = held;
+  }
+  return lowest;
 }
 
 // From the end, since a stream that is taking many locks has just added one there.

@@ -12,6 +12,8 @@ namespace ahead::server {
 Lock lock_of(SessionId session, StreamId stream, const Mutation& mutation);
 
 std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& wanted);
+// For F_GETLK. Of one owner's locks that are in the way, Linux reports the lowest.
+std::optional<Lock> find_lowest_conflict(const std::vector<Lock>& locks, const Lock& wanted);
 
 bool holds_any(const std::vector<Lock>& locks, StreamId stream);
 

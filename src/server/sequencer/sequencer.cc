@@ -354,7 +354,8 @@ Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& te
     return {.id = id, .error = EACCES};
   }
   const LocksRow* const held = state_.find(locks_key(test.ino));
-  return {.id = id, .conflict = held ? find_conflict(held->locks, test.wanted) : std::nullopt};
+  return {.id = id,
+          .conflict = held ? find_lowest_conflict(held->locks, test.wanted) : std::nullopt};
 }
 
 Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) {

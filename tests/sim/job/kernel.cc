@@ -377,6 +377,7 @@ long Kernel::dispatch(long number, const Arguments& arguments) {
     case SYS_geteuid:
     case SYS_getgid:
     case SYS_getegid:
+    case SYS_setfsgid:
       return kUser.uid;
     case SYS_getrusage:  // so large that the runtime measures its memory at every checkpoint
       return *pointer<rusage>(b) = {.ru_maxrss = INT32_MAX}, 0;

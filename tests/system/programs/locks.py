@@ -101,4 +101,16 @@ def of_an_open_file():
     print(lock(opened(), F_OFD_GETLK, F_WRLCK))
 
 
+def names_its_holder():
+    """The locks are taken from the top down, and the second time one of them is split."""
+    file, holder = opened(), os.getpid()
+
+    def show(command):
+        *where, pid = lock(opened(), command, F_WRLCK)
+        print(where, "holder" if pid == holder else pid, flush=True)
+    for kind, start, length in (F_WRLCK, 50, 5), (F_WRLCK, 10, 9), (F_UNLCK, 12, 1):
+        lock(file, F_SETLK, kind, start, length)
+        os.waitpid(in_child(lambda: (show(F_GETLK), show(F_OFD_GETLK))), 0)
+
+
 globals()[sys.argv[1]]()

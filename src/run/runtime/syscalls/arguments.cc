@@ -177,6 +177,8 @@ constexpr Signature kSignatures[] = {
                       {not_all_flags, 4, RENAME_EXCHANGE | RENAME_WHITEOUT}}},
 
     {SYS_signalfd4,    {{not_ours, 0, EINVAL}}},
+    {SYS_timerfd_gettime, {{not_ours, 0, EINVAL}}},
+    {SYS_timerfd_settime, {{not_ours, 0, EINVAL}}},
     {SYS_epoll_ctl,    {{open_file, 0}, {open_file, 2}}},
     {SYS_epoll_wait,   {{epoll_set, 0}}},
     {SYS_epoll_pwait,  {{epoll_set, 0}}},

@@ -56,6 +56,21 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
   }
 }
 
+// The process that one of the job's lock owners is, or -1 if it is an open file.
+pid_t process_owning(uint64_t owner) {
+  pid_t found = -1;
+  const JobLock lock;
+  job().processes.for_each([&](const Process& holder) {
+    for (const Hold& hold : holder.holds) {
+      const Description& held = *hold.description;
+      if (held.opened_at == owner && held.role == Description::Role::process_locks)
+        found = holder.pid;
+    }
+  });
+  return found;
+}
+
+// A holder outside the job has no pid here, as on NFS.
 long describe(const LockRange& conflict, bool by_process, struct flock& range) {
   if (conflict.type == F_UNLCK) {
     range.l_type = F_UNLCK;
@@ -64,15 +79,18 @@ long describe(const LockRange& conflict, bool by_process, struct flock& range) {
   range = {.l_type = static_cast<short>(conflict.type),
            .l_start = static_cast<off_t>(conflict.offset),
            .l_len = static_cast<off_t>(conflict.length),
-           .l_pid = by_process ? 0 : -1};
+           .l_pid = conflict.owner ? process_owning(conflict.owner)
+                    : by_process   ? 0
+                                   : -1};
   return 0;
 }
 
 // Only a whole lock will do: the server joins those that touch.
 long find_own_conflict(const Mutation& lock, LockRange& conflict) REQUIRES_JOB_LOCK {
-  OwnLocks::Held* held = job().locks.in_way_of(lock);
-  if (!held || !held->is_whole) return 0;
-  conflict = {.type = static_cast<uint32_t>(held->exclusive ? F_WRLCK : F_RDLCK),
+  OwnLocks::Held* held = job().locks.lowest_in_way_of(lock);
+  if (!held) return 0;
+  conflict = {.owner = held->owner,
+              .type = static_cast<uint32_t>(held->exclusive ? F_WRLCK : F_RDLCK),
               .offset = held->start,
               .length = held->end == OwnLocks::kEndless ? 0 : held->end - held->start};
   return held->stamp.observe(actor()) ? 0 : need_checkpoint();

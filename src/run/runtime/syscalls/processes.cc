@@ -285,6 +285,12 @@ long sys_setresuid(uid_t real, uid_t effective, uid_t saved) {
   return -EPERM;
 }
 
+// This call cannot fail. A program that checks makes it again, and finds that nothing has changed.
+long sys_setfsuid(uid_t uid) {
+  sys_setresuid(uid, uid, uid);
+  return sys(SYS_getuid);
+}
+
 long sys_prctl(const SyscallArgs& call) {
   auto* answer = reinterpret_cast<int*>(call.arguments[1]);
   switch (static_cast<int>(call.arguments[0])) {

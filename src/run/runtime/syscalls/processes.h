@@ -12,6 +12,7 @@ long sys_exit_group(int status);
 long sys_set_tid_address(int* address);
 long sys_getppid();
 
+long sys_setfsuid(uid_t uid);
 long sys_setresuid(uid_t real, uid_t effective, uid_t saved);
 long sys_prctl(const SyscallArgs& call);
 long sys_arch_prctl(const SyscallArgs& call);

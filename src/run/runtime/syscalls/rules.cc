@@ -101,7 +101,7 @@ constexpr Rule kRules[] = {
     UNTRAPPED(epoll_create), OWN(harmless, epoll_create1), OWN(undoable, epoll_ctl),
     OWN(undoable, epoll_wait), OWN(undoable, epoll_pwait), OWN(undoable, epoll_pwait2),
     UNTRAPPED(eventfd), OWN(undoable, eventfd2),
-    UNTRAPPED(timerfd_create), STORES(timerfd_gettime), UNTRAPPED(inotify_init),
+    UNTRAPPED(timerfd_create), HARMLESS(timerfd_gettime, ""), WAITS(timerfd_settime, ""), UNTRAPPED(inotify_init),
     UNTRAPPED(inotify_init1), BY(waits, inotify_add_watch, sys_watch), BY(waits, fanotify_mark, sys_watch),
 
     // Looking at files.
@@ -160,7 +160,7 @@ constexpr Rule kRules[] = {
     // Users, and the machine.
     UNTRAPPED(getuid), UNTRAPPED(geteuid), UNTRAPPED(getgid), UNTRAPPED(getegid), STORES(getresuid),
     STORES(getresgid), STORES(getgroups), OWN(harmless, capget), OWN(harmless, setuid),
-    OWN(harmless, setreuid), OWN(harmless, setresuid), UNTRAPPED(setgid), UNTRAPPED(setregid),
+    OWN(harmless, setreuid), OWN(harmless, setresuid), OWN(harmless, setfsuid), UNTRAPPED(setgid), UNTRAPPED(setregid),
     UNTRAPPED(setresgid), UNTRAPPED(setgroups), STORES(uname), STORES(sysinfo), STORES(getrandom),
 
     // Signals and time.

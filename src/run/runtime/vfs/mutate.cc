@@ -89,6 +89,23 @@ bool is_own_long_write() REQUIRES_JOB_LOCK {
          job().long_write.thread == thread().number;
 }
 
+// The group for the files that the process makes, if it is not the client's: as after `newgrp`.
+std::optional<uint32_t> chosen_group() {
+  const auto own = static_cast<uint32_t>(sys(SYS_setfsgid, -1));
+  const std::optional<uint32_t> group = job().settings.groups.to_outside(own);
+  return group && job().settings.user.may_choose_group(*group) ? group : std::nullopt;
+}
+
+// Follows a creation. The folder's mode has been guessed for that, and the file is in the overlay.
+void give_to_group(const Mutation& creation, uint32_t group) REQUIRES_JOB_LOCK {
+  TrustingView view;
+  Inode folder;
+  if (view.get(creation.folder, Aspect::access, folder) != 0 || folder.mode & S_ISGID) return;
+  const Mutation regrouping = regrouping_of(creation, group);
+  if (Plan planned; plan(view, job().settings.user, regrouping, planned) == 0)
+    record_change(actor(), regrouping, planned).is_guess = true;
+}
+
 // Its maker may have been killed.
 bool is_anothers_long_write() REQUIRES_JOB_LOCK {
   const pid_t writer = job().long_write.real_pid;
@@ -113,6 +130,8 @@ long mutate(Mutation& mutation, bool insist) {
   // Writes that are still on their way through the mount would undo a time that is set here.
   if (!insist && mutation.has(Mutation::kSetMtime) && job().overlay.is_mapped(mutation.ino))
     return kUseMount;
+  const std::optional<uint32_t> group =
+      mutation.verb == Verb::create ? chosen_group() : std::nullopt;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (OwnLocks::Held* held =
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
@@ -143,7 +162,8 @@ long mutate(Mutation& mutation, bool insist) {
     mutation.time = share_time();
     Change& change = record_change(actor(), mutation, planned);
     change.is_guess = true;
-    actor().depend_through(change.at);
+    if (group) give_to_group(mutation, *group);
+    actor().depend_through(job().journal.tail());
     return 0;
   });
 }
