@@ -1,5 +1,6 @@
 """File offsets, which the runtime keeps in place of the kernel."""
 import fcntl
+import json
 import os
 import signal
 import subprocess
@@ -211,13 +212,28 @@ def test_a_job_finds_its_output_when_it_opens_the_log_by_name(lab, chaos):
 
 @pytest.mark.parametrize("writer, redirection", [
     ("echo result >&3", "3>data"), ("/bin/echo result", ">data"), ("(echo result)", ">data"),
-    ("(echo result; exec true)", ">data"), ("echo result; exec >/dev/null", ">data")])
+    ("(echo result; exec true)", ">data"), ("echo result; exec >/dev/null", ">data"),
+    ("/bin/echo result", ">>data"), ("sh -c \"echo result; kill -9 \\$\\$\"", ">data")])
 def test_what_a_job_wrote_to_an_inherited_file_is_saved_before_a_later_flag(lab, writer, redirection):
     office, centre = lab.client("a", "40ms"), lab.client("b")
     office.run("touch data; ls; /bin/echo")
     watcher = Job("until [ -e done ]; do sleep 0.002; done; cat data", centre.mount)
     office.plain(f"{BIN}/ahead run sh -c '{writer}; touch done; sleep 1' {redirection}")
     assert watcher.finish().output == "result\n"
+
+
+def test_a_log_on_the_share_costs_no_waits_and_keeps_its_place_among_its_starters_lines(lab):
+    """make sets O_APPEND on its output. The starter takes it off again, and so needs the true offset."""
+    client = lab.client("a", "10ms")
+    client.run(r"printf 'all: 1 2 3 4 5 6 7 8 9\n%%:\n\t@echo $@; touch $@\n' >Makefile; ls")
+    with open(client.mount / "log", "wb", 0) as log:
+        log.write(b"first\n")
+        subprocess.run([BIN / "ahead", "run", "--stats", lab.scratch / "stats", "--chaos", "20", "make"],
+                       cwd=client.mount, env={"PATH": "/usr/bin"}, stdout=log, check=True)
+        fcntl.fcntl(log, fcntl.F_SETFL, 0)
+        log.write(b"last\n")
+    assert lab.client("b").plain("cat log").output.split() == ["first", *"123456789", "all", "last"]
+    assert "local effects before a change" not in json.loads((lab.scratch / "stats").read_text())["waits"]
 
 
 def test_held_output_to_a_fifo_on_the_share_is_not_taken_for_a_files(lab):

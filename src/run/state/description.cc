@@ -33,12 +33,8 @@ void Description::release(Process& actor, Process& holder) {
   released.affect(record);
   remove_holder(holder);
   if (holders > 0) return;
-  if (has_kernel_lock) {
-    // The lock lasts as long as any checkpoint of any earlier holder has the file open.
-    Remark& remark = job().journal.append<Remark>(&actor);
-    remark.awaits_clones = true;
-    actor.horizon = remark.at;
-  }
+  // The kernel keeps it open for as long as any checkpoint of any earlier holder has it.
+  if (has_kernel_lock || has_outside_peer) record_visible_close(actor);
   if (is_deferred || is_kernel_file) {
     closing = &append_local_change(actor, Output::Action::close_local, {}, Risk::none);
     closing->opened = this;

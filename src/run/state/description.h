@@ -84,6 +84,8 @@ struct Description {
   std::atomic<int> kernel_fd = -1;  // the supervisor's, from the open to the close
   LocalChange* closing = nullptr;
   bool has_kernel_lock = false;  // some holder has locked the local file through it
+  // Of a socket, pipe or FIFO that the kernel keeps: its peer can tell when the last holder closes.
+  bool has_outside_peer = false;
   // Of a file that a process outside the job shares: see run/runtime/syscalls/hand_over.h.
   pid_t frozen_by = 0;
   std::atomic<bool> is_kernel_file = false;  // `kernel_fd` has the offset

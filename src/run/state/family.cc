@@ -200,6 +200,8 @@ void Processes::exit(Process& process, int status) {
     job().unseen_writes++;  // it may have written any file
   }
   for (const Hold& hold : process.holds) hold.description->release(process, process);
+  // One that exits has seen to this itself: see save_output_at_close().
+  if (process.wrote_output_to_share && WIFSIGNALED(status)) record_visible_close(process);
   Exit& record = job().journal.append<Exit>(&process);
   process.note_effect(record);
   process.life.affect(record);

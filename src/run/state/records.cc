@@ -126,4 +126,10 @@ LocalChange& append_local_change(Process& actor, Output::Action action, const Mu
   return change;
 }
 
+void record_visible_close(Process& actor) {
+  Remark& remark = job().journal.append<Remark>(&actor);
+  remark.awaits_clones = true;
+  actor.horizon = actor.antecedents.effect = job().journal.last_sent = remark.at;
+}
+
 }  // namespace ahead::run

@@ -43,7 +43,9 @@ struct Edge : RecordOf<Record::Kind::edge> {
 
 // An effect that the checkpoint alone undoes, such as closing a socket that it keeps open.
 struct Remark : RecordOf<Record::Kind::remark> {
-  bool awaits_clones = false;  // it is released only once all spent checkpoints are dead
+  // It is released only once all spent checkpoints are dead and all output to the share is saved,
+  // and no batch is sent between its confirmation and then.
+  bool awaits_clones = false;
 };
 
 // What changes to the share and to local files have in common.
@@ -92,6 +94,7 @@ struct Output : Writing {
     // On a stream.
     patch,
     append_from_now,
+    follow_append,  // moves the offset to where `appended` ended: see append_to_log()
     // These are LocalChanges.
     change_local,  // makes its mutation
     open_local,    // only opens the file; a creation or truncation may open it too
@@ -107,6 +110,7 @@ struct Output : Writing {
   bool may_be_overtaken;  // by changes to the share that follow from it
   Position group;         // the first effect of its group, if it is a guess
   Sink* sink;             // null for a check or a close
+  const Change* appended;
 
   char* data() { return reinterpret_cast<char*>(this + 1); }
 };
@@ -236,5 +240,10 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
 // Only journals it. It must follow admit_effect(), unless its risk is none.
 LocalChange& append_local_change(Process& actor, Output::Action action, const Mutation& mutation,
                                  Risk risk) REQUIRES_JOB_LOCK;
+
+// The process has closed something whose closing others can see: a socket, a locked local file, or
+// standard output on the share. That takes effect only as its batch is released, when the
+// checkpoints and the supervisor have let go too. No later change to the share is sent before that.
+void record_visible_close(Process& actor) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -41,13 +41,14 @@ void notice_real_pipes() {
   if (mine.real_pipes_noticed == job().real_pipes) return;
   mine.real_pipes_noticed = job().real_pipes;
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
-    const Descriptor& end = mine.descriptors[fd];
+    Descriptor& end = mine.descriptors[fd];
     if (end.kind != Descriptor::Kind::pipe || end.shared->pipe->nature != Pipe::Nature::real)
       continue;
+    const JobLock lock;
     // Whoever noticed first may have changed the kernel's flags since.
-    if (const JobLock lock; !std::exchange(end.shared->handed_over, true))
-      sys(SYS_fcntl, fd, F_SETFL, end.flags());
-    forget(fd, {.in_epoll = end.in_epoll});
+    if (!std::exchange(end.shared->handed_over, true)) sys(SYS_fcntl, fd, F_SETFL, end.flags());
+    end.shared->has_outside_peer = !end.shared->pipe->counts;
+    end.kind = Descriptor::Kind::outside;
     mine.touches_outside = true;
   }
 }
@@ -66,6 +67,19 @@ void share_description(Descriptor& what) {
   if (!what.is_ours() || what.shared) return;
   what.shared = &Description::open(actor(), process(), what.own);
   update_dup_group(what);
+}
+
+long count_holders(long fd, bool cloexec, bool has_peer) {
+  if (fd < 0 || fd >= kMaxDescriptors) return fd;
+  Descriptor counted{.cloexec = cloexec};
+  {
+    const JobLock lock;
+    counted.shared = &Description::open(actor(), process(), {.flags = O_RDWR});
+    counted.shared->has_outside_peer = has_peer;
+  }
+  program().touches_outside |= has_peer;
+  OwnedFd real(fd);
+  return install(real, counted);
 }
 
 void set_own_offset(Descriptor& what, uint64_t offset) {

@@ -104,6 +104,9 @@ inline bool is_hidden(int fd) { return fd >= kFirstHiddenFd && fd < kHiddenFdEnd
 long install(OwnedFd& fd, const Descriptor& what);
 // Before it is inherited.
 void share_description(Descriptor& what) REQUIRES_JOB_LOCK;
+// Starts to count the holders of a socket or FIFO that the kernel has just given us, so that its
+// last close is known. Returns `fd`, which may be an error.
+long count_holders(long fd, bool cloexec, bool has_peer);
 // Needs it not to be shared.
 void set_own_offset(Descriptor& what, uint64_t offset);
 // By any of the program's descriptors but that one, or by a mapping.

@@ -255,6 +255,9 @@ long FileOps::write(const SyscallArgs& call) const {
   AHEAD_PASS(join(transfer.parts, true, bytes));
   const bool holdable =
       !transfer.offset && !transfer.syncs && bytes.size() <= kLargestWrite && !program().size_limit;
+  if (holdable && is_inherited_from_share(to)) {
+    if (const long appended = append_to_log(fd, bytes); appended != kMustWait) return appended;
+  }
   return holdable ? write_stream(call, bytes) : write_stream_now(call, to);
 }
 

@@ -63,7 +63,8 @@ long open_outside(Target& target, int flags, mode_t mode) {
   if (opened.get() >= 0 && target.kernel_follows && S_ISFIFO(target.status.st_mode)) {
     AHEAD_PASS(make_reopened_pipe_real(static_cast<int>(opened.get()), target.status.st_ino));
   }
-  return install(opened, {});
+  const bool is_fifo = S_ISFIFO(target.in_share ? target.inode.mode : target.status.st_mode);
+  return is_fifo ? count_holders(opened.keep(), flags & O_CLOEXEC, true) : install(opened, {});
 }
 
 long create_shared(Target& target, int flags, mode_t mode) {

@@ -129,7 +129,7 @@ constexpr Rule kRules[] = {
     REFUSED(setxattrat), REFUSED(removexattrat), REFUSED(file_setattr),
 
     // Sockets.
-    HARMLESS(socket, ""), OWN(undoable, socketpair), OWN(waits, setsockopt),
+    OWN(undoable, socket), OWN(undoable, socketpair), OWN(waits, setsockopt),
     BY(waits, shutdown, sys_use_socket), BY(waits, sendmmsg, sys_use_socket),
     STORES(getsockname), STORES(getpeername), OWN(harmless, getsockopt),
     OWN(waits, listen), BY(waits, bind, sys_use_address), BY(waits, connect, sys_use_address), OWN(undoable, sendto),

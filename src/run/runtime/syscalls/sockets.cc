@@ -51,13 +51,19 @@ long prepare_address(long pointer, size_t length) {
   return prepare_path(path);
 }
 
+// From now on somebody outside may be able to tell when the socket is closed.
+void note_peer(int fd) {
+  program().touches_outside = true;
+  if (Description* socket = descriptor(fd).shared) socket->has_outside_peer = true;
+}
+
 // This makes a name, as mkfifo does. In the job's own folders it must not take one that another
 // process has been promised while this one waited.
 long bind_to_path(const SyscallArgs& call, const char* path) {
   Target target;
   AHEAD_PASS(resolve_name(AT_FDCWD, path, target));
   AHEAD_PASS(prepare_path(path));
-  program().touches_outside = true;
+  note_peer(static_cast<int>(call.arguments[0]));
   return !target.in_share && target.zone == Zone::own
              ? change_names_now(std::array{&target}, call, "a socket")
              : pass(call, "", "a socket");
@@ -73,7 +79,8 @@ long make_passable(int fd) {
   return hand_over_descriptor(fd, Recipient::anybody);
 }
 
-long make_all_passable(std::span<char> control) {
+// Visits the descriptors in a message's control data, until `visit` gives an error.
+long for_each_passed(std::span<char> control, auto visit) {
   for (size_t at = 0; at + sizeof(cmsghdr) <= control.size();) {
     auto* header = reinterpret_cast<cmsghdr*>(&control[at]);
     if (header->cmsg_len < sizeof *header || header->cmsg_len > control.size() - at) return -EINVAL;
@@ -81,7 +88,7 @@ long make_all_passable(std::span<char> control) {
     if (header->cmsg_level != SOL_SOCKET || header->cmsg_type != SCM_RIGHTS) continue;
     for (const int fd : std::span(reinterpret_cast<int*>(header + 1),
                                   (header->cmsg_len - sizeof *header) / sizeof(int))) {
-      AHEAD_PASS(make_passable(fd));
+      AHEAD_PASS(visit(fd));
     }
   }
   return 0;
@@ -105,6 +112,16 @@ long use_socket(const SyscallArgs& call, bool nonblocking) {
   return pass(call, "", "a socket");
 }
 
+void count_received(msghdr& message, bool cloexec) {
+  const std::span control(static_cast<char*>(message.msg_control), message.msg_controllen);
+  for_each_passed(control, [&](int fd) {
+    struct stat status;
+    sys(SYS_fstat, fd, &status);
+    if (S_ISSOCK(status.st_mode) || S_ISFIFO(status.st_mode)) count_holders(fd, cloexec, true);
+    return 0L;
+  });
+}
+
 // Null if the supervisor can take no more descriptors just now.
 Sink* open_feed(int fd) REQUIRES_JOB_LOCK {
   struct stat status;
@@ -115,6 +132,10 @@ Sink* open_feed(int fd) REQUIRES_JOB_LOCK {
 }
 
 }  // namespace
+
+long sys_socket(int domain, int type, int protocol) {
+  return count_holders(sys(SYS_socket, domain, type, protocol), type & SOCK_CLOEXEC, false);
+}
 
 long sys_socketpair(int domain, int type, int protocol, int* ends) {
   AHEAD_PASS(sys(SYS_socketpair, domain, type, protocol, ends));
@@ -136,7 +157,10 @@ long sys_socketpair(int domain, int type, int protocol, int* ends) {
     for (Sink* feed : feeds) feed->last_use = UINT64_MAX;
     return 0;
   }));
-  program().touches_outside |= !first.is_ours();
+  if (!first.is_ours()) {
+    for (OwnedFd* end : {&one, &other}) count_holders(end->keep(), type & SOCK_CLOEXEC, true);
+    return 0;
+  }
   AHEAD_PASS(install(one, first));
   return std::min(0L, install(other, second));
 }
@@ -174,7 +198,7 @@ long sys_use_address(const SyscallArgs& call) {
   if (SocketPath path; call.number == SYS_bind && read_socket_path(call.arguments[1], length, path))
     return bind_to_path(call, path);
   AHEAD_PASS(prepare_address(call.arguments[1], length));
-  program().touches_outside = true;
+  note_peer(static_cast<int>(call.arguments[0]));
   return pass(call, "", "a socket");
 }
 
@@ -212,7 +236,7 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
   if (copy.msg_controllen > sizeof control) return -ENOBUFS;
   if (readable_bytes(copy.msg_control, copy.msg_controllen) < copy.msg_controllen) return -EFAULT;
   copy.msg_control = memcpy(control, copy.msg_control, copy.msg_controllen);
-  AHEAD_PASS(make_all_passable({control, copy.msg_controllen}));
+  AHEAD_PASS(for_each_passed({control, copy.msg_controllen}, make_passable));
   return use_socket(syscall_args(SYS_sendmsg, fd, &copy, flags), flags & MSG_DONTWAIT);
 }
 
@@ -227,7 +251,12 @@ long sys_receive(const SyscallArgs& call) {
   const bool accepts = call.number == SYS_accept || call.number == SYS_accept4;
   const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];
   if (flags & (MSG_OOB | MSG_ERRQUEUE)) return pass(call, "", "a socket");
-  return take_input(call, "a socket", flags & MSG_DONTWAIT);
+  const long result = take_input(call, "a socket", flags & MSG_DONTWAIT);
+  if (accepts)
+    return count_holders(result, call.number == SYS_accept4 && a[3] & SOCK_CLOEXEC, true);
+  if (result >= 0 && call.number == SYS_recvmsg)
+    count_received(*reinterpret_cast<msghdr*>(a[1]), flags & MSG_CMSG_CLOEXEC);
+  return result;
 }
 
 }  // namespace ahead::run

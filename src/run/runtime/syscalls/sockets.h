@@ -8,6 +8,7 @@ namespace ahead::run {
 
 // A call that makes descriptors which nobody else can see yet.
 // A stream pair is two of the job's pipes, until something is done that only the kernel can do.
+long sys_socket(int domain, int type, int protocol);
 long sys_socketpair(int domain, int type, int protocol, int* ends);
 long sys_setsockopt(const SyscallArgs& call);
 long sys_use_socket(const SyscallArgs& call);

@@ -3,7 +3,10 @@
 #include <asm/termbits.h>
 #include <sys/ioctl.h>
 
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
@@ -41,11 +44,38 @@ void adopt_inherited(int fd, bool is_standard) {
   install(kept, adopted);
 }
 
+long append_to_log(int fd, std::span<const char> bytes) {
+  const Descriptor& log = descriptor(fd);
+  const long flags = log.flags() | sys(SYS_fcntl, fd, F_GETFL);
+  if (!(flags & O_APPEND) || flags & O_DSYNC || !log.may_write() || bytes.empty() ||
+      !readable(bytes.data(), bytes.size()))
+    return kMustWait;
+  // What has been written through the mount comes first, whether by the job or by whoever shares
+  // the description with it. With nothing unsaved, the fsync asks no server.
+  if (const Position held = job().journal.last_on_mount; held > job().journal.released)
+    AHEAD_PASS(wait_until_committed("earlier output to a log on the share", held));
+  if (sys(SYS_fsync, fd) < 0) return kMustWait;
+
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    if (!share_has_room()) return kMustWait;
+    Sink* sink;
+    AHEAD_PASS(find_sink(fd, log.id, sink));
+    const Change* last;
+    AHEAD_PASS(append_unguarded(Ino{log.id.inode}, bytes, last));
+    // Outsiders share the offset, and it matters again if the mode is taken off, as make 4.4 does.
+    Output& follower = hold(Output::Action::follow_append, sink);
+    follower.appended = last;
+    follower.patch = {.verb = Verb::write, .length = bytes.size()};
+    job().sinks.apply(follower);
+    program().has_held_output = true;
+    return std::ssize(bytes);
+  });
+}
+
 long save_output_at_close(int fd) {
   if (!process().wrote_output_to_share) return 0;
   const Descriptor& file = descriptor(fd);
   if (!is_inherited_from_share(file) || !file.is_standard) return 0;
-  if ((file.flags() | sys(SYS_fcntl, fd, F_GETFL)) & O_APPEND) return 0;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Sink* sink;
     AHEAD_PASS(find_sink(fd, file.id, sink));

@@ -24,9 +24,16 @@ inline bool is_inherited_from_share(const Descriptor& file) {
          S_ISREG(file.stream_type);
 }
 
-// Before a close. Changes to the share may overtake standard output, as on the mount, until its
-// writer closes it: then what follows waits for it to be saved. A file that is appended to is taken
-// for a log, and is exempt, or each `echo` of a makefile would cost two round trips.
+// For a write to such a file in append mode, as in `ahead run make > log`, where make sets that
+// mode. It needs no offset, so it is an ordinary change to the share and is saved in its place
+// among the others. Through the mount, each `echo` of a makefile would have to be saved before the
+// next change was sent, at two round trips a line. Returns kMustWait if it is to go that way after
+// all.
+long append_to_log(int fd, std::span<const char> bytes);
+
+// Before a close. Changes to the share may overtake standard output that goes through the mount,
+// as they may on the mount itself, until its writer closes it: then what follows waits for it to be
+// saved.
 long save_output_at_close(int fd);
 
 // fstat for such a file.

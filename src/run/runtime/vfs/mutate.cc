@@ -248,4 +248,22 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   return bytes.size();
 }
 
+long append_unguarded(Ino file, std::span<const char> bytes, const Change*& last) {
+  Mutation write{.verb = Verb::write,
+                 .flags = Mutation::kAppend,
+                 .time = share_time(),
+                 .ino = file,
+                 .data = {bytes.data(), bytes.size()}};
+  TrustingView view;
+  Plan planned;
+  AHEAD_PASS(-plan(view, job().settings.user, write, planned));
+  AHEAD_PASS(admit_change());
+  AHEAD_PASS(adopt_inodes(planned));
+  for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
+    write.data = {bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData)};
+    last = &record_change(actor(), write, planned);
+  }
+  return 0;
+}
+
 }  // namespace ahead::run

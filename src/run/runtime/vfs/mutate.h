@@ -31,4 +31,8 @@ class LongWrite {
 // servers refuse them, the call gets the error.
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset);
 
+// An append that takes no checkpoint, and so needs share_has_room(). It is for a log, which make
+// writes between any two of its forks. `last` is the last of its records.
+long append_unguarded(Ino file, std::span<const char> bytes, const Change*& last) REQUIRES_JOB_LOCK;
+
 }  // namespace ahead::run

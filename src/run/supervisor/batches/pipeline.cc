@@ -79,6 +79,7 @@ bool Pipeline::attempt_effects(const Pending& batch) {
 }
 
 void Pipeline::send_ready() {
+  if (last_close_ > job().journal.released) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
     if (end_of(pending_[sent_].range).barrier > job().journal.confirmed) return;
     if (is_held_back_ && !steps_in(pending_[sent_].range).empty()) return probe_link();
@@ -202,7 +203,8 @@ void Pipeline::confirm(Pending& batch) {
     parts_.checkpoints.collect(read_clock());
     lingering = parts_.checkpoints.take_lingering(confirmation.awaits_clones);
   }
-  parts_.releaser.release(batch.range, std::move(lingering));
+  if (confirmation.awaits_clones) last_close_ = batch.range.boundary->at;
+  parts_.releaser.release(batch.range, std::move(lingering), confirmation.awaits_clones);
 }
 
 void Pipeline::confirm(Record& record, Confirmation& confirmation) {

@@ -111,6 +111,7 @@ class Pipeline {
   uint64_t unanswered_id_ = 0;  // the last one sent, until it is answered
   uint64_t probe_id_ = 0;       // likewise
   bool is_held_back_ = false;
+  Position last_close_ = 0;  // ends the last confirmed batch that has a record_visible_close()
   bool has_failed_batch_ = false;
   bool is_attempting_ = false;  // the oldest batch's effects
   std::optional<Releaser::Outcome> failed_effect_;

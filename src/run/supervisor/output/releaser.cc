@@ -24,12 +24,14 @@ std::optional<Releaser::Outcome> Releaser::take_outcome() {
   return std::exchange(outcome_, std::nullopt);
 }
 
-void Releaser::release(BatchRange range, std::vector<pid_t> lingering) {
-  worker_.post([this, range, lingering = std::move(lingering)] {
+void Releaser::release(BatchRange range, std::vector<pid_t> lingering, bool closes) {
+  worker_.post([this, range, lingering = std::move(lingering), closes] {
     for (const pid_t pid : lingering) await_death(pid);
     const Outcome outcome = make_effects(range);
     AHEAD_CHECK(!outcome.failed);
+    if (closes) outside_.save_to_share();
     retire(range);
+    if (closes) events_.progressed();
   });
 }
 

@@ -38,8 +38,9 @@ class Releaser {
   void attempt(BatchRange range);
   std::optional<Outcome> take_outcome();
 
-  // `lingering` are killed checkpoints that must be gone first.
-  void release(BatchRange range, std::vector<pid_t> lingering);
+  // `lingering` are killed checkpoints that must be gone first. If the batch `closes` something
+  // that others can see, later ones are waiting for this.
+  void release(BatchRange range, std::vector<pid_t> lingering, bool closes);
 
  private:
   Outcome make_effects(const BatchRange& range);

@@ -40,7 +40,7 @@ int Spool::add(const BatchRange& batch) {
       if (local->mutation.verb == Verb::link) linked_.insert(file);
       if (local->mutation.verb == Verb::remove && !linked_.contains(file)) writes.erase(file);
     }
-    if (!output->may_be_overtaken || output->patch.verb != Verb::write) return;
+    if (!output->may_be_overtaken || output->patch.verb != Verb::write || output->appended) return;
     // A terminal keeps nothing anyway.
     if (local || (sink.is_standard && !S_ISCHR(sink.status.st_mode)))
       writes[file].push_back(output);

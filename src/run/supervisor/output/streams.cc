@@ -98,6 +98,13 @@ int Streams::make(Output& output) {
     ::fcntl(sink.fd, F_SETFL, ::fcntl(sink.fd, F_GETFL) | O_APPEND);
     return 0;
   }
+  if (output.action == Output::Action::follow_append) {
+    write_gathered(false);
+    const uint64_t end = output.appended->append_end;
+    const bool is_lost = end == Description::kEndLost;
+    ::lseek(sink.fd, is_lost ? 0 : static_cast<off_t>(end), is_lost ? SEEK_END : SEEK_SET);
+    return 0;
+  }
   if (const auto promised = promised_.find(&sink); promised != promised_.end() && output.group)
     promised->second -= std::min(promised->second, output.patch.length);
   if (sink.id.device == job().settings.device && S_ISREG(sink.status.st_mode)) {
