@@ -28,8 +28,9 @@ a compiler's read and its write, the object is stale on a local disk too.
 
 ## What the rule had to cover
 
-- **Reads that are not guesses.** A miss on the mount and a contended fact are fetched afresh, perhaps from a follower,
-  and a read lease answers with no message at all. The daemon reports those afterwards, and nobody waits for that.
+- **Reads that are not guesses.** A miss on the mount and a contended fact are fetched afresh, perhaps from a follower.
+  At first the daemon reported those afterwards, so an edit that arrived within that round trip kept its time. Now the
+  report leaves with the fetch, and the program waits for both. The mount guesses a folder's listing as it opens it.
 - **Renames.** Editors write a new file and rename it over the source. Only the rename is late, so it takes the
   batch's writes of that file with it. If the write was in an earlier batch that had itself waited over 250 ms, the rename touches the file.
   That is the one case in which a time that was seen can change. We judged a needless rebuild better than a missed one.
@@ -39,8 +40,6 @@ a compiler's read and its write, the object is stale on a local disk too.
   at a file of its own, was then rolled back for another process's late change, against promise 4. Each change now names
   its process, and the time of the last change that this has heard of. One number cannot be exact: a process that has
   heard of any later change of the job is moved along too.
-- **A new sequencer** knows of no reads. We first took all that was stamped before it took office as late, which rolled
-  back the bystander too. Now an edit that is delayed across a failover is not checked against the reads before that.
 - **A watcher** that lists a folder without pause makes every new file there late, and each retry has a new inode number,
   which never counts as contended. After two such failures the job waits for its changes before it shows their times.
 - **The mount** saves writes in the background, so `stat` of a file with unsaved writes now waits for them, as on NFS.
@@ -65,3 +64,30 @@ overtake every line. The first change of an existing file waits until the watch 
 that cannot be watched is written directly. inotify does not name the opener, so the job counts its own opens. The kernel
 joins equal events that are next to each other in its queue, so an outsider's open within microseconds of the job's own
 open of the same file can go unnoticed. The kernel's own times are coarser than that.
+
+## A new sequencer knows of no reads
+
+For one release an edit that was delayed across a failover kept its time, and `make` skipped it for good.
+
+| Option | Outcome |
+|---|---|
+| Everything stamped before the takeover is late | Tried first. It rolled back the audit's bystander, which appends to a file of its own |
+| Clients report their recent reads again when they reconnect | Not built. Of 2,400 clients one is always silent, and then nothing is known |
+| Every read goes to the log as a hash | Not built. It is exact, but each `stat` on the mount would wait for an fsync |
+| Everything is late but for inodes that the log marks as private to the job | Chosen |
+
+The last logs the exception and not the rule. The mark rides in a row that is being written anyway. Only the first
+read of a running job's file by somebody else costs a write. What is left is on the safe side: a change on its way to a
+file or folder that others do use is restamped at a failover whether they read it at that moment or not, and a program
+that has seen its time is rolled back.
+
+## A clock that is set back
+
+The audit moved a sequencer's clock by five minutes and back. Clients follow within a ping, but the times that they had
+given until then lay in the future, and were restamped. We considered a share clock that never steps back. It would keep
+one wrong step forward for ever, and slewing it back makes each client's corrected clock jump at every ping. So the
+sequencer follows its machine, and for 15 minutes accepts times by the old clock too (`base/setback.h`). The sequencer also
+used to pull a file's times back from the future at its next change, which the writer had not foreseen. Our first fix left
+them there, and an old test rightly failed: an object would then stay newer than every edit. Now both sides know the rule
+(`rewinds_times`). As on a local
+disk, an edit just after the clock is set back can be older than an object from just before.

@@ -116,7 +116,10 @@ inline constexpr size_t kEntryTargetBytes = 256 * kKiB;  // an entry is closed o
 inline constexpr size_t kSplitEntryBytes = 16 * kMiB;    // one batch's chunks are split at this
 inline constexpr size_t kMaxUncommittedBytes = 64 * kMiB;
 inline constexpr size_t kReadTimeBuckets = 1 << 18;  // 32 MiB, for a million facts
-inline constexpr size_t kMaxDelayedWrites = 1'000'000;
+// Times by a clock that has since been set back are accepted for so long, which outlasts a client's
+// patience, and if they are no further ahead than this.
+inline constexpr int64_t kClockMemoryNanoseconds = 15 * 60 * kSecond;
+inline constexpr int64_t kMaxSetbackNanoseconds = 86'400 * kSecond;
 inline constexpr size_t kMaxReadsPerReport = 1000;
 inline constexpr size_t kMaxLeasedInodes = 100'000;  // of one client
 inline constexpr size_t kMaxLeasedInodesInAll = 4'000'000;

@@ -38,6 +38,11 @@ void resize_for(Inode& inode, const Mutation& mutation) {
 
 }  // namespace
 
+bool rewinds_times(const Inode& inode, const Mutation& mutation) {
+  constexpr Time kTolerance = 200 * kMillisecond;
+  return inode.ctime > kTolerance && mutation.time < inode.ctime - kTolerance;
+}
+
 void edit(Inode& inode, const Touch& touch, const Mutation& mutation) {
   if (touch.role == Touch::Role::created) {
     inode = created(touch, mutation);
@@ -47,7 +52,9 @@ void edit(Inode& inode, const Touch& touch, const Mutation& mutation) {
   inode.access_version += touch.changes_access;
   // Two clients' changes may be saved in another order than that of their times. A file's times
   // still only rise, or `make` and backup programs would miss the second change.
-  inode.ctime = std::max(mutation.time, inode.ctime + (inode.ctime < INT64_MAX));
+  inode.ctime = rewinds_times(inode, mutation)
+                    ? mutation.time
+                    : std::max(mutation.time, inode.ctime + (inode.ctime < INT64_MAX));
   inode.links += touch.links;
   inode.size += touch.names;
   if (touch.parent != Ino::none) inode.parent = touch.parent;

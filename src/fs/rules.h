@@ -62,5 +62,8 @@ int plan(View& view, const Identity& user, const Mutation& mutation, Plan& plan)
 
 // Leaves `inode.content` to the caller. An append starts at the size before this call.
 void edit(Inode& inode, const Touch& touch, const Mutation& mutation);
+// Whether the inode's times lie so far ahead of the mutation's that a clock must have been set
+// back. They then follow it, or an object would stay newer than every edit of its source.
+bool rewinds_times(const Inode& inode, const Mutation& mutation);
 
 }  // namespace ahead::inline fs

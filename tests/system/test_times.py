@@ -1,9 +1,11 @@
 """The time on a saved file never lets `make` take a stale object for a new one (journal/times.md)."""
+import os
 import subprocess
 import time
 
 import pytest
 from harness import PYTHON, eventually, local
+from harness.lab import BIN
 from harness.stale import await_rest
 
 PROJECT = r"printf 'object: source\n\tcp source object\n' > Makefile; echo old > source; cat Makefile source; ls"
@@ -144,3 +146,31 @@ def test_the_jobs_own_reads_of_a_local_file_do_not_make_its_edit_late(lab):
     job = edit_behind_a_cut_link(office, f"cat shared >/dev/null; cd {lab.scratch}; echo new >> source; make -s; stat -c %y source")
     office.link("--heal")
     assert job.finish().output == local("make -q; stat -c %y source", lab.scratch).output and job.stats["wrong_guesses"] == 0
+
+
+@pytest.mark.parametrize("edit", ["in place", "renamed in a later batch"])
+def test_an_edit_that_is_delayed_across_a_failover_is_newer_than_what_was_built_before(lab, edit):
+    office, centre = lab.client("office"), lab.client("centre")
+    office.run(PROJECT)
+    job = edit_behind_a_cut_link(office, EDITS[edit])
+    assert centre.run("make -s; cat object").output == "old\n"
+    lab.server(1, "kill"), lab.server(1, "start")
+    office.link("--heal"), job.finish()
+    assert centre.run("make -s; cat object").output == "new\n"
+
+
+@pytest.mark.parametrize("fault", ["a failover", "a clock set back", "a failover to a clock that is behind"])
+def test_a_job_that_writes_only_its_own_files_is_not_rolled_back_by(lab, fault):
+    skew = lab.scratch / "skew"
+    (lab.folder / "server-1/environment").write_text(f"LD_PRELOAD={BIN}/ahead-skewed-clock.so\nAHEAD_SKEW_LINK={skew}\n")
+    lab.server(1, "kill"), lab.server(1, "start")
+    office = lab.client("office")
+    job = office.start("mkdir own; echo > own/notes; echo ready; read; echo x >> own/notes; echo x > own/new;"
+                       "stat own/* > /dev/null; echo saved; read; echo y >> own/notes; stat -c %y own/*", stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), job.tell(), time.sleep(0.3), await_rest(job)
+    if "clock" in fault:
+        os.symlink("-300", skew)
+    if "failover" in fault:
+        lab.server(1, "kill"), lab.server(1, "start")
+    office.link("--heal"), job.read_line(), job.tell()
+    assert job.finish().output.endswith(office.plain("stat -c %y own/*").output) and job.stats["wrong_guesses"] == 0

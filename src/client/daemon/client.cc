@@ -69,10 +69,9 @@ class Daemon final : public Client {
 
   bool is_leased(std::span<const Guess> guesses) override {
     if (!engine_.lease_holder().covers(guesses)) return false;
-    for (const Guess& guess : guesses) report_read(guess);
+    for (const Guess& guess : guesses) engine_.read_reporter().note(guess);
     return true;
   }
-  void report_read(const Guess& guess) override { engine_.read_reporter().note(guess); }
   HeldLocks& held_locks() override { return engine_.held_locks(); }
   void hear_of_names(std::function<void(const Names&)> hear) override {
     call<bool>([&](auto done) {

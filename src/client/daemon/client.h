@@ -45,8 +45,6 @@ class Client {
 
   // Whether the server is sure to confirm these guesses, so that it need not be asked.
   virtual bool is_leased(std::span<const Guess> guesses) = 0;
-  // For a fact that a program has learned without its being sent as a guess: see read_reporter.h.
-  virtual void report_read(const Guess& guess) = 0;
   virtual HeldLocks& held_locks() = 0;
   // `hear` runs on the client's own thread and must not wait. It is told, as a hint, of the names
   // that jobs and other clients change, once the cache shows them. An empty one ends that.

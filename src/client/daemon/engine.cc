@@ -54,12 +54,36 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       keep_open_timer_(io),
       save_timer_(io) {}
 
-void Engine::want(Want want, DemandFetcher::Done done) {
-  if (!want.fresh) return demand_fetcher_.want(std::move(want), std::move(done));
-  demand_fetcher_.want(want, [this, want, done = std::move(done)](int error) {
-    if (!error) read_reporter_.note(want);
-    done(error);
-  });
+// A fresh answer is a read that no guess will tell the sequencer of, and it may come from another
+// server. So the sequencer is told at the same time, and the program waits for both replies.
+void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
+  Inode inode;
+  const bool is_folders_attributes = want.kind == Want::Kind::inode &&
+                                     cache_.view().find_inode(want.ino, inode) && inode.is_folder();
+  if (!want.fresh || is_folders_attributes)
+    return demand_fetcher_.want(std::move(want), std::move(done));
+
+  struct Both {
+    Want want;
+    DemandFetcher::Done done;
+    int open = 2, error = 0;
+  };
+  const auto both = std::make_shared<Both>(want, std::move(done));
+  const auto one_done = [this, both](int error) {
+    if (error) both->error = error;
+    if (--both->open > 0) return;
+    if (both->error) return both->done(both->error);
+    // The sequencer may have told of a later version than the listing's.
+    both->want.fresh = false;
+    if (const auto folder = cache_.index().last_known(both->want.ino))
+      both->want.version = folder->content_version;
+    demand_fetcher_.want(std::move(both->want), std::move(both->done));
+  };
+  const ReportReads::Read read{want.ino, want.kind == Want::Kind::name ? want.name : "",
+                               ReportReads::kNow};
+  fetcher_.fetch({ReportReads{{read}, job}},
+                 [one_done](Fetcher::Outcome& outcome) { one_done(outcome.error); });
+  demand_fetcher_.want(std::move(want), one_done);
 }
 
 Status Engine::on_welcome(const Welcome& welcome) {

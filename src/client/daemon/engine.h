@@ -22,7 +22,7 @@ class Engine {
   // A job's batch adds to its `usage`. The mount's has none.
   void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done);
   // Gets what a waiting program wants into the cache.
-  void want(Want want, DemandFetcher::Done done);
+  void want(Want want, DemandFetcher::Done done, StreamId job = {});
   // Numbers for inodes and streams. `count` is far below kLeaseInos.
   void take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done);
   void hold(Ino ino);

@@ -164,10 +164,13 @@ void JobServer::handle(const JobPtr& job, Want want) {
     engine_.prefetcher().survey(job->hello.folder);
   }
   const uint64_t id = want.id;
-  engine_.want(std::move(want), [this, job, id](int error) {
-    if (error == EIO) return job->send(JobRefused{engine_.explain(error).message});
-    job->send(Supplied{id, error});
-  });
+  engine_.want(
+      std::move(want),
+      [this, job, id](int error) {
+        if (error == EIO) return job->send(JobRefused{engine_.explain(error).message});
+        job->send(Supplied{id, error});
+      },
+      job->stream.value_or(StreamId{}));
 }
 
 void JobServer::handle(const JobPtr& job, MoreInos) {

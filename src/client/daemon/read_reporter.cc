@@ -20,16 +20,6 @@ void ReadReporter::note(const Guess& guess) {
   add(guess.ino, guess.name);
 }
 
-void ReadReporter::note(const Want& want) {
-  if (want.kind == Want::Kind::listing) return add(want.ino);
-  Ino ino = want.ino;
-  if (want.kind == Want::Kind::name) {
-    add(want.ino, want.name);
-    ino = cache_.find_name(want.ino, want.name).value_or(Ino::none);
-  }
-  if (ino != Ino::none) note(Guess{.aspect = Aspect::attributes, .ino = ino});
-}
-
 void ReadReporter::add(Ino ino, std::string_view name) {
   const Time now = wall_time().count() + link_.timing().clock_offset();
   const std::lock_guard lock(mutex_);

@@ -1,5 +1,5 @@
-// Tells the sequencer of reads that it has not seen as guesses: answers that were fetched afresh,
-// or given under a read lease. It needs to know of them to give a late edit a time that is newer
+// Tells the sequencer of reads that it has not seen as guesses: answers that were given
+// under a read lease. It needs to know of them to give a late edit a time that is newer
 // than whatever was built from the old content (server/sequencer/timestamps.h). Nobody waits for a
 // report, and as in Nagle's algorithm reads gather while one is on its way.
 #pragma once
@@ -21,8 +21,6 @@ class ReadReporter {
       : io_(io), link_(link), cache_(cache), timer_(io) {}
 
   void note(const Guess& guess);
-  // A fresh answer to this is now in the cache.
-  void note(const Want& want);
 
  private:
   void add(Ino ino, std::string_view name = {});

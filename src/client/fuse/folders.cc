@@ -39,7 +39,9 @@ const ListedName* name_at(const Snapshot& snapshot, size_t at) {
 Status open_folder(Request& request, fuse_ino_t node, fuse_file_info* file) {
   if (node == kByInodeNode) return Error{EACCES};
   AHEAD_TRY(presume_access(request, ino_of(node), R_OK));
-  const HandleId id = request.mount.handles.open(ino_of(node), false)->id;
+  const auto handle = request.mount.handles.open(ino_of(node), false);
+  handle->listed_by_open = request.walk().has_listed(ino_of(node));
+  const HandleId id = handle->id;
   file->fh = static_cast<uint64_t>(id);
   if (!request.reply(fuse_reply_open, file)) request.mount.handles.close(id);
   return {};
@@ -49,12 +51,12 @@ Status open_folder(Request& request, fuse_ino_t node, fuse_file_info* file) {
 Status take_snapshot(Request& request, Handle& handle) {
   Share& share = request.mount.share;
   const Ino ino = handle.inode->ino();
-  const Result<Inode> folder = handle.snapshot ? request.walk().confirmed(ino) : share.inode(ino);
+  if (!std::exchange(handle.listed_by_open, false)) AHEAD_TRY(request.walk().list(ino));
+  const Result<Inode> folder = share.inode(ino);
   AHEAD_TRY(folder);
   if (folder->links == 0) return Error{ENOENT};
   Result<std::vector<char>> names = share.listing(*folder);
   AHEAD_TRY(names);
-  share.client().report_read(guess_about(*folder, Aspect::content));
   handle.snapshot = {folder->parent, std::move(*names)};
   return {};
 }

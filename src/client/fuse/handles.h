@@ -31,6 +31,7 @@ struct Handle {
   uint64_t earlier_losses = 0;
   std::mutex mutex;
   std::optional<Snapshot> snapshot;
+  bool listed_by_open = false;  // see Walk::has_listed
   // The thread that opened it or wrote last, and its guards as of that generation of HeldLocks.
   pid_t writer = 0;
   Guards guards;

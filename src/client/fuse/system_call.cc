@@ -201,6 +201,10 @@ std::optional<SystemCall> Caller::system_call() {
     call.paths.push_back({std::move(*text), argument.goal, argument.start});
   }
   call.on_descriptor = number == SYS_fstat || (!call.paths.empty() && call.paths[0].text.empty());
+  const uint64_t flags = number == SYS_open     ? arguments[1]
+                         : number == SYS_openat ? arguments[2]
+                                                : 0;
+  call.opens_folder = (flags & (O_TMPFILE | O_PATH)) == O_DIRECTORY;
   call.changes_folder = number == SYS_chdir;
   const int command = number == SYS_fcntl ? static_cast<int>(arguments[1]) : 0;
   call.locks_for_open_file =

@@ -43,6 +43,7 @@ struct SystemCall {
   std::string registers;  // as /proc shows them
   std::vector<CallPath> paths;
   bool on_descriptor = false;        // fstat and its like
+  bool opens_folder = false;         // in order to list it, as far as can be told
   bool changes_folder = false;       // chdir
   bool locks_for_open_file = false;  // F_OFD_SETLK and its like
 

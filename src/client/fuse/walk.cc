@@ -29,7 +29,7 @@ void Walk::resume() {
   call_ = std::move(call);
   paths_ = call_ ? call_->paths : std::vector<CallPath>{};
   found_ = {};
-  found_before_ = {};
+  found_before_ = listed_ = {};
   answer_ = Answer::none;
 }
 
@@ -83,8 +83,11 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
     answer_ = Answer::guessed;
     return *found;
   }
+  const bool lists = opens_folder() && found->is_folder() && !goes_on(ino, name, *found);
+  if (lists) guesses.push_back(guess_about(*found, Aspect::content));
   const Result<size_t> held = settle_with(guesses);
   AHEAD_TRY(held);
+  listed_ = lists && *held == guesses.size() ? found->ino : Ino::none;
   // If only its attributes were wrong, the verdict has brought them.
   if (*held < guesses.size() && (*held < 2 || !share_.cache().find_inode(found->ino, *found))) {
     return fetch(ino, name);
@@ -150,11 +153,23 @@ Result<Inode> Walk::confirmed(Ino ino, Aspect aspect) {
   if (is_astray(ino)) return start_again();
   Inode inode;
   const bool cached = share_.cache().find_inode(ino, inode);
-  const Guess guess = guess_about(inode, aspect);
-  const Result<size_t> held = settle_with({&guess, cached});
+  const Guess guesses[] = {guess_about(inode, aspect), guess_about(inode, Aspect::content)};
+  const size_t count = cached ? 1 + (opens_folder() && inode.is_folder()) : 0;
+  const Result<size_t> held = settle_with({guesses, count});
   AHEAD_TRY(held);
-  if (*held == 1) return inode;
+  listed_ = *held == 2 ? ino : Ino::none;
+  if (*held >= 1) return inode;
   return share_.inode(ino, true);
+}
+
+Status Walk::list(Ino folder) {
+  if (const std::optional<Version> version = share_.cache().listed_version(folder)) {
+    const Guess guess{.aspect = Aspect::content, .ino = folder, .value = *version};
+    const Result<size_t> held = settle_with({&guess, 1});
+    AHEAD_TRY(held);
+    if (*held == 1) return {};
+  }
+  return share_.client().want({.kind = Want::Kind::listing, .fresh = true, .ino = folder});
 }
 
 Result<Inode> Walk::presumed(Ino ino) {

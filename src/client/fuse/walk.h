@@ -45,6 +45,11 @@ class Walk {
   Result<Inode> confirmed(Ino ino, Aspect aspect = Aspect::attributes);
   // As confirmed(), or else its mode and owner are among the open guesses.
   Result<Inode> presumed(Ino ino);
+  // Whether the sequencer has heard, in this call, that the folder is being listed. It needs to for
+  // the times of late changes: see server/sequencer/timestamps.h.
+  bool has_listed(Ino folder) const { return listed_ == folder; }
+  // Sees to that, and leaves the folder's present names in the cache.
+  Status list(Ino folder);
   // Confirms the open guesses.
   Status settle();
   // Saves the mutations if the open guesses hold. Gives them their time.
@@ -57,6 +62,7 @@ class Walk {
   Result<Inode> fetch(Ino folder, std::string_view name);
   // How many of `more` held too, from the first on.
   Result<size_t> settle_with(std::span<const Guess> more);
+  bool opens_folder() const { return call_ && call_->opens_folder; }
   void guess_dot_dots();
   bool is_astray(Ino ino) const;
   Error start_again();
@@ -68,6 +74,7 @@ class Walk {
   std::optional<SystemCall> call_;
   std::vector<CallPath> paths_;  // the call's, and the targets of the symlinks on the way
   OpenGuesses open_guesses_;
+  Ino listed_{};
   bool some_confirmed_ = false;
   bool careful_ = false;         // this is the walk after an ESTALE
   bool may_have_ended_ = false;  // with the latest look-up

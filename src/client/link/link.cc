@@ -205,15 +205,20 @@ void Link::on_pong(Line& line, const Pong& pong) {
   // The same sequencer on a newer connection: the older one has lost its way, as through a NAT.
   const bool outran = current_ && current_ != &line && pong.epoch == epoch_ &&
                       current_->connection->last_heard() < line.dialled;
-  if (!line.said_hello && (!current_ || pong.epoch > epoch_ || outran)) {
-    line.said_hello = true;
-    line.connection->send(encode(ToServer(
-        Hello{.session = session_id_, .connection = ++hellos_, .oldest_version = kOldestVersion})));
-  }
-  if (!line.said_hello) return;
+  const bool greets = !line.said_hello && (!current_ || pong.epoch > epoch_ || outran);
+  if (!line.said_hello && !greets) return;
   hint_.clear();
   const Time our_now = wall_time().count();  // first, so that it lies within the round trip
-  timing_.add_sample(nanoseconds(Clock::now()) - pong.sent, our_now, pong.now);
+  const Time steady_now = nanoseconds(Clock::now());
+  timing_.add_sample(steady_now - pong.sent, our_now, pong.now);
+  setback_.note(our_now + timing_.clock_offset() - steady_now, steady_now);
+  if (greets) {
+    line.said_hello = true;
+    line.connection->send(encode(ToServer(Hello{.session = session_id_,
+                                                .connection = ++hellos_,
+                                                .oldest_version = kOldestVersion,
+                                                .setback = setback_.amount()})));
+  }
   if (&line == current_ && !session_.waiting()) last_contact_ = Clock::now();
 }
 

@@ -10,6 +10,7 @@
 #include <list>
 
 #include "base/clock.h"
+#include "base/setback.h"
 #include "client/link/packer.h"
 #include "client/link/replica.h"
 #include "client/link/session.h"
@@ -116,6 +117,7 @@ class Link {
   Options options_;
   Session session_;
   Timing timing_;
+  Setback setback_;  // of the corrected clock
   asio::steady_timer timer_;
   bool ticking_ = false;
 

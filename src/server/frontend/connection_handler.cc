@@ -253,7 +253,10 @@ void ConnectionHandler::deliver(ToClient message) {
   if (const auto* refusal = std::get_if<Refusal>(&message)) {
     return cut_off(refusal->reason, refusal->final);
   }
-  if (const auto* reply = std::get_if<Reply>(&message)) audit_answer(*connection_, *reply);
+  if (auto* reply = std::get_if<Reply>(&message)) {
+    audit_answer(*connection_, *reply);
+    caller_->handles->sign(reply->facts.inodes);
+  }
   if (auto* welcome = std::get_if<Welcome>(&message)) {
     welcome->now = wall_time().count();
     const uint32_t crowd = services_.counters.connections;

@@ -90,6 +90,10 @@ void explain_conflicts(StateCache& state, const Caller& caller, const Batch& bat
   }
 }
 
+void tell_of(StateCache& state, const Caller& caller, const Guess& subject, Facts& facts) {
+  Corrections(state, caller, facts).tell(subject);
+}
+
 void explain_repeat(StateCache& state, const Caller& caller, const Batch& batch,
                     Judgement& judgement) {
   Corrections corrections(state, caller, judgement.facts);

@@ -129,6 +129,7 @@ Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
 ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& hello) {
   caller->session = hello.session;
   caller->connection = hello.connection;
+  caller->setback = hello.setback;
   const ShareRow* const share = state_.find(share_key());
   const InodeRow* const root = state_.find(root_of(options_.volume));
   if (!share || (!root && options_.volume == VolumeId::root)) {
@@ -208,7 +209,7 @@ bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
 
 Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement,
                             Attempt& attempt) {
-  BatchStamper stamper(timestamps_, batch.stream);
+  BatchStamper stamper(timestamps_, caller, batch.stream);
   Transaction transaction(state_, stamper, long_writes_, caller, batch, disk_full_);
   if (!transaction.run()) return Error{EPROTO, "a batch is malformed"};
   std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
@@ -235,6 +236,10 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
       state_.undo();
       return {};
     }
+  }
+  if (conflicts.empty() && stamper.publish_reads() && transaction.mutations() == 0 &&
+      !state_.try_keep()) {
+    conflicts = {{transaction.guesses() - 1, E2BIG}};
   }
   if (conflicts.empty() && transaction.mutations() > 0) {
     record(caller, batch, transaction);
@@ -336,13 +341,23 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
 Reply Sequencer::note_reads(const Caller& caller, uint64_t id, const ReportReads& report) {
   if (report.reads.size() > kMaxReadsPerReport) return {.id = id, .error = EINVAL};
   Reach reach = reach_of(caller, state_);
+  Reply reply{.id = id};
   for (const auto& [ino, name, time] : report.reads) {
     const InodeRow* const row = state_.find(ino);
-    if (row && reach.reaches(*row) && (name.empty() || caller.user.may(X_OK, row->inode)))
-      timestamps_.note_reported_read(ino, name, time);
+    if (!row || !reach.reaches(*row) || !(name.empty() || caller.user.may(X_OK, row->inode)))
+      continue;
+    timestamps_.note_reported_read(*row, name, time, report.reader);
+    if (time != ReportReads::kNow) continue;
+    const Aspect aspect = name.empty() ? Aspect::content : Aspect::name;
+    tell_of(state_, caller, {aspect, ino, name}, reply.facts);
+    const NameRow* const found =
+        name.empty() || name.size() > kMaxName ? nullptr : state_.find(name_key(ino, name));
+    const InodeRow* const child = found ? state_.find(found->ino) : nullptr;
+    if (child && !child->inode.is_folder())
+      timestamps_.note_reported_read(*child, {}, time, report.reader);
   }
-  state_.take_seen();  // the reply tells nothing, so it need wait for no entry
-  return {.id = id};
+  state_.keep();
+  return reply;
 }
 
 Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& test) {

@@ -144,7 +144,7 @@ class Sequencer {
   Sessions sessions_;
   Orphans orphans_;
   ReadLeases read_leases_{state_};
-  Timestamps timestamps_;
+  Timestamps timestamps_{state_, sessions_, options_.last > 0};
   LongWrites long_writes_{state_};
   NumberLeases number_leases_{state_};
   absl::flat_hash_map<Ino, const ContentJob*> reserved_;  // the files of the jobs that are out

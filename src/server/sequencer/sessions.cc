@@ -11,6 +11,7 @@ Sessions::Sessions(StateCache& state, Time lock_lease) : state_(state), lock_lea
     if (!row) return false;
     const StreamId stream{number_of(key)};
     sessions_[{row->uid, row->session}].streams.insert(stream);
+    live_.insert(stream);
     stream_counts_[row->uid]++;
     // The previous sequencer was half way through this one.
     if (row->fenced && !row->locked.empty()) retiring_.emplace_back(stream, Fate::fenced);
@@ -46,6 +47,7 @@ bool Sessions::may_add_stream(const Caller& caller) const {
 
 void Sessions::add_stream(const Caller& caller, StreamId stream) {
   AHEAD_CHECK(sessions_.at(id_of(caller)).streams.insert(stream).second);
+  live_.insert(stream);
   stream_counts_[caller.user.uid]++;
 }
 
@@ -130,6 +132,7 @@ bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
     forget_append_ends(state_, *row, stream);
     row.reset();
     AHEAD_CHECK(sessions_.at(owner).streams.erase(stream) == 1);
+    live_.erase(stream);
     stream_counts_[owner.first]--;
   }
   state_.keep();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <functional>
@@ -31,6 +32,7 @@ struct Caller {
   uint64_t connection = 0;
   // The newest that it understands, and the newest that the whole cluster does too.
   FormatVersion own_version = 0, version = 0;
+  Time setback = 0;      // as in its Hello
   bool current = false;  // it has been welcomed, and has been neither replaced nor refused
   Time heard = 0;
   Respond dismiss;
@@ -56,6 +58,8 @@ class Sessions {
   bool connect(const std::shared_ptr<Caller>& caller, Time now);
   void disconnect(Caller& caller);
 
+  // Whether the stream has changed anything, and has not ended.
+  bool is_live(StreamId stream) const { return live_.contains(stream); }
   bool may_add_stream(const Caller& caller) const;
   // Notes that the stream has a row.
   void add_stream(const Caller& caller, StreamId stream);
@@ -92,6 +96,7 @@ class Sessions {
   Time next_expiry_ = 0;
   // Invariant: a stream has a row exactly if it is in its session's set.
   std::map<Id, Session> sessions_;
+  absl::flat_hash_set<StreamId> live_;                   // all of those
   absl::flat_hash_map<uint32_t, size_t> stream_counts_;  // by uid
   std::deque<std::pair<StreamId, Fate>> retiring_;
 };

@@ -11,7 +11,10 @@ constexpr Time kFutureTolerance = 100 * kMillisecond;
 // A program that waits for the server takes about this long from its last write to a rename.
 constexpr Time kOrdinaryDelay = 250 * kMillisecond;
 constexpr size_t kMostAuthors = 1024, kMostNamesSearched = 256;
-constexpr Time kDelayedWriteLifetime = 60 * kSecond, kFloorLifetime = 86'400 * kSecond;
+constexpr Time kFloorLifetime = 86'400 * kSecond, kExpireEvery = 15 * kSecond;
+constexpr FormatVersion kPrivateInodesVersion = 7;
+// No file has this name. As a fact, it stands for all the names in its folder.
+constexpr std::string_view kAnyName = "/";
 
 }  // namespace
 
@@ -23,28 +26,42 @@ bool Timestamps::Floor::comes_before(const Mutation& mutation) const {
 void Timestamps::set_clock(Clock::time_point steady, Time time_of_day) {
   now_ = time_of_day;
   steady_ = std::chrono::nanoseconds(steady.time_since_epoch()).count();
-  if (!reads_) reads_.emplace(kReadTimeBuckets, 0);
+  setback_.note(now_ - steady_, steady_);
+  if (reads_) return;
+  reads_.emplace(kReadTimeBuckets, 0);
+  if (inherits_) took_office_ = steady_;
 }
 
-void Timestamps::note_reported_read(Ino ino, std::string_view name, Time time_of_day) {
+void Timestamps::note_reported_read(const InodeRow& row, std::string_view name, Time time_of_day,
+                                    StreamId reader) {
   if (!reads_) return;
+  const Ino ino = row.inode.ino;
   const Time at = to_steady(std::clamp<Time>(time_of_day, 0, now_));
-  reads_->note(ReadTimes::fact_of(ino, name), StreamId{}, at);
+  reads_->note(ReadTimes::fact_of(ino, name), reader, at);
+  if (!name.empty()) reads_->note(ReadTimes::fact_of(ino, kAnyName), reader, at);
   reads_->flush();
+  if (row.private_to != reader && is_private(row)) state_.change(inode_key(ino))->private_to = {};
+}
+
+Time Timestamps::last_read(Ino ino, std::string_view name, StreamId except) const {
+  return reads_ ? reads_->last_read(ReadTimes::fact_of(ino, name), except) : 0;
 }
 
 void Timestamps::expire() {
   if (steady_ < next_expiry_) return;
-  next_expiry_ = steady_ + kDelayedWriteLifetime / 4;
+  next_expiry_ = steady_ + kExpireEvery;
   absl::erase_if(floors_,
                  [&](const auto& item) { return item.second.last_given < now_ - kFloorLifetime; });
-  absl::erase_if(delayed_writes_, [&](const auto& item) {
-    return item.second.saved < now_ - kDelayedWriteLifetime;
-  });
 }
 
-BatchStamper::BatchStamper(Timestamps& timestamps, StreamId stream)
-    : all_(timestamps), stream_(stream) {
+BatchStamper::BatchStamper(Timestamps& timestamps, const Caller& caller, StreamId stream)
+    : all_(timestamps),
+      stream_(stream),
+      expects_rewinds_(caller.own_version >= 7),
+      setback_(all_.setback_.amount()) {
+  // Only the client knows what an earlier sequencer's clock said.
+  if (all_.inherits_ && all_.steady_ - all_.took_office_ < kClockMemoryNanoseconds)
+    setback_ += std::clamp<Time>(caller.setback, 0, kMaxSetbackNanoseconds);
   const auto floor = all_.floors_.find(stream);
   // One in the future is from before the server's clock was set back.
   if (floor != all_.floors_.end() && floor->second.last_given <= all_.now_ + kFutureTolerance)
@@ -57,15 +74,40 @@ BatchStamper::~BatchStamper() {
 
 // Every path passes through folders, and every shell asks for the attributes of its own. Nothing is
 // built from those, so of a folder only a listing counts.
-void BatchStamper::note_read(const Guess& guess, const Inode& inode) {
+void BatchStamper::note_read(const Guess& guess, const InodeRow& row) {
   if (!all_.reads_ || guess.aspect == Aspect::access) return;
-  if (guess.aspect == Aspect::attributes && inode.is_folder()) return;
+  if (guess.aspect == Aspect::attributes && row.inode.is_folder()) return;
   all_.reads_->note(ReadTimes::fact_of(guess.ino, guess.name), stream_, all_.steady_);
+  if (guess.aspect == Aspect::name) {
+    if (std::exchange(searched_, guess.ino) == guess.ino) return;
+    all_.reads_->note(ReadTimes::fact_of(guess.ino, kAnyName), stream_, all_.steady_);
+  }
+  if (row.private_to != stream_ && all_.is_private(row)) private_reads_.insert(guess.ino);
+}
+
+bool BatchStamper::publish_reads() {
+  for (const Ino ino : private_reads_) {
+    InodeRow& row = *all_.state_.change(inode_key(ino));
+    if (row.private_to != stream_) row.private_to = {};
+  }
+  return !private_reads_.empty();
 }
 
 bool BatchStamper::was_read_since(Time time, Ino ino, std::string_view name) const {
-  const Time at = all_.to_steady(std::clamp<Time>(time, 0, all_.now_));
-  return all_.reads_->last_read(ReadTimes::fact_of(ino, name), stream_) > at;
+  if (time > all_.now_ + kFutureTolerance) time -= setback_;
+  time = std::clamp<Time>(time, 0, all_.now_);
+  return all_.last_read(ino, name, stream_) > all_.to_steady(time) ||
+         was_read_by_predecessor_since(time, ino);
+}
+
+bool BatchStamper::was_read_by_predecessor_since(Time time, Ino ino) const {
+  if (!all_.inherits_) return false;
+  // Its readers' objects have times by its clock. Until ours has passed those, no time that we
+  // could give would help.
+  const bool has_caught_up = all_.took_office_ + setback_ <= all_.steady_;
+  if (all_.to_steady(time) >= all_.took_office_ + (has_caught_up ? setback_ : 0)) return false;
+  const InodeRow* const row = all_.state_.find(ino);
+  return !row || row->private_to != stream_;
 }
 
 bool BatchStamper::publishes_late(const Mutation& mutation) const {
@@ -119,10 +161,10 @@ Mutation BatchStamper::stamp(const Mutation& mutation, const Plan& plan) {
   proposed_ = mutation.time;
   if (!all_.reads_) return stamped;
   publishes_late_ = publishes_late(mutation);
-  const bool is_in_future = mutation.time > all_.now_ + kFutureTolerance;
-  if (floor_ && mutation.time > floor_->last_given && !is_in_future) floor_.reset();
+  const bool is_ahead = mutation.time > all_.now_ + setback_ + kFutureTolerance;
+  if (floor_ && mutation.time > floor_->last_given && !is_ahead) floor_.reset();
   if (floor_ && floor_->comes_before(mutation)) stamped.time = floor_->last_given + 1;
-  if (is_in_future || is_late(stamped, plan))
+  if (is_ahead || is_late(stamped, plan))
     stamped.time = std::max(all_.now_, floor_ ? floor_->last_given + 1 : 0);
   if (stamped.time == mutation.time) return stamped;
   if (!floor_) floor_ = {.first_proposed = mutation.time};
@@ -132,24 +174,42 @@ Mutation BatchStamper::stamp(const Mutation& mutation, const Plan& plan) {
   return stamped;
 }
 
-void BatchStamper::edit(Inode& inode, const Touch& touch, const Mutation& stamped) {
-  if (!all_.reads_) return fs::edit(inode, touch, stamped);
-  // A change time only rises, so one that a wrong clock once left would stay in the future.
-  const bool was_in_future = inode.ctime > all_.now_ + 2 * kFutureTolerance;
-  if (was_in_future) inode.ctime = 0;
-  fs::edit(inode, touch, stamped);
-  inode.version += was_in_future || stamped.time != proposed_;
+// The mark promises that nobody else has read the inode since this mutation's first time, and so
+// since that of any that follows it. The mount's streams have no use for it: they show no time
+// until it is saved.
+bool BatchStamper::stays_private(const InodeRow& row, const Touch& touch,
+                                 const Mutation& mutation) const {
+  if (row.private_to == stream_) return true;
+  if (!mutation.has(Mutation::kHasAuthor)) return false;
+  if (all_.state_.find(share_key())->cluster_version() < kPrivateInodesVersion) return false;
+  if (touch.role == Touch::Role::created) return true;
+  return !was_read_since(proposed_, touch.ino) &&
+         !(row.inode.is_folder() && was_read_since(proposed_, touch.ino, kAnyName));
+}
 
-  auto& delayed = all_.delayed_writes_;
-  if (inode.is_file() && inode.mtime == inode.ctime && stamped.time < all_.now_ - kOrdinaryDelay) {
-    if (delayed.size() < kMaxDelayedWrites) delayed[inode.ino] = {stream_, inode.mtime, all_.now_};
-  } else if (publishes_late_ && touch.role == Touch::Role::named && touch.links >= 0) {
+void BatchStamper::edit(InodeRow& row, const Touch& touch, const Mutation& stamped) {
+  Inode& inode = row.inode;
+  if (!all_.reads_) return fs::edit(inode, touch, stamped);
+  row.private_to = stays_private(row, touch, stamped) ? stream_ : StreamId{};
+  // The client expects the times to go back. But unless they do lie in the future, this mutation
+  // has only been overtaken, or lies about its time.
+  const bool is_behind = touch.role != Touch::Role::created && rewinds_times(inode, stamped);
+  const bool rewinds = is_behind && inode.ctime > all_.now_ + kFutureTolerance;
+  Mutation applied = stamped;
+  if (is_behind && !rewinds) applied.time = inode.ctime;
+  fs::edit(inode, touch, applied);
+  inode.version += stamped.time != proposed_ || rewinds != (is_behind && expects_rewinds_);
+
+  if (inode.is_file() && inode.mtime == inode.ctime) {
+    row.saved_late_at = stamped.time < all_.now_ - kOrdinaryDelay ? all_.now_ : 0;
+  } else if (stamped.verb == Verb::set_attributes && stamped.has(Mutation::kSetMtime)) {
+    row.saved_late_at = 0;
+  } else if (publishes_late_ && touch.role == Touch::Role::named && touch.links >= 0 &&
+             proposed_ < row.saved_late_at) {
     // The case of look_ahead(), but the write and the rename have waited in the same queue in two
     // batches, and the first has been saved. All that can be done is to touch the file.
-    const auto write = delayed.find(inode.ino);
-    if (write != delayed.end() && write->second.stream == stream_ &&
-        write->second.mtime == inode.mtime && proposed_ < write->second.saved)
-      inode.mtime = inode.ctime;
+    inode.mtime = inode.ctime;
+    row.saved_late_at = 0;
   }
 }
 

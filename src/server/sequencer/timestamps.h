@@ -11,13 +11,19 @@
 // of each inode that it touches, so a program that has seen the first time has made a wrong guess
 // about those attributes, and is rolled back as for any other.
 //
+// The times of reads are kept in memory, so a new sequencer must assume that everything was read up
+// to the moment at which it took office. That would roll back every job that had a write on its
+// way. But most such writes are to files that nobody else has looked at, and the log does record
+// that: an inode is *private* to the job that changed it, until another stream's read clears the
+// mark. That read is not answered before the cleared mark is saved.
+//
 // Invariants:
 //  - No mutation has a time earlier than another stream's read of the state before it.
 //  - Whatever follows from a restamped mutation, and was stamped before that was saved, is
-//  restamped
-//    too: an object stays newer than its source. A job's unrelated processes keep their times, or
-//    they would be rolled back for nothing.
-//  - No mutation has a time that is more than a moment in the future.
+//    restamped too: an object stays newer than its source. A job's unrelated processes keep their
+//    times, or they would be rolled back for nothing.
+//  - No mutation has a time that is more than a moment in the future, by the present clock or by
+//    one that has lately been set back.
 //
 // Everything here runs on the sequencer's thread. See journal/times.md for the alternatives.
 #pragma once
@@ -28,18 +34,33 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "base/setback.h"
 #include "fs/rules.h"
 #include "server/sequencer/read_times.h"
+#include "server/sequencer/sessions.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::server {
 
 class Timestamps {
  public:
+  // With `inherits`, an earlier sequencer may have answered reads.
+  Timestamps(StateCache& state, const Sessions& sessions, bool inherits)
+      : state_(state), sessions_(sessions), inherits_(inherits) {}
+
   // Until the first call, every mutation keeps its time, as restoring a backup needs.
   void set_clock(Clock::time_point steady, Time time_of_day);
   // A read that was answered without a guess, at `time_of_day`. An empty name stands for the inode.
-  void note_reported_read(Ino ino, std::string_view name, Time time_of_day);
+  // The caller keeps the state cache's changes.
+  void note_reported_read(const InodeRow& row, std::string_view name, Time time_of_day,
+                          StreamId reader);
+  // When, by the steady clock, a stream other than `except` may last have read the fact in this
+  // term. It errs only towards later times.
+  Time last_read(Ino ino, std::string_view name, StreamId except) const;
+  // Whether the inode is marked as a job's own, and that job may still change it.
+  bool is_private(const InodeRow& row) const {
+    return row.private_to != StreamId{} && sessions_.is_live(row.private_to);
+  }
   // Drops what can no longer matter. It is called often, and seldom does any work.
   void expire();
 
@@ -54,50 +75,59 @@ class Timestamps {
     Time last_given = 0;
     absl::flat_hash_set<uint32_t> authors;
   };
-  // The last write of a file, if it was saved long after its time. See BatchStamper::edit.
-  struct DelayedWrite {
-    StreamId stream{};
-    Time mtime = 0;
-    Time saved = 0;
-  };
 
   // Reads are kept by the steady clock, so that setting the time of day back cannot put them all
   // into the future.
   Time to_steady(Time time_of_day) const { return steady_ - (now_ - time_of_day); }
 
+  StateCache& state_;
+  const Sessions& sessions_;
+  const bool inherits_;
   std::optional<ReadTimes> reads_;
   Time now_ = 0;
   Time steady_ = 0;
+  Time took_office_ = 0;  // by the steady clock
+  Setback setback_;
   Time next_expiry_ = 0;
   absl::flat_hash_map<StreamId, Floor> floors_;
-  absl::flat_hash_map<Ino, DelayedWrite> delayed_writes_;
 };
 
 // Follows one batch through its steps.
 class BatchStamper {
  public:
-  BatchStamper(Timestamps& timestamps, StreamId stream);
+  BatchStamper(Timestamps& timestamps, const Caller& caller, StreamId stream);
   BatchStamper(const BatchStamper&) = delete;
   ~BatchStamper();
 
-  // The guess has held. `inode` is its subject, or for a name its folder.
-  void note_read(const Guess& guess, const Inode& inode);
+  // The guess has held. `row` is its subject, or for a name its folder.
+  void note_read(const Guess& guess, const InodeRow& row);
   // Before each mutation. `rest` has the steps that follow it.
   void look_ahead(const Mutation& mutation, const StepReader& rest, View& share);
   // Returns the mutation with the time that it is to have.
   Mutation stamp(const Mutation& mutation, const Plan& plan);
   // As edit() in fs/rules.h, for the mutation that was stamped last.
-  void edit(Inode& inode, const Touch& touch, const Mutation& stamped);
+  void edit(InodeRow& row, const Touch& touch, const Mutation& stamped);
+  // Every step has held. Clears the marks of other jobs' private inodes that the batch has read,
+  // and returns whether there were any. The caller keeps the state cache's changes.
+  bool publish_reads();
   // The batch has passed.
   void commit();
 
  private:
+  // Whether another stream may have read the fact since then. A time that fits the present clock is
+  // taken to be by that clock.
   bool was_read_since(Time time, Ino ino, std::string_view name = {}) const;
+  bool was_read_by_predecessor_since(Time time, Ino ino) const;
+  bool stays_private(const InodeRow& row, const Touch& touch, const Mutation& mutation) const;
   bool publishes_late(const Mutation& mutation) const;
   bool is_late(const Mutation& mutation, const Plan& plan) const;
 
   Timestamps& all_;
   const StreamId stream_;
+  const bool expects_rewinds_;  // see rewinds_times() in fs/rules.h
+  Time setback_;                // how far ahead this client's times may rightly be
+  Ino searched_{};
+  absl::flat_hash_set<Ino> private_reads_;
   std::optional<Timestamps::Floor> floor_;
   absl::flat_hash_set<Ino> published_late_;
   bool looked_ahead_ = false;

@@ -71,7 +71,7 @@ bool Transaction::holds(const Guess& guess) {
   if (guess.aspect != Aspect::name) {
     const InodeRow* const row = reach(guess.ino);
     if (!row || version_of(row->inode, guess.aspect) != guess.value) return false;
-    stamper_.note_read(guess, row->inode);
+    stamper_.note_read(guess, *row);
     return true;
   }
   if (!searched_ || searched_->inode.ino != guess.ino) {
@@ -82,7 +82,7 @@ bool Transaction::holds(const Guess& guess) {
   Ino found = searched_->inode.parent;
   if (guess.name != "..") find(guess.ino, guess.name, found);
   if (found != Ino{guess.value}) return false;
-  stamper_.note_read(guess, searched_->inode);
+  stamper_.note_read(guess, *searched_);
   return true;
 }
 
@@ -228,7 +228,7 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
     drafts_.try_emplace(touch.ino, inode.content, inode.size).first->second.apply(mutation);
   }
   if (inode.links == 0 && touch.links > 0) row.homes.clear();
-  stamper_.edit(inode, touch, mutation);
+  stamper_.edit(row, touch, mutation);
   if (mutation.is_append()) append_ends_.push_back(inode.size);
   row.changed_by = user_.uid;
   const bool renamed = touch.role == Touch::Role::named;

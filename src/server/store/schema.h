@@ -90,9 +90,15 @@ struct InodeRow {
   VolumeId newest_below{};
   bool is_ghost = false;  // this is such a copy, and nobody may reach it here
   StreamId writer{};      // that is in the middle of a long write to it, unless it has ended
+  // These two tell a new sequencer what it needs for timestamps (server/sequencer/timestamps.h).
+  // The job that last changed it, for as long as no other stream has read it. From version 7 on.
+  StreamId private_to{};
+  // When its last write was saved, if that was long after the write's own time. A server at version
+  // 6 drops it, and does no worse than it always did.
+  Time saved_late_at = 0;
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)
-  AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost, writer)
+  AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost, writer, private_to, saved_late_at)
 };
 
 struct NameRow {

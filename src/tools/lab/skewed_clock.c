@@ -1,5 +1,6 @@
-// Preloaded into a program, moves its time of day by AHEAD_SKEW seconds. (libfaketime would also
-// move timers on the monotonic clock, so that they fire at once or minutes late.)
+// Preloaded into a program, moves its time of day by AHEAD_SKEW seconds, or by as many as the
+// symlink AHEAD_SKEW_LINK says at the moment. (libfaketime would also move timers on the monotonic
+// clock, so that they fire at once or minutes late.)
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -8,9 +9,11 @@
 
 int clock_gettime(clockid_t clock, struct timespec* now) {
   if (syscall(SYS_clock_gettime, clock, now) != 0) return -1;
-  const char* skew = getenv("AHEAD_SKEW");
-  if (skew && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE))
-    now->tv_sec += atol(skew);
+  if (clock != CLOCK_REALTIME && clock != CLOCK_REALTIME_COARSE) return 0;
+  const char *skew = getenv("AHEAD_SKEW"), *link = getenv("AHEAD_SKEW_LINK");
+  char target[32] = "";
+  if (link && readlink(link, target, sizeof target - 1) > 0) skew = target;
+  if (skew) now->tv_sec += atol(skew);
   return 0;
 }
 

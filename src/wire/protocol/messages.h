@@ -23,9 +23,12 @@ struct Hello {
   // Rises with each attempt. It closes the earlier ones, whose late batches so never apply.
   uint64_t connection = 0;
   FormatVersion oldest_version = 0;  // that the client can work with
+  // How far an earlier sequencer's clock was ahead of this one's. The client's mutations may still
+  // carry times by that clock.
+  Time setback = 0;
 
   AHEAD_FIELDS(version, session, connection)
-  AHEAD_ADDED_FIELDS(oldest_version)
+  AHEAD_ADDED_FIELDS(oldest_version, setback)
 };
 
 // Only the sequencer welcomes, and it closes its connections when it ceases to be one. What a

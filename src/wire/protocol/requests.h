@@ -215,8 +215,11 @@ struct LeaseRenewal {
 };
 
 // Tells the sequencer what programs have read without a guess: see server/sequencer/timestamps.h.
-// The Reply is empty.
 struct ReportReads {
+  // The time of a read that is yet to be answered. It covers the inode that a name leads to, and
+  // the Reply has the facts that were noted, since an answer from before them must not be given.
+  static constexpr Time kNow = INT64_MAX;
+
   struct Read {
     Ino ino{};
     std::string name;  // in the folder `ino`; if empty, the file's content or the folder's listing
@@ -226,8 +229,10 @@ struct ReportReads {
   };
 
   std::vector<Read> reads;
+  StreamId reader{};  // a job's, whose own changes these do not make late
 
   AHEAD_FIELDS(reads)
+  AHEAD_ADDED_FIELDS(reader)
 };
 
 // The answer shows everything that was saved before the request arrived. Requests are answered in

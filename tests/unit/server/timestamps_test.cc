@@ -11,6 +11,7 @@ constexpr Time kStart = 1'700'000'000 * kSecond;
 // Ann edits a source over a slow link, and Bob builds from it beside the servers.
 struct TimestampsTest : Rig {
   TimestampsTest() {
+    sequencer->raise_version(kNewestVersion);
     set_time(0);
     EXPECT_TRUE(passes(ann, {at(0, create(Ino::root, "source", source, S_IFREG | 0666))}));
   }
@@ -39,6 +40,16 @@ struct TimestampsTest : Rig {
             .name = "new",
             .to_folder = Ino::root,
             .to_name = "source"};
+  }
+
+  // As a job's process makes it.
+  static Mutation by_a_job(double seconds, Mutation mutation) {
+    mutation.flags |= Mutation::kHasAuthor;
+    return at(seconds, mutation);
+  }
+  void fail_over(double seconds, Time error = 0) {
+    take_over();
+    set_time(seconds, error);
   }
 
   const Ino source = ann.new_ino(), other = ann.new_ino(), object = bob.new_ino();
@@ -141,6 +152,80 @@ TEST_F(TimestampsTest, SettingTheServersClockBackDoesNotMakeEverythingLate) {
   set_time(4, -300 * kSecond);
   EXPECT_TRUE(passes(ann, {at(-297, append(source, "x"))}));
   EXPECT_EQ(mtime(source), time(-297));
+}
+
+TEST_F(TimestampsTest, AnEditThatIsDelayedAcrossAFailoverIsStillLate) {
+  bob_builds(2);
+  fail_over(4);
+  EXPECT_TRUE(passes(ann, {by_a_job(1, append(source, "x"))}));
+  EXPECT_GT(mtime(source), mtime(object));
+}
+
+TEST_F(TimestampsTest, WhatOnlyItsJobHasUsedKeepsItsTimesAcrossAFailover) {
+  const Ino folder = ann.new_ino();
+  EXPECT_TRUE(passes(ann, {by_a_job(0, append(source, "x")),
+                           by_a_job(0, create(Ino::root, "out", folder, S_IFDIR | 0777))}));
+  fail_over(4);
+  EXPECT_TRUE(passes(ann, {by_a_job(1, append(source, "x")), attributes(source, 1),
+                           by_a_job(2, create(folder, "new", other))}));
+  EXPECT_EQ(mtime(other), time(2));
+}
+
+TEST_F(TimestampsTest, AColleaguesReadOfAJobsOwnFileIsSavedBeforeItIsAnswered) {
+  EXPECT_TRUE(passes(ann, {by_a_job(0, append(source, "x"))}));
+  set_time(2);
+  send(bob, batch(bob, {attributes(source)}));
+  EXPECT_TRUE(bob.heard.empty());
+  commit();
+  fail_over(4);
+  EXPECT_TRUE(passes(ann, {by_a_job(1, append(source, "x"))}));
+  EXPECT_EQ(mtime(source), time(4));
+}
+
+TEST_F(TimestampsTest, AColleaguesLookInAJobsOwnFolderOutlastsAFailover) {
+  const Ino folder = ann.new_ino();
+  EXPECT_TRUE(passes(ann, {by_a_job(0, create(Ino::root, "out", folder, S_IFDIR | 0777))}));
+  set_time(2);
+  ask<Reply>(bob, Request{1, ReportReads{{{folder, "new", ReportReads::kNow}}}});
+  // This does not make it private again, since the look came after its time.
+  EXPECT_TRUE(passes(ann, {by_a_job(1, create(folder, "unrelated", ann.new_ino()))}));
+  fail_over(4);
+  EXPECT_TRUE(passes(ann, {by_a_job(1.5, create(folder, "new", other))}));
+  EXPECT_EQ(mtime(other), time(4));
+}
+
+TEST_F(TimestampsTest, ALateRenameTouchesAFileThatAnEarlierSequencerSavedLate) {
+  bob_builds(2);
+  set_time(3);
+  EXPECT_TRUE(passes(ann, {at(1, create(Ino::root, "new", other))}));
+  fail_over(4);
+  EXPECT_TRUE(passes(ann, {at(1.1, rename_over_source())}));
+  EXPECT_GT(mtime(other), mtime(object));
+}
+
+TEST_F(TimestampsTest, AReadThatIsYetToBeAnsweredIsToldWhatWasNoted) {
+  set_time(2);
+  const Reply reply =
+      ask<Reply>(bob, Request{1, ReportReads{{{Ino::root, "source", ReportReads::kNow}}}});
+  EXPECT_EQ(std::ranges::count(reply.facts.inodes, source, &Inode::ino), 1);
+  set_time(4);
+  EXPECT_TRUE(passes(ann, {at(1, append(source, "x"))}));
+  EXPECT_EQ(mtime(source), time(4));
+}
+
+TEST_F(TimestampsTest, TimesByAClockThatHasBeenSetBackStayTrueForAWhile) {
+  set_time(4, -300 * kSecond);
+  EXPECT_TRUE(passes(ann, {at(3.9, append(source, "x")), attributes(source, 1)}));
+  EXPECT_TRUE(passes(ann, {at(-296, append(source, "x")), attributes(source, 1)}));
+  set_time(2000, -300 * kSecond);
+  EXPECT_TRUE(passes(ann, {at(2000, append(source, "x"))}));
+  EXPECT_EQ(mtime(source), time(1700));
+}
+
+TEST_F(TimestampsTest, ATimeByTheOldClockIsStillCheckedAgainstLaterReads) {
+  set_time(2, -300 * kSecond);
+  EXPECT_TRUE(passes(bob, {attributes(source)}));
+  EXPECT_FALSE(passes(ann, {at(1, append(source, "x")), attributes(source, 1)}));
 }
 
 TEST(ReadTimes, AFullTableErrsOnlyTowardsLaterTimes) {
