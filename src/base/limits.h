@@ -22,6 +22,9 @@ inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 48;
 inline constexpr uint64_t kLargestTransfer = 2 * kGiB - kPage;  // by one call, as in Linux
 inline constexpr size_t kMaxXattrBytes = 64 * kKiB;             // all of one file's together
 
+// Quotas and snapshots.
+inline constexpr uint64_t kQuotaUnitBytes = 512;  // sizes are rounded up to it, and a name costs it
+
 // The log.
 inline constexpr size_t kMaxEntryBytes = 64 * kMiB;
 inline constexpr uint64_t kLogSegmentBytes = 32 * kMiB;  // a local log's files

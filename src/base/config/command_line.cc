@@ -90,7 +90,7 @@ int CommandLine::main(int argc, char** argv) const {
 
   for (const Command& command : commands) {
     const CLI::App& parser = *parsers[command.name];
-    if (!command.run || !parser.parsed()) continue;
+    if (!command.run || !parser.parsed() || !parser.get_subcommands().empty()) continue;
     const Status outcome = command.run(arguments_of(parser, command));
     if (!outcome)
       std::cerr << name << " " << command.name << ": " << outcome.error().message << "\n";

@@ -46,7 +46,7 @@ class Arguments {
 };
 
 struct Command {
-  std::string name;  // "doctor", or "cluster init" after a "cluster" that has no `run`
+  std::string name;  // "doctor", or "cluster init" after a "cluster", which needs no `run`
   std::string summary;
   std::vector<Parameter> parameters;
   std::function<Status(const Arguments&)> run;

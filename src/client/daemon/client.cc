@@ -160,8 +160,10 @@ class Daemon final : public Client {
                  held->stream == stream ? std::optional(held->owner) : std::nullopt});
   }
 
-  Result<Space> space() override {
-    const auto reply = ask(FetchSpace{});
+  std::optional<uint64_t> room_in(Ino ino) const override { return engine_.rooms().find(ino); }
+
+  Result<Space> space(Ino in) override {
+    const auto reply = ask(FetchSpace{in});
     AHEAD_TRY(reply);
     return reply->space.value_or(Space{});
   }

@@ -84,7 +84,9 @@ class Client {
   virtual Result<std::string> xattrs(Ino ino) = 0;
   // A lock that stands in the way of `lock`, a Verb::lock, were `stream` to ask for it.
   virtual Result<std::optional<HeldLock>> test_lock(StreamId stream, const Mutation& lock) = 0;
-  virtual Result<Space> space() = 0;
+  virtual Result<Space> space(Ino in) = 0;
+  // What the quotas of the inode's volume allowed at the last verdict. Nothing if none applied.
+  virtual std::optional<uint64_t> room_in(Ino ino) const = 0;
 
   // Counted, and cheap. While an inode is held, the server keeps it even if it is removed.
   virtual void hold(Ino ino) = 0;

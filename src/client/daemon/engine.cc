@@ -134,6 +134,7 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
                                                     Result<Judgement> judgement) {
     origins_.judged(changed);
     if (!judgement) return done(judgement.error());
+    rooms_.note(*judgement);
     cache_filler_.take(batch, *hashes, *judgement);
     if (usage) tell_of_names(judgement->facts);
     if (!judgement->facts.inodes.empty()) save_later();

@@ -7,6 +7,7 @@
 #include "client/daemon/config.h"
 #include "client/daemon/held_locks.h"
 #include "client/daemon/lease_holder.h"
+#include "client/daemon/quota_rooms.h"
 #include "client/daemon/read_reporter.h"
 #include "client/fetch/demand_fetcher.h"
 #include "client/fetch/office_route.h"
@@ -42,6 +43,7 @@ class Engine {
   LeaseHolder& lease_holder() { return lease_holder_; }
   ReadReporter& read_reporter() { return read_reporter_; }
   HeldLocks& held_locks() { return held_locks_; }
+  const QuotaRooms& rooms() const { return rooms_; }
   Fetcher& fetcher() { return fetcher_; }
   Prefetcher& prefetcher() { return prefetcher_; }
   DemandFetcher& demand_fetcher() { return demand_fetcher_; }
@@ -81,6 +83,7 @@ class Engine {
   LeaseHolder lease_holder_;
   ReadReporter read_reporter_;
   HeldLocks held_locks_;
+  QuotaRooms rooms_;
   std::function<void(const Names&)> hear_;
   std::function<void()> hear_of_gap_;
 

@@ -216,6 +216,18 @@ void JobServer::handle(const JobPtr& tool, Warm warm) {
   tool->warmer->start(warm.ino);
 }
 
+void JobServer::handle(const JobPtr& tool, AskServers ask) {
+  const bool is_allowed = std::holds_alternative<ListQuotas>(ask.question) ||
+                          std::holds_alternative<FetchTree>(ask.question);
+  if (!is_allowed) return tool->send(Reply{.error = EINVAL});
+  if (engine_.link().version() < 7) {
+    return tool->send(
+        JobRefused{"the servers were of an older release when this client connected"});
+  }
+  engine_.link().ask(std::move(ask.question), Lane::bulk,
+                     [tool](Reply reply) { tool->send(std::move(reply)); });
+}
+
 void JobServer::report_trouble() {
   for (const JobPtr& job : jobs_) {
     if (job->stream) handle(job, AskLink{});

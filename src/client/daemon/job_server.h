@@ -59,6 +59,7 @@ class JobServer {
   void handle(const JobPtr& job, JobReport report) { job->status.report = std::move(report); }
   void handle(const JobPtr& tool, AskStatus);
   void handle(const JobPtr& tool, Warm warm);
+  void handle(const JobPtr& tool, AskServers ask);
 
   Engine& engine_;
   const uint64_t max_undo_;

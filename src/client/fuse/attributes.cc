@@ -92,8 +92,8 @@ Status check_access(Request& request, fuse_ino_t node, int wanted) {
   return {};
 }
 
-Status report_space(Request& request, fuse_ino_t) {
-  const Result<Space> space = request.mount.share.client().space();
+Status report_space(Request& request, fuse_ino_t node) {
+  const Result<Space> space = request.mount.share.client().space(ino_of(node));
   AHEAD_TRY(space);
   struct statvfs report = {.f_namemax = kMaxName};
   describe_space(*space, report);

@@ -138,6 +138,7 @@ Status OpenInode::write(Write write, const Guards& guards) {
   if (end_of(write) > kMaxFileSize) return Error{EFBIG};
   budget_.wait_for_room();
   const Lock turn(turn_);
+  const bool waits = drain_if_near_quota(write);
   Lock lock(mutex_);
   place_in_its_call(write, lock);
   AHEAD_TRY(need_stream(lock));
@@ -165,6 +166,12 @@ Status OpenInode::write(Write write, const Guards& guards) {
       unsent_.bytes >= kBatchTargetBytes || unsent_.writes.size() >= kBatchTargetScatteredWrites;
   if (unfinished_) {
     if (is_full) send_all_but_the_last_byte();
+  } else if (waits) {
+    unsent_.is_awaited = true;
+    const uint64_t losses = losses_;
+    drain(lock);
+    if (losses_ != losses) return Error{loss_error_};
+    if (std::exchange(was_over_quota_, false)) return call_ = {}, Error{EDQUOT};
   } else if (is_full || finishes_call || (sent_.empty() && call_.left == 0)) {
     send_unsent();
   }
@@ -203,6 +210,29 @@ void OpenInode::send_all_but_the_last_byte() {
   unsent_.bytes--;
   send_unsent();
   unsent_ = {{std::move(rest)}, 1, guards};
+}
+
+bool OpenInode::may_exceed_quota(const Write& write) {
+  const std::optional<uint64_t> room = share_.client().room_in(ino_);
+  if (!room) return false;
+  const Result<Inode> saved = share_.inode(ino_);
+  if (!saved || (!write.append && end_of(write) <= saved->size)) return false;
+  const uint64_t end = write.append ? saved->size + write.data.size() : end_of(write);
+  // The whole of a removed file is held against what is left.
+  const uint64_t needed = saved->links == 0 ? end : end - saved->size;
+  return needed + budget_.spent() + kQuotaUnitBytes > *room;
+}
+
+// A shell's `echo >file` takes no notice of an error from close, so EDQUOT should come from the
+// write itself. Returns whether this one must wait for its verdict. It then has a batch to itself,
+// since the writes before it have been reported as made.
+bool OpenInode::drain_if_near_quota(const Write& write) {
+  if (!may_exceed_quota(write)) return false;
+  Lock lock(mutex_);
+  if (unfinished_) return false;
+  drain(lock);
+  lock.unlock();
+  return may_exceed_quota(write);
 }
 
 void OpenInode::await_the_rest() {
@@ -273,8 +303,11 @@ void OpenInode::send_unsent() {
 void OpenInode::on_verdict(const Result<Verdict>& verdict) {
   const Lock lock(mutex_);
   budget_.refund(sent_.front().bytes);
+  const bool is_awaited = sent_.front().is_awaited;
   sent_.pop_front();
-  if (!verdict || !passed(*verdict)) {
+  if (is_awaited && verdict && !passed(*verdict) && first_error(*verdict) == EDQUOT) {
+    was_over_quota_ = true;  // its writer is told, so nothing has been lost
+  } else if (!verdict || !passed(*verdict)) {
     losses_++;
     if (!verdict) {
       loss_error_ = EIO;

@@ -82,6 +82,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     std::vector<Write> writes;
     size_t bytes = 0;
     std::set<StreamId> guards;
+    bool is_awaited = false;  // it is one write, whose caller waits for the verdict
   };
 
   void for_each_unsaved(const std::function<void(const Write&)>& visit) const;
@@ -89,6 +90,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void drain(Lock& lock);
   Status need_stream(Lock& lock);
   void place_in_its_call(Write& write, Lock& lock);
+  bool may_exceed_quota(const Write& write);
+  bool drain_if_near_quota(const Write& write);
   void send_unsent();
   void send_all_but_the_last_byte();
   void await_the_rest();
@@ -124,6 +127,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   uint64_t parcels_sent_ = 0;
   uint64_t losses_ = 0;
   int loss_error_ = EIO;
+  bool was_over_quota_ = false;  // the awaited parcel
   std::map<LockOwner, HandleId> lock_owners_;
   std::map<uint64_t, pid_t> lock_processes_;
   bool fenced_ = false;  // their locks are lost; lasts until they have all let go

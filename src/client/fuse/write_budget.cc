@@ -19,6 +19,11 @@ void WriteBudget::refund(size_t bytes) {
   spent_ -= bytes;
 }
 
+size_t WriteBudget::spent() {
+  const std::lock_guard lock(mutex_);
+  return spent_;
+}
+
 void WriteBudget::count_batches(int change) {
   const std::lock_guard lock(mutex_);
   batches_ += change;

@@ -12,6 +12,7 @@ class WriteBudget {
   void wait_for_room();
   void spend(size_t bytes);
   void refund(size_t bytes);
+  size_t spent();
   void count_batches(int change);
   void wait_for_verdicts(std::chrono::seconds at_most);
 

@@ -229,6 +229,7 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   if (current_) close(*current_);
   current_ = &line;
   epoch_ = welcome.epoch;
+  version_ = welcome.version;
   welcomes_++;
   const bool spreads = options_.spreads && options_.servers.size() > 1;
   replica_.begin(line.server->address, {welcome.cluster, session_id_}, spreads ? welcome.crowd : 0);

@@ -59,6 +59,7 @@ class Link {
   std::string sequencer() const;
   uint64_t bytes_sent() const;
   uint64_t bytes_received() const;
+  FormatVersion version() const { return version_; }  // as of the last Welcome
 
  private:
   struct Server {
@@ -126,6 +127,7 @@ class Link {
   std::list<Line> lines_;
   Line* current_ = nullptr;  // the sequencer's
   uint64_t epoch_ = 0;
+  FormatVersion version_ = 0;
   SessionId session_id_{};
   uint64_t hellos_ = 0;
   uint64_t welcomes_ = 0;

@@ -213,6 +213,7 @@ struct Job {
     struct statfs answer;
   } space;                    // of the share
   Time writes_refused_until;  // the servers have refused a write, so until then each one waits
+  bool is_near_quota;  // in some volume that the job has changed, which `space` need not describe
   PatchedCode patched_code[256];
   uint64_t patched_bytes;
   ContendedFacts contended;

@@ -31,6 +31,10 @@ void audit_request(const Connection& connection, const Request::Question& questi
     if (!std::holds_alternative<ReadVolumeTable>(manage->order)) {
       audit(connection, event, "asks to change the volumes");
     }
+  } else if (std::holds_alternative<SetQuota>(question)) {
+    audit(connection, event, "asks to set a quota");
+  } else if (std::holds_alternative<CorrectUsage>(question)) {
+    audit(connection, event, "asks to correct the usage that quotas count");
   } else if (std::holds_alternative<CheckShare>(question)) {
     audit(connection, event, "asks to check the share");
   }

@@ -47,7 +47,9 @@ bool Sequencer::answers(const Request& request) {
          std::holds_alternative<ReportReads>(request.question) ||
          std::holds_alternative<LeaseInos>(request.question) ||
          std::holds_alternative<ManageVolumes>(request.question) ||
-         std::holds_alternative<Revoke>(request.question);
+         std::holds_alternative<Revoke>(request.question) ||
+         std::holds_alternative<SetQuota>(request.question) ||
+         std::holds_alternative<CorrectUsage>(request.question);
 }
 
 bool Sequencer::is_doomed(const Caller& caller, const Batch& batch) {
@@ -258,6 +260,7 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   }
   if (!conflicts.empty()) state_.undo();
   transaction.grant_handles(*caller.handles);
+  judgement.verdict.room = transaction.room();
   if (conflicts.empty()) {
     add_alone(counters_.batches_passed, 1);
     add_alone(counters_.guesses_confirmed, transaction.guesses());
@@ -325,6 +328,11 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
   if (const auto* report = std::get_if<ReportReads>(&question))
     return note_reads(caller, id, *report);
+  const bool is_root = caller.user.is_root();
+  if (const auto* order = std::get_if<SetQuota>(&question))
+    return {.id = id, .error = is_root ? set_quota(state_, *order) : EACCES};
+  if (const auto* order = std::get_if<CorrectUsage>(&question))
+    return {.id = id, .error = is_root ? correct_usage(state_, *order) : EACCES};
   if (const auto* order = std::get_if<ManageVolumes>(&question)) {
     Reply reply = caller.is_server ? manage_volumes(state_, *order) : Reply{.error = EACCES};
     reply.id = id;
@@ -411,10 +419,12 @@ void Sequencer::saved(Position position) {
 
 void Sequencer::raise_version(FormatVersion common) {
   const ShareRow* const share = state_.find(share_key());
-  if (!share || common <= share->cluster_version()) return;
-  log_info("every server understands version ", common, ", so the cluster moves to it");
-  state_.change(share_key())->raised_to = common;
-  state_.keep();
+  if (share && common > share->cluster_version()) {
+    log_info("every server understands version ", common, ", so the cluster moves to it");
+    state_.change(share_key())->raised_to = common;
+    state_.keep();
+  }
+  begin_counting_usage(state_);
 }
 
 void Sequencer::tick(Time elapsed, bool disk_full) {

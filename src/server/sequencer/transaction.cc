@@ -132,6 +132,7 @@ int Transaction::make(const Mutation& proposed) {
   const Mutation mutation = stamper_.stamp(proposed, planned);
   for (int i = 0; i < planned.touch_count; i++) touch(planned.touches[i], mutation);
   if (mutation.verb == Verb::set_xattrs) {
+    meter_.note_xattrs(state_.find(mutation.ino)->inode, mutation.data.size());
     auto& xattrs = state_.change(xattrs_key(mutation.ino));
     xattrs.reset();
     if (!mutation.data.empty()) xattrs = XattrsRow{std::string(mutation.data)};
@@ -143,7 +144,7 @@ int Transaction::make(const Mutation& proposed) {
   if (planned.sets_to_name) {
     set_name(mutation.to_folder, mutation.to_name, planned.to_name_leads_to);
   }
-  return 0;
+  return meter_.is_exceeded() ? EDQUOT : 0;
 }
 
 // Whatever could be repeated until the reserve is gone. People must still be able to tidy up, and
@@ -228,7 +229,9 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
     drafts_.try_emplace(touch.ino, inode.content, inode.size).first->second.apply(mutation);
   }
   if (inode.links == 0 && touch.links > 0) row.homes.clear();
+  const Inode before = inode;
   stamper_.edit(row, touch, mutation);
+  meter_.note(before, inode);
   if (mutation.is_append()) append_ends_.push_back(inode.size);
   row.changed_by = user_.uid;
   const bool renamed = touch.role == Touch::Role::named;

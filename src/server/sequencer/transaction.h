@@ -7,6 +7,7 @@
 #include "server/sequencer/change.h"
 #include "server/sequencer/content_job.h"
 #include "server/sequencer/long_writes.h"
+#include "server/sequencer/quotas.h"
 #include "server/sequencer/sessions.h"
 #include "server/sequencer/timestamps.h"
 
@@ -34,6 +35,9 @@ class Transaction final : private View {
   // Whether the stream now holds a lock on each file that the batch locked or unlocked.
   const absl::btree_map<Ino, bool>& locked() const { return locked_; }
   const std::vector<uint64_t>& append_ends() const { return append_ends_; }
+
+  // Once its changes have been kept or undone: see Verdict::room.
+  std::optional<uint64_t> room() { return mutations_ > 0 ? meter_.room() : std::nullopt; }
 
   // After finish(): tells what the batch did. The verdict gets its inodes.
   Change describe(Verdict& verdict);
@@ -79,6 +83,7 @@ class Transaction final : private View {
   const Batch& batch_;
   const bool disk_full_;
   Reach reach_;
+  UsageMeter meter_{state_, user_};
   const InodeRow* searched_ = nullptr;  // for the last name, if nothing has changed since
 
   std::vector<Conflict> conflicts_;

@@ -43,6 +43,7 @@ Findings Fsck::next() {
     done_ = true;
     expect(state_.get(inode_key(root_)).has_value(), root_, "is missing");
     if (unmatched_homes_ != 0) findings_.problems.push_back("names and links differ in number");
+    check_usage();
   }
   return std::exchange(findings_, {});
 }
@@ -52,6 +53,7 @@ void Fsck::check_inode(const InodeRow& row) {
   if (row.is_ghost) return;
   expect(volume_of(inode.ino) == volume_of(root_), inode.ino, "belongs to another volume");
   findings_.inodes++;
+  usage_.add(inode);
   check_xattrs(inode);
   if (inode.is_symlink()) check_target(inode);
   if (inode.links == 0) {
@@ -64,6 +66,18 @@ void Fsck::check_inode(const InodeRow& row) {
   file_ = inode;
   content_.emplace(inode.content, inode.size);
   check_more_content();
+}
+
+void Fsck::check_usage() {
+  const QuotaReport wrong = usage_.corrections();
+  if (wrong.counts == 0) return;
+  for (const Quota& missing : wrong.quotas) {
+    const std::string whose =
+        missing.id == QuotaId::volume ? "the volume" : concat("uid ", uint64_t(missing.id));
+    findings_.problems.push_back(concat("the usage of ", whose, " is short by ", missing.bytes,
+                                        " bytes and ", missing.files,
+                                        " files: run `ahead quota recount`"));
+  }
 }
 
 // The servers of 0.1 stored whatever a client sent here, and in a symlink.

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "fs/content/walk.h"
-#include "server/store/state.h"
+#include "server/store/usage.h"
 
 namespace ahead::server {
 
@@ -23,6 +23,7 @@ class Fsck {
   bool leads_to_root(Ino folder);
   void check_more_content();
   bool has_done_enough() const;
+  void check_usage();
   void check_xattrs(const Inode& inode);
   void check_target(const Inode& symlink);
   void check_name(Ino folder, std::string_view text, const NameRow& name);
@@ -40,6 +41,7 @@ class Fsck {
   absl::flat_hash_set<Ino> rooted_;
   size_t rows_read_ = 0;  // in this call
   uint64_t unmatched_homes_ = 0;
+  UsageTally usage_{state_};
   Findings findings_;
 };
 

@@ -35,6 +35,7 @@ enum class Table : char {
   leases = 'r',
   streams = 's',
   volumes = 'V',
+  usage = 'u',
   revoked = 'v',
   xattrs = 'x',
 };
@@ -171,6 +172,16 @@ struct FreezeRow {
   AHEAD_FIELDS(number)
 };
 
+// Its key is a QuotaId. See server/sequencer/quotas.h.
+struct UsageRow {
+  int64_t bytes = 0;
+  int64_t files = 0;
+  std::optional<uint64_t> limit;
+  uint64_t counts = 0;  // in the volume's row only: see QuotaReport
+
+  AHEAD_FIELDS(bytes, files, limit, counts)
+};
+
 // The store's own row, which no entry holds.
 struct ProgressRow {
   uint8_t format = kStoreFormat;
@@ -227,6 +238,7 @@ inline Key<StreamRow> stream_key(StreamId id) { return {Table::streams, uint64_t
 inline Key<AppendEndsRow> append_ends_key(StreamId id, uint64_t number) {
   return {Table::append_ends, uint64_t(id), encode(number)};
 }
+inline Key<UsageRow> usage_key(QuotaId id) { return {Table::usage, uint64_t(id)}; }
 inline Key<RevokedRow> revoked_key(const Revoke& order) {
   return {Table::revoked, order.name.empty() ? order.serial : 0, order.name};
 }

@@ -1,6 +1,7 @@
 #include "tools/admin/cluster_folder.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/durable.h"
 #include "base/fd.h"
@@ -41,6 +42,20 @@ Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Argumen
   const auto tls = administrator_tls(authority_of(arguments));
   AHEAD_TRY(tls);
   return client::DirectLink::connect(*tls, *servers, *patience);
+}
+
+Result<std::unique_ptr<client::DirectLink>> reach_volume(const Arguments& arguments) {
+  if (const std::string path = arguments.text("PATH"); path.find_first_not_of("/.") != path.npos) {
+    return Error{ENOENT, path + " is not the root of a volume"};
+  }
+  // A new cluster moves to the newest version a moment after its servers have met.
+  constexpr int kTries = 20;
+  for (int tries = 1;; tries++, std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+    auto servers = reach_as_administrator(arguments);
+    if (!servers || (*servers)->welcome().version >= 7) return servers;
+    if (tries < kTries) continue;
+    return Error{EPROTO, "that needs every server to be upgraded: see `ahead cluster status`"};
+  }
 }
 
 }  // namespace ahead::tools

@@ -12,5 +12,7 @@ Result<std::vector<std::string>> client_addresses(const Arguments& arguments);
 
 // With a server's credentials, and so as root. The command must have --patience.
 Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Arguments& arguments);
+// The same, for the volume whose root is PATH. It fails unless the cluster is at version 7.
+Result<std::unique_ptr<client::DirectLink>> reach_volume(const Arguments& arguments);
 
 }  // namespace ahead::tools

@@ -11,6 +11,7 @@ std::vector<Command> delegated_commands();
 std::vector<Command> transfer_commands();
 std::vector<Command> office_commands();
 std::vector<Command> doctor_commands();
+std::vector<Command> quota_commands();
 std::vector<Command> share_commands();
 std::vector<Command> user_commands();
 

@@ -40,6 +40,7 @@ int main(int argc, char** argv) {
   program.add(cluster_commands());
   program.add(user_commands());
   program.add(share_commands());
+  program.add(quota_commands());
   program.add(manual_commands(program));
   return program.main(argc, argv);
 }

@@ -4,12 +4,25 @@
 #include <sys/mman.h>
 
 #include <chrono>
+#include <filesystem>
 
 #include "base/clock.h"
 #include "tools/transfer/tree.h"
 #include "wire/local/cache_layout.h"
+#include "wire/local/mount_table.h"
 
 namespace ahead::tools {
+
+Result<PlaceOnShare> find_on_share(const std::string& path) {
+  std::error_code error;
+  const std::string real = std::filesystem::canonical(path, error);
+  if (error) return system_error(path, error);
+  const Result<MountEntry> mount = find_mount(real);
+  AHEAD_TRY(mount);
+  struct stat status;
+  if (::stat(real.c_str(), &status) != 0) return system_error(path);
+  return PlaceOnShare{mount->client_folder, real, Ino{status.st_ino}};
+}
 
 Result<std::unique_ptr<Conveyor>> Conveyor::open(const std::string& client_folder, JobHello hello) {
   Result<DaemonSocket> socket = DaemonSocket::connect(client_folder);
@@ -52,6 +65,21 @@ uint64_t Conveyor::ask(Want want) {
 Status Conveyor::await(uint64_t ticket) {
   AHEAD_TRY(receive_until([&] { return tickets_.at(ticket).has_value(); }));
   const int error = *tickets_.extract(ticket).mapped();
+  return error == 0 ? Status() : Error{error, strerror(error)};
+}
+
+Status Conveyor::ask_servers(Request::Question question, std::function<void(Reply)> take) {
+  std::optional<int> outcome;
+  take_reply_ = [&](Reply reply) {
+    if (!reply.more) outcome = reply.error;
+    take(std::move(reply));
+  };
+  send(AskServers{std::move(question)});
+  const Status answered = receive_until([&] { return outcome.has_value(); });
+  take_reply_ = {};
+  AHEAD_TRY(answered);
+  const int error = outcome.value_or(EIO);
+  if (error == EIO) return Error{EIO, "the servers do not answer"};
   return error == 0 ? Status() : Error{error, strerror(error)};
 }
 
@@ -102,11 +130,13 @@ void Conveyor::on_verdict(const Verdict& verdict) {
 
 Status Conveyor::receive_until(const std::function<bool()>& done) {
   while (broken_ && !done()) {
-    const Result<ToJob> message = socket_.receive();
+    Result<ToJob> message = socket_.receive();
     if (!message) return broken_ = message.error();
     if (const auto* welcome = std::get_if<JobWelcome>(&*message)) welcome_ = *welcome;
     if (const auto* inos = std::get_if<InoRange>(&*message)) inos_ = *inos;
     if (const auto* verdict = std::get_if<Verdict>(&*message)) on_verdict(*verdict);
+    if (auto* reply = std::get_if<Reply>(&*message); reply && take_reply_)
+      take_reply_(std::move(*reply));
     if (const auto* supplied = std::get_if<Supplied>(&*message)) {
       if (tickets_.contains(supplied->id)) tickets_[supplied->id] = supplied->error;
     }

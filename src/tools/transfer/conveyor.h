@@ -13,6 +13,15 @@
 
 namespace ahead::tools {
 
+struct PlaceOnShare {
+  std::string client_folder;
+  std::string path;  // absolute, and free of symlinks
+  Ino ino{};
+};
+
+// Fails unless `path` exists, and is on a mount of the share.
+Result<PlaceOnShare> find_on_share(const std::string& path);
+
 class Conveyor {
  public:
   static Result<std::unique_ptr<Conveyor>> open(const std::string& client_folder, JobHello hello);
@@ -27,6 +36,9 @@ class Conveyor {
   uint64_t ask(Want want);
   Status await(uint64_t ticket);
   void dismiss(uint64_t ticket) { tickets_.erase(ticket); }
+
+  // Gives `take` each Reply. See AskServers for what can be asked.
+  Status ask_servers(Request::Question question, std::function<void(Reply)> take);
 
   Result<Ino> new_ino();
   // Waits only if much is unsaved. A refusal, which names `path`, shows in some later call.
@@ -54,6 +66,8 @@ class Conveyor {
 
   uint64_t last_ticket_ = 0;
   std::map<uint64_t, std::optional<int>> tickets_;  // each with its errno, once it is answered
+
+  std::function<void(Reply)> take_reply_;
 
   StepWriter steps_;
   BatchCost cost_;

@@ -60,6 +60,11 @@ struct Verdict {
   std::vector<Inode> inodes;
   // Passed: where each append ended, in order.
   std::vector<uint64_t> append_ends;
+  // If it had mutations and a quota applies: how many more bytes that allows. It is a hint, by
+  // which a client knows when a write may fail.
+  std::optional<uint64_t> room;
+
+  AHEAD_ADDED_FIELDS(room)
 };
 
 void fields_of(MaybeConst<Verdict> auto& v, auto& visit) {

@@ -137,12 +137,21 @@ struct JobRefused {
   AHEAD_FIELDS(reason)
 };
 
+// For a command that speaks to the servers as the daemon's user, such as `ahead quota`. It gets
+// each Reply, and the cache takes nothing from them. If the connection is lost, the answer starts
+// again.
+struct AskServers {
+  Request::Question question;
+
+  AHEAD_FIELDS(question)
+};
+
 // Every Batch gets one Verdict, in order, across reconnects and failovers. By the time the job has
 // it, the cache shows a passed batch's names, inodes and bytes, and no longer shows the facts that
 // a failed batch was wrong about.
-using ToDaemon =
-    std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm, AskLock>;
+using ToDaemon = std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm,
+                              AskLock, AskServers>;
 using ToJob = std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused,
-                           ClientStatus, WarmProgress, LockReport, UndoShare>;
+                           ClientStatus, WarmProgress, LockReport, UndoShare, Reply>;
 
 }  // namespace ahead::inline wire

@@ -9,6 +9,7 @@
 
 #include "wire/protocol/batch.h"
 #include "wire/protocol/facts.h"
+#include "wire/protocol/quotas.h"
 #include "wire/protocol/volumes.h"
 
 namespace ahead::inline wire {
@@ -132,9 +133,12 @@ struct TestLock {
   AHEAD_FIELDS(ino, wanted)
 };
 
-// Answered with Reply::space.
+// Answered with Reply::space: the disk's, or that of the quota which the user will meet first.
 struct FetchSpace {
+  Ino in{};  // any inode of the volume
+
   AHEAD_FIELDS()
+  AHEAD_ADDED_FIELDS(in)
 };
 
 struct Space {
@@ -239,10 +243,10 @@ struct ReportReads {
 // any order, and may see batches that were sent after them. The session then watches what it was
 // told about.
 struct Request {
-  using Question =
-      std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent, FetchXattrs,
-                   TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases,
-                   ListRevocations, ReportReads, ManageVolumes>;
+  using Question = std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent,
+                                FetchXattrs, TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup,
+                                CheckShare, RenewLeases, ListRevocations, ReportReads,
+                                ManageVolumes, ListQuotas, SetQuota, CountUsage, CorrectUsage>;
 
   uint64_t id = 0;
   Question question;
@@ -280,10 +284,11 @@ struct Reply {
   std::optional<SignedHandle> junction;
   std::optional<VolumeTable> volumes;
   std::optional<Inheritance> inheritance;
+  std::optional<QuotaReport> quotas;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
-  AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance)
+  AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas)
 };
 
 }  // namespace ahead::inline wire

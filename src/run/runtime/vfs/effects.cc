@@ -48,7 +48,7 @@ long reserve_room(FileId file, uint64_t bytes, Risk& risk) {
 
 bool share_has_room() {
   const struct statfs& space = job().space.answer;
-  return read_clock() >= job().writes_refused_until &&
+  return read_clock() >= job().writes_refused_until && !job().is_near_quota &&
          space.f_bavail * space.f_bsize >= kDiskReserveBytes + kShareRoomMargin;
 }
 

@@ -171,6 +171,10 @@ void Pipeline::send(Pending& batch) {
 void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   is_held_back_ = false;
   if (verdict.id == probe_id_) probe_id_ = 0;
+  if (verdict.room && *verdict.room < kShareRoomMargin) {
+    const JobLock lock;
+    job().is_near_quota = true;
+  }
   // One that was sent before a rollback is no longer known.
   const auto batch = std::ranges::find(pending_, verdict.id, &Pending::id);
   if (batch == pending_.end()) return;

@@ -2,6 +2,7 @@
 
 #include "server/frontend/reading/fetch.h"
 #include "server/store/fsck.h"
+#include "server/store/usage.h"
 
 namespace ahead::server {
 
@@ -9,9 +10,18 @@ Answer begin_answer(const Store& store, const Identity& user, Handles& handles,
                     const Request& request) {
   const Request::Question& question = request.question;
   if (std::holds_alternative<FetchSpace>(question)) {
-    return [&store] { return Reply{.space = store.space()}; };
+    return [&store, uid = user.uid] {
+      return Reply{.space = space_for(store.latest(), uid, store.space())};
+    };
   }
   const auto snapshot = store.snapshot();
+  if (std::holds_alternative<ListQuotas>(question)) {
+    return [snapshot, user] { return Reply{.quotas = list_quotas(*snapshot, user)}; };
+  }
+  if (std::holds_alternative<CountUsage>(question)) {
+    if (!user.is_root()) return [] { return Reply{.error = EACCES}; };
+    return [snapshot, count = UsageCount(*snapshot)]() mutable { return count.next(); };
+  }
   if (!std::holds_alternative<CheckShare>(question)) {
     return [snapshot, fetch = std::make_shared<Fetch>(*snapshot, user, handles, question,
                                                       request.wants_office_keys)] {

@@ -159,6 +159,7 @@ void StateCache::close_entry() {
   cache<LocksRow>().trim(kFewRows, committed_);
   cache<LeaseRow>().trim(kFewRows, committed_);
   cache<StreamRow>().trim(kFewRows, committed_);
+  cache<UsageRow>().trim(kFewRows, committed_);
 }
 
 }  // namespace ahead::server

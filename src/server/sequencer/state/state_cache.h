@@ -124,7 +124,8 @@ class StateCache {
 
   std::tuple<RowCache<InodeRow>, RowCache<NameRow>, RowCache<XattrsRow>, RowCache<LocksRow>,
              RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>,
-             RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<AppendEndsRow>>
+             RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<AppendEndsRow>,
+             RowCache<UsageRow>>
       caches_;
   std::vector<NewChunk> tentative_chunks_;
   PendingChunks pending_chunks_;

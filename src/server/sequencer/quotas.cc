@@ -1,0 +1,130 @@
+#include "server/sequencer/quotas.h"
+
+#include "server/store/usage.h"
+
+namespace ahead::server {
+namespace {
+
+// Half of what a row can hold, so that files of 256 TiB, which are all holes, cannot overflow it.
+constexpr int64_t kMostUsageBytes = INT64_MAX / 2;
+
+UsageRow& change_usage(StateCache& state, QuotaId id) {
+  std::optional<UsageRow>& row = state.change(usage_key(id));
+  return row ? *row : row.emplace();
+}
+
+}  // namespace
+
+void begin_counting_usage(StateCache& state) {
+  const ShareRow* const share = state.find(share_key());
+  if (!share || share->cluster_version() < 7 || state.find(usage_key(QuotaId::volume))) return;
+  const InodeRow* const root = state.find(root_of(share->volume));
+  change_usage(state, QuotaId::volume).counts = !root || root->inode.size == 0;
+  state.keep();
+}
+
+int set_quota(StateCache& state, const SetQuota& order) {
+  if (order.id > QuotaId::each_user) return EINVAL;
+  const UsageRow* const volume = state.find(usage_key(QuotaId::volume));
+  if (!volume || volume->counts == 0) return EAGAIN;
+  change_usage(state, order.id).limit = order.limit;
+  state.keep();
+  return 0;
+}
+
+int correct_usage(StateCache& state, const CorrectUsage& order) {
+  const UsageRow* const volume = state.find(usage_key(QuotaId::volume));
+  if (!volume) return EAGAIN;
+  // This very order may have been applied just before a failover.
+  if (volume->counts != order.corrections.counts) return 0;
+  const auto is_absurd = [](const Quota& one) {
+    return one.id > QuotaId::volume || std::max(one.bytes, one.files) > kMostUsageBytes ||
+           std::min(one.bytes, one.files) < -kMostUsageBytes;
+  };
+  if (std::ranges::any_of(order.corrections.quotas, is_absurd)) return EINVAL;
+  for (const Quota& missing : order.corrections.quotas) {
+    UsageRow& row = change_usage(state, missing.id);
+    row.bytes += missing.bytes;
+    row.files += missing.files;
+  }
+  change_usage(state, QuotaId::volume).counts++;
+  return state.try_keep() ? 0 : E2BIG;
+}
+
+bool UsageMeter::is_counting() {
+  if (!volume_) volume_ = state_.find(usage_key(QuotaId::volume));
+  return *volume_ != nullptr;
+}
+
+void UsageMeter::note(const Inode& before, const Inode& after) {
+  if (!after.is_folder()) last_uid_ = after.uid;
+  int64_t old_bytes = charge_for(before), new_bytes = charge_for(after);
+  const bool changes_hands = before.uid != after.uid && old_bytes > 0;
+  const bool grows_unnamed = after.links == 0 && after.size > before.size;
+  if ((old_bytes == new_bytes && !changes_hands && !grows_unnamed) || !is_counting()) return;
+  // A removed file is not counted, but a runaway program's temporary file must still be stopped.
+  if (grows_unnamed) return require_room(after.uid, static_cast<int64_t>(after.size));
+
+  const bool was_counted = old_bytes > 0, is_counted = new_bytes > 0;
+  if (before.has_xattrs && (changes_hands || was_counted != is_counted)) {
+    const int64_t more = xattr_bytes(before);
+    old_bytes += was_counted ? more : 0;
+    new_bytes += is_counted ? more : 0;
+  }
+  if (changes_hands) {
+    // Only root can do that, and it leaves the volume no fuller.
+    add(before.uid, -old_bytes, -1);
+    return add(after.uid, new_bytes, 1);
+  }
+  require_room(after.uid, new_bytes - old_bytes);
+  add(after.uid, new_bytes - old_bytes, int{is_counted} - int{was_counted});
+}
+
+void UsageMeter::note_xattrs(const Inode& inode, size_t new_bytes) {
+  if (charge_for(inode) == 0 || !is_counting()) return;
+  const int64_t more = static_cast<int64_t>(new_bytes) - xattr_bytes(inode);
+  require_room(inode.uid, more);
+  add(inode.uid, more, 0);
+}
+
+int64_t UsageMeter::xattr_bytes(const Inode& inode) {
+  const XattrsRow* const row = state_.find(xattrs_key(inode.ino));
+  return row ? std::ssize(row->bytes) : 0;
+}
+
+void UsageMeter::require_room(uint32_t uid, int64_t bytes) {
+  if (bytes <= 0) return;
+  const std::optional<uint64_t> left = room_of(uid);
+  is_exceeded_ |=
+      (left && static_cast<uint64_t>(bytes) > *left) || (*volume_)->bytes > kMostUsageBytes - bytes;
+}
+
+std::optional<uint64_t> UsageMeter::room() {
+  changed_owner_ = nullptr;  // an undo may have emptied its row
+  return is_counting() ? room_of(last_uid_) : std::nullopt;
+}
+
+std::optional<uint64_t> UsageMeter::room_of(uint32_t uid) {
+  if (!each_user_) each_user_ = state_.find(usage_key(QuotaId::each_user));
+  // As on a local disk, root is not held to another user's quota. It must be able to restore files.
+  if (user_.is_root() && uid != 0) {
+    const auto allowance = allowance_of(uid, nullptr, nullptr, *volume_);
+    return allowance ? std::optional(allowance->room) : std::nullopt;
+  }
+  const bool is_at_hand = changed_owner_ && changed_uid_ == uid;
+  const UsageRow* const own = is_at_hand ? changed_owner_ : state_.find(usage_key(QuotaId{uid}));
+  const auto allowance = allowance_of(uid, own, *each_user_, *volume_);
+  return allowance ? std::optional(allowance->room) : std::nullopt;
+}
+
+void UsageMeter::add(uint32_t uid, int64_t bytes, int64_t files) {
+  if (!changed_volume_) changed_volume_ = &change_usage(state_, QuotaId::volume);
+  if (!changed_owner_ || changed_uid_ != uid) changed_owner_ = &change_usage(state_, QuotaId{uid});
+  changed_uid_ = uid;
+  for (UsageRow* const row : {changed_volume_, changed_owner_}) {
+    row->bytes += bytes;
+    row->files += files;
+  }
+}
+
+}  // namespace ahead::server

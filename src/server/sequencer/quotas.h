@@ -1,0 +1,53 @@
+// Keeps the usage rows, and refuses a mutation that would exceed a quota.
+//
+// There is a row for the volume and one for each owner. They change in the same entry as the inodes
+// that they count, so no failover can put them out of step. The volume's row comes into being with
+// version 7, and from then on every batch adds its differences. A volume that held files before
+// that is counted once, on a reader's thread, and the result is added in the same way.
+#pragma once
+
+#include "server/sequencer/state/state_cache.h"
+
+namespace ahead::server {
+
+// Makes the volume's row, once the cluster's version allows it.
+void begin_counting_usage(StateCache& state);
+// These return 0 or an errno. The caller has checked that the user is root.
+int set_quota(StateCache& state, const SetQuota& order);
+int correct_usage(StateCache& state, const CorrectUsage& order);
+
+// Follows one batch. Its changes to the rows are tentative, like the batch's own.
+class UsageMeter {
+ public:
+  UsageMeter(StateCache& state, const Identity& user) : state_(state), user_(user) {}
+
+  // A mutation has changed the inode. A new one was all zeros before.
+  void note(const Inode& before, const Inode& after);
+  // Call it before the row of extended attributes is replaced.
+  void note_xattrs(const Inode& inode, size_t new_bytes);
+  // Whether some mutation took more room than there was. The batch must then fail.
+  bool is_exceeded() const { return is_exceeded_; }
+
+  // Once the batch has been kept or undone: what the owner of the last file that it changed may
+  // still add, if there is any limit.
+  std::optional<uint64_t> room();
+
+ private:
+  bool is_counting();
+  std::optional<uint64_t> room_of(uint32_t uid);
+  int64_t xattr_bytes(const Inode& inode);
+  void require_room(uint32_t uid, int64_t bytes);
+  void add(uint32_t uid, int64_t bytes, int64_t files);
+
+  StateCache& state_;
+  const Identity& user_;
+  // Finding a row costs as much as the rest of this, and most batches have one owner.
+  std::optional<const UsageRow*> volume_, each_user_;
+  UsageRow* changed_volume_ = nullptr;
+  UsageRow* changed_owner_ = nullptr;
+  uint32_t changed_uid_ = 0;
+  uint32_t last_uid_ = user_.uid;
+  bool is_exceeded_ = false;
+};
+
+}  // namespace ahead::server

@@ -1,0 +1,115 @@
+#include "server/store/usage.h"
+
+namespace ahead::server {
+namespace {
+
+constexpr size_t kInodesCountedAtOnce = 20'000;
+
+const UsageRow* pointer_to(const std::optional<UsageRow>& row) { return row ? &*row : nullptr; }
+
+void for_each_usage_row(const State& state, const auto& visit) {
+  state.scan(prefix_of(Table::usage), {}, [&](std::string_view key, std::string_view value) {
+    const std::optional<UsageRow> row = state.parse<UsageRow>(value);
+    if (row) visit(QuotaId{number_of(key)}, *row);
+    return row.has_value();
+  });
+}
+
+}  // namespace
+
+int64_t charge_for(const Inode& inode) {
+  if (inode.links == 0 || is_volume_root(inode.ino)) return 0;
+  if (inode.is_folder()) return kQuotaUnitBytes;
+  const uint64_t units = (inode.size + kQuotaUnitBytes - 1) / kQuotaUnitBytes;
+  return static_cast<int64_t>((std::max<uint64_t>(units, 1) + inode.links - 1) * kQuotaUnitBytes);
+}
+
+std::optional<Allowance> allowance_of(uint32_t uid, const UsageRow* own, const UsageRow* each_user,
+                                      const UsageRow* volume) {
+  std::optional<Allowance> least;
+  const auto consider = [&](const UsageRow* limiting, const UsageRow* counted) {
+    if (!limiting || !limiting->limit) return;
+    const uint64_t limit = *limiting->limit;
+    const uint64_t used = counted ? std::max<int64_t>(counted->bytes, 0) : 0;
+    const uint64_t room = limit - std::min(limit, used);
+    if (!least || room < least->room) least = {limit, room};
+  };
+  consider(volume, volume);
+  consider((own && own->limit) || uid == 0 ? own : each_user, own);
+  return least;
+}
+
+Space space_for(const State& state, uint32_t uid, Space disk) {
+  const auto own = state.get(usage_key(QuotaId{uid}));
+  const auto each_user = state.get(usage_key(QuotaId::each_user));
+  const auto volume = state.get(usage_key(QuotaId::volume));
+  const auto allowance =
+      allowance_of(uid, pointer_to(own), pointer_to(each_user), pointer_to(volume));
+  if (!allowance || allowance->room > disk.free_bytes) return disk;
+  return {.total_bytes = allowance->limit, .free_bytes = allowance->room, .inodes = disk.inodes};
+}
+
+QuotaReport list_quotas(const State& state, const Identity& user) {
+  QuotaReport report;
+  const auto tell = [&](QuotaId id, const UsageRow& row) {
+    report.quotas.push_back({id, row.bytes, row.files, row.limit});
+    report.counts += row.counts;
+  };
+  if (user.is_root()) {
+    for_each_usage_row(state, tell);
+    return report;
+  }
+  for (const QuotaId id : {QuotaId{user.uid}, QuotaId::volume, QuotaId::each_user}) {
+    if (const auto row = state.get(usage_key(id))) tell(id, *row);
+  }
+  return report;
+}
+
+void UsageTally::add(const Inode& inode) {
+  int64_t bytes = charge_for(inode);
+  if (bytes == 0) return;
+  if (inode.has_xattrs) {
+    bytes += std::ssize(state_.get(xattrs_key(inode.ino)).value_or(XattrsRow{}).bytes);
+  }
+  for (const QuotaId id : {QuotaId{inode.uid}, QuotaId::volume}) {
+    counted_[id].bytes += bytes;
+    counted_[id].files++;
+  }
+}
+
+QuotaReport UsageTally::corrections() const {
+  QuotaReport report;
+  std::map<QuotaId, Quota> missing = counted_;
+  for_each_usage_row(state_, [&](QuotaId id, const UsageRow& row) {
+    missing[id].bytes -= row.bytes;
+    missing[id].files -= row.files;
+    report.counts += row.counts;
+  });
+  for (const auto& [id, amount] : missing) {
+    if (amount.bytes != 0 || amount.files != 0)
+      report.quotas.push_back({id, amount.bytes, amount.files});
+  }
+  return report;
+}
+
+Reply UsageCount::next() {
+  // Until that row exists the sequencer records no changes, which the count would then miss.
+  if (!state_.get(usage_key(QuotaId::volume))) return {.error = EAGAIN};
+  Findings progress;
+  const std::string from = std::exchange(cursor_, {});
+  state_.scan(prefix_of(Table::inodes), from, [&](std::string_view key, std::string_view value) {
+    if (progress.inodes == kInodesCountedAtOnce) {
+      cursor_ = key;
+      return false;
+    }
+    progress.inodes++;
+    if (const auto row = state_.parse<InodeRow>(value); row && !row->is_ghost)
+      tally_.add(row->inode);
+    return true;
+  });
+  Reply reply{.more = !cursor_.empty(), .findings = std::move(progress)};
+  if (!reply.more) reply.quotas = tally_.corrections();
+  return reply;
+}
+
+}  // namespace ahead::server
