@@ -24,6 +24,10 @@ inline constexpr size_t kMaxXattrBytes = 64 * kKiB;             // all of one fi
 
 // Quotas and snapshots.
 inline constexpr uint64_t kQuotaUnitBytes = 512;  // sizes are rounded up to it, and a name costs it
+// Of a volume. It has 125 slots for them (fs/snapshot.h), and some must be left to rest.
+inline constexpr size_t kMaxSnapshots = 120;
+inline constexpr size_t kMaxScheduledSnapshots = 100;
+inline constexpr size_t kMaxScheduleName = 64;
 
 // The log.
 inline constexpr size_t kMaxEntryBytes = 64 * kMiB;

@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "fs/rules.h"
+#include "fs/snapshot.h"
 #include "fs/volume.h"
 
 namespace ahead::inline fs {
@@ -79,11 +80,13 @@ class Planner {
 
   int may_fill(const Place& place) const {
     if (place.taken()) return EEXIST;
+    if (in_snapshot(place.folder.ino)) return EROFS;
     return user_.may(W_OK, place.folder) ? 0 : EACCES;
   }
 
   int may_vacate(const Place& place) const {
     if (!place.taken()) return ENOENT;
+    if (in_snapshot(place.inode.ino)) return EROFS;
     if (!user_.may(W_OK, place.folder)) return EACCES;
     if (is_volume_root(place.inode.ino)) return EBUSY;  // as for a mount point
     const bool sticky = place.folder.mode & S_ISVTX;
@@ -176,6 +179,7 @@ class Planner {
     if (const int error = view_.get(mutation_.ino, Aspect::access, inode)) return error;
     if (const int error = look_at(mutation_.folder, mutation_.name, place)) return error;
     if (const int error = may_fill(place)) return error;
+    if (in_snapshot(inode.ino)) return EXDEV;
     // As with Linux's protected_hardlinks: a link must not give a way into a closed folder.
     if (inode.is_folder() || (!user_.owns(inode) && !user_.may(R_OK | W_OK, inode))) return EPERM;
     if (inode.links == 0 && inode.access_version > 0 && !user_.owns(inode)) return ENOENT;
@@ -251,7 +255,9 @@ class Planner {
   }
 
   // As in NFS, an owner may always write: the file may have been opened before a chmod.
-  bool may_write(const Inode& inode) const { return user_.owns(inode) || user_.may(W_OK, inode); }
+  bool may_write(const Inode& inode) const {
+    return !in_snapshot(inode.ino) && (user_.owns(inode) || user_.may(W_OK, inode));
+  }
 
   static uint32_t privilege_bits(const Inode& inode) {
     if (inode.is_folder()) return 0;
@@ -305,6 +311,7 @@ class Planner {
     Inode inode;
     if (const int error = view_.get(mutation_.ino, Aspect::access, inode)) return error;
     if (mutation_.verb == Verb::lock) return may_lock(inode);
+    if (in_snapshot(inode.ino)) return EROFS;
     Touch& subject = touch(inode.ino, Role::subject);
     if (mutation_.changes_bytes()) return change_bytes(inode, subject);
     if (mutation_.verb == Verb::set_attributes) return set_attributes(inode, subject);

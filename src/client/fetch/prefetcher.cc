@@ -150,8 +150,10 @@ std::vector<Ino> Prefetcher::unlisted_siblings(const Inode& folder, uint32_t mos
   std::vector<Ino> siblings;
   const auto parent = index_.last_known(folder.parent);
   if (!parent || parent->links > 2 + most || parent->ino == Ino::root) return siblings;
+  if (is_snapshots_folder(parent->ino)) return siblings;
   index_.for_each_name(parent->ino, [&](const NameFact& name) {
-    if (name.type == DT_DIR && name.ino != folder.ino && !index_.was_listed(name.ino))
+    if (name.type == DT_DIR && name.ino != folder.ino && !is_snapshots_folder(name.ino) &&
+        !index_.was_listed(name.ino))
       siblings.push_back(name.ino);
   });
   return siblings;

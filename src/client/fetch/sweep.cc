@@ -62,7 +62,8 @@ void Sweep::enter(Ino subfolder) {
 std::vector<Sweep::Entry> Sweep::entries_of(Ino folder) const {
   std::vector<Entry> entries;
   index_.for_each_name(folder, [&](const NameFact& name) {
-    entries.push_back({name.name, name.ino, name.type == DT_DIR});
+    if (!is_snapshots_folder(name.ino))
+      entries.push_back({name.name, name.ino, name.type == DT_DIR});
   });
   std::ranges::sort(entries, {}, &Entry::name);
   return entries;
@@ -133,7 +134,8 @@ void Sweep::visit(const std::string& path, Ino folder) {
   for (const std::string& name : namesakes_) add_named(folder, name);
   bool lacking = false;
   index_.for_each_name(folder, [&](const NameFact& name) {
-    if (name.type == DT_DIR) unvisited_.emplace((path + '\0').append(name.name), name.ino);
+    if (name.type == DT_DIR && !is_snapshots_folder(name.ino))
+      unvisited_.emplace((path + '\0').append(name.name), name.ino);
     lacking = lacking || lacking_content(fetcher_, name.ino);
   });
   if (lacking) unfilled_.emplace(path, folder);

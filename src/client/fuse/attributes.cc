@@ -88,6 +88,7 @@ Status check_access(Request& request, fuse_ino_t node, int wanted) {
   if (node == kByInodeNode) return Error{EACCES};
   const Result<Inode> inode = request.walk().confirmed(ino_of(node), Aspect::access);
   AHEAD_TRY(inode);
+  if ((wanted & W_OK) && in_snapshot(inode->ino)) return Error{EROFS};
   if (!request.mount.share.user().may(wanted, *inode)) return Error{EACCES};
   return {};
 }
@@ -123,9 +124,10 @@ void tell_size(MountState& mount, Ino file) {
 
 Result<Inode> presume_access(Request& request, Ino ino, int wanted) {
   Result<Inode> inode = request.walk().presumed(ino);
-  if (!inode || request.mount.share.user().may(wanted, *inode)) return inode;
+  const bool is_read_only = (wanted & W_OK) && in_snapshot(ino);
+  if (!inode || (!is_read_only && request.mount.share.user().may(wanted, *inode))) return inode;
   AHEAD_TRY(request.walk().settle());
-  return Error{EACCES};
+  return Error{is_read_only ? EROFS : EACCES};
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {

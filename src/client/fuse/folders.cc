@@ -74,6 +74,7 @@ Status read_folder(Request& request, fuse_ino_t node, size_t size, off_t place,
   if (place == 1 && entries.add("..", handle.snapshot->parent, DT_DIR, kFirstName)) place++;
   while (const ListedName* name = name_at(*handle.snapshot, place - kFirstName)) {
     place += name->bytes();
+    if (is_snapshots_folder(name->ino)) continue;
     if (!entries.add(name->name(), name->ino, name->type, place)) break;
   }
   request.reply(fuse_reply_buf, entries.bytes().data(), entries.bytes().size());

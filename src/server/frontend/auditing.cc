@@ -35,6 +35,12 @@ void audit_request(const Connection& connection, const Request::Question& questi
     audit(connection, event, "asks to set a quota");
   } else if (std::holds_alternative<CorrectUsage>(question)) {
     audit(connection, event, "asks to correct the usage that quotas count");
+  } else if (std::holds_alternative<CreateSnapshot>(question)) {
+    audit(connection, event, "asks for a snapshot");
+  } else if (const auto* const deletion = std::get_if<DeleteSnapshot>(&question)) {
+    audit(connection, event, "asks to delete snapshot ", deletion->id);
+  } else if (std::holds_alternative<ScheduleSnapshots>(question)) {
+    audit(connection, event, "asks to change a schedule of snapshots");
   } else if (std::holds_alternative<CheckShare>(question)) {
     audit(connection, event, "asks to check the share");
   }

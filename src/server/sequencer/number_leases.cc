@@ -3,8 +3,8 @@
 namespace ahead::server {
 namespace {
 
-// The high bits of a number are kept for its volume.
-constexpr uint64_t kLeases = (uint64_t{1} << kVolumeShift) / kLeaseInos;
+// The bits above are kept for a snapshot and a volume.
+constexpr uint64_t kLeases = (uint64_t{1} << kSnapshotSlotShift) / kLeaseInos;
 
 }  // namespace
 

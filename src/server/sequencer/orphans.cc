@@ -33,20 +33,37 @@ void Orphans::collect(Time now) {
   store.scan(prefix_of(Table::orphans), cursor_, [&](std::string_view key, std::string_view value) {
     const auto row = store.parse<OrphanRow>(value);
     if (!row || number_of(key) > due_) return false;
-    erase(number_of(key), row->ino);
+    erased += erase(number_of(key), row->ino);
     cursor_ = std::string(key) + '\0';
-    return ++erased < kOrphansPerTick;
+    return erased < kOrphansPerTick;
   });
   state_.keep();
 }
 
-void Orphans::erase(Position since, Ino ino) {
+size_t Orphans::erase(Position since, Ino ino) {
+  // A snapshot may need the extended attributes, and then up to 64 KiB go into the entry.
+  constexpr size_t kWeightOfXattrs = 8;
   state_.change(orphan_key(since, ino)).reset();
   const InodeRow* const row = state_.find(ino);
-  if (!row || row->inode.links > 0 || row->kept_since != since) return;
-  if (row->inode.has_xattrs) state_.change(xattrs_key(ino)).reset();
+  if (!row || row->inode.links > 0 || row->kept_since != since) return 1;
+  const bool has_xattrs = row->inode.has_xattrs;
+  if (has_xattrs) state_.change(xattrs_key(ino)).reset();
+  // Removing a folder that was closed must not open it in a snapshot (server/store/access.h). Any
+  // folder may have been the last home of a file that is in one.
+  if (state_.has_snapshots() && (row->has_history || row->inode.is_folder())) {
+    const Inode& last = row->inode;
+    const Ino remains = in_slot(SnapshotSlot::remains, ino);
+    state_.change(inode_key(remains)) = InodeRow{.inode = {.ino = remains,
+                                                           .parent = last.parent,
+                                                           .mode = last.mode,
+                                                           .uid = last.uid,
+                                                           .gid = last.gid},
+                                                 .homes = row->homes,
+                                                 .named_at = row->named_at};
+  }
   state_.change(inode_key(ino)).reset();
   state_.change(locks_key(ino)).reset();
+  return has_xattrs && state_.has_snapshots() ? kWeightOfXattrs : 1;
 }
 
 }  // namespace ahead::server

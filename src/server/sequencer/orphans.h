@@ -22,7 +22,8 @@ class Orphans {
     Position committed = 0;
   };
 
-  void erase(Position since, Ino ino);
+  // Returns for how many it counts.
+  size_t erase(Position since, Ino ino);
 
   StateCache& state_;
   const Time grace_;

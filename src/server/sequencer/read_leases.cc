@@ -23,7 +23,9 @@ LeaseRenewal ReadLeases::renew(const Caller& caller, const RenewLeases& question
   for (const auto& [ino, version] : question.inodes) {
     const bool has_room =
         promises_.size() < kMaxLeasedInodesInAll && holder.inos.size() < kMaxLeasedInodes;
-    const InodeRow* const row = has_room ? state_.find_within_budget(ino) : nullptr;
+    // Whether an inode in a snapshot may be read depends on other inodes' modes.
+    const InodeRow* const row =
+        has_room && !in_snapshot(ino) ? state_.find_within_budget(ino) : nullptr;
     // One without a name is collected without a change.
     if (row && row->inode.version == version && row->inode.links > 0 && reach.reaches(*row)) {
       holder.inos.insert(ino);

@@ -8,8 +8,19 @@
 #include "server/sequencer/volume_orders.h"
 
 namespace ahead::server {
+namespace {
 
 using Outcome = Verdict::Outcome;
+
+bool is_roots_order(const Request::Question& question) {
+  return std::holds_alternative<SetQuota>(question) ||
+         std::holds_alternative<CorrectUsage>(question) ||
+         std::holds_alternative<CreateSnapshot>(question) ||
+         std::holds_alternative<DeleteSnapshot>(question) ||
+         std::holds_alternative<ScheduleSnapshots>(question);
+}
+
+}  // namespace
 
 Sequencer::Sequencer(const Options& options, const State& store, Log& log, Counters& counters)
     : options_(options),
@@ -47,9 +58,7 @@ bool Sequencer::answers(const Request& request) {
          std::holds_alternative<ReportReads>(request.question) ||
          std::holds_alternative<LeaseInos>(request.question) ||
          std::holds_alternative<ManageVolumes>(request.question) ||
-         std::holds_alternative<Revoke>(request.question) ||
-         std::holds_alternative<SetQuota>(request.question) ||
-         std::holds_alternative<CorrectUsage>(request.question);
+         std::holds_alternative<Revoke>(request.question) || is_roots_order(request.question);
 }
 
 bool Sequencer::is_doomed(const Caller& caller, const Batch& batch) {
@@ -328,11 +337,8 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
   if (const auto* report = std::get_if<ReportReads>(&question))
     return note_reads(caller, id, *report);
-  const bool is_root = caller.user.is_root();
-  if (const auto* order = std::get_if<SetQuota>(&question))
-    return {.id = id, .error = is_root ? set_quota(state_, *order) : EACCES};
-  if (const auto* order = std::get_if<CorrectUsage>(&question))
-    return {.id = id, .error = is_root ? correct_usage(state_, *order) : EACCES};
+  if (is_roots_order(question))
+    return {.id = id, .error = caller.user.is_root() ? carry_out(question) : EACCES};
   if (const auto* order = std::get_if<ManageVolumes>(&question)) {
     Reply reply = caller.is_server ? manage_volumes(state_, *order) : Reply{.error = EACCES};
     reply.id = id;
@@ -343,6 +349,21 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   if (!lease) return {.id = id, .error = ENOSPC};
   const uint64_t signature = number_leases_.signature_of(uint64_t(*lease), caller.user.uid);
   return {.id = id, .lease = lease, .lease_signature = signature};
+}
+
+int Sequencer::carry_out(const Request::Question& question) {
+  if (const auto* order = std::get_if<SetQuota>(&question)) return set_quota(state_, *order);
+  if (const auto* order = std::get_if<CorrectUsage>(&question))
+    return correct_usage(state_, *order);
+  if (const auto* order = std::get_if<CreateSnapshot>(&question)) return snapshots_.create(*order);
+  if (const auto* order = std::get_if<DeleteSnapshot>(&question)) return snapshots_.remove(*order);
+  return snapshots_.set_schedule(std::get<ScheduleSnapshots>(question));
+}
+
+// For a change that is no batch's.
+void Sequencer::announce(const Change& change) {
+  for (const Change::Touched& touched : change.inodes) read_leases_.changed(touched.ino);
+  state_.announce(encode(change));
 }
 
 // A read that is noted can cost its file's next writer a rollback, so it must have been possible.
@@ -405,6 +426,7 @@ void Sequencer::answer(Caller& caller, Respond respond, ToClient&& message) {
 
 void Sequencer::committed(Position position) {
   state_.committed(position);
+  snapshots_.publish();
   saved(position);
 }
 
@@ -432,6 +454,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   disk_full_ = disk_full;
   sessions_.expire(now_);
   orphans_.collect(now_);
+  snapshots_.tick();
   long_writes_.tick(now_);
   read_leases_.expire(clock_);
   timestamps_.expire();

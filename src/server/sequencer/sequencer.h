@@ -7,6 +7,7 @@
 #include "server/sequencer/orphans.h"
 #include "server/sequencer/read_leases.h"
 #include "server/sequencer/sessions.h"
+#include "server/sequencer/snapshots.h"
 #include "server/sequencer/transaction.h"
 
 namespace ahead::server {
@@ -86,7 +87,10 @@ class Sequencer {
   void take_office(Clock::time_point now);
   void set_clock(Clock::time_point now) { state_.set_clock(clock_ = now); }
   // Just after set_clock(). Without it, mutations keep the times that their clients gave them.
-  void set_time_of_day(Time now) { timestamps_.set_clock(clock_, now); }
+  void set_time_of_day(Time now) {
+    timestamps_.set_clock(clock_, now);
+    snapshots_.set_time_of_day(now);
+  }
   Clock::time_point next_due() const { return state_.next_due(); }
 
   // Whether many callers wait for their turn, which verdicts then say.
@@ -133,6 +137,9 @@ class Sequencer {
   Status finish_content(Transaction& transaction, Attempt& attempt);
   void record(const Caller& caller, const Batch& batch, const Transaction& transaction);
   Reply reply_to(const Caller& caller, const Request& request);
+  // An order about quotas or snapshots. Returns 0 or an errno.
+  int carry_out(const Request::Question& question);
+  void announce(const Change& change);
   Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
   Reply note_reads(const Caller& caller, uint64_t id, const ReportReads& report);
   Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
@@ -147,6 +154,8 @@ class Sequencer {
   Timestamps timestamps_{state_, sessions_, options_.last > 0};
   LongWrites long_writes_{state_};
   NumberLeases number_leases_{state_};
+  Snapshots snapshots_{state_, root_of(options_.volume),
+                       std::bind_front(&Sequencer::announce, this)};
   absl::flat_hash_map<Ino, const ContentJob*> reserved_;  // the files of the jobs that are out
   Clock::time_point clock_;
   Time now_ = 0;  // since this term began

@@ -19,6 +19,8 @@ Passage passage_through(const Identity& user, const Inode& folder) {
 }
 
 bool Reach::reaches(const InodeRow& row) {
+  if (slot_of(row.inode.ino) == SnapshotSlot::remains) return false;
+  if (is_walled_off(row.inode)) return false;
   if (row.is_ghost) return false;
   return user_.is_root() || row.inode.ino == Ino::root || way_to(row) != Ino::none;
 }
@@ -73,8 +75,10 @@ Passage Reach::passage_to_children_of(Ino folder) {
       break;
     }
     levels.push_back({at, row->named_at, passage_through(user_, row->inode)});
+    const Ino parent = row->inode.parent;
+    if (is_walled_off(row->inode)) levels.back().passage = Passage::closed;
     if (at == Ino::root || levels.back().passage == Passage::closed) break;
-    at = row->inode.parent;
+    at = parent;
   }
 
   if (open_.empty()) open_.reserve(kUsualFolders);
@@ -89,6 +93,59 @@ Passage Reach::passage_to_children_of(Ino folder) {
     }
   }
   return above;
+}
+
+const InodeRow* Reach::latest_row(Ino live) {
+  const InodeRow* const row = rows_(live);
+  return row ? row : rows_(in_slot(SnapshotSlot::remains, live));
+}
+
+// A row that is missing counts as a wall, since the sequencer withholds rows beyond its budget.
+bool Reach::fails_today(Inode then) {
+  if (user_.is_root()) return false;
+  const Ino live = live_of(then.ino);
+  const InodeRow* row = latest_row(live);
+  if (!row) return true;
+  const auto has_lost = [&](int rights) {
+    const auto has = [&](const Inode& inode) {
+      return user_.owns(inode) || user_.may(rights, inode);
+    };
+    return has(then) && !has(row->inode);
+  };
+  if (has_lost(R_OK) || (then.is_folder() && has_lost(X_OK))) return true;
+  if (may_read_content(user_, then) && !may_read_content(user_, row->inode)) return true;
+  if (is_volume_root(live)) return false;  // what lies above it is above `.snapshot` too
+  for (size_t index = 0; row && index < row->homes.size(); index++, row = latest_row(live)) {
+    if (is_open_today(slot_of(then.ino), row->homes[index].folder, live, row->named_at))
+      return false;
+  }
+  return true;
+}
+
+// Whether the user can get to `folder` now, and through it to `child`. If it cannot be listed, the
+// child's name is a secret, which the snapshot tells only as long as it has not changed.
+bool Reach::is_open_today(SnapshotSlot slot, Ino folder, Ino child, Version named_at) {
+  absl::InlinedVector<Ino, 16> climbed;
+  bool is_open = false;
+  while (const InodeRow* const row = latest_row(folder)) {
+    const Passage passage = passage_through(user_, row->inode);
+    const Ino parent = row->inode.parent;
+    const Version child_named_at = std::exchange(named_at, row->named_at);
+    if (passage == Passage::closed) break;
+    if (passage == Passage::search_only) {
+      const InodeRow* const then = rows_(in_slot(slot, child));
+      if (!then || then->named_at != child_named_at) break;
+    }
+    const auto known = placed_openly_.find(in_slot(slot, folder));
+    if (is_volume_root(folder) || known != placed_openly_.end()) {
+      is_open = is_volume_root(folder) || known->second;
+      break;
+    }
+    climbed.push_back(folder);
+    child = std::exchange(folder, parent);
+  }
+  for (const Ino passed : climbed) placed_openly_[in_slot(slot, passed)] = is_open;
+  return is_open;
 }
 
 bool may_read_content(const Identity& user, const Inode& inode) {

@@ -14,6 +14,9 @@
 //
 // The folders above a volume's root belong to other volumes. It keeps copies of their rows, called
 // ghosts, so the same rules hold across the boundary without a question to another server.
+//  4. An inode in a snapshot must pass those rules as things stood then, and today's walls too. The
+//     user must still have the rights to read and search it that they had then, and be able to get
+//     to where it is now. For one that has been removed, its last mode and place count.
 //
 // Whatever is out of reach is answered exactly as if it did not exist.
 //
@@ -45,6 +48,8 @@ class Reach {
       : user_(user), handles_(handles), rows_(std::move(rows)) {}
 
   bool reaches(const InodeRow& row);
+  // The fourth rule alone. A caller that has looked the inode up in a folder needs only this.
+  bool is_walled_off(const Inode& inode) { return is_frozen(inode.ino) && fails_today(inode); }
   // Whether the user may look up names in it.
   bool searches(const InodeRow& folder);
   // The first folder with a name of the inode through which the user reaches it, or Ino::none.
@@ -71,6 +76,9 @@ class Reach {
  private:
   Passage passage_to_children_of(Ino folder);
   bool knows_name(Ino ino, Version named_at) const;
+  bool fails_today(Inode then);
+  const InodeRow* latest_row(Ino live);
+  bool is_open_today(SnapshotSlot slot, Ino folder, Ino child, Version named_at);
 
   const Identity& user_;
   const Handles& handles_;
@@ -78,6 +86,7 @@ class Reach {
   absl::flat_hash_map<Ino, Passage> open_;  // folders that the user reaches, and may search
   absl::flat_hash_set<Ino> closed_;         // so that a deep tree behind a wall is climbed once
   absl::flat_hash_set<Ino> named_;
+  absl::flat_hash_map<Ino, bool> placed_openly_;  // today; by a folder's number in a snapshot
   bool knows_all_names_ = false;
 };
 

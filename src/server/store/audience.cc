@@ -21,6 +21,8 @@ Hash hmac(const Hash& key, std::string_view text) {
 }  // namespace
 
 std::optional<OfficeKey> Audiences::key_of(Ino folder) {
+  // The modes in a snapshot do not say who may read it today.
+  if (in_snapshot(folder)) return std::nullopt;
   std::optional<Audience> audience = audience_above(folder);
   const InodeRow* const row = audience ? rows_(folder) : nullptr;
   if (!row || !user_.may(R_OK | X_OK, row->inode) || share_.secret.empty()) return std::nullopt;

@@ -16,9 +16,9 @@
 //   2. A patch's base is the chunk that the same place referred to until then.
 //
 // So a patch that has arrived once, and has been the base of another since, is used only by that
-// other. Anything that makes a reference without carrying the chunk, such as a clone of a file,
-// must clear the set of unshared patches first. Forgetting them is always safe: a sweep then
-// collects them.
+// other. A snapshot or a clone makes references without carrying the chunks, so its entry has a row
+// of Table::sharing, at which the store forgets which patches are unshared. Forgetting them is
+// always safe: a sweep then collects them.
 //
 // Every server merges for itself. It is used under the store's lock for writing.
 #pragma once

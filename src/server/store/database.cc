@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "fs/content/chunk.h"
+#include "server/store/history.h"
 
 namespace ahead::server {
 namespace {
@@ -93,6 +94,7 @@ class DatabaseState final : public State {
   }
 
   void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const override {
+    if (is_frozen_key(prefix)) return scan_frozen(*this, prefix, from, visit);
     const std::string end = end_of(std::string(prefix));
     const rocksdb::Slice bound(end);
     rocksdb::ReadOptions options = options_;
@@ -111,6 +113,7 @@ class DatabaseState final : public State {
 
  private:
   std::optional<std::string> instead(std::string_view key, const rocksdb::Status& status) const {
+    if (status.IsNotFound() && is_frozen_key(key)) return read_frozen(*this, key);
     if (table_of(key) != Table::chunks) {
       if (!status.IsNotFound()) std::ignore = database_.check(status);
       return std::nullopt;

@@ -33,13 +33,16 @@ Findings Fsck::next() {
     if (table_ == Table::names) {
       check_name(Ino{number_of(key)}, rest_of(key),
                  state_.parse<NameRow>(value).value_or(NameRow{}));
-    } else if (const auto row = state_.parse<InodeRow>(value)) {
+    } else if (const auto row = state_.parse<InodeRow>(value); row && table_ == Table::old_inodes) {
+      if (snapshots_.show(key, row->since)) check_content(row->inode);
+    } else if (row && slot_of(row->inode.ino) != SnapshotSlot::remains) {
       expect(row->inode.ino == Ino{number_of(key)}, row->inode.ino, "is under another's number");
       check_inode(*row);
     }
     return true;
   });
-  if (cursor_.empty() && std::exchange(table_, Table::names) == Table::names) {
+  const Table next_table = table_ == Table::inodes ? Table::old_inodes : Table::names;
+  if (cursor_.empty() && std::exchange(table_, next_table) == Table::names) {
     done_ = true;
     expect(state_.get(inode_key(root_)).has_value(), root_, "is missing");
     if (unmatched_homes_ != 0) findings_.problems.push_back("names and links differ in number");
@@ -63,8 +66,13 @@ void Fsck::check_inode(const InodeRow& row) {
     check_homes(row);
   }
   if (inode.is_folder()) return check_folder(inode);
-  file_ = inode;
-  content_.emplace(inode.content, inode.size);
+  check_content(inode);
+}
+
+void Fsck::check_content(const Inode& file) {
+  if (file.is_folder()) return;
+  file_ = file;
+  content_.emplace(file.content, file.size);
   check_more_content();
 }
 
@@ -142,7 +150,9 @@ void Fsck::check_more_content() {
     const auto bytes = state_.read(chunk_key(node->hash));
     if (!bytes || hash_chunk(*bytes) != node->hash) {
       content_.reset();
-      return expect(false, file_.ino, concat("has lost its content at byte ", node->offset));
+      return expect(false, file_.ino,
+                    concat("has lost its content at byte ", node->offset,
+                           table_ == Table::old_inodes ? " in a snapshot" : ""));
     }
     rows_read_++;
     findings_.content_bytes += bytes->size();
@@ -159,7 +169,7 @@ void Fsck::check_name(Ino folder, std::string_view text, const NameRow& name) {
   const auto holder = state_.get(inode_key(folder));
   expect(holder && holder->inode.is_folder(), folder, "holds a name, but is no folder");
   if (is_volume_root(name.ino)) return expect(name.ino != root_, name.ino, "is inside itself");
-  unmatched_homes_--;
+  unmatched_homes_ -= !is_frozen(name.ino);  // a snapshot's root has no row of its own
   const auto row = state_.get(inode_key(name.ino));
   if (!row || row->inode.links == 0) return expect(false, name.ino, "has a name, but is gone");
   expect(IFTODT(row->inode.mode) == name.type, name.ino, "has a name of another type");

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "fs/content/walk.h"
+#include "server/store/history.h"
 #include "server/store/usage.h"
 
 namespace ahead::server {
@@ -18,6 +19,7 @@ class Fsck {
 
  private:
   void check_inode(const InodeRow& row);
+  void check_content(const Inode& file);
   void check_homes(const InodeRow& row);
   void check_folder(const Inode& folder);
   bool leads_to_root(Ino folder);
@@ -31,7 +33,7 @@ class Fsck {
 
   const State& state_;
   const Ino root_ = state_.root();
-  Table table_ = Table::inodes;  // then the names
+  Table table_ = Table::inodes;  // then those of snapshots, and then the names
   std::string cursor_;
   bool done_ = false;
   // The file whose content is being checked. A large one takes many calls.
@@ -41,6 +43,7 @@ class Fsck {
   absl::flat_hash_set<Ino> rooted_;
   size_t rows_read_ = 0;  // in this call
   uint64_t unmatched_homes_ = 0;
+  LiveSnapshots snapshots_{state_};
   UsageTally usage_{state_};
   Findings findings_;
 };

@@ -20,6 +20,12 @@ inline bool is_readable_format(uint8_t format) { return format == 2 || format ==
 
 // A key's first byte.
 enum class Table : char {
+  sharing = 'C',     // only in entries: see chunk_writer.h
+  old_inodes = 'I',  // the old_ tables are explained in history.h
+  old_names = 'N',
+  snapshot_plan = 'P',
+  snapshots = 'S',
+  old_xattrs = 'X',
   changes = 'a',  // only in entries
   origins = 'b',  // only in entries that version 0.1 wrote, and ignored
   chunks = 'c',
@@ -97,22 +103,29 @@ struct InodeRow {
   // When its last write was saved, if that was long after the write's own time. A server at version
   // 6 drops it, and does no worse than it always did.
   Time saved_late_at = 0;
+  SnapshotId since = 0;      // see history.h
+  bool has_history = false;  // some snapshot has shown an earlier value
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)
-  AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost, writer, private_to, saved_late_at)
+  AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost, writer, private_to, saved_late_at, since,
+                     has_history)
 };
 
 struct NameRow {
   Ino ino{};
   uint8_t type = 0;
+  SnapshotId since = 0;
 
   AHEAD_FIELDS(ino, type)
+  AHEAD_ADDED_FIELDS(since)
 };
 
 struct XattrsRow {
   std::string bytes;
+  SnapshotId since = 0;
 
   AHEAD_FIELDS(bytes)
+  AHEAD_ADDED_FIELDS(since)
 };
 
 struct LocksRow {
@@ -182,6 +195,17 @@ struct UsageRow {
   AHEAD_FIELDS(bytes, files, limit, counts)
 };
 
+// Its key is its slot.
+using SnapshotRow = VolumeSnapshot;
+
+struct SnapshotPlanRow {
+  SnapshotId last_id = 0;
+  SnapshotSlot last_slot{};
+  std::vector<SnapshotSchedule> schedules;
+
+  AHEAD_FIELDS(last_id, last_slot, schedules)
+};
+
 // The store's own row, which no entry holds.
 struct ProgressRow {
   uint8_t format = kStoreFormat;
@@ -238,6 +262,11 @@ inline Key<StreamRow> stream_key(StreamId id) { return {Table::streams, uint64_t
 inline Key<AppendEndsRow> append_ends_key(StreamId id, uint64_t number) {
   return {Table::append_ends, uint64_t(id), encode(number)};
 }
+inline KeyBytes sharing_key() { return {Table::sharing, 0}; }
+inline Key<SnapshotRow> snapshot_key(SnapshotSlot slot) {
+  return {Table::snapshots, uint64_t(slot)};
+}
+inline Key<SnapshotPlanRow> snapshot_plan_key() { return {Table::snapshot_plan, 0}; }
 inline Key<UsageRow> usage_key(QuotaId id) { return {Table::usage, uint64_t(id)}; }
 inline Key<RevokedRow> revoked_key(const Revoke& order) {
   return {Table::revoked, order.name.empty() ? order.serial : 0, order.name};

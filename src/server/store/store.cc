@@ -106,7 +106,9 @@ Status Store::apply(Position first, std::span<const std::string> entries,
         if (!usable) database_->report_damage(usable.error());
         AHEAD_TRY(usable);
       }
-      if (!holds_content(table_of(row.key)) || !row.value) {
+      if (table_of(row.key) == Table::sharing) {
+        unshared_.clear();
+      } else if (!holds_content(table_of(row.key)) || !row.value) {
         rows.push_back(row);
       } else if (table_of(row.key) == Table::chunks) {
         chunks.put_whole(hash_of(row.key), *row.value);
@@ -191,6 +193,13 @@ Status Store::erase_chunks(std::span<const Hash> hashes) {
     batch.Delete(database_->chunks(), chunk_key(hash));
     batch.Delete(database_->chunks(), patch_key(hash));
   }
+  return database_->write(batch);
+}
+
+Status Store::erase_history(std::span<const std::string> keys) {
+  std::lock_guard lock(writing_);
+  rocksdb::WriteBatch batch;
+  for (const std::string& key : keys) batch.Delete(database_->rows(), key);
   return database_->write(batch);
 }
 

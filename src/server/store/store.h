@@ -55,6 +55,8 @@ class Store {
   // written since this snapshot. Null while there are chunks whose inode is yet to come.
   std::unique_ptr<State> begin_sweep();
   Status erase_chunks(std::span<const Hash> hashes);
+  // Rows that no snapshot needs, which no entry will ever write again: see history.h.
+  Status erase_history(std::span<const std::string> keys);
   void end_sweep();
   // Gives the room of erased chunks back to the disk. Gives up once `stop` is set.
   void reclaim(std::atomic<bool>& stop);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/content/walk.h"
+#include "server/store/history.h"
 
 namespace ahead::server {
 namespace {
@@ -10,18 +11,47 @@ namespace {
 // The start of each live chunk's hash, sorted. A collision only keeps a dead chunk.
 using Marks = std::vector<size_t>;
 
-Marks mark(const State& state, const std::atomic<bool>& stop) {
+// Gives `visit` each inode that is live or that some snapshot shows, and erases the rest of the
+// history. A failure to erase leaves the state unsound.
+void for_each_needed_inode(Store& store, const State& state, const std::atomic<bool>& stop,
+                           const std::function<void(const Inode&)>& visit) {
+  constexpr size_t kErasedAtOnce = 1024;
+  const LiveSnapshots snapshots(state);
+  std::vector<std::string> dead;
+  const auto go_through = [&]<class Row>(Table table, Row) {
+    state.scan(prefix_of(table), {}, [&](std::string_view key, std::string_view value) {
+      const std::optional<Row> row = state.parse<Row>(value);
+      if (!row || !state.sound()) return false;  // the list of snapshots may be incomplete
+      bool is_needed = table == Table::inodes || snapshots.show(key, row->since);
+      if constexpr (std::is_same_v<Row, InodeRow>) {
+        if (slot_of(row->inode.ino) == SnapshotSlot::remains)
+          is_needed = snapshots.need_remains(*row);
+        if (is_needed) visit(row->inode);
+      }
+      if (!is_needed) dead.emplace_back(key);
+      return !stop && (dead.size() < kErasedAtOnce || store.erase_history(std::exchange(dead, {})));
+    });
+  };
+  go_through(Table::inodes, InodeRow{});
+  go_through(Table::old_inodes, InodeRow{});
+  go_through(Table::old_names, NameRow{});
+  go_through(Table::old_xattrs, XattrsRow{});
+  if (!dead.empty()) std::ignore = store.erase_history(dead);
+}
+
+Marks mark(Store& store, const State& state, const std::atomic<bool>& stop) {
+  // A hundred snapshots of a disk image share nearly all of its tree, which is walked only once.
+  constexpr size_t kMostEntered = 1 << 20;
+  absl::flat_hash_set<std::pair<decltype(Hash::bytes), int>> entered;
   Marks marks;
-  state.scan(prefix_of(Table::inodes), {}, [&](std::string_view, std::string_view value) {
-    const auto row = state.parse<InodeRow>(value);
-    if (!row) return false;
-    TreeWalk walk(row->inode.content, row->inode.size);
+  for_each_needed_inode(store, state, stop, [&](const Inode& inode) {
+    if (entered.size() > kMostEntered) entered.clear();
+    TreeWalk walk(inode.content, inode.size);
     while (const auto node = walk.next()) {
       marks.push_back(std::hash<Hash>{}(node->hash));
-      if (node->height == 0) continue;
+      if (node->height == 0 || !entered.emplace(node->hash.bytes, node->height).second) continue;
       if (const auto index = state.chunk(node->hash)) walk.enter(*node, *index);
     }
-    return !stop;
   });
   std::ranges::sort(marks);
   return marks;
@@ -48,7 +78,7 @@ Marks mark_bases(Store& store, const State& state, const Marks& live,
 
 Result<Swept> erase_unmarked(Store& store, const State& state, const std::atomic<bool>& stop) {
   constexpr size_t kErasedAtOnce = 1024;
-  const Marks live = mark(state, stop), bases = mark_bases(store, state, live, stop);
+  const Marks live = mark(store, state, stop), bases = mark_bases(store, state, live, stop);
   Swept swept;
   std::vector<Hash> dead;
   const auto visit = [&](std::string_view key, std::string_view bytes) {

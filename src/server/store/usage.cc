@@ -18,7 +18,7 @@ void for_each_usage_row(const State& state, const auto& visit) {
 }  // namespace
 
 int64_t charge_for(const Inode& inode) {
-  if (inode.links == 0 || is_volume_root(inode.ino)) return 0;
+  if (inode.links == 0 || in_snapshot(inode.ino) || is_volume_root(inode.ino)) return 0;
   if (inode.is_folder()) return kQuotaUnitBytes;
   const uint64_t units = (inode.size + kQuotaUnitBytes - 1) / kQuotaUnitBytes;
   return static_cast<int64_t>((std::max<uint64_t>(units, 1) + inode.links - 1) * kQuotaUnitBytes);

@@ -41,6 +41,7 @@ int main(int argc, char** argv) {
   program.add(user_commands());
   program.add(share_commands());
   program.add(quota_commands());
+  program.add(snapshot_commands());
   program.add(manual_commands(program));
   return program.main(argc, argv);
 }

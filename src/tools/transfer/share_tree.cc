@@ -83,10 +83,11 @@ Result<TreeEntries> ShareTree::cached_listing(const TreeEntry& folder) {
   TreeEntries entries;
   for (size_t at = 0; at < names.size();) {
     const auto& listed = *reinterpret_cast<const ListedName*>(&names[at]);
+    at += listed.bytes();
+    if (is_snapshots_folder(listed.ino)) continue;
     Result<TreeEntry> entry = entry_of(listed.ino, folder.path_of(listed.name()));
     AHEAD_TRY(entry);
     entries.push_back(std::move(*entry));
-    at += listed.bytes();
   }
   return entries;
 }

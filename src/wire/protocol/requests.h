@@ -10,6 +10,7 @@
 #include "wire/protocol/batch.h"
 #include "wire/protocol/facts.h"
 #include "wire/protocol/quotas.h"
+#include "wire/protocol/snapshots.h"
 #include "wire/protocol/volumes.h"
 
 namespace ahead::inline wire {
@@ -243,10 +244,11 @@ struct ReportReads {
 // any order, and may see batches that were sent after them. The session then watches what it was
 // told about.
 struct Request {
-  using Question = std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent,
-                                FetchXattrs, TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup,
-                                CheckShare, RenewLeases, ListRevocations, ReportReads,
-                                ManageVolumes, ListQuotas, SetQuota, CountUsage, CorrectUsage>;
+  using Question =
+      std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent, FetchXattrs,
+                   TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases,
+                   ListRevocations, ReportReads, ManageVolumes, ListQuotas, SetQuota, CountUsage,
+                   CorrectUsage, ListSnapshots, CreateSnapshot, DeleteSnapshot, ScheduleSnapshots>;
 
   uint64_t id = 0;
   Question question;
@@ -285,10 +287,11 @@ struct Reply {
   std::optional<VolumeTable> volumes;
   std::optional<Inheritance> inheritance;
   std::optional<QuotaReport> quotas;
+  std::optional<SnapshotReport> snapshots;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
-  AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas)
+  AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots)
 };
 
 }  // namespace ahead::inline wire

@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "fs/snapshot.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/vfs/local_view.h"
 
@@ -32,7 +33,7 @@ class Builder {
     while (used_ < bytes) {
       const auto& listed = *reinterpret_cast<const ListedName*>(program().listing.bytes + used_);
       used_ += listed.bytes();
-      if (wanted(listed.name())) index(listed);
+      if (wanted(listed.name()) && !is_snapshots_folder(listed.ino)) index(listed);
     }
   }
 

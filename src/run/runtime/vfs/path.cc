@@ -3,6 +3,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "fs/snapshot.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
@@ -186,6 +187,7 @@ long find_descriptor(int fd, Target& target) {
 long require(int rights, Target& target) {
   if (rights & W_OK && is_read_only(target.mount)) return -EROFS;
   AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
+  if (rights & W_OK && in_snapshot(target.inode.ino)) return -EROFS;
   return job().settings.user.may(rights, target.inode) ? 0 : -EACCES;
 }
 

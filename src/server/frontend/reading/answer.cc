@@ -2,6 +2,7 @@
 
 #include "server/frontend/reading/fetch.h"
 #include "server/store/fsck.h"
+#include "server/store/history.h"
 #include "server/store/usage.h"
 
 namespace ahead::server {
@@ -17,6 +18,10 @@ Answer begin_answer(const Store& store, const Identity& user, Handles& handles,
   const auto snapshot = store.snapshot();
   if (std::holds_alternative<ListQuotas>(question)) {
     return [snapshot, user] { return Reply{.quotas = list_quotas(*snapshot, user)}; };
+  }
+  if (std::holds_alternative<ListSnapshots>(question)) {
+    if (!user.is_root()) return [] { return Reply{.error = EACCES}; };
+    return [snapshot] { return Reply{.snapshots = list_snapshots(*snapshot)}; };
   }
   if (std::holds_alternative<CountUsage>(question)) {
     if (!user.is_root()) return [] { return Reply{.error = EACCES}; };

@@ -51,6 +51,7 @@ void Fetch::begin(const FetchPath& question) {
     const Passage passage = passage_through(user_, at->inode);
     at = found.ino == Ino::none ? std::nullopt : state_.get(inode_key(found.ino));
     if (!at) return;
+    if (reach_.is_walled_off(at->inode)) return refuse(EACCES);
     if (passage == Passage::search_only) handles_.add(at->inode.ino, at->inode.version);
     if (&name == &question.names.back()) return tell_with_content(at->inode);
     tell(at->inode);
@@ -133,7 +134,7 @@ Reply Fetch::next() {
   reply_.more = more;
   if (!more) {
     reply_.unvisited.assign(unvisited_.begin(), unvisited_.end());
-    if (missed_any_ && !found_any_) reply_.error = ESTALE;
+    if (missed_any_ && !found_any_) reply_.error = walled_any_ ? EACCES : ESTALE;
   }
   if (sent_.size() > kMostRemembered) sent_.clear();
   folders_.clear();
@@ -191,7 +192,9 @@ void Fetch::step_listing() {
     count(name.name.size() + 6);
     if (!listing.searchable || is_volume_root(name.ino)) continue;
     children.push_back(name.ino);
-    if (descends_ && name.type == DT_DIR && (everything_ || unvisited_.size() < kMaxUnvisited)) {
+    // A tree goes neither into `.snapshot`, nor from there into the snapshots.
+    const bool is_below = name.type == DT_DIR && slot_of(name.ino) == slot_of(listing.folder);
+    if (descends_ && is_below && (everything_ || unvisited_.size() < kMaxUnvisited)) {
       unvisited_.push_back(name.ino);
     }
   }
@@ -206,7 +209,7 @@ void Fetch::step_listing() {
   std::ranges::move(names, std::back_inserter(pages.back().names));
   pages.back().last_page = !listing_;
   for (const auto& row : load(children)) {
-    if (row) tell_with_content(row->inode);
+    if (row && !reach_.is_walled_off(row->inode)) tell_with_content(row->inode);
   }
 }
 
@@ -222,6 +225,8 @@ void Fetch::step_inodes() {
       if (content_up_to_ > 0) offer_to_office(*rows[i]);
     } else {
       missed_any_ = true;
+      // The user can see its name in the snapshot, so "Permission denied" tells nothing new.
+      walled_any_ |= rows[i] && is_frozen(inos[i]) && reach_.way_to(*rows[i]) != Ino::none;
       reply_.facts.gone.push_back(inos[i]);
       count(sizeof(Ino));
     }

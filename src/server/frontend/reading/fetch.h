@@ -90,6 +90,7 @@ class Fetch {
 
   absl::flat_hash_set<Hash, std::hash<Hash>> sent_;
   bool missed_any_ = false;
+  bool walled_any_ = false;
   bool found_any_ = false;
   Reply reply_;
   size_t reply_bytes_ = 0;

@@ -7,7 +7,7 @@
 #include "server/sequencer/state/slot_index.h"
 #include "server/sequencer/state/wants.h"
 #include "server/store/entry.h"
-#include "server/store/state.h"
+#include "server/store/history.h"
 
 namespace ahead::server {
 
@@ -24,12 +24,25 @@ class RowCache {
     Position written = 0;  // the entry that made it so, if this sequencer wrote it
     uint8_t heat = 0;      // rises with each use, and falls each time that trim() passes
     bool tentative = false;
-    bool blank = true;     // the store has not been asked, or has yet to answer
-    bool awaited = false;  // land() is to come
+    bool blank = true;        // the store has not been asked, or has yet to answer
+    bool awaited = false;     // land() is to come
+    SnapshotId snapshot = 0;  // for a row in a snapshot, which one
     std::optional<Value> row;
   };
 
   const Slot& find(const Key<Value>& key, const State& store) { return load(key, store); }
+
+  // For a row of that snapshot, which the store has. What is here may be from before it was taken,
+  // or from an earlier one in the same slot.
+  const Slot& find_frozen(const Key<Value>& key, const State& store, SnapshotId snapshot) {
+    Slot& slot = load(key, store);
+    if (std::exchange(slot.snapshot, snapshot) != snapshot &&
+        (!slot.row || slot.row->since != snapshot)) {
+      slot.row = store.get(key);
+      store_reads_++;
+    }
+    return slot;
+  }
 
   Slot& change(const Key<Value>& key, const State& store) {
     Slot& slot = load(key, store);
@@ -68,8 +81,9 @@ class RowCache {
     return at(index_.find(hash, [](uint32_t) { return true; }));
   }
 
-  void write_changes(EntryWriter& entry) {
+  void write_changes(EntryWriter& entry, SnapshotId newest) {
     for (const auto& [slot, before] : undo_) {
+      if constexpr (HasHistory<Value>) write_history(entry, *slot, before, newest);
       if (slot->row) {
         encoded_.clear();
         append_encoded(encoded_, *slot->row);
@@ -130,6 +144,18 @@ class RowCache {
     Slot* slot = nullptr;
     std::optional<Value> row;
   };
+
+  // Saves the old value if the newest snapshot shows it: see server/store/history.h.
+  static void write_history(EntryWriter& entry, Slot& slot, const std::optional<Value>& before,
+                            SnapshotId newest) {
+    if (slot.row) slot.row->since = newest;
+    if (!before || before->since >= newest || in_snapshot(Ino{number_of(slot.key())})) return;
+    if constexpr (std::is_same_v<Value, InodeRow>) {
+      if (before->inode.links == 0) return;
+      if (slot.row) slot.row->has_history = true;
+    }
+    entry.add({history_key(slot.key(), newest), encode(*before)});
+  }
 
   size_t size() const { return slots_ - free_.size(); }
   Slot* at(uint32_t number) {

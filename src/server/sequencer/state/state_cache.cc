@@ -77,7 +77,7 @@ void StateCache::warm(const Wants::Part& part, size_t step) {
 bool StateCache::try_keep() {
   EntryWriter& rows = rows_;
   rows.clear();
-  each_cache([&](auto& cache) { cache.write_changes(rows); });
+  each_cache([&](auto& cache) { cache.write_changes(rows, newest_snapshot_); });
   if (rows.size() > kMaxEntryBytes) {
     undo();
     return false;
@@ -90,6 +90,8 @@ bool StateCache::try_keep() {
   }
   if (!rows.empty()) bytes_logged_ += bytes;
   open_.reserve(std::min(bytes, kSplitEntryBytes));
+  // Before the batch's own patches, whose merging could otherwise delete what it has just shared.
+  if (std::exchange(shares_content_, false)) open_.add({sharing_key()});
   for (const NewChunk& chunk : tentative_chunks_) {
     const std::string_view value = chunk.patch ? *chunk.patch : *chunk.bytes;
     make_room(value.size());
@@ -112,6 +114,7 @@ bool StateCache::try_keep() {
 
 void StateCache::undo() {
   each_cache([](auto& cache) { cache.undo(); });
+  shares_content_ = false;
   tentative_chunks_.clear();
 }
 

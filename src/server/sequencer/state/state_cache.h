@@ -19,6 +19,10 @@ class StateCache {
 
   template <class Row>
   const Row* find(const Key<Row>& key) {
+    if constexpr (HasHistory<Row>) {
+      if (is_frozen(Ino{number_of(key)})) [[unlikely]]
+        return find_frozen(key);
+    }
     const uint64_t reads = cache<Row>().store_reads();
     const auto& slot = cache<Row>().find(key, store_);
     seen_ = std::max(seen_, slot.written);
@@ -48,6 +52,7 @@ class StateCache {
   // Tentative changes.
   template <class Row>
   std::optional<Row>& change(const Key<Row>& key) {
+    if constexpr (HasHistory<Row>) AHEAD_CHECK(!is_frozen(Ino{number_of(key)}));
     const size_t changed = cache<Row>().changed_rows();
     auto& slot = cache<Row>().change(key, store_);
     seen_ = std::max(seen_, slot.written);
@@ -56,6 +61,12 @@ class StateCache {
     return slot.row;
   }
   void set_chunks(std::vector<NewChunk> chunks) { tentative_chunks_ = std::move(chunks); }
+
+  // The tentative changes give content to a further owner: see server/store/chunk_writer.h.
+  void share_content() { shares_content_ = true; }
+  // From now on, a change keeps whatever this snapshot shows. 0 if there is none.
+  void set_newest_snapshot(SnapshotId id) { newest_snapshot_ = id; }
+  bool has_snapshots() const { return newest_snapshot_ != 0; }
 
   // Puts the tentative changes in the open entry. If they are too many, undoes them instead.
   [[nodiscard]] bool try_keep();
@@ -99,6 +110,16 @@ class StateCache {
   static uint64_t work_to_copy(const std::optional<XattrsRow>&) { return kWorkPerColdRead; }
 
   template <class Row>
+  const Row* find_frozen(const Key<Row>& key) {
+    const SnapshotRow* const snapshot = find(snapshot_key(slot_of(Ino{number_of(key)})));
+    if (!snapshot || !snapshot->is_published) return nullptr;
+    const uint64_t reads = cache<Row>().store_reads();
+    const auto& slot = cache<Row>().find_frozen(key, store_, snapshot->id);
+    work_ += cache<Row>().store_reads() > reads ? kWorkPerMiss : 1;
+    return slot.row ? &*slot.row : nullptr;
+  }
+
+  template <class Row>
   RowCache<Row>& cache() {
     return std::get<RowCache<Row>>(caches_);
   }
@@ -125,9 +146,11 @@ class StateCache {
   std::tuple<RowCache<InodeRow>, RowCache<NameRow>, RowCache<XattrsRow>, RowCache<LocksRow>,
              RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>,
              RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<AppendEndsRow>,
-             RowCache<UsageRow>>
+             RowCache<UsageRow>, RowCache<SnapshotRow>, RowCache<SnapshotPlanRow>>
       caches_;
   std::vector<NewChunk> tentative_chunks_;
+  bool shares_content_ = false;
+  SnapshotId newest_snapshot_ = 0;
   PendingChunks pending_chunks_;
   uint64_t work_ = 0;
   uint64_t bytes_logged_ = 0;

@@ -1,0 +1,56 @@
+// Takes, names and deletes a volume's snapshots, by order and on their schedules. What a snapshot
+// holds is in server/store/history.h.
+//
+// Taking one has two steps. The first writes its row, and fixes the moment. The sequencer reads a
+// snapshot's files from the store, which shows that moment only once it has applied the entry. So
+// only then does the second step give it its name in `.snapshot`. A successor finishes what a
+// failover has left half done.
+#pragma once
+
+#include <functional>
+
+#include "server/sequencer/change.h"
+#include "server/sequencer/state/state_cache.h"
+
+namespace ahead::server {
+
+class Snapshots {
+ public:
+  // `on_change` hears of each folder whose names have changed, once that is in the open entry.
+  Snapshots(StateCache& state, Ino root, std::function<void(const Change&)> on_change);
+
+  void set_time_of_day(Time now) { now_ = now; }
+
+  // These return 0 or an errno. The caller has checked that the user is root.
+  int create(const CreateSnapshot& order, const std::string& schedule = {});
+  int remove(const DeleteSnapshot& order);
+  int set_schedule(const ScheduleSnapshots& order);
+
+  // Names those that the store now has.
+  void publish();
+  // Takes those that are due, and deletes those that are no longer wanted.
+  void tick();
+
+ private:
+  struct Known {
+    SnapshotRow row;
+    Position written = 0;
+  };
+
+  bool is_supported();
+  std::optional<SnapshotSlot> free_slot();
+  int make_folder();
+  void set_name(Ino folder, const std::string& name, Ino ino);
+  void take_if_due(size_t schedule);
+  void delete_unwanted();
+  SnapshotPlanRow& change_plan();
+
+  StateCache& state_;
+  const Ino root_;
+  const std::function<void(const Change&)> on_change_;
+  std::vector<Known> all_;  // oldest first
+  bool has_unpublished_ = true;
+  Time now_ = 0;
+};
+
+}  // namespace ahead::server

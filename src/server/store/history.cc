@@ -1,0 +1,178 @@
+#include "server/store/history.h"
+
+namespace ahead::server {
+namespace {
+
+constexpr size_t kOldNamesAtOnce = 128;
+// A zero, which no name holds and which sorts first, and then `until`.
+constexpr size_t kSuffixBytes = 1 + sizeof(SnapshotId);
+
+Table history_table(Table live) {
+  if (live == Table::inodes) return Table::old_inodes;
+  return live == Table::names ? Table::old_names : Table::old_xattrs;
+}
+
+SnapshotId until_of(std::string_view key) {
+  SnapshotId until = 0;
+  std::memcpy(&until, key.data() + key.size() - sizeof until, sizeof until);
+  return __builtin_bswap32(until);
+}
+
+std::string with_number(std::string_view key, Ino ino) {
+  return std::string(KeyBytes(table_of(key), static_cast<uint64_t>(ino))).append(rest_of(key));
+}
+
+// One snapshot of a state.
+class View {
+ public:
+  View(const State& state, const SnapshotRow& snapshot)
+      : state_(state), id_(snapshot.id), slot_(snapshot.slot) {}
+
+  template <class Row>
+  std::optional<std::string> read(std::string_view key) const {
+    // The live row comes first. If it changes meanwhile, its old value is in the history by then.
+    const std::string live_key = with_number(key, live_of(Ino{number_of(key)}));
+    if (const auto value = state_.read(live_key)) {
+      if (std::optional<Row> row = shown<Row>(*value)) return renumbered(std::move(*row));
+    }
+    const std::string from = history_key(live_key, id_);
+    std::optional<Row> old;
+    state_.scan(std::string_view(from).substr(0, from.size() - sizeof id_), from,
+                [&](std::string_view, std::string_view value) {
+                  old = shown<Row>(value);
+                  return false;
+                });
+    return old ? renumbered(std::move(*old)) : std::nullopt;
+  }
+
+  // Merges the live names that it shows with those of the history, a page of the latter at a time.
+  void list(Ino folder, std::string from, const State::Visitor& visit) const {
+    bool goes_on = true;
+    const auto tell = [&](std::string_view name, const NameRow& row) {
+      const Key<NameRow> key = name_key(folder, name);
+      const std::optional<std::string> value = renumbered(row);
+      goes_on = goes_on && (!value || visit(key, *value));
+    };
+    const std::string prefix(name_key(live_of(folder), ""));
+    for (bool is_last = false; goes_on && !is_last;) {
+      const auto old = old_names(prefix, from);
+      is_last = old.size() < kOldNamesAtOnce;
+      auto next = old.begin();
+      state_.scan(prefix, prefix + from, [&](std::string_view key, std::string_view value) {
+        const std::string_view name = rest_of(key);
+        if (!is_last && name > old.back().first) return false;
+        for (; next != old.end() && next->first < name; ++next) tell(next->first, next->second);
+        if (const std::optional<NameRow> row = shown<NameRow>(value)) tell(name, *row);
+        return goes_on;
+      });
+      for (; goes_on && next != old.end(); ++next) tell(next->first, next->second);
+      if (!is_last) from = old.back().first + '\1';
+    }
+  }
+
+ private:
+  template <class Row>
+  std::optional<Row> shown(std::string_view value) const {
+    std::optional<Row> row = state_.parse<Row>(value);
+    return row && row->since < id_ ? row : std::nullopt;
+  }
+
+  std::vector<std::pair<std::string, NameRow>> old_names(const std::string& live_prefix,
+                                                         const std::string& from) const {
+    std::vector<std::pair<std::string, NameRow>> names;
+    const std::string start = history_key(live_prefix + from, 0);
+    state_.scan(std::string_view(start).substr(0, KeyBytes::kHeadBytes), start,
+                [&](std::string_view key, std::string_view value) {
+                  const auto row = until_of(key) >= id_ ? shown<NameRow>(value) : std::nullopt;
+                  if (row)
+                    names.emplace_back(rest_of(key.substr(0, key.size() - kSuffixBytes)), *row);
+                  return names.size() < kOldNamesAtOnce;
+                });
+    return names;
+  }
+
+  std::optional<std::string> renumbered(InodeRow row) const {
+    Inode& inode = row.inode;
+    if (inode.links == 0 || row.is_ghost) return std::nullopt;
+    if (is_volume_root(inode.ino)) {
+      inode.parent = snapshots_folder_of(inode.ino);
+      row.homes = {{inode.parent, 1}};
+    } else {
+      if (inode.is_folder()) inode.parent = in_slot(slot_, inode.parent);
+      for (Home& home : row.homes) home.folder = in_slot(slot_, home.folder);
+    }
+    inode.ino = in_slot(slot_, inode.ino);
+    // The rest is the sequencer's notes on the live file, which it would try to keep up to date.
+    return encode(InodeRow{.inode = inode,
+                           .changed_by = row.changed_by,
+                           .homes = std::move(row.homes),
+                           .named_at = row.named_at,
+                           .since = id_});
+  }
+
+  // A snapshot holds neither `.snapshot` itself nor the roots of other volumes.
+  std::optional<std::string> renumbered(NameRow row) const {
+    if (in_snapshot(row.ino) || is_volume_root(row.ino)) return std::nullopt;
+    return encode(NameRow{in_slot(slot_, row.ino), row.type, id_});
+  }
+
+  std::optional<std::string> renumbered(const XattrsRow& row) const { return encode(row); }
+
+  const State& state_;
+  const SnapshotId id_;
+  const SnapshotSlot slot_;
+};
+
+std::optional<View> view_for(const State& state, std::string_view key) {
+  const auto snapshot = state.get(snapshot_key(slot_of(Ino{number_of(key)})));
+  return snapshot ? std::optional(View(state, *snapshot)) : std::nullopt;
+}
+
+}  // namespace
+
+std::string history_key(std::string_view live_key, SnapshotId until) {
+  std::string key(live_key);
+  key[0] = static_cast<char>(history_table(table_of(live_key)));
+  key += '\0';
+  until = __builtin_bswap32(until);
+  return key.append(reinterpret_cast<const char*>(&until), sizeof until);
+}
+
+std::optional<std::string> read_frozen(const State& state, std::string_view key) {
+  const std::optional<View> view = view_for(state, key);
+  if (!view) return std::nullopt;
+  if (table_of(key) == Table::inodes) return view->read<InodeRow>(key);
+  // With a zero in it, a name would pass for the start of another's key in the history.
+  if (rest_of(key).find('\0') != std::string_view::npos) return std::nullopt;
+  return table_of(key) == Table::names ? view->read<NameRow>(key) : view->read<XattrsRow>(key);
+}
+
+void scan_frozen(const State& state, std::string_view prefix, std::string_view from,
+                 const State::Visitor& visit) {
+  AHEAD_CHECK(table_of(prefix) == Table::names && prefix.size() == KeyBytes::kHeadBytes);
+  if (const std::optional<View> view = view_for(state, prefix))
+    view->list(Ino{number_of(prefix)}, std::string(rest_of(std::max(prefix, from))), visit);
+}
+
+SnapshotReport list_snapshots(const State& state) {
+  SnapshotReport report;
+  state.scan(prefix_of(Table::snapshots), {}, [&](std::string_view, std::string_view value) {
+    std::optional<SnapshotRow> row = state.parse<SnapshotRow>(value);
+    if (row) report.snapshots.push_back(std::move(*row));
+    return row.has_value();
+  });
+  std::ranges::sort(report.snapshots, {}, &VolumeSnapshot::id);
+  report.schedules = state.get(snapshot_plan_key()).value_or(SnapshotPlanRow{}).schedules;
+  return report;
+}
+
+LiveSnapshots::LiveSnapshots(const State& state) {
+  for (const VolumeSnapshot& one : list_snapshots(state).snapshots) ids_.push_back(one.id);
+}
+
+bool LiveSnapshots::show(std::string_view history_key, SnapshotId since) const {
+  const auto first_after = std::ranges::upper_bound(ids_, since);
+  return first_after != ids_.end() && *first_after <= until_of(history_key);
+}
+
+}  // namespace ahead::server

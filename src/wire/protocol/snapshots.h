@@ -1,0 +1,80 @@
+// Questions about a volume's snapshots, from version 7 on. Each names the volume by its `root`.
+// They are only for root, and each may be asked twice, as it is after a failover.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "fs/snapshot.h"
+#include "wire/protocol/codec.h"
+
+namespace ahead::inline wire {
+
+// Counts a volume's snapshots from 1. Unlike a slot, it is never used again.
+using SnapshotId = uint32_t;
+
+struct VolumeSnapshot {
+  SnapshotId id = 0;
+  SnapshotSlot slot{};
+  std::string name;
+  Time taken = 0;
+  Time expires = 0;      // 0: never
+  std::string schedule;  // the name of the one that took it, if any did
+  uint64_t token = 0;    // of the CreateSnapshot
+  // It has its name in `.snapshot`, as it does a moment after it was taken.
+  bool is_published = false;
+
+  AHEAD_FIELDS(id, slot, name, taken, expires, schedule, token, is_published)
+};
+
+struct SnapshotSchedule {
+  std::string name;
+  Time every = 0;
+  uint32_t keep = 0;
+  Time last_due = 0;  // the start of the last period in which it took one
+
+  AHEAD_FIELDS(name, every, keep, last_due)
+};
+
+struct SnapshotReport {
+  std::vector<VolumeSnapshot> snapshots;  // oldest first
+  std::vector<SnapshotSchedule> schedules;
+
+  AHEAD_FIELDS(snapshots, schedules)
+};
+
+// Answered with Reply::snapshots.
+struct ListSnapshots {
+  Ino root{};
+
+  AHEAD_FIELDS(root)
+};
+
+// EEXIST if the name is taken, EMLINK if the volume has as many as it can, and ENOTDIR if its root
+// holds something of its own named `.snapshot`.
+struct CreateSnapshot {
+  Ino root{};
+  std::string name;
+  uint64_t token = 0;  // random, to tell this order's own snapshot from another of that name
+  Time lifetime = 0;   // 0: for ever
+
+  AHEAD_FIELDS(root, name, token, lifetime)
+};
+
+struct DeleteSnapshot {
+  Ino root{};
+  SnapshotId id = 0;
+
+  AHEAD_FIELDS(root, id)
+};
+
+// Replaces the schedule of that name, or with `keep` 0 removes it. EMLINK if the schedules together
+// would keep over kMaxScheduledSnapshots.
+struct ScheduleSnapshots {
+  Ino root{};
+  SnapshotSchedule schedule;
+
+  AHEAD_FIELDS(root, schedule)
+};
+
+}  // namespace ahead::inline wire
