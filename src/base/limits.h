@@ -95,6 +95,7 @@ inline constexpr uint64_t kWorkPerStep = 16, kWorkPerChange = 4, kWorkPerChanged
 inline constexpr uint64_t kWorkPerMiss = 8, kWorkPerColdRead = 50;
 inline constexpr uint64_t kWorkPerCopiedItem = 8;  // a lock, or a folder with a hard link
 inline constexpr uint64_t kItemsScannedPerWork = 8;
+inline constexpr uint64_t kXattrBytesCopiedPerWork = 16;
 
 // How the sequencer's thread is shared: see server/sequencer/thread/scheduler.h.
 inline constexpr int64_t kTimeSliceNanoseconds = 3 * kMillisecond;

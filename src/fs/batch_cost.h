@@ -54,6 +54,8 @@ class BatchCost {
                    .links = mutation.verb == Verb::link ? kManyLinks : 0});
   }
 
+  void charge(uint64_t work) { work_ += work; }
+
   bool is_full() const {
     return work_ >= kBatchTargetWork || content_bytes_ >= kBatchTargetContentBytes;
   }

@@ -42,6 +42,9 @@ struct Mutation {
     // One write() in several parts: see server/sequencer/long_writes.h.
     kUnfinished = 1 << 20,  // another part follows
     kContinues = 1 << 21,   // it is refused if somebody else has come after the part before it
+    // A create, from version 7 on, that takes its bytes, times and extended attributes from the
+    // inode `to_folder`, as that is when the batch is applied. No content is sent or stored.
+    kCopies = 1 << 22,
   };
 
   Verb verb{};

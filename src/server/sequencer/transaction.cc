@@ -120,6 +120,8 @@ int Transaction::make(const Mutation& proposed) {
   if (proposed.verb == Verb::lock) return lock(proposed);
   if (proposed.verb == Verb::create) {
     if (const int error = check_new_ino(proposed.ino)) return error;
+    if (const int error = proposed.has(Mutation::kCopies) ? check_original(proposed) : 0)
+      return error;
   }
   if (proposed.changes_bytes()) {
     const bool is_first = !touched_.contains(proposed.ino);
@@ -131,6 +133,8 @@ int Transaction::make(const Mutation& proposed) {
 
   const Mutation mutation = stamper_.stamp(proposed, planned);
   for (int i = 0; i < planned.touch_count; i++) touch(planned.touches[i], mutation);
+  if (mutation.verb == Verb::create && mutation.has(Mutation::kCopies))
+    copy(*state_.find(mutation.to_folder), mutation.ino);
   if (mutation.verb == Verb::set_xattrs) {
     meter_.note_xattrs(state_.find(mutation.ino)->inode, mutation.data.size());
     auto& xattrs = state_.change(xattrs_key(mutation.ino));
@@ -187,6 +191,40 @@ bool Transaction::changes_pinned_folder(const Plan& plan, const Mutation& mutati
     return (touch.role == Touch::Role::named || touch.changes_access) &&
            state_.find(touch.ino)->newest_below != VolumeId::root;
   });
+}
+
+int Transaction::check_original(const Mutation& mutation) {
+  // An older server would not know to keep the patches that the copy shares.
+  if (state_.find(share_key())->cluster_version() < 7) return EINVAL;
+  const InodeRow* const row = reach(mutation.to_folder);
+  if (!row) return ESTALE;
+  const Inode& original = row->inode;
+  if ((original.mode & S_IFMT) != (mutation.mode & S_IFMT)) return EINVAL;
+  if (!may_read_content(user_, original)) return EACCES;
+  // What this batch has written to it has no hash yet.
+  return drafts_.contains(original.ino) ? EINVAL : 0;
+}
+
+void Transaction::copy(const InodeRow& original, Ino ino) {
+  const Inode& from = original.inode;
+  Inode& inode = state_.change(inode_key(ino))->inode;
+  const Inode empty = inode;
+  inode.atime = from.atime;
+  inode.mtime = from.mtime;
+  if (from.is_file()) {
+    inode.size = from.size;
+    inode.content = from.content;
+    meter_.note(empty, inode);
+    state_.share_content();
+  }
+  const bool has_xattrs = from.has_xattrs && (user_.owns(from) || user_.may(R_OK, from));
+  if (const XattrsRow* const xattrs = has_xattrs ? state_.find(xattrs_key(from.ino)) : nullptr) {
+    // They cost the client no bytes, so they must cost it work.
+    state_.charge(xattrs->bytes.size() / kXattrBytesCopiedPerWork);
+    meter_.note_xattrs(inode, xattrs->bytes.size());
+    state_.change(xattrs_key(ino)) = *xattrs;
+    inode.has_xattrs = true;
+  }
 }
 
 int Transaction::lock(const Mutation& mutation) {

@@ -68,6 +68,8 @@ class Transaction final : private View {
   bool takes_room(const Mutation& mutation);
   int check_new_ino(Ino ino);
   bool changes_pinned_folder(const Plan& plan, const Mutation& mutation);
+  int check_original(const Mutation& mutation);
+  void copy(const InodeRow& original, Ino ino);
   int lock(const Mutation& mutation);
   void touch(const Touch& touch, const Mutation& mutation);
   void add_home(Ino ino, Ino folder);

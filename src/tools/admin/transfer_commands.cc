@@ -2,9 +2,11 @@
 
 #include <filesystem>
 #include <iostream>
+#include <ranges>
 
 #include "base/units.h"
 #include "tools/admin/commands.h"
+#include "tools/transfer/clone.h"
 #include "tools/transfer/local_tree.h"
 #include "tools/transfer/share_tree.h"
 #include "tools/transfer/transfer.h"
@@ -68,6 +70,23 @@ Status copy_tree(const Arguments& arguments, Direction direction) {
   return {};
 }
 
+Status clone(const Arguments& arguments) {
+  constexpr size_t kMostNamed = 10;
+  const auto report =
+      clone_tree(arguments.text("FROM"), arguments.text("TO"), arguments.has("--skip-unreadable"));
+  AHEAD_TRY(report);
+  for (const std::string& why : report->left_out) std::cerr << "Left out " << why << "\n";
+  std::cout << "Cloned " << report->total.entries << " entries, "
+            << format_size(report->total.bytes) << ".\n";
+  if (report->changed.empty()) return {};
+  std::cerr << format_count(report->changed.size(), "file")
+            << " changed meanwhile, so the clone is not of one moment. For one that is, clone a "
+               "snapshot.\n";
+  for (const std::string& path : report->changed | std::views::take(kMostNamed))
+    std::cerr << "  " << path << "\n";
+  return {};
+}
+
 Command command(std::string name, std::string summary, Direction direction) {
   const std::string local = "A local folder", shared = "A folder on the mount";
   const bool inward = direction == Direction::into_share;
@@ -89,7 +108,13 @@ std::vector<Command> transfer_commands() {
   return {command("import", "Copy a tree into the share and verify it; run it again to resume",
                   Direction::into_share),
           command("export", "Copy a tree out of the share and verify it; run it again to resume",
-                  Direction::out_of_share)};
+                  Direction::out_of_share),
+          {"clone",
+           "Make a writable copy of a tree within a volume, times included, without moving content",
+           {{"FROM", "A folder on the mount, perhaps in a snapshot"},
+            {"TO", "The copy, which must not exist yet"},
+            {"--skip-unreadable", "Leave out what you may not read, and other volumes"}},
+           clone}};
 }
 
 }  // namespace ahead::tools

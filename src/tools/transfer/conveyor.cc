@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/clock.h"
+#include "base/log.h"
 #include "tools/transfer/tree.h"
 #include "wire/local/cache_layout.h"
 #include "wire/local/mount_table.h"
@@ -14,14 +15,19 @@
 namespace ahead::tools {
 
 Result<PlaceOnShare> find_on_share(const std::string& path) {
+  // On the mount, realpath() would take a round trip for each folder on the way.
+  const Result<Fd> file = open_file(path, O_PATH);
+  AHEAD_TRY(file);
   std::error_code error;
-  const std::string real = std::filesystem::canonical(path, error);
+  const std::string real =
+      std::filesystem::read_symlink(concat("/proc/self/fd/", file->get()), error);
   if (error) return system_error(path, error);
   const Result<MountEntry> mount = find_mount(real);
   AHEAD_TRY(mount);
-  struct stat status;
-  if (::stat(real.c_str(), &status) != 0) return system_error(path);
-  return PlaceOnShare{mount->client_folder, real, Ino{status.st_ino}};
+  struct statx status {};
+  if (::statx(file->get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0)
+    return system_error(path);
+  return PlaceOnShare{mount->client_folder, real, Ino{status.stx_ino}};
 }
 
 Result<std::unique_ptr<Conveyor>> Conveyor::open(const std::string& client_folder, JobHello hello) {
@@ -117,7 +123,9 @@ void Conveyor::send_batch() {
 }
 
 void Conveyor::on_verdict(const Verdict& verdict) {
+  if (hear_) std::ranges::for_each(verdict.inodes, std::ref(hear_));
   for (const Conflict& conflict : verdict.conflicts) {
+    refusal_ = conflict.error;
     broken_ = Error{kTransferBroken,
                     sent_.front().paths.at(conflict.step) + ": " + strerror(conflict.error)};
   }

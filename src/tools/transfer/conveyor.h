@@ -44,6 +44,12 @@ class Conveyor {
   // Waits only if much is unsaved. A refusal, which names `path`, shows in some later call.
   Status add(Mutation mutation, const std::string& path);
   Status save();
+  // For a mutation that costs the sequencer more than BatchCost can tell from it.
+  void charge(uint64_t work) { cost_.charge(work); }
+  // `hear` is given each inode that a batch has changed, once that has passed.
+  void hear_of_saved(std::function<void(const Inode&)> hear) { hear_ = std::move(hear); }
+  // The errno with which the servers refused a mutation, or 0.
+  int refusal() const { return refusal_; }
 
  private:
   struct SentBatch {
@@ -75,6 +81,8 @@ class Conveyor {
   uint64_t last_batch_ = 0;
   std::deque<SentBatch> sent_;
   size_t sent_bytes_ = 0;
+  std::function<void(const Inode&)> hear_;
+  int refusal_ = 0;
 };
 
 }  // namespace ahead::tools

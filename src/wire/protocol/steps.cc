@@ -47,6 +47,7 @@ void mutation_fields(auto& visit, auto& m, StepContext& context) {
   }
   switch (m.verb) {
     case Verb::create:
+      if (m.has(Mutation::kCopies)) relative(visit, m.to_folder, context.original);
       return visit(m.mode, m.data);
     case Verb::link:
     case Verb::remove:

@@ -15,6 +15,7 @@ using Step = std::variant<Guess, Mutation>;
 
 // What the next step's numbers are relative to.
 struct StepContext {
+  uint64_t original = 0;  // of a copy
   uint64_t ino = 0;
   uint64_t folder = 0;
   uint64_t time = 0;
