@@ -65,6 +65,7 @@ three entries below are the place to start.
 | [server-validation](server-validation.md) | How are guesses checked, on more data than fits in memory? |
 | [times](times.md) | How is an edit that is saved late kept newer than what was built meanwhile? |
 | [server-storage](server-storage.md) | Where does content live, and how is it collected and backed up? |
+| [snapshots](snapshots.md) | How does a snapshot come to cost nothing, and a clone need no rules of its own? |
 | [small-writes](small-writes.md) | How does a write of 100 bytes come to cost under 500 on disk? |
 | [budgets](budgets.md) | How is one user kept from stalling the sequencer, without refusing an honest program? |
 | [server-scale](server-scale.md) | What was the bottleneck under 2,400 clients, from each fix to the next? |
