@@ -109,9 +109,11 @@ void Snapshots::set_name(Ino folder, const std::string& name, Ino ino) {
   inode.version++;
   inode.content_version++;
   inode.size += more;
-  inode.links += more;
-  // No listing of the root shows the change, so it must not make `make` take the root for new.
-  if (folder != root_) inode.mtime = inode.ctime = std::max(now_, inode.ctime + 1);
+  // No listing of the root shows the change, so neither may its `stat`.
+  if (folder != root_) {
+    inode.links += more;
+    inode.mtime = inode.ctime = std::max(now_, inode.ctime + 1);
+  }
   const Change change{.names = {{.folder = folder,
                                  .kind = Names::Kind::changes,
                                  .version = inode.content_version,

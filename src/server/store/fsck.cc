@@ -135,7 +135,8 @@ void Fsck::check_folder(const Inode& folder) {
   uint64_t names = 0, folders = 0;
   state_.scan(name_key(folder.ino, ""), {}, [&](std::string_view, std::string_view value) {
     names++;
-    folders += state_.parse<NameRow>(value).value_or(NameRow{}).type == DT_DIR;
+    const NameRow name = state_.parse<NameRow>(value).value_or(NameRow{});
+    folders += name.type == DT_DIR && !is_snapshots_folder(name.ino);
     return true;
   });
   expect(names == folder.size, folder.ino, "holds the wrong number of names");
