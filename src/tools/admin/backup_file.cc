@@ -12,6 +12,9 @@ namespace ahead::tools {
 namespace {
 
 constexpr std::string_view kHeading = "AheadFS backup, format 1\n";
+// So that an older release, which would find chunks missing half way, refuses it at once.
+constexpr std::string_view kIncrementalHeading = "AheadFS backup, format 2\n";
+static_assert(kHeading.size() == kIncrementalHeading.size());
 
 struct Record {
   std::string_view piece;
@@ -40,13 +43,14 @@ Result<Fd> create_private_file(const std::string& path) {
 
 }  // namespace
 
-Result<BackupWriter> BackupWriter::create(const std::string& path) {
+Result<BackupWriter> BackupWriter::create(const std::string& path, bool is_incremental) {
   // The last step would replace a device or a link, and not write to it.
   if (struct stat status; ::lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
     return Error{EINVAL, path + " is not a regular file"};
   }
   BackupWriter writer;
   writer.path_ = path;
+  writer.heading_ = is_incremental ? kIncrementalHeading : kHeading;
   auto file = create_private_file(writer.partial_path());
   AHEAD_TRY(file);
   writer.file_ = std::move(*file);
@@ -61,7 +65,7 @@ BackupWriter::~BackupWriter() {
 Status BackupWriter::restart() {
   bytes_ = 0;
   if (::ftruncate(file_.get(), 0) != 0) return system_error(partial_path());
-  return write_all(file_.get(), kHeading);
+  return write_all(file_.get(), heading_);
 }
 
 Status BackupWriter::add(const BackupPiece& piece) {
@@ -94,16 +98,18 @@ Result<BackupReader> BackupReader::open(const std::string& path) {
   reader.path_ = path;
   reader.mapping_.reset(start, [size](void* mapped) { ::munmap(mapped, size); });
   reader.pieces_ = {static_cast<const char*>(start), size};
-  if (!reader.pieces_.starts_with(kHeading)) return foreign;
+  if (!reader.pieces_.starts_with(kHeading) && !reader.pieces_.starts_with(kIncrementalHeading))
+    return foreign;
   reader.pieces_.remove_prefix(kHeading.size());
   return reader;
 }
 
-Result<BackupPiece> BackupReader::next_piece(Decoder& records) const {
+Result<BackupPiece> BackupReader::next_piece(Decoder& records, Check check) const {
   Record record;
   records(record);
   auto piece = decode<BackupPiece>(record.piece);
-  if (!records.ok() || !piece || hash_chunk(record.piece) != record.checksum) {
+  if (!records.ok() || !piece ||
+      (check == Check::checksums && hash_chunk(record.piece) != record.checksum)) {
     return Error{EIO, path_ + " is damaged or cut short"};
   }
   return std::move(*piece);
@@ -111,12 +117,13 @@ Result<BackupPiece> BackupReader::next_piece(Decoder& records) const {
 
 Result<BackupPiece> BackupReader::first_piece() const {
   Decoder records(pieces_);
-  return next_piece(records);
+  return next_piece(records, Check::checksums);
 }
 
-Status BackupReader::each_piece(const std::function<Status(const BackupPiece&)>& take) const {
+Status BackupReader::each_piece(const std::function<Status(const BackupPiece&)>& take,
+                                Check check) const {
   for (Decoder records(pieces_);;) {
-    const auto piece = next_piece(records);
+    const auto piece = next_piece(records, check);
     AHEAD_TRY(piece);
     AHEAD_TRY(take(*piece));
     if (piece->last) return {};

@@ -1,5 +1,5 @@
 // A backup is a line that names its format, then pieces, each with its length and SHA-256.
-// See docs/server.md.
+// See docs/backups.md.
 #pragma once
 
 #include <functional>
@@ -20,15 +20,22 @@ struct BackupPiece {
   // These are in the first piece only. A backup from 0.1 has neither.
   ClusterId cluster{};
   std::vector<Revoke> revocations;
+  Time moment = 0;  // that it shows
+  // For an incremental one: the fingerprint of the backup before it, and where that is, relative to
+  // this one's folder.
+  Hash base;
+  std::string base_path;
+  // Of this piece's chunks, so that the next backup need not read them. 0.1 wrote none.
+  std::vector<Hash> hashes;
 
   AHEAD_FIELDS(chunks, inodes, pages, xattrs, last)
-  AHEAD_ADDED_FIELDS(cluster, revocations)
+  AHEAD_ADDED_FIELDS(cluster, revocations, moment, base, base_path, hashes)
 };
 
 // Writes to "`path`.partial", so nothing is at `path` until the whole backup is durable.
 class BackupWriter {
  public:
-  static Result<BackupWriter> create(const std::string& path);
+  static Result<BackupWriter> create(const std::string& path, bool is_incremental);
   BackupWriter(BackupWriter&&) = default;
   BackupWriter& operator=(BackupWriter&&) = default;
   ~BackupWriter();
@@ -46,23 +53,28 @@ class BackupWriter {
   std::string partial_path() const { return path_ + ".partial"; }
 
   std::string path_;
+  std::string_view heading_;
   Fd file_;  // locked, against a second backup to the same path
   uint64_t bytes_ = 0;
 };
 
 class BackupReader {
  public:
+  enum class Check : uint8_t { checksums, nothing };
+
   static Result<BackupReader> open(const std::string& path);
 
   // The pieces borrow from the reader. Fails if one is damaged, or the last is missing.
-  Status each_piece(const std::function<Status(const BackupPiece&)>& take) const;
+  Status each_piece(const std::function<Status(const BackupPiece&)>& take,
+                    Check check = Check::checksums) const;
   Result<BackupPiece> first_piece() const;
+  const std::string& path() const { return path_; }
   uint64_t bytes() const { return pieces_.size(); }
   // Tells it from any other backup.
   Hash fingerprint() const;
 
  private:
-  Result<BackupPiece> next_piece(Decoder& records) const;
+  Result<BackupPiece> next_piece(Decoder& records, Check check) const;
 
   std::string path_;
   std::shared_ptr<void> mapping_;

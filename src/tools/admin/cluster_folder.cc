@@ -1,5 +1,7 @@
 #include "tools/admin/cluster_folder.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -8,6 +10,10 @@
 #include "wire/trust/authority.h"
 
 namespace ahead::tools {
+
+bool is_cluster_folder(const Arguments& arguments) {
+  return ::access((arguments.text("DIR") + "/client.toml").c_str(), F_OK) != 0;
+}
 
 std::string authority_of(const Arguments& arguments) {
   return arguments.text("DIR") + "/authority";

@@ -6,6 +6,8 @@
 
 namespace ahead::tools {
 
+// If not, it may be one with the credentials of `ahead user add --backup`.
+bool is_cluster_folder(const Arguments& arguments);
 std::string authority_of(const Arguments& arguments);
 Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_folder);
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments);

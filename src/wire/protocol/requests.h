@@ -172,9 +172,14 @@ struct ListRevocations {
   AHEAD_FIELDS()
 };
 
-// Only for root. As a FetchTree of the whole share at one moment, with Reply::all_xattrs.
+// Only for root. As a FetchTree of the whole volume at one moment, with Reply::all_xattrs.
 struct FetchBackup {
+  // From version 7 on.
+  Ino top{};  // a snapshot's root; by default, the live one
+  bool without_content = false;
+
   AHEAD_FIELDS()
+  AHEAD_ADDED_FIELDS(top, without_content)
 };
 
 struct XattrsOf {

@@ -107,9 +107,10 @@ void Fetch::begin(const FetchXattrs& question) {
   if (auto xattrs = state_.get(xattrs_key(question.ino))) reply_.xattrs = std::move(xattrs->bytes);
 }
 
-void Fetch::begin(const FetchBackup&) {
+void Fetch::begin(const FetchBackup& question) {
   if (!user_.is_root()) return refuse(EACCES);
-  begin(FetchTree{{state_.root()}, UINT64_MAX, UINT64_MAX});
+  const Ino top = question.top == Ino::none ? state_.root() : question.top;
+  begin(FetchTree{{top}, question.without_content ? 0 : UINT64_MAX, UINT64_MAX});
   everything_ = true;
 }
 

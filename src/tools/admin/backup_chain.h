@@ -1,0 +1,40 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "tools/admin/backup_file.h"
+
+namespace ahead::tools {
+
+// A backup, with the earlier ones from which it takes chunks if it is incremental.
+class BackupChain {
+ public:
+  using Take = std::function<Status(const BackupPiece&)>;
+
+  // It fails if one of the earlier ones is missing, or is no longer the file that it was.
+  static Result<BackupChain> open(const std::string& path);
+
+  // The one that was named. It has every name, inode and extended attribute.
+  const BackupReader& newest() const { return files_.front(); }
+  const std::vector<BackupReader>& files() const { return files_; }
+
+  // Every piece of every file, unchecked, and so without reading the chunks from disk.
+  Status skim(const Take& take) const;
+
+  // Reads everything. It checks each piece's checksum and each chunk's hash, that each name has its
+  // inode, and that each file has all of its content.
+  Status verify();
+  // These are for a chain that has been verified.
+  std::string_view chunk(const Hash& hash) const;
+  uint64_t names() const { return names_; }
+  uint64_t content_bytes() const { return content_bytes_; }
+
+ private:
+  Status verify_content(const Inode& inode) const;
+
+  std::vector<BackupReader> files_;
+  std::unordered_map<Hash, std::string_view> chunks_;
+  uint64_t names_ = 0, content_bytes_ = 0;
+};
+
+}  // namespace ahead::tools

@@ -1,0 +1,177 @@
+// Restores one file or folder into a share that is in use. It is put together inside a hidden
+// folder that only root can enter, and moved into place by the last batch.
+#include "tools/admin/restore.h"
+
+#include <ranges>
+
+#include "base/log.h"
+#include "fs/rules.h"
+#include "tools/admin/restorer.h"
+#include "tools/transfer/fetched_tree.h"
+
+namespace ahead::tools {
+namespace {
+
+constexpr std::string_view kItem = "item";
+
+Result<std::vector<std::string>> names_on(const std::string& path) {
+  std::vector<std::string> names;
+  for (const auto piece : std::views::split(path, '/')) {
+    const std::string name(piece.begin(), piece.end());
+    if (name.empty() || name == ".") continue;
+    if (check_name(name) != 0)
+      return Error{EINVAL, path + " must lead down from the volume's root"};
+    names.push_back(name);
+  }
+  return names;
+}
+
+// A folder's pages come after its own name, so one pass finds it.
+Result<Inode> find_in_backup(const BackupReader& backup, const std::string& path) {
+  const auto names = names_on(path);
+  AHEAD_TRY(names);
+  Inode found{.ino = Ino::root};
+  auto next = names->begin();
+  const auto take = [&](const BackupPiece& piece) {
+    for (const Names& page : piece.pages) {
+      if (next == names->end() || page.folder != found.ino) continue;
+      const auto name = std::ranges::find(page.names, *next, &Name::name);
+      if (name != page.names.end()) found = {.ino = name->ino}, ++next;
+    }
+    const auto inode = std::ranges::find(piece.inodes, found.ino, &Inode::ino);
+    if (inode != piece.inodes.end()) found = *inode;
+    return Status();
+  };
+  AHEAD_TRY(backup.each_piece(take, BackupReader::Check::nothing));
+  if (next != names->end()) return Error{ENOENT, "the backup does not hold " + path};
+  return found;
+}
+
+// An Inode without a number if it is absent. It follows no symlink, which a user could have put
+// there.
+Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& name) {
+  const auto reply = link.ask(FetchPath{folder, {name}});
+  AHEAD_TRY(reply);
+  const Ino found = reply->facts.names.at(0).names.at(0).ino;
+  const auto inode = std::ranges::find(reply->facts.inodes, found, &Inode::ino);
+  return inode == reply->facts.inodes.end() ? Inode{.ino = found} : *inode;
+}
+
+class PathRestore final : private MutationSink {
+ public:
+  PathRestore(client::DirectLink& link, Ino parent, const std::string& name)
+      : link_(link),
+        parent_(parent),
+        name_(name),
+        hidden_name_(unfinished_name(name, "restoring")) {}
+
+  Result<uint64_t> run(const BackupChain& backup, const Inode& top) {
+    AHEAD_TRY(remove_unfinished());
+    const auto hidden = next_ino();
+    AHEAD_TRY(hidden);
+    AHEAD_TRY(make(now({.verb = Verb::create,
+                        .ino = *hidden,
+                        .folder = parent_,
+                        .name = hidden_name_,
+                        .mode = S_IFDIR | 0700})));
+    Restorer restorer(backup, *this);
+    AHEAD_TRY(restorer.make_tree(*hidden, kItem, top));
+    link_.add(now({.verb = Verb::rename,
+                   .flags = Mutation::kNoReplace,
+                   .folder = *hidden,
+                   .name = kItem,
+                   .to_folder = parent_,
+                   .to_name = name_}));
+    link_.add(removal_of_hidden());
+    AHEAD_TRY(link_.save());
+    return restorer.names();
+  }
+
+  Status remove_unfinished() {
+    const auto left = look_up(link_, parent_, hidden_name_);
+    AHEAD_TRY(left);
+    if (left->ino == Ino::none) return {};
+    if (!left->is_folder() || left->uid != 0) return Error{EEXIST, hidden_name_ + " is in the way"};
+    // Its maker may still be running. Taking its item away first keeps it from ever moving a tree
+    // into place that has lost some of its files.
+    const auto item = look_up(link_, left->ino, std::string(kItem));
+    AHEAD_TRY(item);
+    if (item->ino != Ino::none) {
+      AHEAD_TRY(make(now({.verb = Verb::rename,
+                          .folder = left->ino,
+                          .name = kItem,
+                          .to_folder = left->ino,
+                          .to_name = "abandoned"})));
+      AHEAD_TRY(link_.save());
+    }
+    FetchedTree tree(left->ino);
+    AHEAD_TRY(link_.ask(tree.question(),
+                        [&](Reply reply, bool) { return tree.take(std::move(reply)), Status(); }));
+    AHEAD_TRY(tree.remove_all([this](const Mutation& removal) { return make(now(removal)); }));
+    return make(removal_of_hidden());
+  }
+
+ private:
+  static Mutation now(Mutation mutation) {
+    mutation.time = wall_time().count();
+    return mutation;
+  }
+  Mutation removal_of_hidden() const {
+    return now({.verb = Verb::remove,
+                .flags = Mutation::kFolder,
+                .folder = parent_,
+                .name = hidden_name_});
+  }
+
+  Result<Ino> next_ino() override {
+    if (next_number_ % kLeaseInos == 0) {
+      const auto lease = link_.lease();
+      AHEAD_TRY(lease);
+      next_number_ = static_cast<uint64_t>(*lease);
+    }
+    return in_volume(volume_of(parent_), next_number_++);
+  }
+  Status make(const Mutation& mutation) override { return link_.make(mutation); }
+
+  client::DirectLink& link_;
+  const Ino parent_;
+  const std::string name_, hidden_name_;
+  uint64_t next_number_ = 0;
+};
+
+}  // namespace
+
+Result<uint64_t> restore_path(BackupChain& backup, const std::string& path, const std::string& to,
+                              client::DirectLink& link) {
+  const auto names = names_on(to);
+  AHEAD_TRY(names);
+  if (names->empty())
+    return Error{EINVAL, "the volume's root exists already: give --to a new name"};
+  Inode folder = link.welcome().root;
+  for (const std::string& name : *names) {
+    const auto found = look_up(link, folder.ino, name);
+    AHEAD_TRY(found);
+    if (&name == &names->back()) {
+      if (found->ino != Ino::none)
+        return Error{EEXIST, to + " exists, and was left as it is: give --to another name"};
+    } else if (is_volume_root(found->ino)) {
+      return Error{EXDEV, name + ", on the way to " + to + ", is another volume: see --volume"};
+    } else if (!found->is_folder()) {
+      return Error{ENOTDIR, "the share has no folder " + name + " on the way to " + to};
+    } else {
+      folder = *found;
+    }
+  }
+  // A mistyped path should not take as long to refuse as the backup takes to read.
+  AHEAD_TRY(find_in_backup(backup.newest(), path));
+  AHEAD_TRY(backup.verify());
+  const auto top = find_in_backup(backup.newest(), path);
+  AHEAD_TRY(top);
+  auto restored = PathRestore(link, folder.ino, names->back()).run(backup, *top);
+  if (restored) return restored;
+  return Error{restored.error().code, restored.error().message + "; run it again, or remove " +
+                                          unfinished_name(names->back(), "restoring") + " beside " +
+                                          to};
+}
+
+}  // namespace ahead::tools

@@ -1,0 +1,53 @@
+// Turns a backup's tree into mutations. The same backup and numbers always give the same sequence.
+#pragma once
+
+#include "fs/mutation.h"
+#include "tools/admin/backup_chain.h"
+#include "tools/transfer/progress.h"
+
+namespace ahead::tools {
+
+class MutationSink {
+ public:
+  virtual Result<Ino> next_ino() = 0;
+  virtual Status make(const Mutation& mutation) = 0;
+
+ protected:
+  ~MutationSink() = default;
+};
+
+class Restorer {
+ public:
+  // The backup has been verified.
+  Restorer(const BackupChain& backup, MutationSink& sink) : backup_(backup), sink_(sink) {}
+
+  // Makes `top`, which is from the backup, and all below it, as `name` in `folder`.
+  Status make_tree(Ino folder, std::string_view name, const Inode& top);
+  // Makes all that the backup holds in `root`. A name there that is one of `taken` gets ".old"
+  // added. It returns the mutation that gives the root its own attributes, for the caller to make.
+  Result<Mutation> fill_root(Ino root, const std::vector<std::string>& taken);
+  uint64_t names() const { return names_; }
+
+ private:
+  Status read_xattrs();
+  Status make_all_below();
+  Status make_names(const BackupPiece& piece);
+  Status make_name(Ino folder, std::string_view name, const Inode& old);
+  std::string_view target_of(const Inode& symlink) const;
+  Status write_content(Ino ino, const Inode& old);
+  Status set_xattrs(Ino ino, const Inode& old);
+  Status set_attributes(Ino ino, const Inode& old);
+
+  const BackupChain& backup_;
+  MutationSink& sink_;
+  Progress progress_;
+  std::unordered_map<Ino, std::string> xattrs_;
+  // The new number of each folder, and of each file that has several names.
+  std::unordered_map<Ino, Ino> made_;
+  std::vector<std::string> taken_;
+  Inode root_;
+  std::vector<Inode> folders_;  // that it has made
+  uint64_t names_ = 0;
+};
+
+}  // namespace ahead::tools
