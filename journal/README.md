@@ -25,6 +25,7 @@ three entries below are the place to start.
 | [interception](interception.md) | How do we get between an unmodified program and the kernel? |
 | [undo](undo.md) | How are dependents found, processes brought back, and local files held? |
 | [one-file-layer](one-file-layer.md) | How do the share, private folders and local disk come to share one overlay? |
+| [backdating](backdating.md) | How can every look at local disk be exact without a round trip? |
 | [checkpoints](checkpoints.md) | When must a process be cloned, and when can an old clone serve? |
 | [cheaper-checkpoints](cheaper-checkpoints.md) | Which forks can be spared without rolling back a bystander? |
 | [offsets](offsets.md) | How can an append guess nothing, and still know where it ended? |

@@ -35,4 +35,4 @@ wait for that. `cp -r` from local disk alternates the two for every file, so 50 
 | **Check them all, and wait** | Chosen for now, since a wrong answer is worse than a slow one. |
 | Commit in two phases: the sequencer holds a passed batch while the supervisor repeats all its looks | Not built. It looks exact at one round trip for each batch rather than two for each file, but others must wait for what the batch touches meanwhile. This is the next thing to try. |
 
-Until then, `ahead import`, or `tar -c` piped into `tar -x`, copies at full speed.
+[Backdating](backdating.md) has since removed this cost.

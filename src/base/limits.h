@@ -182,6 +182,7 @@ inline constexpr uint64_t kLeastMaxUndo = 1 * kMiB;
 inline constexpr uint64_t kDefaultMaxUndo = 2 * kGiB;
 inline constexpr uint64_t kDefaultClientMaxUndo = 8 * kGiB;  // of all its jobs together
 inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the rest is for checkpoints
+inline constexpr uint64_t kMaxLookBytes = 64 * kMiB;      // of unconfirmed looks at local disk
 inline constexpr uint64_t kMaxOpenBytes = 4 * kBatchTargetBytes;
 inline constexpr uint64_t kMaxOpenGuessBytes = 128 * kKiB;
 // Beside mutations. These are at most 40,000 guesses, which fit in the rest of kMaxBatchWork.

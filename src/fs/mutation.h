@@ -39,6 +39,7 @@ struct Mutation {
     kOnlyTests = 1 << 12,   // a lock that is refused as any other, but not taken
     kMtimeIsNow = 1 << 13,  // as in `touch -m`, which only the owner may do
     kHasAuthor = 1 << 14,  // without it, a mutation follows from all that came before in its stream
+    kUndated = 1 << 15,    // it need not be taken to have happened at its batch's date
     // One write() in several parts: see server/sequencer/long_writes.h.
     kUnfinished = 1 << 20,  // another part follows
     kContinues = 1 << 21,   // it is refused if somebody else has come after the part before it

@@ -97,18 +97,20 @@ def test_a_new_file_that_has_the_bytes_of_a_removed_one_is_put_back_too(lab):
 
 
 def test_putting_a_file_back_does_not_overwrite_a_colleagues_later_work(lab):
-    office, job, _ = run_ahead_of_cut_link(lab, "cat dir/1; : >dir/1; rm dir/2", ">$LOCAL/backup")
+    office, job, sums = run_ahead_of_cut_link(lab, "cat dir/1; : >dir/1; rm dir/2", ">$LOCAL/backup")
     centre, supervisor = lab.client("centre"), supervisor_of(job)
-    original, other = ((centre.mount / name).read_bytes() for name in ("dir/1", "dir/2"))
     fail_local_writes(job)
     os.kill(supervisor, signal.SIGSTOP)
+    # A read of those files would make the batch late, and a stopped supervisor cannot send it again. A folder's time is no read.
+    before = (centre.mount / "dir").stat().st_mtime_ns
     office.link("--heal")
-    eventually(lambda: not (centre.mount / "dir/2").exists())
+    eventually(lambda: (centre.mount / "dir").stat().st_mtime_ns != before)
+    assert not (centre.mount / "dir/2").exists()
     centre.plain("echo later >dir/1")
     os.kill(supervisor, signal.SIGCONT)
     folder = Path(job.finish(status=125).errors.split("is kept in ")[1].split()[0])
-    assert centre.plain("cat dir/1").output == "later\n" and (centre.mount / "dir/2").read_bytes() == other
-    assert b"".join(part.read_bytes() for part in sorted(folder.iterdir())) == original
+    assert centre.plain("cat dir/1").output == "later\n" and centre.plain("md5sum dir/2").output in sums
+    assert local(f"cat {' '.join(map(str, sorted(folder.iterdir())))} | md5sum").output.replace("-", "dir/1") in sums
 
 
 def test_a_file_is_put_back_if_only_a_part_of_its_temporary_copy_was_written(lab):

@@ -23,6 +23,8 @@ void in_pieces(const std::vector<Ino>& inos, auto visit) {
   }
 }
 
+Time steady_time() { return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count(); }
+
 }  // namespace
 
 Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls,
@@ -103,7 +105,17 @@ Status Engine::on_welcome(const Welcome& welcome) {
   prefetcher_.missed({.kind = Want::Kind::listing, .ino = Ino::root}, 0);
   keep_open_every_ = std::chrono::nanoseconds(welcome.orphan_grace / 4);
   keep_open();
+  observe_clock(welcome.clock);
   return {};
+}
+
+void Engine::observe_clock(const std::optional<Date>& clock) {
+  if (clock) sequencer_clock_.observe(*clock, steady_time());
+}
+
+std::optional<Date> Engine::sequencer_clock() const {
+  const Date date = sequencer_clock_.earliest(steady_time());
+  return date.epoch ? std::optional(date) : std::nullopt;
 }
 
 void Engine::on_changes(Changes changes) {
@@ -135,6 +147,7 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
     origins_.judged(changed);
     if (!judgement) return done(judgement.error());
     rooms_.note(*judgement);
+    observe_clock(judgement->verdict.clock);
     cache_filler_.take(batch, *hashes, *judgement);
     if (usage) tell_of_names(judgement->facts);
     if (!judgement->facts.inodes.empty()) save_later();

@@ -36,6 +36,8 @@ class Engine {
 
   ClientStatus status() const;  // without its jobs
   Error explain(int error) const;
+  // The sequencer's clock shows at least this. Empty if it cannot backdate.
+  std::optional<Date> sequencer_clock() const;
   const Identity& user() const { return user_; }
   Link& link() { return link_; }
   const Link& link() const { return link_; }
@@ -55,6 +57,7 @@ class Engine {
   };
 
   Status on_welcome(const Welcome& welcome);
+  void observe_clock(const std::optional<Date>& clock);
   void on_changes(Changes changes);
   void note_gap();
   void tell_of_names(const Facts& facts) const;
@@ -70,6 +73,7 @@ class Engine {
 
   Cache& cache_;
   Identity user_;
+  RemoteClock sequencer_clock_;
   std::string owner_;  // of the cache; empty until the first Welcome
   BlockOrigins origins_{cache_};
   Packer packer_;

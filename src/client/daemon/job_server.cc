@@ -120,7 +120,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                          .round_trip = link.timing().round_trip(),
                          .space = space_,
                          .plain_programs = plain_programs_,
-                         .user_namespace = own_user_namespace()});
+                         .user_namespace = own_user_namespace(),
+                         .clock = engine_.sequencer_clock()});
     share_undo();
     job->send(InoRange{numbers->first + 1, numbers->count - 1});
     if (!link.trouble().empty()) handle(job, AskLink{});

@@ -176,7 +176,7 @@ void CacheFiller::forget(const Guess& wrong) {
 
 void for_each_wrong_guess(const Batch& batch, const Verdict& verdict,
                           const std::function<void(const Guess&)>& visit) {
-  if (verdict.conflicts.empty()) return;
+  if (verdict.conflicts.empty() || verdict.conflicts.front().is_about_date()) return;
   std::vector<uint32_t> wrong;
   for (const Conflict& conflict : verdict.conflicts) wrong.push_back(conflict.step);
   std::ranges::sort(wrong);

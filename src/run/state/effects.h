@@ -53,25 +53,20 @@ struct Antecedents {
     effect = std::max(effect, more.effect);
     in_flight = std::max(in_flight, more.in_flight);
     risk = std::max(risk, more.risk);
-    lock = std::max(lock, more.lock);
-    change = std::max(change, more.change);
-    share_change = std::max(share_change, more.share_change);
-    share_metadata = std::max(share_metadata, more.share_metadata);
+    undated = std::max(undated, more.undated);
+    undated_write = std::max(undated_write, more.undated_write);
   }
 
   Position effect = 0;     // an effect that changes to the share must wait for
   Position in_flight = 0;  // output that they may overtake, such as a line of the log
   Position risk = 0;       // the first of a group of effects that may cause a rollback
-  Position lock = 0;       // the taking of a lock on the share
-  // An effect that is more than a check. Looks at local disk are checked until it has been made. If
-  // checks counted, a build that keeps looking at local tools would never stop making them.
-  Position change = 0;
-  // Any change to the share. Looks at local disk are checked until it has been confirmed, because
-  // it may be a flag, or a `mkdir` that serves as a lock on a local file.
-  Position share_change = 0;
-  // One that changes names or attributes. Local files that are open already cannot be read until it
-  // has been confirmed. If writes counted, `gzip <local >share` would wait for each block.
-  Position share_metadata = 0;
+  // An effect that is more than a check, or a change to the share that has no checkpoint. Neither
+  // can be backdated, so looks at local disk are checked until it is confirmed (run/state/looks.h).
+  Position undated = 0;
+  // A write to the share that has no checkpoint, as a simulator of 20 GB makes them. Reads of files
+  // that are open already are not checked for it, which would take a fork for each. Close-to-open
+  // consistency does not promise that anybody sees the write before its file is closed.
+  Position undated_write = 0;
 };
 
 }  // namespace ahead::run

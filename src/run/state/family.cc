@@ -101,6 +101,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   std::ranges::copy(parent.name, child.name);
   child.horizon = child.horizon_at_birth = actor.horizon;
   child.antecedents = actor.antecedents;
+  child.anchor = actor.anchor;
   actor.streamed_since_fork = 0;
   child.hear_from(actor);
   child.reaps_automatically = parent.reaps_automatically;
@@ -162,6 +163,7 @@ void Processes::end_vfork(Process& child) {
   parent.expire_checkpoint(child, job().journal.tail());
   child.horizon = std::max(child.horizon, parent.horizon);
   child.antecedents.learn(parent.antecedents);
+  if (parent.anchor.at > child.anchor.at) child.anchor = parent.anchor;
   child.hear_from(parent);
 }
 

@@ -11,6 +11,7 @@
 #include "run/state/family.h"
 #include "run/state/heap.h"
 #include "run/state/id_map.h"
+#include "run/state/looks.h"
 #include "run/state/mapping_leases.h"
 #include "run/state/overlay.h"
 #include "run/state/own_locks.h"
@@ -105,8 +106,6 @@ struct Settings {
   // The folders below which only the job makes names, its temporary one among them. Each path is
   // free of links and dots, and ends in a zero byte.
   Path private_folders;
-  // The folders of the PATH that the job was started with, each followed by a colon.
-  Path program_folders;
   Path mount;
   Path segments;
   // The exception: a mount that is made later is added, under the job's lock, when a path enters
@@ -225,6 +224,7 @@ struct Job {
   Overlay overlay;
   Sinks sinks;
   LocalDisk local;
+  Looks looks;
   TroubledStreams streams;
   DiskReserves reserves;
 };

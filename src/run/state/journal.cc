@@ -77,6 +77,7 @@ Record& Journal::close_batch() {
   }
   Boundary& record = append<Boundary>(nullptr);
   record.mid_spawn = job().processes.spawning > 0;
+  record.date = std::exchange(job().looks.open_date, {});
   record.barrier = std::exchange(open_barrier_, 0);
   if (record.barrier) barriers_[barrier_count_++ % kMaxBarriers] = record.barrier;
   record.last_effect = last_effect;
@@ -129,7 +130,7 @@ bool Journal::has_too_many_barriers() const {
 void Journal::ask_to_close_batch(Urgency urgency) {
   AHEAD_CHECK_JOB_LOCKED();
   if (urgency <= urgency_) return;
-  urgency_ = urgency;
+  if (urgency_.exchange(urgency) == Urgency::idle) job().looks.date_open_batch();
   job().wakeups.supervisor = true;
 }
 

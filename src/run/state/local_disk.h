@@ -26,9 +26,11 @@ struct FileId {
 enum class Zone : uint8_t {
   // Anybody. The supervisor confirms a change by making it, and a look by repeating it.
   outside,
-  // Installed software and the kernel's own file systems. Changes are confirmed as outside, but no
-  // protocol between programs runs through /usr, so looks are not repeated.
+  // Installed software. It is like any other outside folder, but jobs hardly ever write there.
   system,
+  // /proc and /sys. What they show is a measurement of the machine, like the time of day, and could
+  // not be repeated.
+  kernel,
   // Only the job, as in its $TMPDIR. Nothing needs confirming.
   own,
 };

@@ -52,8 +52,11 @@ bool Process::may_risk_effect() const { return may_guess() && last_irreversible 
 
 bool Process::may_join_group() const { return may_guess() && effect_group > checkpoint->at; }
 
-bool Process::awaits_effects() const {
-  return std::max(antecedents.change, antecedents.lock) > job().journal.confirmed;
+Position Process::last_undated(bool counts_writes) const {
+  const Position last =
+      std::max({antecedents.undated, counts_writes ? antecedents.undated_write : 0,
+                std::min(anchor.at, job().looks.undated_through.load())});
+  return last > job().journal.confirmed ? last : 0;
 }
 
 Position Process::merges_after() const {
@@ -81,6 +84,7 @@ void Process::expire_checkpoint(const Process& by, Position effect) {
 void Process::depend_through(Position position) {
   AHEAD_CHECK(checkpoint && checkpoint->at <= position);
   horizon = std::max(horizon, position);
+  if (position > anchor.at) anchor = {this, position};
   has_own_dependencies = true;
   if (is_copy_of_parent && parent) parent->child_checkpoints_due = kChildCheckpointsInARow;
   checkpoint->last_dependency = std::max(checkpoint->last_dependency, position);
@@ -102,12 +106,15 @@ void Process::note_outside_effect(Output& output, Risk risk) {
       if (risk != Risk::check) effect_group = output.at;
     }
     output.group = risk == Risk::check ? output.at : effect_group;
+    const Anchor before = anchor;
     depend_through(output.at);
+    // Or a process that keeps looking would never be done with checks.
+    if (risk == Risk::check) anchor = before;
   }
   output.may_be_overtaken = risk == Risk::none && !job().journal.spool_is_failing;
   if (output.may_be_overtaken) antecedents.in_flight = output.at;
   if (!output.may_be_overtaken) antecedents.effect = job().journal.last_effect = output.at;
-  if (risk != Risk::none && risk != Risk::check) antecedents.change = output.at;
+  if (risk != Risk::none && risk != Risk::check) antecedents.undated = output.at;
   // A check is like a guess: it leaves the checkpoint good for more, even past the end of its
   // batch.
   if (risk != Risk::check) last_irreversible = output.at, note_effect(output);
@@ -148,6 +155,7 @@ void Process::give_up_buffer() {
 }
 
 void Process::free_buffers() {
+  job().looks.free_block_of(*this);
   first_buffer_.free();
   if (!more_buffers_) return;
   for (GuessBuffer& buffer : more_buffers_->each) buffer.free();
@@ -189,6 +197,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
            .process = this,
            .kind = kind,
            .at = job().journal.tick(),
+           .anchor = anchor,
            .follows_guesses = speculative()};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;

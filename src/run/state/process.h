@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "run/state/guess_buffer.h"
+#include "run/state/looks.h"
 #include "run/state/notes.h"
 #include "run/state/signals.h"
 #include "run/state/statistics.h"
@@ -40,6 +41,7 @@ struct Checkpoint {
   bool wanted = false;
   Position at = 0;
   Position last_dependency = 0;  // the last that could send the process back here
+  Anchor anchor;                 // its process's, when it was taken
   Time noticed = 0;              // by the supervisor
   uint64_t cost = 0;
   uint64_t faults = 0;           // that its process had taken
@@ -74,10 +76,9 @@ struct Process {
   bool may_risk_effect() const;
   // A testable effect can share the checkpoint of its last.
   bool may_join_group() const;
-  // True if it may depend on an outside effect that has not been made yet, or on a lock on the
-  // share that has not been granted. What it reads on local disk may then be read too early. Needs
-  // no lock.
-  bool awaits_effects() const;
+  // The last thing in its past that has no date, if that is unconfirmed, and otherwise 0: see
+  // run/state/looks.h. Needs no lock.
+  Position last_undated(bool counts_writes = true) const;
   // What it has done since this position is sent, and undone, exactly when a new effect would be.
   Position merges_after() const;
   // True if it can be rolled back only when `other` is.
@@ -172,6 +173,11 @@ struct Process {
   // Its place in the journal.
   Position horizon = 0;  // it may affect the world once this is released
   Antecedents antecedents;
+  // For its looks at local disk: see run/state/looks.h.
+  Anchor anchor;
+  LookBlock* looks = nullptr;
+  Position last_check = 0;
+  uint32_t checks_for_reads = 0;  // since it last had none that was unconfirmed
   // The times of its own last change to the share, and of the last that it has heard of from
   // others. If the sequencer gives such a change a later time, its own must follow: see
   // Mutation::heard.

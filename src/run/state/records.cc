@@ -103,10 +103,13 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
 
   actor.note_effect(change);
   actor.horizon = actor.last_irreversible = journal.last_change = change.at;
-  if (mutation.verb == Verb::lock && mutation.mode != F_UNLCK) actor.antecedents.lock = change.at;
-  actor.antecedents.share_change = change.at;
-  if (!mutation.changes_bytes() && mutation.verb != Verb::lock)
-    actor.antecedents.share_metadata = change.at;
+  change.is_undated = !actor.may_guess();
+  if (!change.is_undated) {
+    actor.depend_through(change.at);
+  } else {
+    Antecedents& past = actor.antecedents;
+    (mutation.changes_bytes() ? past.undated_write : past.undated) = change.at;
+  }
   job().overlay.apply(change);
   journal.cost.add(mutation, cost_context(change));
   if (mutation.verb == Verb::lock) job().locks.apply(change);

@@ -17,6 +17,7 @@ struct RecordOf : Record {
 
 struct Boundary : RecordOf<Record::Kind::boundary> {
   bool mid_spawn;        // some vfork child still borrows its parent's memory
+  Date date;             // of its batch, if that has one: see run/state/looks.h
   Position barrier;      // its batch is not sent until this has been confirmed
   Position last_effect;  // Journal::last_effect, when it was closed
   uint64_t room_taken[kMaxDiskReserves];
@@ -69,7 +70,8 @@ struct Change : Writing {
 
   Mutation mutation;
   Plan plan;
-  bool is_guess;  // its process has a checkpoint to go back to, should the server refuse it
+  bool is_guess;    // its process has a checkpoint to go back to, should the server refuse it
+  bool is_undated;  // it could not be rolled back for being late: see run/state/looks.h
   bool destroys;  // it may remove or replace bytes, of which output in flight may be the only copy
   bool is_saved;  // the server has committed it, and the overlay has let go of it
   Position overtakes;  // the last output in flight that it follows from
@@ -100,7 +102,7 @@ struct Output : Writing {
     open_local,    // only opens the file; a creation or truncation may open it too
     close_local,
     sync_local,
-    check_local,  // repeats a look at the path in its mutation's data
+    check_local,  // repeats the looks that are anchored at it
   };
 
   Action action;
@@ -115,20 +117,6 @@ struct Output : Writing {
   char* data() { return reinterpret_cast<char*>(this + 1); }
 };
 
-// What a process saw at a local path.
-struct LookCheck {
-  struct Content {
-    off_t size;
-    Time modified;
-    bool operator==(const Content&) const = default;
-  };
-
-  int error = 0;  // ENOENT or ENOTDIR, or else the rest counts
-  FileId id;
-  std::optional<Content> content;
-  std::optional<Time> changed;
-};
-
 // An effect on local disk: see run/runtime/vfs/local.h. Its mutation's strings follow it.
 struct LocalChange : Output {
   Link<LocalChange> link;  // in the overlay, if it touches any inode
@@ -141,7 +129,6 @@ struct LocalChange : Output {
   Description* opened;
   bool opens;
   int open_flags;
-  LookCheck look;
 
   // Whether it gives its file the present time as that of its last modification.
   bool stamps_file() const {

@@ -28,6 +28,7 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
       state_(store, log, options.epoch, options.last, options.cache_bytes),
       sessions_(state_, options.lock_lease),
       orphans_(state_, options.orphan_grace) {
+  sessions_.hear_of_lost_locks([this](Ino ino) { backdating_.note_lock(ino); });
   if (!state_.find(share_key())) found_share();
   if (const ShareRow* const share = state_.find(share_key());
       share->secret.empty() && !options.secret.empty()) {
@@ -50,6 +51,7 @@ void Sequencer::found_share() {
 // Its predecessor's read leases may still be in force.
 void Sequencer::take_office(Clock::time_point now) {
   state_.hold_until(now + std::chrono::nanoseconds(kReadLeaseNanoseconds));
+  backdating_.distrust_until(now + std::chrono::nanoseconds(kReadLeaseNanoseconds));
 }
 
 bool Sequencer::answers(const Request& request) {
@@ -166,7 +168,14 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
                  .root = shows_root ? root->inode : Inode{.ino = root_of(options_.volume)},
                  .lock_lease = options_.lock_lease,
                  .orphan_grace = options_.orphan_grace,
-                 .version = caller->version};
+                 .version = caller->version,
+                 .clock = clock_for(*caller)};
+}
+
+// An older server, which could take over, would pass a dated batch without looking at its date.
+std::optional<Date> Sequencer::clock_for(const Caller& caller) const {
+  constexpr FormatVersion kBackdatingVersion = 7;
+  return caller.version >= kBackdatingVersion ? backdating_.now() : std::nullopt;
 }
 
 ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) {
@@ -190,6 +199,7 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
   const uint64_t applied = stream ? stream->applied : 0;
   Caller::Latest& latest = caller.streams[batch.stream];
   Judgement judgement{.verdict = {batch.stream, batch.id, Outcome::passed}, .busy = busy_};
+  judgement.verdict.clock = clock_for(caller);
   if (batch.id <= applied) {
     explain_repeat(state_, caller, batch, judgement);
     if (stream && stream->uid == caller.user.uid)
@@ -221,7 +231,8 @@ bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
 Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement,
                             Attempt& attempt) {
   BatchStamper stamper(timestamps_, caller, batch.stream);
-  Transaction transaction(state_, stamper, long_writes_, caller, batch, disk_full_);
+  DateCheck date_check(backdating_, batch);
+  Transaction transaction(state_, stamper, date_check, long_writes_, caller, batch, disk_full_);
   if (!transaction.run()) return Error{EPROTO, "a batch is malformed"};
   std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
   conflicts = std::move(transaction.conflicts());
@@ -234,6 +245,7 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
       return {};
     }
   }
+  if (conflicts.empty()) conflicts = std::move(date_check.conflicts());
 
   const bool first =
       conflicts.empty() && transaction.mutations() > 0 && !state_.find(stream_key(batch.stream));
@@ -278,7 +290,8 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   }
   judgement.verdict.outcome = Outcome::failed;
   state_.reset_budget();
-  if (conflicts.back().error != E2BIG) explain_conflicts(state_, caller, batch, judgement);
+  if (conflicts.back().error != E2BIG && !conflicts.back().is_about_date())
+    explain_conflicts(state_, caller, batch, judgement);
   if (const auto& lock = transaction.obstacle())
     sessions_.fence_if_shut_out(lock->first, lock->second);
   add_alone(counters_.batches_failed, 1);
@@ -397,6 +410,7 @@ Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& te
   if (!may_read_content(caller.user, row->inode) && !caller.user.may(W_OK, row->inode)) {
     return {.id = id, .error = EACCES};
   }
+  backdating_.note_lock(test.ino);
   const LocksRow* const held = state_.find(locks_key(test.ino));
   return {.id = id,
           .conflict = held ? find_lowest_conflict(held->locks, test.wanted) : std::nullopt};

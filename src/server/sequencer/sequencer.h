@@ -90,6 +90,7 @@ class Sequencer {
   void set_time_of_day(Time now) {
     timestamps_.set_clock(clock_, now);
     snapshots_.set_time_of_day(now);
+    backdating_.set_clock(clock_);
   }
   Clock::time_point next_due() const { return state_.next_due(); }
 
@@ -130,6 +131,7 @@ class Sequencer {
   void found_share();
   ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
   ToClient judge(Caller& caller, const Batch& batch, Attempt& attempt);
+  std::optional<Date> clock_for(const Caller& caller) const;
   bool lost_a_guard(const Caller& caller, const Batch& batch);
   Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement, Attempt& attempt);
   // Gives the transaction its new contents, or else says in `attempt` what they wait for. E2BIG if
@@ -153,6 +155,7 @@ class Sequencer {
   ReadLeases read_leases_{state_};
   Timestamps timestamps_{state_, sessions_, options_.last > 0};
   LongWrites long_writes_{state_};
+  Backdating backdating_{timestamps_, options_.volume, static_cast<uint64_t>(options_.epoch)};
   NumberLeases number_leases_{state_};
   Snapshots snapshots_{state_, root_of(options_.volume),
                        std::bind_front(&Sequencer::announce, this)};

@@ -123,6 +123,7 @@ bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
     std::optional<LocksRow>& held = state_.change(locks_key(row->locked.back()));
     spend(held ? held->locks.size() : 0);
     if (!held) continue;
+    hear_of_lost_lock_(row->locked.back());
     std::erase_if(held->locks, [&](const Lock& lock) { return lock.stream == stream; });
     if (held->locks.empty()) held.reset();
   }

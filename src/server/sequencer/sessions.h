@@ -54,6 +54,9 @@ class Sessions {
  public:
   Sessions(StateCache& state, Time lock_lease);
 
+  // Of each file whose locks a stream loses by ending or being fenced.
+  void hear_of_lost_locks(std::function<void(Ino)> hear) { hear_of_lost_lock_ = std::move(hear); }
+
   // False if the session has a later connection.
   bool connect(const std::shared_ptr<Caller>& caller, Time now);
   void disconnect(Caller& caller);
@@ -93,6 +96,7 @@ class Sessions {
 
   StateCache& state_;
   const Time lock_lease_;
+  std::function<void(Ino)> hear_of_lost_lock_ = [](Ino) {};
   Time next_expiry_ = 0;
   // Invariant: a stream has a row exactly if it is in its session's set.
   std::map<Id, Session> sessions_;

@@ -18,10 +18,12 @@ void begin_grace(StateCache& state, InodeRow& row) {
   state.change(orphan_key(row.kept_since, row.inode.ino)) = OrphanRow{row.inode.ino};
 }
 
-Transaction::Transaction(StateCache& state, BatchStamper& stamper, LongWrites& long_writes,
-                         const Caller& caller, const Batch& batch, bool disk_full)
+Transaction::Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
+                         LongWrites& long_writes, const Caller& caller, const Batch& batch,
+                         bool disk_full)
     : state_(state),
       stamper_(stamper),
+      date_check_(date_check),
       long_writes_(long_writes),
       caller_(caller),
       user_(caller.user),
@@ -41,7 +43,7 @@ bool Transaction::run() {
     last_step = index;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
       guesses_++;
-      if (!holds(*guess)) conflicts_.push_back({index});
+      holds(*guess) ? date_check_.check(index, *guess) : conflicts_.push_back({index});
       continue;
     }
     last_mutation_ = index;
@@ -86,9 +88,10 @@ bool Transaction::holds(const Guess& guess) {
   return true;
 }
 
-int Transaction::get(Ino ino, Aspect, Inode& inode) {
+int Transaction::get(Ino ino, Aspect relied_on, Inode& inode) {
   const InodeRow* const row = reach(ino);
   if (!row) return ESTALE;
+  if (relied_on == Aspect::content && row->inode.is_folder()) date_check_.note_emptiness_asked(ino);
   inode = row->inode;
   return 0;
 }
@@ -114,7 +117,10 @@ int Transaction::make(const Mutation& proposed) {
   Plan planned;
   // A user who has lost access to a file can still let go of their locks on it.
   if (proposed.verb == Verb::lock && proposed.mode == F_UNLCK) return lock(proposed);
-  if (const int error = plan(*this, user_, proposed, planned)) return error;
+  const int refusal = plan(*this, user_, proposed, planned);
+  // One who may not even search the folder learns nothing, and must not slow down those who may.
+  if (refusal != ESTALE && refusal != EACCES) date_check_.note_attempt(proposed);
+  if (refusal) return refusal;
   if (proposed.verb == Verb::set_xattrs && !are_valid_xattrs(proposed.data)) return EINVAL;
   if (disk_full_ && takes_room(proposed)) return ENOSPC;
   if (proposed.verb == Verb::lock) return lock(proposed);
@@ -131,6 +137,7 @@ int Transaction::make(const Mutation& proposed) {
 
   if (changes_pinned_folder(planned, proposed)) return EBUSY;
 
+  date_check_.check(last_mutation_, proposed, planned);
   const Mutation mutation = stamper_.stamp(proposed, planned);
   for (int i = 0; i < planned.touch_count; i++) touch(planned.touches[i], mutation);
   if (mutation.verb == Verb::create && mutation.has(Mutation::kCopies))
@@ -233,6 +240,7 @@ int Transaction::lock(const Mutation& mutation) {
   std::vector<Lock>& locks = row ? row->locks : row.emplace().locks;
   state_.charge(locks.size() / kItemsScannedPerWork);
   const bool held_before = holds_any(locks, batch_.stream);
+  if (held_before || mutation.mode != F_UNLCK) date_check_.check(last_mutation_, mutation, {});
   if (mutation.mode == F_UNLCK) {
     unlock(locks, wanted);
   } else if (const std::optional<Lock> held = find_conflict(locks, wanted)) {

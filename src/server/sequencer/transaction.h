@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fs/rules.h"
+#include "server/sequencer/backdating.h"
 #include "server/sequencer/change.h"
 #include "server/sequencer/content_job.h"
 #include "server/sequencer/long_writes.h"
@@ -17,8 +18,8 @@ namespace ahead::server {
 class Transaction final : private View {
  public:
   // With `disk_full`, mutations that need more room are refused.
-  Transaction(StateCache& state, BatchStamper& stamper, LongWrites& long_writes,
-              const Caller& caller, const Batch& batch, bool disk_full);
+  Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
+              LongWrites& long_writes, const Caller& caller, const Batch& batch, bool disk_full);
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   bool run();
@@ -77,6 +78,7 @@ class Transaction final : private View {
 
   StateCache& state_;
   BatchStamper& stamper_;
+  DateCheck& date_check_;
   LongWrites& long_writes_;
   const Caller& caller_;
   const Identity& user_;

@@ -8,7 +8,7 @@ namespace ahead::inline wire {
 std::optional<DeduplicatedBatch> deduplicate(const Batch& batch, BlockHashes& hashes,
                                              const FindOrigin& find_origin) {
   if (batch.steps.size() < kLeastOmittedBytes) return std::nullopt;
-  DeduplicatedBatch deduplicated{{batch.stream, batch.id, batch.after, {}, batch.guards}};
+  DeduplicatedBatch deduplicated{without_steps(batch)};
   const char* kept_from = batch.steps.data();
   StepReader reader(batch.steps);
   while (const auto step = reader.next()) {
@@ -34,7 +34,7 @@ Batch restore_duplicates(const DeduplicatedBatch& deduplicated,
                          const std::function<std::optional<std::string>(const Omission&)>& read) {
   const Batch& given = deduplicated.batch;
   const Batch skipped{given.stream, given.id, given.id};
-  Batch whole{given.stream, given.id, given.after, {}, given.guards};
+  Batch whole = without_steps(given);
   uint64_t copied = 0;
   for (const Omission& omission : deduplicated.omissions) {
     if (omission.position < copied || omission.position > given.steps.size()) return skipped;

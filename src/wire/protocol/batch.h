@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "fs/date.h"
 #include "wire/protocol/codec.h"
 
 namespace ahead::inline wire {
@@ -34,13 +35,29 @@ struct Batch {
   std::vector<StreamId> guards;
   // Those that hold its stream's and its new inodes' numbers. The root volume needs none.
   std::vector<SignedLease> leases;
+  // The batch passes only if its first `dated_steps` may be taken to have happened at this date,
+  // which is no later than the job made them: see server/sequencer/backdating.h.
+  std::optional<Date> date;
+  uint32_t dated_steps = 0;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
-  AHEAD_ADDED_FIELDS(leases)
+  AHEAD_ADDED_FIELDS(leases, date, dated_steps)
 };
+
+inline Batch without_steps(const Batch& batch) {
+  return {batch.stream, batch.id,     batch.after, {},
+          batch.guards, batch.leases, batch.date,  batch.dated_steps};
+}
 
 // A step that the server would not accept.
 struct Conflict {
+  // Two errors of a dated batch that has nothing else wrong with it. With the first, another stream
+  // could tell that the step did not happen at the date. With the second, the sequencer cannot say
+  // as yet, or not of that date. Either way the batch may pass with a later one.
+  static constexpr int32_t kLate = ETIME, kTooEarly = ETIMEDOUT;
+
+  bool is_about_date() const { return error == kLate || error == kTooEarly; }
+
   uint32_t step = 0;  // its index in the batch
   int32_t error = 0;  // a mutation's errno (EAGAIN for a lock that is taken); 0 for a wrong guess
   uint32_t changed_by = 0;  // for a wrong guess, the uid that last changed the inode, if known
@@ -63,8 +80,9 @@ struct Verdict {
   // If it had mutations and a quota applies: how many more bytes that allows. It is a hint, by
   // which a client knows when a write may fail.
   std::optional<uint64_t> room;
+  std::optional<Date> clock;  // the sequencer's, if it can backdate
 
-  AHEAD_ADDED_FIELDS(room)
+  AHEAD_ADDED_FIELDS(room, clock)
 };
 
 void fields_of(MaybeConst<Verdict> auto& v, auto& visit) {

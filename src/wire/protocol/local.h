@@ -54,9 +54,10 @@ struct JobWelcome {
   std::optional<Space> space;               // as of an earlier job
   std::vector<std::string> plain_programs;  // from the client's configuration
   uint64_t user_namespace = 0;              // the daemon's, whose numbers the share's owners have
+  std::optional<Date> clock;                // the sequencer's shows at least this
 
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, plain_programs,
-               user_namespace)
+               user_namespace, clock)
 };
 
 // A process found nothing in the cache, and waits until Supplied says that it is there.

@@ -45,8 +45,10 @@ struct Welcome {
   uint32_t crowd = 0;
   // The lower of the client's version and the cluster's. Neither side sends anything newer.
   FormatVersion version = 0;
+  std::optional<Date> clock;  // as in a Verdict
 
   AHEAD_FIELDS(cluster, epoch, user, now, root, lock_lease, orphan_grace, crowd, version)
+  AHEAD_ADDED_FIELDS(clock)
 };
 
 // The last message of a connection, in place of a Welcome or later.

@@ -71,7 +71,8 @@ void Daemon::handle(const ToDaemon& message) {
     send(JobWelcome{.stream = kJobStream,
                     .user = kUser,
                     .segments_folder = kClientFolder,
-                    .round_trip = round_trip()});
+                    .round_trip = round_trip(),
+                    .clock = clock()});
   }
   if (is_hello || std::holds_alternative<MoreInos>(message)) {
     const uint64_t count = one_of({3, 1000});
@@ -116,10 +117,13 @@ void Daemon::submit(const Batch& batch) {
 
 Verdict Daemon::judge(const Batch& batch, LeftOut left_out, Facts& facts) {
   Verdict verdict{batch.stream, batch.id, Outcome::skipped};
+  verdict.clock = clock();
   if (batch.after != 0 && batch.after != last_passed_) return verdict;
   const Share before = share_;
   verdict.conflicts = share_.run(batch);
+  if (verdict.conflicts.empty()) verdict.conflicts = find_late(batch);
   const bool passed = verdict.conflicts.empty();
+  if (!passed) share_ = before;
   verdict.outcome = passed ? Outcome::passed : Outcome::failed;
   if (passed) last_passed_ = batch.id;
   count(passed ? "batches passed" : "batches failed");
@@ -162,6 +166,29 @@ Verdict Daemon::judge(const Batch& batch, LeftOut left_out, Facts& facts) {
     if (passed) verdict.inodes.push_back(inode);
   }
   return verdict;
+}
+
+std::optional<Date> Daemon::clock() const {
+  return late_percent_ < 0 ? std::nullopt : std::optional(Date{1, now()});
+}
+
+// As if somebody were watching the names that the colleague replaces. The bystanders' are not.
+std::vector<Conflict> Daemon::find_late(const Batch& batch) const {
+  std::vector<Conflict> late;
+  if (!batch.date) return late;
+  expect(late_percent_ >= 0, "a batch has a date for servers that cannot backdate");
+  if (batch.date->epoch != 1) return {{0, Conflict::kTooEarly}};
+  expect(batch.date->time <= now(), "a batch has a date in the future");
+  if (!percent(late_percent_)) return late;
+  StepReader reader(batch.steps);
+  for (uint32_t index = 0; index < batch.dated_steps; index++) {
+    const auto* mutation = std::get_if<Mutation>(reader.next());
+    if (!mutation || mutation->has(Mutation::kUndated)) continue;
+    if (mutation->verb == Verb::lock || std::ranges::count(kReplacedNames, mutation->name) > 0)
+      late.push_back({index, Conflict::kLate});
+  }
+  if (!late.empty()) count("batches that were late");
+  return late;
 }
 
 void Daemon::fetch(const Want& want) {

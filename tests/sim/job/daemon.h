@@ -51,6 +51,8 @@ class Daemon {
   void send(const ToJob& message);
   void submit(const Batch& batch);
   Verdict judge(const Batch& batch, LeftOut left_out, Facts& facts);
+  std::optional<Date> clock() const;
+  std::vector<Conflict> find_late(const Batch& batch) const;
   void fetch(const Want& want);
   void add(Ino ino, Facts& facts) const;
   void add(Ino folder, std::string_view name, Facts& facts) const;
@@ -63,6 +65,7 @@ class Daemon {
   Files& files_;
   Fd listener_, socket_;
   const Time latency_ = one_of({200 * kMicrosecond, 3 * kMillisecond, 30 * kMillisecond});
+  const int late_percent_ = one_of({-1, 0, 0, 20, 90});  // -1: these servers cannot backdate
   Channel up_, down_, to_job_;
   uint64_t last_passed_ = 0;
   uint64_t next_ino_ = 1000;

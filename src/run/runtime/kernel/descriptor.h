@@ -57,8 +57,8 @@ struct Descriptor {
   Description::State own;         // until then; using this takes no lock and is no effect
   uint64_t dup_group = 0;         // duplicates have the same, and keep `own` the same
   ProcName proc;
-  FileId id;                  // local or inherited
-  Position opened_after = 0;  // of a local file
+  FileId id;               // local or inherited
+  Position logged_at = 0;  // the anchor of the last look at a local file: see run/state/looks.h
   Ino ino{};
   Ino folder{};  // where it was found
   ValidatedVersion validated;

@@ -32,7 +32,7 @@ class HarmlessOps final : public FileOps {
   long read(const SyscallArgs& call) const override { return sleep_in(call); }
   long write(const SyscallArgs& call) const override { return call_now(call); }
   long seek(int fd, int64_t offset, int whence) const override {
-    return sys(SYS_lseek, fd, offset, whence);
+    return note_look_through(fd) ?: sys(SYS_lseek, fd, offset, whence);
   }
   long truncate(int fd, int64_t size) const override { return sys(SYS_ftruncate, fd, size); }
   long sync(int fd) const override { return sys(SYS_fsync, fd); }
@@ -190,7 +190,7 @@ class LocalOps final : public SeekableOps {
       return copy_entries(entries, buffer, offset);
     }
     // Where others make names too, the kernel lists them all, once ours are there.
-    if (offset == 0) AHEAD_PASS(await_held_names(folder.id) ?: verify_listing(fd));
+    if (offset == 0) AHEAD_PASS(await_held_names(folder.id) ?: note_listing(fd));
     AHEAD_PASS(sys(SYS_lseek, fd, offset, SEEK_SET));
     const long used = sys(SYS_getdents64, fd, buffer.data(), buffer.size());
     for (long at = 0; at < used;) {

@@ -9,6 +9,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
@@ -273,7 +274,10 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
     mapping.ino = file.ino;
     mapping.validated = is_shared ? ValidatedVersion{} : file.validated;
   }
-  if (file.kind == Kind::local) mapping.id = file.id;
+  if (file.kind == Kind::local) {
+    AHEAD_PASS(note_look_through(fd));
+    mapping.id = file.id;
+  }
   if (file.is_ours()) mapping.may_write = file.may_write();
   const bool has_held_writes =
       file.kind == Kind::local && !file.is_folder && job().sinks.might_have(file.id);

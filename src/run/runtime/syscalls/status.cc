@@ -23,7 +23,7 @@ long get_status(Target& target) {
     return stat_inherited_from_share(target.fd, target.status);
   if (!target.in_share) {
     AHEAD_PASS(add_held_changes(target));
-    AHEAD_PASS(verify_content(target));
+    AHEAD_PASS(note_look_at_content(target));
     Descriptor& file = descriptor(target.fd);
     return file.kind == Descriptor::Kind::local && target.kernel_follows
                ? steady_change_time(file, target)
@@ -190,7 +190,7 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
   const FileId id = FileId::of(target.status);
   if (!target.in_share && !target.held && !job().sinks.might_have(id) &&
       !is_inherited_from_share(descriptor(target.fd))) {
-    AHEAD_PASS(verify_content(target));
+    AHEAD_PASS(note_look_at_content(target));
     return sys(SYS_statx, target.base, target.path,
                (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
   }
@@ -249,7 +249,8 @@ long sys_read_xattrs(const SyscallArgs& call) {
   Target target;
   AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
   const char* roles = by_descriptor ? "f" : follows ? "p" : "l";
-  if (!target.in_share) return read_local_xattrs(call, target, none == 0);
+  if (!target.in_share)
+    return note_look_at_content(target) ?: read_local_xattrs(call, target, none == 0);
   AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
   return target.inode.has_xattrs ? pass(call, roles, "extended attributes") : none;
 }

@@ -5,8 +5,8 @@
 // kernel where the share has the client's cache. The supervisor makes the change once everything
 // before it is confirmed (supervisor/output/local_effects.cc), by *at calls on descriptors. Who
 // confirms the change itself depends on the folder's Zone. In the job's own nobody needs to.
-// Elsewhere it is a guess, which run/state/effects.h describes, and so is a look that comes after
-// such a change, or after one to the share: of two jobs that each raise a flag and then look for
+// Elsewhere it is a guess, which run/state/effects.h describes. So is a look that comes after
+// anything unconfirmed (run/state/looks.h): of two jobs that each raise a flag and then look for
 // the other's, one must see it.
 //
 // Whatever a held change creates is real from the start, but has no name: a file is an O_TMPFILE,
@@ -74,6 +74,10 @@ long reach_held_folder(Target& folder);
 long path_of_local(int fd, Path& path);
 // The text of /proc/self/fd/N for a local file.
 long link_text_of_local(int fd, Path& text);
+// A path by which the supervisor would find an open file: -ENOENT if there is none, and
+// kNotPublicYet while its creation is held, so that no outsider can have touched it.
+inline constexpr long kNotPublicYet = -ENODATA;
+long path_of_open_file(int fd, Path& path);
 // The absolute path of a target, which may still have links and dots in it.
 long absolute_local_path(int base, std::string_view path, Path& absolute);
 // The path from `target.base` to the folder that its last name is in.
@@ -88,12 +92,16 @@ bool are_on_one_mount(const Target& one, const Target& other);
 long is_within_local(const Target& target, FileId folder);
 long read_local_link(const Target& link, Path& text);
 
-// These have the supervisor repeat a look, if it follows a change that is still held. The
-// first is for which file a name led to, or what `error` it gave. The others are for a file's or a
-// folder's size and times as well.
-long verify_name(const Target& target, long error);
-long verify_content(Target& target);
-long verify_listing(int fd);
+// looks.cc: every look at local disk outside the job's own folders goes through one of these, which
+// log it if it follows anything unconfirmed (run/state/looks.h).
+
+// After the kernel has said which file a name leads to, and with what mode, or given that `error`.
+long note_look_at_name(Target& target, long error);
+// After it has told a file's or a folder's size and times.
+long note_look_at_content(Target& target);
+// Before an open file is read or mapped, and before an open folder is listed.
+long note_look_through(int fd);
+long note_listing(int fd);
 
 // local_names.cc: changing names, and opening. Those that open return a descriptor.
 

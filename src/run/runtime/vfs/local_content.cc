@@ -346,12 +346,7 @@ long await_held_names(FileId folder) {
 }
 
 long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t offset) {
-  // A lock on the share may protect this file, and so may a name there, as after `mkdir lock`. If
-  // the file was opened under the lock, that was checked.
-  const Position lock = std::max(actor().antecedents.lock, actor().antecedents.share_metadata);
-  if (lock > file.opened_after && lock > job().journal.confirmed && file.zone != Zone::system &&
-      !is_private(file))
-    AHEAD_PASS(wait_until_committed("an open local file after a lock or change on the share"));
+  AHEAD_PASS(note_look_through(fd));
   size_t done = 0;
   while (job().sinks.might_have(file.id)) {
     const std::span<char> piece = bytes.subspan(done, std::min(bytes.size() - done, kLargestHeld));

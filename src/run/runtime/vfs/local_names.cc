@@ -45,7 +45,7 @@ long install_file(OwnedFd& fd, const Target& target, int flags, Description* def
                       .shared = deferred,
                       .own = {.flags = flags & ~kOnlyForOpen},
                       .id = FileId::of(target.status),
-                      .opened_after = job().journal.published()});
+                      .logged_at = target.logged_at});
 }
 
 // Whether a link or a rename has one name in the job's own folders and the other outside them.
@@ -320,7 +320,8 @@ long open_at_once(Target& target, int flags) {
   AHEAD_PASS(opened.get());
   // What we looked at may have been replaced since, which matters if the job holds writes for
   // either file. Installed software is spared the question.
-  const bool may_be_written = target.zone != Zone::system && S_ISREG(target.status.st_mode);
+  const bool may_be_written =
+      target.zone != Zone::system && target.zone != Zone::kernel && S_ISREG(target.status.st_mode);
   if (!target.held && (writes(flags) || may_be_written))
     AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
   if (flags & O_TRUNC && S_ISREG(target.status.st_mode)) {
@@ -339,8 +340,9 @@ long try_to_open(Target& target, int flags) {
   const FileId id = FileId::of(target.status);
   if (flags & O_PATH || S_ISLNK(target.status.st_mode)) return open_at_once(target, flags);
   const bool reads = (flags & O_ACCMODE) != O_WRONLY, changes = writes(flags) || flags & O_TRUNC;
-  if (reads && !(flags & O_TRUNC)) AHEAD_PASS(verify_content(target));
   if (!S_ISREG(target.status.st_mode)) return open_at_once(target, flags);
+  // Here the path is at hand, so this saves the first read from finding one.
+  if (reads && !(flags & O_TRUNC)) AHEAD_PASS(note_look_at_content(target));
   // The kernel does not know of a held chmod that forbids it.
   if (job().overlay.last_change_of_local_mode() > job().journal.released &&
       might_have_held_changes(id))

@@ -10,6 +10,7 @@ constexpr std::string_view kDeleted = " (deleted)";
 
 // Where a held change has put a file.
 struct Home {
+  bool is_new = false;  // its creation is held
   bool is_removed = false;
   std::optional<FileId> folder;
   char bytes[kMaxName];
@@ -21,6 +22,7 @@ long find_home(FileId id, Home& home) {
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Overlay::Node* node = job().overlay.find(local_ino(id));
     if (!node) return 0;
+    home.is_new = node->saved.ino == Ino::none;
     if (node->now.links == 0 && node->now.access_version != node->saved.access_version) {
       AHEAD_PASS(observe(*node));
       home.is_removed = true;
@@ -101,70 +103,6 @@ long restore_name(FileId id, Path& text) {
     }
   }
   return 0;
-}
-
-// A file's ctime has the clock's coarse steps, so a change that comes within one leaves no trace.
-bool has_just_changed(const struct stat& status) {
-  const Time step = status.st_ctim.tv_nsec == 0 ? 2 * kSecond : 10 * kMillisecond;
-  return read_clock(CLOCK_REALTIME) - to_time(status.st_ctim) < step;
-}
-
-[[gnu::noinline]] long journal_look(const Target& target, long error, bool content) {
-  const struct stat& status = target.status;
-  LookCheck look{.error = static_cast<int>(-error)};
-  if (error == 0) look.id = FileId::of(status);
-  const bool is_held = error == 0 && might_have_held_changes(look.id);
-  // The job's own output moves a log's size and times, unseen by the overlay.
-  if (content && (is_held ? S_ISREG(status.st_mode) : !job().sinks.might_have(look.id))) {
-    if (!is_held && has_just_changed(status)) return kMustWait;
-    look.content = {status.st_size, to_time(status.st_mtim)};
-    if (!is_held) look.changed = to_time(status.st_ctim);
-  }
-  Path absolute;
-  if (const long found = absolute_local_path(target.base, target.given, absolute); found < 0)
-    return found == kRestart ? found : kMustWait;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    AHEAD_PASS(admit_effect(Risk::check));
-    append_local_change(actor(), Output::Action::check_local, {.data = absolute.text()},
-                        Risk::check)
-        .look = look;
-    return 0;
-  });
-}
-
-// Whether this look only asks how the machine is laid out, as nearly every process of a build does:
-// realpath() examines /usr and each folder above the mount and $TMPDIR, mkdir and mv look for
-// /selinux, and a search of the PATH misses in each folder before the right one. To check those
-// would cost a build a round trip for each of its steps. A program that the search finds is checked
-// like any other file.
-bool looks_at_layout(const Target& target) {
-  const Settings& settings = job().settings;
-  const std::string_view path = target.given;
-  if (!path.starts_with('/')) return false;
-  const std::string_view folder = path.substr(0, path.rfind('/'));
-  if (folder.empty()) return !target.present || !S_ISREG(target.status.st_mode);
-  if (target.present)
-    return is_below(settings.mount.text(), path) || is_below(settings.temp_folder.text(), path);
-  for (std::string_view list = settings.program_folders.text(); !list.empty();) {
-    const std::string_view entry = list.substr(0, list.find(':'));
-    if (entry == folder) return true;
-    list.remove_prefix(entry.size() + 1);
-  }
-  return false;
-}
-
-// What is read through a descriptor is covered by the check that was made when it was opened.
-bool must_verify(const Target& target) {
-  const bool is_own = target.present ? is_private(target) : is_private(target.zone);
-  if (target.zone == Zone::system || is_own || target.kernel_follows) return false;
-  return actor().awaits_effects() ||
-         (actor().antecedents.share_change > job().journal.confirmed && !looks_at_layout(target));
-}
-
-long verify(const Target& target, long error, bool content) {
-  const long result = journal_look(target, error, content);
-  if (result != kMustWait) return result;
-  return wait_until_committed("a look at local disk after a change") ?: kRestart;
 }
 
 }  // namespace
@@ -275,6 +213,17 @@ long link_text_of_local(int fd, Path& text) {
   return found < 0 ? kernel_path_of(fd, text) : 0;
 }
 
+long path_of_open_file(int fd, Path& path) {
+  Home home;
+  AHEAD_PASS(find_home(descriptor(fd).id, home));
+  if (home.is_new) return kNotPublicYet;
+  if (home.is_removed) return -ENOENT;
+  if (home.folder) return link_text_of_local(fd, path);
+  if (descriptor(fd).is_folder) return path_of_local(fd, path);
+  AHEAD_PASS(kernel_path_of(fd, path));
+  return path.text().starts_with('/') && !path.text().ends_with(kDeleted) ? 0 : -ENOENT;
+}
+
 long absolute_local_path(int base, std::string_view path, Path& absolute) {
   absolute.cut_to(0);
   if (!path.starts_with('/')) {
@@ -349,27 +298,6 @@ long read_local_link(const Target& link, Path& text) {
   if (length < 0) return length == -EINVAL || length == -ENOENT ? kRestart : length;
   text.cut_to(length);
   return 0;
-}
-
-long verify_name(const Target& target, long error) {
-  return must_verify(target) ? verify(target, error, false) : 0;
-}
-
-long verify_listing(int fd) {
-  Target folder;
-  folder.start_looking();
-  folder.zone = descriptor(fd).zone, folder.base = fd, folder.given = ".";
-  if (!must_verify(folder)) return 0;
-  AHEAD_PASS(sys(SYS_fstat, fd, &folder.status));
-  if (!might_have_held_changes(descriptor(fd).id)) return verify(folder, 0, true);
-  return wait_until_committed("listing a local folder with held names");
-}
-
-// A folder is asked for its status to see that it is one, and others change /tmp all the time.
-long verify_content(Target& target) {
-  if (!must_verify(target) || target.is_folder()) return 0;
-  AHEAD_PASS(add_held_changes(target));
-  return verify(target, 0, true);
 }
 
 }  // namespace ahead::run

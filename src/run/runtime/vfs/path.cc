@@ -108,7 +108,9 @@ void set_path_by_descriptor(Path& path, int fd) {
 
 void Target::start_looking() {
   held = has_held_changes = false;
-  zone = Zone::system;
+  zone = Zone::kernel;
+  logged_at = 0;
+  redatings = job().looks.redatings;
   asked_at = job().overlay.retired().now();
   streams_dropped = job().sinks.streams_dropped;
   folders_changed = job().local.folders_changed;

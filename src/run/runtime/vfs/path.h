@@ -35,12 +35,14 @@ struct Target {
   struct stat status;
   std::string_view given;  // the path from `base` as the job would spell it
   OwnedFd anchor{-1};  // a held folder, through which `path` leads where the kernel knows no way
-  Zone zone = Zone::system;       // of the folder that holds its name
+  Zone zone = Zone::kernel;       // of the folder that holds its name
   bool held = false;              // its last name comes from the overlay, not the kernel
   bool has_held_changes = false;  // `status` has been brought up to date with some
   // From before the kernel was asked. See ChangeClock, Sinks and LocalDisk.
   uint64_t asked_at = 0, streams_dropped = 0, folders_changed = 0;
   uint32_t found_at = 0;        // likewise: see Exposures
+  uint32_t redatings = 0;       // likewise: see Looks
+  Position logged_at = 0;       // the anchor of a look at its content, if that has been logged
   bool kernel_follows = false;  // it is in /proc, whose links are not text
   int fd = -1;                  // it is this descriptor of ours
 

@@ -14,6 +14,10 @@ namespace {
 
 std::string_view last_name_of(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
+bool is_about_path(long error) {
+  return error == -ENOENT || error == -ENOTDIR || error == -EACCES || error == -ELOOP;
+}
+
 // `folder` is absolute, and has neither links nor dots.
 Zone zone_of(std::string_view folder) {
   for (std::string_view list = job().settings.private_folders.text(); !list.empty();) {
@@ -22,8 +26,8 @@ Zone zone_of(std::string_view folder) {
     list.remove_prefix(root.size() + 1);
   }
   if (is_below(folder, "/dev/shm")) return Zone::outside;
-  for (const char* system :
-       {"/usr", "/etc", "/dev", "/proc", "/sys", "/lib", "/lib64", "/bin", "/sbin"}) {
+  if (is_below(folder, "/proc") || is_below(folder, "/sys")) return Zone::kernel;
+  for (const char* system : {"/usr", "/etc", "/dev", "/lib", "/lib64", "/bin", "/sbin"}) {
     if (is_below(folder, system)) return Zone::system;
   }
   return Zone::outside;
@@ -223,8 +227,7 @@ long Walk::examine() {
 long Walk::finish_on_disk(long result) {
   if (result == 0 && FileId::of(target_.status) == job().settings.temp_folder_id)
     target_.zone = Zone::own;
-  if (result == 0 || result == -ENOENT || result == -ENOTDIR)
-    AHEAD_PASS(verify_name(target_, result));
+  if (result == 0 || is_about_path(result)) AHEAD_PASS(note_look_at_name(target_, result));
   if (result != 0) return result == -ENOENT ? 0 : result;
   return follow_ && S_ISLNK(target_.status.st_mode) ? follow_local_link() : 0;
 }
@@ -248,7 +251,7 @@ long Walk::finish_on_disk(long result) {
     job().local.plain_folders.add(folder, target_.zone);
   if (!cursor.met_overlay) return finish_on_disk(examine());
   if (end < 0) {
-    if (end == -ENOENT || end == -ENOTDIR) AHEAD_PASS(verify_name(target_, end));
+    if (is_about_path(end)) AHEAD_PASS(note_look_at_name(target_, end));
     return end;
   }
 

@@ -28,6 +28,14 @@ class Namer {
     const Guess& above = names_.at(folder);
     return path(above.ino, above.name, depth + 1) + "/" + std::string(name);
   }
+  std::string path(const JournalStep& step) const {
+    if (step.guess) {
+      const Guess guess = step.guess->guess();
+      return guess.aspect == Aspect::name ? path(guess.ino, guess.name) : path(guess.ino);
+    }
+    const Mutation& mutation = step.change->mutation;
+    return mutation.name.empty() ? path(mutation.ino) : path(mutation.folder, mutation.name);
+  }
   std::string path(Ino ino) const {
     const auto known = names_.find(ino);
     if (known != names_.end()) return path(known->second.ino, known->second.name);
@@ -51,8 +59,7 @@ void blame_refusal(const JournalStep& step, std::span<const JournalStep> earlier
   const std::string reason = std::strerror(error);
   if (!step.change) abandon_job("the server refuses this job's work: " + reason);
   const Mutation& mutation = step.change->mutation;
-  const std::string file =
-      mutation.name.empty() ? namer.path(mutation.ino) : namer.path(mutation.folder, mutation.name);
+  const std::string file = namer.path(step);
   if (!step.change->is_guess && mutation.verb != Verb::lock)
     abandon_job("cannot save " + file + ": " + reason);
   if (!step.change->is_guess) {  // a lock that is gone needs no releasing
@@ -73,6 +80,15 @@ void blame_refusal(const JournalStep& step, std::span<const JournalStep> earlier
 }
 
 }  // namespace
+
+void Blame::add_cause(const Account::Cause& cause) {
+  if (causes.size() < kMostCauses && std::ranges::count(causes, cause) == 0)
+    causes.push_back(cause);
+}
+
+std::string name_of(const JournalStep& step, const std::vector<JournalStep>& steps) {
+  return Namer(steps).path(step);
+}
 
 Blame find_blame(const Verdict& verdict, const std::vector<JournalStep>& steps,
                  const BufferedGuess* spoiled, const std::vector<JournalStep>& open) {
@@ -100,12 +116,10 @@ Blame find_blame(const Verdict& verdict, const std::vector<JournalStep>& steps,
         blame.stale_facts.push_back(key_of_own_times());
     }
     if (blame.causes.size() == kMostCauses) continue;
-    const std::string file =
-        guess.aspect == Aspect::name ? namer.path(guess.ino, guess.name) : namer.path(guess.ino);
-    const Account::Cause cause = step.guess == spoiled
-                                     ? Account::Cause{file, "failed by --chaos"}
-                                     : Account::Cause{file, "was changed", conflict.changed_by};
-    if (std::ranges::count(blame.causes, cause) == 0) blame.causes.push_back(cause);
+    const std::string file = namer.path(step);
+    blame.add_cause(step.guess == spoiled
+                        ? Account::Cause{file, "failed by --chaos"}
+                        : Account::Cause{file, "was changed", conflict.changed_by});
   }
   for (const JournalStep& step : open) {
     if (!step.guess) continue;

@@ -74,7 +74,7 @@ std::vector<JournalStep> without_repeats(std::vector<JournalStep> all_steps,
 }
 
 std::string encode_steps(const std::vector<JournalStep>& steps, const BufferedGuess* spoiled,
-                         const std::unordered_set<Ino>& dead) {
+                         const std::unordered_set<Ino>& dead, bool is_dated) {
   constexpr size_t kUsualStepBytes = 32;
   size_t bytes = 0;
   for (const JournalStep& step : steps)
@@ -83,7 +83,8 @@ std::string encode_steps(const std::vector<JournalStep>& steps, const BufferedGu
   writer.reserve(bytes);
   for (const JournalStep& step : steps) {
     if (step.change) {
-      const Mutation& mutation = step.change->mutation;
+      Mutation mutation = step.change->mutation;
+      if (is_dated && step.change->is_undated) mutation.flags |= Mutation::kUndated;
       writer.add(dead.contains(mutation.ino) ? hollow(mutation) : mutation);
     } else {
       Guess guess = step.guess->guess();

@@ -31,6 +31,6 @@ std::vector<JournalStep> without_repeats(std::vector<JournalStep> all_steps,
 // The guess `spoiled`, if any, is sent with a wrong value, and the `dead` files without their
 // bytes.
 std::string encode_steps(const std::vector<JournalStep>& steps, const BufferedGuess* spoiled,
-                         const std::unordered_set<Ino>& dead);
+                         const std::unordered_set<Ino>& dead, bool is_dated);
 
 }  // namespace ahead::run

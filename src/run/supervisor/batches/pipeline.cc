@@ -29,8 +29,8 @@ void Pipeline::collect(Position boundary) {
   for (Record* record = last_boundary_; record->at < boundary;) {
     record = record->next;
     parts_.account.processes += record->kind == Record::Kind::birth;
-    if (record->as<Boundary>())
-      pending_.push_back({.range = {std::exchange(last_boundary_, record), record}});
+    if (const Boundary* end = record->as<Boundary>())
+      pending_.push_back({{std::exchange(last_boundary_, record), record}, end->date});
   }
 }
 
@@ -48,7 +48,10 @@ void Pipeline::advance() {
 // False if it has to wait.
 bool Pipeline::advance_oldest() {
   Pending& batch = pending_.front();
-  if (batch.state == Pending::State::failed) return undo_failed_batch(batch), true;
+  if (batch.state == Pending::State::failed) {
+    is_late(batch.verdict) ? redate_late_batch(batch) : undo_failed_batch(batch);
+    return true;
+  }
   if (batch.state == Pending::State::unsent && batch.spool_error) return undo_destruction(batch);
   if (batch.state != Pending::State::passed) return false;
   parts_.receive_sinks();
@@ -100,6 +103,7 @@ bool Pipeline::is_output_safe(Pending& batch) {
 
 void Pipeline::cool(Time now) {
   contention_.cool(now);
+  dates_.cool(now);
   if (job().journal.spool_is_failing && now >= spool_paused_until_)
     job().journal.spool_is_failing = false;
 }
@@ -161,14 +165,30 @@ void Pipeline::send(Pending& batch) {
   const std::unordered_set<Ino> dead =
       may_revive ? std::unordered_set<Ino>() : dead_temporaries(batch.range, all_steps);
   const std::vector<JournalStep> steps = without_repeats(std::move(all_steps), batch.spoiled);
-  Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id),
-                encode_steps(steps, batch.spoiled, dead)};
+  Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id)};
+  add_date(batch, steps, message);
+  message.steps = encode_steps(steps, batch.spoiled, dead, message.date.has_value());
   batch.flight = {.sent = read_clock(), .steps = steps.size(), .bytes = message.steps.size()};
   probe::batch_sending(batch.id, batch.range.boundary->at);
   parts_.send(std::move(message));
 }
 
+void Pipeline::add_date(const Pending& batch, const std::vector<JournalStep>& steps,
+                        Batch& message) {
+  if (batch.date.epoch == 0) return;
+  const Position through = std::min(batch.dated_through, Dates::last_to_need_date());
+  message.dated_steps =
+      std::ranges::upper_bound(steps, through, {}, &JournalStep::at) - steps.begin();
+  if (message.dated_steps == 0) return;
+  message.date = batch.date;
+  // Under --chaos some batches get a date that no sequencer accepts.
+  if (batch.may_be_spoiled && parts_.chaos > 0 &&
+      std::bernoulli_distribution(parts_.chaos)(random_))
+    message.date->epoch = UINT64_MAX;
+}
+
 void Pipeline::judge(const Verdict& verdict, Time round_trip) {
+  if (verdict.clock) Dates::observe(*verdict.clock);
   is_held_back_ = false;
   if (verdict.id == probe_id_) probe_id_ = 0;
   if (verdict.room && *verdict.room < kShareRoomMargin) {
@@ -189,6 +209,7 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   batch->verdict = verdict;
   batch->state = batch->flight.passed ? Pending::State::passed : Pending::State::failed;
   has_failed_batch_ |= !batch->flight.passed;
+  if (batch->flight.passed) dates_.note_pass();
   if (unanswered_id_ == verdict.id) unanswered_id_ = 0;
   advance();
 }
@@ -203,6 +224,7 @@ void Pipeline::confirm(Pending& batch) {
     for (Record* record : records) confirm(*record, confirmation);
     for (const Inode& inode : batch.verdict.inodes) job().overlay.confirm(inode);
     job().journal.confirmed = batch.range.boundary->at;
+    job().looks.free_confirmed();
     job().journal.progress.notify();
     parts_.checkpoints.collect(read_clock());
     lingering = parts_.checkpoints.take_lingering(confirmation.awaits_clones);
@@ -254,11 +276,29 @@ void Pipeline::undo_failed_batch(const Pending& batch) {
   undo(unconfirmed, std::move(blame), start);
 }
 
+void Pipeline::redate_late_batch(const Pending& batch) {
+  const Time start = read_clock();
+  parts_.account.late_batches++;
+  Dates::Remedy remedy = dates_.find_remedy(
+      batch.verdict, without_repeats(steps_in(batch.range), batch.spoiled), round_trip_);
+  const JobLock lock;
+  const BatchRange unconfirmed = close_unconfirmed();
+  for (Pending& survivor : pending_) {
+    if (survivor.date.epoch && remedy.date.epoch)
+      survivor.date = later_of(survivor.date, remedy.date);
+    if (survivor.range.after->at < job().looks.undated_through)
+      survivor.dated_through = std::min(survivor.dated_through, remedy.dated_through);
+  }
+  if (remedy.blame.wrong.empty()) return unsend();
+  parts_.account.wrong_guesses += remedy.blame.wrong.size();
+  undo(unconfirmed, std::move(remedy.blame), start);
+}
+
 void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
   const Time start = read_clock();
   Output& failed = *outcome.failed;
   Blame blame{.wrong = {{.at = failed.at, .process = failed.process}},
-              .causes = {{describe_target(failed),
+              .causes = {{outcome.path.empty() ? describe_target(failed) : outcome.path,
                           outcome.error == ESTALE
                               ? "was changed"
                               : std::string("was refused: ") + std::strerror(outcome.error)}}};
@@ -314,12 +354,19 @@ BatchRange Pipeline::close_unconfirmed() {
 void Pipeline::undo(const BatchRange& unconfirmed, Blame blame, Time start) {
   const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints);
   parts_.account.add({start, read_clock(), processes, std::move(blame.causes)});
+  unsend();
+}
 
+void Pipeline::unsend() {
   for (sent_ = 0; sent_ < pending_.size() && pending_[sent_].state == Pending::State::passed;)
     sent_++;
   for (size_t i = sent_; i < pending_.size(); i++) {
     Pending& survivor = pending_[i];
-    survivor = {.range = survivor.range, .may_be_spoiled = false, .guesses = survivor.guesses};
+    survivor = {.range = survivor.range,
+                .date = survivor.date,
+                .dated_through = survivor.dated_through,
+                .may_be_spoiled = false,
+                .guesses = survivor.guesses};
   }
   unanswered_id_ = 0;
   has_failed_batch_ = false;

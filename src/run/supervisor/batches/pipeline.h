@@ -3,6 +3,7 @@
 //
 //   unsent -> sent -> passed -> (its outside effects are made) -> confirmed
 //                  -> failed -> (rollback) -> unsent
+//                  -> failed for being late -> (its looks are repeated) -> unsent
 //
 // A batch with a barrier is not sent until the effects that it follows from have been confirmed.
 // Nor is one that destroys data, while output that it follows from is neither made nor in the
@@ -17,6 +18,7 @@
 #include "run/supervisor/account.h"
 #include "run/supervisor/batches/blame.h"
 #include "run/supervisor/batches/contention.h"
+#include "run/supervisor/batches/dates.h"
 #include "run/supervisor/batches/restorer.h"
 #include "run/supervisor/output/releaser.h"
 #include "run/supervisor/record_rules.h"
@@ -73,6 +75,8 @@ class Pipeline {
     enum class State : uint8_t { unsent, sent, passed, failed };
 
     BatchRange range;
+    Date date;
+    Position dated_through = UINT64_MAX;
     State state = State::unsent;
     uint64_t id = 0;  // 0 if it has no steps, or is not on its way
     bool may_be_spoiled = true;
@@ -88,12 +92,14 @@ class Pipeline {
   void send_ready();
   bool is_output_safe(Pending& batch);
   void send(Pending& batch);
+  void add_date(const Pending& batch, const std::vector<JournalStep>& steps, Batch& message);
   void probe_link();
   const BufferedGuess* choose_to_spoil(const std::vector<JournalStep>& all_steps);
   bool advance_oldest();
   bool attempt_effects(const Pending& batch);
   void confirm(Pending& batch);
   void undo_failed_batch(const Pending& batch);
+  void redate_late_batch(const Pending& batch);
   void undo_failed_effect(const Releaser::Outcome& outcome);
   bool undo_destruction(const Pending& batch);
   void confirm(Record& record, Confirmation& confirmation) REQUIRES_JOB_LOCK;
@@ -101,6 +107,7 @@ class Pipeline {
   BatchRange close_unconfirmed() REQUIRES_JOB_LOCK;
   // Rolls back, and has every batch that the server has not passed sent again.
   void undo(const BatchRange& unconfirmed, Blame blame, Time start) REQUIRES_JOB_LOCK;
+  void unsend();
 
   Parts parts_;
   Record* last_boundary_;
@@ -120,6 +127,7 @@ class Pipeline {
   Time spool_pause_ = 2 * kSecond;
   Time spool_paused_until_ = 0;
   Contention contention_;
+  Dates dates_;
   std::mt19937_64 random_{std::random_device()()};
 };
 

@@ -138,19 +138,6 @@ void close_description(Description& description) {
   const Fd closing(description.kernel_fd.exchange(-1));
 }
 
-int repeat_look(const LocalChange& check) {
-  const LookCheck& seen = check.look;
-  struct stat status;
-  if (::lstat(std::string(check.mutation.data).c_str(), &status) < 0)
-    return errno == seen.error ? 0 : errno;
-  const bool is_same =
-      seen.error == 0 && FileId::of(status) == seen.id &&
-      (!seen.content ||
-       *seen.content == LookCheck::Content{status.st_size, to_time(status.st_mtim)}) &&
-      seen.changed.value_or(to_time(status.st_ctim)) == to_time(status.st_ctim);
-  return is_same ? 0 : ESTALE;
-}
-
 }  // namespace
 
 int allocate_blocks(int fd, uint64_t offset, uint64_t length) {
@@ -199,7 +186,7 @@ int LocalEffects::test(std::span<Output* const> group) {
 
 int LocalEffects::make(Output& output) {
   LocalChange& change = *as_local_change(output);
-  if (change.action == Action::check_local) return flush(), repeat_look(change);
+  if (change.action == Action::check_local) return flush(), 0;  // see Releaser
   if (change.action == Action::close_local) return flush(), close_description(*change.opened), 0;
   if (change.action == Action::sync_local) {
     return flush(), sync(change);

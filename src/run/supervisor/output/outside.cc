@@ -11,7 +11,7 @@ bool is_for_stream(const Output* output) {
 
 std::string describe_target(Output& output) {
   const LocalChange* change = as_local_change(output);
-  if (!output.sink) return std::string(change->mutation.data);
+  if (!output.sink) return "a local file";
   const bool by_name = change && change->folder;
   char path[kMaxPath];
   const std::string link =

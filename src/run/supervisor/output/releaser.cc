@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "run/supervisor/batches/dates.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 
@@ -45,11 +46,22 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range) {
     outputs.push_back(output);
     if (output->group) groups[output->group].push_back(output);
   });
+  LookRepeater repeater;
+  if (std::ranges::count(outputs, Risk::check, &Output::risk) > 0) {
+    const JobLock lock;
+    repeater.take_checked(range);
+  }
   Outcome outcome;
   for (Output* output : outputs) {
     const bool is_first_of_group = output->group == output->at;
     int error = is_first_of_group ? outside_.test(groups[output->group]) : 0;
     if (error == 0) error = outside_.make(*output);
+    if (output->risk != Risk::check) {
+      if (output->risk != Risk::none) repeater.forget_answers();
+    } else if (const LookRepeater::Entry* changed = repeater.repeat(output->at)) {
+      outcome = {output, ESTALE, 1, changed->path};
+      break;
+    }
     if (error != 0 && is_first_of_group) {
       outcome = {output, error, groups[output->group].size()};
       break;

@@ -29,6 +29,7 @@ class Releaser {
     Output* failed = nullptr;  // the first effect of its group; none of that has been made
     int error = 0;
     size_t group_size = 0;
+    std::string path;  // of the look that came out otherwise, if it was a check
   };
 
   Releaser(Outside& outside, Events events) : outside_(outside), events_(std::move(events)) {}

@@ -1,4 +1,5 @@
 #include "run/supervisor/start/launch.h"
+#include "run/supervisor/batches/dates.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>
@@ -106,8 +107,7 @@ void fill_settings(const JobOptions& options, const JobClient& client,
     settings.private_folders.assign({real, std::strlen(real) + 1});
     name_staging_folders(temp_folder);
   }
-  if (const char* path = std::getenv("PATH"))
-    settings.program_folders.assign(path + std::string(":"));
+  Dates::start(client.welcome.clock);
   settings.mount.assign(client.mount.point);
   for (const std::string& name : client.welcome.plain_programs)
     settings.plain_programs.append(name + "/");

@@ -70,6 +70,9 @@ class Rollback {
         cancelled_.push_back(record);
       }
     }
+    job().looks.for_each([&](Look& look) {
+      if (is_undone(look.anchor.process, look.anchor.at)) look.anchor = {};
+    });
     job().overlay.reset([&](Inode& saved) {
       Inode cached;
       if (cache.find_inode(saved.ino, cached) && cached.version >= saved.version) saved = cached;
@@ -90,6 +93,7 @@ class Rollback {
         checkpoints_.discard(*process->checkpoint);
       }
       if (!rewind.checkpoint) continue;
+      process->anchor = rewind.checkpoint->anchor;
       process->rollback_count = std::min(process->rollback_count + 1, kMaxRollbackCount);
       process->refusal.is_fresh &= !rewind.kills() && !rewind.checkpoint->follows_guesses;
       if (rewind.kills()) {

@@ -1,0 +1,181 @@
+// A process's part in keeping its looks at local disk in order, which run/state/looks.h explains.
+#include "run/runtime/vfs/local.h"
+
+namespace ahead::run {
+namespace {
+
+// A check takes a checkpoint, so `sed <local >local` would fork for every block. It is cheaper to
+// wait once, after which the process needs no checks until it next guesses.
+constexpr uint32_t kMostChecksForReads = 8;
+
+bool may_be_changed_by_others(Zone zone, bool is_private) {
+  return zone != Zone::kernel && !is_private;
+}
+
+// Whether the process has anything unconfirmed in its past.
+bool begin_look() {
+  if (is_committed()) return false;
+  job().looks.note_look(job().journal.published());
+  return true;
+}
+
+bool has_open_check(Position undated) {
+  return actor().last_check >= undated && actor().last_check > job().journal.last_boundary();
+}
+
+long open_check(bool is_by_descriptor) {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Process& me = actor();
+    if (me.last_check <= job().journal.confirmed) me.checks_for_reads = 0;
+    if (is_by_descriptor && me.checks_for_reads >= kMostChecksForReads) return kMustWait;
+    AHEAD_PASS(admit_effect(Risk::check));
+    me.checks_for_reads += is_by_descriptor;
+    me.last_check = append_local_change(me, Output::Action::check_local, {}, Risk::check).at;
+    return 0;
+  });
+}
+
+long add_to_log(const Look& look, std::string_view path) {
+  Process& me = actor();
+  if (me.looks && me.looks->try_to_add(look, path)) return 0;
+  // The look belongs to its anchor's batch, so it must not close that.
+  return retry_until_ready([&]() -> long {
+    const JobLock lock;
+    if (look.anchor.at <= job().journal.confirmed) return 0;
+    if (job().looks.bytes() > std::min(kMaxLookBytes, job().settings.max_undo / 4))
+      return need_progress("the cap on unconfirmed state");
+    job().looks.make_room(me, path.size());
+    me.looks->try_to_add(look, path);
+    return 0;
+  });
+}
+
+long wait_instead() {
+  return wait_until_committed("a look at local disk after a change") ?: kRestart;
+}
+
+// Sets `target.logged_at`.
+long log(Look look, std::string_view path, Target& target) {
+  const bool is_by_descriptor = target.kernel_follows;
+  for (;;) {
+    Process& me = actor();
+    const Position undated = me.last_undated(!is_by_descriptor);
+    if (undated && look.parts & Look::kUnrepeatable && !target.is_folder()) return wait_instead();
+    if (undated && !has_open_check(undated)) {
+      const long opened = open_check(is_by_descriptor);
+      if (opened < 0) return opened == kMustWait ? wait_instead() : opened;
+    }
+    look.is_checked = undated != 0;
+    look.anchor = undated ? Anchor{&me, me.last_check} : me.anchor;
+    if (look.anchor.at <= job().journal.confirmed) return 0;
+    AHEAD_PASS(add_to_log(look, path));
+    target.logged_at = look.anchor.at;
+    if (!undated) return job().looks.redatings == target.redatings ? 0 : kRestart;
+    // A check can be made as soon as its batch has been closed.
+    if (look.anchor.at > job().journal.last_boundary()) return 0;
+  }
+}
+
+[[gnu::noinline]] long log_by_relative_path(const Look& look, Target& target) {
+  Path absolute;
+  const long found = absolute_local_path(target.base, target.given, absolute);
+  if (found == kRestart) return found;
+  return found < 0 ? log({.parts = Look::kUnrepeatable}, {}, target)
+                   : log(look, absolute.text(), target);
+}
+
+long log_by_path(const Look& look, Target& target) {
+  return target.given.starts_with('/') ? log(look, target.given, target)
+                                       : log_by_relative_path(look, target);
+}
+
+[[gnu::noinline]] long log_by_descriptor(Look look, Target& target) {
+  Path path;
+  const long found = path_of_open_file(target.fd, path);
+  if (found == kRestart) return found;
+  if (found == kNotPublicYet) return 0;
+  if (found < 0) look.parts = Look::kUnrepeatable, path.cut_to(0);
+  AHEAD_PASS(log(look, path.text(), target));
+  descriptor(target.fd).logged_at = target.logged_at;
+  return 0;
+}
+
+// A file's ctime has the clock's coarse steps, so a change that comes within one leaves no trace.
+bool has_just_changed(const struct stat& status) {
+  const Time step = status.st_ctim.tv_nsec == 0 ? 2 * kSecond : 10 * kMillisecond;
+  const Time safe_from = to_time(status.st_ctim) + step;
+  return job().looks.recent_time < safe_from && read_clock(CLOCK_REALTIME) < safe_from;
+}
+
+// What can be compared of a file's bytes or a folder's names. `target.status` has held changes.
+uint8_t parts_of_content(const Target& target) {
+  const struct stat& status = target.status;
+  const FileId id = FileId::of(status);
+  // A held change moves the change time, and a folder's other time, once more when it is made.
+  if (target.held || might_have_held_changes(id))
+    return S_ISREG(status.st_mode) ? Look::kContent : 0;
+  // The job's own output moves a log's size and times, unseen by the overlay.
+  if (job().sinks.might_have(id)) return Look::kAccess;
+  if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode) && !S_ISLNK(status.st_mode))
+    return Look::kAccess;
+  return has_just_changed(status) ? Look::kUnrepeatable
+                                  : Look::kAccess | Look::kContent | Look::kChanged;
+}
+
+// Whether an entry that the log has for this file will be repeated whenever a new one would. That
+// is usually the one from open().
+bool is_covered(const Descriptor& file) {
+  if (const Position undated = actor().last_undated(false))
+    return file.logged_at == actor().last_check && has_open_check(undated);
+  const Position anchor = actor().anchor.at;
+  return anchor <= job().journal.confirmed || file.logged_at == anchor ||
+         file.logged_at > job().journal.last_boundary();
+}
+
+bool needs_entry(const Descriptor& file) {
+  return file.kind == Descriptor::Kind::local &&
+         may_be_changed_by_others(file.zone, is_private(file)) && begin_look() && !is_covered(file);
+}
+
+[[gnu::noinline]] long log_open_file(int fd) {
+  Target target;
+  AHEAD_PASS(find_descriptor(fd, target));
+  AHEAD_PASS(add_held_changes(target));
+  return log_by_descriptor(Look::of(target.status, parts_of_content(target)), target);
+}
+
+}  // namespace
+
+long note_look_at_name(Target& target, long error) {
+  const bool is_own = target.present ? is_private(target) : is_private(target.zone);
+  if (!may_be_changed_by_others(target.zone, is_own) || !begin_look()) return 0;
+  if (error != 0) return log_by_path({.error = static_cast<uint8_t>(-error)}, target);
+  const bool is_held = target.held || might_have_held_changes(FileId::of(target.status));
+  // A new link may get the inode number of the one that it replaces.
+  const uint8_t parts = S_ISLNK(target.status.st_mode) ? Look::kChanged : Look::kAccess;
+  AHEAD_PASS(log_by_path(Look::of(target.status, is_held ? 0 : parts), target));
+  target.logged_at = 0;  // this does not cover its content
+  return 0;
+}
+
+long note_look_at_content(Target& target) {
+  if (target.kernel_follows) {
+    if (!needs_entry(descriptor(target.fd))) return 0;
+  } else if (!may_be_changed_by_others(target.zone, is_private(target)) || !begin_look()) {
+    return 0;
+  }
+  if (!target.is_folder()) AHEAD_PASS(add_held_changes(target));
+  const Look look = Look::of(target.status, parts_of_content(target));
+  return target.kernel_follows ? log_by_descriptor(look, target) : log_by_path(look, target);
+}
+
+long note_look_through(int fd) { return needs_entry(descriptor(fd)) ? log_open_file(fd) : 0; }
+
+long note_listing(int fd) {
+  const Descriptor& folder = descriptor(fd);
+  if (!needs_entry(folder)) return 0;
+  if (!might_have_held_changes(folder.id)) return log_open_file(fd);
+  return wait_until_committed("listing a local folder with held names");
+}
+
+}  // namespace ahead::run

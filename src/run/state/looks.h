@@ -1,0 +1,122 @@
+// What keeps a job's looks at local disk in order with everything that it has done before them.
+//
+// The problem. `mkdir share/lock; cat /local/counter` reads the counter a round trip before the
+// lock is real, and a colleague may take the lock, count and let go in between. Every program does
+// the like, if only by loading its libraries after make has written a file.
+//
+// The usual case costs nothing. A batch carries the date at which it was begun, and the sequencer
+// passes it only if nobody could tell that it did not happen then (server/sequencer/backdating.h).
+// Every later look, whatever it was at, then came after it.
+//
+// If the batch is late, as when a colleague has listed the folder meanwhile, the supervisor repeats
+// the unconfirmed looks. If they come out the same, they could as well have been made now, so it
+// sends the batches again with the present date. That is why looks are logged here. One that comes
+// out otherwise is undone through its *anchor*: the last guess in its causal past, which has a
+// checkpoint already. So a look needs neither a checkpoint nor, mostly, the job's lock.
+//
+// Some things have no date: a held effect on local disk, whose readers nobody knows; a change that
+// has no checkpoint to go back to; and everything, for a while, in a job whose batches keep being
+// late. A look that follows one of those is anchored at a *check* instead. That is an outside
+// effect (run/state/effects.h), which repeats its looks in its turn and holds later changes back.
+#pragma once
+
+#include "fs/date.h"
+#include "run/state/containers.h"
+#include "run/state/local_disk.h"
+
+namespace ahead::run {
+
+struct Process;
+
+// A place in the journal at which a process can be rolled back. The process may be gone once that
+// position has been confirmed.
+struct Anchor {
+  Process* process = nullptr;
+  Position at = 0;
+};
+
+// What lstat said of a local path, as far as the program was told. The path follows it.
+struct Look {
+  enum Part : uint8_t {
+    kAccess = 1 << 0,        // mode, uid and gid
+    kContent = 1 << 1,       // size and modified
+    kChanged = 1 << 2,       // changed
+    kUnrepeatable = 1 << 3,  // nothing could show that it still holds
+  };
+
+  static Look of(const struct stat& status, uint8_t parts);
+  // Whether `now`, which has every part, agrees with this.
+  bool is_borne_out_by(const Look& now) const;
+  static size_t bytes_for(size_t path) { return (sizeof(Look) + path + 7) & ~size_t{7}; }
+  std::string_view path() const { return {reinterpret_cast<const char*>(this + 1), path_length}; }
+
+  Anchor anchor;  // at 0 once it has been undone
+  FileId id;
+  off_t size = 0;
+  Time modified = 0, changed = 0;
+  uint32_t mode = 0, uid = 0, gid = 0;
+  uint8_t error = 0;  // if there was one, nothing else counts
+  uint8_t parts = 0;
+  bool is_checked = false;  // its anchor is a check
+  uint16_t path_length = 0;
+};
+
+// One process adds to a block, under its Program's lock but not the job's. Looks follow it.
+struct LookBlock {
+  bool try_to_add(const Look& look, std::string_view path);
+  void for_each(auto visit) {
+    for (uint32_t at = 0, end = used; at < end;) {
+      auto& look = *reinterpret_cast<Look*>(reinterpret_cast<char*>(this + 1) + at);
+      at += Look::bytes_for(look.path_length);
+      visit(look);
+    }
+  }
+
+  Link<LookBlock> link;
+  Position last_anchor = 0;
+  uint32_t capacity = 0;
+  std::atomic<uint32_t> used = 0;
+};
+
+class Looks {
+ public:
+  // Afterwards the process's block has room for a look at a path of that length.
+  void make_room(Process& process, size_t path_length) REQUIRES_JOB_LOCK;
+  // When the process is forgotten.
+  void free_block_of(Process& process) REQUIRES_JOB_LOCK;
+  void free_confirmed() REQUIRES_JOB_LOCK;
+  // Some of those visited may be confirmed or undone already.
+  void for_each(auto visit) REQUIRES_JOB_LOCK {
+    for (LookBlock& block : full_) block.for_each(visit);
+    for (LookBlock& block : filling_) block.for_each(visit);
+  }
+  uint64_t bytes() const { return full_bytes_; }  // towards the cap
+
+  // Comes first in every look, even one that needs no entry in the log.
+  void note_look(Position journal_tail);
+
+  // A batch has been begun.
+  void date_open_batch() REQUIRES_JOB_LOCK;
+
+  RemoteClock sequencer_clock;  // guarded by the job's lock, as are the next two
+  bool dates_batches;
+  Date open_date;
+  // A recent time of day, which spares most looks at old files a call for the present one.
+  std::atomic<Time> recent_time;
+  // Steps up to here may have no date. Until they are confirmed, every look is checked.
+  std::atomic<Position> undated_through;
+  // Rises as the supervisor begins to repeat the looks for a new date. A look that is under way
+  // then may be neither among those nor after the date, so its call starts over.
+  std::atomic<uint32_t> redatings;
+  // No look has followed a step beyond this position, so those need no date as yet. A look raises
+  // this and then reads `undated_through`, and the supervisor does the reverse.
+  alignas(64) std::atomic<Position> last_look;
+
+ private:
+  void destroy(LookBlock& block) REQUIRES_JOB_LOCK;
+
+  alignas(64) List<LookBlock> filling_, full_;
+  uint64_t full_bytes_;
+};
+
+}  // namespace ahead::run

@@ -1,0 +1,157 @@
+#include "run/supervisor/batches/dates.h"
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+// Each try takes a round trip. A colleague who polls once a second spoils three in a row once in a
+// thousand times, and one who polls without a pause spoils them all.
+constexpr int kTriesWhileLate = 3;
+// A new sequencer knows of every read once its predecessor's leases have run out.
+constexpr Time kLongestTooEarly = 5 * kSecond;
+constexpr int kMostDoublings = 5;
+
+bool has_running_processes() REQUIRES_JOB_LOCK {
+  if (job().first_process && job().first_process->state == Process::State::running) return true;
+  bool any = false;
+  job().processes.for_each(
+      [&](const Process& process) { any |= process.state == Process::State::running; });
+  return any;
+}
+
+}  // namespace
+
+void LookRepeater::take(const Look& look) {
+  entries_[look.anchor.at].push_back({look, std::string(look.path())});
+}
+
+void LookRepeater::take_checked(const BatchRange& range) {
+  job().looks.for_each([&](const Look& look) {
+    if (look.is_checked && look.anchor.at > range.after->at && look.anchor.at < range.boundary->at)
+      take(look);
+  });
+}
+
+void LookRepeater::take_dated() {
+  job().looks.for_each([&](const Look& look) {
+    if (!look.is_checked && look.anchor.at > job().journal.confirmed) take(look);
+  });
+}
+
+const LookRepeater::Entry* LookRepeater::repeat(Position anchor) {
+  const auto anchored = entries_.find(anchor);
+  if (anchored == entries_.end()) return nullptr;
+  for (const Entry& entry : anchored->second) {
+    const auto [answer, is_new] = answers_.try_emplace(entry.path);
+    if (struct stat status; is_new) {
+      answer->second = ::lstat(entry.path.c_str(), &status) == 0
+                           ? Look::of(status, 0)
+                           : Look{.error = static_cast<uint8_t>(errno)};
+    }
+    if (!entry.look.is_borne_out_by(answer->second)) return &entry;
+  }
+  return nullptr;
+}
+
+std::vector<const LookRepeater::Entry*> LookRepeater::repeat_all() {
+  std::vector<const Entry*> changed;
+  for (const auto& [anchor, entries] : entries_) {
+    if (const Entry* entry = repeat(anchor)) changed.push_back(entry);
+  }
+  return changed;
+}
+
+void Dates::start(std::optional<Date> clock) {
+  Looks& looks = job().looks;
+  looks.sequencer_clock.observe(clock.value_or(Date{}), read_clock());
+  looks.dates_batches = clock.has_value();
+  looks.undated_through = clock ? 0 : UINT64_MAX;
+}
+
+void Dates::observe(Date clock) {
+  const JobLock lock;
+  job().looks.sequencer_clock.observe(clock, read_clock());
+}
+
+// So the `touch done` at the end of a job is never late, however many machines are waiting for it.
+Position Dates::last_to_need_date() {
+  const JobLock lock;
+  return has_running_processes() ? UINT64_MAX : job().looks.last_look.load();
+}
+
+// True if no look has followed the late steps. Those that follow from now on are checked.
+bool Dates::may_go_without(Position first_late, Remedy& remedy) {
+  Looks& looks = job().looks;
+  if (looks.last_look >= first_late) return false;
+  const JobLock lock;
+  looks.undated_through = std::max(looks.undated_through.load(), job().journal.close_batch().at);
+  const Position last_look = looks.last_look;
+  if (last_look >= first_late) return false;
+  remedy.dated_through = last_look;
+  return true;
+}
+
+bool Dates::is_hopeless(const Verdict& verdict, Time now, Time round_trip) {
+  if (late_since_ == 0) late_since_ = now;
+  if (std::ranges::count(verdict.conflicts, Conflict::kLate, &Conflict::error) == 0)
+    return now - late_since_ > kLongestTooEarly + 4 * round_trip;
+  return ++late_in_a_row_ >= kTriesWhileLate || now < paused_until_;
+}
+
+void Dates::stop_dating(Time now, Time round_trip) {
+  if (now < paused_until_) return;
+  paused_until_ =
+      now + (std::max(2 * kSecond, 16 * round_trip) << std::min(pauses_++, kMostDoublings));
+  const JobLock lock;
+  job().looks.dates_batches = false;
+  job().looks.undated_through = UINT64_MAX;
+}
+
+void Dates::cool(Time now) {
+  Looks& looks = job().looks;
+  if (looks.dates_batches || now < paused_until_) return;
+  const JobLock lock;
+  if (looks.sequencer_clock.earliest(now).epoch == 0) return;
+  looks.undated_through = job().journal.close_batch().at;
+  looks.dates_batches = true;
+  job().journal.ask_to_close_batch(Journal::Urgency::due);  // which has that batch sent
+}
+
+Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<JournalStep>& steps,
+                                 Time round_trip) {
+  for (const Conflict& conflict : verdict.conflicts) {
+    if (conflict.step >= steps.size())
+      abandon_job("the server objects to a step that was not sent");
+  }
+  Remedy remedy;
+  if (may_go_without(steps[verdict.conflicts.front().step].at, remedy)) return remedy;
+
+  const Time now = read_clock();
+  if (is_hopeless(verdict, now, round_trip)) {
+    stop_dating(now, round_trip);
+    const auto blame = [&](const JournalStep& step) {
+      if (!step.change || !step.change->is_undated) remedy.blame.wrong.push_back(step);
+    };
+    if (verdict.conflicts.front().error == Conflict::kTooEarly) std::ranges::for_each(steps, blame);
+    for (const Conflict& conflict : verdict.conflicts) blame(steps[conflict.step]);
+    remedy.blame.causes.push_back({name_of(steps[verdict.conflicts.front().step], steps),
+                                   "is being watched without a pause"});
+  }
+
+  LookRepeater repeater;
+  {
+    const JobLock lock;
+    remedy.date = job().looks.sequencer_clock.earliest(read_clock());
+    job().looks.redatings++;
+    repeater.take_dated();
+  }
+  for (const LookRepeater::Entry* changed : repeater.repeat_all()) {
+    const Anchor anchor = changed->look.anchor;
+    remedy.blame.wrong.push_back({.at = anchor.at, .process = anchor.process});
+    remedy.blame.add_cause({changed->path.empty() ? "a local file" : changed->path, "was changed"});
+  }
+  return remedy;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,75 @@
+// The supervisor's part in keeping looks at local disk in order, which run/state/looks.h explains:
+// it gives batches their dates, repeats looks, and decides what becomes of a batch that is late.
+#pragma once
+
+#include <unordered_map>
+
+#include "run/supervisor/batches/blame.h"
+
+namespace ahead::run {
+
+// A copy of some of the log, which can be repeated without the job's lock.
+class LookRepeater {
+ public:
+  struct Entry {
+    Look look;
+    std::string path;
+  };
+
+  // Takes the looks that are anchored at checks of this batch.
+  void take_checked(const BatchRange& range) REQUIRES_JOB_LOCK;
+  // Takes every unconfirmed look that counts on a date.
+  void take_dated() REQUIRES_JOB_LOCK;
+  // The first look at that anchor which comes out otherwise now, or null.
+  const Entry* repeat(Position anchor);
+  // One such look for each anchor that has any.
+  std::vector<const Entry*> repeat_all();
+  // Most looks are at the same few paths, so each is asked about only once, until this is called.
+  void forget_answers() { answers_.clear(); }
+
+ private:
+  void take(const Look& look);
+
+  std::map<Position, std::vector<Entry>> entries_;
+  std::unordered_map<std::string_view, Look> answers_;
+};
+
+inline bool is_late(const Verdict& verdict) {
+  return !verdict.conflicts.empty() && verdict.conflicts.front().is_about_date();
+}
+
+// For the main thread, without the job's lock.
+class Dates {
+ public:
+  // What lets a late batch, and those behind it, be sent again.
+  struct Remedy {
+    Date date;                            // they may all have this one
+    Position dated_through = UINT64_MAX;  // their steps beyond this need none
+    Blame blame;                          // but this must be rolled back first
+  };
+
+  // `clock` is the sequencer's. Servers of release 0.1 tell none, and cannot backdate.
+  static void start(std::optional<Date> clock);
+  static void observe(Date clock);
+  // Steps beyond this position have been followed by no look, and never will be.
+  static Position last_to_need_date();
+
+  // `steps` are those of the oldest batch, as they were sent.
+  Remedy find_remedy(const Verdict& verdict, const std::vector<JournalStep>& steps,
+                     Time round_trip);
+  void note_pass() { late_in_a_row_ = 0, late_since_ = 0; }
+  // Goes back to dating batches, if it is time to try again.
+  void cool(Time now);
+
+ private:
+  static bool may_go_without(Position first_late, Remedy& remedy);
+  bool is_hopeless(const Verdict& verdict, Time now, Time round_trip);
+  void stop_dating(Time now, Time round_trip);
+
+  int late_in_a_row_ = 0;
+  Time late_since_ = 0;
+  int pauses_ = 0;
+  Time paused_until_ = 0;
+};
+
+}  // namespace ahead::run

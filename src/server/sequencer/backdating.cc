@@ -1,0 +1,122 @@
+#include "server/sequencer/backdating.h"
+
+#include <span>
+
+namespace ahead::server {
+namespace {
+
+Time to_time(Clock::time_point time) {
+  return std::chrono::nanoseconds(time.time_since_epoch()).count();
+}
+
+ReadTimes::Fact fact_of(uint8_t use, Ino ino, std::string_view name) {
+  constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
+  return ReadTimes::Fact{static_cast<uint64_t>(ReadTimes::fact_of(ino, name)) + use * kOdd};
+}
+
+}  // namespace
+
+void Backdating::set_clock(Clock::time_point now) {
+  now_.time = to_time(now);
+  if (!uses_) uses_.emplace(kReadTimeBuckets, 0);
+}
+
+void Backdating::distrust_until(Clock::time_point end) { known_since_ = to_time(end); }
+
+void Backdating::note_lock(Ino ino) {
+  note(Use::lock, ino, {}, StreamId{});
+  if (uses_) uses_->flush();
+}
+
+void Backdating::note(Use use, Ino ino, std::string_view name, StreamId by) {
+  if (uses_) uses_->note(fact_of(static_cast<uint8_t>(use), ino, name), by, now_.time);
+}
+
+Time Backdating::last(Use use, Ino ino, std::string_view name, StreamId except) const {
+  return uses_->last_read(fact_of(static_cast<uint8_t>(use), ino, name), except);
+}
+
+DateCheck::DateCheck(Backdating& backdating, const Batch& batch)
+    : all_(backdating), stream_(batch.stream) {
+  if (!batch.date || batch.dated_steps == 0) return;
+  const bool is_ours =
+      batch.date->volume == all_.now_.volume && batch.date->epoch == all_.now_.epoch;
+  if (all_.uses_ && is_ours && batch.date->time >= all_.known_since_) {
+    date_ = batch.date->time;
+    dated_steps_ = batch.dated_steps;
+  } else if (StepReader(batch.steps).next()) {
+    late_.push_back({0, Conflict::kTooEarly});
+  }
+}
+
+DateCheck::~DateCheck() {
+  if (all_.uses_) all_.uses_->flush();
+}
+
+void DateCheck::judge(uint32_t step, Time last_touch) {
+  if (last_touch <= date_ || late_.size() == kMaxFactsPerVerdict) return;
+  // A read lease counts as a read until it ends.
+  late_.push_back({step, last_touch > all_.now_.time ? Conflict::kTooEarly : Conflict::kLate});
+}
+
+void DateCheck::check(uint32_t step, const Guess& guess) {
+  if (guess.aspect == Aspect::access) note(Use::access, guess.ino);
+  if (guess.aspect != Aspect::name) return;
+  const bool is_dated = step < dated_steps_;
+  if (std::exchange(searched_, guess.ino) != guess.ino) {
+    note(Use::access, guess.ino);
+    searched_has_restored_names_ = is_dated && last(Use::restored, guess.ino) > date_;
+  }
+  if (is_dated && searched_has_restored_names_)
+    judge(step, last(Use::restored, guess.ino, guess.name));
+}
+
+void DateCheck::note_attempt(const Mutation& mutation) {
+  if (mutation.verb > Verb::rename) return;
+  note(Use::access, mutation.folder);
+  if (!mutation.name.empty()) note(Use::name, mutation.folder, mutation.name);
+  if (mutation.verb != Verb::rename) return;
+  note(Use::access, mutation.to_folder);
+  note(Use::name, mutation.to_folder, mutation.to_name);
+}
+
+void DateCheck::note_emptiness_asked(Ino folder) { note(Use::name, folder); }
+
+Time DateCheck::last_touch_of_name(Ino folder, std::string_view name) const {
+  return std::max(all_.timestamps_.last_read(folder, name, stream_), last(Use::name, folder, name));
+}
+
+Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
+  if (mutation.verb == Verb::lock) return last(Use::lock, mutation.ino);
+  Time latest = 0;
+  const auto raise = [&](Time time) { latest = std::max(latest, time); };
+  if (plan.sets_name) raise(last_touch_of_name(mutation.folder, mutation.name));
+  if (plan.sets_to_name) raise(last_touch_of_name(mutation.to_folder, mutation.to_name));
+  for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
+    if (touch.role == Touch::Role::created) continue;
+    raise(all_.timestamps_.last_read(touch.ino, {}, stream_));
+    raise(last(touch.role == Touch::Role::folder ? Use::name : Use::change, touch.ino));
+    if (touch.changes_access || touch.parent != Ino::none) raise(last(Use::access, touch.ino));
+  }
+  return latest;
+}
+
+void DateCheck::check(uint32_t step, const Mutation& mutation, const Plan& plan) {
+  if (step < dated_steps_ && !mutation.has(Mutation::kUndated))
+    judge(step, last_touch(mutation, plan));
+  if (mutation.verb == Verb::lock) return note(Use::lock, mutation.ino);
+  for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
+    if (touch.role != Touch::Role::created && touch.role != Touch::Role::folder)
+      note(Use::change, touch.ino);
+  }
+  // A creation gives its name an inode that has never been there before.
+  if (mutation.verb == Verb::create) return;
+  const auto restore = [&](Ino folder, std::string_view name) {
+    note(Use::restored, folder);
+    note(Use::restored, folder, name);
+  };
+  if (plan.sets_name) restore(mutation.folder, mutation.name);
+  if (plan.sets_to_name) restore(mutation.to_folder, mutation.to_name);
+}
+
+}  // namespace ahead::server

@@ -1,0 +1,94 @@
+// Decides whether a batch may be taken to have happened at its date, which is when the job made it,
+// rather than now. A job needs that if it has looked at its local disk since, as nearly every
+// program does: run/state/looks.h explains why, and what the job does when the answer is no.
+//
+// A step may be backdated if nobody could tell. It is *late* otherwise:
+//  - a mutation, if another stream has read or changed what it changes since the date;
+//  - a guess, if it has not been true all the time since. Versions only rise, so that concerns just
+//    names, such as that of a lock folder which has come and gone.
+//
+// Most reads are known to Timestamps already. This keeps a second table of the same kind, for what
+// cannot mislead `make` but could tell of a step's true time: uses of a mode, writes that read
+// nothing, and locks. A folder's times do not count, since close-to-open consistency lets every
+// client see stale ones. Both tables err only towards later times, which costs a round trip.
+//
+// Everything here runs on the sequencer's thread.
+#pragma once
+
+#include "server/sequencer/timestamps.h"
+
+namespace ahead::server {
+
+class Backdating {
+ public:
+  Backdating(const Timestamps& timestamps, VolumeId volume, uint64_t epoch)
+      : timestamps_(timestamps), now_{.epoch = epoch, .volume = volume} {}
+
+  // Until the first call nothing is noted, and no batch is backdated.
+  void set_clock(Clock::time_point now);
+  // Reads may be made until then that this sequencer never hears of, under its predecessor's
+  // leases.
+  void distrust_until(Clock::time_point end);
+  std::optional<Date> now() const { return uses_ ? std::optional(now_) : std::nullopt; }
+  // Outside any batch, somebody has tested the file's locks, or has lost one.
+  void note_lock(Ino ino);
+
+ private:
+  friend class DateCheck;
+
+  enum class Use : uint8_t {
+    access,    // of an inode: its mode or owner has been relied on
+    change,    // of a file
+    lock,      // of a file
+    name,      // a mutation has asked about it, or with no name about its folder's being empty
+    restored,  // it has got a value that it may have had before; with no name, some name there has
+  };
+
+  void note(Use use, Ino ino, std::string_view name, StreamId by);
+  Time last(Use use, Ino ino, std::string_view name, StreamId except) const;
+
+  const Timestamps& timestamps_;
+  Date now_;
+  Time known_since_ = 0;
+  std::optional<ReadTimes> uses_;
+};
+
+// Follows one batch through its steps. Those of a batch with no date are only noted.
+class DateCheck {
+ public:
+  DateCheck(Backdating& backdating, const Batch& batch);
+  DateCheck(const DateCheck&) = delete;
+  ~DateCheck();
+
+  // For a guess that has held.
+  void check(uint32_t step, const Guess& guess);
+  // For every mutation, since a refusal tells its maker something too.
+  void note_attempt(const Mutation& mutation);
+  void note_emptiness_asked(Ino folder);
+  // For one that is going to be made, and for any lock.
+  void check(uint32_t step, const Mutation& mutation, const Plan& plan);
+
+  // The late steps, in order. See Conflict::kLate and Conflict::kTooEarly.
+  std::vector<Conflict>& conflicts() { return late_; }
+
+ private:
+  using Use = Backdating::Use;
+
+  Time last_touch(const Mutation& mutation, const Plan& plan) const;
+  Time last_touch_of_name(Ino folder, std::string_view name) const;
+  void note(Use use, Ino ino, std::string_view name = {}) { all_.note(use, ino, name, stream_); }
+  Time last(Use use, Ino ino, std::string_view name = {}) const {
+    return all_.last(use, ino, name, stream_);
+  }
+  void judge(uint32_t step, Time last_touch);
+
+  Backdating& all_;
+  const StreamId stream_;
+  Time date_ = 0;
+  uint32_t dated_steps_ = 0;
+  Ino searched_{};  // by the last guess of a name
+  bool searched_has_restored_names_ = false;
+  std::vector<Conflict> late_;
+};
+
+}  // namespace ahead::server
