@@ -48,7 +48,7 @@ while info := signal.sigwaitinfo([signal.SIGUSR1, signal.SIGHUP]): print(info.si
 THREAD = "threading.Thread(target=signal.pause, daemon=True).start()"
 DAEMONS = {"running": ("pass", "pass"), "exited": ("pass", "os._exit(1)"), "with threads": (THREAD, "pass"),
            "exited with threads": (THREAD, "os._exit(1)"), "in another program": ("pass", "os.execl(\"/bin/sleep\", \"-\", \"100\")"),
-           "leading a session": ("os.setsid()", "pass")}
+           "leading a session": ("os.setsid()", "pass"), "killed by itself": ("pass", "os.kill(os.getpid(), 15)")}
 
 
 def rolled_back_daemon(lab, kind):

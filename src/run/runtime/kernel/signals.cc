@@ -109,6 +109,11 @@ uint64_t endings_that_need_no_care() {
   return endings;
 }
 
+bool would_end_process(int signal) {
+  return signal == SIGKILL || (bit_of(signal) & kAllEndings & ~kDumpCore & ~program_mask() &&
+                               is_default(program().actions[signal]));
+}
+
 void end_by_signal(int signal) {
   raise_with_default_action(signal);
   set_signal_mask(~bit_of(signal));

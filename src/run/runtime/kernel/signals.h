@@ -35,6 +35,8 @@ void catch_endings(uint64_t endings);
 uint64_t endings_that_need_no_care();
 [[noreturn]] void end_by_signal(int signal);
 
+// Whether the signal, sent to the calling thread now, would end the process without a core file.
+bool would_end_process(int signal);
 // See kernel/job_control.h. They do not count among Program::caught, so no stall blocks them.
 void catch_terminal_stops();
 

@@ -56,6 +56,9 @@ bool handle_store_fault(int signal, const siginfo_t& info);
 long enter_real_cwd();
 // Writes the kernel's id into the robust mutexes that any thread holds.
 void release_all_robust_mutexes();
+// Does not return. `status` is as wait() gives it. A rollback may bring the process back, so its
+// pid and its pending signals are kept.
+void end_process(int status);
 // As the program's own write would.
 long write_bytes(int fd, std::span<const char> bytes);
 

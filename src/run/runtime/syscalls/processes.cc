@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/signal_log.h"
@@ -17,6 +18,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/mappings.h"
 
 namespace ahead::run {
@@ -214,9 +216,7 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
   return pid;
 }
 
-long sys_exit_group(int status) {
-  AHEAD_PASS(redeliver_all_signals());
-  for (int fd = 0; fd < program().descriptor_end; fd++) AHEAD_PASS(save_output_at_close(fd));
+void end_process(int status) {
   stop_lock_free_stats();
   if (process().speculative()) keep_pending_signals();
   release_all_robust_mutexes();
@@ -230,7 +230,11 @@ long sys_exit_group(int status) {
   }
   // The parent can be told at once, unless it may expect the kernel to have closed something, or
   // other threads, or the kernel for a robust mutex, may yet store to a leased mapping.
-  if (!stays && (touches_outside() || has_leases)) return sys(SYS_exit_group, status);
+  if (!stays && (touches_outside() || has_leases)) {
+    if (WIFEXITED(status)) return static_cast<void>(sys(SYS_exit_group, WEXITSTATUS(status)));
+    process().raised |= bit_of(WTERMSIG(status));
+    end_by_signal(WTERMSIG(status));
+  }
   // One of its pipes may yet become the kernel's, and must then show at once that it has gone.
   for (int fd = 0; fd < program().descriptor_end; fd++) {
     if (descriptor(fd).kind == Descriptor::Kind::pipe) sys(SYS_close, fd);
@@ -247,12 +251,19 @@ long sys_exit_group(int status) {
     }
     is_relay = stays && process().checkpoint;
     process().has_relay |= is_relay;
-    job().processes.exit(process(), (status & 0xff) << 8);
+    job().processes.exit(process(), status);
   }
-  if (!is_relay) return sys(SYS_exit_group, status);
+  if (!is_relay) return static_cast<void>(sys(SYS_exit_group, 0));  // nobody looks at this status
   const bool has_threads = program().is_threaded() || !program().ended_threads.empty();
   relay_entry(has_threads ? RelayStart::exited_with_threads : RelayStart::exited,
               program().supervisor);
+}
+
+long sys_exit_group(int status) {
+  AHEAD_PASS(redeliver_all_signals());
+  for (int fd = 0; fd < program().descriptor_end; fd++) AHEAD_PASS(save_output_at_close(fd));
+  end_process(W_EXITCODE(status & 0xff, 0));
+  return 0;
 }
 
 long sys_exit(int status) {

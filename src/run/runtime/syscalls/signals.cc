@@ -5,6 +5,7 @@
 #include "run/runtime/kernel/handler_frame.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signal_log.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/write_protection.h"
 #include "run/runtime/syscalls/groups.h"
 #include "run/runtime/syscalls/pass.h"
@@ -20,6 +21,9 @@ constexpr uint64_t kStops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) 
 long signal_self(pid_t real_tid, int signal) {
   if (signal < 0 || signal > 64 || (signal && bit_of(signal) & kReservedSignals)) return -EINVAL;
   if (signal && bit_of(signal) & kStops) AHEAD_PASS(wait_until_committed("stopping"));
+  const bool is_for_caller = real_tid == 0 || real_tid == thread().real_tid;
+  if (signal && is_for_caller && process().speculative() && would_end_process(signal))
+    end_process(signal);
   if (signal) process().raised |= bit_of(signal);
   const pid_t me = program().real_pid;
   return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
