@@ -52,6 +52,9 @@ void Processes::note_group(Process& process) {
   const bool renamed = groups.real(process.pid) != real || groups.known(real) != process.pid;
   if (real == process.real_pid && renamed) groups.add(process.pid, real);
   process.group = groups.known(real);
+  const Process* leader = find(process.group);
+  process.is_in_own_group = real == process.real_pid ||
+                            (leader && leader->group == process.group && leader->is_in_own_group);
 }
 
 Process* Processes::find_real(pid_t real_pid) {
@@ -97,6 +100,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   parent.children.push(child);
   child.parent = &parent;
   child.group = parent.group;
+  child.is_in_own_group = parent.is_in_own_group;
 
   std::ranges::copy(parent.name, child.name);
   child.horizon = child.horizon_at_birth = actor.horizon;
@@ -127,6 +131,13 @@ void Processes::drop_newborn(const Process& process) {
     newborns_.remove(newborn);
     return job().heap.destroy(newborn);
   }
+}
+
+bool Processes::has_newborn_in(pid_t group) const {
+  for (const Newborn& newborn : newborns_) {
+    if (newborn.process->group == group) return true;
+  }
+  return false;
 }
 
 void Processes::name(Process& newborn) {
@@ -170,6 +181,7 @@ void Processes::end_vfork(Process& child) {
 void Processes::leave_job(Process& process, pid_t launcher) {
   AHEAD_CHECK(!process.is_outside && !process.speculative());
   process.is_outside = true;
+  have_left = true;
   process.relay_pid = process.real_pid;
   set_real_pid(process, launcher);
   outside++;
@@ -225,6 +237,7 @@ void Processes::stop_or_continue(Process& process, int status) {
   clear_job_status(process);
   process.job_status = status;
   process.is_stopped = WIFSTOPPED(status);
+  have_stopped = true;
   if (process.parent) process.parent->unreported_children++;
   tell_parent(process, status);
 }
@@ -283,6 +296,7 @@ bool Processes::try_to_forget(Process& process) {
   process.free_buffers();
 
   for (QueuedSignal& queued : process.queued) job().heap.destroy(queued);
+  for (SentSignal& sent : process.sent_signals) sent.destroy();
   discard(process.handoff);
   job().heap.destroy(process);
   count_--;

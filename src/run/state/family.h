@@ -55,7 +55,7 @@ class Processes {
   void let_batch_close(Process& child);
 
   // After it has changed its real group.
-  void note_group(Process& process);
+  void note_group(Process& process) REQUIRES_JOB_LOCK;
   void exit(Process& process, int status) REQUIRES_JOB_LOCK;
   void stop_or_continue(Process& process, int status) REQUIRES_JOB_LOCK;
   void reap(Process& parent, Process& child) REQUIRES_JOB_LOCK;
@@ -71,6 +71,8 @@ class Processes {
   void undo_reap(Process& child);
 
   void for_each(auto visit) const REQUIRES_JOB_LOCK { by_pid_.for_each(visit); }
+  // Whether for_each() would miss a member of this group, which has no pid yet.
+  bool has_newborn_in(pid_t group) const REQUIRES_JOB_LOCK;
   uint32_t count() const { return count_; }
 
   // The kernel names a process group by its leader's real pid, which differs from the known one if
@@ -79,6 +81,8 @@ class Processes {
   Process* guessing;  // those with buffered guesses
   uint32_t spawning;
   std::atomic<uint32_t> outside;  // how many are running plain programs
+  bool have_left;                 // some have run one, whose children the job does not know
+  bool have_stopped;              // or have been told to, so SIGCONT may do more than run a handler
   // A vfork child cannot take a checkpoint, and would have to wait for the server if a batch
   // boundary ended the service of its parent's. So a batch boundary lets those that are under way
   // finish, and new ones wait for it.

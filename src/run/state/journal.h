@@ -33,6 +33,8 @@ struct Record {
     birth,
     exit,
     reap,
+    signal_send,
+    signal_take,
   };
 
   Record* next = nullptr;

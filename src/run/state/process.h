@@ -7,6 +7,7 @@
 #include "run/state/guess_buffer.h"
 #include "run/state/looks.h"
 #include "run/state/notes.h"
+#include "run/state/sent_signals.h"
 #include "run/state/signals.h"
 #include "run/state/statistics.h"
 #include "run/state/writer_stamp.h"
@@ -128,8 +129,10 @@ struct Process {
   bool has_relay = false;  // at `pid`; see state/relay.h
   pid_t relay_pid = 0;     // the real process that it had when it left the job
   pid_t group = 0;
-  char name[16] = {};        // of its program, for /proc to show while it is a zombie
-  uint64_t start_ticks = 0;  // as /proc first showed them
+  bool is_in_own_group = false;  // the job has made that group, so no outsider is in it
+  pid_t assigned_group = 0;      // by its parent, in a session that the job has made
+  char name[16] = {};            // of its program, for /proc to show while it is a zombie
+  uint64_t start_ticks = 0;      // as /proc first showed them
   State state{};
   int status = 0;      // as wait() gives it
   int job_status = 0;  // a stop or continue that wait() has not reported
@@ -142,6 +145,8 @@ struct Process {
   std::atomic<uint32_t> awaiting_redelivery = 0;  // since its last rollback; a bit for each
   Time redelivery_planned_at = 0;
   List<QueuedSignal> queued;
+  List<SentSignal> sent_signals;              // to it, until their taking is released
+  std::atomic<bool> needs_attention = false;  // it may have one to take, or an `assigned_group`
   pid_t ending_pid = 0;  // its real process that last began an exit which could be undone
   uint64_t signals_in_checkpoint = 0;  // pending there when it was resumed
   int death_signal = 0;                // it gets this when its parent ends
@@ -214,7 +219,7 @@ struct Process {
   uint32_t back_off_for = 0;
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
-  std::atomic<bool> reminded = false;  // of its mappings, by a signal that it has yet to take
+  std::atomic<bool> reminded = false;           // by a kFreezeSignal that it has yet to take
   std::atomic<bool> has_shared_copies = false;  // read-only mappings that must follow their files
   // See SharedCopy. It is `revoked` while it is stopped, and cannot run on without replacing them.
   enum class Copies : uint8_t { current, breaking, revoked };

@@ -181,6 +181,14 @@ struct Reap : RecordOf<Record::Kind::reap> {
   Process* child;
 };
 
+struct SignalSend : RecordOf<Record::Kind::signal_send> {
+  SentSignal* sent;
+};
+
+struct SignalTake : RecordOf<Record::Kind::signal_take> {
+  SentSignal* sent;
+};
+
 // Calls `visitor` with the record as its own type.
 #pragma GCC diagnostic push
 #pragma GCC diagnostic error "-Wswitch"
@@ -215,6 +223,10 @@ decltype(auto) visit(Record& record, auto visitor)
       return visitor(static_cast<Exit&>(record));
     case Record::Kind::reap:
       return visitor(static_cast<Reap&>(record));
+    case Record::Kind::signal_send:
+      return visitor(static_cast<SignalSend&>(record));
+    case Record::Kind::signal_take:
+      return visitor(static_cast<SignalTake&>(record));
   }
   check_failed("a record has no known kind", __FILE__, __LINE__);
 }

@@ -23,8 +23,13 @@ int set_group(const Note& note) {
   if (!child->real_pid) return 0;
   const pid_t session = ::getsid(child->real_pid);
   if (session != ::getsid(child->parent->real_pid)) return EPERM;
-  // We cannot reach into a session that the job has made. Shells have the child move itself too.
-  if (session != ::getsid(0)) return 0;
+  // We cannot reach into a session that the job has made, so there the child moves itself.
+  if (session != ::getsid(0)) {
+    if (!child->is_copy_of_parent) return EACCES;
+    child->assigned_group = note.group ? job().processes.groups.known(note.group) : child->pid;
+    call_attention(*child);
+    return 0;
+  }
   if (::setpgid(child->real_pid, note.group) < 0) return errno;
   for (Checkpoint* kept = child->checkpoint; kept; kept = kept->earlier) {
     if (kept->pid > 0) ::setpgid(kept->pid, note.group ?: child->real_pid);

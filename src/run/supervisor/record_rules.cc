@@ -185,6 +185,26 @@ struct Rules<Reap> {
   static constexpr Nothing add_history{}, undo{}, redo{}, confirm{}, retire{};
 };
 
+template <>
+struct Rules<SignalSend> {
+  static void cancel(SignalSend& send) REQUIRES_JOB_LOCK {
+    // Whoever took it depends on it, and has been undone first.
+    AHEAD_CHECK(!send.sent->is_taken);
+    send.sent->destroy();
+  }
+  static void retire(SignalSend& send, Retirement&) REQUIRES_JOB_LOCK {
+    send.sent->deliver_unless_taken();
+  }
+  static constexpr Nothing add_history{}, undo{}, redo{}, confirm{};
+};
+
+template <>
+struct Rules<SignalTake> {
+  static void cancel(SignalTake& take) REQUIRES_JOB_LOCK { take.sent->undo_take(); }
+  static void retire(SignalTake& take, Retirement&) REQUIRES_JOB_LOCK { take.sent->destroy(); }
+  static constexpr Nothing add_history{}, undo{}, redo{}, confirm{};
+};
+
 std::vector<Record*> select(Record& after, const Record& last, auto is_wanted) {
   std::vector<Record*> records;
   for (Record* record = &after; record != &last;) {

@@ -342,7 +342,9 @@ long Kernel::dispatch(long number, const Arguments& arguments) {
     case SYS_rt_sigpending:
       return *pointer<uint64_t>(a) = pending_signals(running_pid()), 0;
     case SYS_rt_sigprocmask:
-      return c ? *pointer<uint64_t>(c) = 0 : 0;
+      // Its programs take this signal by waiting for it.
+      if (c) *pointer<uint64_t>(c) = run::bit_of(SIGUSR1);
+      return 0;
     case SYS_rt_sigaction:
       return c ? std::memset(pointer<char>(c), 0, 4 * sizeof(long)), 0 : 0;
     case SYS_futex:

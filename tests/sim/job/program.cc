@@ -57,6 +57,8 @@ class Script {
   // Starts the bystanders, if any, before it has guessed anything.
   [[noreturn]] void run_first() {
     expect(!history().has_bystanders, "the bystanders' birth was undone");
+    const uint64_t blocked = bit_of(SIGUSR1);
+    invoke(SYS_rt_sigprocmask, SIG_BLOCK, &blocked, nullptr, sizeof blocked);
     if (percent(50)) {
       const long pid = fork();
       bystander_ = pid == 0;

@@ -60,7 +60,6 @@ struct ExecPersistentState {
   bool shows_cwd = false;                    // see vfs/cwd.h
   bool stops_itself = false;                 // see kernel/job_control.h
   bool asked_for_no_new_privileges = false;  // the kernel cannot tell: the filter needs that too
-  bool gets_reminders = false;               // of its mappings; one may come even after execve
   bool traps_all_memory_calls = false;       // see mm/table.h
   bool touches_outside = false;              // outsiders can tell when its descriptors close
   uint64_t ignored = 0;                      // signals

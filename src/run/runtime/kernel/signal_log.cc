@@ -9,13 +9,6 @@ namespace {
 
 size_t slot_of(int serial) { return static_cast<unsigned>(serial) % kSignalLogSize; }
 
-bool merges_with_pending(int signal) {
-  uint64_t pending = 0;
-  block_signals();
-  sys(SYS_rt_sigpending, &pending, sizeof pending);
-  return signal < kFirstRealTimeSignal && pending & bit_of(signal);
-}
-
 // A signal that was sent to the whole group has reached the checkpoint too.
 void drop_copy(int signal) {
   const uint64_t copy = bit_of(signal) & process().signals_in_checkpoint;
@@ -24,6 +17,13 @@ void drop_copy(int signal) {
 }
 
 }  // namespace
+
+bool merges_with_pending(int signal) {
+  uint64_t pending = 0;
+  block_signals();
+  sys(SYS_rt_sigpending, &pending, sizeof pending);
+  return signal < kFirstRealTimeSignal && pending & bit_of(signal);
+}
 
 // Only a thread that names itself may give a signal any origin.
 void queue_signal(const siginfo_t& info, bool for_thread) {

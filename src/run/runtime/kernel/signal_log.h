@@ -10,6 +10,8 @@ namespace ahead::run {
 
 // To the calling thread, or to its process.
 void queue_signal(const siginfo_t& info, bool for_thread);
+// Whether the kernel would drop this one, because it has one like it already.
+bool merges_with_pending(int signal);
 
 // Needs no lock.
 void log_signal(siginfo_t& info, LoggedSignal::Met met);

@@ -7,6 +7,7 @@
 #include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/relay.h"
+#include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/kernel/upcalls.h"
@@ -146,12 +147,26 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
   }
 }
 
-// A reminder of its mappings that comes inside the runtime. The kernel is about to resume a sleep.
+// The runtime's own signal has come inside the runtime, to say that the process's mappings or its
+// SentSignals need seeing to. If the thread is on its way to sleep, or back to it, it looks first.
 extern "C" [[gnu::used]] void end_sleep(Frame* frame) {
+  Thread& me = thread();
   process().reminded = false;
-  if ((*frame)[REG_RIP] != as_word(guarded_syscall_instruction)) return;
-  (*frame)[REG_RAX] = -EINTR;
-  (*frame)[REG_RIP] += 2;
+  if (!me.masked) {
+    // On the fast path it would not look before it left, so the signal comes again then.
+    if (!process().needs_attention) return;
+    me.masked = true;
+    me.fast_frame.mask = std::exchange(frame->mask, kAllSignals);
+    sys(SYS_kill, program().real_pid, kFreezeSignal);
+    return;
+  }
+  if (frame->mask & bit_of(SIGSYS)) return;  // it is waiting for a lock, or is in ppoll
+  // The instruction leaves its successor's address in %rcx, and the kernel has stepped back to it.
+  const bool has_slept = (*frame)[REG_RCX] == as_word(guarded_syscall_instruction) + 2;
+  me.summons = has_slept ? Thread::Summons::in_call : Thread::Summons::before_call;
+  const auto* at = reinterpret_cast<const char*>((*frame)[REG_RIP]);
+  if (at >= guarded_syscall_start && at <= guarded_syscall_instruction)
+    (*frame)[REG_RIP] = reinterpret_cast<greg_t>(guarded_syscall_cancel);
 }
 
 extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* frame) {
@@ -221,7 +236,7 @@ bool receive_signal(int signal, siginfo_t& info) {
     if (info.si_code == kRelayedUserCode) info.si_code = SI_USER;
     if (names_sender(info)) info.si_pid = job().processes.known_pid(info.si_pid);
   } else if (names_sender(info)) {
-    info.si_pid = process().pid;
+    name_true_sender(info);
   }
   return true;
 }
@@ -245,7 +260,7 @@ void take_over_signals() {
   Program& mine = program();
   catch_reserved(SIGSYS, reinterpret_cast<void*>(trap_entry));
   catch_reserved(kWakeSignal, reinterpret_cast<void*>(ignore_signal));
-  if (mine.gets_reminders) catch_freezes();
+  catch_freezes();
   const SignalAction catcher = wrapped(SIGABRT, {});
   mine.caught = kDumpCore & ~mine.ignored;
   for (uint64_t left = mine.caught | mine.ignored; left; left &= left - 1) {
@@ -341,6 +356,9 @@ void enter_runtime_fast() { enter(thread().fast_frame); }
 void leave_runtime() {
   // The program must not go on with an answer that may be wrong and cannot be taken back.
   AHEAD_CHECK(!thread().waits_at_end);
+  // The signal for this may have come while the thread was waiting for a lock.
+  if (process().needs_attention && !program().borrows_memory)
+    sys(SYS_kill, program().real_pid, kFreezeSignal);
   unlock_program();
   thread().inside = thread().masked = false;
 }

@@ -10,6 +10,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/program.h"
+#include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/upcalls.h"
@@ -116,6 +117,7 @@ extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
   enter_runtime(*frame);
   process().reminded = false;
   heed_reminder();
+  attend();
   leave_runtime();
 }
 
@@ -200,7 +202,6 @@ Frame& copy_frame(const Frame& frame, char* below) {
 long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid,
                   long tls) {
   if (flags & CLONE_THREAD && !program().is_threaded()) {
-    catch_freezes();
     catch_endings(kCommonEndings);
   }
   child.inside = child.interrupted = child.masked = child.in_lock_free_stat = false;

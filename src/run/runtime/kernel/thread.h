@@ -74,7 +74,9 @@ struct Thread {
   Thread* self;
   char* stack_top;
   uint32_t inside;
-  uint32_t interrupted;  // a signal waits for us to leave
+  // guarded_syscall() tests these two as one word.
+  uint16_t interrupted;  // a signal waits for us to leave
+  enum class Summons : uint16_t { none, before_call, in_call } summons;  // see end_sleep()
   Program* program;
   void (*fast_entry)();
   bool masked;    // the fast path blocks signals only if it comes to need that

@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 
 #include "run/runtime/kernel/job_control.h"
+#include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
@@ -207,9 +208,11 @@ long ask_supervisor(Note note, const char* reason) {
 }
 
 long sleep_in(const SyscallArgs& call, siginfo_t* taken) {
+  using Summons = Thread::Summons;
   AHEAD_PASS(await_verdict());
-  for (;;) {
+  for (long earlier = 0;;) {
     heed_lease_breaks();
+    attend();
     const Asleep asleep;
     if (taken) taken->si_signo = 0;
     thread().awaited = taken;
@@ -218,13 +221,21 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken) {
     set_signal_mask(kAllSignals);
     if (taken && result > 0) log_signal(*taken, LoggedSignal::Met::by_waiting);
     thread().awaited = nullptr;
-    if (result != -EINTR || thread().interrupted) return result;
+    const Summons summons = std::exchange(thread().summons, Summons::none);
+    if (thread().interrupted) {
+      // For the program, the signal has come in the middle of the earlier sleep.
+      const bool fails = earlier == -EINTR || (earlier == kRestart && !thread().restarts);
+      return result == kRestart && fails ? -EINTR : result;
+    }
+    if (result != -EINTR && (result != kRestart || summons == Summons::none)) return result;
+    if (result == -EINTR || summons == Summons::in_call) earlier = result;
   }
 }
 
 long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_t* wanted) {
   AHEAD_PASS(await_verdict());
   heed_lease_breaks();
+  if (process().needs_attention && !program().borrows_memory) return attend_now(), 0;
   const uint64_t mask = wanted ? real_mask(*wanted) : program_mask();
   mask_slot = mask & ~bit_of(kWakeSignal);
   const Asleep asleep;

@@ -361,8 +361,6 @@ void forget_range(char* start, size_t length) {
   if (had_share_file) release_unmapped_files();
 }
 
-void expect_reminders() {
-  if (!std::exchange(program().gets_reminders, true)) catch_freezes();
-}
+void expect_reminders() {}
 
 }  // namespace ahead::run

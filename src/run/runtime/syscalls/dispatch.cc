@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 
 #include "run/runtime/arch/sites.h"
+#include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/mappings.h"
@@ -105,6 +106,7 @@ class Filter {
 }  // namespace
 
 static long run_call(const SyscallArgs& call) {
+  attend();
   notice_real_pipes();
   notice_handed_over_files();
   if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;

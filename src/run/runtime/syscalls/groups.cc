@@ -12,6 +12,7 @@ long change_group(const SyscallArgs& call) {
   AHEAD_PASS(result);
   note_job_control();
   const JobLock lock;
+  process().assigned_group = 0;
   job().processes.note_group(process());
   return result > 0 ? process().pid : 0;
 }
@@ -39,9 +40,15 @@ long sys_setpgid(pid_t pid, pid_t group) {
   }
   AHEAD_PASS(wait_until_committed("changing the process group"));
   if (own) return change_group(syscall_args(SYS_setpgid, 0, real_group(group)));
-  return ask_supervisor(
+  AHEAD_PASS(ask_supervisor(
       {.kind = Note::Kind::set_group, .child = pid, .group = group == pid ? 0 : real_group(group)},
-      "changing the process group");
+      "changing the process group"));
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    const Process* child = job().processes.find(pid);
+    const bool is_moving = child && child->assigned_group && child->assigned_group != child->group;
+    const bool can_move = is_moving && child->real_pid && !child->is_stopped && !child->is_outside;
+    return can_move ? need_progress("changing the process group") : 0;
+  });
 }
 
 long sys_getpgid(pid_t pid) {

@@ -56,6 +56,8 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
     if (std::exchange(wants_checkpoint, false)) checkpoint_in_advance(false);
     const JobLock lock;
     AHEAD_PASS(admit_attempt());
+    // A signal to the whole group must not miss the child, so it comes first, as in Linux.
+    if (process().needs_attention && !program().borrows_memory) return kRestart;
     Processes& processes = job().processes;
     if (borrows_memory && processes.boundary_waits)
       return need_progress("a batch to close between spawns", processes.batch_closed);

@@ -168,7 +168,7 @@ constexpr Rule kRules[] = {
     OWN(harmless, sigaltstack), UNTRAPPED(rt_sigreturn), UNTRAPPED(restart_syscall),
     OWN(undoable, rt_sigsuspend), OWN(undoable, pause), OWN(undoable, rt_sigtimedwait),
     OWN(harmless, signalfd4),
-    OWN(waits, kill), OWN(waits, tgkill), OWN(waits, tkill), WAITS(rt_sigqueueinfo, "i"),
+    OWN(undoable, kill), OWN(waits, tgkill), OWN(waits, tkill), WAITS(rt_sigqueueinfo, "i"),
     WAITS(rt_tgsigqueueinfo, "ii"), OWN(harmless, nanosleep), OWN(harmless, clock_nanosleep),
     STORES(time), STORES(gettimeofday), OWN(harmless, clock_gettime), OWN(harmless, clock_getres),
     STORES(getitimer), BY(harmless, alarm, sys_set_timer), BY(harmless, setitimer, sys_set_timer),

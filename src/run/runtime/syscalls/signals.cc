@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include "run/runtime/kernel/handler_frame.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/write_protection.h"
@@ -43,6 +44,67 @@ long take_pending(uint64_t wanted, siginfo_t& got) {
 void withdraw_stop(Process& process) REQUIRES_JOB_LOCK {
   process.stops_again = process.is_stopped = false;
   if (WIFSTOPPED(process.job_status)) job().processes.stop_or_continue(process, __W_CONTINUED);
+}
+
+// What an attempt gives for a signal that must wait, and then be left to the kernel.
+constexpr long kByKernel = 1;
+
+// Whether the signal can go by run/state/sent_signals.h. Stopping and continuing cannot be undone.
+bool can_be_journaled(int signal) REQUIRES_JOB_LOCK {
+  return !(bit_of(signal) & (kStops | kReservedSignals | bit_of(SIGCHLD))) &&
+         !(signal == SIGCONT && job().processes.have_stopped);
+}
+
+bool can_take_signals(const Process& target) {
+  return target.real_pid && !target.is_outside && !target.is_stopped && !target.spawning;
+}
+
+// A committed sender uses the kernel, whose signal also ends a process that is waiting for the
+// server. But it must neither overtake nor merge with one that went the other way.
+bool is_worth_journaling(Process& target, int signal) REQUIRES_JOB_LOCK {
+  return !is_committed() || SentSignal::next_for(target) || target.raised & bit_of(signal);
+}
+
+long journal_signal(pid_t pid, int signal) REQUIRES_JOB_LOCK {
+  Process* target = job().processes.find(pid);
+  // Nobody can tell that a signal was sent to a pid that is not in use.
+  if (!target) return sys(SYS_kill, pid, 0) == -ESRCH ? -ESRCH : kByKernel;
+  if (!can_be_journaled(signal)) return kByKernel;
+  if (!target->life.observe(actor())) return need_checkpoint();
+  if (target->state != Process::State::running)
+    return target->state == Process::State::reaped ? -ESRCH : 0;
+  if (!can_take_signals(*target) || !is_worth_journaling(*target, signal)) return kByKernel;
+  SentSignal::send(actor(), process().pid, *target, signal);
+  return 0;
+}
+
+// As `timeout` sends when the time is up, and test runners do to clean up after each test.
+long journal_group_signal(pid_t group, int signal) REQUIRES_JOB_LOCK {
+  Processes& processes = job().processes;
+  if (!can_be_journaled(signal) || processes.have_left || processes.has_newborn_in(group))
+    return kByKernel;
+  bool is_known = false, exists = false, is_private = true, has_seen = true, is_worth_it = false;
+  processes.for_each([&](Process& member) REQUIRES_JOB_LOCK {
+    if (member.group != group) return;
+    is_known = true;
+    exists |= member.state != Process::State::reaped;
+    is_private &= member.is_in_own_group;
+    if (member.state != Process::State::running) {
+      has_seen = has_seen && member.life.observe(actor());
+      return;
+    }
+    is_private &= can_take_signals(member);
+    is_worth_it |= is_worth_journaling(member, signal);
+  });
+  if (!is_known)
+    return sys(SYS_kill, -processes.groups.real(group), 0) == -ESRCH ? -ESRCH : kByKernel;
+  if (!is_private || (is_committed() && !is_worth_it)) return kByKernel;
+  if (!has_seen) return need_checkpoint();
+  processes.for_each([&](Process& member) REQUIRES_JOB_LOCK {
+    if (member.group == group && member.state == Process::State::running)
+      SentSignal::send(actor(), process().pid, member, signal);
+  });
+  return exists ? 0 : -ESRCH;
 }
 
 // A signal is sent under the job's lock, so that no process dies or stops while holding it.
@@ -153,9 +215,11 @@ long read_signals(const SyscallArgs& call) {
                    .si_errno = std::exchange(record.ssi_errno, 0),
                    .si_code = record.ssi_code};
     info.si_pid = record.ssi_pid;
+    info.si_uid = record.ssi_uid;
     receive_signal(record.ssi_signo, info);
     record.ssi_code = info.si_code;
     record.ssi_pid = info.si_pid;
+    record.ssi_uid = info.si_uid;
     if (record.ssi_signo == SIGCHLD) record.ssi_status = info.si_status;
   }
   return bytes;
@@ -170,6 +234,18 @@ long sys_sigaltstack(const stack_t* stack, stack_t* old) {
 long sys_kill(pid_t pid, int signal) {
   if (signal < 0 || signal > 64) return -EINVAL;
   if (pid == process().pid) return signal_self(0, signal);
+  if (signal != 0 && pid != -1) {
+    const long journaled = with_job_lock([&]() REQUIRES_JOB_LOCK {
+      job().processes.have_stopped |= (bit_of(signal) & kStops) != 0;
+      return pid > 0 ? journal_signal(pid, signal)
+                     : journal_group_signal(-pid ?: process().group, signal);
+    });
+    if (journaled != kByKernel) {
+      AHEAD_PASS(await_verdict());
+      attend();  // it may be in the group itself
+      return journaled;
+    }
+  }
   return pid > 0 ? signal_other(pid, signal) : signal_group(-pid, signal);
 }
 
