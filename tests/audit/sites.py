@@ -12,6 +12,7 @@ from harness import BIN, Job, eventually, local
 
 from . import faults
 from .record import tokens_on_disk
+from .snapshot_probe import SnapshotProbe
 from .staleness_probe import StalenessProbe
 
 DEFECT = re.compile(r"internal error at|terminate called|Sanitizer|runtime error:")
@@ -65,7 +66,8 @@ class Site:
 
     def side_loads(self):
         staleness_probe = StalenessProbe(self, self._client("staleness_probe", 0, []))
-        return [staleness_probe.keep, staleness_probe.deafen]
+        snapshot_probe = SnapshotProbe(self, self._client("snapshot_probe", 0, ['cache_size = "4MiB"']))
+        return [staleness_probe.keep, staleness_probe.deafen, snapshot_probe.write, snapshot_probe.keep]
 
     def inspect(self):
         fsck = _ahead("fsck", self.cluster)
