@@ -2,7 +2,7 @@
 // real sequencer. They once had access to most of the share, and have kept all that they were told
 // then: handles, read leases, pins and files of their own. Now they have lost it, in each way that
 // there is: they have left a group, a folder has been closed, and another has been moved under a
-// name that cannot be listed.
+// name that cannot be listed. A snapshot from the days when all was open is still there.
 //
 // To show that they learn nothing more, there are two shares, which differ only in what the owner
 // goes on to do behind those walls. The intruder sends the same to both, and every answer must be
@@ -34,10 +34,12 @@ using Rows = std::map<std::string, std::string, std::less<>>;
 
 struct Snapshot : State {
   std::optional<std::string> read(std::string_view key) const override {
+    if (is_frozen_key(key)) return read_frozen(*this, key);
     const auto row = rows.find(key);
     return row == rows.end() ? std::nullopt : std::optional(row->second);
   }
   void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const override {
+    if (is_frozen_key(prefix)) return scan_frozen(*this, prefix, from, visit);
     auto row = rows.lower_bound(std::max(prefix, from));
     while (row != rows.end() && row->first.starts_with(prefix) && visit(row->first, row->second)) {
       ++row;
@@ -125,6 +127,7 @@ class World {
   World(std::string secret, const std::string& unlisted_name, bool reconnects)
       : secret_(std::move(secret)) {
     build();
+    take_a_snapshot();
     let_the_intruder_look_around();
     run(owner_, {change_mode(closed_, 0700), move(Ino::root, "public", drop_, unlisted_name)});
     // Groups will one day change on a live connection, so both ways are tried.
@@ -219,6 +222,14 @@ class World {
       AHEAD_CHECK(share_.get(inode_key(ino)).value().inode == inode);
     }
   }
+  // The two worlds have the same snapshot, so comparing them would not show a hole in today's
+  // walls.
+  void check_snapshot_is_walled() {
+    for (const Area& area : areas_) {
+      const Ino then = in_slot(SnapshotSlot::first, area.file);
+      AHEAD_CHECK(attack(Request{1, FetchInodes{{then}, kMiB}}).find("known") == std::string::npos);
+    }
+  }
   void check_soundness() const {
     for (Fsck fsck(share_); !fsck.done();) {
       for (const std::string& problem : fsck.next().problems) share_.report_damage({EIO, problem});
@@ -261,8 +272,21 @@ class World {
     for (uint64_t index = 0; index < 3; index++) inodes_.push_back(owner_.ino(kFirstMade + index));
   }
 
+  void take_a_snapshot() {
+    sequencer_.raise_version(kNewestVersion);
+    const User root = join(0);
+    AHEAD_CHECK(std::get<Reply>(send(root, Request{1, CreateSnapshot{Ino::root, "x", 1}})).error ==
+                0);
+    send(root, Ping{});
+    for (const Ino live : std::vector(inodes_)) {
+      if (share_.get(inode_key(live))) inodes_.push_back(in_slot(SnapshotSlot::first, live));
+    }
+    inodes_.push_back(snapshots_folder_of(Ino::root));
+    inodes_.push_back(in_slot(SnapshotSlot::remains, areas_[1].file));
+  }
+
   void let_the_intruder_look_around() {
-    attack(Request{1, FetchTree{{Ino::root}, kMiB, kMiB}});
+    attack(Request{1, FetchTree{{Ino::root, in_slot(SnapshotSlot::first, Ino::root)}, kMiB, kMiB}});
     RenewLeases leases;
     for (const SignedHandle& handle : kept_) leases.inodes.push_back({handle.ino, handle.version});
     attack(Request{1, leases});
@@ -362,6 +386,7 @@ class Siege {
                       "closed",
                       "drop",
                       "public",
+                      ".snapshot",
                       ".",
                       "..",
                       "a/b",
@@ -391,7 +416,8 @@ class Siege {
 
   void run() {
     while (!inventor_.exhausted()) take_a_turn();
-    for (const World* world : {&busy_, &quiet_}) {
+    for (World* world : {&busy_, &quiet_}) {
+      world->check_snapshot_is_walled();
       world->check_guarded();
       world->check_soundness();
     }

@@ -55,7 +55,7 @@ class Inventor {
   void invent(Guess& guess) { (*this)(guess.aspect, guess.ino, guess.name, guess.value); }
   void invent(Mutation& m) {
     m.verb = static_cast<Verb>(below(static_cast<size_t>(Verb::lock) + 1));
-    m.flags = data_.ConsumeIntegral<uint16_t>();
+    m.flags = data_.ConsumeIntegral<uint16_t>() | (below(4) == 0 ? Mutation::kCopies : 0u);
     (*this)(m.ino, m.folder, m.name, m.mode, m.data, m.to_folder, m.to_name, m.offset, m.length,
             m.uid, m.gid, m.owner, m.time, m.atime, m.mtime);
   }
