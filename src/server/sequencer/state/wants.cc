@@ -16,7 +16,13 @@ Wants Wants::of(const Batch& batch) {
   };
   Ino last_ino{}, last_folder{};
   const auto add_inode = [&](Ino ino, Ino& last) {
-    if (ino != Ino::none && std::exchange(last, ino) != ino) add(inode_key(ino));
+    if (ino == Ino::none || std::exchange(last, ino) == ino) return;
+    add(inode_key(ino));
+    if (!is_frozen(ino)) return;
+    // For today's walls. Left to be read one by one, they could take an honest batch over its
+    // budget.
+    add(inode_key(live_of(ino)));
+    add(inode_key(in_slot(SnapshotSlot::remains, ino)));
   };
   const auto add_name = [&](Ino folder, std::string_view name) {
     add_inode(folder, last_folder);
