@@ -37,7 +37,9 @@ def test_the_write_that_does_not_fit_fails_and_deleting_makes_room(lab, way):
     done = client.plain(script) if "mount" in way else client.run(script, *["--chaos", "20"] * ("wrong" in way))
     assert done.output == "48 EDQUOT 48\n49\n"
     assert usage(lab)["volume"] == {"bytes": 49 << 16, "files": 1, "limit": 4 * MIB}
-    assert client.plain("df -B1 --output=size,used . | tail -n 1").output.split() == [str(4 * MIB), str(49 << 16)]
+    df = "df -B1 --output=size,used . | tail -n 1"
+    assert client.plain(df).output.split() == [str(4 * MIB), str(49 << 16)]
+    assert client.run(f"rm file; {df}").output.split() == [str(4 * MIB), "0"]
     ahead(f"fsck {lab.folder}")
 
 
@@ -48,6 +50,8 @@ def test_a_shell_sees_the_failure_and_keeps_the_original(lab):
     for run in client.plain, client.run:
         done = run("cp design copy && rm design; rm copy; printf %999999s x >note || echo refused; rm note; ls")
         assert done.output == "refused\ndesign\n" and done.errors.count("quota exceeded") == 2
+        # A file that dies within its batch is sent without its bytes, but not without its size.
+        assert run("sh -c 'head -c 600K design >brief; echo $?; rm brief'").output == "1\n"
     ahead(f"quota set {lab.folder} . 1MiB")
     for run in client.plain, client.run:
         for grows in "touch new", "mkdir new", "ln design new", "truncate -s 2M design", "setfattr -n user.k -v v design":

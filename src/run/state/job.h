@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "fs/volume.h"
 #include "run/state/failure.h"
 #include "run/state/family.h"
 #include "run/state/heap.h"
@@ -208,9 +209,9 @@ struct Job {
   Statistics statistics;
   struct {
     Time asked;
-    bool is_from_daemon;
+    VolumeId volume;
     struct statfs answer;
-  } space;                    // of the share
+  } space, asked_space;  // of the root volume, and of the last that a process asked the mount about
   Time writes_refused_until;  // the servers have refused a write, so until then each one waits
   bool is_near_quota;  // in some volume that the job has changed, which `space` need not describe
   PatchedCode patched_code[256];

@@ -1,4 +1,5 @@
 #include "run/runtime/syscalls/status.h"
+#include "fs/volume.h"
 
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
@@ -307,19 +308,30 @@ long sys_statfs(const SyscallArgs& call) {
   // find and its like ask only for the type, but of every folder, by its descriptor. So the figures
   // may be this old, and they get those that the daemon has at hand.
   constexpr Time kFreshFor = 5 * kSecond;
-  auto& space = job().space;
+  const VolumeId volume = volume_of(target.inode.ino);
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!writable(answer)) return -EFAULT;
-  if (const JobLock lock; space.asked != 0 && read_clock() - space.asked < kFreshFor &&
-                          (call.number == SYS_fstatfs || !space.is_from_daemon)) {
-    *answer = space.answer;
+  const auto is_fresh = [](const auto& space) {
+    return space.asked != 0 && read_clock() - space.asked < kFreshFor;
+  };
+  if (const JobLock lock; is_fresh(job().asked_space) && job().asked_space.volume == volume) {
+    *answer = job().asked_space.answer;
     return 0;
   }
+  if (const JobLock lock; is_fresh(job().space) && call.number == SYS_fstatfs) {
+    *answer = job().space.answer;
+    return 0;
+  }
+  // After `rm big`, df must show the room that this has made in a quota.
+  if (call.number == SYS_statfs) AHEAD_PASS(wait_until_files_committed("free space"));
   const Time start = read_clock();
-  AHEAD_PASS(sys(SYS_statfs, job().settings.mount.c_str(), answer));
+  Path path;
+  set_path_by_inode(path, volume == VolumeId::root ? Ino::root : target.inode.ino);
+  AHEAD_PASS(sys(SYS_statfs, path.c_str(), answer));
   const JobLock lock;
-  space = {.asked = read_clock(), .answer = *answer};
-  job().statistics.waits["free space"].total += space.asked - start;
+  job().asked_space = {.asked = read_clock(), .volume = volume, .answer = *answer};
+  if (volume == VolumeId::root) job().space = job().asked_space;
+  job().statistics.waits["free space"].total += read_clock() - start;
   return 0;
 }
 

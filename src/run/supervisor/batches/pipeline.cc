@@ -191,9 +191,10 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   if (verdict.clock) Dates::observe(*verdict.clock);
   is_held_back_ = false;
   if (verdict.id == probe_id_) probe_id_ = 0;
-  if (verdict.room && *verdict.room < kShareRoomMargin) {
+  if (verdict.room) {
     const JobLock lock;
-    job().is_near_quota = true;
+    job().is_near_quota |= *verdict.room < kShareRoomMargin;
+    job().asked_space.asked = 0;
   }
   // One that was sent before a rollback is no longer known.
   const auto batch = std::ranges::find(pending_, verdict.id, &Pending::id);

@@ -165,7 +165,6 @@ class RaisedLimit {
 void note_space(const Space& space) {
   constexpr int kFlagsAreValid = 0x20;
   job().space = {.asked = read_clock(),
-                 .is_from_daemon = true,
                  .answer = {.f_type = FUSE_SUPER_MAGIC,
                             .f_namelen = kMaxName,
                             .f_flags = kFlagsAreValid | ST_NOSUID | ST_NODEV | ST_NOATIME}};
