@@ -71,6 +71,7 @@ class DatabaseState final : public State {
   }
 
   std::optional<std::string> read(std::string_view key) const override {
+    if (is_frozen_key(key)) return read_frozen(*this, key);
     const ReadWatch::Read watched(database_.reads);
     std::string value;
     const auto status = database_.db().Get(options_, database_.family_of(key), key, &value);
@@ -79,17 +80,15 @@ class DatabaseState final : public State {
 
   std::vector<std::optional<std::string>> read_many(
       std::span<const std::string> keys) const override {
-    std::vector<std::optional<std::string>> values(keys.size());
-    if (keys.empty()) return values;
-    const ReadWatch::Read watched(database_.reads);
-    const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
-    std::vector<rocksdb::PinnableSlice> pinned(keys.size());
-    std::vector<rocksdb::Status> statuses(keys.size());
-    database_.db().MultiGet(options_, database_.family_of(keys[0]), keys.size(), slices.data(),
-                            pinned.data(), statuses.data());
-    for (size_t i = 0; i < keys.size(); i++) {
-      values[i] = statuses[i].ok() ? pinned[i].ToString() : instead(keys[i], statuses[i]);
-    }
+    std::vector<std::string_view> stored, frozen;
+    stored.reserve(keys.size());
+    for (const std::string& key : keys) (is_frozen_key(key) ? frozen : stored).push_back(key);
+    std::vector<std::optional<std::string>> of_stored = read_stored(stored);
+    if (frozen.empty()) return of_stored;
+    std::vector<std::optional<std::string>> of_frozen = read_frozen(*this, frozen), values;
+    auto next_stored = of_stored.begin(), next_frozen = of_frozen.begin();
+    for (const std::string& key : keys)
+      values.push_back(std::move(*(is_frozen_key(key) ? next_frozen : next_stored)++));
     return values;
   }
 
@@ -112,8 +111,23 @@ class DatabaseState final : public State {
   void report_damage(const Error& error) const override { database_.report_damage(error); }
 
  private:
+  std::vector<std::optional<std::string>> read_stored(
+      std::span<const std::string_view> keys) const {
+    std::vector<std::optional<std::string>> values(keys.size());
+    if (keys.empty()) return values;
+    const ReadWatch::Read watched(database_.reads);
+    const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
+    std::vector<rocksdb::PinnableSlice> pinned(keys.size());
+    std::vector<rocksdb::Status> statuses(keys.size());
+    database_.db().MultiGet(options_, database_.family_of(keys[0]), keys.size(), slices.data(),
+                            pinned.data(), statuses.data());
+    for (size_t i = 0; i < keys.size(); i++) {
+      values[i] = statuses[i].ok() ? pinned[i].ToString() : instead(keys[i], statuses[i]);
+    }
+    return values;
+  }
+
   std::optional<std::string> instead(std::string_view key, const rocksdb::Status& status) const {
-    if (status.IsNotFound() && is_frozen_key(key)) return read_frozen(*this, key);
     if (table_of(key) != Table::chunks) {
       if (!status.IsNotFound()) std::ignore = database_.check(status);
       return std::nullopt;

@@ -1,5 +1,7 @@
 #include "server/store/history.h"
 
+#include <map>
+
 namespace ahead::server {
 namespace {
 
@@ -18,8 +20,9 @@ SnapshotId until_of(std::string_view key) {
   return __builtin_bswap32(until);
 }
 
-std::string with_number(std::string_view key, Ino ino) {
-  return std::string(KeyBytes(table_of(key), static_cast<uint64_t>(ino))).append(rest_of(key));
+std::string live_key_of(std::string_view key) {
+  const Ino live = live_of(Ino{number_of(key)});
+  return std::string(KeyBytes(table_of(key), static_cast<uint64_t>(live))).append(rest_of(key));
 }
 
 // One snapshot of a state.
@@ -28,13 +31,12 @@ class View {
   View(const State& state, const SnapshotRow& snapshot)
       : state_(state), id_(snapshot.id), slot_(snapshot.slot) {}
 
+  // The live row is read first. If it changes meanwhile, its old value is in the history by then.
   template <class Row>
-  std::optional<std::string> read(std::string_view key) const {
-    // The live row comes first. If it changes meanwhile, its old value is in the history by then.
-    const std::string live_key = with_number(key, live_of(Ino{number_of(key)}));
-    if (const auto value = state_.read(live_key)) {
-      if (std::optional<Row> row = shown<Row>(*value)) return renumbered(std::move(*row));
-    }
+  std::optional<std::string> read(const std::string& live_key,
+                                  const std::optional<std::string>& live) const {
+    if (std::optional<Row> row = live ? shown<Row>(*live) : std::nullopt)
+      return renumbered(std::move(*row));
     const std::string from = history_key(live_key, id_);
     std::optional<Row> old;
     state_.scan(std::string_view(from).substr(0, from.size() - sizeof id_), from,
@@ -138,13 +140,29 @@ std::string history_key(std::string_view live_key, SnapshotId until) {
   return key.append(reinterpret_cast<const char*>(&until), sizeof until);
 }
 
-std::optional<std::string> read_frozen(const State& state, std::string_view key) {
-  const std::optional<View> view = view_for(state, key);
-  if (!view) return std::nullopt;
-  if (table_of(key) == Table::inodes) return view->read<InodeRow>(key);
-  // With a zero in it, a name would pass for the start of another's key in the history.
-  if (rest_of(key).find('\0') != std::string_view::npos) return std::nullopt;
-  return table_of(key) == Table::names ? view->read<NameRow>(key) : view->read<XattrsRow>(key);
+std::vector<std::optional<std::string>> read_frozen(const State& state,
+                                                    std::span<const std::string_view> keys) {
+  // The snapshots' rows come before all others, since a row that is read earlier than its snapshot
+  // was taken may be older than what that shows.
+  std::map<SnapshotSlot, std::optional<View>> views;
+  std::vector<std::string> live_keys;
+  for (const std::string_view key : keys) {
+    if (const SnapshotSlot slot = slot_of(Ino{number_of(key)}); !views.contains(slot))
+      views.emplace(slot, view_for(state, key));
+    live_keys.push_back(live_key_of(key));
+  }
+  std::vector<std::optional<std::string>> values = state.read_many(live_keys);
+  for (size_t i = 0; i < keys.size(); i++) {
+    const std::optional<View>& view = views.at(slot_of(Ino{number_of(keys[i])}));
+    const std::optional<std::string> live = std::exchange(values[i], std::nullopt);
+    // With a zero in it, a name would pass for the start of another's key in the history.
+    if (!view || rest_of(keys[i]).find(char{0}) != std::string_view::npos) continue;
+    const Table table = table_of(keys[i]);
+    values[i] = table == Table::inodes  ? view->read<InodeRow>(live_keys[i], live)
+                : table == Table::names ? view->read<NameRow>(live_keys[i], live)
+                                        : view->read<XattrsRow>(live_keys[i], live);
+  }
+  return values;
 }
 
 void scan_frozen(const State& state, std::string_view prefix, std::string_view from,

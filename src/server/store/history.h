@@ -33,8 +33,12 @@ inline bool is_frozen_key(std::string_view key) {
          is_frozen(Ino{number_of(key)});
 }
 
-// As State::read(), for such a key. The row's `since` is the id of the snapshot that showed it.
-std::optional<std::string> read_frozen(const State& state, std::string_view key);
+// As State::read_many(), for such keys. A row's `since` is the id of the snapshot that showed it.
+std::vector<std::optional<std::string>> read_frozen(const State& state,
+                                                    std::span<const std::string_view> keys);
+inline std::optional<std::string> read_frozen(const State& state, std::string_view key) {
+  return std::move(read_frozen(state, std::span(&key, 1)).front());
+}
 // As State::scan(), for the names of a folder in a snapshot. The state must not be changing.
 void scan_frozen(const State& state, std::string_view prefix, std::string_view from,
                  const State::Visitor& visit);
