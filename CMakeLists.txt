@@ -15,7 +15,7 @@ set(folders
     base base/config
     fs fs/content
     wire/protocol wire/content wire/local wire/trust wire/net
-    server/log server/store server server/cluster/peers server/cluster/etcd server/cluster
+    server/log server/store server server/cluster/peers server/cluster/etcd server/cluster server/volumes
     client/cache client/office client client/fuse
     run/state run/runtime run/supervisor
     tools/transfer tools/admin tools/cli tools/lab)

@@ -73,7 +73,10 @@ inline constexpr size_t kLeastOmittedBytes =
 inline constexpr size_t kMaxPinnedOrigins = 16;  // of one connection
 inline constexpr int kPinnedOriginSeconds = 60;
 inline constexpr uint32_t kMaxVolumes = 256;
-inline constexpr size_t kMaxVolumeDepth = 64;     // folders above a volume's root, in one volume
+inline constexpr size_t kMaxVolumeDepth = 64;  // folders above a volume's root, in one volume
+// Of log that a server keeps in memory for those who copy one of its volumes.
+inline constexpr uint64_t kMovingLogBytes = 256 * kMiB;
+inline constexpr size_t kMaxKnownServers = 256;   // by a client
 inline constexpr size_t kMaxLeasesPerBatch = 64;  // ranges that its numbers come from
 inline constexpr uint64_t kLeaseInos = uint64_t{1} << 24;
 inline constexpr uint64_t kSmallContentBytes = 64 * kKiB;  // sent unasked with a changed inode

@@ -195,6 +195,9 @@ bool ClusterLog::should_claim(const PeerView& view) {
   // Its disk may be why it resigned.
   if (context_.blobs.own_backlog_bytes() > 0 || view.self.disk_probes == probes_at_hang_)
     return false;
+  if (const auto& guest = context_.config.guest) {
+    return now - *vacant_since_ >= patience / 3 * view.places_after(guest->seat);
+  }
   if (!context_.config.runs_member()) return true;
 
   if (view.self.member == 0) return false;

@@ -120,7 +120,10 @@ Status EtcdLog::found(const Membership& membership, Position start) {
   put(request, key("sequencer"), ServerId{0});
   put(request, key("head"), Head{.position = start});
   put(request, key("trimmed"), start);
-  put(request, key("roster"), Membership{1, membership.next_id, membership.members});
+  if (key("roster") == roster_key_) {
+    put(request, roster_key_,
+        Membership{1, membership.next_id, membership.members, membership.foreign});
+  }
   return run(request);
 }
 
@@ -253,6 +256,14 @@ Result<Position> EtcdLog::trim(Epoch epoch, Position trimmed, Position goal) {
   return step;
 }
 
+Status EtcdLog::erase_records() {
+  api::TxnRequest request;
+  api::Delete& erase = *request.add_success()->mutable_erase();
+  erase.set_key(record_key(0));
+  erase.set_range_end(record_key(UINT64_MAX));
+  return run(request);
+}
+
 Status EtcdLog::barrier() {
   api::TxnRequest request;
   request.add_success()->mutable_erase()->set_key(key("nothing"));
@@ -268,8 +279,8 @@ Result<Membership> EtcdLog::change_membership(const std::function<Status(Members
     if (encode(membership) == encode(before->membership)) return membership;
     membership.version++;
     api::TxnRequest request;
-    require_value(request, key("roster"), before->membership);
-    put(request, key("roster"), membership);
+    require_value(request, roster_key_, before->membership);
+    put(request, roster_key_, membership);
     const auto changed = run<bool>(request, kUnhurried, &api::TxnResponse::succeeded);
     AHEAD_TRY(changed);
     if (*changed) return membership;
@@ -285,7 +296,8 @@ void EtcdLog::require_epoch(api::TxnRequest& request, Epoch epoch) const {
 }
 
 void EtcdLog::get_control(Operations* operations) const {
-  for (const char* name : {"sequencer", "head", "trimmed", "roster"}) get(operations, key(name));
+  for (const char* name : {"sequencer", "head", "trimmed"}) get(operations, key(name));
+  get(operations, roster_key_);
 }
 
 // Records never change, so any member's copy will do. etcd counts every key in a range, whatever

@@ -46,8 +46,13 @@ class EtcdLog {
   using Timeout = etcd::Timeout;
 
   // `home` is the address of this server's own member, if it has one.
-  EtcdLog(etcd::Client& client, std::string prefix, std::string home)
-      : client_(client), prefix_(std::move(prefix)), home_(std::move(home)) {}
+  // A volume's log has keys of its own under its `name`, but for the roster, which is the group's.
+  EtcdLog(etcd::Client& client, const std::string& prefix, std::string home,
+          const std::string& name = "")
+      : client_(client),
+        prefix_(name.empty() ? prefix : prefix + name + "/"),
+        roster_key_(prefix + "roster"),
+        home_(std::move(home)) {}
 
   // Makes the keys, with a log that starts after `start`, unless they exist.
   Status found(const Membership& membership, Position start);
@@ -76,6 +81,10 @@ class EtcdLog {
   // also drops etcd's history, if the members are our own.
   Result<Position> trim(Epoch epoch, Position trimmed, Position goal);
 
+  // For a volume that has moved away. The other keys stay, so that a server that has not heard of
+  // the move cannot found the log again and serve an old store.
+  Status erase_records();
+
   // Commits a write that changes nothing.
   Status barrier();
 
@@ -102,6 +111,7 @@ class EtcdLog {
 
   etcd::Client& client_;
   const std::string prefix_;
+  const std::string roster_key_;
   const std::string home_;
   std::atomic<bool> home_damaged_ = false;
 };

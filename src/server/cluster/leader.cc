@@ -18,6 +18,7 @@ constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
 constexpr size_t kEarlyBlobBytes = 32 * kKiB;
 constexpr size_t kCrowd = 6;
 constexpr auto kLeastCrowdedRound = 2ms;
+constexpr auto kStandInFor = 30s;  // beside a server that has been well for that long
 constexpr const char* kAlone = "too many servers are silent, or stay out";
 
 // An idle sequencer confirms nothing to anybody, so it troubles etcd only when it may have to
@@ -256,6 +257,14 @@ const char* Leader::reason_to_resign(std::chrono::milliseconds elapsed) {
   alone_for_ = view.majority(&Report::admitted) ? 0ms : alone_for_ + elapsed;
   if (alone_for_ > 4 * context_.config.failure_timeout) return kAlone;
   if (view.self.full && view.majority_has_room()) return "its disk is nearly full";
+  // Or after an upgrade of one server at a time, a few would be the sequencers of every volume.
+  const auto& guest = context_.config.guest;
+  const Report* const holder = guest ? view.holder_of(guest->seat) : nullptr;
+  const bool is_back = holder && holder != &view.self && holder->votes && !holder->full &&
+                       holder->holds(head_at_last_review_);
+  head_at_last_review_ = view.self.head;
+  standing_in_for_ = is_back ? standing_in_for_ + elapsed : 0ms;
+  if (standing_in_for_ > kStandInFor) return "the volume's usual sequencer is back";
   return nullptr;
 }
 

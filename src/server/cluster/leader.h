@@ -76,6 +76,8 @@ class Leader {
   std::atomic<bool> waits_for_own_disk_ = false;
   Head head_;                              // the committing thread's
   std::chrono::milliseconds alone_for_{};  // the confirming thread's
+  std::chrono::milliseconds standing_in_for_{};
+  Position head_at_last_review_ = 0;
 
   std::mutex packing_;  // taken before the shared one
   std::deque<Group> groups_;

@@ -275,7 +275,7 @@ Status LocalMember::start_voting(uint64_t learner, bool etcd_works) {
     goal_ = control->head.position;
     context_.peers.publish([&](Report& self) { self.head = std::max(self.head, *goal_); });
   }
-  if (!view.self.store_open || view.self.applied < *goal_) return {};
+  if (!view.self.holds(*goal_)) return {};
   // A leadership check relies on some earlier voter knowing of each later one.
   if (!view.majority([&](const Report& voter) { return voter.membership.find(view.self.id); }))
     return {};

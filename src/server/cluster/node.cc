@@ -60,8 +60,11 @@ struct Node::Parts {
   const ClusterConfig& config = options.config;
   const std::string folder = options.data + "/cluster";
   Peers peers{config, peer_tls, recalled};
-  etcd::Client etcd{etcd_credentials, [this] { return live_members(config, peers.view()); }};
-  EtcdLog etcd_log{etcd, config.etcd_prefix, config.runs_member() ? config.own_member() : ""};
+  Parts& host = options.host ? *options.host->parts_ : *this;
+  etcd::Client own_etcd{etcd_credentials, [this] { return live_members(config, peers.view()); }};
+  etcd::Client& etcd = host.own_etcd;
+  EtcdLog etcd_log{etcd, config.etcd_prefix, config.runs_member() ? config.own_member() : "",
+                   config.guest ? config.guest->name : ""};
   BlobStore blobs{folder + "/parcels", peers};
   Context context{config, peers, etcd, etcd_log, blobs};
   IncarnationFile incarnation{folder + "/memory", peers};
@@ -71,12 +74,15 @@ struct Node::Parts {
   std::shared_mutex log_mutex;
   ClusterLog* log = nullptr;
   const Store* store = nullptr;  // that the log feeds
+  std::atomic<unsigned> guests = 0;
+  std::atomic<bool> has_caught_up = false;  // kept by guests only
   std::vector<std::jthread> threads;
 
   void set_log(ClusterLog* open, const Store* fed) {
     const std::lock_guard lock(log_mutex);
     log = open;
     store = fed;
+    has_caught_up = false;
   }
 
   void publish_cluster_version() {
@@ -105,10 +111,13 @@ struct Node::Parts {
     return encode(Nothing{});
   }
   Result<std::string> serve(const AddServer& add) {
-    return encoded(add_server(context, add.address));
+    return encoded(add_server(context, add.address, add.least_id));
   }
   Result<std::string> serve(const RemoveServer& remove) {
-    return encoded(remove_server(context, remove.id));
+    return encoded((remove.is_foreign ? shun_foreign_server : remove_server)(context, remove.id));
+  }
+  Result<std::string> serve(const auto&) {
+    return Error{EINVAL, "that is for the control address"};
   }
 
   Status revoke_removed_servers() {
@@ -145,10 +154,50 @@ struct Node::Parts {
     return {};
   }
 
+  // A guest has no disk or etcd member of its own to report on.
+  Status keep_following_host(std::stop_token stop) {
+    do {
+      const Report own = host.peers.view().self;
+      peers.learn(own.membership);
+      peers.publish([&](Report& self) {
+        std::tie(self.trusted, self.admitted, self.member, self.votes, self.full, self.trouble,
+                 self.disk_probes) = std::tie(own.trusted, own.admitted, own.member, own.votes,
+                                              own.full, own.trouble, own.disk_probes);
+      });
+    } while (rest(stop, config.failure_timeout / 12));
+    return {};
+  }
+
+  // Founds a guest's log if that is new, and finds out when its store has caught up.
+  Status keep_guest_log(std::stop_token stop) {
+    std::optional<Position> goal;
+    do {
+      const Report self = peers.view().self;
+      if (has_caught_up || !self.store_open) {
+        goal.reset();
+      } else if (goal) {
+        has_caught_up = self.applied >= *goal;
+      } else {
+        auto control = etcd_log.control(1s);
+        // While the host votes, its own keys show that this etcd has not just lost everything.
+        if (!control && control.error().code == ENOENT && self.votes &&
+            etcd_log.found({}, std::max(config.guest->first_position, self.applied))) {
+          control = etcd_log.control(1s);
+        }
+        if (!control) continue;
+        goal = control->head.position;
+        peers.learn(control->epoch);
+        peers.learn_head(*goal);
+      }
+    } while (rest(stop, has_caught_up ? 500ms : 10ms));
+    return {};
+  }
+
   Status keep_tidy(std::stop_token stop) {
     Trimmer trimmer(context);
     while (rest(stop, kUpkeepInterval)) {
-      std::ignore = trimmer.turn(stop);  // it fails while etcd does, which others report
+      std::ignore =
+          trimmer.turn(stop, 1 + host.guests);  // it fails while etcd does, which others report
       lender.take_back_abandoned();
       publish_cluster_version();
     }
@@ -173,7 +222,10 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   Report self{.id = config.id,
               .client_address = public_address(options),
               .membership = config.membership()};
-  const auto doubt = IncarnationFile::recall(folder + "/memory", self);
+  if (options.host) self.membership = options.host->parts_->peers.view().membership();
+  self.lacks_volumes = !options.host;  // until set_guests()
+  const auto doubt =
+      options.host ? std::string() : IncarnationFile::recall(folder + "/memory", self);
   AHEAD_TRY(doubt);
   std::tie(self.tip_term, self.tip_index) = etcd::read_tip(folder + "/etcd");
   if (self.tip_index > 0)
@@ -195,14 +247,30 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   // Holding the peer port shows that no other process is this server.
   AHEAD_TRY(remove_tree(folder + "/passing"));
   AHEAD_TRY(make_folder(folder + "/passing"));
-  AHEAD_TRY(parts->revoke_removed_servers());
-  for (const auto duty : {&Parts::keep_local_member, &Parts::keep_incarnation, &Parts::keep_probing,
-                          &Parts::keep_tidy}) {
+  std::vector duties = {&Parts::keep_following_host, &Parts::keep_guest_log, &Parts::keep_tidy};
+  if (!parts->options.host) {
+    AHEAD_TRY(parts->revoke_removed_servers());
+    duties = {&Parts::keep_local_member, &Parts::keep_incarnation, &Parts::keep_probing,
+              &Parts::keep_tidy};
+  }
+  for (const auto duty : duties) {
     parts->threads.emplace_back([parts, duty](std::stop_token stop) {
       if (const Status done = (parts->*duty)(stop); !done) parts->options.failed(done.error());
     });
   }
   return node;
+}
+
+bool Node::has_caught_up() const { return parts_->has_caught_up; }
+bool Node::votes() const { return parts_->peers.view().self.votes; }
+
+void Node::set_guests(unsigned count, bool have_all_caught_up) {
+  parts_->guests = count;
+  parts_->peers.publish([&](Report& self) { self.lacks_volumes = !have_all_caught_up; });
+}
+
+Status Node::erase_log_of_guest(const std::string& name) {
+  return EtcdLog(parts_->etcd, parts_->config.etcd_prefix, "", name).erase_records();
 }
 
 std::unique_ptr<Log> Node::open_log(Store& store) {
@@ -236,7 +304,12 @@ Status Node::replace_store(const std::string& folder, std::stop_token stop) {
 
   const std::string incoming = parts_->folder + "/passing/new",
                     old = parts_->folder + "/passing/old";
-  if (const Status borrowed = borrow_store(parts_->peers, source->id, incoming, stop); !borrowed) {
+  const Loan loan{
+      .lender = parts_->peers.link(source->id), .borrower = view.self.id, .is_worth_waiting = [&] {
+        return parts_->peers.view().find(source->id) != nullptr;
+      }};
+  if (!loan.lender) return Error{EHOSTDOWN, "the server has been removed"};
+  if (const Status borrowed = borrow_store(loan, incoming, stop); !borrowed) {
     AHEAD_TRY(remove_tree(incoming));
     return borrowed;
   }

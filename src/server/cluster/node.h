@@ -7,6 +7,10 @@
 //                  parcels/   see blob_store.h
 //                  probe      see disk_health.h
 //                  passing/   stores on their way in or out; emptied at each start
+//
+// Each further volume of the group has a Node too, called a guest, in a data folder of its own. It
+// has its own log, blobs and sequencer, but no etcd member and no say in who votes: in those things
+// it follows the group's own Node on the same server, its host.
 #pragma once
 
 #include <functional>
@@ -30,6 +34,7 @@ class Node {
     std::shared_ptr<Tls> tls;
     // The server must end: it was removed from the cluster, or its disk has failed. On any thread.
     std::function<void(Error)> failed;
+    Node* host = nullptr;  // for a guest, which it must outlive
   };
 
   // Call this before the process starts any thread.
@@ -42,6 +47,14 @@ class Node {
 
   // Replaces the closed store in `folder` with a copy of a peer's. The old one stays if it fails.
   Status replace_store(const std::string& folder, std::stop_token stop);
+
+  // Whether its store has, since it was opened, got as far as the log then reached.
+  bool has_caught_up() const;
+  bool votes() const;
+
+  // The rest are for a host. A server that has lost its disk does not vote while it lacks volumes.
+  void set_guests(unsigned count, bool have_all_caught_up);
+  Status erase_log_of_guest(const std::string& name);
 
  private:
   struct Parts;

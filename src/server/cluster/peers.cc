@@ -54,6 +54,16 @@ FormatVersion PeerView::common_version() const {
   return common;
 }
 
+size_t PeerView::places_after(uint32_t seat) const {
+  const std::vector<Member>& members = membership().members;
+  const size_t own = std::ranges::find(members, self.id, &Member::id) - members.begin();
+  return (own + members.size() - seat % members.size()) % members.size();
+}
+
+const Report* PeerView::holder_of(uint32_t seat) const {
+  return find(membership().members[seat % membership().members.size()].id);
+}
+
 std::string PeerView::silent_servers() const {
   std::string text;
   for (const Member& member : membership().members) {
@@ -91,7 +101,8 @@ Status Peers::start(Service service) {
         .on_drained = [] {},
         .on_close = [](Error) {}};
   };
-  const std::string address = listening(config_.local(*Address::parse(config_.address()))).text();
+  const std::string address =
+      config_.routed(listening(config_.local(*Address::parse(config_.address()))).text());
   auto listener =
       Listener::open(threads_->io, tls_,
                      {.address = address,
@@ -108,6 +119,7 @@ Status Peers::start(Service service) {
 }
 
 void Peers::stop() {
+  threads_->listener.reset();
   threads_->io.stop();
   if (threads_->poller.joinable()) threads_->poller.join();
   threads_->workers.stop();
@@ -244,7 +256,8 @@ void Peers::adopt(const Membership& membership) {
   });
   for (const Member& member : membership.members) {
     if (member.id == self_.id || peers_.contains(member.id)) continue;
-    peers_[member.id].link = std::make_shared<PeerLink>(threads_->io, tls_, member.address);
+    peers_[member.id].link =
+        std::make_shared<PeerLink>(threads_->io, tls_, config_.routed(member.address));
   }
 }
 

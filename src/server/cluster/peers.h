@@ -28,6 +28,10 @@ struct PeerView {
   bool majority_has_room() const;
   // The newest version that every member understands, or 0 if one is silent.
   FormatVersion common_version() const;
+  // The members take turns at the seats, in the order of their ids. This is how many places after
+  // the holder of `seat` this server comes.
+  size_t places_after(uint32_t seat) const;
+  const Report* holder_of(uint32_t seat) const;  // null if it is silent
   // "2 and 3", for messages.
   std::string silent_servers() const;
 };

@@ -44,11 +44,13 @@ std::string etcd_peer_url(const Member& member) {
   return "https://" + etcd_peer_address(member.address).text();
 }
 
-Result<Membership> add_server(const Context& context, const std::string& address) {
+Result<Membership> add_server(const Context& context, const std::string& address,
+                              ServerId least_id) {
   if (!is_peer_address(address)) return Error{EINVAL, "'" + address + "' is not host:port"};
   return change_membership(context, [&](Membership& membership) -> Status {
     const auto member = std::ranges::find(membership.members, address, &Member::address);
     if (member == membership.members.end()) {
+      membership.skip_to(least_id);
       membership.members.push_back({.id = membership.next_id++, .address = address});
     } else if (member->votes) {
       return Error{EINVAL, concat(address, " is server ", member->id, " already")};
@@ -88,6 +90,15 @@ Result<Membership> remove_server(const Context& context, ServerId id) {
   AHEAD_TRY(membership);
   AHEAD_TRY(drop_member());  // in case it rejoined in between
   return membership;
+}
+
+Result<Membership> shun_foreign_server(const Context& context, ServerId id) {
+  return change_membership(context, [&](Membership& membership) -> Status {
+    if (membership.find(id)) return Error{EINVAL, concat("server ", id, " is in this group")};
+    membership.skip_to(id + 1);
+    std::erase(membership.foreign, id);
+    return {};
+  });
 }
 
 Status set_votes(const Context& context, bool votes) {

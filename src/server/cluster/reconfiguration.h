@@ -8,7 +8,10 @@ namespace ahead::server::cluster {
 std::string etcd_peer_url(const Member& member);
 
 // The new server is a member without a vote, until it has started and caught up.
-Result<Membership> add_server(const Context& context, const std::string& address);
+Result<Membership> add_server(const Context& context, const std::string& address,
+                              ServerId least_id);
+// Makes this group refuse the certificate of a server that another group has removed.
+Result<Membership> shun_foreign_server(const Context& context, ServerId id);
 // Refuses if the servers that remain would have no working majority.
 Result<Membership> remove_server(const Context& context, ServerId id);
 

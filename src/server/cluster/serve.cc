@@ -3,9 +3,7 @@
 #include <condition_variable>
 
 #include "base/log.h"
-#include "server/cluster/node.h"
 #include "server/cluster/peers.h"
-#include "server/frontend/server.h"
 #include "server/log/local_log.h"
 
 namespace ahead::server::cluster {
@@ -41,62 +39,43 @@ Error from_store(Error error) {
 
 std::string store_folder(const ServerConfig& config) { return config.data + "/store"; }
 
-Status serve(const ServerConfig& config, std::shared_ptr<Tls> tls, std::stop_token stop,
+Status serve(const Instance& instance, std::stop_token stop,
              const std::function<Result<std::unique_ptr<Log>>(Store&)>& open_log) {
   Alarm alarm;
-  const Directory directory;
+  const ServerConfig& config = instance.config;
   const auto store = Store::open(store_folder(config), config.store_cache_bytes());
   if (!store) return from_store(store.error());
   const auto log = open_log(**store);
   AHEAD_TRY(log);
   const auto server =
-      Server::start(config, std::move(tls), directory, **store, **log,
+      Server::start(config, instance.tls, instance.directory, **store, **log,
                     {.store_damaged = [&](Error why) { alarm.raise(from_store(why)); },
                      .log_failed = [&](Error why) { alarm.raise(why); }});
   AHEAD_TRY(server);
-  return alarm.wait(stop);
-}
-
-bool has_folder(const ServerConfig& config, const char* name) {
-  return ::access((config.data + "/" + name).c_str(), F_OK) == 0;
+  instance.announce(server->get(), store->get());
+  Status outcome = alarm.wait(stop);
+  instance.announce(nullptr, nullptr);
+  return outcome;
 }
 
 }  // namespace
 
-Status serve_alone(const ServerConfig& config, std::shared_ptr<Tls> tls, std::stop_token stop) {
-  if (has_folder(config, "cluster")) {
-    return Error{EINVAL, config.data + " belongs to a cluster, but there is no [cluster] table"};
-  }
-  return serve(config, std::move(tls), stop, [&](Store&) -> Result<std::unique_ptr<Log>> {
-    auto log = LocalLog::open(config.data + "/log");
+Status serve_alone(const Instance& instance, std::stop_token stop) {
+  return serve(instance, stop, [&](Store&) -> Result<std::unique_ptr<Log>> {
+    auto log = LocalLog::open(instance.config.data + "/log");
     AHEAD_TRY(log);
     return std::unique_ptr<Log>(std::move(*log));
   });
 }
 
-Status serve_in_cluster(const ServerConfig& config, const ClusterConfig& cluster,
-                        std::shared_ptr<Tls> tls, std::stop_token stop) {
-  if (has_folder(config, "log")) {
-    return Error{EINVAL, config.data + " has a single server's log: see docs/cluster.md"};
-  }
-  Alarm fatal;
-  std::stop_source ending;
-  const std::stop_callback forward(stop, [&] { ending.request_stop(); });
-  const auto failed = [&](Error why) {
-    fatal.raise(std::move(why));
-    ending.request_stop();
-  };
-  auto node = Node::start({cluster, config.data, config.credentials, config.listen, tls, failed});
-  AHEAD_TRY(node);
-  Node& parts = **node;
-
-  for (auto pause = 100ms; !ending.stop_requested();) {
-    const Status served = serve(config, tls, ending.get_token(),
-                                [&](Store& store) { return Result(parts.open_log(store)); });
+Status serve_in_cluster(const Instance& instance, Node& node, std::stop_token stop) {
+  for (auto pause = 100ms; !stop.stop_requested();) {
+    const Status served =
+        serve(instance, stop, [&](Store& store) { return Result(node.open_log(store)); });
     if (served) break;
     if (served.error().code != ESTALE) return served;
     log_warning(served.error().message);
-    const Status replaced = parts.replace_store(store_folder(config), ending.get_token());
+    const Status replaced = node.replace_store(store_folder(instance.config), stop);
     if (replaced) {
       pause = 100ms;
       continue;
@@ -104,9 +83,9 @@ Status serve_in_cluster(const ServerConfig& config, const ClusterConfig& cluster
     if (replaced.error().code == ENOSPC) return replaced;
     // The old store goes back into service, since a peer may need what is sound in it.
     log_warning("cannot copy a store yet: ", replaced.error().message);
-    rest(ending.get_token(), std::exchange(pause, std::min(2 * pause, 2000ms)));
+    rest(stop, std::exchange(pause, std::min(2 * pause, 2000ms)));
   }
-  return fatal.wait(ending.get_token());
+  return {};
 }
 
 }  // namespace ahead::server::cluster

@@ -1,17 +1,24 @@
-// A server's whole life, alone or in a cluster.
+// Runs one volume's store, log and server until asked to stop, or until one of them cannot go on.
 #pragma once
 
 #include <stop_token>
 
-#include "server/cluster/peers/config.h"
-#include "server/frontend/config.h"
-#include "wire/net/tls.h"
+#include "server/cluster/node.h"
+#include "server/frontend/server.h"
 
 namespace ahead::server::cluster {
 
-// Each returns once asked to stop, or with the reason why it cannot go on.
-Status serve_alone(const ServerConfig& config, std::shared_ptr<Tls> tls, std::stop_token stop);
-Status serve_in_cluster(const ServerConfig& config, const ClusterConfig& cluster,
-                        std::shared_ptr<Tls> tls, std::stop_token stop);
+struct Instance {
+  ServerConfig config;
+  std::shared_ptr<Tls> tls;
+  const Directory& directory;
+  // Told of each server that has started, and with nulls before that one ends.
+  std::function<void(Server*, Store*)> announce;
+};
+
+Status serve_alone(const Instance& instance, std::stop_token stop);
+
+// A store that is damaged or too old is replaced with a copy of a peer's.
+Status serve_in_cluster(const Instance& instance, Node& node, std::stop_token stop);
 
 }  // namespace ahead::server::cluster

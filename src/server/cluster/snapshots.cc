@@ -20,8 +20,6 @@ using namespace std::chrono_literals;
 constexpr uint64_t kSliceBytes = 1 * kMiB;
 constexpr size_t kSlicesInFlight = 8;
 constexpr auto kPatience = 60s;
-// A round that took longer is followed by another, for what was written meanwhile.
-constexpr auto kShortRound = 5s;
 constexpr int kMaxRounds = 8;
 
 // The files that need not be fetched again.
@@ -37,22 +35,28 @@ std::set<std::string> shared_tables(const Snapshot& held, const Snapshot& lent) 
   return shared;
 }
 
-Status fetch_file(Peers& peers, ServerId source, const SnapshotFile& file,
-                  const std::string& folder, std::stop_token stop) {
-  const auto link = peers.link(source);
-  if (!link) return Error{EHOSTDOWN, "the server has been removed"};
+template <class R>
+Result<typename R::Answer> await(const Loan& loan, Pending<R> pending, std::stop_token stop) {
+  const auto deadline = Clock::now() + kPatience;
+  while (!pending.ready_within(50ms) && !stop.stop_requested() && Clock::now() < deadline &&
+         loan.is_worth_waiting()) {
+  }
+  return pending.wait({});
+}
+
+Status fetch_file(const Loan& loan, const SnapshotFile& file, const std::string& folder,
+                  std::stop_token stop) {
   if (file.path.find('/') != file.path.npos) return Error{EPROTO, "a malformed snapshot"};
   const auto out = open_file(folder + "/" + file.path, O_WRONLY | O_CREAT | O_TRUNC);
   AHEAD_TRY(out);
-  const ServerId self = peers.view().self.id;
   std::deque<Pending<ReadSnapshot>> slices;
   for (uint64_t asked = 0; asked < file.size || !slices.empty(); slices.pop_front()) {
     if (stop.stop_requested()) return Error{ECANCELED, "the server is stopping"};
     for (; asked < file.size && slices.size() < kSlicesInFlight; asked += kSliceBytes) {
       const auto length = static_cast<uint32_t>(std::min(kSliceBytes, file.size - asked));
-      slices.push_back(link->ask(ReadSnapshot{self, file.path, asked, length}));
+      slices.push_back(loan.lender->ask(ReadSnapshot{loan.borrower, file.path, asked, length}));
     }
-    const auto bytes = peers.await(source, slices.front(), kPatience);
+    const auto bytes = await(loan, std::move(slices.front()), stop);
     AHEAD_TRY(bytes);
     AHEAD_TRY(write_all(out->get(), *bytes));
     // Dirty pages must not pile up in front of etcd's fsyncs.
@@ -137,27 +141,25 @@ std::optional<std::string> borrow_chunk(Peers& peers, const Hash& hash) {
   return std::nullopt;
 }
 
-Status borrow_store(Peers& peers, ServerId source, const std::string& folder,
-                    std::stop_token stop) {
+Status borrow_store(const Loan& loan, const std::string& folder, std::stop_token stop) {
   AHEAD_TRY(remove_tree(folder));
   AHEAD_TRY(make_folder(folder));
-  const ServerId self = peers.view().self.id;
   Snapshot held;
   for (int round = 0; round < kMaxRounds; round++) {
     const auto began = Clock::now();
-    const auto lent = peers.ask(source, LendSnapshot{self}, kPatience);
+    const auto lent = await(loan, loan.lender->ask(LendSnapshot{loan.borrower}), stop);
     AHEAD_TRY(lent);
     const std::set<std::string> kept = shared_tables(held, *lent);
     for (const SnapshotFile& file : held.files) {
       if (!kept.contains(file.path)) AHEAD_TRY(remove_tree(folder + "/" + file.path));
     }
     for (const SnapshotFile& file : lent->files) {
-      if (!kept.contains(file.path)) AHEAD_TRY(fetch_file(peers, source, file, folder, stop));
+      if (!kept.contains(file.path)) AHEAD_TRY(fetch_file(loan, file, folder, stop));
     }
     held = *lent;
-    if (Clock::now() - began < kShortRound) break;
+    if (Clock::now() - began < loan.short_round) break;
   }
-  std::ignore = peers.ask(source, ReturnSnapshot{self}, 1s);
+  std::ignore = loan.lender->ask(ReturnSnapshot{loan.borrower}).wait(1s);
   return sync_path(folder);
 }
 

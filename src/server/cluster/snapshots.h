@@ -38,7 +38,15 @@ class Lender {
 // From whichever peer has it.
 std::optional<std::string> borrow_chunk(Peers& peers, const Hash& hash);
 
-// Leaves in `folder` a durable copy of the store that `source` had a few seconds ago.
-Status borrow_store(Peers& peers, ServerId source, const std::string& folder, std::stop_token stop);
+struct Loan {
+  std::shared_ptr<PeerLink> lender;
+  ServerId borrower = 0;
+  std::function<bool()> is_worth_waiting;  // for an answer that is slow to come
+  // A round of copying that took longer is followed by another, for what was written meanwhile.
+  std::chrono::seconds short_round{5};
+};
+
+// Leaves in `folder` a durable copy of the store that the lender had a few seconds ago.
+Status borrow_store(const Loan& loan, const std::string& folder, std::stop_token stop);
 
 }  // namespace ahead::server::cluster

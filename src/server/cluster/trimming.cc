@@ -22,7 +22,7 @@ Position trim_point(const PeerView& view, const std::map<ServerId, Position>& la
   return std::min(wanted, held[view.membership().majority() - 1]);
 }
 
-Status Trimmer::turn(std::stop_token stop) {
+Status Trimmer::turn(std::stop_token stop, unsigned logs) {
   const PeerView view = context_.peers.view();
   for (const Report& peer : view.heard) last_released_[peer.id] = peer.released;
   const auto control = context_.etcd_log.control(500ms);
@@ -39,7 +39,7 @@ Status Trimmer::turn(std::stop_token stop) {
   const auto retained = context_.etcd_log.retained_bytes(*control);
   AHEAD_TRY(retained);
   const Position point =
-      trim_point(view, last_released_, *retained, context_.config.retained_bytes);
+      trim_point(view, last_released_, *retained, context_.config.retained_bytes / logs);
   for (Position trimmed = control->trimmed; trimmed < point && rest(stop, 5ms);) {
     const auto reached = context_.etcd_log.trim(view.self.epoch, trimmed, point);
     AHEAD_TRY(reached);

@@ -16,7 +16,8 @@ class Trimmer {
   explicit Trimmer(const Context& context) : context_(context) {}
 
   // Every server hears etcd's news and drops its old blobs, and the sequencer trims etcd.
-  Status turn(std::stop_token stop);
+  // `logs` is how many share this etcd, and so the room for what is retained.
+  Status turn(std::stop_token stop, unsigned logs);
 
  private:
   const Context context_;

@@ -18,6 +18,15 @@ void ServerConfig::read(ConfigFile& file) {
   file.read("sweep_every", sweep_every);
   file.read("root_owner", root_owner);
   file.read("root_group", root_group);
+  file.read("group", group);
+  file.read("known_servers", known_servers);
+  if (group < kFirstGroup) file.reject("group", "must be at least 1");
+  if (group != kFirstGroup && known_servers.empty()) {
+    file.reject("known_servers", "must list some servers of group 1");
+  }
+  if (!std::ranges::all_of(known_servers, Address::is_valid)) {
+    file.reject("known_servers", "must each be \"host:port\"");
+  }
   if (!Address::is_valid(listen)) file.reject("listen", "must be \"host:port\"");
   if (!metrics.empty() && !Address::is_valid(metrics))
     file.reject("metrics", "must be \"host:port\"");

@@ -29,6 +29,7 @@ struct ServerConfig {
   uint32_t root_owner = ::geteuid();
   uint32_t root_group = ::getegid();
   GroupId group = kFirstGroup;
+  std::vector<std::string> known_servers;  // "host:port" of some that have the table of volumes
 
   // These are not in the file. Each volume in a process has a copy of the rest, with its own
   // `listen` and `data`.

@@ -22,6 +22,11 @@ std::string why_not(const Guidance& guidance) {
   return guidance.trouble.empty() ? "it is not the sequencer" : guidance.trouble;
 }
 
+// An epoch is a revision in one group's etcd, and a client must see it rise across a move too.
+uint64_t epoch_for_clients(const ServerConfig& config, Epoch epoch) {
+  return uint64_t{config.generation} << 44 | static_cast<uint64_t>(epoch);
+}
+
 bool is_a_batch(uint32_t kind) {
   return kind == ToServer(Batch{}).index() || kind == ToServer(DeduplicatedBatch{}).index();
 }
@@ -199,7 +204,14 @@ void ConnectionHandler::pong(const Ping& ping) {
   const Standing standing = services_.standing();
   Pong pong{.sent = ping.sent, .now = wall_time().count()};
   if (standing.sequencer) {
-    pong.epoch = static_cast<uint64_t>(standing.sequencer->epoch());
+    pong.epoch = epoch_for_clients(services_.config, standing.sequencer->epoch());
+  } else if (standing.is_frozen) {
+    pong.reason = kVolumeIsMoving;
+    const auto table = services_.directory.table();
+    const VolumeEntry* const entry = table->find(services_.config.volume);
+    const GroupEntry* const next =
+        entry ? table->find_group(entry->moving_to ?: entry->group) : nullptr;
+    if (next) pong.elsewhere = next->servers;
   } else {
     pong.sequencer = standing.guidance.sequencer;
     pong.reason = standing.guidance.trouble;
@@ -259,6 +271,7 @@ void ConnectionHandler::deliver(ToClient message) {
   }
   if (auto* welcome = std::get_if<Welcome>(&message)) {
     welcome->now = wall_time().count();
+    welcome->epoch = epoch_for_clients(services_.config, Epoch{welcome->epoch});
     const uint32_t crowd = services_.counters.connections;
     if (crowd > services_.config.spread_above) welcome->crowd = crowd;
     welcomed_ = true;

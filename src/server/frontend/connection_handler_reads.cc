@@ -10,7 +10,10 @@ void ConnectionHandler::once_current(std::function<void(ConnectionHandler&)> cal
   services_.log.catch_up([self = weak_from_this(), call = std::move(call)](bool current) mutable {
     if (!current)
       call = [](ConnectionHandler& handler) { handler.refuse("this server is behind"); };
-    later(self, std::move(call));
+    later(self, [call = std::move(call)](ConnectionHandler& handler) {
+      if (handler.services_.standing().is_frozen) return handler.refuse(kVolumeIsMoving);
+      call(handler);
+    });
   });
 }
 

@@ -19,6 +19,32 @@ std::string http(std::string_view status, const std::string& body) {
                 "Content-Length: ", body.size(), "\r\nConnection: close\r\n\r\n", body);
 }
 
+std::string describe_volumes(const std::vector<VolumeStatus>& volumes) {
+  std::string text;
+  const auto add = [&](std::string_view name, auto value_of, std::string_view help) {
+    text += concat("# HELP ahead_volume_", name, " ", help, "\n# TYPE ahead_volume_", name,
+                   name.ends_with("_total") ? " counter\n" : " gauge\n");
+    for (const VolumeStatus& volume : volumes) {
+      if (volume.is_arriving) continue;
+      text += concat("ahead_volume_", name, "{volume=\"", static_cast<uint32_t>(volume.id), "\"} ",
+                     std::to_string(std::invoke(value_of, volume)), "\n");
+    }
+  };
+  add("sequencer", &VolumeStatus::is_sequencer, "Whether this server is the volume's sequencer.");
+  add("inodes", &VolumeStatus::inodes, "An estimate of the number of its files and folders.");
+  add("chunk_bytes", &VolumeStatus::content_bytes, "Its content on disk, garbage included.");
+  add("log_position", &VolumeStatus::applied, "The last entry in its store.");
+  add("connections", &VolumeStatus::connections, "Open connections to it from clients.");
+  add("guesses_confirmed_total", &VolumeStatus::guesses, "Guesses in its batches that passed.");
+  add("mutations_confirmed_total", &VolumeStatus::mutations, "Mutations in those batches.");
+  add("fetches_total", &VolumeStatus::fetches, "Requests to read it.");
+  add(
+      "sequencer_busy_seconds_total",
+      [](const VolumeStatus& one) { return one.busy_nanoseconds / 1e9; },
+      "Time that its sequencer's one thread spent working.");
+  return text;
+}
+
 }  // namespace
 
 struct Monitor::Exchange {
@@ -70,7 +96,7 @@ std::string Monitor::respond(std::string_view request) const {
   if (request.starts_with("GET /metrics ")) return http("200 OK", metrics());
   if (!request.starts_with("GET /health ")) return http("404 Not Found", "/metrics, /health\n");
   constexpr std::string_view kUnwell = "503 Service Unavailable";
-  const auto [sequencer, guidance] = services_.standing();
+  const auto [sequencer, guidance, is_frozen] = services_.standing();
   if (!services_.store.latest().sound()) return http(kUnwell, "the store is damaged\n");
   if (sequencer) return http("200 OK", "sequencer\n");
   if (guidance.sequencer.empty()) return http(kUnwell, guidance.trouble + "\n");
@@ -111,7 +137,7 @@ std::string Monitor::metrics() const {
   add("chunk_bytes", store.chunk_bytes(), "Content on disk, garbage included.");
   add("disk_free_bytes", space.free_bytes, "Room on the store's disk.");
   add("inodes", space.inodes, "An estimate of the number of files and folders.");
-  return text + describe_stages();
+  return text + describe_volumes(services_.directory.hosted()) + describe_stages();
 }
 
 }  // namespace ahead::server

@@ -4,6 +4,7 @@
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
+#include <future>
 #include <random>
 
 #include "base/clock.h"
@@ -11,12 +12,15 @@
 #include "base/program.h"
 #include "server/frontend/connection_handler.h"
 #include "server/frontend/monitor.h"
+#include "server/frontend/recent_entries.h"
 #include "server/frontend/upkeep.h"
 #include "server/log/stages.h"
 #include "wire/net/audit.h"
 
 namespace ahead::server {
 namespace {
+
+using namespace std::chrono_literals;
 
 // A thread that serves some of the connections.
 struct Loop {
@@ -115,12 +119,87 @@ class RunningServer final : public Server, private LogListener {
       AHEAD_TRY(monitor);
       monitor_ = std::move(*monitor);
     }
+    frozen_by_ = store_.latest().get(freeze_key()).value_or(FreezeRow{}).number;
+    note_table();
     log_.start(store_.applied(), *this);
     upkeep_.emplace(store_, log_, config_.sweep_every);
     return {};
   }
 
   uint16_t port() const override { return listener_->port(); }
+
+  VolumeStatus status() override {
+    const Standing now = standing();
+    const bool is_served = now.sequencer || !now.guidance.sequencer.empty();
+    return {.id = config_.volume,
+            .generation = config_.generation,
+            .is_sequencer = now.sequencer != nullptr,
+            .applied = store_.applied(),
+            .inodes = store_.space().inodes,
+            .content_bytes = store_.chunk_bytes(),
+            .connections = static_cast<uint64_t>(counters_.connections),
+            .guesses = counters_.guesses_confirmed,
+            .mutations = counters_.mutations_confirmed,
+            .fetches = counters_.requests,
+            .busy_nanoseconds = static_cast<uint64_t>(counters_.sequencer_busy_nanoseconds),
+            .trouble = now.is_frozen ? kVolumeIsMoving
+                       : is_served   ? ""
+                                     : now.guidance.trouble};
+  }
+
+  Epoch office() override {
+    const auto sequencer = standing().sequencer;
+    return sequencer ? sequencer->epoch() : Epoch::none;
+  }
+
+  Result<Reply> manage(ManageVolumes order) override {
+    const auto sequencer = standing().sequencer;
+    if (!sequencer) return Error{EAGAIN, "it is not the sequencer"};
+    const auto answer = std::make_shared<std::promise<Reply>>();
+    Work work{std::make_shared<Caller>(), Request{.question = std::move(order)}};
+    work.caller->is_server = work.caller->current = true;
+    work.respond = [answer](ToClient reply) { answer->set_value(std::get<Reply>(reply)); };
+    std::future<Reply> reply = answer->get_future();
+    log_.confirm(sequencer->epoch(), [sequencer, work = std::move(work)]() mutable {
+      sequencer->submit(std::move(work));
+    });
+    if (reply.wait_for(1s) != std::future_status::ready) return Error{ETIMEDOUT, "no answer"};
+    return reply.get();
+  }
+
+  void note_table() override {
+    const auto table = directory_.table();
+    const VolumeEntry* const entry = table->find(config_.volume);
+    // Once the volume has gone elsewhere, nothing may thaw it here.
+    if (!entry || entry->generation != config_.generation) return;
+    recent_.keep(entry->moving_to != 0);
+    const std::lock_guard lock(office_mutex_);
+    table_freeze_ = std::max<uint32_t>(table_freeze_, entry->freeze);
+    resume_if_thawed();
+  }
+
+  Result<Position> freeze(uint32_t number) override {
+    std::unique_lock lock(office_mutex_);
+    const Epoch epoch = epoch_;
+    if (epoch == Epoch::none) return Error{EAGAIN, "it is not the sequencer"};
+    if (number < table_freeze_) return Error{ESTALE, "that move has been given up"};
+    if (frozen_by_ < number && !std::exchange(is_freezing_, true)) {
+      // Its thread has ended when this returns, so no entry can follow ours.
+      step_down({.trouble = kVolumeIsMoving});
+      EntryWriter entry;
+      entry.add({freeze_key(), encode(FreezeRow{number})});
+      log_.append(epoch, entry.finish());
+    }
+    froze_.wait_for(lock, 1s, [this] { return !is_freezing_; });
+    if (is_freezing_ || frozen_by_ != number || !is_frozen())
+      return Error{EAGAIN, "it did not freeze"};
+    return store_.applied();
+  }
+
+  Result<std::vector<std::string>> entries_after(Position position) override {
+    if (position >= store_.applied()) return std::vector<std::string>();
+    return recent_.after(position);
+  }
 
  private:
   Connection::Handlers attend(std::shared_ptr<Connection> connection) {
@@ -151,8 +230,10 @@ class RunningServer final : public Server, private LogListener {
 
   Standing standing() {
     std::lock_guard lock(mutex_);
-    return standing_;
+    return {standing_.sequencer, standing_.guidance, is_frozen()};
   }
+
+  bool is_frozen() const { return frozen_by_ >= table_freeze_; }
 
   void send_clients_away(Guidance guidance) {
     std::lock_guard lock(mutex_);
@@ -186,15 +267,19 @@ class RunningServer final : public Server, private LogListener {
   void committed(Position first, std::vector<std::string> entries) override {
     const auto start = Clock::now();
     std::vector<std::string> changes;
+    uint32_t freeze = 0;
+    recent_.add(first, entries);
     const Status applied = store_.apply(first, entries, [&](const Entry& entry) {
       changes.insert(changes.end(), entry.changes.begin(), entry.changes.end());
       // So nothing that was saved after a revocation can be sent to that user.
       for (const Row& row : entry.rows) {
         if (table_of(row.key) == Table::revoked) shut_out(revocation_in(row.key, *row.value));
+        if (table_of(row.key) == Table::freeze) freeze = decode<FreezeRow>(*row.value)->number;
       }
     });
-    if (!applied) return step_down({.trouble = "its store is damaged"});
+    if (!applied) return follow({.trouble = "its store is damaged"});
     if (const auto sequencer = standing().sequencer) sequencer->committed(store_.applied());
+    if (freeze != 0) note_freeze(freeze);
     changes_.publish(std::move(changes));
     note_stage(Stage::apply, start);
     counters_.apply_nanoseconds += (Clock::now() - start).count();
@@ -204,9 +289,29 @@ class RunningServer final : public Server, private LogListener {
     if (const auto sequencer = standing().sequencer) sequencer->saved(position);
   }
 
+  void note_freeze(uint32_t number) {
+    const std::lock_guard lock(office_mutex_);
+    frozen_by_ = number;
+    is_freezing_ = false;
+    froze_.notify_all();
+    resume_if_thawed();
+  }
+
   void lead(Epoch epoch, Position last) override {
+    const std::lock_guard lock(office_mutex_);
     step_down({});
+    AHEAD_CHECK(last == store_.applied() || !store_.latest().sound());
+    epoch_ = epoch;
+    is_freezing_ = false;
+    resume_if_thawed();
+  }
+
+  // Needs `office_mutex_`. Without a sequencer or a freeze on its way, the store has every entry.
+  void resume_if_thawed() {
+    const Epoch epoch = epoch_;
+    if (epoch == Epoch::none || is_freezing_ || is_frozen() || standing().sequencer) return;
     if (!store_.latest().sound()) return;
+    const Position last = store_.applied();
     const Sequencer::Options options{.epoch = epoch,
                                      .last = last,
                                      .cache_bytes = config_.row_cache_bytes(),
@@ -219,14 +324,24 @@ class RunningServer final : public Server, private LogListener {
     auto sequencer = std::make_shared<SequencerThread>(options, store_, log_, counters_);
     std::lock_guard lock(mutex_);
     standing_ = {std::move(sequencer)};
-    log_info("ready: the sequencer of epoch ", uint64_t(epoch), ", from entry ", last + 1);
+    log_info(
+        config_.volume == VolumeId::root ? "ready" : concat("volume ", uint32_t(config_.volume)),
+        ": the sequencer of epoch ", uint64_t(epoch), ", from entry ", last + 1);
   }
 
-  void resigned(const std::string& why) override { send_clients_away({.trouble = why}); }
-  void follow(const Guidance& guidance) override { step_down(guidance); }
+  void resigned(const std::string& why) override {
+    epoch_ = Epoch::none;
+    send_clients_away({.trouble = why});
+  }
+
+  void follow(const Guidance& guidance) override {
+    const std::lock_guard lock(office_mutex_);
+    epoch_ = Epoch::none;
+    step_down(guidance);
+  }
 
   void failed(const Error& error) override {
-    step_down({.trouble = error.message});
+    follow({.trouble = error.message});
     alarms_.log_failed(error);
   }
 
@@ -242,6 +357,15 @@ class RunningServer final : public Server, private LogListener {
   Services services_{config_,  directory_, store_,
                      log_,     counters_,  changes_,
                      readers_, memory_,    [this] { return standing(); }};
+
+  RecentEntries recent_;
+
+  // For starting and stopping the sequencer, which the log and a move both do. It is taken first.
+  std::mutex office_mutex_;
+  std::condition_variable froze_;
+  std::atomic<Epoch> epoch_ = Epoch::none;  // in which the log has this server leading
+  bool is_freezing_ = false;                // the freeze is on its way through the log
+  std::atomic<uint32_t> frozen_by_ = 0, table_freeze_ = 1;
 
   std::mutex mutex_;
   Standing standing_{.guidance = {.trouble = "the server is starting"}};

@@ -28,6 +28,18 @@ class Server {
   virtual ~Server() = default;
 
   virtual uint16_t port() const = 0;
+
+  // The rest are safe on any thread.
+  virtual VolumeStatus status() = 0;
+  virtual Epoch office() = 0;  // none unless it is the sequencer
+  // Has its own sequencer carry out the order, and waits a moment for that.
+  virtual Result<Reply> manage(ManageVolumes order) = 0;
+
+  // For moving the volume: see volumes/mover.h. The first must be called whenever the directory's
+  // table has changed. The others answer the requests of the same names.
+  virtual void note_table() = 0;
+  virtual Result<Position> freeze(uint32_t number) = 0;
+  virtual Result<std::vector<std::string>> entries_after(Position position) = 0;
 };
 
 }  // namespace ahead::server

@@ -11,10 +11,13 @@
 
 namespace ahead::server {
 
+inline constexpr char kVolumeIsMoving[] = "the volume is moving to another group";
+
 // Whether this server is the sequencer.
 struct Standing {
   std::shared_ptr<SequencerThread> sequencer;  // null if it is not
   Guidance guidance;
+  bool is_frozen = false;  // for a move, so that the volume may be served elsewhere by now
 };
 
 // What a server's connections share.

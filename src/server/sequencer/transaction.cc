@@ -193,7 +193,9 @@ int Transaction::check_new_ino(Ino ino) {
 
 // The volumes below such a folder have copies of its place, mode and owner, which must stay true.
 bool Transaction::changes_pinned_folder(const Plan& plan, const Mutation& mutation) {
-  if (mutation.verb != Verb::rename && mutation.verb != Verb::set_attributes) return false;
+  if (mutation.verb != Verb::rename && mutation.verb != Verb::set_attributes &&
+      mutation.verb != Verb::set_xattrs)
+    return false;
   return std::any_of(plan.touches, plan.touches + plan.touch_count, [&](const Touch& touch) {
     return (touch.role == Touch::Role::named || touch.changes_access) &&
            state_.find(touch.ino)->newest_below != VolumeId::root;

@@ -1,5 +1,9 @@
 #include "server/sequencer/volume_orders.h"
 
+#include <dirent.h>
+
+#include "fs/rules.h"
+
 namespace ahead::server {
 namespace {
 
@@ -54,11 +58,16 @@ Reply obey(StateCache& state, const AnchorVolume& order) {
       inheritance.above.back().inode.ino != Ino::root) {
     return {.error = EINVAL};
   }
+  if (std::ranges::any_of(inheritance.above, check_name, &Ancestor::name_below))
+    return {.error = EINVAL};
   ShareRow& share = *state.change(share_key());
   share.cluster = ClusterId{inheritance.cluster};
   share.secret = inheritance.secret;
   share.key_generation = std::max(share.key_generation, inheritance.key_generation);
+  Ino below = root.ino;
   for (const Ancestor& folder : inheritance.above) {
+    state.change(name_key(folder.inode.ino, folder.name_below)) =
+        NameRow{std::exchange(below, folder.inode.ino), DT_DIR};
     state.change(inode_key(folder.inode.ino)) =
         InodeRow{.inode = folder.inode, .named_at = folder.named_at, .is_ghost = true};
   }

@@ -169,6 +169,7 @@ void Fsck::check_name(Ino folder, std::string_view text, const NameRow& name) {
   expect(fs::check_name(text) == 0, folder, "holds a name that no folder may hold");
   const auto holder = state_.get(inode_key(folder));
   expect(holder && holder->inode.is_folder(), folder, "holds a name, but is no folder");
+  if (holder && holder->is_ghost) return;
   if (is_volume_root(name.ino)) return expect(name.ino != root_, name.ino, "is inside itself");
   unmatched_homes_ -= !is_frozen(name.ino);  // a snapshot's root has no row of its own
   const auto row = state_.get(inode_key(name.ino));

@@ -43,9 +43,14 @@ struct VolumeEntry {
   // The volume is frozen while its log holds a freeze with this number: see volumes/mover.h.
   uint32_t freeze = 1;
 
+  // Which of its group's servers, counting round and round, should be its sequencer.
+  uint32_t seat = 0;
+  bool is_attached = false;  // its root has a name in the volume above
+
   bool operator==(const VolumeEntry&) const = default;
   AHEAD_FIELDS(id, path, above, group, generation, first_position, moving_to, next_generation,
                freeze)
+  AHEAD_ADDED_FIELDS(seat, is_attached)
 };
 
 // One row of the root volume. It is empty until a second group or volume is added.
@@ -63,11 +68,21 @@ struct VolumeTable {
     return group ? group->servers : std::vector<std::string>();
   }
 
+  // The lowest that none of the group's volumes has, so that their sequencers are spread evenly.
+  uint32_t free_seat(GroupId group) const {
+    uint32_t seat = 0;
+    const auto has_it = [&](const auto& one) { return one.group == group && one.seat == seat; };
+    while (std::ranges::any_of(volumes, has_it)) seat++;
+    return seat;
+  }
+
   uint64_t version = 0;
+  GroupId last_group = kFirstGroup;
   std::vector<GroupEntry> groups;
   std::vector<VolumeEntry> volumes;  // each at the index of its id
 
   AHEAD_FIELDS(version, groups, volumes)
+  AHEAD_ADDED_FIELDS(last_group)
 };
 
 // What to dial to reach a volume on the server at "host:port": see wire/net/connection.h.
@@ -76,12 +91,16 @@ inline std::string address_of(VolumeId volume, const std::string& server) {
   return server + "/" + std::to_string(static_cast<uint32_t>(volume));
 }
 
+// Likewise for the requests of server/cluster/peers/messages.h that are about volumes.
+inline std::string control_address_of(const std::string& server) { return server + "/control"; }
+
 // A folder above a volume's root, as the volume keeps a copy of it.
 struct Ancestor {
   Inode inode;
   Version named_at = 0;
+  std::string name_below;  // the name in it that leads towards the volume
 
-  AHEAD_FIELDS(inode, named_at)
+  AHEAD_FIELDS(inode, named_at, name_below)
 };
 
 // What the volumes above a new one hand down to it.
@@ -145,7 +164,7 @@ struct VolumeStatus {
   uint64_t mutations = 0;
   uint64_t fetches = 0;
   uint64_t busy_nanoseconds = 0;  // of the sequencer's thread
-  std::string trouble;
+  std::string trouble;            // why it is not served, or has not arrived yet
 
   AHEAD_FIELDS(id, generation, is_arriving, is_sequencer, applied, durable, inodes, content_bytes,
                connections, guesses, mutations, fetches, busy_nanoseconds, trouble)

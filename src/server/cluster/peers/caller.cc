@@ -3,8 +3,6 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 
-#include "base/clock.h"
-
 namespace ahead::server::cluster {
 
 Caller::Caller(std::shared_ptr<Tls> tls)
@@ -20,22 +18,10 @@ Caller::~Caller() {
   io_->poll();
 }
 
-std::vector<Result<Report>> Caller::reports(const std::vector<std::string>& addresses,
-                                            std::chrono::milliseconds timeout) {
-  const auto deadline = Clock::now() + timeout;
-  std::vector<Pending<AskReport>> asked;
-  for (const std::string& address : addresses) asked.push_back(ask(address, AskReport{}));
-  std::vector<Result<Report>> reports;
-  for (auto& pending : asked) {
-    reports.push_back(pending.wait(duration_cast<decltype(timeout)>(deadline - Clock::now())));
-  }
-  return reports;
-}
-
-PeerLink& Caller::link_to(const std::string& address) {
+std::shared_ptr<PeerLink> Caller::link_to(const std::string& address) {
   auto& link = links_[address];
   if (!link) link = std::make_shared<PeerLink>(*io_, tls_, address);
-  return *link;
+  return link;
 }
 
 }  // namespace ahead::server::cluster

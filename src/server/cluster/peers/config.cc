@@ -28,11 +28,11 @@ void ClusterConfig::read(ConfigFile& file) {
   file.read("cluster.etcd_prefix", etcd_prefix);
 
   for (const std::string& server : servers) {
-    if (server.empty()) continue;
+    if (server.empty() || server == kInAnotherGroup) continue;
     if (!is_peer_address(server)) file.reject("cluster.servers", "must each be \"host:port\"");
     if (std::ranges::count(servers, server) > 1) file.reject("cluster.servers", "must differ");
   }
-  if (id == 0 || id > servers.size() || address().empty()) {
+  if (id == 0 || id > servers.size() || !is_peer_address(address())) {
     file.reject("cluster.id", "must be this server's place in cluster.servers, counting from 1");
   }
   if (retained_bytes > kEtcdQuotaBytes / 8) {
@@ -47,8 +47,11 @@ Membership ClusterConfig::membership() const {
   Membership membership;
   for (const std::string& address : servers) {
     const ServerId next = membership.next_id++;
-    if (!address.empty())
+    if (address == kInAnotherGroup) {
+      membership.foreign.push_back(next);
+    } else if (!address.empty()) {
       membership.members.push_back({.id = next, .address = address, .votes = true});
+    }
   }
   return membership;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ namespace ahead::server::cluster {
 inline constexpr char kFoundFile[] = "found";
 // With this one, the operator vouches, once, that the disk is the server's latest.
 inline constexpr char kVouchFile[] = "vouch";
+
+// In ClusterConfig::servers, stands for a server of another group.
+inline constexpr char kInAnotherGroup[] = "-";
 
 // What to listen on: the host if it is an IP address, or else every interface.
 Address listening(Address address);
@@ -46,7 +50,20 @@ struct ClusterConfig {
   std::string etcd_credentials;  // a folder like the server's own, which is the default
   std::string etcd_prefix = "ahead/";
 
+  // These are not in the file. A group has one log of its own, whose servers run etcd and decide
+  // who votes. Each further volume has a copy of this configuration, with these set.
+  struct Guest {
+    std::string name;  // of the volume and its generation: a route, and part of its keys in etcd
+    uint64_t first_position = 0;
+    uint32_t seat = 0;
+  };
+  std::optional<Guest> guest;
+
   void read(ConfigFile& file);
+  // Where this log's peer listens on the server at that address.
+  std::string routed(const std::string& address) const {
+    return guest ? address + "/" + guest->name : address;
+  }
 
   bool runs_member() const { return etcd.empty(); }
   const std::string& address() const { return servers[id - 1]; }

@@ -6,6 +6,7 @@
 
 #include "server/cluster/peers/membership.h"
 #include "server/log/log.h"
+#include "wire/protocol/volumes.h"
 
 namespace ahead::server::cluster {
 
@@ -53,11 +54,14 @@ struct Report {
   FormatVersion newest_version = kNewestVersion;  // of its program
   FormatVersion cluster_version = 0;              // as its store has it
 
-  uint64_t disk_probes = 0;  // finished since it started: see disk_health.h
+  uint64_t disk_probes = 0;    // finished since it started: see disk_health.h
+  bool lacks_volumes = false;  // it has yet to catch up with some other volume of its group
 
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
-  bool holds(Position position) const { return store_open && applied >= position; }
+  bool holds(Position position) const {
+    return store_open && applied >= position && !lacks_volumes;
+  }
 
   uint64_t mark_of(ServerId server) const {
     const auto seen = std::ranges::find(sightings, server, &Sighting::id);
@@ -67,7 +71,7 @@ struct Report {
   AHEAD_FIELDS(id, client_address, membership, trusted, founding, mark, sightings, tip_term,
                tip_index, admitted, member_made, member, votes, informed, epoch, leading, sequencer,
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
-  AHEAD_ADDED_FIELDS(disk_probes)
+  AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes)
 };
 
 struct Nothing {
@@ -165,19 +169,62 @@ struct ReturnSnapshot {
 struct AddServer {
   using Answer = Membership;
   std::string address;
+  ServerId least_id = 0;  // other groups have used those before it
 
   AHEAD_FIELDS(address)
+  AHEAD_ADDED_FIELDS(least_id)
 };
 
 struct RemoveServer {
   using Answer = Membership;
   ServerId id = 0;
+  bool is_foreign = false;  // it was in another group, so only its certificate is to be refused
 
   AHEAD_FIELDS(id)
+  AHEAD_ADDED_FIELDS(is_foreign)
+};
+
+// The rest go to control_address_of() a server, which even one without peers answers.
+
+// Offers a table, which the server takes if it is newer than its own. The answer is the server's,
+// or an empty one if that is no newer than `known`.
+struct ExchangeTables {
+  using Answer = VolumeTable;
+  uint64_t known = 0;
+  std::optional<VolumeTable> offered;
+
+  AHEAD_FIELDS(known, offered)
+};
+
+struct AskVolumes {
+  using Answer = std::vector<VolumeStatus>;
+
+  AHEAD_FIELDS()
+};
+
+// These two, and those that lend a snapshot, are about one generation of one volume, whose name
+// follows the control address.
+
+// Only its sequencer answers, with the position of its last entry: see volumes/mover.h.
+struct FreezeVolume {
+  using Answer = Position;
+  uint32_t number = 0;
+
+  AHEAD_FIELDS(number)
+};
+
+// Some of the entries that follow `after`, or none if the server has no more. ESTALE if it no
+// longer has them.
+struct GetEntries {
+  using Answer = std::vector<std::string>;
+  Position after = 0;
+
+  AHEAD_FIELDS(after)
 };
 
 using PeerRequest = std::variant<AskReport, PutBlob, GetBlob, GetChunk, LendSnapshot, ReadSnapshot,
-                                 ReturnSnapshot, AddServer, RemoveServer, AskHead>;
+                                 ReturnSnapshot, AddServer, RemoveServer, AskHead, ExchangeTables,
+                                 AskVolumes, FreezeVolume, GetEntries>;
 
 struct PeerCall {
   FormatVersion version = kNewestVersion;  // the caller's

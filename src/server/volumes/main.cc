@@ -3,8 +3,7 @@
 
 #include "base/log.h"
 #include "base/program.h"
-#include "server/cluster/node.h"
-#include "server/cluster/serve.h"
+#include "server/volumes/host.h"
 
 // For jemalloc. Freed memory is soon wanted again, and taking it back from the kernel is slow.
 extern "C" const char* malloc_conf;
@@ -47,9 +46,8 @@ Status serve(const std::string& path) {
   }
   // The rest may wait for the other servers, which an administrator has yet to start.
   announce_ready();
-  if (!peers) return cluster::serve_alone(config, *tls, stop_at_signal());
-  cluster::Node::prepare();
-  return cluster::serve_in_cluster(config, *peers, *tls, stop_at_signal());
+  if (peers) cluster::Node::prepare();
+  return volumes::Host(config, peers, *tls).run(stop_at_signal());
 }
 
 }  // namespace

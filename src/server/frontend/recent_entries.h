@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <span>
+
+#include "base/limits.h"
+#include "server/log/log.h"
+
+namespace ahead::server {
+
+// The end of a volume's log, kept in memory while the volume moves. Servers of the next group copy
+// the store, and then follow the log from here, so that next to nothing is left to copy once the
+// volume is frozen. Safe on any thread.
+class RecentEntries {
+ public:
+  void keep(bool wanted) {
+    const std::lock_guard lock(mutex_);
+    wanted_ = wanted;
+    if (!wanted) drop_down_to(0);
+  }
+
+  // Before the store shows them.
+  void add(Position first, std::span<const std::string> entries) {
+    const std::lock_guard lock(mutex_);
+    if (!wanted_) return;
+    if (entries_.empty()) first_ = first;
+    for (const std::string& entry : entries) bytes_ += entries_.emplace_back(entry).size();
+    drop_down_to(kMovingLogBytes);
+  }
+
+  // For a position that the store has passed.
+  Result<std::vector<std::string>> after(Position position) const {
+    const std::lock_guard lock(mutex_);
+    if (position + 1 < first_ || position + 1 >= first_ + entries_.size()) {
+      return Error{ESTALE, "it no longer has that part of the log"};
+    }
+    if (entries_[position + 1 - first_].size() > kMaxMessageBytes - kKiB) {
+      return Error{ESTALE, "the next entry is too large for a message"};
+    }
+    std::vector<std::string> some;
+    size_t bytes = 0;
+    for (auto at = entries_.begin() + (position + 1 - first_); at != entries_.end(); ++at) {
+      bytes += at->size();
+      if (bytes > kBatchTargetBytes && !some.empty()) break;
+      some.push_back(*at);
+    }
+    return some;
+  }
+
+ private:
+  void drop_down_to(uint64_t bytes) {
+    for (; bytes_ > bytes; entries_.pop_front(), first_++) bytes_ -= entries_.front().size();
+  }
+
+  mutable std::mutex mutex_;
+  bool wanted_ = false;
+  Position first_ = 0;
+  std::deque<std::string> entries_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace ahead::server

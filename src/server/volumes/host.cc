@@ -1,0 +1,275 @@
+#include "server/volumes/host.h"
+
+#include <unistd.h>
+
+#include <set>
+
+#include "base/durable.h"
+#include "base/fd.h"
+#include "base/log.h"
+#include "server/cluster/checksum.h"
+#include "server/volumes/mover.h"
+#include "server/volumes/reception.h"
+
+namespace ahead::server::volumes {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::rest;
+using Role = Resident::Role;
+
+bool exists(const std::string& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+template <class T>
+Result<std::string> encoded(const Result<T>& answer) {
+  AHEAD_TRY(answer);
+  return encode(*answer);
+}
+
+Result<std::string> serve(Resident& volume, const cluster::FreezeVolume& order) {
+  return encoded(
+      volume.with_server([&](Server& server, Store&) { return server.freeze(order.number); }));
+}
+Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {
+  return encoded(
+      volume.with_server([&](Server& server, Store&) { return server.entries_after(get.after); }));
+}
+Result<std::string> serve(Resident& volume, const cluster::LendSnapshot& ask) {
+  return encoded(volume.lender().lend(ask.borrower));
+}
+Result<std::string> serve(Resident& volume, const cluster::ReadSnapshot& read) {
+  return encoded(volume.lender().read(read));
+}
+Result<std::string> serve(Resident& volume, const cluster::ReturnSnapshot& done) {
+  volume.lender().take_back(done.borrower);
+  return encode(cluster::Nothing{});
+}
+Result<std::string> serve(Resident&, const auto&) {
+  return Error{EINVAL, "that is for the peer port"};
+}
+
+}  // namespace
+
+Host::Host(ServerConfig config, std::optional<cluster::ClusterConfig> cluster,
+           std::shared_ptr<Tls> tls)
+    : premises_{std::move(config), std::move(cluster), std::move(tls), *this,
+                std::bind_front(&Host::fail, this)} {}
+
+Status Host::run(std::stop_token stop) {
+  AHEAD_TRY(open());
+  // Holding the port shows that no other process is this server.
+  Reception reception(premises_, {.control = std::bind_front(&Host::control, this),
+                                  .is_served = std::bind_front(&Host::is_served, this)});
+  AHEAD_TRY(reception.open());
+  const auto base = std::make_shared<Resident>(premises_, VolumeEntry{}, Role::base);
+  {
+    const std::lock_guard lock(mutex_);
+    base_ = base;
+  }
+  std::jthread errands([&](std::stop_token ending) {
+    pthread_setname_np(pthread_self(), "volumes");
+    if (premises_.config.group != kFirstGroup) return keep_asking_for_table(ending);
+    std::optional<Mover> mover;  // a server that never moves a volume needs no thread for it
+    for (bool moves = false; rest(ending, moves ? 20ms : 100ms);) {
+      moves = std::ranges::any_of(table()->volumes, &VolumeEntry::moving_to);
+      if (moves && !mover) mover.emplace(premises_, *base, std::bind_front(&Host::adopt, this));
+      if (moves) mover->turn();
+    }
+  });
+  const Status kept = keep_residents(stop);
+
+  errands.request_stop();
+  Residents all = residents();
+  all[""] = base;
+  for (const auto& [name, resident] : all) resident->stop();
+  for (const auto& [name, resident] : all) {
+    while (!resident->has_ended()) std::this_thread::sleep_for(2ms);
+  }
+  return kept;
+}
+
+Status Host::open() {
+  const ServerConfig& config = premises_.config;
+  if (!premises_.cluster && exists(config.data + "/cluster")) {
+    return Error{EINVAL, config.data + " belongs to a cluster, but there is no [cluster] table"};
+  }
+  if (premises_.cluster && exists(config.data + "/log")) {
+    return Error{EINVAL, config.data + " has a single server's log: see docs/cluster.md"};
+  }
+  if (const auto saved = read_file(folder_ + "/table")) {
+    const auto table = cluster::decode_checksummed<VolumeTable>(*saved, folder_ + "/table");
+    if (table) table_ = std::make_shared<VolumeTable>(*table);
+    if (!table) log_warning(table.error().message, ", so it waits for another server's");
+  }
+  if (!premises_.cluster) return {};
+  auto node = cluster::Node::start({*premises_.cluster, config.data, config.credentials,
+                                    config.listen, premises_.tls, premises_.failed});
+  AHEAD_TRY(node);
+  premises_.node = std::move(*node);
+  return {};
+}
+
+Status Host::keep_residents(std::stop_token stop) {
+  std::shared_ptr<const VolumeTable> saved = table();
+  for (auto next_tidying = Clock::now(); !stop.stop_requested();) {
+    if (premises_.config.group == kFirstGroup) {
+      const auto row = base_->with_server(
+          [](Server&, Store& store) { return Result(store.latest().get(volume_table_key())); });
+      if (row && *row) adopt(**row);
+      if (row) has_asked_for_table_ = true;
+    }
+    // It is saved before any folder is made or removed for its sake.
+    if (const auto newest = table(); newest != saved) {
+      AHEAD_TRY(make_folder(folder_));
+      AHEAD_TRY(replace_file(folder_ + "/table", cluster::encode_checksummed(*newest)));
+      saved = newest;
+      for (const auto& [name, resident] : residents()) {
+        std::ignore = resident->with_server(
+            [](Server& server, Store&) { return server.note_table(), Status(); });
+      }
+    }
+    match(*saved);
+    if (saved->version > 0 && Clock::now() >= next_tidying) {
+      remove_obsolete(*saved);
+      next_tidying = Clock::now() + 1s;
+    }
+
+    const bool is_settled =
+        has_asked_for_table_ && std::ranges::all_of(residents(), [](const auto& one) {
+          return one.second->has_caught_up();
+        });
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop, is_settled ? 100ms : 5ms,
+                      [&] { return !failure_ || table_ != saved; });
+    AHEAD_TRY(failure_);
+  }
+  return {};
+}
+
+void Host::match(const VolumeTable& table) {
+  std::map<std::string, std::pair<const VolumeEntry*, Role>> wanted;
+  for (const VolumeEntry& entry : table.volumes) {
+    if (entry.id == VolumeId::root) continue;
+    if (entry.group == premises_.config.group) {
+      wanted[name_of(entry.id, entry.generation)] = {&entry, Role::serving};
+    } else if (entry.moving_to == premises_.config.group) {
+      wanted[name_of(entry.id, entry.next_generation)] = {&entry, Role::arriving};
+    }
+  }
+  Residents present = residents();
+  std::erase_if(present, [&](const auto& one) {
+    const auto& [name, resident] = one;
+    if (!wanted.contains(name) || wanted[name].second != resident->role()) resident->stop();
+    return resident->has_ended();
+  });
+  bool have_all_caught_up = has_asked_for_table_;
+  for (const auto& [name, wish] : wanted) {
+    const auto& [entry, role] = wish;
+    // An earlier resident of the volume has its route, or its store, until it has ended.
+    const auto is_of_it = [id = entry->id](const auto& one) { return one.second->volume() == id; };
+    if (std::ranges::none_of(present, is_of_it)) {
+      present[name] = std::make_shared<Resident>(premises_, *entry, role);
+    }
+    if (role == Role::serving)
+      have_all_caught_up &= present.contains(name) && present[name]->has_caught_up();
+  }
+  if (premises_.node) premises_.node->set_guests(wanted.size(), have_all_caught_up);
+  const std::lock_guard lock(mutex_);
+  residents_.swap(present);
+}
+
+// Only what the table shows to be past goes, so a server with an old table removes nothing in use.
+void Host::remove_obsolete(const VolumeTable& table) {
+  const Residents present = residents();
+  for (const auto& [name, resident] : present) resident->lender().take_back_abandoned();
+  const auto names = list_folder(folder_);
+  for (const std::string& name : names ? *names : std::vector<std::string>()) {
+    uint32_t id = 0, generation = 0;
+    if (std::sscanf(name.c_str(), "volume-%u-%u", &id, &generation) != 2) continue;
+    const VolumeEntry* const entry = table.find(VolumeId{id});
+    if (!entry || present.contains(name) || generation == entry->generation) continue;
+    if (generation >= entry->next_generation + (entry->moving_to == 0)) continue;
+    if (premises_.node && (!premises_.node->votes() || !premises_.node->erase_log_of_guest(name)))
+      continue;
+    log_info("removing ", name, ", since volume /", entry->path, " is on group ", entry->group);
+    if (const Status removed = remove_tree(folder_ + "/" + name); !removed)
+      log_warning(removed.error().message);
+  }
+}
+
+// Its own group's servers are asked too, so that one that has lost its disk can catch up while the
+// first group is down.
+void Host::keep_asking_for_table(std::stop_token stop) {
+  cluster::Caller caller(premises_.tls);
+  for (size_t turn = 0; rest(stop, has_asked_for_table_ ? 100ms : 10ms); turn++) {
+    const auto known = table();
+    std::set servers(premises_.config.known_servers.begin(), premises_.config.known_servers.end());
+    for (const GroupEntry& group : known->groups) {
+      if (group.id != kFirstGroup && group.id != premises_.config.group) continue;
+      servers.insert(group.servers.begin(), group.servers.end());
+    }
+    const std::string address =
+        control_address_of(*std::next(servers.begin(), turn % servers.size()));
+    const auto answer =
+        std::move(caller.ask_all({address}, cluster::ExchangeTables{known->version}, 500ms)[0]);
+    if (answer) adopt(*answer);
+    if (answer && table()->version > 0) has_asked_for_table_ = true;
+  }
+}
+
+void Host::adopt(const VolumeTable& table) {
+  const std::lock_guard lock(mutex_);
+  if (table.version <= table_->version) return;
+  table_ = std::make_shared<VolumeTable>(table);
+  changed_.notify_all();
+}
+
+void Host::fail(Error why) {
+  const std::lock_guard lock(mutex_);
+  if (failure_) failure_ = std::move(why);
+  changed_.notify_all();
+}
+
+std::shared_ptr<const VolumeTable> Host::table() const {
+  const std::lock_guard lock(mutex_);
+  return table_;
+}
+
+Host::Residents Host::residents() const {
+  const std::lock_guard lock(mutex_);
+  return residents_;
+}
+
+std::vector<VolumeStatus> Host::hosted() const {
+  std::unique_lock lock(mutex_);
+  Residents all = residents_;
+  if (base_ && premises_.config.group == kFirstGroup) all[""] = base_;
+  lock.unlock();
+  std::vector<VolumeStatus> statuses;
+  for (const auto& [name, resident] : all) statuses.push_back(resident->status());
+  return statuses;
+}
+
+bool Host::is_served(VolumeId volume) const {
+  // The first group's clients expect no answer from a server whose store is closed.
+  if (volume == VolumeId::root) return premises_.config.group == kFirstGroup;
+  return std::ranges::any_of(residents(), [&](const auto& one) {
+    return one.second->volume() == volume &&
+           one.second->with_server([](Server&, Store&) { return Status(); });
+  });
+}
+
+Result<std::string> Host::control(const std::string& name, const cluster::PeerRequest& request) {
+  if (const auto* exchange = std::get_if<cluster::ExchangeTables>(&request)) {
+    if (exchange->offered) adopt(*exchange->offered);
+    const auto own = table();
+    return encode(own->version > exchange->known ? *own : VolumeTable{});
+  }
+  if (std::holds_alternative<cluster::AskVolumes>(request)) return encode(hosted());
+  const Residents present = residents();
+  const auto found = present.find(name);
+  if (found == present.end()) return Error{EAGAIN, "it does not hold " + name};
+  return std::visit([&](const auto& asked) { return serve(*found->second, asked); }, request);
+}
+
+}  // namespace ahead::server::volumes

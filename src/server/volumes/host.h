@@ -1,0 +1,60 @@
+// A whole server: the group's own log, and whichever volumes the table places on its group. See
+// docs/volumes.md.
+//
+//   <data>/store, log or cluster   the group's own log and store; in group 1, the root volume
+//          volumes/table           the newest table of volumes that this server has seen
+//                  volume-V-G/     generation G of volume V, laid out like <data> itself
+//
+// The true table is a row of the root volume. Servers pass newer ones to each other, and each keeps
+// its copy on disk, so a group starts and works while the first group is down. Nothing that keeps
+// data safe depends on the copy being up to date: see mover.h.
+//
+// One thread starts and stops the residents to match the table. `mutex_` guards the table and the
+// list of residents, and is held for no call that can wait.
+#pragma once
+
+#include <condition_variable>
+
+#include "server/volumes/resident.h"
+
+namespace ahead::server::volumes {
+
+class Host final : private Directory {
+ public:
+  Host(ServerConfig config, std::optional<cluster::ClusterConfig> cluster,
+       std::shared_ptr<Tls> tls);
+
+  // Returns when asked to stop, or when the server cannot go on.
+  Status run(std::stop_token stop);
+
+ private:
+  using Residents = std::map<std::string, std::shared_ptr<Resident>>;  // by name
+
+  std::shared_ptr<const VolumeTable> table() const override;
+  std::vector<VolumeStatus> hosted() const override;
+  Residents residents() const;
+
+  Status open();
+  Status keep_residents(std::stop_token stop);
+  void match(const VolumeTable& table);
+  void remove_obsolete(const VolumeTable& table);
+  void keep_asking_for_table(std::stop_token stop);
+  void adopt(const VolumeTable& table);
+  void fail(Error why);
+
+  bool is_served(VolumeId volume) const;
+  Result<std::string> control(const std::string& name, const cluster::PeerRequest& request);
+
+  Premises premises_;
+  const std::string folder_ = premises_.config.data + "/volumes";
+  std::shared_ptr<Resident> base_;
+  std::atomic<bool> has_asked_for_table_ = false;  // and been answered, since it started
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::shared_ptr<const VolumeTable> table_ = std::make_shared<VolumeTable>();
+  Residents residents_;
+  Status failure_;
+};
+
+}  // namespace ahead::server::volumes

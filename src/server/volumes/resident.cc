@@ -1,0 +1,221 @@
+#include "server/volumes/resident.h"
+
+#include <unistd.h>
+
+#include "base/durable.h"
+#include "base/log.h"
+
+namespace ahead::server::volumes {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::rest;
+
+// The last flush is part of the users' pause, so little is left for it.
+constexpr uint64_t kArrivalFlushBytes = 8 * kMiB;
+// A server that has had everything within this time would have the rest at once.
+constexpr auto kCloseBehind = 250ms;
+
+}  // namespace
+
+std::string name_of(VolumeId volume, uint32_t generation) {
+  return concat("volume-", static_cast<uint32_t>(volume), "-", generation);
+}
+
+Resident::Resident(const Premises& premises, const VolumeEntry& entry, Role role)
+    : premises_(premises),
+      entry_(entry),
+      role_(role),
+      generation_(role == Role::arriving ? entry.next_generation : entry.generation),
+      folder_(role == Role::base
+                  ? premises.config.data
+                  : premises.config.data + "/volumes/" + name_of(entry.id, generation_)),
+      progress_{.id = entry.id,
+                .generation = generation_,
+                .is_arriving = role == Role::arriving,
+                .trouble = "its store is not open yet"},
+      thread_([this](std::stop_token stop) {
+        const Status done = role_ == Role::arriving ? arrive(stop) : serve(stop);
+        if (!done && role_ == Role::base) premises_.failed(done.error());
+        if (!done && role_ != Role::base) {
+          premises_.failed(
+              {done.error().code, concat("volume /", entry_.path, ": ", done.error().message)});
+        }
+        has_ended_ = true;
+      }) {}
+
+bool Resident::has_caught_up() const {
+  const std::shared_lock lock(mutex_);
+  return server_ && (!node_ || node_->has_caught_up());
+}
+
+VolumeStatus Resident::status() const {
+  const std::shared_lock lock(mutex_);
+  return server_ ? server_->status() : progress_;
+}
+
+Status Resident::serve(std::stop_token stop) {
+  cluster::Instance instance{premises_.config, premises_.tls, premises_.directory,
+                             std::bind_front(&Resident::announce, this)};
+  ServerConfig& config = instance.config;
+  if (role_ == Role::base) {
+    // In a later group it holds an empty share, which no client may take for the root volume.
+    if (config.group != kFirstGroup) config.listen += "/group";
+    if (!premises_.node) return cluster::serve_alone(instance, stop);
+    return cluster::serve_in_cluster(instance, *premises_.node, stop);
+  }
+
+  config.listen = address_of(entry_.id, config.listen);
+  config.data = folder_;
+  config.metrics.clear();
+  config.volume = entry_.id;
+  config.generation = generation_;
+  for (const char* left_over : {"/lent", "/incoming", "/outdated"}) {
+    AHEAD_TRY(remove_tree(folder_ + left_over));
+  }
+  AHEAD_TRY(make_folder(folder_ + "/lent"));
+  if (!premises_.node) return cluster::serve_alone(instance, stop);
+
+  cluster::ClusterConfig peers = *premises_.cluster;
+  peers.guest = {name_of(entry_.id, generation_), entry_.first_position, entry_.seat};
+  const auto node = cluster::Node::start({.config = peers,
+                                          .data = folder_,
+                                          .credentials = config.credentials,
+                                          .client_address = premises_.config.listen,
+                                          .tls = premises_.tls,
+                                          .failed = premises_.failed,
+                                          .host = premises_.node.get()});
+  AHEAD_TRY(node);
+  const auto set_node = [this](cluster::Node* present) {
+    const std::lock_guard lock(mutex_);
+    node_ = present;
+  };
+  set_node(node->get());
+  Status served = cluster::serve_in_cluster(instance, **node, stop);
+  set_node(nullptr);
+  return served;
+}
+
+void Resident::announce(Server* server, Store* store) {
+  lender_.set_store(store);
+  const std::lock_guard lock(mutex_);
+  server_ = server;
+  store_ = store;
+  if (server) server->note_table();  // in case it has changed since the server looked
+}
+
+// Nothing here ends the server: a move that cannot go on says why, and can be given up.
+Status Resident::arrive(std::stop_token stop) {
+  cluster::Caller caller(premises_.tls);
+  const std::string folder = folder_ + "/store";
+  // The servers of this group begin with different ones of that group.
+  size_t turn = static_cast<uint64_t>(premises_.tls->self().serial);
+  const auto next_source = [&] {
+    const std::vector<std::string> all = sources();
+    return all.empty() ? "" : all[turn++ % all.size()];
+  };
+  bool has_store = ::access(folder.c_str(), F_OK) == 0;
+  for (; !stop.stop_requested(); has_store = !has_store) {
+    if (!has_store) {
+      say("it is copying the store");
+      for (Status copied; !(copied = copy_store(caller, next_source(), stop));) {
+        say("it cannot copy the store: " + copied.error().message);
+        if (!rest(stop, copied.error().code == ENOSPC ? 5s : 200ms)) return {};
+      }
+      continue;
+    }
+    const auto store = Store::open(folder, premises_.config.store_cache_bytes());
+    if (!store) {
+      say(store.error().message);
+      rest(stop, 1s);
+      continue;
+    }
+    // Copying again takes long, so every source is asked first.
+    for (size_t refusals = 0; refusals < sources().size() && (*store)->latest().sound();) {
+      const Status followed = follow(caller, next_source(), **store, stop);
+      if (followed) return {};
+      say("it cannot follow the log: " + followed.error().message);
+      refusals += followed.error().code == ESTALE;
+      if (!rest(stop, 20ms)) return {};
+    }
+  }
+  return {};
+}
+
+// A store is replaced only if it lacks entries, so never one that a move has counted on.
+Status Resident::copy_store(cluster::Caller& caller, const std::string& source,
+                            std::stop_token stop) {
+  const std::string folder = folder_ + "/store", incoming = folder_ + "/incoming",
+                    outdated = folder_ + "/outdated";
+  const cluster::Loan loan{
+      .lender = caller.link_to(source),
+      .borrower =
+          static_cast<cluster::ServerId>(static_cast<uint64_t>(premises_.tls->self().serial)),
+      .is_worth_waiting =
+          [&] {
+            return bool(caller.ask_all({source}, cluster::ExchangeTables{UINT64_MAX}, 2s)[0]);
+          },
+      .short_round = 1s};
+  if (const Status borrowed = cluster::borrow_store(loan, incoming, stop); !borrowed) {
+    AHEAD_TRY(remove_tree(incoming));
+    return borrowed;
+  }
+  AHEAD_TRY(remove_tree(outdated));
+  if (::access(folder.c_str(), F_OK) == 0) AHEAD_TRY(rename_path(folder, outdated));
+  AHEAD_TRY(rename_path(incoming, folder));
+  return remove_tree(outdated);
+}
+
+Status Resident::follow(cluster::Caller& caller, const std::string& source, Store& store,
+                        std::stop_token stop) {
+  Position durable = 0;
+  uint64_t flushed_bytes = 0;
+  Clock::time_point had_all;
+  for (bool must_flush = true; !stop.stop_requested(); must_flush = false) {
+    const auto entries =
+        std::move(caller.ask_all({source}, cluster::GetEntries{store.applied()}, 2s)[0]);
+    AHEAD_TRY(entries);
+    uint64_t bytes = 0;
+    for (const std::string& entry : *entries) bytes += entry.size();
+    if (!entries->empty()) {
+      AHEAD_TRY(store.apply(store.applied() + 1, *entries, [&](const Entry& entry) {
+        must_flush |= entry.rows.size() == 1 && table_of(entry.rows[0].key) == Table::freeze;
+      }));
+    }
+    if (must_flush || store.bytes_applied() > flushed_bytes + kArrivalFlushBytes) {
+      flushed_bytes = store.bytes_applied();
+      const auto flushed = store.flush();
+      AHEAD_TRY(flushed);
+      durable = *flushed;
+    }
+    // Under load there is always a little more, so an answer that is not full counts as all.
+    if (bytes < kBatchTargetBytes / 2) had_all = Clock::now();
+    const bool can_serve = !premises_.node || premises_.node->votes();
+    {
+      const std::lock_guard lock(mutex_);
+      progress_.applied = store.applied();
+      progress_.durable = durable;
+      progress_.trouble = !can_serve                              ? "it has no vote in its group"
+                          : Clock::now() > had_all + kCloseBehind ? "it is catching up with the log"
+                                                                  : "";
+    }
+    if (entries->empty()) rest(stop, 5ms);
+  }
+  return {};
+}
+
+std::vector<std::string> Resident::sources() const {
+  std::vector<std::string> servers = premises_.directory.table()->servers_of(entry_.id);
+  for (std::string& server : servers) {
+    server = control_address_of(server) + "/" + name_of(entry_.id, entry_.generation);
+  }
+  return servers;
+}
+
+void Resident::say(const std::string& trouble) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(progress_.trouble, trouble) == trouble) return;
+  log_info("volume /", entry_.path, " is moving here: ", trouble);
+}
+
+}  // namespace ahead::server::volumes
