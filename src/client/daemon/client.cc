@@ -106,7 +106,7 @@ class Daemon final : public Client {
   }
 
   void close_stream(StreamId stream) override {
-    asio::post(io_, [this, stream] { engine_.link().end_stream(stream); });
+    asio::post(io_, [this, stream] { engine_.router().end_stream(stream); });
   }
 
   void submit(Batch batch, std::function<void(Result<Verdict>)> done) override {

@@ -30,19 +30,19 @@ Time steady_time() { return std::chrono::nanoseconds(Clock::now().time_since_epo
 Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls,
                Cache& cache, std::function<void()> on_trouble)
     : cache_(cache),
-      link_(io, {.tls = std::move(tls),
-                 .servers = config.servers,
-                 .patience = config.patience,
-                 .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
-                 .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
-                 .on_trouble = std::move(on_trouble),
-                 .discover_servers = config.discover_servers,
+      router_(io, {.tls = std::move(tls),
+                   .servers = config.servers,
+                   .patience = config.patience,
+                   .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
+                   .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
+                   .on_trouble = std::move(on_trouble),
+                   .discover_servers = config.discover_servers,
 
-                 .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
-                 .packer = &packer_,
-                 .wants_office_keys = !config.office_cache.empty()}),
+                   .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
+                   .packer = &packer_,
+                   .wants_office_keys = !config.office_cache.empty()}),
       office_(io, config.office_cache),
-      route_(link_, office_, cache),
+      route_(router_, office_, cache),
       cache_filler_(cache),
       fetcher_(cache, cache_filler_, route_,
                [this] {
@@ -52,7 +52,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       prefetcher_(fetcher_, user_),
       demand_fetcher_(fetcher_, prefetcher_),
       lease_holder_(io, link_, fetcher_),
-      read_reporter_(io, link_, cache.view()),
+      read_reporter_(io, router_, cache.view()),
       keep_open_timer_(io),
       save_timer_(io) {}
 
@@ -89,7 +89,9 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
 }
 
 Status Engine::on_welcome(const Welcome& welcome) {
-  log_info("connected to ", link_.sequencer());
+  const VolumeId volume = volume_of(welcome.root.ino);
+  Link& link = router_.link(volume);
+  log_info("connected to ", address_of(volume, link.sequencer()));
   const std::string owner = encode(welcome.cluster) + encode(welcome.user);
   if (owner_.empty()) {
     user_ = welcome.user;
@@ -97,12 +99,15 @@ Status Engine::on_welcome(const Welcome& welcome) {
   } else if (owner != owner_) {
     return Error{EIO, "the servers now hold another share, as after a restore: restart the client"};
   }
-  const std::vector<Ino> folders = cache_.index().folders_with_names();
-  in_pieces(folders, [&](auto piece) { link_.watch(std::move(piece)); });
+  std::vector<Ino> folders = cache_.index().folders_with_names();
+  std::erase_if(folders, [&](Ino folder) { return volume_of(folder) != volume; });
+  in_pieces(folders, [&](auto piece) { link.watch(std::move(piece)); });
   if (!folders.empty()) note_gap();
-  cache_.index().put_inode(welcome.root);
-  // Every path starts there, so an empty cache need not wait for the first miss.
-  prefetcher_.missed({.kind = Want::Kind::listing, .ino = Ino::root}, 0);
+  if (volume == VolumeId::root) {
+    cache_.index().put_inode(welcome.root);
+    // Every path starts there, so an empty cache need not wait for the first miss.
+    prefetcher_.missed({.kind = Want::Kind::listing, .ino = Ino::root}, 0);
+  }
   keep_open_every_ = std::chrono::nanoseconds(welcome.orphan_grace / 4);
   keep_open();
   observe_clock(welcome.clock);
@@ -154,7 +159,7 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
     note_wrong(batch, judgement->verdict);
     done(std::move(judgement->verdict));
   };
-  note_uses(*link_.submit(std::move(batch), std::move(judged), std::move(plan.deduplication)),
+  note_uses(*router_.submit(std::move(batch), std::move(judged), std::move(plan.deduplication)),
             usage);
 }
 
@@ -222,7 +227,7 @@ void Engine::serve_takers() {
   }
   if (leasing_ || (!leases_.empty() && leases_.back().count > kLeaseInos / 2)) return;
   leasing_ = true;
-  link_.ask(LeaseInos{}, Lane::urgent, [this](Reply reply) {
+  router_.ask(LeaseInos{}, Lane::urgent, [this](Reply reply) {
     leasing_ = false;
     if (!reply.lease) {
       for (const Taker& taker : std::exchange(takers_, {})) taker.done(explain(EIO));
@@ -253,7 +258,7 @@ void Engine::keep_open() {
     inos.push_back(ino);
     cache_.index().mark_used(ino);  // or the index would drop a removed file, and its handle
   }
-  in_pieces(inos, [&](auto piece) { link_.keep_open(std::move(piece)); });
+  in_pieces(inos, [&](auto piece) { router_.keep_open(piece); });
   keep_open_later();
 }
 
@@ -292,22 +297,22 @@ void Engine::save(bool final) {
 
 void Engine::stop() {
   if (std::exchange(stopped_, true)) return;
-  link_.stop({EIO, "the client is stopping"});
+  router_.stop({EIO, "the client is stopping"});
   if (!owner_.empty()) save(true);
 }
 
 ClientStatus Engine::status() const {
   return {.uid = user_.uid,
           .sequencer = link_.sequencer(),
-          .trouble = link_.trouble(),
+          .trouble = router_.trouble(),
           .round_trip = link_.timing().round_trip(),
           .clock_offset = link_.timing().clock_offset(),
-          .bytes_sent = link_.bytes_sent(),
-          .bytes_received = link_.bytes_received(),
+          .bytes_sent = router_.bytes_sent(),
+          .bytes_received = router_.bytes_received(),
           .office_cache = office_.connected() ? office_.address() : "",
           .office_bytes = office_.bytes_received(),
-          .open_batches = link_.session().open_batches(),
-          .open_requests = link_.session().open_requests(),
+          .open_batches = router_.open_batches(),
+          .open_requests = router_.open_requests(),
           .cached_inodes = cache_.index().inode_count(),
           .index_bytes = cache_.index().bytes(),
           .content_bytes = cache_.segments().bytes(),
@@ -317,7 +322,7 @@ ClientStatus Engine::status() const {
 }
 
 Error Engine::explain(int error) const {
-  if (error == EIO && link_.failure().code) return link_.failure();
+  if (error == EIO && router_.failure().code) return router_.failure();
   return {error, std::generic_category().message(error)};
 }
 

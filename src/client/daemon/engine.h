@@ -39,6 +39,8 @@ class Engine {
   // The sequencer's clock shows at least this. Empty if it cannot backdate.
   std::optional<Date> sequencer_clock() const;
   const Identity& user() const { return user_; }
+  Router& router() { return router_; }
+  // The root volume's, which also keeps the time.
   Link& link() { return link_; }
   const Link& link() const { return link_; }
   Cache& cache() { return cache_; }
@@ -77,7 +79,8 @@ class Engine {
   std::string owner_;  // of the cache; empty until the first Welcome
   BlockOrigins origins_{cache_};
   Packer packer_;
-  Link link_;
+  Router router_;
+  Link& link_ = router_.link(VolumeId::root);
   office::OfficeLink office_;
   OfficeRoute route_;
   CacheFiller cache_filler_;

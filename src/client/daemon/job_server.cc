@@ -81,7 +81,7 @@ void JobServer::serve(asio::local::stream_protocol::socket socket, pid_t pid) {
 void JobServer::finish(Job& job) {
   if (job.warmer) std::exchange(job.warmer, {})->stop();
   if (!job.stream) return;
-  engine_.link().end_stream(*job.stream);
+  engine_.router().end_stream(*job.stream);
   if (job.status.misses > 0 || !history_.knows(job.hello)) {
     history_.learn(job.hello, std::move(job.usage), engine_.cache().index());
   }
@@ -108,8 +108,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   job->hello = std::move(hello);
   job->guards = engine_.held_locks().guards_of(job->status.pid);
   Link& link = engine_.link();
-  job->sent_before = link.bytes_sent();
-  job->received_before = link.bytes_received();
+  job->sent_before = engine_.router().bytes_sent();
+  job->received_before = engine_.router().bytes_received();
   engine_.take_numbers(kJobInos, [this, job, &link](Result<InoRange> numbers) {
     if (!numbers) return job->send(JobRefused{numbers.error().message});
     job->stream = StreamId{numbers->first};
@@ -124,7 +124,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                          .clock = engine_.sequencer_clock()});
     share_undo();
     job->send(InoRange{numbers->first + 1, numbers->count - 1});
-    if (!link.trouble().empty()) handle(job, AskLink{});
+    if (!engine_.router().trouble().empty()) handle(job, AskLink{});
   });
   link.measure_round_trip();
   refresh_space();
@@ -190,9 +190,9 @@ void JobServer::handle(const JobPtr& job, AskLock ask) {
 void JobServer::handle(const JobPtr& job, AskLink) {
   const Link& link = engine_.link();
   job->send(LinkReport{.round_trip = link.timing().round_trip(),
-                       .bytes_sent = link.bytes_sent() - job->sent_before,
-                       .bytes_received = link.bytes_received() - job->received_before,
-                       .trouble = link.trouble(),
+                       .bytes_sent = engine_.router().bytes_sent() - job->sent_before,
+                       .bytes_received = engine_.router().bytes_received() - job->received_before,
+                       .trouble = engine_.router().trouble(),
                        .space = std::exchange(job->space, {}),
                        .clock_offset = clock_offset_for_jobs(link)});
 }

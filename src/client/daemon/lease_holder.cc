@@ -28,6 +28,8 @@ Time time_since_boot() {
 
 bool LeaseHolder::covers(std::span<const Guess> guesses) {
   if (link_.timing().round_trip() > kReadLeaseNanoseconds / 2) return false;
+  const auto is_elsewhere = [](const Guess& guess) { return volume_of(guess) != VolumeId::root; };
+  if (std::ranges::any_of(guesses, is_elsewhere)) return false;
   const std::lock_guard lock(mutex_);
   const Time now = time_since_boot();
   if (!is_worth_asking(now)) return false;
@@ -103,6 +105,7 @@ void LeaseHolder::add_with_neighbours(Ino ino, RenewLeases& question) {
 }
 
 void LeaseHolder::add(const Inode& inode, RenewLeases& question) {
+  if (volume_of(inode.ino) != VolumeId::root) return;
   const Time age = wall_time().count() + link_.timing().clock_offset() - inode.ctime;
   const auto leased = leased_.find(inode.ino);
   const auto breach = breaches_.find(inode.ino);

@@ -38,7 +38,7 @@ void ReadReporter::send() {
     sending_ = !report.reads.empty();
   }
   if (report.reads.empty()) return;
-  link_.ask(std::move(report), Lane::urgent, [this](const Reply&) {
+  router_.ask(std::move(report), Lane::urgent, [this](const Reply&) {
     timer_.expires_after(kPause);
     timer_.async_wait([this](std::error_code cancelled) {
       if (!cancelled) send();

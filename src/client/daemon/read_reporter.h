@@ -7,7 +7,7 @@
 #include <map>
 #include <mutex>
 
-#include "client/link/link.h"
+#include "client/link/router.h"
 #include "fs/guess.h"
 #include "wire/local/cache_view.h"
 #include "wire/protocol/local.h"
@@ -17,8 +17,8 @@ namespace ahead::client {
 // Any thread may call it.
 class ReadReporter {
  public:
-  ReadReporter(asio::io_context& io, Link& link, CacheView cache)
-      : io_(io), link_(link), cache_(cache), timer_(io) {}
+  ReadReporter(asio::io_context& io, Router& router, CacheView cache)
+      : io_(io), router_(router), cache_(cache), timer_(io) {}
 
   void note(const Guess& guess);
 
@@ -27,7 +27,8 @@ class ReadReporter {
   void send();
 
   asio::io_context& io_;
-  Link& link_;
+  Router& router_;
+  const Link& link_ = router_.link(VolumeId::root);  // for its clock
   const CacheView cache_;
   asio::steady_timer timer_;
 

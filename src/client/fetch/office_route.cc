@@ -101,7 +101,7 @@ void OfficeRoute::ask(Fetcher::Order order, Session::OnReply on_reply) {
 }
 
 void OfficeRoute::ask_server(Request::Question question, Lane lane, Session::OnReply on_reply) {
-  link_.ask(std::move(question), lane, [this, on_reply = std::move(on_reply)](Reply reply) {
+  router_.ask(std::move(question), lane, [this, on_reply = std::move(on_reply)](Reply reply) {
     if (keys_.size() > kMostKeys) keys_.clear();
     for (const OfficeKey& key : reply.office_keys) {
       keys_[key.folder] = {key.folder, key.key, key.is_private, key.groups};

@@ -9,15 +9,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/fetch/fetcher.h"
-#include "client/link/link.h"
+#include "client/link/router.h"
 #include "client/office/office_link.h"
 
 namespace ahead::client {
 
 class OfficeRoute final : public Fetcher::Route {
  public:
-  OfficeRoute(Link& link, office::OfficeLink& office, Cache& cache)
-      : link_(link), office_(office), cache_(cache) {}
+  OfficeRoute(Router& router, office::OfficeLink& office, Cache& cache)
+      : router_(router), office_(office), cache_(cache) {}
 
   void ask(Fetcher::Order order, Session::OnReply on_reply) override;
   bool is_shared() const override { return office_.connected(); }
@@ -48,7 +48,7 @@ class OfficeRoute final : public Fetcher::Route {
   uint64_t size_of(const Errand& errand, size_t index) const;
   std::string blob_of(const Hash& hash, uint64_t size) const;
 
-  Link& link_;
+  Router& router_;
   office::OfficeLink& office_;
   Cache& cache_;
   absl::flat_hash_map<Ino, OfficeKey> keys_;  // by folder, without their `files`

@@ -14,10 +14,14 @@ constexpr size_t kOpenBatches = 16;
 
 Result<std::unique_ptr<DirectLink>> DirectLink::connect(std::shared_ptr<Tls> tls,
                                                         std::vector<std::string> servers,
-                                                        Clock::duration patience) {
+                                                        Clock::duration patience, VolumeId volume) {
   std::unique_ptr<DirectLink> direct(new DirectLink);
+  direct->volume_ = volume;
   const auto on_welcome = [self = direct.get()](const Welcome& welcome) -> Status {
-    if (self->welcomes_++ > 0 && welcome.cluster != self->welcome_.cluster) {
+    if (volume_of(welcome.root.ino) != self->volume_) return {};
+    // A volume takes the share's id when it gets its root.
+    if (self->welcomes_++ > 0 && self->welcome_.root.is_folder() &&
+        welcome.cluster != self->welcome_.cluster) {
       return Error{EIO, "the servers now hold another share"};
     }
     self->welcome_ = welcome;
@@ -28,7 +32,8 @@ Result<std::unique_ptr<DirectLink>> DirectLink::connect(std::shared_ptr<Tls> tls
                                                    .patience = patience,
                                                    .on_welcome = on_welcome,
                                                    .on_changes = [](Changes) {},
-                                                   .spreads = false});
+                                                   .spreads = false,
+                                                   .volume = volume});
   AHEAD_TRY(direct->ask(FetchSpace{}));
   return direct;
 }
@@ -86,7 +91,7 @@ Status DirectLink::make(const Mutation& mutation) {
 
 Status DirectLink::save() {
   if (steps_.count() > 0) AHEAD_TRY(send_batch());
-  while (link_->session().open_batches() > 0) io_.run_one();
+  while (link_->open_batches() > 0) io_.run_one();
   return refused_;
 }
 
@@ -111,7 +116,7 @@ Status DirectLink::send_batch() {
                   }
                 });
   io_.poll();
-  while (link_->session().open_batches() >= kOpenBatches) io_.run_one();
+  while (link_->open_batches() >= kOpenBatches) io_.run_one();
   return refused_;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/clock.h"
-#include "client/link/link.h"
+#include "client/link/router.h"
 #include "fs/batch_cost.h"
 #include "wire/protocol/steps.h"
 
@@ -10,10 +10,12 @@ namespace ahead::client {
 // For tools that speak to the servers without a cache or a mount. Its calls block, on one thread.
 class DirectLink {
  public:
-  // Gives up after `patience` without an answer, now or later.
+  // Gives up after `patience` without an answer, now or later. Questions that name no inode go to
+  // `volume`, and welcome() is its.
   static Result<std::unique_ptr<DirectLink>> connect(std::shared_ptr<Tls> tls,
                                                      std::vector<std::string> servers,
-                                                     Clock::duration patience);
+                                                     Clock::duration patience,
+                                                     VolumeId volume = VolumeId::root);
   ~DirectLink();
 
   const Welcome& welcome() const { return welcome_; }
@@ -41,7 +43,8 @@ class DirectLink {
   DirectLink() = default;
 
   asio::io_context io_{1};
-  std::optional<Link> link_;
+  std::optional<Router> link_;
+  VolumeId volume_{};
   Welcome welcome_;
   uint64_t welcomes_ = 0;
   std::optional<StreamId> stream_;

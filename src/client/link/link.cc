@@ -26,12 +26,13 @@ Link::Link(asio::io_context& io, Options options)
                       Lane lane) { current_->connection->send(std::move(message), lane); },
                std::bind_front(&Link::send_bulk, this), options_.handles_for),
       timer_(io),
-      replica_(
-          io, {options_.tls, options_.servers, timing_, std::bind_front(&Link::ask_sequencer, this),
-               std::bind_front(&Link::tell, this), options_.on_changes}),
+      replica_(io, {options_.tls, std::bind_front(&Link::addresses_for_reading, this), timing_,
+                    std::bind_front(&Link::ask_sequencer, this), std::bind_front(&Link::tell, this),
+                    options_.on_changes}),
       last_contact_(Clock::now()) {
   std::random_device random;
-  session_id_ = SessionId{uint64_t{random()} << 32 | random()};
+  session_id_ = options_.session;
+  if (session_id_ == SessionId{}) session_id_ = SessionId{uint64_t{random()} << 32 | random()};
   for (const std::string& address : options_.servers) servers_.push_back({address});
   tick_in(0s);
 }
@@ -139,7 +140,7 @@ uint64_t Link::bytes_received() const {
 void Link::dial_server(Server& server) {
   Line& line = lines_.emplace_back(Line{.server = &server, .dialled = Clock::now()});
   line.silent_since = line.dialled;
-  line.connection = dial(io_, options_.tls, server.address,
+  line.connection = dial(io_, options_.tls, address_of(options_.volume, server.address),
                          {.on_open =
                               [this, &line] {
                                 line.open = true;
@@ -194,12 +195,15 @@ void Link::receive(Line& line, const std::string& bytes) {
 
 void Link::on_pong(Line& line, const Pong& pong) {
   Server& server = *line.server;
-  server = {.address = server.address, .reason = pong.reason};
+  const bool held_volume = server.holds_volume.value_or(false);
+  server = {
+      .address = server.address, .holds_volume = pong.elsewhere.empty(), .reason = pong.reason};
   for (Line& other : lines_) {
     if (other.server == &server && &other != &line && &other != current_ && !other.said_hello) {
       close(other);
     }
   }
+  if (!pong.elsewhere.empty()) return note_elsewhere(line, pong, held_volume);
   if (pong.epoch == 0) return note_hint(pong.sequencer);
 
   // The same sequencer on a newer connection: the older one has lost its way, as through a NAT.
@@ -231,8 +235,13 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   epoch_ = welcome.epoch;
   version_ = welcome.version;
   welcomes_++;
-  const bool spreads = options_.spreads && options_.servers.size() > 1;
-  replica_.begin(line.server->address, {welcome.cluster, session_id_}, spreads ? welcome.crowd : 0);
+  may_have_moved_ = false;
+  for (Line& other : lines_) {
+    if (other.server->holds_volume == false && &other != &line) close(other);
+  }
+  const bool spreads = options_.spreads && addresses_for_reading().size() > 1;
+  replica_.begin(address_of(options_.volume, line.server->address), {welcome.cluster, session_id_},
+                 spreads ? welcome.crowd : 0);
   if (const Status accepted = options_.on_welcome(welcome); !accepted) {
     return stop(accepted.error());
   }
@@ -251,7 +260,7 @@ void Link::on_close(Line& line, const Error& why) {
   Server& server = *line.server;
   if (!line.closed) {
     if (&line == current_) log_warning("lost ", why.message);
-    server.problem = why.message.substr(server.address.size() + std::strlen(": "));
+    server.problem = why.message.substr(line.connection->peer_address().size() + std::strlen(": "));
     server.refuses_us = why.code == EACCES;
     close(line);
   }
@@ -265,6 +274,27 @@ void Link::on_close(Line& line, const Error& why) {
   if (std::ranges::all_of(servers_, &Server::refuses_us) && epoch_ == 0) {
     stop({EACCES, server.address + ": " + server.problem});
   }
+}
+
+void Link::note_elsewhere(Line& line, const Pong& pong, bool is_news) {
+  may_have_moved_ |= is_news;
+  for (const std::string& address : pong.elsewhere) {
+    const bool is_known = std::ranges::count(servers_, address, &Server::address) > 0;
+    if (is_known || !options_.discover_servers || servers_.size() >= kMaxKnownServers) continue;
+    servers_.push_back({address});
+    options_.servers.push_back(address);
+  }
+  if (current_ && !current_->silent_since && !may_have_moved_) close(line);
+}
+
+std::vector<std::string> Link::addresses_for_reading() const {
+  std::vector<std::string> addresses;
+  for (const Server& server : servers_) {
+    if (server.holds_volume != false && std::ranges::count(options_.servers, server.address) > 0) {
+      addresses.push_back(address_of(options_.volume, server.address));
+    }
+  }
+  return addresses;
 }
 
 void Link::note_hint(const std::string& address) {

@@ -1,8 +1,11 @@
-// Keeps a Session connected to the sequencer.
+// Keeps a Session connected to one volume's sequencer.
 //
 // A quiet connection may be a dead server, or a round trip that has just grown to ten seconds, so
 // silence alone never ends one. The link keeps a connection to every server, pings them all while
 // answers are late, and moves to whichever says that it is a later sequencer.
+//
+// It needs no table of where its volume is. It begins by asking every server, and forgets about
+// those that say that the volume is elsewhere, until there is a sign that the volume has moved.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -35,6 +38,8 @@ class Link {
     Packer* packer = nullptr;  // without one, the link's thread makes large messages too
     bool spreads = true;       // leave a crowded sequencer's fetches and changes to another server
     bool wants_office_keys = false;
+    VolumeId volume{};
+    SessionId session{};  // 0 for a new one
   };
 
   Link(asio::io_context& io, Options options);
@@ -56,6 +61,8 @@ class Link {
   const Timing& timing() const { return timing_; }
   const std::string& trouble() const { return trouble_; }  // empty while the servers answer
   const Error& failure() const { return failure_; }        // why work last failed
+  SessionId session_id() const { return session_id_; }
+  bool is_connected() const { return current_; }
   std::string sequencer() const;
   uint64_t bytes_sent() const;
   uint64_t bytes_received() const;
@@ -67,8 +74,9 @@ class Link {
     Clock::time_point next_dial;
     int failures = 0;
     bool refuses_us = false;
-    std::string problem;  // with the last connection to it
-    std::string reason;   // the last that it gave for not serving, which outlives the connection
+    std::optional<bool> holds_volume;  // as it last said
+    std::string problem;               // with the last connection to it
+    std::string reason;  // the last that it gave for not serving, which outlives the connection
   };
 
   struct Line {
@@ -104,6 +112,8 @@ class Link {
   void on_refusal(Line& line, const Refusal& refusal);
   void on_close(Line& line, const Error& why);
   void note_hint(const std::string& address);
+  void note_elsewhere(Line& line, const Pong& pong, bool is_news);
+  std::vector<std::string> addresses_for_reading() const;
 
   void expect_answer();
   void tick_in(Clock::duration delay);
@@ -136,6 +146,7 @@ class Link {
   Clock::time_point last_contact_;   // with a sequencer
   std::string hint_;                 // where others say that the sequencer is
   Clock::time_point hinted_since_;
+  bool may_have_moved_ = false;
   std::string trouble_;
   Error failure_;
   bool stopped_ = false;

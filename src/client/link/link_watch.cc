@@ -18,7 +18,8 @@ constexpr auto kRedialAfter = 3s;      // of silence: TCP's own retries back off
 constexpr auto kAbandonAfter = 45s;    // of silence: opening a connection takes three round trips
 constexpr auto kFollowHintAfter = 3s;  // a configured address of that server would answer sooner
 constexpr auto kShortPatience = 5s;    // once an outage has outlasted the full one
-constexpr size_t kMaxServers = 32;
+// A failover is over sooner, and should not send a firm's clients to the servers of every group.
+constexpr auto kAskEverybodyAfter = 1s;
 
 }  // namespace
 
@@ -73,14 +74,17 @@ void Link::tick() {
 void Link::search(Clock::time_point now, Clock::duration lost_for) {
   const auto is_hinted = [&](const Server& server) { return server.address == hint_; };
   if (!hint_.empty() && now - hinted_since_ > kFollowHintAfter + 3 * round_trip() &&
-      servers_.size() < kMaxServers && std::ranges::none_of(servers_, is_hinted)) {
+      servers_.size() < kMaxKnownServers && std::ranges::none_of(servers_, is_hinted)) {
     servers_.push_back({hint_});
   }
   // Only the others can tell of a new sequencer. But one that still answers pings is merely busy,
   // and a firm's clients who all searched would keep every server busy for good.
   const bool busy =
       current_ && now - current_->silent_since.value_or(now) < round_trip() + kLateAfter;
-  const auto quickest = kBusyTick * std::max<int>(servers_.size() / 2, 1);
+  may_have_moved_ |= !busy && (epoch_ == 0 || lost_for > round_trip() + kAskEverybodyAfter);
+  const auto is_elsewhere = [](const Server& server) { return server.holds_volume == false; };
+  const size_t group = servers_.size() - std::ranges::count_if(servers_, is_elsewhere);
+  const auto quickest = kBusyTick * std::max<int>(group / 2, 1);
   const auto interval =
       busy ? 1s
            : std::max<Clock::duration>(std::min<Clock::duration>(lost_for / 20, 500ms), quickest);
@@ -90,6 +94,7 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
     if (line.open && now - line.last_ping >= (&line == current_ ? 250ms : interval)) ping(line);
   }
   for (Server& server : servers_) {
+    if (is_elsewhere(server) && !may_have_moved_) continue;
     const bool has_hope = std::ranges::any_of(lines_, [&](const Line& line) {
       return line.server == &server &&
              now - line.silent_since.value_or(now) < kRedialAfter + 3 * round_trip();
@@ -100,8 +105,13 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
 
 void Link::report(Clock::time_point now) {
   std::string trouble = "no answer from the servers";
+  if (options_.volume != VolumeId::root)
+    trouble += concat(" of volume ", uint32_t(options_.volume));
+  const bool knows_group =
+      std::ranges::any_of(servers_, [](const Server& one) { return one.holds_volume != false; });
   const char* separator = " (";
   for (const Server& server : servers_) {
+    if (knows_group && server.holds_volume == false) continue;
     const bool answers = std::ranges::any_of(lines_, [&](const Line& line) {
       return line.server == &server && line.open &&
              now - line.connection->last_heard() < kTroubleAfter;

@@ -26,7 +26,7 @@ void Replica::begin(const std::string& sequencer, Subscribe stream, uint32_t cro
   sequencer_ = sequencer;
   crowd_ = crowd;
   if (crowd > 0) stream_ = stream;
-  chosen_ = options_.servers[random_() % options_.servers.size()];
+  chosen_.clear();
   next_dial_ = Clock::now() + jitter();
   check_in(0s);
 }
@@ -43,7 +43,13 @@ void Replica::end() {
 bool Replica::takes(const Request::Question& question) {
   if (sequencer_.empty() || !any_server_answers(question)) return false;
   if (stream_) return streaming_;
-  if (!is_large(question) || chosen_ == sequencer_) return false;
+  if (!is_large(question)) return false;
+  // Not sooner, since some servers may then have yet to say that they are of another group.
+  if (chosen_.empty()) {
+    const std::vector<std::string> all = options_.servers();
+    chosen_ = all.empty() ? sequencer_ : all[random_() % all.size()];
+  }
+  if (chosen_ == sequencer_) return false;
   if (!connection_ && Clock::now() >= next_dial_) dial_one();
   return open_;
 }
@@ -90,7 +96,7 @@ uint64_t Replica::bytes_received() const {
 }
 
 void Replica::dial_one() {
-  std::vector<std::string> others = options_.servers;
+  std::vector<std::string> others = options_.servers();
   std::erase(others, sequencer_);
   if (others.empty()) return;
   if (stream_) chosen_ = others[random_() % others.size()];

@@ -21,7 +21,7 @@ class Replica {
  public:
   struct Options {
     std::shared_ptr<Tls> tls;
-    std::vector<std::string> servers;
+    std::function<std::vector<std::string>()> servers;  // that are believed to hold the volume
     const Timing& timing;
     std::function<void(Request, Session::OnReply)> ask_sequencer;
     std::function<void(const ToServer&)> tell_sequencer;

@@ -1,0 +1,201 @@
+#include "client/link/router.h"
+
+#include "wire/protocol/steps.h"
+
+namespace ahead::client {
+namespace {
+
+// The inode whose volume answers a question that is not split, if it names one.
+std::optional<Ino> subject_of(const Request::Question& question) {
+  const auto subject = []<class Question>(const Question& asked) -> std::optional<Ino> {
+    if constexpr (requires { Ino{asked.ino}; }) {
+      return asked.ino;
+    } else if constexpr (requires { Ino{asked.folder}; }) {
+      return asked.folder;
+    } else if constexpr (requires { Ino{asked.root}; }) {
+      return asked.root;
+    } else if constexpr (std::is_same_v<Question, LeaseInos>) {
+      return Ino::root;
+    }
+    return std::nullopt;
+  };
+  return std::visit(subject, question);
+}
+
+// The same question for each volume, with only that volume's items in its list.
+template <class Question, class Item>
+std::map<VolumeId, Request::Question> split(Question question, std::vector<Item> Question::*list,
+                                            const auto& ino_of) {
+  std::map<VolumeId, Request::Question> parts;
+  for (Item& item : std::exchange(question.*list, {})) {
+    const auto part = parts.try_emplace(volume_of(std::invoke(ino_of, item)), question).first;
+    (std::get<Question>(part->second).*list).push_back(std::move(item));
+  }
+  return parts;
+}
+
+// Empty unless it is a question with a list.
+std::map<VolumeId, Request::Question> split(const Request::Question& question) {
+  if (const auto* inodes = std::get_if<FetchInodes>(&question)) {
+    return split(*inodes, &FetchInodes::inos, std::identity());
+  }
+  if (const auto* report = std::get_if<ReportReads>(&question)) {
+    return split(*report, &ReportReads::reads, &ReportReads::Read::ino);
+  }
+  const auto* tree = std::get_if<FetchTree>(&question);
+  if (!tree) return {};
+  auto parts = split(*tree, &FetchTree::folders, std::identity());
+  for (auto& [volume, part] : parts) std::get<FetchTree>(part).budget /= parts.size();
+  return parts;
+}
+
+}  // namespace
+
+Router::Router(asio::io_context& io, Link::Options options)
+    : io_(io), options_(std::move(options)) {
+  options_.session = link(options_.volume).session_id();
+}
+
+Link& Router::link(VolumeId volume) {
+  if (const auto found = links_.find(volume); found != links_.end()) return found->second;
+  Link::Options options = options_;
+  options.volume = volume;
+  options.handles_for = std::bind_front(&Router::handles_for, this);
+  Link& made = links_.try_emplace(volume, io_, std::move(options)).first->second;
+  if (stopped_) made.stop(*stopped_);
+  return made;
+}
+
+void Router::ask(Request::Question question, Lane lane, Session::OnReply on_reply) {
+  if (auto* path = std::get_if<FetchPath>(&question)) {
+    return follow_path(std::move(*path), lane, std::move(on_reply));
+  }
+  if (auto parts = split(question); !parts.empty()) {
+    return ask_each(std::move(parts), lane, std::move(on_reply));
+  }
+  if (std::holds_alternative<LeaseInos>(question)) {
+    on_reply = [this, on_reply = std::move(on_reply)](Reply reply) {
+      if (reply.lease) lease_signatures_[uint64_t(*reply.lease)] = reply.lease_signature;
+      on_reply(std::move(reply));
+    };
+  }
+  const std::optional<Ino> subject = subject_of(question);
+  link(subject ? volume_of(*subject) : options_.volume)
+      .ask(std::move(question), lane, std::move(on_reply));
+}
+
+void Router::follow_path(FetchPath path, Lane lane, Session::OnReply on_reply) {
+  Link& first = link(volume_of(path.folder));
+  first.ask(path, lane, [this, path, lane, on_reply = std::move(on_reply)](Reply reply) {
+    const size_t passed = reply.facts.names.size();
+    if (!reply.junction || reply.more || passed == 0 || passed > path.names.size()) {
+      return on_reply(std::move(reply));
+    }
+    const Ino root = reply.junction->ino;
+    junctions_[root] = {*reply.junction, reply.facts.names.back().folder};
+    reply.more = true;
+    on_reply(std::move(reply));
+    follow_path({root, {path.names.begin() + passed, path.names.end()}, path.content_up_to}, lane,
+                on_reply);
+  });
+}
+
+void Router::ask_each(std::map<VolumeId, Request::Question> parts, Lane lane,
+                      Session::OnReply on_reply) {
+  if (parts.size() == 1) {
+    auto& [volume, question] = *parts.begin();
+    return link(volume).ask(std::move(question), lane, std::move(on_reply));
+  }
+  struct Whole {
+    Session::OnReply on_reply;
+    size_t open = 0;
+    bool found_some = false;
+    Reply last;
+  };
+  const auto whole = std::make_shared<Whole>(std::move(on_reply), parts.size());
+  const auto take = [whole](Reply reply) {
+    const int error = std::exchange(reply.error, 0);
+    if (!std::exchange(reply.more, true)) {
+      whole->open--;
+      whole->found_some |= error == 0;
+      if (error != 0 && error != ESTALE) whole->last.error = error;
+      std::ranges::copy(std::exchange(reply.unvisited, {}),
+                        std::back_inserter(whole->last.unvisited));
+    }
+    whole->on_reply(std::move(reply));
+    if (whole->open > 0) return;
+    if (!whole->found_some && whole->last.error == 0) whole->last.error = ESTALE;
+    whole->on_reply(std::move(whole->last));
+  };
+  for (auto& [volume, question] : parts) link(volume).ask(std::move(question), lane, take);
+}
+
+// The cache has no handles for a volume's root until it has that inode, and may need them to get
+// it.
+std::vector<SignedHandle> Router::handles_for(Ino ino) const {
+  if (!options_.handles_for) return {};
+  std::vector<SignedHandle> handles = options_.handles_for(ino);
+  const auto junction = junctions_.find(ino);
+  if (!handles.empty() || junction == junctions_.end()) return handles;
+  handles = options_.handles_for(junction->second.folder);
+  handles.insert(handles.begin(), junction->second.handle);
+  return handles;
+}
+
+std::shared_ptr<const Batch> Router::submit_to(VolumeId volume, Batch batch,
+                                               Session::OnJudgement done,
+                                               Deduplication deduplication) {
+  const auto add_lease = [&](uint64_t number) {
+    const auto lease = lease_signatures_.find(number - number % kLeaseInos);
+    if (lease == lease_signatures_.end() ||
+        std::ranges::count(batch.leases, lease->first, &SignedLease::first) > 0)
+      return;
+    batch.leases.push_back({lease->first, lease->second});
+  };
+  if (volume != VolumeId::root) {
+    add_lease(static_cast<uint64_t>(batch.stream));
+    for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+      const auto* mutation = std::get_if<Mutation>(step);
+      if (mutation && mutation->verb == Verb::create)
+        add_lease(number_within_volume(mutation->ino));
+    }
+  }
+  return link(volume).submit(std::move(batch), std::move(done), std::move(deduplication));
+}
+
+void Router::keep_open(const std::vector<Ino>& inos) {
+  std::map<VolumeId, std::vector<Ino>> parts;
+  for (const Ino ino : inos) parts[volume_of(ino)].push_back(ino);
+  for (auto& [volume, part] : parts) link(volume).keep_open(std::move(part));
+}
+
+void Router::stop(const Error& why) {
+  stopped_ = why;
+  for (auto& [volume, link] : links_) link.stop(why);
+}
+
+std::string Router::trouble() const {
+  for (const auto& [volume, link] : links_) {
+    if (!link.trouble().empty() && link.session().waiting()) return link.trouble();
+  }
+  const bool is_busy = open_batches() + open_requests() > 0;
+  return is_busy && links_.size() > 1 ? "" : links_.at(options_.volume).trouble();
+}
+
+Error Router::failure() const {
+  Error why;
+  for (const auto& [volume, link] : links_) {
+    if (link.failure().code != 0 && (why.code == 0 || !link.is_connected())) why = link.failure();
+  }
+  return why;
+}
+
+size_t Router::open_batches() const {
+  return sum([](const Link& link) { return link.session().open_batches(); });
+}
+
+size_t Router::open_requests() const {
+  return sum([](const Link& link) { return link.session().open_requests(); });
+}
+
+}  // namespace ahead::client

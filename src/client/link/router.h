@@ -1,0 +1,86 @@
+// Sends each question and batch to the volume that it is about, over a Link for each volume that
+// has been used. To the rest of the client, the share is one tree. See docs/volumes.md.
+#pragma once
+
+#include <set>
+
+#include "client/link/link.h"
+
+namespace ahead::client {
+
+// Lives on one io_context's thread, and is destroyed only once that has stopped.
+class Router {
+ public:
+  // Every link gets these options. A question that names no inode goes to `options.volume`.
+  Router(asio::io_context& io, Link::Options options);
+
+  // It is made at first use, and lasts as long as the router.
+  Link& link(VolumeId volume);
+
+  // These are as in Link. A question about inodes of several volumes is split, and is answered as
+  // one would be. A FetchPath carries on into the volumes on its way.
+  void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
+  std::shared_ptr<const Batch> submit(Batch batch, Session::OnJudgement done,
+                                      Deduplication deduplication = {});
+  void end_stream(StreamId stream);
+  void keep_open(const std::vector<Ino>& inos);
+  void stop(const Error& why);
+
+  // Over all the links. A volume that is down is no trouble while nothing waits for it.
+  std::string trouble() const;
+  Error failure() const;  // why work last failed; its code is 0 if none has
+  uint64_t bytes_sent() const { return sum(&Link::bytes_sent); }
+  uint64_t bytes_received() const { return sum(&Link::bytes_received); }
+  size_t open_batches() const;
+  size_t open_requests() const;
+
+ private:
+  // The name of a volume's root, as this client was told it.
+  struct Junction {
+    SignedHandle handle;
+    Ino folder{};
+  };
+
+  struct Waiting {
+    Batch batch;
+    Session::OnJudgement done;
+    Deduplication deduplication;
+  };
+  struct Stream {
+    VolumeId volume{};  // of its open batches
+    size_t open = 0;
+    std::deque<Waiting> waiting;
+    uint64_t last_passed = 0;
+    std::optional<Error> broken;
+    std::set<VolumeId> used;
+    bool ended = false;
+  };
+
+  uint64_t sum(const auto& count_of) const {
+    uint64_t total = 0;
+    for (const auto& [volume, link] : links_) total += std::invoke(count_of, link);
+    return total;
+  }
+  void follow_path(FetchPath path, Lane lane, Session::OnReply on_reply);
+  void ask_each(std::map<VolumeId, Request::Question> parts, Lane lane, Session::OnReply on_reply);
+  std::vector<SignedHandle> handles_for(Ino ino) const;
+
+  // Gives the batch to that volume's link, with the leases that its numbers need there.
+  std::shared_ptr<const Batch> submit_to(VolumeId volume, Batch batch, Session::OnJudgement done,
+                                         Deduplication deduplication);
+
+  // router_batches.cc
+  std::shared_ptr<const Batch> send(VolumeId volume, Waiting waiting);
+  void send_in_parts(Waiting waiting);
+  void advance(StreamId id);
+
+  asio::io_context& io_;
+  Link::Options options_;
+  std::map<VolumeId, Link> links_;
+  std::optional<Error> stopped_;
+  std::map<Ino, Junction> junctions_;              // by the volume's root
+  std::map<uint64_t, uint64_t> lease_signatures_;  // by the lease's first number
+  std::map<StreamId, Stream> streams_;
+};
+
+}  // namespace ahead::client
