@@ -1,4 +1,5 @@
 """Drives ahead-lab. AHEAD_BIN names the folder of the programs to use."""
+import json
 import os
 import shutil
 import subprocess
@@ -67,9 +68,9 @@ class Client:
 class Lab:
     """A cluster, for a `with` block. `scratch` is an empty local folder that goes with it."""
 
-    def __init__(self, servers=1, peer_rtt=None, settings=()):
+    def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None):
         self.servers, self._jobs = servers, []
-        self._up = _options(servers=servers, peer_rtt=peer_rtt, set=settings, owner=os.getpid())
+        self._up = _options(servers=servers, groups=groups, peer_rtt=peer_rtt, set=settings, owner=os.getpid())
 
     def __enter__(self):
         self._top = Path(tempfile.mkdtemp(prefix="ahead-"))
@@ -106,8 +107,17 @@ class Lab:
         """kill, stop, pause, resume, wipe or start; `which` is a number, "1,3", "all" or "leader"."""
         self.command("server", which, action)
 
-    def leader(self):
-        return int(self.command("server", "leader", "number"))
+    def leader(self, volume=None):
+        """The sequencer of the root volume, or of the volume at that path."""
+        return int(self.command("server", f"leader:{volume}" if volume else "leader", "number"))
+
+    def volume(self, verb, path, group=None, status=0):
+        """As in volume("create", "tools", group=2) or volume("move", "tools", group=1)."""
+        return ahead(f"volume {verb} {self.folder} {path} {' '.join(_options(group=group))}", status=status)
+
+    def volumes(self):
+        """What `ahead volume list --json` says, by path."""
+        return {one["path"]: one for one in json.loads(ahead(f"volume list {self.folder} --json").output)}
 
     def partition(self, which, *flags):
         """Needs peer_rtt. The flags are --mute and --deaf; "all" heals."""

@@ -20,11 +20,11 @@ done"""
 class Writer:
     """Writes on the client until finish(), under `ahead run` or on the plain mount."""
 
-    def __init__(self, client, ahead, large=200_000, rest=0.01):
+    def __init__(self, client, ahead, large=200_000, rest=0.01, cwd="."):
         place = Path(tempfile.mkdtemp(dir=client.lab.scratch))
-        self._stop, self._sums, self._folder = place / "stop", place / "sums", place.name
-        script = SCRIPT.format(folder=self._folder, stop=self._stop, large=large, rest=rest)
-        self._job = (client.start if ahead else client.start_plain)(script)
+        self._stop, self._sums, self._folder = place / "stop", place / "sums", f"{cwd}/{place.name}"
+        script = SCRIPT.format(folder=place.name, stop=self._stop, large=large, rest=rest)
+        self._job = (client.start if ahead else client.start_plain)(script, cwd=cwd)
         self.lines, self.moments = [], []
         self._reader = threading.Thread(target=self._read, daemon=True)
         self._reader.start()

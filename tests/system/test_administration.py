@@ -72,7 +72,7 @@ def test_completion_follows_the_commands():
         return local(f"""source <({BIN}/ahead completion); COMP_WORDS=(ahead {line}); COMP_CWORD=$((${{#COMP_WORDS[@]}} - 1))
                          _ahead || true; echo "${{COMPREPLY[*]}}" """).output.split()
 
-    assert complete("cl") == ["client", "cluster"]
+    assert complete("cl") == ["client", "clone", "cluster"]
     assert complete("user re") == ["revoke"]
     assert complete("run --wait --max") == ["--max-undo"]
     assert "bash" in complete("run -- bas")

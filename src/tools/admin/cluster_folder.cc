@@ -40,14 +40,15 @@ Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_fold
   return Tls::create(*credentials);
 }
 
-Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Arguments& arguments) {
+Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Arguments& arguments,
+                                                                   VolumeId volume) {
   const auto servers = client_addresses(arguments);
   AHEAD_TRY(servers);
   const auto patience = arguments.duration("--patience");
   AHEAD_TRY(patience);
   const auto tls = administrator_tls(authority_of(arguments));
   AHEAD_TRY(tls);
-  return client::DirectLink::connect(*tls, *servers, *patience);
+  return client::DirectLink::connect(*tls, *servers, *patience, volume);
 }
 
 Result<std::unique_ptr<client::DirectLink>> reach_volume(const Arguments& arguments) {

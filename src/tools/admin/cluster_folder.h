@@ -13,7 +13,8 @@ Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_fold
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments);
 
 // With a server's credentials, and so as root. The command must have --patience.
-Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Arguments& arguments);
+Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(
+    const Arguments& arguments, VolumeId volume = VolumeId::root);
 // The same, for the volume whose root is PATH. It fails unless the cluster is at version 7.
 Result<std::unique_ptr<client::DirectLink>> reach_volume(const Arguments& arguments);
 

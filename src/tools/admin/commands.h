@@ -15,5 +15,6 @@ std::vector<Command> quota_commands();
 std::vector<Command> share_commands();
 std::vector<Command> snapshot_commands();
 std::vector<Command> user_commands();
+std::vector<Command> volume_commands();
 
 }  // namespace ahead::tools

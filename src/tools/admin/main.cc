@@ -38,6 +38,7 @@ int main(int argc, char** argv) {
   program.add(office_commands());
   program.add(doctor_commands());
   program.add(cluster_commands());
+  program.add(volume_commands());
   program.add(user_commands());
   program.add(share_commands());
   program.add(quota_commands());

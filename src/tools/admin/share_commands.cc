@@ -12,13 +12,15 @@
 #include "tools/admin/commands.h"
 #include "tools/admin/restore.h"
 #include "tools/admin/snapshots.h"
+#include "tools/admin/volumes.h"
 #include "wire/trust/register.h"
 
 namespace ahead::tools {
 namespace {
 
-Status fsck(const Arguments& arguments) {
-  const auto link = reach_as_administrator(arguments);
+// Returns how many problems it has printed.
+Result<uint64_t> check_volume(const Arguments& arguments, const VolumeEntry& volume, bool is_only) {
+  const auto link = reach_as_administrator(arguments, volume.id);
   AHEAD_TRY(link);
   uint64_t inodes = 0, bytes = 0, problems = 0;
   AHEAD_TRY((*link)->ask(CheckShare{}, [&](const Reply& reply, bool restart) {
@@ -30,7 +32,28 @@ Status fsck(const Arguments& arguments) {
     for (const std::string& problem : findings.problems) std::cout << problem << '\n';
     return Status();
   }));
-  std::cout << "Checked " << inodes << " inodes and " << format_size(bytes) << " of content.\n";
+  std::cout << "Checked " << inodes << " inodes and " << format_size(bytes) << " of content"
+            << (is_only ? "" : " in /" + volume.path) << ".\n";
+  return problems;
+}
+
+Status fsck(const Arguments& arguments) {
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  auto volumes = all_volumes(arguments, **link);
+  AHEAD_TRY(volumes);
+  const bool is_only = volumes->size() == 1;
+  if (arguments.has("PATH")) {
+    const auto chosen = volume_at(arguments, **link, arguments.text("PATH"));
+    AHEAD_TRY(chosen);
+    *volumes = {*chosen};
+  }
+  uint64_t problems = 0;
+  for (const VolumeEntry& volume : *volumes) {
+    const auto found = check_volume(arguments, volume, is_only);
+    AHEAD_TRY(found);
+    problems += *found;
+  }
   if (problems > 0) return Error{EIO, concat("problems found: ", problems)};
   return {};
 }
@@ -236,7 +259,6 @@ std::vector<Command> share_commands() {
   const Parameter file = {"FILE", "The backup"};
   const Parameter patience = {"--patience TIME", "How long to wait for an answer", "10m"};
   return {
-      {"fsck", "Check the namespace, and all content against its hashes", {folder, patience}, fsck},
       {"backup",
        "Save a snapshot of the share in a file",
        {{"DIR", "The folder that `ahead cluster init` made, or one from `ahead user add --backup`"},
@@ -250,6 +272,10 @@ std::vector<Command> share_commands() {
        "Check that a backup is whole and can be restored, without any server",
        {file, {"--json", "Print JSON"}},
        verify_backup},
+      {"fsck",
+       "Check the namespace, and all content against its hashes",
+       {folder, {"[PATH]", "The root of the one volume to check; by default, all"}, patience},
+       fsck},
       {"restore",
        "Fill an empty share from a backup, or bring back one path; run it again to resume",
        {folder,

@@ -11,7 +11,25 @@ namespace ahead::tools {
 
 using namespace std::chrono_literals;
 
-Result<Survey> Survey::take(const std::string& folder) {
+Result<std::map<GroupId, std::set<ServerId>>> Survey::groups_in(const std::string& folder) {
+  auto names = list_folder(folder);
+  AHEAD_TRY(names);
+  names->push_back(".");
+  std::map<GroupId, std::set<ServerId>> groups;
+  for (const std::string& name : *names) {
+    auto file = ConfigFile::open(folder + "/" + name + "/server.toml");
+    if (!file) continue;
+    GroupId group = kFirstGroup;
+    ServerId id =
+        name.starts_with("server-") ? std::atoi(name.c_str() + std::strlen("server-")) : 0;
+    file->read("group", group);
+    file->read("cluster.id", id);
+    groups[group].insert(id);
+  }
+  return groups;
+}
+
+Result<Survey> Survey::take(const std::string& folder, GroupId group) {
   auto names = list_folder(folder);
   AHEAD_TRY(names);
   names->push_back(".");
@@ -20,6 +38,9 @@ Result<Survey> Survey::take(const std::string& folder) {
   for (const std::string& name : *names) {
     auto file = ConfigFile::open(folder + "/" + name + "/server.toml");
     if (!file || !file->has("cluster")) continue;
+    GroupId its_group = kFirstGroup;
+    file->read("group", its_group);
+    if (its_group != group) continue;
     ClusterConfig config;
     config.read(*file);
     file->read_path("credentials", credentials);
@@ -75,11 +96,13 @@ Result<Membership> Survey::change(const R& request, ServerId shunned) {
   return why;
 }
 
-Result<Membership> Survey::add(const std::string& peer_address) {
-  return change(AddServer{peer_address}, 0);
+Result<Membership> Survey::add(const std::string& peer_address, ServerId least_id) {
+  return change(AddServer{peer_address, least_id}, 0);
 }
 
-Result<Membership> Survey::remove(ServerId id) { return change(RemoveServer{id}, id); }
+Result<Membership> Survey::remove(ServerId id, bool is_foreign) {
+  return change(RemoveServer{id, is_foreign}, id);
+}
 
 Status Survey::refresh() {
   const std::vector<std::string> asked(addresses_.begin(), addresses_.end());

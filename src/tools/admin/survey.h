@@ -9,10 +9,13 @@ namespace ahead::tools {
 
 using namespace server::cluster;
 
-// The running cluster, as reached with the server.toml files in a folder or its subfolders.
+// One running group, as reached with the server.toml files in a folder or its subfolders.
 class Survey {
  public:
-  static Result<Survey> take(const std::string& folder);
+  // ENOENT if the folder has no server of that group, or only a single one without peers.
+  static Result<Survey> take(const std::string& folder, GroupId group);
+  // The groups that the folder has servers of, and the ids that those have or had.
+  static Result<std::map<GroupId, std::set<ServerId>>> groups_in(const std::string& folder);
 
   const Membership& membership() const { return membership_; }
   // Null if that server did not answer.
@@ -27,8 +30,8 @@ class Survey {
   Result<server::Position> let_followers_reach_head();
 
   // These return the new membership. They keep trying for a while, since an election may be on.
-  Result<Membership> add(const std::string& peer_address);
-  Result<Membership> remove(ServerId id);
+  Result<Membership> add(const std::string& peer_address, ServerId least_id);
+  Result<Membership> remove(ServerId id, bool is_foreign);
 
  private:
   // Asks any server that votes, but for `shunned`.

@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "tools/admin/cluster_folder.h"
 #include "tools/admin/commands.h"
+#include "tools/admin/volumes.h"
 #include "wire/trust/authority.h"
 #include "wire/trust/identity.h"
 #include "wire/trust/register.h"
@@ -145,6 +146,9 @@ Status revoke(const Arguments& arguments) {
   for (Issued& one : *listed) {
     one.revoked = true;
     AHEAD_TRY(write_to_register(authority, one));
+  }
+  if (const Status told = revoke_in_other_volumes(arguments, **servers, *order); !told) {
+    return Error{EIO, "it is not revoked everywhere; try again: " + told.error().message};
   }
   if (order->name.empty()) {
     std::cout << "Revoked certificate " << word << ".\n";

@@ -32,13 +32,17 @@ Status populate(const Lab& lab, const Arguments& arguments) {
       }
     }
   }
-  return act_on_servers(lab, *choose_servers(lab, "all"), "start");
+  AHEAD_TRY(act_on_servers(lab, *choose_servers(lab, "all"), "start"));
+  return announce_groups(lab);
 }
 
 Status up(const Arguments& arguments) {
   namespace stdfs = std::filesystem;
   const auto servers = arguments.number("--servers", 1, kMaxServers);
   AHEAD_TRY(servers);
+  const auto groups = arguments.number("--groups", 1, *servers);
+  AHEAD_TRY(groups);
+  if (*servers % *groups != 0) return Error{EINVAL, "--servers must be a multiple of --groups"};
   const auto owner = arguments.number("--owner", 0, INT32_MAX);
   AHEAD_TRY(owner);
   if (arguments.has("--peer-rtt")) AHEAD_TRY(arguments.duration("--peer-rtt"));
@@ -53,6 +57,7 @@ Status up(const Arguments& arguments) {
   const Lab lab{.folder = stdfs::canonical(folder),
                 .network = claim->network,
                 .servers = static_cast<int>(*servers),
+                .groups = static_cast<int>(*groups),
                 .peers_relayed = arguments.has("--peer-rtt")};
   AHEAD_TRY(lab.save());
   AHEAD_TRY(start_link_emulator(lab, std::move(*claim), static_cast<pid_t>(*owner)));
@@ -155,13 +160,16 @@ auto in_lab(Status (*command)(const Lab&, const Arguments&)) {
 
 std::vector<Command> lab_commands() {
   const Parameter folder = {"DIR", "The lab's folder"}, name = {"NAME", "The client's name"};
-  const Parameter which = {"WHICH", "all, leader (the sequencer), or numbers such as 2 or 1,3"};
+  const Parameter which = {
+      "WHICH",
+      "all, leader (the sequencer), leader:PATH (a volume's), or numbers such as 2 or 1,3"};
   const Parameter setting = {"--set LINE", "A further line for the TOML file; may be repeated"};
   return {
       {"up",
        "Create a lab and start its servers",
        {folder,
         {"--servers N", "How many", "3"},
+        {"--groups N", "Deal them, in order, into this many groups", "1"},
         {"--peer-rtt TIME", "Emulate the links between servers too, so that they can be cut"},
         {"--owner PID", "Take the lab down when this process ends", "0"},
         setting},

@@ -20,15 +20,16 @@ Result<Lab> Lab::open(const std::string& folder) {
   Lab lab{.folder = path.parent_path()};
   file->require("network", lab.network);
   file->require("servers", lab.servers);
+  file->read("groups", lab.groups);
   file->require("peers_relayed", lab.peers_relayed);
   AHEAD_TRY(file->finish());
   return lab;
 }
 
 Status Lab::save() const {
-  return write_toml(path("lab.toml"),
-                    {concat("network = '", network, "'"), concat("servers = ", servers),
-                     concat("peers_relayed = ", std::boolalpha, peers_relayed)});
+  return write_toml(path("lab.toml"), {concat("network = '", network, "'"),
+                                       concat("servers = ", servers), concat("groups = ", groups),
+                                       concat("peers_relayed = ", std::boolalpha, peers_relayed)});
 }
 
 std::vector<std::string> Lab::clients() const {

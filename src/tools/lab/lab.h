@@ -25,6 +25,7 @@ struct Lab {
   std::string folder;   // absolute
   std::string network;  // "127.x.y"
   int servers = 0;
+  int groups = 1;              // the servers are dealt into them in order
   bool peers_relayed = false;  // the servers reach each other through the link emulator
 
   static Result<Lab> open(const std::string& folder);
@@ -32,6 +33,12 @@ struct Lab {
 
   std::string path(const std::string& name) const { return folder + "/" + name; }
   std::string server_folder(int server) const { return path("server-" + std::to_string(server)); }
+
+  int group_size() const { return servers / groups; }
+  int group_of(int server) const { return 1 + (server - 1) / group_size(); }
+  std::string client_address(int server) const {
+    return host(server) + ":" + std::to_string(kClientPort);
+  }
 
   // Where a server listens, and where the other servers reach it.
   std::string host(int server) const { return network + "." + std::to_string(server); }

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "server/cluster/peers/caller.h"
 #include "server/cluster/peers/config.h"
+#include "tools/admin/volumes.h"
 
 namespace ahead::tools::lab {
 namespace {
@@ -23,7 +24,7 @@ Status create_server(const Lab& lab, int server, const Authority& authority,
   AHEAD_TRY(credentials);
   AHEAD_TRY(credentials->save(folder + "/credentials"));
   AHEAD_TRY(make_folder(folder + "/data"));
-  const std::string address = concat(lab.host(server), ":", kClientPort);
+  const std::string address = lab.client_address(server);
   AHEAD_TRY(make_folder(lab.path("addresses")));
   AHEAD_TRY(replace_file(lab.path(concat("addresses/", server)), address));
 
@@ -34,10 +35,21 @@ Status create_server(const Lab& lab, int server, const Authority& authority,
       "credentials = 'credentials'",
   };
   lines.insert(lines.end(), settings.begin(), settings.end());
-  if (lab.servers > 1) {
+  const int group = lab.group_of(server);
+  if (group > 1) {
+    std::vector<std::string> known;
+    for (int other = 1; other <= lab.servers; other++) {
+      if (lab.group_of(other) == 1 || lab.group_of(other) == group)
+        known.push_back(lab.client_address(other));
+    }
+    lines.push_back(concat("group = ", group));
+    lines.push_back("known_servers = " + toml_list(known));
+  }
+  if (lab.group_size() > 1) {
     std::vector<std::string> peers;
-    for (int peer = 1; peer <= lab.servers; peer++) {
-      peers.push_back(concat(lab.peer_host(peer), ":", kPeerPort));
+    for (int peer = 1; peer <= group * lab.group_size(); peer++) {
+      peers.push_back(lab.group_of(peer) == group ? concat(lab.peer_host(peer), ":", kPeerPort)
+                                                  : server::cluster::kInAnotherGroup);
     }
     lines.push_back(concat("cluster.id = ", server));
     lines.push_back("cluster.servers = " + toml_list(peers));
@@ -47,12 +59,13 @@ Status create_server(const Lab& lab, int server, const Authority& authority,
   return write_toml(folder + "/server.toml", lines);
 }
 
-// What each server says of itself. Those that are down or paused are not asked.
-Result<std::vector<server::cluster::Report>> survey(const Lab& lab,
+// What each server of a group says of itself. Those that are down or paused are not asked.
+Result<std::vector<server::cluster::Report>> survey(const Lab& lab, int group,
                                                     server::cluster::Caller& caller) {
   std::vector<std::string> addresses;
   for (int server = 1; server <= lab.servers; server++) {
-    if (lab.server(server).is_running() && !lab.server(server).is_paused()) {
+    if (lab.group_of(server) == group && lab.server(server).is_running() &&
+        !lab.server(server).is_paused()) {
       addresses.push_back(concat(lab.host(server), ":", kPeerPort));
     }
   }
@@ -90,7 +103,7 @@ bool is_settled(const std::vector<server::cluster::Report>& reports,
 // After `late`, a cluster in which nobody votes is taken to be waiting for some other server.
 Status await_ready(const Lab& lab, int server, Clock::time_point late) {
   const Part part = lab.server(server);
-  if (lab.servers == 1) {
+  if (lab.group_size() == 1) {
     return part.await("become ready", kStartPatience,
                       [&] { return part.log_since_start().find("ready: ") != std::string::npos; });
   }
@@ -98,25 +111,44 @@ Status await_ready(const Lab& lab, int server, Clock::time_point late) {
   AHEAD_TRY(tls);
   server::cluster::Caller caller(*tls);
   return part.await("get its vote", kStartPatience, [&] {
-    const auto reports = survey(lab, caller);
+    const auto reports = survey(lab, lab.group_of(server), caller);
     return reports && is_settled(*reports, server, Clock::now() > late);
   });
 }
 
 Result<int> find_leader(const Lab& lab) {
-  if (lab.servers == 1) return 1;
+  if (lab.group_size() == 1) return 1;
   const auto tls = peer_tls(lab);
   AHEAD_TRY(tls);
   server::cluster::Caller caller(*tls);
   const auto deadline = Clock::now() + kElectionPatience;
   for (; Clock::now() < deadline; std::this_thread::sleep_for(20ms)) {
-    const auto reports = survey(lab, caller);
+    const auto reports = survey(lab, 1, caller);
     if (!reports) continue;
     const auto newest =
         std::ranges::max_element(*reports, {}, [](const server::cluster::Report& report) {
           return std::pair(report.epoch, report.leading);
         });
     if (newest != reports->end() && newest->leading) return static_cast<int>(newest->id);
+  }
+  return Error{EAGAIN, "no server leads"};
+}
+
+// As the administrator's commands would be given them.
+Arguments arguments_for(const Lab& lab) {
+  return Arguments({{"DIR", {lab.folder}}, {"--patience", {"30s"}}});
+}
+
+Result<int> find_leader_of(const Lab& lab, const std::string& path) {
+  for (const auto end = Clock::now() + kElectionPatience; Clock::now() < end;
+       std::this_thread::sleep_for(20ms)) {
+    const auto volumes = VolumeSurvey::take(arguments_for(lab), false);
+    AHEAD_TRY(volumes);
+    const auto volume = volume_at(volumes->table, path);
+    AHEAD_TRY(volume);
+    for (int server = 1; server <= lab.servers; server++) {
+      if (volumes->rows[size_t(volume->id)].sequencer == lab.client_address(server)) return server;
+    }
   }
   return Error{EAGAIN, "no server leads"};
 }
@@ -153,9 +185,31 @@ Status create_servers(const Lab& lab, const Authority& authority,
   return {};
 }
 
+Status announce_groups(const Lab& lab) {
+  if (lab.groups == 1) return {};
+  auto link = reach_as_administrator(arguments_for(lab));
+  // A new cluster takes a moment to reach the version that its servers have in common.
+  for (const auto end = Clock::now() + kElectionPatience;
+       link && (*link)->welcome().version < kVolumesVersion && Clock::now() < end;) {
+    link = reach_as_administrator(arguments_for(lab));
+  }
+  AHEAD_TRY(link);
+  AHEAD_TRY(change_volume_table(arguments_for(lab), **link, [&](VolumeTable& table) {
+    table.groups.clear();
+    for (int server = 1; server <= lab.servers; server++) {
+      table.last_group = lab.group_of(server);
+      if (!table.find_group(table.last_group)) table.groups.push_back({table.last_group});
+      table.groups.back().servers.push_back(lab.client_address(server));
+    }
+    return Status();
+  }));
+  return {};
+}
+
 Result<std::vector<int>> choose_servers(const Lab& lab, const std::string& which) {
-  if (which == "leader") {
-    const auto leader = find_leader(lab);
+  if (which == "leader" || which.starts_with("leader:")) {
+    const auto leader = which == "leader" ? find_leader(lab)
+                                          : find_leader_of(lab, which.substr(which.find(':') + 1));
     AHEAD_TRY(leader);
     return std::vector{*leader};
   }

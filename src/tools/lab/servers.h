@@ -9,7 +9,10 @@ namespace ahead::tools::lab {
 Status create_servers(const Lab& lab, const Authority& authority,
                       const std::vector<std::string>& settings);
 
-// `which` is "all", "leader", or numbers such as "2" or "1,3".
+// Once they run: puts their groups in the table of volumes.
+Status announce_groups(const Lab& lab);
+
+// `which` is "all", "leader", "leader:PATH", or numbers such as "2" or "1,3".
 Result<std::vector<int>> choose_servers(const Lab& lab, const std::string& which);
 
 // `action` is kill, stop, pause, resume, wipe or start.

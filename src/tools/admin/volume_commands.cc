@@ -1,0 +1,332 @@
+// `ahead volume ...`, and the draining of a group. Each can be interrupted and run again.
+#include <dirent.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <iostream>
+#include <thread>
+
+#include "base/log.h"
+#include "tools/admin/commands.h"
+#include "tools/admin/volumes.h"
+#include "wire/trust/identity.h"
+
+namespace ahead::tools {
+namespace {
+
+using namespace std::chrono_literals;
+using client::DirectLink;
+
+Result<GroupId> group_in(const VolumeTable& table, const Arguments& arguments,
+                         const std::string& name) {
+  const auto number = arguments.number(name, kFirstGroup, UINT32_MAX);
+  AHEAD_TRY(number);
+  if (table.find_group(*number)) return static_cast<GroupId>(*number);
+  return Error{ENOENT, concat("there is no group ", *number, ": see `ahead group list`")};
+}
+
+// The first of those with the fewest volumes, or 0 if there is none but `shunned`.
+GroupId emptiest_group(const VolumeTable& table, GroupId shunned = 0) {
+  std::pair<size_t, GroupId> best{SIZE_MAX, 0};
+  for (const GroupEntry& group : table.groups) {
+    const size_t count = std::ranges::count_if(table.volumes, [&](const VolumeEntry& volume) {
+      return (volume.moving_to ?: volume.group) == group.id;
+    });
+    if (group.id != shunned) best = std::min(best, {count, group.id});
+  }
+  return best.second;
+}
+
+Result<Inode> new_root(const Arguments& arguments) {
+  const bool is_lab = ::access((arguments.text("DIR") + "/lab.toml").c_str(), F_OK) == 0;
+  const std::string text = arguments.has("--mode") ? arguments.text("--mode")
+                           : is_lab                ? "777"
+                                                   : "755";
+  uint32_t mode = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), mode, 8);
+  if (error != std::errc() || *end || mode > 07777) {
+    return Error{EINVAL, "--mode must be octal, such as 2770"};
+  }
+  const auto owner = arguments.has("--owner") ? parse_identity(arguments.text("--owner"))
+                     : is_lab                 ? own_identity()
+                                              : Result(Identity{});
+  AHEAD_TRY(owner);
+  const Time now = wall_time().count();
+  return Inode{.mode = S_IFDIR | mode,
+               .uid = owner->uid,
+               .gid = owner->gid,
+               .links = 2,
+               .atime = now,
+               .mtime = now,
+               .ctime = now};
+}
+
+// Where a new volume is to be.
+struct Site {
+  std::vector<Ino> above;  // as in VolumeEntry
+  Ino occupant{};          // an empty folder, or the volume's root from an earlier try
+};
+
+Result<Site> look_at_site(DirectLink& link, const std::vector<std::string>& names) {
+  std::vector<Name> found;
+  std::map<Ino, Inode> inodes;
+  AHEAD_TRY(link.ask(FetchPath{Ino::root, names}, [&](const Reply& reply, bool) {
+    for (const Names& step : reply.facts.names) found.push_back(step.names.at(0));
+    for (const Inode& inode : reply.facts.inodes) inodes[inode.ino] = inode;
+    return Status();
+  }));
+  Site site{{Ino::root}};
+  for (size_t i = 0; i + 1 < names.size(); i++) {
+    if (i >= found.size() || found[i].type != DT_DIR) {
+      return Error{ENOENT,
+                   "/" + joined(std::span(names).first(i + 1)) + " is not a folder: make it first"};
+    }
+    site.above.insert(site.above.begin(), found[i].ino);
+  }
+  site.occupant = found.back().ino;
+  if (site.occupant == Ino::none || is_volume_root(site.occupant)) return site;
+  if (inodes[site.occupant].is_folder() && inodes[site.occupant].size == 0) return site;
+  return Error{EEXIST, "/" + joined(names) + " exists, and is not an empty folder"};
+}
+
+// From here on those folders stay as they are, so the copies that the new volume gets stay true.
+Result<Inheritance> pin(const Arguments& arguments, const Site& site,
+                        const std::vector<std::string>& names, VolumeId below) {
+  Inheritance whole;
+  while (whole.above.size() < site.above.size()) {
+    const Ino folder = site.above[whole.above.size()];
+    const auto link = reach_as_administrator(arguments, volume_of(folder));
+    AHEAD_TRY(link);
+    auto reply = (*link)->ask(ManageVolumes{PinFolders{folder, below}});
+    AHEAD_TRY(reply);
+    if (!reply->inheritance) return Error{EPROTO, "a malformed answer"};
+    reply->inheritance->above.insert(reply->inheritance->above.begin(), whole.above.begin(),
+                                     whole.above.end());
+    whole = std::move(*reply->inheritance);
+  }
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto again = look_at_site(**link, names);
+  AHEAD_TRY(again);
+  if (again->above != site.above || whole.above.size() != names.size()) {
+    return Error{EAGAIN, "a folder above it has just been renamed: try again"};
+  }
+  for (size_t i = 0; i < names.size(); i++) whole.above[i].name_below = names[names.size() - 1 - i];
+  return whole;
+}
+
+Status anchor(const Arguments& arguments, DirectLink& root, const AnchorVolume& order) {
+  const auto link = reach_as_administrator(arguments, volume_of(order.root.ino));
+  AHEAD_TRY(link);
+  // Whoever revokes somebody from now on finds this volume in the table.
+  const auto revoked = root.ask(ListRevocations{});
+  AHEAD_TRY(revoked);
+  for (const Revoke& one : revoked->revocations) AHEAD_TRY((*link)->ask(one));
+  AHEAD_TRY((*link)->ask(ManageVolumes{order}));
+  return {};
+}
+
+Status attach(DirectLink& link, const Site& site, const std::string& name, Ino root) {
+  if (site.occupant == root) return {};
+  const Time now = wall_time().count();
+  const Ino folder = site.above.front();
+  if (site.occupant != Ino::none) {
+    link.add({.verb = Verb::remove,
+              .flags = Mutation::kFolder,
+              .time = now,
+              .folder = folder,
+              .name = name});
+  }
+  link.add({.verb = Verb::create,
+            .time = now,
+            .ino = root,
+            .folder = folder,
+            .name = name,
+            .mode = S_IFDIR});
+  return link.save();
+}
+
+Status create(const Arguments& arguments) {
+  const auto names = names_on(arguments.text("PATH"));
+  AHEAD_TRY(names);
+  const std::string path = joined(*names);
+  auto root = new_root(arguments);
+  AHEAD_TRY(root);
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto unchanged =
+      change_volume_table(arguments, **link, [](VolumeTable&) { return Status(); });
+  AHEAD_TRY(unchanged);
+  if (volume_at(*unchanged, path)) return Error{EEXIST, "/" + path + " is a volume already"};
+  const auto site = look_at_site(**link, *names);
+  AHEAD_TRY(site);
+
+  Inheritance inheritance;
+  VolumeEntry made;
+  AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
+    const auto group =
+        arguments.has("--group") ? group_in(table, arguments, "--group") : emptiest_group(table);
+    AHEAD_TRY(group);
+    // An earlier try may have got this far, with a group that is down. It then gives up its path.
+    for (VolumeEntry& other : table.volumes) {
+      const bool has_name = site->occupant == root_of(other.id);
+      if (other.path == path && other.group != *group && !has_name) other.path += "/(abandoned)";
+    }
+    const auto begun = std::ranges::find(table.volumes, path, &VolumeEntry::path);
+    made = {.id = VolumeId(table.volumes.size()),
+            .path = path,
+            .above = site->above,
+            .group = *group,
+            .seat = table.free_seat(*group)};
+    if (begun != table.volumes.end()) {
+      made = *begun;
+    } else if (table.volumes.size() == kMaxVolumes) {
+      return Error{ENOSPC, concat("a share can have only ", kMaxVolumes, " volumes")};
+    } else {
+      table.volumes.push_back(made);
+    }
+    auto pinned = pin(arguments, *site, *names, made.id);
+    AHEAD_TRY(pinned);
+    inheritance = std::move(*pinned);
+    return {};
+  }));
+  root->ino = root_of(made.id);
+  root->parent = site->above.front();
+  AHEAD_TRY(anchor(arguments, **link, {inheritance, *root}));
+  AHEAD_TRY(attach(**link, *site, names->back(), root->ino));
+  AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) {
+    table.volumes[static_cast<size_t>(made.id)].is_attached = true;
+    return Status();
+  }));
+  std::cout << "/" << path << " is volume " << uint32_t(made.id) << ", on group " << made.group
+            << ".\n";
+  return {};
+}
+
+// The servers do the moving. Naming the group that it is on gives up a move that is under way.
+Status order_move(VolumeEntry& volume, GroupId group) {
+  if ((volume.moving_to ?: volume.group) == group) return {};
+  if (volume.id == VolumeId::root) {
+    return Error{EINVAL,
+                 "the root volume stays on group 1: replace that group's servers instead, "
+                 "with `ahead cluster add` and `remove`"};
+  }
+  volume.moving_to = group == volume.group ? 0 : group;
+  if (volume.moving_to != 0) volume.next_generation++;
+  volume.freeze++;
+  return {};
+}
+
+Status await_move(const Arguments& arguments, DirectLink& root, VolumeId id, GroupId group) {
+  std::string said;
+  for (auto next_word = Clock::now() + 2s;; std::this_thread::sleep_for(50ms)) {
+    const auto table = read_volume_table(arguments, root);
+    AHEAD_TRY(table);
+    const VolumeEntry& volume = *table->find(id);
+    if ((volume.moving_to ?: volume.group) != group) {
+      return Error{ECANCELED, "somebody else has changed where /" + volume.path + " is to be"};
+    }
+    if (volume.moving_to == 0) {
+      AHEAD_TRY(reach_as_administrator(arguments, id));
+      std::cout << "/" << volume.path << " is served from group " << group << ".\n";
+      return {};
+    }
+    if (Clock::now() < next_word) continue;
+    const auto survey = VolumeSurvey::take(arguments, false);
+    next_word = Clock::now() + 2s;
+    if (!survey || !survey->table.find(id)) continue;
+    const std::string& state = survey->rows[static_cast<size_t>(id)].state;
+    if (std::exchange(said, state) != state)
+      std::cerr << "/" << volume.path << ": " << state << '\n';
+  }
+}
+
+Status move(const Arguments& arguments) {
+  if (!arguments.has("--group")) return Error{EINVAL, "say where to, with --group"};
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  VolumeId id{};
+  GroupId target = 0;
+  AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
+    const auto volume = volume_at(table, arguments.text("PATH"));
+    AHEAD_TRY(volume);
+    const auto group = group_in(table, arguments, "--group");
+    AHEAD_TRY(group);
+    id = volume->id;
+    target = *group;
+    return order_move(table.volumes[static_cast<size_t>(id)], target);
+  }));
+  return await_move(arguments, **link, id, target);
+}
+
+// One at a time, so that each move has the disks to itself and only one volume is ever paused.
+Status drain(const Arguments& arguments) {
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  for (;;) {
+    std::optional<VolumeEntry> leaving;
+    AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
+      const auto group = group_in(table, arguments, "GROUP");
+      AHEAD_TRY(group);
+      const auto volume = std::ranges::find_if(table.volumes, [&](const VolumeEntry& one) {
+        return one.id != VolumeId::root && one.is_attached &&
+               (one.group == *group || one.moving_to == *group);
+      });
+      leaving.reset();
+      if (volume == table.volumes.end()) return {};
+      const GroupId target = volume->group != *group ? volume->group : volume->moving_to ?: emptiest_group(table, *group);
+      if (target == 0) return Error{EINVAL, "there is no other group: see `ahead group add`"};
+      AHEAD_TRY(order_move(*volume, target));
+      leaving = *volume;
+      return {};
+    }));
+    if (!leaving) break;
+    AHEAD_TRY(await_move(arguments, **link, leaving->id, leaving->moving_to ?: leaving->group));
+  }
+  const std::string group = arguments.text("GROUP");
+  std::cout << "Group " << group
+            << (group == "1" ? " holds only the root volume.\n" : " holds no volume.\n");
+  return {};
+}
+
+Status list(const Arguments& arguments) {
+  const auto survey = VolumeSurvey::take(arguments, true);
+  AHEAD_TRY(survey);
+  arguments.has("--json") ? survey->print_json() : survey->print();
+  return {};
+}
+
+}  // namespace
+
+std::vector<Command> volume_commands() {
+  const Parameter folder = {"DIR", "The folder that `ahead cluster init` made"};
+  const Parameter path = {"PATH", "The volume's root, relative to the share's"};
+  const Parameter patience = {"--patience TIME", "How long to wait for an answer", "60s"};
+  return {
+      {"volume", "Give parts of the share sequencers and disks of their own"},
+      {"volume create",
+       "Make PATH, which must be absent or an empty folder, the root of a new volume",
+       {folder,
+        path,
+        {"--group G", "The group of servers to hold it; by default, the one with the fewest"},
+        {"--owner IDS", "Of its root, as UID:GID; by default root, or in a lab you"},
+        {"--mode MODE", "Of its root, in octal; by default 755, or in a lab 777"},
+        patience},
+       create},
+      {"volume move",
+       "Move a volume to another group while it is in use. The servers carry on if this is "
+       "interrupted; to give a move up, name the group that the volume is on",
+       {folder, path, {"--group G", "Where to"}, patience},
+       move},
+      {"volume list",
+       "Show each volume's group, sequencer, size and load",
+       {folder, {"--json", "Print it as JSON"}},
+       list},
+      {"group drain",
+       "Move a group's volumes to the other groups, one at a time",
+       {folder, {"GROUP", "Its number"}, patience},
+       drain},
+  };
+}
+
+}  // namespace ahead::tools

@@ -1,0 +1,243 @@
+#include "tools/admin/volumes.h"
+
+#include <iomanip>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <thread>
+
+#include "base/log.h"
+#include "base/units.h"
+#include "fs/rules.h"
+#include "server/cluster/peers/caller.h"
+
+namespace ahead::tools {
+namespace {
+
+using namespace std::chrono_literals;
+using server::cluster::Caller;
+using Statuses = std::vector<Result<std::vector<VolumeStatus>>>;  // of each server
+
+void fill_in_if_empty(VolumeTable& table, const std::vector<std::string>& servers) {
+  if (table.version == 0)
+    table = {.groups = {{kFirstGroup, servers}}, .volumes = {{.is_attached = true}}};
+}
+
+std::vector<std::string> control_addresses(std::vector<std::string> servers) {
+  for (std::string& server : servers) server = control_address_of(server);
+  return servers;
+}
+
+const VolumeStatus* find_status(const Result<std::vector<VolumeStatus>>& all, VolumeId id,
+                                uint32_t generation) {
+  if (!all) return nullptr;
+  const auto found = std::ranges::find_if(
+      *all, [&](const VolumeStatus& one) { return one.id == id && one.generation == generation; });
+  return found == all->end() ? nullptr : &*found;
+}
+
+std::string describe_move(const VolumeEntry& entry, const Statuses& statuses) {
+  std::string text = concat("moving to group ", entry.moving_to);
+  size_t arriving = 0;
+  for (const auto& all : statuses) {
+    const VolumeStatus* const copy = find_status(all, entry.id, entry.next_generation);
+    if (copy && !copy->trouble.empty()) return text + ", where a server says: " + copy->trouble;
+    arriving += copy != nullptr;
+  }
+  return arriving > 0 ? text : text + ", where no server has begun";
+}
+
+VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::string>& servers,
+                          const Statuses& before, const Statuses& after, double seconds) {
+  VolumeSurvey::Row row{entry};
+  for (size_t i = 0; i < servers.size(); i++) {
+    const VolumeStatus* const now = find_status(after[i], entry.id, entry.generation);
+    if (!now) continue;
+    row.copies += now->applied > 0;
+    if (row.sequencer.empty()) row.status = *now;
+    if (now->is_sequencer) row.sequencer = servers[i];
+    const VolumeStatus* const then = find_status(before[i], entry.id, entry.generation);
+    const auto rate = [&](uint64_t VolumeStatus::*count) {
+      return then && now->*count > then->*count ? (now->*count - then->*count) / seconds : 0;
+    };
+    row.operations_per_second += rate(&VolumeStatus::guesses) + rate(&VolumeStatus::mutations);
+    row.mutations_per_second += rate(&VolumeStatus::mutations);
+    row.fetches_per_second += rate(&VolumeStatus::fetches);
+    row.busy += rate(&VolumeStatus::busy_nanoseconds) / 1e9;
+  }
+  row.state = !entry.is_attached           ? "half made: run `ahead volume create` again"
+              : !row.sequencer.empty()     ? "served"
+              : row.status.trouble.empty() ? "down"
+                                           : "down: " + row.status.trouble;
+  if (entry.moving_to != 0) row.state += "; " + describe_move(entry, after);
+  return row;
+}
+
+}  // namespace
+
+Result<VolumeTable> read_volume_table(const Arguments& arguments, client::DirectLink& root) {
+  VolumeTable table;
+  // An older server would take the question for a malformed message.
+  if (root.welcome().version >= kVolumesVersion) {
+    auto reply = root.ask(ManageVolumes{ReadVolumeTable{}});
+    AHEAD_TRY(reply);
+    table = std::move(reply->volumes).value_or(VolumeTable{});
+  }
+  const auto servers = client_addresses(arguments);
+  AHEAD_TRY(servers);
+  fill_in_if_empty(table, *servers);
+  return table;
+}
+
+Result<VolumeTable> change_volume_table(const Arguments& arguments, client::DirectLink& root,
+                                        const std::function<Status(VolumeTable&)>& change) {
+  if (root.welcome().version < kVolumesVersion) {
+    return Error{EPROTONOSUPPORT,
+                 concat("volumes need version ", kVolumesVersion, ", and the cluster is at ",
+                        root.welcome().version, ": upgrade every server first")};
+  }
+  for (;;) {
+    auto table = read_volume_table(arguments, root);
+    AHEAD_TRY(table);
+    const std::string before = encode(*table);
+    AHEAD_TRY(change(*table));
+    if (encode(*table) == before) return table;
+    table->version++;
+    const auto written = root.ask(ManageVolumes{WriteVolumeTable{*table}});
+    if (written) return table;
+    if (written.error().code != EAGAIN) return written.error();
+  }
+}
+
+Result<std::vector<VolumeEntry>> all_volumes(const Arguments& arguments, client::DirectLink& root) {
+  auto table = read_volume_table(arguments, root);
+  AHEAD_TRY(table);
+  std::erase_if(table->volumes, [](const VolumeEntry& entry) { return !entry.is_attached; });
+  return std::move(table->volumes);
+}
+
+Result<VolumeEntry> volume_at(const Arguments& arguments, client::DirectLink& root,
+                              const std::string& path) {
+  const auto table = read_volume_table(arguments, root);
+  AHEAD_TRY(table);
+  return volume_at(*table, path);
+}
+
+Result<VolumeEntry> volume_at(const VolumeTable& table, const std::string& path) {
+  const auto names = names_on(path);
+  AHEAD_TRY(names);
+  const auto found = std::ranges::find(table.volumes, joined(*names), &VolumeEntry::path);
+  if (found != table.volumes.end() && found->is_attached) return *found;
+  return Error{ENOENT,
+               "/" + joined(*names) + " is not the root of a volume: see `ahead volume list`"};
+}
+
+Result<std::vector<std::string>> names_on(const std::string& path) {
+  std::vector<std::string> names;
+  for (const auto piece : std::views::split(path, '/')) {
+    const std::string name(piece.begin(), piece.end());
+    if (name.empty() || name == ".") continue;
+    if (check_name(name) != 0) return Error{EINVAL, "'" + name + "' may not be part of " + path};
+    names.push_back(name);
+  }
+  return names;
+}
+
+std::string joined(std::span<const std::string> names) {
+  std::string path;
+  for (const std::string& name : names) path += path.empty() ? name : "/" + name;
+  return path;
+}
+
+Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& root,
+                               const Revoke& order) {
+  const auto table = read_volume_table(arguments, root);
+  AHEAD_TRY(table);
+  std::map<GroupId, Error> silent;
+  for (const VolumeEntry& volume : table->volumes) {
+    if (volume.id == VolumeId::root || silent.contains(volume.group)) continue;
+    const auto link = reach_as_administrator(arguments, volume.id);
+    const auto reply = link ? (*link)->ask(order) : link.error();
+    if (!reply) silent[volume.group] = reply.error();
+  }
+  if (silent.empty()) return {};
+  const auto& [group, why] = *silent.begin();
+  return Error{why.code, concat("group ", group, " has not heard of it: ", why.message)};
+}
+
+Result<VolumeSurvey> VolumeSurvey::take(const Arguments& arguments, bool measures_load) {
+  auto servers = client_addresses(arguments);
+  AHEAD_TRY(servers);
+  const auto tls = administrator_tls(authority_of(arguments));
+  AHEAD_TRY(tls);
+  Caller caller(*tls);
+  VolumeSurvey survey;
+  std::vector<std::string> answering;
+  const auto tables =
+      caller.ask_all(control_addresses(*servers), server::cluster::ExchangeTables{}, 2s);
+  for (size_t i = 0; i < tables.size(); i++) {
+    if (tables[i]) answering.push_back((*servers)[i]);
+    if (tables[i] && tables[i]->version > survey.table.version) survey.table = *tables[i];
+  }
+  if (answering.empty()) {
+    return Error{EHOSTDOWN,
+                 "no server answers" + (tables.empty() ? "" : ": " + tables[0].error().message)};
+  }
+  fill_in_if_empty(survey.table, *servers);
+
+  const auto ask = [&] {
+    return caller.ask_all(control_addresses(answering), server::cluster::AskVolumes{}, 2s);
+  };
+  const Clock::time_point began = Clock::now();
+  const Statuses before = ask();
+  if (measures_load) std::this_thread::sleep_for(500ms);
+  const std::chrono::duration<double> took = Clock::now() - began;
+  const Statuses after = measures_load ? ask() : before;
+  for (const VolumeEntry& entry : survey.table.volumes) {
+    survey.rows.push_back(row_for(entry, answering, before, after, took.count()));
+  }
+  return survey;
+}
+
+void VolumeSurvey::print() const {
+  size_t width = 8;
+  for (const Row& row : rows) width = std::max(width, row.entry.path.size() + 1);
+  const auto line = [&](const auto& id, const auto& path, const auto& group, const auto& sequencer,
+                        const auto& files, const auto& size, const auto& load, const auto& busy,
+                        const auto& state) {
+    std::cout << std::left << std::setw(7) << id << ' ' << std::setw(width) << path << ' '
+              << std::setw(5) << group << ' ' << std::setw(22) << sequencer << std::right
+              << std::setw(10) << files << std::setw(11) << size << std::setw(9) << load
+              << std::setw(6) << busy << "  " << state << '\n';
+  };
+  line("volume", "path", "group", "sequencer", "files", "size", "ops/s", "busy", "state");
+  for (const Row& row : rows) {
+    line(uint32_t(row.entry.id), "/" + row.entry.path, row.entry.group,
+         row.sequencer.empty() ? "-" : row.sequencer, row.status.inodes,
+         format_size(row.status.content_bytes), uint64_t(row.operations_per_second),
+         concat(int(100 * row.busy), "%"), row.state);
+  }
+}
+
+void VolumeSurvey::print_json() const {
+  auto all = nlohmann::ordered_json::array();
+  for (const Row& row : rows) {
+    all.push_back(
+        {{"volume", uint32_t(row.entry.id)},
+         {"path", "/" + row.entry.path},
+         {"group", row.entry.group},
+         {"moving_to", row.entry.moving_to ? nlohmann::ordered_json(row.entry.moving_to) : nullptr},
+         {"sequencer", row.sequencer.empty() ? nullptr : nlohmann::ordered_json(row.sequencer)},
+         {"copies", row.copies},
+         {"files", row.status.inodes},
+         {"bytes", row.status.content_bytes},
+         {"operations_per_second", row.operations_per_second},
+         {"mutations_per_second", row.mutations_per_second},
+         {"fetches_per_second", row.fetches_per_second},
+         {"busy", row.busy},
+         {"state", row.state}});
+  }
+  std::cout << all.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
+}
+
+}  // namespace ahead::tools

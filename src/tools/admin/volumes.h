@@ -1,0 +1,57 @@
+// Reading and changing the table of volumes, for commands whose DIR is the cluster's folder.
+#pragma once
+
+#include <span>
+
+#include "tools/admin/cluster_folder.h"
+
+namespace ahead::tools {
+
+// `root` is a link to the root volume. A share that has never had a second volume or group has no
+// table yet. It is shown as one group of all the folder's servers, with version 0.
+Result<VolumeTable> read_volume_table(const Arguments& arguments, client::DirectLink& root);
+
+// Calls `change` on the true table, again if somebody else gets in first, and returns the new one.
+Result<VolumeTable> change_volume_table(const Arguments& arguments, client::DirectLink& root,
+                                        const std::function<Status(VolumeTable&)>& change);
+
+// Those that users can see, the root volume first.
+Result<std::vector<VolumeEntry>> all_volumes(const Arguments& arguments, client::DirectLink& root);
+
+// The volume whose root is at `path`, which is relative to the share's root.
+Result<VolumeEntry> volume_at(const Arguments& arguments, client::DirectLink& root,
+                              const std::string& path);
+Result<VolumeEntry> volume_at(const VolumeTable& table, const std::string& path);
+
+// The names on a path of the share. EINVAL if it has "..", or a name that no folder may hold.
+Result<std::vector<std::string>> names_on(const std::string& path);
+// As VolumeEntry::path has it.
+std::string joined(std::span<const std::string> names);
+
+// Sends the order to each volume but the root volume, and goes on past those that do not answer.
+Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& root,
+                               const Revoke& order);
+
+// What the servers say of their volumes, whether or not the first group is up.
+struct VolumeSurvey {
+  struct Row {
+    VolumeEntry entry;
+    VolumeStatus status;    // its sequencer's, or else any server's
+    std::string sequencer;  // "host:port"; empty if it has none
+    size_t copies = 0;      // servers that have its store open
+    std::string state;      // for a person
+    // Over a moment, in all its servers.
+    double operations_per_second = 0, mutations_per_second = 0, fetches_per_second = 0;
+    double busy = 0;  // the share of its sequencer's thread
+  };
+
+  // With `measures_load` it takes half a second.
+  static Result<VolumeSurvey> take(const Arguments& arguments, bool measures_load);
+  void print() const;
+  void print_json() const;
+
+  VolumeTable table;
+  std::vector<Row> rows;
+};
+
+}  // namespace ahead::tools

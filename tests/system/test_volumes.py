@@ -1,0 +1,122 @@
+"""Several volumes in one tree: their edges, their walls, and groups that are down. Moves are in test_volume_moves.py."""
+import json
+import urllib.request
+
+import pytest
+from harness import PYTHON, ahead, eventually
+from harness.writer import Writer
+
+TWO_SINGLE_SERVERS = pytest.mark.lab(servers=2, groups=2)
+ALICE, BOB = "1001:1001:500", "1002:1002"
+
+EDGES = """
+import errno, os
+def fails(error, call, *arguments):
+    try:
+        call(*arguments)
+    except OSError as failure:
+        assert failure.errno == error, (call, arguments, failure)
+    else:
+        assert False, (call, arguments)
+fails(errno.EXDEV, os.rename, "top", "a/tools/top")
+fails(errno.EXDEV, os.rename, "a/tools/bin", "bin")
+fails(errno.EXDEV, os.link, "a/tools/bin/cc", "cc")
+fails(errno.EBUSY, os.rmdir, "a/tools/deep")
+fails(errno.EBUSY, os.rename, "a/tools", "a/other")
+fails(errno.EBUSY, os.rename, "empty", "a/tools/../tools/deep/../../tools")
+fails(errno.EBUSY, os.rename, "a", "b")
+fails(errno.EEXIST, os.mkdir, "a/tools")
+assert os.path.samefile("a/tools/..", "a") and os.path.samefile("a/tools/deep/../../..", ".")
+assert os.stat("a").st_nlink == 3
+assert [entry.name for entry in os.scandir("a") if entry.is_dir()] == ["tools"]
+"""
+
+
+@TWO_SINGLE_SERVERS
+def test_volumes_make_one_tree(lab):
+    ann = lab.client("ann")
+    ann.plain("mkdir a empty a/tools; echo top >top; ls a/tools")
+    lab.volume("create", "a/tools", group=2)
+    lab.volume("create", "/a/tools/deep/", group=1)
+    ann.plain("cd a/tools; mkdir bin; echo only-in-tools >bin/cc; mv bin/cc cc; ln cc bin/cc; echo deep >deep/f; rm cc")
+    assert ann.plain("stat -c %a a/tools").output == "777\n"
+    assert ann.plain("cd a/tools/deep; pwd -P; cat ../../../top").output == f"{ann.mount}/a/tools/deep\ntop\n"
+    (lab.scratch / "edges.py").write_text(EDGES)
+    ann.plain(f"{PYTHON} {lab.scratch}/edges.py")
+    ann.run("echo job >made; mkdir -p x/y; mv made x/y; cat x/y/made", cwd="a/tools")
+
+    bob = lab.client("bob")
+    found = bob.plain("find . -type f | sort | xargs cat").output
+    assert found == "only-in-tools\ndeep\njob\ntop\n"
+    bob.plain("mv a/tools/bin .")  # which copies
+    assert ann.plain("cat bin/cc; ls a/tools").output == "only-in-tools\ndeep\nx\n"
+    assert ahead(f"fsck {lab.folder}").output.count("Checked") == 3
+    assert {path: one["group"] for path, one in lab.volumes().items()} == {"/": 1, "/a/tools": 2, "/a/tools/deep": 1}
+    with urllib.request.urlopen(f"http://{lab.server_config(2)['metrics']}/metrics") as metrics:
+        assert 'ahead_volume_sequencer{volume="1"} 1' in metrics.read().decode()
+
+
+def test_bad_requests_are_explained_and_change_nothing(lab):
+    ann = lab.client("ann")
+    ann.plain("mkdir full; touch full/f file")
+    lab.volume("create", "v")
+    for verb, path, group, why in [("create", "v", 1, "is a volume already"), ("create", "/", 1, "is a volume already"),
+                                   ("create", "full", 1, "not an empty folder"), ("create", "file", 1, "not an empty folder"),
+                                   ("create", "no/such", 1, "/no is not a folder"), ("create", "../w", 1, "may not be"),
+                                   ("create", "w", 2, "no group 2"), ("move", "v", 2, "no group 2"),
+                                   ("move", "full", 1, "not the root of a volume"), ("move", "v", None, "--group")]:
+        assert why in lab.volume(verb, path, group, status=1).errors, (verb, path)
+    assert list(lab.volumes()) == ["/", "/v"]
+    assert ann.plain("mv full renamed; ls").output == "file\nrenamed\nv\n"
+
+
+@TWO_SINGLE_SERVERS
+def test_the_folders_above_a_volume_are_its_walls_too(lab):
+    root = lab.client("root", user="0:0")
+    root.plain("chmod 755 .; mkdir project home; chgrp 500 project; chmod 770 project; chmod 711 home")
+    lab.volume("create", "project/rtl", group=2)
+    lab.volume("create", "home/secret-name", group=2)
+    alice, bob = lab.client("alice", user=ALICE), lab.client("bob", user=BOB)
+    numbers = alice.plain("""echo secret | tee project/rtl/f >home/secret-name/f
+                             stat -c %i project/rtl project/rtl/f home/secret-name home/secret-name/f""").output.split()
+    for number in numbers:
+        assert bob.plain(f"stat .ahead-inodes/{number}", status=1).output == "", number
+    bob.plain("cat project/rtl/f", status=1)
+    assert bob.plain("cat home/secret-name/f").output == "secret\n"
+
+    ahead(f"user revoke {lab.folder} alice")
+    eventually(lambda: "revoked" in lab.logs()["alice"])
+    lab.server(1, "kill")
+    lab.server(2, "kill")
+    lab.server(2, "start")
+    eventually(lambda: "refused alice" in lab.logs()["server-2"])
+
+
+@pytest.mark.lab(servers=6, groups=2)
+def test_a_group_that_is_down_stops_only_its_own_volumes(lab):
+    for name, group in ("one", 1), ("two", 2), ("three", 2), ("four", 2):
+        lab.volume("create", name, group=group)
+    assert len({one["sequencer"] for one in lab.volumes().values() if one["group"] == 2}) > 1
+    ann = lab.client("ann", rtt="2ms")
+    writers = {name: Writer(ann, ahead=False, cwd=name) for name in ("one", "two")}
+    for writer in writers.values():
+        writer.goes_on()
+    for servers, survivor in ("4,5,6", "one"), ("1,2,3", "two"):
+        lab.server(servers, "kill")
+        writers[survivor].goes_on(10)
+        assert "down" in ahead(f"cluster status {lab.folder}", status=1).output
+        lab.server(servers, "start")
+        for writer in writers.values():
+            writer.goes_on()
+
+    # Each server in turn loses its disk, so in the end all that is left has been copied.
+    for server in 4, 5, 6:
+        lab.server(server, "wipe")
+        writers["two"].goes_on()
+        lab.server(server, "start")
+    bob = lab.client("bob")
+    for writer in writers.values():
+        writer.finish()
+        writer.check(bob)
+    groups = json.loads(ahead(f"group list {lab.folder} --json").output)
+    assert [group["volumes"] for group in groups] == [["/", "/one"], ["/two", "/three", "/four"]]
