@@ -50,6 +50,8 @@ def test_volumes_make_one_tree(lab):
     assert found == "only-in-tools\ndeep\njob\ntop\n"
     bob.plain("mv a/tools/bin .")  # which copies
     assert ann.plain("cat bin/cc; ls a/tools").output == "only-in-tools\ndeep\nx\n"
+    ahead(f"quota set {lab.folder} a/tools 8MiB")
+    assert bob.plain("df -B1M --output=size a/tools").output.split()[-1] == "8"
     assert ahead(f"fsck {lab.folder}").output.count("Checked") == 3
     assert {path: one["group"] for path, one in lab.volumes().items()} == {"/": 1, "/a/tools": 2, "/a/tools/deep": 1}
     with urllib.request.urlopen(f"http://{lab.server_config(2)['metrics']}/metrics") as metrics:

@@ -225,8 +225,8 @@ void JobServer::handle(const JobPtr& tool, AskServers ask) {
     return tool->send(
         JobRefused{"the servers were of an older release when this client connected"});
   }
-  engine_.link().ask(std::move(ask.question), Lane::bulk,
-                     [tool](Reply reply) { tool->send(std::move(reply)); });
+  engine_.router().ask(std::move(ask.question), Lane::bulk,
+                       [tool](Reply reply) { tool->send(std::move(reply)); });
 }
 
 void JobServer::report_trouble() {

@@ -14,6 +14,8 @@ std::optional<Ino> subject_of(const Request::Question& question) {
       return asked.folder;
     } else if constexpr (requires { Ino{asked.root}; }) {
       return asked.root;
+    } else if constexpr (std::is_same_v<Question, FetchSpace>) {
+      if (asked.in != Ino::none) return asked.in;
     } else if constexpr (std::is_same_v<Question, LeaseInos>) {
       return Ino::root;
     }

@@ -7,6 +7,7 @@
 
 #include "base/durable.h"
 #include "base/fd.h"
+#include "tools/admin/volumes.h"
 #include "wire/trust/authority.h"
 
 namespace ahead::tools {
@@ -52,14 +53,17 @@ Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Argumen
 }
 
 Result<std::unique_ptr<client::DirectLink>> reach_volume(const Arguments& arguments) {
-  if (const std::string path = arguments.text("PATH"); path.find_first_not_of("/.") != path.npos) {
-    return Error{ENOENT, path + " is not the root of a volume"};
-  }
   // A new cluster moves to the newest version a moment after its servers have met.
   constexpr int kTries = 20;
   for (int tries = 1;; tries++, std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
     auto servers = reach_as_administrator(arguments);
-    if (!servers || (*servers)->welcome().version >= 7) return servers;
+    AHEAD_TRY(servers);
+    if ((*servers)->welcome().version >= 7) {
+      const auto volume = volume_at(arguments, **servers, arguments.text("PATH"));
+      AHEAD_TRY(volume);
+      if (volume->id == VolumeId::root) return servers;
+      return reach_as_administrator(arguments, volume->id);
+    }
     if (tries < kTries) continue;
     return Error{EPROTO, "that needs every server to be upgraded: see `ahead cluster status`"};
   }
