@@ -10,7 +10,7 @@ from pathlib import Path
 
 from measure import BENCHMARKS, COLUMNS, CORES
 
-import attacks, builds, cold, costs, databases, everyday, failover, linux, programs, scale, snapshots  # noqa: E401, F401: they add to BENCHMARKS
+import attacks, builds, cold, costs, databases, everyday, failover, linux, programs, real_flows, scale, snapshots  # noqa: E401, F401: they add to BENCHMARKS
 from harness import ROOT, Lab
 from harness.workspace import FULL_SIZE
 
@@ -23,11 +23,14 @@ def parse_options():
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=CORES, help="for make")
+    parser.add_argument("--chaos", metavar="PERCENT", help="fail this share of the flows' guesses on purpose, to check their answers")
+    parser.add_argument("--patience", type=float, default=300, help="seconds after which a flow counts as failed")
     parser.add_argument("--out", type=Path, default=ROOT / "build/bench", help="for NAME.json and the plots")
     options = parser.parse_args()
     if unknown := set(options.names) - set(BENCHMARKS):
         parser.error(f"no benchmark is named {', '.join(unknown)}: see --list")
     options.make = f"make -s -j{options.jobs}"
+    options.flags = ["--chaos", options.chaos] if options.chaos else []
     return options
 
 
@@ -44,7 +47,7 @@ def run(name, options):
                 rows.append(row)
         finally:
             (options.out / f"{name}.log").write_text("".join(f"== {part}\n{log}" for part, log in lab.logs().items()))
-    (options.out / f"{name}.json").write_text(json.dumps([dataclasses.asdict(row) for row in rows], indent=1))
+            (options.out / f"{name}.json").write_text(json.dumps([dataclasses.asdict(row) for row in rows], indent=1))
     if name == "sweep":
         from plot import plot_sweep
         plot_sweep(rows, options.out / "sweep.png")
@@ -53,12 +56,12 @@ def run(name, options):
 def main():
     options = parse_options()
     if options.list:
-        return print("\n".join(f"{name:15}{function.__doc__}" for name, function in BENCHMARKS.items()))
+        return print("\n".join(f"{name:17}{function.__doc__}" for name, function in BENCHMARKS.items()))
     options.out.mkdir(parents=True, exist_ok=True)
     print_row(COLUMNS)
     print_row(["---"] * len(COLUMNS))
     failed = []
-    for name in options.names or BENCHMARKS:
+    for name in options.names or [name for name in BENCHMARKS if not name.startswith("flow-")]:
         try:
             run(name, options)
         except (AssertionError, OSError) as why:

@@ -68,9 +68,9 @@ class Times:
     def met(self):
         return self.bar is None or self.typical(self.share) <= self.bar * self.typical(self.local) + 2 * self.rtt
 
-    def time_share(self, client, script, *flags, cwd, plain=False):
+    def time_share(self, client, script, *flags, cwd, plain=False, timeout=PATIENCE):
         before = client.wire_bytes()
-        job = (client.plain if plain else client.run)(script, *flags, cwd=cwd, timeout=PATIENCE)
+        job = (client.plain if plain else client.run)(script, *flags, cwd=cwd, timeout=timeout)
         self.share.append(job.seconds)
         for total, now, then in zip((self.bytes_up, self.bytes_down), client.wire_bytes(), before):
             total.append(now - then)
@@ -100,11 +100,11 @@ COLUMNS = ["Work", "Local, s", "AheadFS, s", "Ratio or figure", "Bar", "Met", "M
 class Twin:
     """One tree, on local disk and on the share. `centre` is a colleague beside the servers."""
 
-    def __init__(self, lab, name, create):
+    def __init__(self, lab, name, create, centre=None):
         self.name, self.folder = name, lab.scratch / name
         self.folder.mkdir()
         create(self.folder)
-        self.centre = lab.client(f"centre-{name}", mbit=0)
+        self.centre = centre or lab.client(f"centre-{name}", mbit=0)
         # One process that both reads local disk and changes the share would pay for each file: see the README's limits.
         self.centre.run(f"mkdir {name}; tar -C {self.folder} --format=posix -cf - . | tar -C {name} -xpf -", timeout=PATIENCE)
 

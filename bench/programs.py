@@ -6,7 +6,7 @@ from measure import RTT, Times, Twin, benchmark, milliseconds
 
 from harness import local
 
-FLOWS = Path(__file__).with_name("flows")
+SAMPLES = Path(__file__).with_name("samples")
 
 
 def warm_runs(lab, runs, name, create, script, reset="true", check=None):
@@ -21,7 +21,7 @@ def warm_runs(lab, runs, name, create, script, reset="true", check=None):
 def configure(lab, options):
     """An autoconf script with 60 checks"""
     def create(folder):
-        local(f"cp {FLOWS}/configure.ac .; autoheader; autoconf", folder)
+        local(f"cp {SAMPLES}/configure.ac .; autoheader; autoconf", folder)
 
     return warm_runs(lab, options.runs, "A configure script", create, "./configure", "rm -f config.h", "cat config.h")
 
@@ -29,7 +29,7 @@ def configure(lab, options):
 @benchmark
 def verilator(lab, options):
     """Six simulations, verilated, compiled and run"""
-    return warm_runs(lab, options.runs, "A Verilator regression", lambda folder: shutil.copytree(FLOWS, folder, dirs_exist_ok=True),
+    return warm_runs(lab, options.runs, "A Verilator regression", lambda folder: shutil.copytree(SAMPLES, folder, dirs_exist_ok=True),
                      f"{options.make} -f regression.mk", "rm -rf out", "cat out/*.log")
 
 
