@@ -15,7 +15,9 @@ inline constexpr int64_t kMicrosecond = 1000, kMillisecond = 1'000'000, kSecond 
 // Files.
 inline constexpr size_t kMaxName = 255;
 inline constexpr size_t kMaxPath = 4096;  // with its terminating zero
-inline constexpr size_t kMaxGroups = 32;
+// Of one user. Active Directory allows 1,015.
+inline constexpr size_t kMaxGroups = 1024;
+inline constexpr unsigned kMaxDirectoryLookUps = 16;  // at once, by one server
 inline constexpr int kMaxSymlinks = 40;
 inline constexpr uint32_t kMaxLinks = 65000;
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 48;

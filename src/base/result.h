@@ -51,6 +51,14 @@ class [[nodiscard]] Status {
   std::optional<Error> error_;
 };
 
+// For AHEAD_TRY(assign(member, make_it())).
+template <class T>
+Status assign(T& target, Result<T> value) {
+  if (!value) return value.error();
+  target = std::move(*value);
+  return {};
+}
+
 }  // namespace ahead::inline base
 
 // Returns from the calling function if a Status or Result holds an error.

@@ -21,6 +21,26 @@ bool Identity::in_group(uint32_t group) const {
   return group == gid;
 }
 
+void Identity::regroup(const Identity& now) {
+  const auto add = [this](uint32_t group, uint32_t unused) {
+    uint32_t slot = 0;
+    while (slot < group_count && groups[slot] != unused) slot++;
+    if (slot == kMaxGroups) return;
+    __atomic_store_n(&groups[slot], group, __ATOMIC_RELEASE);
+    if (slot == group_count) __atomic_store_n(&group_count, slot + 1, __ATOMIC_RELEASE);
+  };
+  // A group that stays keeps its slot. One that has gone leaves a slot that names no group.
+  constexpr uint32_t kNoGroup = ~uint32_t{0};
+  for (uint32_t i = 0; i < group_count; i++) {
+    if (!now.in_group(groups[i])) __atomic_store_n(&groups[i], kNoGroup, __ATOMIC_RELEASE);
+  }
+  if (gid != now.gid && now.in_group(gid)) add(gid, kNoGroup);
+  __atomic_store_n(&gid, now.gid, __ATOMIC_RELEASE);
+  for (uint32_t i = 0; i < now.group_count; i++) {
+    if (!in_group(now.groups[i])) add(now.groups[i], kNoGroup);
+  }
+}
+
 bool Identity::may(int wanted, const Inode& inode) const {
   if (is_root()) return !(wanted & X_OK) || inode.is_folder() || (inode.mode & 0111);
   const int shift = uid == inode.uid ? 6 : in_group(inode.gid) ? 3 : 0;

@@ -58,6 +58,8 @@ struct Inode {
 
 // A user, as the server authenticated them.
 struct Identity {
+  static constexpr size_t kOldMaxGroups = 32;  // that a client of version 6 can be told of
+
   uint32_t uid = 0;
   uint32_t gid = 0;
   uint32_t group_count = 0;
@@ -73,6 +75,9 @@ struct Identity {
   bool in_group(uint32_t group) const;
   // `wanted` combines R_OK, W_OK and X_OK.
   bool may(int wanted, const Inode& inode) const;
+  // Takes on the groups of `now`, the same user. Others may be reading this meanwhile, without a
+  // lock, and never miss a group that the user is in both before and after.
+  void regroup(const Identity& now);
 };
 
 struct stat to_stat(const Inode& inode, dev_t device);

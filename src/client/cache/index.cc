@@ -119,7 +119,9 @@ Node& Index::add_node(const Inode& inode, Ref below) {
 void Index::put_inode(const Inode& inode) {
   make_room();
   Node* old = node(inode.ino);
-  if (old && old->inode.version >= inode.version) {
+  const bool reveals = old && old->inode.version == inode.version &&
+                       old->inode.content == kHiddenContent && inode.content != kHiddenContent;
+  if (old && old->inode.version >= inode.version && !reveals) {
     if (old->inode.version == inode.version) old->wrong = false;
     return link_root(inode.ino);
   }
@@ -134,6 +136,14 @@ void Index::put_inode(const Inode& inode) {
 
 void Index::forget_inode(Ino ino) {
   if (Node* found = node(ino)) found->wrong = true;
+}
+
+void Index::forget_hidden_content() {
+  for_each(base_, roots().groups, [&](Ref group) {
+    for (const Ref ref : at<Group>(group).nodes) {
+      if (ref && at<Node>(ref).inode.content == kHiddenContent) at<Node>(ref).wrong = true;
+    }
+  });
 }
 
 void Index::mark_used(Ino ino) {

@@ -30,6 +30,8 @@ class Index {
 
   void put_inode(const Inode& inode);
   void forget_inode(Ino ino);
+  // Of the files that the user was not allowed to read, and may be now.
+  void forget_hidden_content();
   void mark_used(Ino ino);
   // The last version known, even if it has since been forgotten.
   std::optional<Inode> last_known(Ino ino) const;

@@ -60,7 +60,7 @@ class Daemon final : public Client {
     });
   }
 
-  Identity user() const override { return engine_.user(); }
+  const Identity& user() const override { return engine_.user(); }
   Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
   CacheView cache() const override { return cache_->view(); }

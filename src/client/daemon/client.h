@@ -35,7 +35,7 @@ class Client {
   // Makes every waiting and later call fail with EIO, so that their threads can be joined.
   virtual void stop() = 0;
 
-  virtual Identity user() const = 0;
+  virtual const Identity& user() const = 0;  // whose groups may change at any time
   virtual Time now() const = 0;  // corrected for clock skew: the time to put in a Mutation
   virtual Time round_trip() const = 0;
   // Committed state, perhaps stale. Any thread may read it, for as long as the client lives.

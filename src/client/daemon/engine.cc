@@ -28,14 +28,15 @@ Time steady_time() { return std::chrono::nanoseconds(Clock::now().time_since_epo
 }  // namespace
 
 Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls,
-               Cache& cache, std::function<void()> on_trouble)
+               Cache& cache, std::function<void()> on_news)
     : cache_(cache),
+      on_news_(std::move(on_news)),
       router_(io, {.tls = std::move(tls),
                    .servers = config.servers,
                    .patience = config.patience,
                    .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
                    .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
-                   .on_trouble = std::move(on_trouble),
+                   .on_trouble = on_news_,
                    .discover_servers = config.discover_servers,
 
                    .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
@@ -92,12 +93,18 @@ Status Engine::on_welcome(const Welcome& welcome) {
   const VolumeId volume = volume_of(welcome.root.ino);
   Link& link = router_.link(volume);
   log_info("connected to ", address_of(volume, link.sequencer()));
-  const std::string owner = encode(welcome.cluster) + encode(welcome.user);
+  const std::string cluster = encode(welcome.cluster), owner = cluster + encode(welcome.user);
   if (owner_.empty()) {
     user_ = welcome.user;
     cache_.restore(owner_ = owner);
-  } else if (owner != owner_) {
+  } else if (!owner_.starts_with(cluster) || welcome.user.uid != user_.uid) {
     return Error{EIO, "the servers now hold another share, as after a restore: restart the client"};
+  } else if (owner != owner_) {
+    log_info("the user's groups have changed");
+    user_.regroup(welcome.user);
+    cache_.set_owner(owner_ = owner);
+    cache_.index().forget_hidden_content();
+    on_news_();
   }
   std::vector<Ino> folders = cache_.index().folders_with_names();
   std::erase_if(folders, [&](Ino folder) { return volume_of(folder) != volume; });

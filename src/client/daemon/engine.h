@@ -16,9 +16,10 @@ namespace ahead::client {
 
 class Engine {
  public:
-  // user() and the cache are ready once any request has been answered.
+  // user() and the cache are ready once any request has been answered. `on_news` is called
+  // when trouble with the link begins or ends, and when the user's groups change.
   Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls, Cache& cache,
-         std::function<void()> on_trouble);
+         std::function<void()> on_news);
 
   // A job's batch adds to its `usage`. The mount's has none.
   void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done);
@@ -74,6 +75,7 @@ class Engine {
   void save(bool final);
 
   Cache& cache_;
+  const std::function<void()> on_news_;
   Identity user_;
   RemoteClock sequencer_clock_;
   std::string owner_;  // of the cache; empty until the first Welcome

@@ -194,7 +194,8 @@ void JobServer::handle(const JobPtr& job, AskLink) {
                        .bytes_received = engine_.router().bytes_received() - job->received_before,
                        .trouble = engine_.router().trouble(),
                        .space = std::exchange(job->space, {}),
-                       .clock_offset = clock_offset_for_jobs(link)});
+                       .clock_offset = clock_offset_for_jobs(link),
+                       .user = engine_.user()});
 }
 
 void JobServer::handle(const JobPtr& tool, AskStatus) {

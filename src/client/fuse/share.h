@@ -62,7 +62,7 @@ class Share {
  private:
   Client& client_;
   const CacheView cache_;
-  const Identity user_;
+  const Identity& user_;
   std::mutex mutex_;
   std::vector<Stream> idle_streams_;
 };

@@ -256,6 +256,7 @@ void Supervisor::hear_daemon() {
   } else if (const auto* link = std::get_if<LinkReport>(&*message)) {
     round_trip_ = link->round_trip;
     job().settings.clock_offset = link->clock_offset;
+    if (link->user != job().settings.user) job().settings.user.regroup(link->user);
     told_of_trouble_ &= link->trouble == trouble_;
     trouble_since_ = link->trouble.empty() ? 0 : trouble_since_ ?: read_clock();
     trouble_ = link->trouble;

@@ -16,6 +16,7 @@ void ServerConfig::read(ConfigFile& file) {
   file.read("lock_lease", lock_lease);
   file.read("orphan_grace", orphan_grace);
   file.read("sweep_every", sweep_every);
+  file.read("directory_refresh", directory_refresh);
   file.read("root_owner", root_owner);
   file.read("root_group", root_group);
   file.read("group", group);
@@ -33,6 +34,8 @@ void ServerConfig::read(ConfigFile& file) {
   if (threads < 1 || threads > 256) file.reject("threads", "must be from 1 to 256");
   if (max_connections_per_user < 1) file.reject("max_connections_per_user", "must be at least 1");
   if (lock_lease < std::chrono::seconds(1)) file.reject("lock_lease", "must be at least 1s");
+  if (directory_refresh < std::chrono::milliseconds(100))
+    file.reject("directory_refresh", "must be at least 100ms");
   if (orphan_grace < std::chrono::seconds(1)) file.reject("orphan_grace", "must be at least 1s");
 }
 

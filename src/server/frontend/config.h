@@ -26,6 +26,7 @@ struct ServerConfig {
   std::chrono::nanoseconds lock_lease = std::chrono::seconds(60);
   std::chrono::nanoseconds orphan_grace = std::chrono::minutes(10);
   std::chrono::nanoseconds sweep_every = std::chrono::minutes(10);
+  std::chrono::nanoseconds directory_refresh = std::chrono::seconds(20);
   uint32_t root_owner = ::geteuid();
   uint32_t root_group = ::getegid();
   GroupId group = kFirstGroup;

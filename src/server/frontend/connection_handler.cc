@@ -73,6 +73,13 @@ Connection::Handlers ConnectionHandler::handlers(std::function<void()> on_close)
       if (!handler.paused_) handler.connection_->resume_reading();
     });
   });
+  if (peer().is_in_directory) {
+    awaits_identity_ = true;
+    regulate();
+    following_ = services_.users.follow(peer(), [weak = weak_from_this()](Result<Identity> user) {
+      later(weak, [user](ConnectionHandler& handler) { handler.on_identity(user); });
+    });
+  }
   return {.on_message = [self](std::string bytes) { self->receive(std::move(bytes)); },
           .on_drained =
               [self] {
@@ -98,7 +105,24 @@ void ConnectionHandler::later(const std::weak_ptr<ConnectionHandler>& weak,
   });
 }
 
+void ConnectionHandler::on_identity(const Result<Identity>& user) {
+  if (!user) {
+    audit(*connection_, AuditEvent::refusal, "was cut off: ", user.error().message);
+    connection_->send(
+        encode(ToClient{Refusal{.reason = user.error().message, .is_unknown_user = true}}));
+    return connection_->finish();
+  }
+  if (!std::exchange(awaits_identity_, false)) {
+    // refuse() would wait for a client that does not read, and go on answering its old requests.
+    audit(*connection_, AuditEvent::connection, "is now in other groups");
+    return close();
+  }
+  caller_->user = *user;
+  regulate();
+}
+
 void ConnectionHandler::receive(std::string bytes) {
+  AHEAD_CHECK(!awaits_identity_);
   Ticket ticket = issue_ticket(bytes.size());
   if (may_be_costly(bytes)) return receive_costly(std::move(bytes), std::move(ticket));
   decode_and_dispatch(bytes, std::move(ticket));
@@ -272,6 +296,10 @@ void ConnectionHandler::deliver(ToClient message) {
   if (auto* welcome = std::get_if<Welcome>(&message)) {
     welcome->now = wall_time().count();
     welcome->epoch = epoch_for_clients(services_.config, Epoch{welcome->epoch});
+    // An older client then refuses itself what the other groups allow, which is the safe error.
+    if (welcome->version < 7)
+      welcome->user.group_count =
+          std::min<size_t>(welcome->user.group_count, Identity::kOldMaxGroups);
     const uint32_t crowd = services_.counters.connections;
     if (crowd > services_.config.spread_above) welcome->crowd = crowd;
     welcomed_ = true;
@@ -310,6 +338,7 @@ void ConnectionHandler::sequencer_stopped(const SequencerThread* sequencer) {
 
 void ConnectionHandler::closed() {
   closed_ = true;
+  following_.reset();
   memory_->hold_partial(0);
   admission_ = {};
   end_stream();
@@ -365,7 +394,8 @@ void ConnectionHandler::regulate() {
     const bool crowded = services_.counters.unanswered_bytes > kMaxUnansweredBytesInAll;
     const bool roomy = services_.counters.unanswered_bytes < kMaxUnansweredBytesInAll / 2;
     const size_t extra = roomy ? std::min(admission_.bytes(), kBulkWindowBytes) : 0;
-    return holding_a_message_ || unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes + extra) ||
+    return awaits_identity_ || holding_a_message_ ||
+           unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes + extra) ||
            connection_->queued_bytes() > kNotReadingBytes;
   };
   if (!paused_ && !must_wait()) return;

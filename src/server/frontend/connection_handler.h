@@ -41,6 +41,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   };
   using JobRef = std::list<Job>::iterator;
 
+  void on_identity(const Result<Identity>& user);
   void receive(std::string bytes);
   void receive_costly(std::string bytes, Ticket ticket);
   void decode_and_dispatch(const std::string& bytes, Ticket ticket);
@@ -79,6 +80,8 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   const std::shared_ptr<Caller> caller_ = std::make_shared<Caller>();
   std::shared_ptr<SequencerThread> sequencer_;  // from the Hello on
   SessionId session_{};
+  std::shared_ptr<void> following_;  // the user's entry in the directory
+  bool awaits_identity_ = false;     // from the directory; nothing is read until then
   bool welcomed_ = false;
   bool closed_ = false;
   Clock::time_point vouched_;  // when the sequencer last heard from it

@@ -82,7 +82,7 @@ void ConnectionHandler::subscribe(const Subscribe& wish, Ticket ticket) {
 void ConnectionHandler::begin_stream(SessionId session) {
   if (watcher_) return;
   subscribed_ = true;
-  watcher_.reset(new ChangeStream::Watcher{connection_, session, caller_->handles});
+  watcher_.reset(new ChangeStream::Watcher{connection_, session, caller_->handles, caller_->user});
   watched_.insert(root_of(services_.config.volume));
   services_.changes.watch(watcher_, {watched_.begin(), watched_.end()});
 }

@@ -78,6 +78,7 @@ class RunningServer final : public Server, private LogListener {
 
   ~RunningServer() override {
     upkeep_.reset();
+    users_.stop();
     log_.stop();
     listener_.reset();
     step_down({.trouble = "the server is stopping"});
@@ -353,10 +354,11 @@ class RunningServer final : public Server, private LogListener {
   std::shared_ptr<Tls> tls_;
   Counters counters_;
   MemoryBudget memory_;
+  UserDirectory users_{config_.directory_refresh};
   ChangeStream changes_{store_, log_, counters_};
   Services services_{config_,  directory_, store_,
                      log_,     counters_,  changes_,
-                     readers_, memory_,    [this] { return standing(); }};
+                     readers_, memory_, users_, [this] { return standing(); }};
 
   RecentEntries recent_;
 

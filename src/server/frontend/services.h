@@ -7,6 +7,7 @@
 #include "server/frontend/directory.h"
 #include "server/frontend/memory_budget.h"
 #include "server/frontend/reading/change_stream.h"
+#include "server/frontend/user_directory.h"
 #include "server/sequencer/thread/sequencer_thread.h"
 
 namespace ahead::server {
@@ -30,6 +31,7 @@ struct Services {
   ChangeStream& changes;
   asio::thread_pool& readers;
   MemoryBudget& memory;
+  UserDirectory& users;
   std::function<Standing()> standing;
 };
 

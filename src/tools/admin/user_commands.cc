@@ -19,10 +19,12 @@
 namespace ahead::tools {
 namespace {
 
-std::string client_config(const std::vector<std::string>& servers) {
+std::string client_config(const std::vector<std::string>& servers, bool is_for_host) {
   std::string text = "servers = [\n";
   for (const std::string& server : servers) text += "  '" + server + "',\n";
-  return text + "]\ncredentials = 'credentials'\nmount = '~/share'\nfolder = '~/.cache/ahead'\n";
+  return text + "]\ncredentials = 'credentials'\n" +
+         (is_for_host ? "mount = '/share'\nfolder = '/var/cache/aheadfs-host'\n"
+                      : "mount = '~/share'\nfolder = '~/.cache/ahead'\n");
 }
 
 // What the servers have revoked. They know of revocations made from any copy of the folder.
@@ -61,26 +63,23 @@ class Revocations {
 
 // An administrator who takes somebody out of a group by issuing new credentials has not finished.
 void warn_of_other_identities(const std::vector<Issued>& issued, const Revocations& revoked,
-                              const std::string& name, const Identity& user) {
+                              const std::string& name, const Grant& grant) {
   for (const Issued& one : issued) {
     if (one.name != name || revoked.cover(one) || one.expires < wall_time().count()) continue;
-    if (format_identity(one.user) == format_identity(user)) continue;
+    if (one.grant.format() == grant.format()) continue;
     const auto serial = static_cast<uint64_t>(one.serial);
-    std::cerr << name << " can still act as " << format_identity(one.user)
+    std::cerr << name << " can still act as " << one.grant.format()
               << " with an earlier certificate. To end that, revoke " << serial << ".\n";
   }
 }
 
-Status add(const Arguments& arguments) {
+Status issue(const Arguments& arguments, const Grant& grant) {
   const std::string name = arguments.text("NAME"), authority = authority_of(arguments);
   AHEAD_TRY(check_user_name(name));
   const std::string out = arguments.has("--out") ? arguments.text("--out") : name;
   if (std::error_code error; std::filesystem::exists(out, error)) {
     return Error{EEXIST, out + " exists: choose another folder with --out"};
   }
-  const auto user =
-      arguments.has("--ids") ? parse_identity(arguments.text("--ids")) : look_up_identity(name);
-  if (!user) return Error{EINVAL, user.error().message + "; give --ids UID:GID:GROUP:..."};
   const auto days = arguments.number("--days", 1, 3650);
   AHEAD_TRY(days);
   const auto servers = client_addresses(arguments);
@@ -91,16 +90,35 @@ Status add(const Arguments& arguments) {
   // If the name was revoked from another copy of the folder, this one's generation is void.
   const Revocations revoked = Revocations::ask_if_up(arguments);
   AHEAD_TRY(raise_generation(authority, name, revoked.generation_of(name)));
-  const auto credentials = issue_and_register(authority, name, *user, std::chrono::days(*days));
+  const auto credentials = issue_and_register(authority, name, grant, std::chrono::days(*days));
   AHEAD_TRY(credentials);
   AHEAD_TRY(make_whole_folder(out, [&](const std::string& folder) -> Status {
     AHEAD_TRY(credentials->save(folder + "/credentials"));
-    return replace_file(folder + "/client.toml", client_config(*servers));
+    return replace_file(folder + "/client.toml", client_config(*servers, grant.host.has_value()));
   }));
-  std::cout << "The folder " << out << " lets its holder act as " << name << " ("
-            << format_identity(*user) << "). Give it to them alone, as ~/.config/ahead.\n";
-  warn_of_other_identities(*issued, revoked, name, *user);
+  std::cout << "The folder " << out << " lets its holder act as " << name << " (" << grant.format()
+            << "). Give it to "
+            << (grant.host ? "root on that machine alone, as /etc/aheadfs/host.\n"
+                           : "them alone, as ~/.config/ahead.\n");
+  warn_of_other_identities(*issued, revoked, name, grant);
   return {};
+}
+
+Status add_user(const Arguments& arguments) {
+  AHEAD_TRY(check_user_name(arguments.text("NAME")));
+  const bool is_fixed = arguments.has("--ids");
+  const auto user =
+      is_fixed ? parse_identity(arguments.text("--ids")) : look_up_identity(arguments.text("NAME"));
+  if (!user) return Error{EINVAL, user.error().message + "; give --ids UID:GID:GROUP:..."};
+  return issue(arguments, {.user = *user, .is_in_directory = !is_fixed});
+}
+
+Status add_host(const Arguments& arguments) {
+  HostPolicy policy{.has_root = arguments.has("--root"),
+                    .has_local_users = arguments.has("--local-users")};
+  AHEAD_TRY(assign(policy.users, NumberList::parse(arguments.text("--users"))));
+  AHEAD_TRY(assign(policy.volumes, NumberList::parse(arguments.text("--volumes"))));
+  return issue(arguments, {.host = policy});
 }
 
 // Users' serial numbers are random, with 19 digits. A server's is its own small number, and
@@ -166,7 +184,7 @@ Status list(const Arguments& arguments) {
     std::cout << std::left << std::setw(17) << one.name + " " << static_cast<uint64_t>(one.serial)
               << "  " << std::setw(18)
               << (revoked.cover(one) ? "revoked" : "until " + format_date(one.expires))
-              << format_identity(one.user) << "\n";
+              << one.grant.format() << "\n";
   }
   return {};
 }
@@ -182,11 +200,13 @@ std::vector<Command> user_commands() {
        "Issue credentials, with a client.toml that uses them",
        {folder,
         {"NAME", "The user"},
-        {"--ids IDS", "UID:GID:GROUP:...; by default, NAME's on this machine"},
+        {"--ids IDS",
+         "Fix them as UID:GID:GROUP:...; by default the uid is NAME's on this machine, and "
+         "the servers look up the groups"},
         {"--days N", "How long they are valid", "730"},
         {"--out FOLDER", "Where to write them; by default, ./NAME"},
         briefly},
-       add},
+       add_user},
       {"user revoke",
        "Shut a user out of every server, and end their connections",
        {folder,
@@ -195,6 +215,19 @@ std::vector<Command> user_commands() {
         {"--patience TIME", "How long to look for the sequencer", "30s"}},
        revoke},
       {"user list", "Show the certificates that this folder has issued", {folder, briefly}, list},
+      {"host", "Issue credentials for machines that many users share"},
+      {"host add",
+       "Issue a shared host's credentials; `ahead user revoke` and `list` know it by its name",
+       {folder,
+        {"NAME", "The machine"},
+        {"--users UIDS", "Whom it may act for, as in 1000-1999,2005; by default, all but root"},
+        {"--volumes NUMBERS", "Which it may use besides the root volume; by default, all"},
+        {"--root", "Let its root be root on the share, and not nobody"},
+        {"--local-users", "Take its word for the groups of users whom the servers do not know"},
+        {"--days N", "How long they are valid", "730"},
+        {"--out FOLDER", "Where to write them; by default, ./NAME"},
+        briefly},
+       add_host},
   };
 }
 

@@ -61,7 +61,7 @@ Status add_client(const Lab& lab, const NewClient& client) {
   const auto link = change_link(lab, client.link);
   AHEAD_TRY(link);
   const auto credentials =
-      issue_and_register(lab.path("authority"), name, client.user, std::chrono::days(365));
+      issue_and_register(lab.path("authority"), name, client.grant, std::chrono::days(365));
   AHEAD_TRY(credentials);
   AHEAD_TRY(credentials->save(folder + "/credentials"));
   AHEAD_TRY(make_folder(folder + "/mnt"));

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "tools/lab/link_emulator.h"
+#include "wire/trust/authority.h"
 
 namespace ahead::tools::lab {
 
 struct NewClient {
   LinkChange link;                    // its name is the client's
-  Identity user;                      // in its certificate; the daemon runs as the lab's user
+  Grant grant;                      // in its certificate; the daemon runs as the lab's user
   std::chrono::seconds skew{};        // how far the daemon's clock is ahead
   std::vector<std::string> settings;  // further lines for its TOML file
 };

@@ -81,9 +81,10 @@ Result<LinkChange> read_speed(const Arguments& arguments) {
   return change;
 }
 
-Result<Identity> read_user(const Arguments& arguments) {
-  if (!arguments.has("--user")) return own_identity();
-  return parse_identity(arguments.text("--user"));
+Result<Grant> read_grant(const Arguments& arguments) {
+  if (arguments.has("--user")) return Grant::parse(arguments.text("--user"));
+  if (arguments.has("--shared")) return Grant{.host = HostPolicy{.has_local_users = true}};
+  return Grant{own_identity()};
 }
 
 Result<std::chrono::seconds> read_skew(const std::string& text) {
@@ -97,11 +98,12 @@ Status client(const Lab& lab, const Arguments& arguments) {
   auto link = read_speed(arguments);
   AHEAD_TRY(link);
   link->office = arguments.text("--office");
-  const auto user = read_user(arguments);
-  AHEAD_TRY(user);
+  const auto grant = read_grant(arguments);
+  AHEAD_TRY(grant);
+  if (grant->host && ::geteuid() != 0) return Error{EPERM, "a shared host's daemon needs root"};
   const auto skew = read_skew(arguments.text("--skew"));
   AHEAD_TRY(skew);
-  return add_client(lab, {*link, *user, *skew, arguments.list("--set")});
+  return add_client(lab, {*link, *grant, *skew, arguments.list("--set")});
 }
 
 Status link(const Lab& lab, const Arguments& arguments) {
@@ -182,6 +184,7 @@ std::vector<Command> lab_commands() {
         {"--mbit N", "The link's bandwidth each way; 0 for no limit", "1000"},
         {"--office NAME", "Share that bandwidth with the other clients of this office"},
         {"--user IDS", "Who its certificate says it is, as UID:GID:GROUP:...; by default, you"},
+        {"--shared", "One daemon and mount for every user of the machine; needs root"},
         {"--skew TIME", "Put its daemon's clock ahead, or behind as in --skew=-5m", "0"},
         setting},
        in_lab(client)},

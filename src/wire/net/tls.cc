@@ -17,7 +17,7 @@ int refuse_revoked(int valid, X509_STORE_CTX* check) {
   const auto* session =
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(check, SSL_get_ex_data_X509_STORE_CTX_idx()));
   const auto* tls = static_cast<Tls*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
-  const auto peer = principal_of(X509_STORE_CTX_get_current_cert(check));
+  const auto peer = principal_of(X509_STORE_CTX_get0_chain(check));
   if (valid && peer && !tls->is_revoked(*peer)) return 1;
   if (peer) *static_cast<std::string*>(SSL_get_app_data(session)) = peer->name;
   if (!valid) return 0;
@@ -34,13 +34,15 @@ Result<std::shared_ptr<Tls>> Tls::create(const Credentials& credentials) {
   AHEAD_TRY(certificate);
   auto key = parse_key(credentials.key);
   AHEAD_TRY(key);
+  auto issuers = parse_chain(credentials.issuer);
+  AHEAD_TRY(issuers);
   auto store = trust_store(credentials);
   AHEAD_TRY(store);
 
   std::shared_ptr<Tls> tls(new Tls);
   tls->self_ = *self;
   SSL_CTX* context = tls->context_ = SSL_CTX_new(TLS_method());
-  if (SSL_CTX_use_cert_and_key(context, certificate->get(), key->get(), nullptr, 1) != 1) {
+  if (SSL_CTX_use_cert_and_key(context, certificate->get(), key->get(), issuers->get(), 1) != 1) {
     return openssl_error(EINVAL, "the key does not fit the certificate");
   }
   SSL_CTX_set_app_data(context, tls.get());
@@ -48,7 +50,7 @@ Result<std::shared_ptr<Tls>> Tls::create(const Credentials& credentials) {
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_cert_store(context, store->release());
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, refuse_revoked);
-  SSL_CTX_set_verify_depth(context, 0);
+  SSL_CTX_set_verify_depth(context, 1);
 
   // A resumed session would skip the check for revocation, and saves no round trip in TLS 1.3.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

@@ -88,7 +88,7 @@ Result<std::optional<Principal>> TlsSession::handshake() {
     AHEAD_TRY(diagnose(outcome));
     return std::optional<Principal>();
   }
-  auto peer = principal_of(SSL_get0_peer_certificate(ssl_.get()));
+  auto peer = principal_of(SSL_get0_verified_chain(ssl_.get()));
   AHEAD_TRY(peer);
   if (!SSL_is_server(ssl_.get()) && !peer->is_server()) return Error{EACCES, "it is not a server"};
   return std::optional(std::move(*peer));

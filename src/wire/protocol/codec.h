@@ -43,8 +43,15 @@ void visit_signatures(auto& inodes, auto& visit) {
   for (auto& inode : inodes) visit(inode.signature);
 }
 void fields_of(MaybeConst<Identity> auto& user, auto& visit) {
-  visit(user.uid, user.gid, user.group_count, user.groups);
+  // Up to version 6 there was room for just so many, and all of it was written. Any more follow.
+  std::array<uint32_t, Identity::kOldMaxGroups> first;
+  for (size_t i = 0; i < first.size(); i++) first[i] = user.groups[i];
+  visit(user.uid, user.gid, user.group_count, first);
+  if constexpr (requires { user.groups[0] = 0; }) {
+    for (size_t i = 0; i < first.size(); i++) user.groups[i] = first[i];
+  }
   visit.require(user.group_count <= kMaxGroups);
+  for (size_t i = first.size(); i < user.group_count && i < kMaxGroups; i++) visit(user.groups[i]);
 }
 template <class T, class Visitor>
 requires requires(T& value, Visitor& visit) { value.fields(visit); }

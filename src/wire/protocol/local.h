@@ -127,8 +127,9 @@ struct LinkReport {
   std::string trouble;         // why the servers do not answer; empty while they do
   std::optional<Space> space;  // if the servers have told of it since the last report
   Time clock_offset = 0;       // as in JobWelcome
+  Identity user;               // likewise
 
-  AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble, space, clock_offset)
+  AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble, space, clock_offset, user)
 };
 
 // The job cannot go on, as when no server has answered for too long.

@@ -57,8 +57,10 @@ struct Refusal {
   std::string reason;                // for a person
   std::string sequencer;             // "host:port" as the servers know it; empty if there is none
   std::vector<std::string> servers;  // every server's
+  bool is_unknown_user = false;      // to this server's directory, at least for now
 
   AHEAD_FIELDS(final, reason, sequencer, servers)
+  AHEAD_ADDED_FIELDS(is_unknown_user)
 };
 
 // Answered at once, ahead of what waits for the log. Send one every few seconds.

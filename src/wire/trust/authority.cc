@@ -43,6 +43,7 @@ struct Request {
   std::vector<Extension> extensions;
   uint64_t serial = random_serial();
   Generation generation = 0;
+  bool is_in_directory = false;
 };
 
 bool add_field(X509_NAME* subject, int id, const std::string& text) {
@@ -60,6 +61,8 @@ Result<Certificate> draft(const Request& request, const PrivateKey& key) {
   X509_time_adj_ex(X509_getm_notAfter(x), static_cast<int>(request.lifetime.count()), 0, nullptr);
   if (!add_field(X509_get_subject_name(x), NID_commonName, request.name) ||
       !add_field(X509_get_subject_name(x), NID_description, request.description) ||
+      (request.is_in_directory &&
+       !add_field(X509_get_subject_name(x), NID_organizationalUnitName, kDirectoryUnit)) ||
       (request.generation > 0 &&
        !add_field(X509_get_subject_name(x), NID_generationQualifier, concat(request.generation)))) {
     return openssl_error(EINVAL, "the name '" + request.name + "' cannot be used");
@@ -150,6 +153,21 @@ std::string administrator_name() {
 
 }  // namespace
 
+constexpr std::string_view kDirectorySuffix = "+directory";
+
+Result<Grant> Grant::parse(std::string_view text) {
+  if (const auto policy = HostPolicy::parse(text)) return Grant{.host = *policy};
+  Grant grant{.is_in_directory = text.ends_with(kDirectorySuffix)};
+  if (grant.is_in_directory) text.remove_suffix(kDirectorySuffix.size());
+  AHEAD_TRY(assign(grant.user, parse_identity(text)));
+  return grant;
+}
+
+std::string Grant::format() const {
+  if (host) return host->format();
+  return concat(format_identity(user), is_in_directory ? kDirectorySuffix : "");
+}
+
 Authority Authority::create() {
   const std::string cluster = concat("cluster ", std::hex, random_serial());
   Authority authority;
@@ -196,14 +214,44 @@ Result<Credentials> Authority::issue_administrator() const {
                 .extensions = {{NID_ext_key_usage, "clientAuth"}}});
 }
 
-Result<Credentials> Authority::issue_user(const std::string& name, const Identity& user,
+Result<Credentials> Authority::issue_user(const std::string& name, const Grant& grant,
                                           days lifetime, Generation generation) const {
   return issue({servers_.certificate, users_.certificate}, users_,
                {.name = name,
-                .description = format_identity(user),
+                .description = grant.host ? grant.host->format() : format_identity(grant.user),
                 .lifetime = lifetime,
                 .extensions = {{NID_ext_key_usage, "clientAuth"}},
-                .generation = generation});
+                .generation = generation,
+                .is_in_directory = grant.is_in_directory});
+}
+
+Result<Credentials> issue_proxy(const Credentials& host, const Identity& user) {
+  auto issuer = parse_certificate(host.certificate);
+  AHEAD_TRY(issuer);
+  auto issuer_key = parse_key(host.key);
+  AHEAD_TRY(issuer_key);
+  const PrivateKey key = new_key();
+  auto proxy = draft({.name = "proxy",
+                      .description = "proxy",
+                      .extensions = {{NID_key_usage, "critical,digitalSignature"},
+                                     {NID_ext_key_usage, "clientAuth"}}},
+                     key);
+  AHEAD_TRY(proxy);
+  X509* const x = proxy->get();
+  X509_set1_notAfter(x, X509_get0_notAfter(issuer->get()));
+  // RFC 3820 wants the issuer's subject, and one common name more. With its type given, that is
+  // not held to 64 characters.
+  X509_set_subject_name(x, X509_get_subject_name(issuer->get()));
+  const std::string ids = format_identity(user);
+  X509_NAME_add_entry_by_NID(X509_get_subject_name(x), NID_commonName, V_ASN1_UTF8STRING,
+                             reinterpret_cast<const unsigned char*>(ids.c_str()), -1, -1, 0);
+  const Owned<PROXY_CERT_INFO_EXTENSION, PROXY_CERT_INFO_EXTENSION_free> information(
+      PROXY_CERT_INFO_EXTENSION_new());
+  information->proxyPolicy->policyLanguage = OBJ_nid2obj(NID_id_ppl_inheritAll);
+  X509_add1_ext_i2d(x, NID_proxyCertInfo, information.get(), 1, X509V3_ADD_DEFAULT);
+  sign(*proxy, *issuer, *issuer_key);
+  return Credentials{host.servers_authority, host.users_authority, to_pem(*proxy), to_pem(key),
+                     host.certificate};
 }
 
 }  // namespace ahead::inline wire

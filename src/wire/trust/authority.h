@@ -9,6 +9,17 @@
 
 namespace ahead::inline wire {
 
+// What a certificate from the users' authority says: see Principal.
+struct Grant {
+  // As in "1001:100:20", "1001:100+directory" or "host;users=1000-1999".
+  static Result<Grant> parse(std::string_view text);
+  std::string format() const;
+
+  Identity user;
+  bool is_in_directory = false;
+  std::optional<HostPolicy> host;
+};
+
 class Authority {
  public:
   static Authority create();
@@ -21,7 +32,7 @@ class Authority {
   Result<Credentials> issue_server(uint32_t number, const std::vector<std::string>& hosts) const;
   // With a server's powers, for one command. It is never written down.
   Result<Credentials> issue_administrator() const;
-  Result<Credentials> issue_user(const std::string& name, const Identity& user,
+  Result<Credentials> issue_user(const std::string& name, const Grant& grant,
                                  std::chrono::days lifetime = std::chrono::days(730),
                                  Generation generation = 0) const;
 
@@ -34,5 +45,8 @@ class Authority {
   Signer servers_;
   Signer users_;
 };
+
+// Credentials with which a shared host acts for one of its users. It needs no authority for that.
+Result<Credentials> issue_proxy(const Credentials& host, const Identity& user);
 
 }  // namespace ahead::inline wire

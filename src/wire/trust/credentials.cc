@@ -46,13 +46,15 @@ Result<Principal> Credentials::holder() const {
   AHEAD_TRY(store);
   auto own = parse_certificate(certificate);
   AHEAD_TRY(own);
+  const auto issuers = parse_chain(issuer);
+  AHEAD_TRY(issuers);
   const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
-  X509_STORE_CTX_init(check.get(), store->get(), own->get(), nullptr);
+  X509_STORE_CTX_init(check.get(), store->get(), own->get(), issuers->get());
   if (X509_verify_cert(check.get()) != 1) {
     const char* reason = X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get()));
     return Error{EACCES, concat("these credentials are not valid: ", reason)};
   }
-  return principal_of(own->get());
+  return principal_of(X509_STORE_CTX_get0_chain(check.get()));
 }
 
 Result<std::string> Credentials::revocation_list(const std::vector<Serial>& revoked) const {

@@ -3,11 +3,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
-#include "fs/inode.h"
+#include "wire/trust/host_policy.h"
+#include "wire/trust/identity.h"
 
 namespace ahead::inline wire {
 
@@ -29,6 +31,10 @@ struct Principal {
   Serial serial{};
   Time expires = 0;
   Generation generation = 0;
+  // The servers' directory says what the user's groups are, and `user` does not.
+  bool is_in_directory = false;
+  // Set if a shared host vouches for the user. The name, serial and generation are then the host's.
+  std::optional<HostPolicy> host;
 
   bool is_server() const { return role == Role::server; }
 };
@@ -44,6 +50,7 @@ struct Credentials {
   std::string users_authority;
   std::string certificate;
   std::string key;
+  std::string issuer;  // the host's certificate, if it signed this one; never on disk
 
   static Result<Credentials> load(const std::string& folder);
   // Creates `folder`, closed to other users.

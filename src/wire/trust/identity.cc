@@ -33,16 +33,33 @@ Result<Identity> parse_identity(std::string_view text) {
   return user;
 }
 
+Result<Account> look_up_account(uint32_t uid) {
+  std::vector<char> strings(64 * kKiB);
+  passwd entry{}, *found = nullptr;
+  const auto find = [&]() -> Status {
+    ::getpwuid_r(uid, &entry, strings.data(), strings.size(), &found);
+    if (found) return {};
+    return Error{ENOENT, concat("the directory of users is down, or does not know uid ", uid)};
+  };
+  AHEAD_TRY(find());
+  Account account{entry.pw_name, {uid, entry.pw_gid}};
+  Identity& user = account.user;
+  int count = kMaxGroups;
+  if (::getgrouplist(entry.pw_name, user.gid, user.groups.data(), &count) < 0) {
+    return Error{E2BIG,
+                 concat(account.name, " is in ", count, " groups, and only ", kMaxGroups, " fit")};
+  }
+  user.group_count = count;
+  std::sort(user.groups.begin(), user.groups.begin() + count);
+  // getgrouplist() says nothing if the directory has just gone down, and leaves its groups out.
+  AHEAD_TRY(find());
+  return account;
+}
+
 Result<Identity> look_up_identity(const std::string& name) {
   const passwd* entry = ::getpwnam(name.c_str());
   if (!entry) return Error{ENOENT, "this machine knows no user named " + name};
-  Identity user{entry->pw_uid, entry->pw_gid};
-  int count = kMaxGroups;
-  if (::getgrouplist(name.c_str(), user.gid, user.groups.data(), &count) < 0) {
-    return Error{E2BIG, concat(name, " is in ", count, " groups, and only ", kMaxGroups, " fit")};
-  }
-  user.group_count = count;
-  return user;
+  return Identity{entry->pw_uid, entry->pw_gid};
 }
 
 Identity own_identity() {

@@ -23,9 +23,9 @@ Result<Issued> read_entry(const std::string& path) {
   std::string identity, standing;
   std::istringstream(*line) >> serial >> issued.name >> identity >> issued.expires >> standing >>
       issued.generation;
-  const auto user = parse_identity(identity);
-  if (!user || standing.empty()) return Error{EINVAL, path + " is malformed"};
-  issued.user = *user;
+  const auto grant = Grant::parse(identity);
+  if (!grant || standing.empty()) return Error{EINVAL, path + " is malformed"};
+  issued.grant = *grant;
   issued.serial = Serial{serial};
   issued.revoked = standing == "revoked";
   return issued;
@@ -72,17 +72,17 @@ Status raise_generation(const std::string& authority_folder, const std::string& 
 }
 
 Result<Credentials> issue_and_register(const std::string& authority_folder, const std::string& name,
-                                       const Identity& user, std::chrono::days lifetime) {
+                                       const Grant& grant, std::chrono::days lifetime) {
   const auto generation = read_generation(authority_folder, name);
   AHEAD_TRY(generation);
   const auto authority = Authority::load(authority_folder);
   AHEAD_TRY(authority);
-  auto credentials = authority->issue_user(name, user, lifetime, *generation);
+  auto credentials = authority->issue_user(name, grant, lifetime, *generation);
   AHEAD_TRY(credentials);
   const auto holder = credentials->holder();
   AHEAD_TRY(holder);
   AHEAD_TRY(write_to_register(authority_folder,
-                              {name, user, holder->serial, holder->expires, false, *generation}));
+                              {name, grant, holder->serial, holder->expires, false, *generation}));
   return credentials;
 }
 
@@ -109,7 +109,7 @@ Status write_to_register(const std::string& authority_folder, const Issued& issu
   AHEAD_TRY(make_folder(folder));
   return replace_file(
       concat(folder, serial),
-      concat(serial, " ", issued.name, " ", format_identity(issued.user), " ", issued.expires,
+      concat(serial, " ", issued.name, " ", issued.grant.format(), " ", issued.expires,
              issued.revoked ? " revoked " : " valid ", issued.generation, "\n"));
 }
 

@@ -7,13 +7,13 @@
 #include <string>
 #include <vector>
 
-#include "wire/trust/credentials.h"
+#include "wire/trust/authority.h"
 
 namespace ahead::inline wire {
 
 struct Issued {
   std::string name;
-  Identity user;
+  Grant grant;
   Serial serial{};
   Time expires = 0;
   bool revoked = false;
@@ -22,7 +22,7 @@ struct Issued {
 
 // Loads the authority, issues, and registers the certificate before anybody can have it.
 Result<Credentials> issue_and_register(const std::string& authority_folder, const std::string& name,
-                                       const Identity& user, std::chrono::days lifetime);
+                                       const Grant& grant, std::chrono::days lifetime);
 
 // By name.
 Result<std::vector<Issued>> read_register(const std::string& authority_folder);

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/x509v3.h>
 
 #include <cerrno>
 
@@ -25,11 +26,14 @@ std::string written(auto write) {
   return {text, size};
 }
 
-std::string field(const X509_NAME* name, int id) {
-  const int index = X509_NAME_get_index_by_NID(name, id, -1);
+std::string field_at(const X509_NAME* name, int index) {
   if (index < 0) return "";
   const ASN1_STRING* text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(name, index));
   return {reinterpret_cast<const char*>(text->data), static_cast<size_t>(text->length)};
+}
+
+std::string field(const X509_NAME* name, int id) {
+  return field_at(name, X509_NAME_get_index_by_NID(name, id, -1));
 }
 
 }  // namespace
@@ -38,6 +42,17 @@ Result<Certificate> parse_certificate(const std::string& pem) {
   Certificate certificate(PEM_read_bio_X509(reading(pem).get(), nullptr, nullptr, nullptr));
   if (!certificate) return openssl_error(EINVAL, "not a certificate");
   return certificate;
+}
+
+void free_chain(STACK_OF(X509) * chain) { sk_X509_pop_free(chain, X509_free); }
+
+Result<Chain> parse_chain(const std::string& pem) {
+  Chain chain(sk_X509_new_null());
+  if (pem.empty()) return chain;
+  auto certificate = parse_certificate(pem);
+  AHEAD_TRY(certificate);
+  sk_X509_push(chain.get(), certificate->release());
+  return chain;
 }
 
 Result<PrivateKey> parse_key(const std::string& pem) {
@@ -68,11 +83,13 @@ Result<TrustStore> trust_store(const Credentials& credentials) {
     AHEAD_TRY(authority);
     X509_STORE_add_cert(store.get(), authority->get());
   }
-  X509_STORE_set_depth(store.get(), 0);  // no intermediates, so the issuer's name gives the role
+  X509_STORE_set_flags(store.get(), X509_V_FLAG_ALLOW_PROXY_CERTS);
+  X509_STORE_set_depth(store.get(), 1);
   return store;
 }
 
-Result<Principal> principal_of(const X509* certificate) {
+// An authority has signed it, so the issuer's name gives the role.
+static Result<Principal> subject_of(const X509* certificate) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
   const std::string issuer = field(X509_get_issuer_name(certificate), NID_commonName);
   uint64_t serial = 0;
@@ -87,11 +104,34 @@ Result<Principal> principal_of(const X509* certificate) {
     principal.role = Principal::Role::server;
     return principal;
   }
-  const auto user = parse_identity(field(subject, NID_description));
+  const std::string description = field(subject, NID_description);
+  if (const auto host = HostPolicy::parse(description)) principal.host = *host;
+  const auto user = principal.host ? kNobody : parse_identity(description);
   if (issuer != kUsersAuthorityName || !user) return Error{EACCES, "the certificate names no user"};
   principal.role = Principal::Role::user;
   principal.user = *user;
+  principal.is_in_directory = field(subject, NID_organizationalUnitName) == kDirectoryUnit;
   std::istringstream(field(subject, NID_generationQualifier)) >> principal.generation;
+  return principal;
+}
+
+Result<Principal> principal_of(const STACK_OF(X509) * chain) {
+  const int length = sk_X509_num(chain);
+  if (length != 2 && length != 3) return Error{EACCES, "no authority signed the certificate"};
+  Result<Principal> principal = subject_of(sk_X509_value(chain, length - 2));
+  if (length == 2 || !principal) return principal;
+
+  // OpenSSL lets any holder sign a proxy, but only a host's means anything.
+  X509* const proxy = sk_X509_value(chain, 0);
+  const X509_NAME* subject = X509_get_subject_name(proxy);
+  const auto user = parse_identity(field_at(subject, X509_NAME_entry_count(subject) - 1));
+  if (!(X509_get_extension_flags(proxy) & EXFLAG_PROXY) || !principal->host || !user ||
+      !principal->host->may_act_as(user->uid)) {
+    return Error{EACCES, principal->name + " may not act for this user"};
+  }
+  // Neither root nor nobody is anybody whom the directory could vouch for.
+  principal->is_in_directory = user->uid != 0 && user->uid != kNobody.uid;
+  principal->user = principal->is_in_directory ? *user : Identity{user->uid, user->uid};
   return principal;
 }
 

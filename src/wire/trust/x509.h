@@ -21,8 +21,11 @@ using Certificate = Owned<X509, X509_free>;
 using PrivateKey = Owned<EVP_PKEY, EVP_PKEY_free>;
 using RevocationList = Owned<X509_CRL, X509_CRL_free>;
 using TrustStore = Owned<X509_STORE, X509_STORE_free>;
+void free_chain(STACK_OF(X509) * chain);
+using Chain = Owned<STACK_OF(X509), free_chain>;
 
 Result<Certificate> parse_certificate(const std::string& pem);
+Result<Chain> parse_chain(const std::string& pem);  // of one certificate, or none
 Result<PrivateKey> parse_key(const std::string& pem);
 std::string to_pem(const Certificate& certificate);
 std::string to_pem(const PrivateKey& key);
@@ -31,12 +34,17 @@ std::string to_pem(const RevocationList& list);
 // Trusts the two authorities and nobody else.
 Result<TrustStore> trust_store(const Credentials& credentials);
 
-// The common names of the authorities. Each certificate is signed directly by one of them.
+// The common names of the authorities. Each certificate is signed directly by one of them, but for
+// the proxy certificates (RFC 3820) with which a shared host vouches for its users.
 inline constexpr char kServersAuthorityName[] = "AheadFS servers";
 inline constexpr char kUsersAuthorityName[] = "AheadFS users";
 
-// `certificate` has been verified. A user's has their identity as its subject's description.
-Result<Principal> principal_of(const X509* certificate);
+// The organizational unit of a user whose groups are the directory's.
+inline constexpr char kDirectoryUnit[] = "directory";
+
+// `chain` has been verified, and goes from the holder up to an authority. The subject's description
+// is a user's identity, or a host's policy. A proxy's last common name is its user's identity.
+Result<Principal> principal_of(const STACK_OF(X509) * chain);
 
 // The oldest of this thread's OpenSSL errors, as "`what`: reason". Clears them all.
 Error openssl_error(int code, std::string_view what);

@@ -63,8 +63,8 @@ class ConnectionTest : public testing::Test {
 
   asio::io_context io;
   Authority authority = Authority::create();
-  Credentials alice =
-      *authority.issue_user("alice", {.uid = 1000, .gid = 100, .group_count = 2, .groups = {7, 9}});
+  Credentials alice = *authority.issue_user(
+      "alice", {{.uid = 1000, .gid = 100, .group_count = 2, .groups = {7, 9}}});
   std::shared_ptr<Tls> server_tls = *Tls::create(*authority.issue_server(1, {}));
   std::unique_ptr<Listener> listener;
   End client, server;
@@ -197,7 +197,7 @@ TEST_F(ConnectionTest, FinishSendsWhatIsQueued) {
 }
 
 TEST_F(ConnectionTest, AStrangerIsKeptOut) {
-  Credentials stranger = *Authority::create().issue_user("alice", {.uid = 1000});
+  Credentials stranger = *Authority::create().issue_user("alice", {{.uid = 1000}});
   stranger.servers_authority = alice.servers_authority;
   connect(client, stranger);
   client.connection->send(std::string("let me in"));
@@ -207,7 +207,7 @@ TEST_F(ConnectionTest, AStrangerIsKeptOut) {
 }
 
 TEST_F(ConnectionTest, AUserCannotPoseAsAServer) {
-  listen_as(*Tls::create(*authority.issue_user("mallory", {.uid = 0})));
+  listen_as(*Tls::create(*authority.issue_user("mallory", {{.uid = 0}})));
   connect(client, alice);
   run_until([&] { return client.closed.has_value(); });
   EXPECT_EQ(client.closed->code, EACCES) << client.closed->message;

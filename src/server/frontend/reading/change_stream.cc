@@ -170,7 +170,7 @@ uint64_t ChangeStream::announce(const State& state, Ino folder, News& news) {
   std::vector<Watcher*> audience;
   for (Watcher* const watcher : audiences_.at(folder)) {
     if (watcher->session != news.sole_author &&
-        notification.may_hear(watcher->connection->peer().user, *watcher->handles)) {
+        notification.may_hear(watcher->user, *watcher->handles)) {
       audience.push_back(watcher);
     }
   }
@@ -188,8 +188,7 @@ uint64_t ChangeStream::announce(const State& state, Ino folder, News& news) {
                     std::min<uint64_t>(allowed - least, kReplyTargetBytes));
   uint64_t cost = 0;
   for (Watcher* const watcher : audience) {
-    const Message* const message =
-        notification.for_user(watcher->connection->peer().user, *watcher->handles);
+    const Message* const message = notification.for_user(watcher->user, *watcher->handles);
     if (!message) continue;
     if (watcher->connection->queued_bytes() >= 2 * kSendBacklogBytes) {
       note_missed(watcher);

@@ -28,6 +28,7 @@ class ChangeStream {
     std::shared_ptr<Connection> connection;
     SessionId session{};
     std::shared_ptr<Handles> handles;
+    Identity user;
     // The stream's own.
     std::vector<Ino> folders;
   };

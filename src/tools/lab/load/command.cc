@@ -12,13 +12,6 @@ namespace {
 constexpr uint32_t kEngineers = 5000;  // their group, and the first of their uids
 constexpr uint64_t kClientsPerUser = 20;
 
-template <class T>
-Status assign(T& target, Result<T> value) {
-  AHEAD_TRY(value);
-  target = std::move(*value);
-  return {};
-}
-
 Status read_servers(const Arguments& arguments, LoadPlan& plan) {
   const auto authority = Authority::load(arguments.text("DIR") + "/authority");
   AHEAD_TRY(authority);
@@ -26,7 +19,7 @@ Status read_servers(const Arguments& arguments, LoadPlan& plan) {
   for (uint32_t user = 0; user * kClientsPerUser < plan.clients; user++) {
     const Identity engineer = {.uid = kEngineers + user, .gid = kEngineers};
     AHEAD_TRY(assign(plan.users.emplace_back(),
-                     Tls::create(*authority->issue_user("engineer", engineer))));
+                     Tls::create(*authority->issue_user("engineer", {engineer}))));
   }
   plan.servers = arguments.list("--server");
   for (const std::string& server : plan.servers) AHEAD_TRY(Address::parse(server));

@@ -1,0 +1,101 @@
+"""Groups that come from LDAP: a real slapd, which the servers reach through nslcd and NSS."""
+import os
+import signal
+import subprocess
+
+import pytest
+from harness import Job, ahead, eventually, local
+
+ALICE, PROJECT, MANY = 4101, 7000, 100
+BASE = "dc=example,dc=com"
+pytestmark = pytest.mark.lab(settings=['directory_refresh = "400ms"'])
+
+
+class Directory:
+    """The servers are restarted in a mount namespace whose nsswitch.conf names LDAP. The machine's is untouched."""
+
+    def __init__(self, lab):
+        self.lab, self.folder = lab, lab.scratch / "ldap"
+        (self.folder / "data").mkdir(parents=True)
+        self.uri = "ldapi://" + str(self.folder / "socket").replace("/", "%2F")
+        schemas = "".join(f"include /etc/ldap/schema/{name}.schema\n" for name in ("core", "cosine", "nis"))
+        (self.folder / "slapd.conf").write_text(f"{schemas}modulepath /usr/lib/ldap\nmoduleload back_mdb\ndatabase mdb\n"
+                                                f"suffix {BASE}\nrootdn {BASE}\nrootpw secret\ndirectory {self.folder}/data\n")
+        (self.folder / "nsswitch.conf").write_text("passwd: files ldap\ngroup: files ldap\nhosts: files\n")
+        local(f"umask 077; printf '%s\\n' 'uri {self.uri}' 'base {BASE}' 'reconnect_sleeptime 0' >nslcd.conf", self.folder)
+        self.start()
+        groups = "".join(f"dn: cn=g{gid},{BASE}\nobjectClass: posixGroup\ngidNumber: {gid}\n" +
+                         "memberUid: alice\n" * (gid != PROJECT) + "\n" for gid in range(PROJECT - MANY, PROJECT + 1))
+        self.change(f"dn: {BASE}\nobjectClass: domain\n\ndn: uid=alice,{BASE}\nobjectClass: account\nobjectClass: posixAccount\n"
+                    f"cn: alice\nuidNumber: {ALICE}\ngidNumber: {ALICE}\nhomeDirectory: /\n\n{groups}")
+        as_user = os.geteuid() != 0
+        nslcd = lab.adopt(Job("""for file in nsswitch.conf nslcd.conf; do mount --bind $file /etc/$file; done
+            mount -t tmpfs none /run; mkdir /run/nslcd; echo; exec setpriv --pdeathsig KILL /usr/sbin/nslcd -n""", self.folder, ["unshare", "-rm" if as_user else "-m"]))
+        nslcd.read_line()
+        enter = ["nsenter", "-t", str(nslcd.process.pid), "-m"] + ["-U", "--preserve-credentials"] * as_user
+        eventually(lambda: subprocess.run([*enter, "id", "alice"], capture_output=True).returncode == 0)
+        lab.server("all", "stop")
+        lab.launcher = enter
+        lab.server("all", "start")
+        lab.launcher = []
+
+    def start(self):
+        self.slapd = self.lab.adopt(Job(f"exec setpriv --pdeathsig KILL /usr/sbin/slapd -d 0 -f slapd.conf -h {self.uri}", self.folder))
+        eventually(lambda: local(f"ldapwhoami -x -H {self.uri}", status=None).status == 0)
+
+    def change(self, ldif):
+        subprocess.run(["ldapmodify", "-axH", self.uri, "-D", BASE, "-w", "secret"], input=ldif, text=True, check=True, capture_output=True)
+
+    def project(self, verb):
+        self.change(f"dn: cn=g{PROJECT},{BASE}\nchangetype: modify\n{verb}: memberUid\nmemberUid: alice\n")
+
+
+@pytest.fixture
+def directory(lab):
+    lab.client("root", user="0:0").plain(f"""mkdir -m 770 project; echo plans >project/file; echo notes >open; chmod 640 open
+        chgrp {PROJECT} project open; echo many >last; chgrp {PROJECT - 1} last; chmod 640 last""")
+    return Directory(lab)
+
+
+def reads(client, path):
+    return client.plain(f"cat {path}", status=None).status == 0
+
+
+def test_joining_and_leaving_a_group_reaches_the_mount_and_a_running_job(lab, directory):
+    alice = lab.client("alice", user=f"{ALICE}:{ALICE}+directory")
+    shell = alice.start("while read -r _; do cat project/file open 2>/dev/null | xargs || true; done", stdin=subprocess.PIPE)
+
+    def in_job():
+        shell.tell()
+        return shell.read_line()
+
+    assert alice.plain("ls -l >/dev/null; cat last").output == "many\n"  # by the last of a hundred groups
+    assert not reads(alice, "open") and not reads(alice, "project/file") and in_job() == "\n"
+    directory.project("add")
+    eventually(lambda: reads(alice, "open") and reads(alice, "project/file"))
+    eventually(lambda: in_job() == "plans notes\n")
+    directory.project("delete")
+    eventually(lambda: not reads(alice, "open") and not reads(alice, "project/file"))
+    eventually(lambda: in_job() == "\n")
+    alice.run("echo x >project/new", status=1)
+    shell.finish()
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_while_the_directory_is_down_work_waits_and_nobody_gains_access(lab, directory, fault):
+    directory.project("add")
+    alice = lab.client("alice", user=f"{ALICE}:{ALICE}+directory")
+    assert reads(alice, "project/file")
+    os.kill(directory.slapd.process.pid, fault)
+    eventually(lambda: "was cut off: the directory of users" in lab.logs()["server-1"])
+    waiting = lab.adopt(Job(f"cd {alice.mount}; echo more >project/new; cat project/file project/new", "/"))
+    eventually(lambda: "directory of users" in ahead(f"status {alice.mount}", status=None).output)
+    assert waiting.process.poll() is None
+    directory.start() if fault == signal.SIGKILL else os.kill(directory.slapd.process.pid, signal.SIGCONT)
+    assert waiting.finish().output == "plans\nmore\n"
+
+
+@pytest.mark.parametrize("name, uid, why", [("bob", ALICE, "is alice, and not bob"), ("carol", ALICE + 1, "does not know uid")])
+def test_a_certificate_that_the_directory_does_not_bear_out_is_refused(lab, directory, name, uid, why):
+    with pytest.raises(AssertionError, match=why):
+        lab.client(name, user=f"{uid}:{uid}+directory")
