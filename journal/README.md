@@ -94,4 +94,5 @@ three entries below are the place to start.
 | [audit](audit.md) | Does all that racing clients saw fit one run in which each call waited? |
 | [chance-failures](chance-failures.md) | Which tests fail one run in fifty, and was the test or the system wrong? |
 | [read-through](read-through.md) | What was still wrong after all those tests, and which questions found it? |
+| [shared-hosts](shared-hosts.md) | How can one mount and one cache serve users who do not trust each other? |
 | [deployment](deployment.md) | What went wrong when we installed it from the guide? |

@@ -57,6 +57,7 @@ inline constexpr uint64_t kMinCacheBytes = 4 * kMiB;
 inline constexpr size_t kMaxUnsavedMountBytes = 64 * kMiB;  // writers wait above this
 inline constexpr int kOpenFileRefreshSeconds = 1;    // a file in use is checked at least this often
 inline constexpr unsigned kMaxMountThreads = 10000;  // one for each call that waits
+inline constexpr size_t kMaxJobsOfUser = 4096;
 inline constexpr unsigned kIdleMountThreads = 64;
 
 // Import and export.

@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <grp.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <pwd.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <filesystem>
 
@@ -99,6 +102,21 @@ Result<Fd> open_private_folder(const std::string& path) {
   if (folder || folder.error().code != EPERM) return folder;
   return Error{EPERM, concat("another user could tamper with ", path, ": ", folder.error().message,
                              ". Choose a folder of your own")};
+}
+
+Status let_user_search(const std::string& folder, uid_t user) {
+  constexpr auto kAny = static_cast<uint32_t>(ACL_UNDEFINED_ID);
+  const struct {
+    posix_acl_xattr_header header;
+    posix_acl_xattr_entry entries[5];
+  } list = {{POSIX_ACL_XATTR_VERSION},
+            {{ACL_USER_OBJ, ACL_READ | ACL_WRITE | ACL_EXECUTE, kAny},
+             {ACL_USER, ACL_EXECUTE, user},
+             {ACL_GROUP_OBJ, 0, kAny},
+             {ACL_MASK, ACL_EXECUTE, kAny},
+             {ACL_OTHER, 0, kAny}}};
+  if (::setxattr(folder.c_str(), "system.posix_acl_access", &list, sizeof list, 0) == 0) return {};
+  return system_error("cannot give " + folder + " an access list");
 }
 
 }  // namespace ahead::inline base

@@ -14,4 +14,8 @@ namespace ahead::inline base {
 // it must be this user's or root's, and others may write only to those that are sticky, like /tmp.
 Result<Fd> open_private_folder(const std::string& path);
 
+// Lets that one user, besides the owner, open what they can name in the folder. It takes an access
+// list: as its owner, they could swap its files under the daemon that trusts them.
+Status let_user_search(const std::string& folder, uid_t user);
+
 }  // namespace ahead::inline base

@@ -70,6 +70,7 @@ class Lab:
 
     def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None):
         self.servers, self._jobs = servers, []
+        self.launcher = []  # words before each ahead-lab command, as to start servers in a namespace
         self._up = _options(servers=servers, groups=groups, peer_rtt=peer_rtt, set=settings, owner=os.getpid())
 
     def __enter__(self):
@@ -93,7 +94,7 @@ class Lab:
         self.command("down")
 
     def command(self, verb, *words):
-        done = subprocess.run([BIN / "ahead-lab", verb, self.folder, *map(str, words)],
+        done = subprocess.run([*self.launcher, BIN / "ahead-lab", verb, self.folder, *map(str, words)],
                               stdin=subprocess.DEVNULL, capture_output=True, errors="replace")
         assert done.returncode == 0, done.stderr
         return done.stdout
@@ -101,6 +102,12 @@ class Lab:
     def client(self, name, rtt="0ms", mbit=1000, office=None, user=None, skew=None, settings=()):
         """`user` is "UID:GID[:GROUP...]"; `settings` are lines such as 'cache_size = "8MiB"'."""
         self.command("client", name, *_options(rtt=rtt, mbit=mbit, office=office, user=user, skew=skew, set=settings))
+        return Client(self, name)
+
+    def shared_host(self, name, rtt="0ms", policy=None, settings=()):
+        """Needs root. `policy` is as in its certificate: "host;users=1000-1999;root"."""
+        self._top.chmod(0o711)
+        self.command("client", name, "--shared", *_options(rtt=rtt, user=policy, set=settings))
         return Client(self, name)
 
     def server(self, which, action):

@@ -104,7 +104,7 @@ Status Cache::save(bool final) {
   Encoder{front}(checksum(head), head);
 
   // Renaming over the old one would wait for the disk, and losing both costs only time.
-  mkdir(segments_.folder().c_str(), 0700);
+  std::ignore = segments_.make_folder();
   unlink(snapshot_path_.c_str());
   const auto file = open_file(snapshot_path_, O_WRONLY | O_CREAT | O_EXCL);
   AHEAD_TRY(file);

@@ -16,6 +16,9 @@ class Cache {
   // Takes up what an earlier run saved for the same `owner`, and deletes anything else. Call it
   // once, before any other use.
   void restore(std::string owner);
+  void set_owner(std::string owner) { owner_ = std::move(owner); }
+  // Lets one other user's jobs read the content, as on a shared host.
+  Status admit_reader(uid_t reader) { return segments_.admit_reader(reader); }
 
   // Unless the save is `final`, the content is not synced, and restore() hashes all of it.
   Status save(bool final);

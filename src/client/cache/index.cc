@@ -18,10 +18,11 @@ constexpr uint32_t kFirstTableCount = 1000;
 }  // namespace
 
 // In memory rather than on disk: nobody can delete it, a full disk cannot fault its readers, and
-// writing it never waits for the disk.
+// writing it never waits for the disk. Its mode lets a job reopen the descriptor that it is given,
+// even on a shared host, where the daemon is root; nobody else has a path to it.
 Result<std::unique_ptr<Index>> Index::create(uint64_t live_bytes) {
   Fd file(memfd_create("ahead-index", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!file || fchmod(file.get(), 0400) < 0 || ftruncate(file.get(), kIndexBytes) < 0 ||
+  if (!file || fchmod(file.get(), 0444) < 0 || ftruncate(file.get(), kIndexBytes) < 0 ||
       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) < 0) {
     return system_error("making the cache's index");
   }

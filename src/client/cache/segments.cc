@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/durable.h"
+#include "base/private_folder.h"
 
 namespace ahead::client {
 namespace {
@@ -59,6 +60,16 @@ void Segments::fit_to_disk() {
   capacity_ = std::min(limit_, std::max(room, kMinCacheBytes));
 }
 
+Status Segments::admit_reader(uid_t reader) {
+  reader_ = reader;
+  return make_folder();
+}
+
+Status Segments::make_folder() const {
+  if (mkdir(folder_.c_str(), 0700) < 0 && errno != EEXIST) return system_error(folder_);
+  return reader_ ? let_user_search(folder_, *reader_) : Status();
+}
+
 Status Segments::start_segment() {
   head_ = 0;
   fit_to_disk();
@@ -69,11 +80,13 @@ Status Segments::start_segment() {
   do last_number_++;
   while (std::ranges::any_of(segments_, shares_its_slot));
 
-  const auto create = [&] { return open_file(path_of(last_number_), O_RDWR | O_CREAT | O_EXCL); };
+  const auto create = [&] {
+    return open_file(path_of(last_number_), O_RDWR | O_CREAT | O_EXCL, reader_ ? 0644 : 0600);
+  };
   auto file = create();
   // Whoever deleted the folder may still be at it.
   while (!file && file.error().code == ENOENT) {
-    if (mkdir(folder_.c_str(), 0700) < 0 && errno != EEXIST) break;
+    if (!make_folder()) break;
     file = create();
   }
   AHEAD_TRY(file);

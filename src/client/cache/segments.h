@@ -46,6 +46,9 @@ class Segments {
   // Less than was asked for while the disk is nearly full.
   uint64_t capacity() const { return capacity_; }
   std::vector<SegmentSize> sizes() const;
+  Status admit_reader(uid_t reader);
+  // Unless it is there. A user may delete it at any time.
+  Status make_folder() const;
 
  private:
   struct Segment {
@@ -74,6 +77,7 @@ class Segments {
   std::mutex mutex_;  // held by the writer only to change segments_ or a last_use
   std::map<uint32_t, Segment> segments_;
   uint64_t clock_ = 0;
+  std::optional<uid_t> reader_;
 };
 
 }  // namespace ahead::client

@@ -66,6 +66,11 @@ class Daemon final : public Client {
   CacheView cache() const override { return cache_->view(); }
   std::string index_path() const override { return cache_->index().path(); }
   bool has_jobs() const override { return jobs_.running() > 0; }
+  void serve_job(Fd socket, pid_t peer) override {
+    asio::post(io_, [this, socket = std::move(socket), peer]() mutable {
+      jobs_.serve({io_, asio::local::stream_protocol(), socket.release()}, peer);
+    });
+  }
 
   bool is_leased(std::span<const Guess> guesses) override {
     if (!engine_.lease_holder().covers(guesses)) return false;
@@ -239,7 +244,7 @@ class Daemon final : public Client {
 }  // namespace
 
 Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
-  auto tls = Tls::load(config.credentials);
+  auto tls = config.guest ? Tls::create(config.guest->credentials) : Tls::load(config.credentials);
   AHEAD_TRY(tls);
   auto folder = open_private_folder(config.folder);
   AHEAD_TRY(folder);
@@ -248,6 +253,7 @@ Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
   }
   auto cache = Cache::open(std::filesystem::absolute(config.folder) / "cache", config.cache_bytes);
   AHEAD_TRY(cache);
+  if (config.guest) AHEAD_TRY((*cache)->admit_reader(config.guest->uid));
   auto daemon = std::make_unique<Daemon>(config, std::move(*folder), *tls, std::move(*cache));
   AHEAD_TRY(daemon->connect());
   return std::unique_ptr<Client>(std::move(daemon));

@@ -9,7 +9,7 @@
 #include <span>
 #include <string>
 
-#include "base/result.h"
+#include "base/fd.h"
 #include "client/daemon/config.h"
 #include "client/daemon/held_locks.h"
 #include "fs/guess.h"
@@ -42,6 +42,8 @@ class Client {
   virtual CacheView cache() const = 0;
   virtual std::string index_path() const = 0;
   virtual bool has_jobs() const = 0;
+  // A connection from one of this user's processes, `peer`, to a shared host's socket.
+  virtual void serve_job(Fd socket, pid_t peer) = 0;
 
   // Whether the server is sure to confirm these guesses, so that it need not be asked.
   virtual bool is_leased(std::span<const Guess> guesses) = 0;

@@ -18,6 +18,8 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
   file->require_path("credentials", config.credentials);
   file->read("office_cache", config.office_cache);
   file->read_size("cache_size", config.cache_bytes);
+  config.user_cache_bytes = std::max<uint64_t>(config.cache_bytes / 5, kMinCacheBytes);
+  file->read_size("user_cache_size", config.user_cache_bytes);
   file->read_size("max_undo", config.max_undo);
   file->read("discover_servers", config.discover_servers);
   file->read("patience", config.patience);
@@ -38,6 +40,9 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
   }
   if (config.cache_bytes < kMinCacheBytes) {
     file->reject("cache_size", "must be at least " + format_size(kMinCacheBytes));
+  }
+  if (config.user_cache_bytes < kMinCacheBytes) {
+    file->reject("user_cache_size", "must be at least " + format_size(kMinCacheBytes));
   }
   AHEAD_TRY(file->finish());
   return config;

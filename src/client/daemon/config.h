@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "base/result.h"
+#include "wire/trust/credentials.h"
 
 namespace ahead::client {
 
@@ -24,7 +25,15 @@ struct ClientConfig {
   bool discover_servers = true;  // off where `servers` are tunnels, which must not be bypassed
   // Names of programs that a job starts on the plain mount, besides those that it knows.
   std::vector<std::string> plain_programs;
-  std::string mount;  // where the share appears
+  std::string mount;              // where the share appears
+  uint64_t user_cache_bytes = 0;  // on a shared host, what each user has besides `cache_bytes`
+
+  // A client that root's daemon runs for one user of a shared host. It is never in the file.
+  struct Guest {
+    uid_t uid = 0;            // on this machine
+    Credentials credentials;  // in place of those in the folder
+  };
+  std::optional<Guest> guest;
 };
 
 }  // namespace ahead::client

@@ -61,6 +61,8 @@ void JobServer::accept() {
 }
 
 void JobServer::serve(asio::local::stream_protocol::socket socket, pid_t pid) {
+  // On a shared host, all users' sockets come out of the one daemon's descriptors.
+  if (jobs_.size() >= kMaxJobsOfUser) return log_warning("a user has too many jobs");
   const auto job = std::make_shared<Job>(std::make_shared<PlainSocket>(std::move(socket)));
   job->status.pid = pid;
   const auto place = jobs_.insert(jobs_.end(), job);

@@ -22,6 +22,7 @@ class JobServer {
 
   // `folder` is the client's, which the caller has locked.
   Status listen(const Fd& folder);
+  void serve(asio::local::stream_protocol::socket socket, pid_t pid);
   void report_trouble();
   uint64_t running() const { return running_; }  // for any thread
 
@@ -46,7 +47,6 @@ class JobServer {
   using JobPtr = std::shared_ptr<Job>;
 
   void accept();
-  void serve(asio::local::stream_protocol::socket socket, pid_t pid);
   void finish(Job& job);
   void share_undo();
   void refresh_space();

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "client/fuse/operations.h"
+#include "client/fuse/shared_host.h"
 
 #include "wire/protocol/space.h"
 
@@ -105,6 +106,8 @@ Status report_space(Request& request, fuse_ino_t node) {
 }  // namespace
 
 Result<struct stat> status_of(Request& request, const Inode& inode) {
+  // The kernel cuts every user's mappings down to the size that it hears.
+  if (inode.is_file()) AHEAD_TRY(catch_up_with_other_users(request.mount, inode.ino));
   const auto open = inode.is_file() ? request.mount.handles.open_inode(inode.ino) : nullptr;
   // The cache never goes back, and may have gained this client's own writes since `inode`.
   const Result<Inode> shown = open ? open->attributes() : request.mount.share.inode(inode.ino);

@@ -44,7 +44,9 @@ void DentryTracker::told(Ino folder, const Place& place) {
 void DentryTracker::forgot(Ino folder, uint64_t times) {
   const std::lock_guard lock(mutex_);
   const auto found = folders_.find(folder);
-  if (found == folders_.end() || (found->second.times -= times) > 0) return;
+  if (found == folders_.end()) return;
+  // On a shared host the kernel's count includes what other users have told it.
+  if ((found->second.times -= std::min(times, found->second.times)) > 0) return;
   put(folder, {});
   folders_.erase(found);
   changed_.notify_all();

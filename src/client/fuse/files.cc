@@ -3,6 +3,7 @@
 #include <thread>
 #include "base/log.h"
 #include "client/fuse/operations.h"
+#include "client/fuse/shared_host.h"
 #include "fs/blocks.h"
 #include "fs/content/walk.h"
 
@@ -103,6 +104,7 @@ Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t
 Status read_bytes(Request& request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  AHEAD_TRY(catch_up_with_other_users(request.mount, (*handle)->inode->ino()));
   const auto buffer = std::make_unique_for_overwrite<char[]>(size);
   const Result<size_t> length = (*handle)->inode->read(offset, {buffer.get(), size});
   AHEAD_TRY(length);
@@ -164,7 +166,8 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   if (const std::lock_guard lock(handle.mutex); taken)
     handle.unsaved_writers[request.thread] = ++handle.write_count;
   // The kernel's pages hold these bytes already, and a refusal leaves the version as it is.
-  request.mount.handles.forget_pages(handle.inode->ino());
+  for (MountState* user : request.mount.all_users())
+    user->handles.forget_pages(handle.inode->ino());
   AHEAD_TRY(taken);
   // A mapping can outlast its descriptor, so no close need follow the writing of its pages.
   if (file->writepage) AHEAD_TRY(save(handle));

@@ -91,6 +91,14 @@ void Handles::finish_drop(const PageDrop& drop) {
   if (known != pages_.end() && known->second.drop == drop.serial) known->second.drop = 0;
 }
 
+Version Handles::newest_shown(Ino ino) {
+  if (Inode open; open_inode(ino) && share_.cache().find_inode(ino, open))
+    return open.content_version;
+  const std::lock_guard lock(mutex_);
+  const auto known = pages_.find(ino);
+  return known == pages_.end() ? 0 : known->second.version;
+}
+
 void Handles::forget_pages(Ino ino) {
   const std::lock_guard lock(mutex_);
   pages_.erase(ino);

@@ -44,7 +44,7 @@ struct Handle {
 
 class Handles {
  public:
-  explicit Handles(Share& share) : share_(share) {}
+  Handles(Share& share, uint64_t ids_from) : share_(share), last_id_(ids_from) {}
 
   std::shared_ptr<Handle> open(Ino ino, bool writes);
   void close(HandleId id);
@@ -64,6 +64,8 @@ class Handles {
   std::optional<PageDrop> check_pages(const Inode& file);
   void note_dropped(const PageDrop& drop);
   void forget_pages(Ino ino);
+  // The latest version of the file's content that this user counts on the kernel's pages to show.
+  Version newest_shown(Ino ino);
 
  private:
   struct Pages {
@@ -77,7 +79,7 @@ class Handles {
   Share& share_;
   WriteBudget budget_;
   std::mutex mutex_;
-  uint64_t last_id_ = 0, last_drop_ = 0;
+  uint64_t last_id_, last_drop_ = 0;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
   std::unordered_map<Ino, Pages> pages_;

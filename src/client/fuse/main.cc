@@ -5,13 +5,15 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "client/fuse/mount.h"
+#include "client/fuse/shared_host.h"
 
 namespace ahead::client::mount {
 namespace {
 
 Status run(const Arguments& arguments) {
-  const auto config = ClientConfig::load(arguments.text("--config"));
+  auto config = ClientConfig::load(arguments.text("--config"));
   if (!config) return Error{EINVAL, config.error().message + "; try `ahead doctor`"};
+  if (arguments.has("--mount")) config->mount = arguments.text("--mount");
   allow_many_descriptors();
   signal(SIGPIPE, SIG_IGN);
   AHEAD_TRY(prepare_mount_point(config->mount));
@@ -21,15 +23,22 @@ Status run(const Arguments& arguments) {
   sigset_t ending;
   sigemptyset(&ending);
   for (const int signal : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&ending, signal);
-  const auto client = std::async(std::launch::async, [&] {
-                        pthread_sigmask(SIG_BLOCK, &ending, nullptr);
-                        return Client::start(*config);
-                      }).get();
-  AHEAD_TRY(client);
+  const auto credentials = Credentials::load(config->credentials);
+  AHEAD_TRY(credentials);
+  const auto holder = credentials->holder();
+  std::unique_ptr<SharedHost> host;
+  std::unique_ptr<Client> client;
+  const auto connect = [&] {
+    pthread_sigmask(SIG_BLOCK, &ending, nullptr);
+    return holder && holder->host ? assign(host, SharedHost::start(*config, *credentials))
+                                  : assign(client, Client::start(*config));
+  };
+  AHEAD_TRY(std::async(std::launch::async, connect).get());
 
   pthread_sigmask(SIG_BLOCK, &ending, nullptr);
-  const auto mount =
-      Mount::start(**client, config->mount, config->folder, [] { kill(getpid(), SIGTERM); });
+  const auto mount = Mount::start(
+      host ? host->roots_client() : *client, config->mount, config->folder,
+      [] { kill(getpid(), SIGTERM); }, host.get());
   AHEAD_TRY(mount);
   log_info("mounted at ", config->mount);
   announce_ready();
@@ -44,8 +53,9 @@ Status run(const Arguments& arguments) {
 int main(int argc, char** argv) {
   const ahead::Command command = {
       "client",
-      "Run your client daemon, and mount the share",
-      {{"--config FILE", "Its TOML file", ahead::client::ClientConfig::kUsualFile}},
+      "Run your client daemon, or a shared host's, and mount the share",
+      {{"--config FILE", "Its TOML file", ahead::client::ClientConfig::kUsualFile},
+       {"--mount FOLDER", "Where to mount it, if not where the file says"}},
       ahead::client::mount::run};
   std::vector<char*> words(argv, argv + argc);
   std::string name = command.name;

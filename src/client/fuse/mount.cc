@@ -8,6 +8,7 @@
 
 #include "base/log.h"
 #include "client/fuse/operations.h"
+#include "client/fuse/shared_host.h"
 #include "wire/local/mount_table.h"
 
 namespace ahead::client::mount {
@@ -37,9 +38,10 @@ fuse_lowlevel_ops all_operations() {
   return operations;
 }
 
-fuse_session* new_session(MountState& state, const std::string& source) {
+fuse_session* new_session(MountState& state, const std::string& source, bool is_shared) {
   const std::string_view type = kMountType;
-  std::string options = concat("-onoatime,subtype=", type.substr(type.find('.') + 1), ",fsname=");
+  std::string options = concat("-onoatime,", is_shared ? "allow_other," : "",
+                               "subtype=", type.substr(type.find('.') + 1), ",fsname=");
   for (const char c : source)
     options += c == ',' || c == '\\' ? std::string{'\\', c} : std::string{c};
   char program[] = "ahead-client";
@@ -97,13 +99,14 @@ Status prepare_mount_point(const std::string& path) {
 
 Result<std::unique_ptr<Mount>> Mount::start(Client& client, const std::string& path,
                                             const std::string& source,
-                                            std::function<void()> on_unmount) {
+                                            std::function<void()> on_unmount, SharedHost* host) {
   std::unique_ptr<Mount> mount(new Mount(client));
-  fuse_session* session = mount->state_.session = new_session(mount->state_, source);
+  fuse_session* session = mount->state_.session = new_session(mount->state_, source, host);
   if (!session || fuse_session_mount(session, path.c_str()) != 0) {
     return Error{EIO, "cannot mount on " + path + ": is fuse3 installed, and /dev/fuse writable?"};
   }
   AHEAD_TRY(mount->state_.self_access.begin(path));
+  if (host) AHEAD_TRY(host->serve(mount->state_, path));
   const struct sigaction wake = {{[](int) {}}};
   sigaction(kWakeSignal, &wake, nullptr);
   mount->serving_ = true;
@@ -117,9 +120,12 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const std::string& p
 
 Mount::~Mount() {
   if (!state_.session) return;
-  state_.handles.drain_all(5s);
-  state_.share.client().stop();
-  state_.self_access.end();
+  if (state_.host) state_.host->stop();
+  const Clock::time_point deadline = Clock::now() + 5s;
+  for (MountState* user : state_.all_users())
+    user->handles.drain_all(std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now()));
+  for (MountState* user : state_.all_users()) user->share.client().stop();
+  for (MountState* user : state_.all_users()) user->self_access.end();
   // libfuse's loop looks at this flag only when a signal wakes it.
   for (; serving_; std::this_thread::sleep_for(1ms)) {
     fuse_session_exit(state_.session);

@@ -24,6 +24,13 @@ Result<fuse_ino_t> node_of(Request& request, fuse_ino_t folder, const char* name
 
 Status reply_entry(Request& request, fuse_ino_t folder, const char* name,
                    const Result<Inode>& inode) {
+  // The kernel drops a name that is refused to one user for all of them, and getcwd then fails in
+  // that folder until it is looked up again.
+  if (!inode && request.mount.host && !request.is_self_access()) {
+    for (MountState* user : request.mount.all_users()) {
+      if (user != &request.mount) user->dentries.saw({ino_of(folder), name}, Ino::none);
+    }
+  }
   AHEAD_TRY(inode);
   DentryTracker& dentries = request.mount.dentries;
   if (inode->ino == Ino::none) {
@@ -74,8 +81,10 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
 
 void forget(fuse_req_t request, fuse_ino_t node, uint64_t times) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
-  mount.handles.forget_pages(ino_of(node));
-  if (!alias_of(node)) mount.dentries.forgot(ino_of(node), times);
+  for (MountState* user : mount.all_users()) {
+    user->handles.forget_pages(ino_of(node));
+    if (!alias_of(node)) user->dentries.forgot(ino_of(node), times);
+  }
   fuse_reply_none(request);
 }
 

@@ -13,10 +13,15 @@ void add_folder_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 void add_xattr_operations(fuse_lowlevel_ops& operations);
 
+inline uint64_t handle_in(fuse_file_info* file) { return file ? file->fh : 0; }
+uint64_t handle_in(const auto&) { return 0; }
+
 // Makes an operation fit for libfuse. Its Status is the answer, unless it has given another.
 template <auto operation, class... Arguments>
 void serve(fuse_req_t raw, Arguments... arguments) {
-  Request request(raw);
+  const Result<MountState*> user = user_of(raw, (handle_in(arguments) | ... | 0));
+  if (!user) return void(fuse_reply_err(raw, user.error().code));
+  Request request(raw, **user);
   const Status status = operation(request, arguments...);
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
 }

@@ -3,6 +3,7 @@
 #include <signal.h>
 
 #include "base/clock.h"
+#include "client/fuse/shared_host.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -44,10 +45,17 @@ void Interrupts::watch(std::stop_token stop) {
   }
 }
 
-Request::Request(fuse_req_t request)
-    : mount(*static_cast<MountState*>(fuse_req_userdata(request))),
-      thread(fuse_req_ctx(request)->pid),
-      unanswered_(request) {
+std::vector<MountState*> MountState::all_users() {
+  return host ? host->users() : std::vector{this};
+}
+
+Result<MountState*> user_of(fuse_req_t request, uint64_t handle) {
+  auto* const own = static_cast<MountState*>(fuse_req_userdata(request));
+  return own->host ? own->host->find(*fuse_req_ctx(request), handle) : own;
+}
+
+Request::Request(fuse_req_t request, MountState& user)
+    : mount(user), thread(fuse_req_ctx(request)->pid), unanswered_(request) {
   const auto on_interrupt = [](fuse_req_t, void* data) {
     Request& self = *static_cast<Request*>(data);
     if (!self.interrupted_.exchange(true)) self.mount.interrupts.add(self);

@@ -17,6 +17,7 @@
 namespace ahead::client::mount {
 
 class Request;
+class SharedHost;
 
 // The kernel reports every signal, and programs do not expect EINTR from a disk. So a wait ends
 // early only if its thread is being killed, or is told to stop while the servers do not answer.
@@ -38,26 +39,36 @@ class Interrupts {
   std::jthread watcher_;
 };
 
-// What all requests share.
+// What all requests of one user share.
 struct MountState {
-  explicit MountState(Client& client)
-      : share(client), advisory_locks(client.index_path()), interrupts(client) {}
+  explicit MountState(Client& client, uint64_t handles_from = 0)
+      : share(client),
+        advisory_locks(client.index_path()),
+        handles(share, handles_from),
+        interrupts(client) {}
+
+  // This user, and on a shared host all the others, who have the same inodes in the kernel.
+  std::vector<MountState*> all_users();
 
   Share share;
   SelfAccess self_access;
   DentryTracker dentries{share, self_access};
   Walks walks{share, dentries, self_access};
   AdvisoryLocks advisory_locks;
-  Handles handles{share};
+  Handles handles;
   Interrupts interrupts;
   ReaderThrottle reader_throttle;
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
+  SharedHost* host = nullptr;
 };
+
+// Whose request it is. `handle` is that of the open file which it names, or 0.
+Result<MountState*> user_of(fuse_req_t request, uint64_t handle);
 
 class Request {
  public:
-  explicit Request(fuse_req_t request);
+  Request(fuse_req_t request, MountState& user);
   Request(const Request&) = delete;
   ~Request();
 

@@ -12,11 +12,15 @@
 namespace ahead::client::mount {
 
 Status SelfAccess::begin(const std::string& mount_path) {
-  mount_path_ = std::filesystem::absolute(mount_path);
-  const std::optional<KernelInode> root = kernel_inode(mount_path_);
-  if (!root) return system_error(mount_path_);
-  device_ = root->device;
+  const std::optional<KernelInode> root = kernel_inode(mount_path);
+  if (!root) return system_error(mount_path);
+  begin(mount_path, root->device);
   return {};
+}
+
+void SelfAccess::begin(const std::string& mount_path, dev_t device) {
+  mount_path_ = std::filesystem::absolute(mount_path);
+  device_ = device;
 }
 
 void SelfAccess::end() {

@@ -24,6 +24,8 @@ class SelfAccess {
  public:
   // Once it is mounted, and before any request is served.
   Status begin(const std::string& mount_path);
+  // For a later user of a shared host, whose device is known.
+  void begin(const std::string& mount_path, dev_t device);
   // Waits for the calls that have begun, and fails later ones.
   void end();
 

@@ -30,19 +30,23 @@ void OfficeCache::accept() {
     }
     socket.set_option(asio::ip::tcp::no_delay(true), error);
     socket.set_option(asio::socket_base::keep_alive(true), error);
-    const auto connection = std::make_shared<PlainSocket>(std::move(socket));
-    const auto peer = std::make_shared<Peer>(connection);
-    const auto on_message = [this, peer](std::string_view bytes) {
-      const auto message = decode<ToOffice>(bytes);
-      const bool sound =
-          message && std::visit([&](const auto& body) { return handle(peer, body); }, *message);
-      flush();
-      return sound;
-    };
-    connection->start(
-        {on_message, [peer] { peer->closed = true; }, [this, peer] { send_ready(*peer); }});
+    serve(std::move(socket));
     accept();
   });
+}
+
+void OfficeCache::serve(PlainSocket::Socket socket) {
+  const auto connection = std::make_shared<PlainSocket>(std::move(socket));
+  const auto peer = std::make_shared<Peer>(connection);
+  const auto on_message = [this, peer](std::string_view bytes) {
+    const auto message = decode<ToOffice>(bytes);
+    const bool sound =
+        message && std::visit([&](const auto& body) { return handle(peer, body); }, *message);
+    flush();
+    return sound;
+  };
+  connection->start(
+      {on_message, [peer] { peer->closed = true; }, [this, peer] { send_ready(*peer); }});
 }
 
 bool OfficeCache::handle(const PeerPtr& peer, const Get& get) {

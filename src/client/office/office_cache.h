@@ -22,6 +22,7 @@ class OfficeCache {
 
   // Returns the port.
   Result<uint16_t> listen(const std::string& address);
+  void serve(PlainSocket::Socket socket);
 
  private:
   struct Question {

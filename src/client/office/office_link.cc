@@ -1,6 +1,7 @@
 #include "client/office/office_link.h"
 
 #include <asio/connect.hpp>
+#include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
 
 #include "base/log.h"
@@ -25,6 +26,12 @@ OfficeLink::OfficeLink(asio::io_context& io, std::string address)
 
 void OfficeLink::connect() {
   using asio::ip::tcp;
+  if (address_.starts_with('/')) {
+    asio::local::stream_protocol::socket socket(io_);
+    std::error_code error;
+    socket.connect(address_, error);
+    return error ? connect_later() : begin(std::move(socket));
+  }
   const auto address = Address::parse(address_);
   if (!address) return log_warning("office cache: ", address.error().message);
   const auto socket = std::make_shared<tcp::socket>(io_);
@@ -32,14 +39,18 @@ void OfficeLink::connect() {
     if (error) return connect_later();
     socket->set_option(tcp::no_delay(true), error);
     log_info("using the office cache at ", address_);
-    socket_ = std::make_shared<PlainSocket>(std::move(*socket));
-    socket_->start({[this](std::string_view bytes) { return receive(bytes); }, [this] { lost(); }});
+    begin(std::move(*socket));
   };
   resolver_.async_resolve(address->host, std::to_string(address->port),
                           [=, this](std::error_code error, tcp::resolver::results_type found) {
                             if (error) return connect_later();
                             asio::async_connect(*socket, found, on_connect);
                           });
+}
+
+void OfficeLink::begin(PlainSocket::Socket socket) {
+  socket_ = std::make_shared<PlainSocket>(std::move(socket));
+  socket_->start({[this](std::string_view bytes) { return receive(bytes); }, [this] { lost(); }});
 }
 
 void OfficeLink::connect_later() {

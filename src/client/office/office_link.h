@@ -23,6 +23,7 @@ class OfficeLink {
   };
   using OnAnswers = std::function<void(std::vector<Answer>)>;
 
+  // `address` is "host:port", or the path of a Unix socket.
   OfficeLink(asio::io_context& io, std::string address);
 
   bool connected() const { return socket_ != nullptr; }
@@ -43,6 +44,7 @@ class OfficeLink {
   };
 
   void connect();
+  void begin(PlainSocket::Socket socket);
   void connect_later();
   bool receive(std::string_view bytes);
   void lost();

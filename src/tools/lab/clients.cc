@@ -1,5 +1,7 @@
 #include "tools/lab/clients.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <memory>
 
@@ -65,6 +67,10 @@ Status add_client(const Lab& lab, const NewClient& client) {
   AHEAD_TRY(credentials);
   AHEAD_TRY(credentials->save(folder + "/credentials"));
   AHEAD_TRY(make_folder(folder + "/mnt"));
+  // Every user of the machine must be able to reach a shared host's mount and socket.
+  for (const std::string& above : {lab.path(""), folder}) {
+    if (client.grant.host && ::chmod(above.c_str(), 0711) < 0) return system_error(above);
+  }
   AHEAD_TRY(save_environment(folder, client.skew));
 
   std::vector<std::string> lines = {

@@ -7,7 +7,7 @@ namespace ahead::tools::lab {
 
 struct NewClient {
   LinkChange link;                    // its name is the client's
-  Grant grant;                      // in its certificate; the daemon runs as the lab's user
+  Grant grant;                        // in its certificate; the daemon runs as the lab's user
   std::chrono::seconds skew{};        // how far the daemon's clock is ahead
   std::vector<std::string> settings;  // further lines for its TOML file
 };

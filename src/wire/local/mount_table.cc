@@ -46,8 +46,8 @@ Result<std::vector<MountEntry>> list_mounts_and_parts() {
     if (sscanf(fields[2].data(), "%u:%u", &major, &minor) != 2) continue;
     const std::string_view source = take_until(after, " ");
     mounts.push_back({unescaped(fields[4]), unescaped(source), makedev(major, minor),
-                      after.find(ours) != after.npos, unescaped(fields[3]),
-                      fields[5].starts_with("ro")});
+                      after.find(ours) != after.npos || after.find(",allow_other") != after.npos,
+                      unescaped(fields[3]), fields[5].starts_with("ro")});
   }
   return mounts;
 }

@@ -15,7 +15,7 @@ struct MountEntry {
   std::string point;
   std::string client_folder;
   dev_t device = 0;
-  bool is_ours = false;  // of this process's user; nobody else can use it
+  bool is_ours = false;  // of this process's user, or of a shared host; no other can be used
   // For a bind mount of one file or folder of the share, its path there. Otherwise "/".
   std::string root;
   bool is_read_only = false;

@@ -1,0 +1,256 @@
+#include "client/fuse/shared_host.h"
+
+#include <fcntl.h>
+#include <signal.h>
+#include <sys/file.h>
+
+#include <asio/steady_timer.hpp>
+
+#include "base/durable.h"
+#include "base/log.h"
+#include "base/private_folder.h"
+#include "client/fuse/system_call.h"
+#include "wire/trust/authority.h"
+
+namespace ahead::client::mount {
+namespace {
+
+using namespace std::chrono_literals;
+using Acceptor = asio::local::stream_protocol::acceptor;
+using Socket = asio::local::stream_protocol::socket;
+
+constexpr int kHandleUserShift = 44;
+constexpr auto kPause = 10ms;  // between looks at a client that is starting
+constexpr char kOfficeSocketName[] = "office";
+
+// The folder's own path may be longer than a socket's address.
+std::string address_in(const Fd& folder, const char* name) {
+  return concat("/proc/self/fd/", folder.get(), "/", name);
+}
+
+Status listen_at(Acceptor& acceptor, const std::string& path, mode_t mode) {
+  ::unlink(path.c_str());
+  std::error_code error;
+  acceptor.open({}, error);
+  if (!error) ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+  if (!error) acceptor.bind(path, error);
+  if (!error && ::chmod(path.c_str(), mode) < 0) return system_error("the host's socket");
+  if (!error) acceptor.listen(SOMAXCONN, error);
+  if (error) return system_error("the host's socket", error);
+  return {};
+}
+
+void after(const asio::any_io_executor& executor, Clock::duration delay, auto call) {
+  const auto timer = std::make_shared<asio::steady_timer>(executor, delay);
+  timer->async_wait([timer, call](std::error_code) { call(); });
+}
+
+void accept_each(Acceptor& acceptor, const std::function<void(Socket)>& take) {
+  acceptor.async_accept([&acceptor, take](std::error_code error, Socket socket) {
+    if (!error) take(std::move(socket));
+    after(acceptor.get_executor(), error ? 1s : 0s,
+          [&acceptor, take] { accept_each(acceptor, take); });
+  });
+}
+
+// Users must be able to reach their own caches below it.
+Status make_passable_folder(const std::string& path) {
+  AHEAD_TRY(make_folder(path));
+  return ::chmod(path.c_str(), 0711) < 0 ? system_error(path) : Status();
+}
+
+// As this machine knows the user. The servers go by their own directory if they can, and take the
+// host's word only under HostPolicy::has_local_users.
+Identity local_identity(uid_t uid, pid_t caller) {
+  if (const auto account = look_up_account(uid)) return account->user;
+  Identity user{uid, kNobody.gid};
+  const Result<std::string> text = read_file(concat("/proc/", caller, "/status"));
+  std::istringstream status(text ? *text : "");
+  for (std::string line, label; std::getline(status, line);) {
+    std::istringstream words(line);
+    words >> label;
+    if (label == "Gid:") words >> user.gid;
+    while (label == "Groups:" && user.group_count < kMaxGroups &&
+           words >> user.groups[user.group_count]) {
+      user.group_count++;
+    }
+  }
+  return user;
+}
+
+Result<std::unique_ptr<Client>> start_client(ClientConfig config, const Credentials& host,
+                                             uid_t uid, pid_t caller) {
+  const auto holder = host.holder();
+  AHEAD_TRY(holder);
+  AHEAD_CHECK(holder->host);
+  const Identity user = !holder->host->may_act_as(uid) ? kNobody
+                        : uid == 0                     ? Identity{}
+                                                       : local_identity(uid, caller);
+  const auto proxy = issue_proxy(host, user);
+  AHEAD_TRY(proxy);
+  config.guest = {uid, *proxy};
+  config.folder += concat("/users/", uid);
+  config.cache_bytes = config.user_cache_bytes;
+  AHEAD_TRY(make_passable_folder(config.folder));
+  return Client::start(config);
+}
+
+}  // namespace
+
+SharedHost::SharedHost(const ClientConfig& config, const Credentials& credentials)
+    : config_(config), credentials_(credentials) {}
+
+Result<std::unique_ptr<SharedHost>> SharedHost::start(const ClientConfig& config,
+                                                      const Credentials& credentials) {
+  if (::geteuid() != 0) return Error{EPERM, "these are a shared host's credentials: run as root"};
+  ::umask(022);  // users read their caches' segments, and a folder above decides who may
+  std::unique_ptr<SharedHost> host(new SharedHost(config, credentials));
+  AHEAD_TRY(host->open_folder());
+  if (config.office_cache.empty()) AHEAD_TRY(host->start_office_cache());
+  host->thread_ = std::thread([&io = host->io_] {
+    pthread_setname_np(pthread_self(), "ahead-host");
+    const auto keep_running = asio::make_work_guard(io);
+    io.run();
+  });
+  AHEAD_TRY(assign(host->roots_client_, start_client(host->config_, credentials, 0, 0)));
+  return host;
+}
+
+void SharedHost::stop() {
+  io_.stop();
+  if (thread_.joinable()) thread_.join();
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+}
+
+SharedHost::~SharedHost() {
+  stop();
+  if (const Status saved = cache_ ? cache_->save(true) : Status(); !saved)
+    log_warning("cannot save the host's cache: ", saved.error().message);
+}
+
+Status SharedHost::open_folder() {
+  AHEAD_TRY(assign(folder_, open_private_folder(config_.folder)));
+  if (::flock(folder_.get(), LOCK_EX | LOCK_NB) < 0)
+    return Error{EBUSY, "another client is using " + config_.folder};
+  AHEAD_TRY(make_passable_folder(config_.folder));
+  return make_passable_folder(config_.folder + "/users");
+}
+
+// On a socket that only root can reach, since whoever reaches an office cache can slow it down.
+Status SharedHost::start_office_cache() {
+  AHEAD_TRY(assign(cache_, Cache::open(config_.folder + "/cache", config_.cache_bytes)));
+  cache_->restore("office");
+  office_.emplace(io_, *cache_);
+  config_.office_cache = address_in(folder_, kOfficeSocketName);
+  AHEAD_TRY(listen_at(office_acceptor_, config_.office_cache, 0600));
+  accept_each(office_acceptor_, [this](Socket socket) { office_->serve(std::move(socket)); });
+  return {};
+}
+
+Status SharedHost::serve(MountState& own, const std::string& path) {
+  mount_path_ = path;
+  own.host = this;
+  arrived_ = {&own};
+  AHEAD_TRY(listen_at(job_acceptor_, address_in(folder_, kSocketName), 0666));
+  asio::post(io_, [this] { accept_jobs(); });
+  return {};
+}
+
+std::vector<MountState*> SharedHost::users() const {
+  const std::shared_lock lock(mutex_);
+  return arrived_;
+}
+
+Result<MountState*> SharedHost::find(const fuse_ctx& caller, uint64_t handle) {
+  {
+    const std::shared_lock lock(mutex_);
+    if (handle != 0) return arrived_.at(handle >> kHandleUserShift);
+    if (caller.uid == 0) {
+      const auto is_its_own = [&](MountState* one) { return one->self_access.is(caller.pid); };
+      const auto own = std::ranges::find_if(arrived_, is_its_own);
+      return own == arrived_.end() ? arrived_.front() : *own;
+    }
+    const auto user = users_.find(caller.uid);
+    if (user != users_.end() && user->second.mount) return user->second.mount.get();
+  }
+  for (;; std::this_thread::sleep_for(kPause)) {
+    const Result<MountState*> found = try_find(caller.uid, caller.pid);
+    if (!found || *found) return found;
+    if (pending_signals(caller.pid) & uint64_t{1} << (SIGKILL - 1)) return Error{EINTR};
+  }
+}
+
+Result<MountState*> SharedHost::try_find(uid_t uid, pid_t caller) {
+  const std::lock_guard lock(mutex_);
+  if (uid == 0) return arrived_.front();
+  User& user = users_[uid];
+  if (user.mount) return user.mount.get();
+  if (is_stopped_) return Error{EIO, "the client daemon is stopping"};
+  if (!user.starting.valid()) {
+    if (Clock::now() < user.next_try) return user.error;
+    // Both the name service and the servers can take minutes, and must hold up nobody else. The
+    // daemon does not wait for this thread when it stops, so it is given copies.
+    std::packaged_task<Started()> start(
+        std::bind_front(start_client, config_, credentials_, uid, caller));
+    user.starting = start.get_future();
+    std::thread(std::move(start)).detach();
+  }
+  if (user.starting.wait_for(0s) != std::future_status::ready) return nullptr;
+  Started started = user.starting.get();
+  if (!started) {
+    log_warning("cannot start a client for uid ", uid, ": ", started.error().message);
+    user.next_try = Clock::now() + 2s;
+    return user.error =
+               Error{started.error().code == EACCES ? EACCES : EIO, started.error().message};
+  }
+  user.client = std::move(*started);
+  user.mount = std::make_unique<MountState>(*user.client, arrived_.size() << kHandleUserShift);
+  user.mount->session = arrived_.front()->session;
+  user.mount->host = this;
+  user.mount->self_access.begin(mount_path_, arrived_.front()->self_access.device());
+  return arrived_.emplace_back(user.mount.get());
+}
+
+void SharedHost::accept_jobs() {
+  accept_each(job_acceptor_, [this](Socket accepted) {
+    const auto socket = std::make_shared<Fd>(accepted.release());
+    ucred peer{};
+    socklen_t size = sizeof peer;
+    if (::getsockopt(socket->get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0)
+      place_job(socket, peer);
+  });
+}
+
+void SharedHost::place_job(const std::shared_ptr<Fd>& socket, ucred peer) {
+  const Result<MountState*> user = try_find(peer.uid, peer.pid);
+  if (!user) {
+    const auto refusing = std::make_shared<PlainSocket>(
+        Socket(io_, asio::local::stream_protocol(), socket->release()));
+    refusing->start({[](std::string_view) { return true; }, [] {}});
+    refusing->send(encode(ToJob(JobRefused{user.error().message})));
+    after(io_.get_executor(), 1s, [refusing] { refusing->close(); });
+  } else if (*user) {
+    (*user)->share.client().serve_job(std::move(*socket), peer.pid);
+  } else {
+    after(io_.get_executor(), kPause, [this, socket, peer] { place_job(socket, peer); });
+  }
+}
+
+Status catch_up_with_other_users(MountState& mount, Ino file) {
+  if (!mount.host) return {};
+  Version shown = 0;
+  for (MountState* other : mount.host->users()) {
+    if (other == &mount) continue;
+    other->handles.drain(file);
+    shown = std::max(shown, other->handles.newest_shown(file));
+  }
+  if (Inode own;
+      shown == 0 || (mount.share.cache().find_inode(file, own) && own.content_version >= shown)) {
+    return {};
+  }
+  AHEAD_TRY(mount.share.inode(file, true));
+  return {};
+}
+
+}  // namespace ahead::client::mount

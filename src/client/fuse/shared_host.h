@@ -1,0 +1,86 @@
+// One daemon and one mount for every user of a machine: see docs/shared-hosts.md.
+//
+// Each user gets a client of their own inside the daemon, at their first call: its own thread,
+// connection, index and working cache, under a proxy certificate that the host signs for them. So
+// the servers judge every user as they would on a workstation, and nothing here decides who may
+// read what. The clients share content through an office cache that lives in the daemon.
+//
+// What they cannot help sharing is the kernel's: one dentry for each name, and one page cache for
+// each file. The kernel is therefore told to remember no name and no attribute, so that every path
+// is looked up as its caller; and no client fills the page cache from an older version of a file
+// than another has shown.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/local/stream_protocol.hpp>
+#include <future>
+#include <shared_mutex>
+
+#include "client/fuse/request.h"
+#include "client/office/office_cache.h"
+#include "wire/trust/credentials.h"
+
+namespace ahead::client::mount {
+
+class SharedHost {
+ public:
+  // Returns once the servers have accepted the host, and root's client is ready.
+  static Result<std::unique_ptr<SharedHost>> start(const ClientConfig& config,
+                                                   const Credentials& credentials);
+  ~SharedHost();
+
+  Client& roots_client() { return *roots_client_; }
+  // Once it is mounted at `path`, and before any request is served. `own` is root's.
+  Status serve(MountState& own, const std::string& path);
+  // Takes no more users or jobs, and fails the requests that wait for a client to start.
+  void stop();
+
+  // Whose request it is. One that names an open file, `handle`, is its opener's, whoever makes it:
+  // the kernel writes pages back and closes files in nobody's name.
+  Result<MountState*> find(const fuse_ctx& caller, uint64_t handle);
+  // All who have come so far. They stay for as long as the daemon.
+  std::vector<MountState*> users() const;
+
+ private:
+  using Started = Result<std::unique_ptr<Client>>;
+
+  struct User {
+    std::future<Started> starting;
+    Clock::time_point next_try;
+    Error error;  // of the last try
+    std::unique_ptr<Client> client;
+    std::unique_ptr<MountState> mount;
+  };
+
+  SharedHost(const ClientConfig& config, const Credentials& credentials);
+
+  Status open_folder();
+  Status start_office_cache();
+  // Null while the user's client is starting.
+  Result<MountState*> try_find(uid_t uid, pid_t caller);
+  void accept_jobs();
+  void place_job(const std::shared_ptr<Fd>& socket, ucred peer);
+
+  ClientConfig config_;
+  const Credentials credentials_;
+  Fd folder_;  // locked
+  std::string mount_path_;
+
+  asio::io_context io_{1};  // for the office cache, and for jobs until their client has them
+  std::unique_ptr<Cache> cache_;
+  std::optional<office::OfficeCache> office_;
+  asio::local::stream_protocol::acceptor office_acceptor_{io_}, job_acceptor_{io_};
+  std::thread thread_;
+
+  std::unique_ptr<Client> roots_client_;
+  mutable std::shared_mutex mutex_;
+  bool is_stopped_ = false;
+  std::map<uid_t, User> users_;       // but for root
+  std::vector<MountState*> arrived_;  // a handle's high bits are its user's place in this
+};
+
+// Before the kernel is given a file's bytes or attributes on a shared host. If another user has
+// shown it a later version, or has written to it, this brings the caller's cache as far.
+Status catch_up_with_other_users(MountState& mount, Ino file);
+
+}  // namespace ahead::client::mount

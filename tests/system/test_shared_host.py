@@ -1,0 +1,143 @@
+"""One daemon and one mount for every user of a machine. Its daemon runs as root, and so must these tests."""
+import os
+import shutil
+import subprocess
+
+import pytest
+from harness import BIN, PYTHON, ROOT, Job, ahead, eventually, local
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+ALICE, BOB, EVE, TEAM = 4201, 4202, 4203, 4300
+
+
+class Login:
+    """An unprivileged user of the host."""
+
+    def __init__(self, host, uid, *groups):
+        self.host, self.uid, self.programs = host, uid, host.lab.scratch / "bin"
+        if not self.programs.exists():  # the build's folder may be closed to other users
+            self.programs.mkdir()
+            for name in ("ahead", "ahead-runtime", "ahead-admin"):
+                shutil.copy(BIN / name, self.programs)
+        self._become = ["setpriv", f"--reuid={uid}", f"--regid={uid}", f"--groups={','.join(map(str, [uid, *groups]))}"]
+
+    def start(self, script, *launcher, **options):
+        env = {"PATH": f"{self.programs}:/usr/bin:/bin", "HOME": "/nonexistent", "TMPDIR": "/tmp"}
+        return self.host.lab.adopt(Job(script, "/", [*self._become, "env", "-C", self.host.mount, *launcher], env=env, **options))
+
+    def plain(self, script, status=0):
+        return self.start(script).finish(status)
+
+    def run(self, script, status=0):
+        return self.start(script, "ahead", "run", "--").finish(status)
+
+
+@pytest.fixture
+def centre(lab):
+    client = lab.client("centre", user="0:0")
+    client.plain(f"chmod 1777 .; mkdir -m 2770 team; chgrp {TEAM} team")
+    return client
+
+
+@pytest.mark.parametrize("how", [Login.plain, Login.run])
+def test_each_user_has_exactly_their_own_permissions(lab, centre, how):
+    host = lab.shared_host("farm")
+    alice, bob, eve = Login(host, ALICE, TEAM), Login(host, BOB, TEAM), Login(host, EVE)
+    how(alice, "umask 007; echo plans >team/plans; mkdir -m 700 home; echo diary >home/diary; cat team/plans home/diary")
+    assert how(bob, "echo more >>team/plans; cat team/plans").output == "plans\nmore\n"
+    for user, path in [(bob, "home/diary"), (eve, "home/diary"), (eve, "team/plans")]:
+        assert "Permission denied" in how(user, f"cat {path}", status=1).errors
+    assert "Permission denied" in host.plain("cat home/diary", status=1).errors  # root is nobody
+    host.run("touch by-root")
+    assert centre.plain("stat -c %u:%g team/plans by-root").output == f"{ALICE}:{TEAM}\n65534:65534\n"
+
+
+def test_a_user_reaches_nothing_that_the_daemon_keeps_for_another(lab, centre):
+    host = lab.shared_host("farm")
+    alice, eve = Login(host, ALICE), Login(host, EVE)
+    centre.plain(f"mkdir -m 700 home; seq -f 'a secret %g' 9999 >home/diary; chown -R {ALICE} home")
+    alice.run("cat home/diary >/dev/null")
+    number = alice.plain("stat -c %i home/diary").output.strip()
+    kept = subprocess.run(["grep", "-rl", "a secret", host.folder / "state"], capture_output=True, text=True).stdout.split()
+    assert kept and all(f"/users/{ALICE}/" in path for path in kept)  # the common cache is encrypted
+    for path in [*kept, f".ahead-inodes/{number}", host.folder / "credentials/key.pem"]:
+        eve.plain(f"cat {path}", status=1)
+    alice.plain(f"cat {kept[0]} >/dev/null; ! chmod u+w {kept[0]}; ! echo x >>{kept[0]}")  # it feeds the common page cache
+    job = alice.start("echo; read -r _ # alices job", "ahead", "run", "--", stdin=subprocess.PIPE)
+    job.read_line()
+    assert "alices job" in alice.plain("ahead status").output and "alices job" not in eve.plain("ahead status").output
+
+
+def test_many_users_fetch_a_tool_chain_once(lab, centre):
+    centre.plain("mkdir tools; for n in $(seq 40); do head -c 200000 /dev/urandom >tools/$n; done")
+    host, expected = lab.shared_host("farm", rtt="10ms"), centre.plain("cat tools/* | cksum").output
+    jobs = [Login(host, ALICE + n).start("cat tools/* | cksum", *["ahead", "run", "--"] * (n % 2)) for n in range(8)]
+    assert [job.finish().output for job in jobs] == [expected] * 8
+    assert host.wire_bytes()[1] < 2 * 40 * 200000
+
+
+def test_one_users_open_file_puts_no_old_pages_before_another(lab, centre):
+    host = lab.shared_host("farm", rtt="300ms")
+    centre.plain("head -c 1000000 /dev/zero | tr '\\0' a >file")
+    reader = f"""{PYTHON} -uc 'import os
+while line := input(): print(eval(line))'"""
+    alice, bob = (Login(host, uid).start(reader, stdin=subprocess.PIPE) for uid in (ALICE, BOB))
+
+    def ask(user, expression):
+        user.tell(expression + "\n")
+        return user.read_line().strip()
+
+    # Reached by number, the file lies in no folder that Alice's client watches, so she hears nothing of the change.
+    old = ask(alice, f"os.open('.ahead-inodes/{(centre.mount / 'file').stat().st_ino}', 0)")
+    assert ask(alice, f"len(os.pread({old}, 1000000, 0))") == "1000000"
+    ask(bob, "os.stat('file')")
+    host.link("--rtt", "0ms")
+    for letter in "bcdef":
+        centre.plain(f"head -c 1000000 /dev/zero | tr '\\0' {letter} | dd of=file conv=notrunc status=none")
+        new = ask(bob, "os.open('file', 0)")
+        ask(alice, f"os.pread({old}, 1, 900000)")
+        assert ask(bob, f"os.pread({new}, 1, 900000)") == f"b'{letter}'"
+
+
+def test_a_refusal_to_one_user_does_not_cost_another_their_working_folder(lab, centre):
+    host = lab.shared_host("farm")
+    alice = Login(host, ALICE).start("mkdir -m 700 home; mkdir home/work; cd home/work; echo; read -r _", stdin=subprocess.PIPE)
+    alice.read_line()
+    Login(host, EVE).plain("ls home/work", status=2)
+    eventually(lambda: os.readlink(f"/proc/{alice.process.pid}/cwd") == f"{host.mount}/home/work")
+
+
+def test_the_certificate_limits_whom_the_host_acts_for(lab, centre):
+    host = lab.shared_host("farm", policy=f"host;users={ALICE};root;local-users")
+    Login(host, ALICE).run("touch alices"), Login(host, BOB).run("touch bobs"), host.plain("touch roots")
+    assert centre.plain("stat -c %u alices bobs roots").output.split() == [str(ALICE), "65534", "0"]
+
+
+def test_a_user_whom_the_servers_do_not_know_is_refused_at_once(lab, centre):
+    stranger = Login(lab.shared_host("farm", policy="host"), ALICE)
+    assert "Permission denied" in stranger.plain("true", status=125).errors
+
+
+def test_a_restart_keeps_the_caches_and_a_revocation_shuts_everybody_out(lab, centre):
+    centre.plain("head -c 3000000 /dev/urandom >tool")
+    host = lab.shared_host("farm", settings=['patience = "2s"'])
+    alice, expected = Login(host, ALICE), centre.plain("cksum tool").output
+    assert alice.run("cksum tool").output == expected
+    host.daemon("stop"), host.daemon("start")
+    before = host.wire_bytes()[1]
+    assert alice.run("cksum tool").output == Login(host, BOB).run("cksum tool").output == expected
+    assert host.wire_bytes()[1] - before < 1000000
+    ahead(f"user revoke {lab.folder} farm")
+    eventually(lambda: alice.plain("cksum tool", status=None).status != 0)
+
+
+def test_credentials_from_host_add_mount_as_from_fstab(lab, centre):
+    host = lab.shared_host("farm")
+    host.daemon("stop")
+    ahead(f"host add {lab.folder} bad --users 9-1", status=1)
+    ahead(f"host add {lab.folder} farm7 --users {ALICE} --local-users", cwd=lab.scratch)
+    assert f"host;users={ALICE};local-users" in ahead(f"user list {lab.folder}").output
+    config = lab.scratch / "farm7/client.toml"
+    config.write_text(config.read_text().replace("/var/cache/aheadfs-host", str(lab.scratch / "cache")))
+    local(f"AHEAD={BIN}/ahead {ROOT}/packaging/mount.aheadfs {config} {host.mount} >/dev/null 2>&1")
+    assert Login(host, ALICE).run("touch file; stat -c %u file").output == f"{ALICE}\n"
