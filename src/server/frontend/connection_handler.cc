@@ -8,6 +8,7 @@
 #include "server/frontend/auditing.h"
 #include "server/log/stages.h"
 #include "server/sequencer/corrections.h"
+#include "wire/protocol/steps.h"
 
 namespace ahead::server {
 namespace {
@@ -25,6 +26,22 @@ std::string why_not(const Guidance& guidance) {
 // An epoch is a revision in one group's etcd, and a client must see it rise across a move too.
 uint64_t epoch_for_clients(const ServerConfig& config, Epoch epoch) {
   return uint64_t{config.generation} << 44 | static_cast<uint64_t>(epoch);
+}
+
+constexpr char kBarredVolume[] = "this host's certificate does not let it use the volume";
+
+bool may_use(const Principal& peer, VolumeId volume) {
+  return !peer.host || peer.host->may_use(static_cast<uint32_t>(volume));
+}
+
+// A batch can reach other volumes through this one's sequencer.
+bool stays_in_its_volumes(const Principal& peer, const Batch& batch) {
+  if (!peer.host || peer.host->volumes.allows_all()) return true;
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    if (!may_use(peer, std::visit([](const auto& it) { return volume_of(it); }, *step)))
+      return false;
+  }
+  return true;
 }
 
 bool is_a_batch(uint32_t kind) {
@@ -73,7 +90,13 @@ Connection::Handlers ConnectionHandler::handlers(std::function<void()> on_close)
       if (!handler.paused_) handler.connection_->resume_reading();
     });
   });
-  if (peer().is_in_directory) {
+  if (!may_use(peer(), services_.config.volume)) {
+    awaits_identity_ = true;
+    regulate();
+    later(self, [](ConnectionHandler& handler) {
+      handler.on_identity(Error{EACCES, kBarredVolume});
+    });
+  } else if (peer().is_in_directory) {
     awaits_identity_ = true;
     regulate();
     following_ = services_.users.follow(peer(), [weak = weak_from_this()](Result<Identity> user) {
@@ -244,6 +267,7 @@ void ConnectionHandler::pong(const Ping& ping) {
 }
 
 void ConnectionHandler::pass_on(Batch batch, Ticket ticket) {
+  if (!stays_in_its_volumes(peer(), batch)) return cut_off(kBarredVolume, true);
   if (admission_.lets_by(batch)) return to_sequencer(std::move(batch), std::move(ticket));
   const StreamId stream = batch.stream;
   const size_t id = batch.id, bytes = batch.steps.size();

@@ -356,9 +356,8 @@ class RunningServer final : public Server, private LogListener {
   MemoryBudget memory_;
   UserDirectory users_{config_.directory_refresh};
   ChangeStream changes_{store_, log_, counters_};
-  Services services_{config_,  directory_, store_,
-                     log_,     counters_,  changes_,
-                     readers_, memory_, users_, [this] { return standing(); }};
+  Services services_{config_,  directory_, store_,  log_,   counters_,
+                     changes_, readers_,   memory_, users_, [this] { return standing(); }};
 
   RecentEntries recent_;
 
