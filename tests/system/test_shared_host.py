@@ -19,11 +19,11 @@ class Login:
             self.programs.mkdir()
             for name in ("ahead", "ahead-runtime", "ahead-admin"):
                 shutil.copy(BIN / name, self.programs)
-        self._become = ["setpriv", f"--reuid={uid}", f"--regid={uid}", f"--groups={','.join(map(str, [uid, *groups]))}"]
+        self.become = ["setpriv", f"--reuid={uid}", f"--regid={uid}", f"--groups={','.join(map(str, [uid, *groups]))}"]
 
     def start(self, script, *launcher, **options):
         env = {"PATH": f"{self.programs}:/usr/bin:/bin", "HOME": "/nonexistent", "TMPDIR": "/tmp"}
-        return self.host.lab.adopt(Job(script, "/", [*self._become, "env", "-C", self.host.mount, *launcher], env=env, **options))
+        return self.host.lab.adopt(Job(script, "/", [*self.become, "env", "-C", self.host.mount, *launcher], env=env, **options))
 
     def plain(self, script, status=0):
         return self.start(script).finish(status)
@@ -49,6 +49,9 @@ def test_each_user_has_exactly_their_own_permissions(lab, centre, how):
         assert "Permission denied" in how(user, f"cat {path}", status=1).errors
     assert "Permission denied" in host.plain("cat home/diary", status=1).errors  # root is nobody
     host.run("touch by-root")
+    how(alice, "touch before")
+    alice.become[2] = f"--regid={TEAM}"  # as newgrp does
+    assert how(alice, "touch after; stat -c %g before after").output == f"{ALICE}\n{TEAM}\n"
     assert centre.plain("stat -c %u:%g team/plans by-root").output == f"{ALICE}:{TEAM}\n65534:65534\n"
 
 

@@ -162,12 +162,20 @@ Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name
   if (folder == kByInodeNode) return Error{EACCES};
   const Result<Ino> ino = request.mount.share.client().new_ino(ino_of(folder));
   AHEAD_TRY(ino);
-  AHEAD_TRY(request.walk().change({{.verb = Verb::create,
+  std::vector<Mutation> changes = {{.verb = Verb::create,
                                     .ino = *ino,
                                     .folder = ino_of(folder),
                                     .name = name,
                                     .mode = mode,
-                                    .data = target}}));
+                                    .data = target}};
+  // As after `newgrp`. Only a shared host's mount admits a process of another group.
+  const Identity& user = request.mount.share.user();
+  if (request.mount.host && request.group != user.gid && user.in_group(request.group)) {
+    const Result<Inode> parent = presume_access(request, ino_of(folder), X_OK);
+    AHEAD_TRY(parent);
+    if (!(parent->mode & S_ISGID)) changes.push_back(regrouping_of(changes.front(), request.group));
+  }
+  AHEAD_TRY(request.walk().change(std::move(changes)));
   return request.mount.share.inode(*ino);
 }
 

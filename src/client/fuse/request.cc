@@ -55,7 +55,10 @@ Result<MountState*> user_of(fuse_req_t request, uint64_t handle) {
 }
 
 Request::Request(fuse_req_t request, MountState& user)
-    : mount(user), thread(fuse_req_ctx(request)->pid), unanswered_(request) {
+    : mount(user),
+      thread(fuse_req_ctx(request)->pid),
+      group(fuse_req_ctx(request)->gid),
+      unanswered_(request) {
   const auto on_interrupt = [](fuse_req_t, void* data) {
     Request& self = *static_cast<Request*>(data);
     if (!self.interrupted_.exchange(true)) self.mount.interrupts.add(self);

@@ -74,6 +74,7 @@ class Request {
 
   MountState& mount;
   const pid_t thread;
+  const gid_t group;
   const Clock::time_point started = Clock::now();
 
   Walk& walk();
