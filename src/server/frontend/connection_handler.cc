@@ -8,6 +8,7 @@
 #include "server/frontend/auditing.h"
 #include "server/log/stages.h"
 #include "server/sequencer/corrections.h"
+#include "wire/net/congestion.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::server {
@@ -250,6 +251,8 @@ void ConnectionHandler::greet(const Hello& hello, Ticket ticket) {
 void ConnectionHandler::pong(const Ping& ping) {
   const Standing standing = services_.standing();
   Pong pong{.sent = ping.sent, .now = wall_time().count()};
+  static const std::string congestion_control = available_congestion_control();
+  if (!tolerates_loss(congestion_control)) pong.slow_congestion_control = congestion_control;
   if (standing.sequencer) {
     pong.epoch = epoch_for_clients(services_.config, standing.sequencer->epoch());
   } else if (standing.is_frozen) {

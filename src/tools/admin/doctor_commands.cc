@@ -19,6 +19,7 @@
 #include "tools/admin/commands.h"
 #include "tools/admin/probe.h"
 #include "wire/local/daemon_socket.h"
+#include "wire/net/congestion.h"
 #include "wire/trust/identity.h"
 
 namespace ahead::tools {
@@ -150,6 +151,19 @@ void check_window(Findings& findings, const Probe& probe) {
   }
 }
 
+void check_congestion_control(Findings& findings, const Probe& probe) {
+  const auto check = [&](const std::string& name, const char* who, const char* traffic) {
+    if (name.empty() || tolerates_loss(name)) return;
+    findings.doubt("network",
+                   concat(who, " may not use BBR, and with ", name,
+                          " a link that loses packets makes ", traffic, " many times slower"),
+                   "As root there: modprobe tcp_bbr; sysctl -p /usr/lib/sysctl.d/30-aheadfs.conf; "
+                   "and restart AheadFS.");
+  };
+  check(available_congestion_control(), "this machine", "saving");
+  check(probe.pong.slow_congestion_control, "the sequencer", "fetching");
+}
+
 void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
                    const std::vector<std::string>& servers) {
   std::vector<std::future<Result<Probe>>> probes;
@@ -183,6 +197,7 @@ void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
   }
   if (sequencer) {
     check_window(findings, *sequencer);
+    check_congestion_control(findings, *sequencer);
     return check_clock(findings, *sequencer);
   }
   findings.fault("cluster", "none of the servers that you can use is the sequencer",

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "wire/net/address.h"
+#include "wire/net/congestion.h"
 #include "wire/net/linger.h"
 
 namespace ahead::inline wire {
@@ -145,6 +146,9 @@ void TlsConnection::opened(Principal peer) {
   stage_ = Stage::open;
   last_heard_ = Clock::now();
   close_at(Clock::time_point::max());
+  // Servers are a millisecond apart and lose nothing, and BBR's probing would only delay commits.
+  if (!peer_.is_server() || !tls_->self().is_server())
+    choose_congestion_control(socket_.native_handle());
 
   if (on_accept_) {
     handlers_ = std::exchange(on_accept_, {})(shared_from_this());

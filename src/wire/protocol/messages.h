@@ -79,9 +79,10 @@ struct Pong {
   std::string reason;     // why the cluster does not work, if this server knows
   // Not empty if this server does not hold the volume: those that it believes do.
   std::vector<std::string> elsewhere;
+  std::string slow_congestion_control;  // what the server sends with, if it may not use BBR
 
   AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
-  AHEAD_ADDED_FIELDS(elsewhere)
+  AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control)
 };
 
 // Each Batch gets one Judgement, in its stream's order. Whenever it sends a batch, for the first
