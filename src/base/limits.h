@@ -207,6 +207,12 @@ inline constexpr uint64_t kSocketPairBytes =
 inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;  // a larger one is paged in by the mount
 inline constexpr size_t kMaxMappings = 65536;  // in a process's table; the kernel allows as many
 // By one mapping of a file of the share, and by a whole job. Larger ones go through the mount.
+inline constexpr uint32_t kMaxRegions = 1024;  // of shared memory in a job that are stored to ahead
+inline constexpr uint64_t kMaxRegionBytes = 4 * kGiB;
+inline constexpr uint64_t kMaxBufferedTransfer =
+    64 * kMiB;  // a read into, or a write from, such memory
+// Transfers of a region in a row to processes that make no calls. Together they cost a round trip.
+inline constexpr uint32_t kMostIdleTransfers = 64;
 inline constexpr uint64_t kMaxLeasedBytes = 32 * kMiB, kMaxLeasedBytesInJob = 64 * kMiB;
 inline constexpr uint64_t kMaxPatchedBytes = 64 * kMiB;
 inline constexpr uint32_t kRollbacksUntilBackOff = 3, kBackOffFacts = 12;

@@ -1,6 +1,6 @@
 // How the users of one client tell each other that they may map a file of the share for writing. A
 // job leases such a file only while nobody else on the machine could share its pages: see
-// run/state/mapping_leases.h. Each advisory lock is a read lock on one byte of the cache's index,
+// run/state/regions.h. Each advisory lock is a read lock on one byte of the cache's index,
 // so it ends with its maker. Both sides lock first and look afterwards.
 #pragma once
 

@@ -42,12 +42,15 @@ def test_an_outsider_on_the_same_machine_gets_to_share_the_pages(lab, place, mea
     client, path = lab.client("client", "4ms"), path_in(place, lab)
     job = client.start(f"{MAPS} answers {path} {meanwhile}", stdin=subprocess.PIPE)
     assert job.read_line() == "ready\n"
+    is_leased = any("rw-s" in line and "ahead-job" in line for pid in processes(job)
+                    for line in proc_file(pid, "maps").splitlines() if line.startswith("552"))
+    assert is_leased == (place == "share")
     with open(client.mount / path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
         assert pages[:5] == b"first"
         pages[100] = 1
         job.tell()
         eventually(lambda: pages[101] == 2)
-    assert ("breaking the lease of a mapped file" in job.finish().stats["waits"]) == (place == "share")
+    job.finish()
 
 
 @PLACES
@@ -228,17 +231,11 @@ def test_a_guess_is_not_stored_in_memory_that_is_really_shared(lab, how):
     assert stale.heal().output == f"{NEW}\n"
 
 
-@pytest.mark.parametrize("chaos", ["0", "20"])
-def test_a_pool_of_workers_waits_for_each_task_and_not_for_each_file(lab, chaos):
-    job = lab.client("client", "4ms").run(f"""for n in $(seq 200); do echo $n >$n; done; {PYTHON} -c 'import multiprocessing
-def read(n): return int(open(str(n)).read())
-print(sum(multiprocessing.Pool(2).map(read, range(1, 201))))'""", "--chaos", chaos)
-    assert job.output == "20100\n" and (chaos != "0" or job.stats["checkpoints"] > 4 and "storing in shared memory" in job.stats["waits"])
-
-
 def test_a_process_that_cannot_be_checkpointed_gets_through_a_long_chain_of_links(lab):
-    job = lab.client("client").run(f"""ln -s loop loop; {PYTHON} -c 'import mmap, os
-unclonable = mmap.mmap(-1, 1, prot=mmap.PROT_READ)
+    job = lab.client("client").run(f"""ln -s loop loop; {PYTHON} -c 'import ctypes, os
+libc = ctypes.CDLL(None)
+memory = libc.shmget(0, 1, 0o600)
+libc.shmat(memory, None, 0), libc.shmctl(memory, 0, None)
 print(os.path.exists("loop"))'""", "--chaos", "50", timeout=60)
     assert job.output == "False\n"
 

@@ -243,8 +243,10 @@ def test_a_process_killed_while_it_waits_for_a_wrong_guess_stays_dead(lab):
     office, centre = lab.client("office"), lab.client("centre")
     office.plain("echo old > header")
     job = office.start("""exec /usr/bin/python3 -Iuc "
-import mmap, os
-shared = mmap.mmap(-1, 1)
+import ctypes, os
+libc = ctypes.CDLL(None)
+shared = libc.shmget(0, 1, 0o600)
+libc.shmat(shared, None, 0), libc.shmctl(shared, 0, None)
 print()
 input()
 os.stat('header')" """, stdin=subprocess.PIPE)

@@ -27,6 +27,18 @@ Description& Description::open(Process& actor, Process& holder, State state) {
   return description;
 }
 
+void Description::join(Process& holder) {
+  record_use<Holding>(*this, holder).holder = &holder;
+  add_holder(holder);
+}
+
+bool Description::is_held_by(const Process& process) const {
+  for (const Hold& hold : process.holds) {
+    if (hold.description == this) return true;
+  }
+  return false;
+}
+
 void Description::release(Process& actor, Process& holder) {
   Release& record = record_use<Release>(*this, actor);
   record.holder = &holder;
@@ -108,8 +120,8 @@ void sweep_descriptions() {
       description.pipe->partner->forget(description);
     if (description.pipe) description.pipe->forget(description);
     if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
-    if (description.copy) job().leases.end(*description.copy);
-    if (description.lease) job().leases.end(*description.lease);
+    if (description.copy) job().regions.end(*description.copy);
+    if (description.region) job().regions.end(*description.region);
     job().heap.destroy(description);
   }
 }

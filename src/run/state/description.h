@@ -6,8 +6,8 @@ namespace ahead::run {
 
 struct Change;
 struct LocalChange;
-struct MappingLease;
 class Pipe;
+struct Region;
 struct SharedCopy;
 
 // An open file description that several descriptors share. The kernel's own would be shared with
@@ -28,6 +28,9 @@ struct Description {
 
   // `actor` is the process whose rollback undoes the step: the holder, or its vfork parent.
   static Description& open(Process& actor, Process& holder, State state) REQUIRES_JOB_LOCK;
+  // One more holder, which has not inherited it.
+  void join(Process& holder) REQUIRES_JOB_LOCK;
+  bool is_held_by(const Process& process) const;
   void release(Process& actor, Process& holder) REQUIRES_JOB_LOCK;
   // A read, a seek or a change of flags, by a process that has observed `moved` and `written`.
   void move(Process& actor, State to) REQUIRES_JOB_LOCK;
@@ -65,11 +68,11 @@ struct Description {
     descriptor,
     shared_mapping,
     process_locks,
-    mapping_lease,
+    region,
     shared_copy
   } role{};
   SharedCopy* copy = nullptr;
-  MappingLease* lease = nullptr;
+  Region* region = nullptr;
   Pipe* pipe = nullptr;
   Ino mapped{};
   Ino locked{};  // its locks on this file end with its last holder

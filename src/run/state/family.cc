@@ -112,7 +112,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   for (const Hold& hold : parent.holds) {
     const Pipe* pipe = hold.description->pipe;
     child.has_real_pipes |= pipe && pipe->nature != Pipe::Nature::ours;
-    if (hold.description->role != Description::Role::process_locks && !hold.description->lease)
+    if (hold.description->role != Description::Role::process_locks)
       hold.description->add_holder(child);
   }
   return child;
@@ -208,7 +208,7 @@ void Processes::exit(Process& process, int status) {
   AHEAD_CHECK(process.state == State::running);
   end_vfork(process);
   set_real_pid(process, 0);
-  if (job().leases.any()) job().leases.write_last_stores_of(process);
+  job().regions.leave(process);
   if (std::exchange(process.is_outside, false)) {
     outside--;
     job().unseen_writes++;  // it may have written any file

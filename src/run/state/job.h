@@ -13,7 +13,6 @@
 #include "run/state/heap.h"
 #include "run/state/id_map.h"
 #include "run/state/looks.h"
-#include "run/state/mapping_leases.h"
 #include "run/state/overlay.h"
 #include "run/state/own_locks.h"
 #include "run/state/records.h"
@@ -219,7 +218,7 @@ struct Job {
   ContendedFacts contended;
   Processes processes;
   Table<Zygote> zygotes;
-  MappingLeases leases;
+  Regions regions;
   std::atomic<bool> has_shared_copies;  // some process has had one: see Process
   OwnLocks locks;
   Overlay overlay;

@@ -30,6 +30,7 @@ struct Record {
     release,
     pipe_write,
     pipe_read,
+    region_step,
     birth,
     exit,
     reap,

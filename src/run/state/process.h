@@ -221,9 +221,9 @@ struct Process {
   std::atomic<bool> asleep = false;
   std::atomic<bool> reminded = false;           // by a kFreezeSignal that it has yet to take
   std::atomic<bool> has_shared_copies = false;  // read-only mappings that must follow their files
-  // See SharedCopy. It is `revoked` while it is stopped, and cannot run on without replacing them.
-  enum class Copies : uint8_t { current, breaking, revoked };
-  std::atomic<Copies> copies = Copies::current;
+  std::atomic<bool> has_recalls = false;  // others want its grants or copies: run/state/regions.h
+  // It is stopped, and each of its threads will see to those before it runs on.
+  std::atomic<bool> is_bound_to_heed = false;
   EventCount came_to_rest;  // notified when it falls asleep or ends
   std::atomic<const Waits::Reason*> waiting_for = nullptr;
 

@@ -5,6 +5,7 @@
 #include "run/state/body.h"
 #include "run/state/pipe.h"
 #include "run/state/process.h"
+#include "run/state/regions.h"
 #include "run/state/reserves.h"
 #include "run/state/sinks.h"
 
@@ -217,6 +218,8 @@ decltype(auto) visit(Record& record, auto visitor)
       return visitor(static_cast<PipeWrite&>(record));
     case Record::Kind::pipe_read:
       return visitor(static_cast<PipeRead&>(record));
+    case Record::Kind::region_step:
+      return visitor(static_cast<RegionStep&>(record));
     case Record::Kind::birth:
       return visitor(static_cast<Birth&>(record));
     case Record::Kind::exit:

@@ -160,6 +160,13 @@ struct Rules<PipeRead> {
 };
 
 template <>
+struct Rules<RegionStep> {
+  static void cancel(RegionStep& step) REQUIRES_JOB_LOCK { step.cancel(); }
+  static void confirm(RegionStep& step, Confirmation&) REQUIRES_JOB_LOCK { step.confirm(); }
+  static constexpr Nothing add_history{}, undo{}, redo{}, retire{};
+};
+
+template <>
 struct Rules<Birth> {
   static void add_history(Birth& birth, Dependents& dependents) {
     dependents.add_birth(id_of(birth.process), birth.at, id_of(birth.child));

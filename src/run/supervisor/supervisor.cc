@@ -5,8 +5,8 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include "run/supervisor/mapping_leases.h"
 #include "run/supervisor/reaper.h"
+#include "run/supervisor/regions.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/undo/signal_harvest.h"
@@ -64,7 +64,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
 void Supervisor::run() {
   for (;;) {
     const Time deadline =
-        job().leases.any() ? std::min(next_deadline(), next_reminder_) : next_deadline();
+        regions_need_watching() ? std::min(next_deadline(), next_reminder_) : next_deadline();
     const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
     const timespec timeout = to_span(std::max<Time>(soonest - read_clock(), 0));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
@@ -87,9 +87,9 @@ void Supervisor::run() {
     outside_.reserves().grow_as_wanted();
     interrupts_.advance(now);
     pipeline_.advance();
-    if (job().leases.any() && now >= next_reminder_) {
-      break_wanted_leases();
-      next_reminder_ = now + kLeaseWatch;
+    if (regions_need_watching() && now >= next_reminder_) {
+      watch_regions();
+      next_reminder_ = now + kRegionWatch;
     }
     if (now >= next_housekeeping_) keep_house(now);
     if (auto spent = checkpoints_.take_dismissed(); !spent.empty()) {
@@ -300,7 +300,9 @@ void Supervisor::receive_sinks() {
     int fd;
     std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
     if (delivery.kept_for) {
+      const JobLock lock;
       delivery.kept_for->kernel_fd = fd;
+      job().sinks.arrivals.notify();
       continue;
     }
     if (Sink* file = delivery.watched) {

@@ -10,7 +10,6 @@ from identities import identities
 PAGE = mmap.PAGESIZE
 BOARDS = []  # (shared mapping, its file or None), for the life of a program and its forks
 SEMAPHORES = []
-UNCLONABLE = []  # memory that keeps a process from being checkpointed
 WINDOWS = []  # the names of files that are mapped just now
 
 
@@ -28,7 +27,10 @@ def put_up_boards(dice):
             os.ftruncate(file, 2 * PAGE)
         BOARDS.append((mmap.mmap(file or -1, 2 * PAGE), file))
     if dice.random() < 0.2:
-        UNCLONABLE.append(mmap.mmap(-1, PAGE, prot=mmap.PROT_READ))
+        import ctypes  # System V shared memory keeps a process from being checkpointed
+        libc = ctypes.CDLL(None)
+        memory = libc.shmget(0, PAGE, 0o600)
+        libc.shmat(memory, None, 0), libc.shmctl(memory, 0, None)
 
 
 def _scribble(dice, token, pages, file):

@@ -9,9 +9,7 @@
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/waiting.h"
-#include "run/runtime/mm/leases.h"
-#include "run/runtime/mm/mappings.h"
-#include "run/runtime/mm/write_protection.h"
+#include "run/runtime/mm/access.h"
 
 namespace ahead::run {
 namespace {
@@ -39,7 +37,10 @@ bool could_be_cloned() {
          mine.calls_outside == 0 && !thread().cautious && !controls_a_terminal();
 }
 
-bool can_be_cloned() { return could_be_cloned() && mappings_allow_checkpoint(); }
+bool can_be_cloned() {
+  if (!could_be_cloned() || mapping_summary().has_real_share_files) return false;
+  return !mapping_summary().shows_stores || !is_pinned();
+}
 
 // What a clone does not inherit: timers, processor time, and what is kept in the job's memory.
 class Uninherited {
@@ -63,11 +64,10 @@ bool clone_into(Checkpoint& checkpoint) {
   AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
   Uninherited state;
   freeze_other_threads();
-  const LeaseSnapshot leased;
-  const long pid = leased.has_failed() ? -ENOMEM : clone_for(checkpoint.pid);
+  const long pid = clone_for(checkpoint.pid);
   if (pid == 0) {
     park();
-    leased.restore();
+    forget_grants();
     revive_threads();
     state.restore();
     thaw_other_threads();
@@ -80,7 +80,7 @@ bool clone_into(Checkpoint& checkpoint) {
 
 // A clone shares with the next one every page that was neither written nor freed in between.
 Checkpoint* reserve_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
-  const uint64_t cost = memory.bytes + kProcessCost + LeaseSnapshot::bytes_needed();
+  const uint64_t cost = memory.bytes + kProcessCost;
   Checkpoint* added = reserve_checkpoint(actor(), cost);
   if (!added) return nullptr;
   added->faults = memory.faults;
@@ -146,9 +146,7 @@ long take_checkpoint() {
   AHEAD_PASS(await_verdict());
   if (await_checkpoint_from_parent()) return 0;
   stop_lock_free_stats();
-  if (program().shares_memory && could_be_cloned() && !mapping_summary().has_real_share_files)
-    protect_from_stores();
-  if (can_be_cloned()) {
+  if (close_for_checkpoint() && can_be_cloned()) {
     const Footprint memory = footprint();
     Checkpoint* checkpoint = nullptr;
     if (memory.bytes + kProcessCost <= job().settings.max_undo / 2) {
@@ -173,6 +171,10 @@ bool checkpoint_is_cheap() {
   return can_be_cloned() && footprint().bytes * weight <= kCheapCheckpointBytes;
 }
 
+bool checkpoint_beats_waiting() {
+  return can_be_cloned() && footprint().bytes <= std::min(kGiB, job().settings.max_undo / 4);
+}
+
 void checkpoint_while_idle() {
   program().forked_lately = false;
   if (!actor().speculative() || program().is_threaded() || thread().waits_at_end) return;
@@ -195,7 +197,7 @@ void checkpoint_before_growing(uint64_t bytes) {
 }
 
 void checkpoint_in_advance(bool before_loading) {
-  if (!can_be_cloned()) return;
+  if (!can_be_cloned() || !close_for_checkpoint()) return;
   const Footprint memory = before_loading ? Footprint{kProcessCost} : footprint();
   if (memory.bytes + kProcessCost > job().settings.max_undo / 2) return;
   Checkpoint* checkpoint;

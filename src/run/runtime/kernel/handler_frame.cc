@@ -1,5 +1,6 @@
 #include "run/runtime/kernel/handler_frame.h"
 
+#include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/upcalls.h"
 
@@ -65,6 +66,16 @@ stack_t describe_alternate_stack() {
   return stack;
 }
 
+bool may_be_in_handler() {
+  constexpr uintptr_t kDeepestHandler = 8 * kMiB;
+  uintptr_t& place = thread().outermost_handler;
+  const auto* frame = reinterpret_cast<const HandlerFrame*>(place);
+  if (place && (place - (*thread().frame)[REG_RSP] > kDeepestHandler || !readable(frame) ||
+                !(frame->frame.alternate_stack.ss_flags & kNotForKernel)))
+    place = 0;
+  return place != 0;
+}
+
 bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t mask) {
   Frame& frame = *thread().frame;
   const stack_t alternate = armed_stack();
@@ -83,11 +94,13 @@ bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t m
   copy.frame.alternate_stack = describe_alternate_stack();
   copy.frame.alternate_stack.ss_flags |= kNotForKernel;
   // The stack may lie in shared memory that the runtime itself has protected.
-  if (!try_to_write(place, copy, frame) && (allow_stores_now(), !try_to_write(place, copy, frame)))
+  if (!try_to_write(place, copy, frame) &&
+      (open_shared_memory(), !try_to_write(place, copy, frame)))
     return false;
 
   constexpr greg_t kTrapFlag = 0x100, kDirectionFlag = 0x400, kResumeFlag = 0x10000;
   thread().disarmed |= disarms;
+  if (!may_be_in_handler()) thread().outermost_handler = place;
   frame[REG_RIP] = as_word(action.handler);
   frame[REG_RSP] = static_cast<greg_t>(place);
   frame[REG_RDI] = info.si_signo;

@@ -20,4 +20,7 @@ stack_t describe_alternate_stack();
 // starts the handler, with `mask` blocked. False, and nothing has changed, if there is no room.
 bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t mask);
 
+// False only if no handler of this thread can still return, and so change its mask unseen.
+bool may_be_in_handler();
+
 }  // namespace ahead::run

@@ -72,6 +72,7 @@ long UserBuffer::fit(uint64_t wanted) {
 
 void note_signal_mask(Thread& thread, uint64_t mask) {
   thread.blocks_faults = thread.may_block_faults_unseen || mask & kMemoryFaults;
+  thread.blocks_segv = thread.may_block_faults_unseen || mask & bit_of(SIGSEGV);
 }
 
 // Any other signal blocks faults from then on, so it ends the touch too.

@@ -88,16 +88,17 @@ struct SpawnInheritedState : ExecPersistentState {
   uint64_t handed_over_files_noticed;  // or kCouldNotAdopt
   struct {
     uint64_t pages, faults;
-  } pages_counted;         // see footprint()
-  uint32_t spawns;         // by vfork
-  bool forked_lately;      // and has not slept since
-  int calls_outside;       // of other threads, whose results a rollback would lose
-  bool borrows_memory;     // a vfork child
-  bool unclonable;         // it has something that a clone would not get right
-  bool leaves_at_exec;     // see kInsideJobCall
-  MappingTable* mappings;  // null until it has one: see mm/table.h
-  bool shares_memory;      // it has a real mapping that is writable, or of the share
-  bool has_held_output;    // to a stream that the job inherited
+  } pages_counted;                 // see footprint()
+  uint32_t spawns;                 // by vfork
+  bool forked_lately;              // and has not slept since
+  int calls_outside;               // of other threads, whose results a rollback would lose
+  bool borrows_memory;             // a vfork child
+  bool unclonable;                 // it has something that a clone would not get right
+  bool leaves_at_exec;             // see kInsideJobCall
+  MappingTable* mappings;          // null until it has one: see mm/table.h
+  MappingTable* parents_mappings;  // in a vfork child
+  bool shares_memory;    // it has a mapping that is guarded (mm/access.h), or real and of the share
+  bool has_held_output;  // to a stream that the job inherited
   size_t timer_count;
   size_t interest_count;
   uint32_t epoll_sets;

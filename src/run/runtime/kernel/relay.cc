@@ -57,6 +57,8 @@ extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t superv
   static_assert(kRuntimeFd == kNotesFd + 1);
   sys(SYS_close_range, 0, kNotesFd - 1, 0);
   sys(SYS_close_range, kRuntimeFd + 1, ~0u, 0);
+  // Or its execve would tell of a mutex that its successor, under the same id, has taken since.
+  if (how == RelayStart::rolled_back) sys(SYS_set_robust_list, 0, 3 * sizeof(void*));
   leave_group(supervisor);
   if (how == RelayStart::rolled_back) hand_over_pending_signals();
   if (how == RelayStart::exited && drop_memory()) pass_on_signals(supervisor);

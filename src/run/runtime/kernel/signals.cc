@@ -179,7 +179,14 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
   log_signal(*info, how_met(signal));
   note_ending(signal);
   enter_runtime(*frame);
-  if (handle_store_fault(signal, *info)) return leave_runtime();
+  if (handle_memory_fault(signal, *info)) return leave_runtime();
+  if (signal == SIGSEGV && std::exchange(me.seems_to_block_segv, false)) {
+    // The program has blocked it, so a fault is fatal when it comes again, and a signal must wait.
+    open_shared_memory();
+    note_signal_mask(me, frame->mask |= bit_of(SIGSEGV));
+    if (info->si_code <= 0) queue_signal(*info, true);
+    return leave_runtime();
+  }
   const SignalAction action = program().actions[signal];
   if (is_default(action) && bit_of(signal) & caught_by_default()) return die_of(signal);
   if (is_default(action)) {  // another thread has just changed it
@@ -193,13 +200,15 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
     reset.handler = nullptr;
     set_action(signal, &reset, nullptr);
   }
-  const uint64_t handler_mask =
-      real_mask(frame->mask | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal)));
-  frame->mask = me.mask_after_handler.value_or(frame->mask);
+  // The handler's return restores a mask without our knowing, so it must be the true one.
+  const uint64_t hidden = std::exchange(me.seems_to_block_segv, false) ? bit_of(SIGSEGV) : 0;
+  const uint64_t handler_mask = real_mask(frame->mask | hidden | action.mask |
+                                          (action.flags & SA_NODEFER ? 0 : bit_of(signal)));
+  frame->mask = me.mask_after_handler.value_or(frame->mask) | hidden;
   me.mask_after_handler.reset();
   me.may_block_faults_unseen |= (frame->mask & kMemoryFaults) != 0;
   note_signal_mask(me, handler_mask);
-  if (me.blocks_faults) allow_stores_now();
+  settle_shared_memory();
   if (!start_handler(action, *info, handler_mask)) fail_to_deliver(signal, *frame);
   leave_runtime();
 }
@@ -281,7 +290,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   const uint64_t bit = bit_of(signal);
   const SignalAction before = mine.actions[signal];
   if (action) {
-    if (bit & kMemoryFaults && is_ignored(*action)) allow_stores_now();
+    if (signal == SIGSEGV && is_ignored(*action)) open_shared_memory();
     // posix_spawn sets every signal to its default, which most have.
     if (!(bit & kReservedSignals) && !(is_default(before) && is_default(*action))) {
       const SignalAction real = wrapped(signal, *action);

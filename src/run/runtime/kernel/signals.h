@@ -15,6 +15,10 @@ constexpr uint64_t real_mask(uint64_t wanted) {
   return (wanted & ~kReservedSignals) | bit_of(kWakeSignal);
 }
 inline uint64_t& program_mask() { return block_signals(), thread().frame->mask; }
+// The same as the program believes it to be: see mm/access.h.
+inline uint64_t apparent_mask() {
+  return program_mask() | (thread().seems_to_block_segv ? bit_of(SIGSEGV) : 0);
+}
 inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, 8); }
 
 // At the start of the job, and of each program.

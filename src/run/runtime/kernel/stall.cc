@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/upcalls.h"
 
 namespace ahead::run {
 
@@ -128,6 +129,7 @@ long stall(EventCount::Ticket ticket, const char* reason) {
   Program& mine = program();
   Stall& state = thread().stall;
   const AccountedWait accounted(reason);
+  if (mine.shares_memory) give_up_regions();
   const bool yields = may_yield();
   const Time now = read_clock();
   if (!yields || state.since == 0) state.since = now;

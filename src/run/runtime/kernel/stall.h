@@ -37,7 +37,7 @@ inline long end_call(const SyscallArgs& call, long result) {
   Stall& state = thread().stall;
   state.since = 0;
   if (std::exchange(state.has_yielded, false) && result == kRestart) return end_yielded_call(call);
-  if (result != kRestart) state.lost_waits = 0;
+  if (result != kRestart) state.lost_waits = 0, thread().recall_pauses = 0;
   return result;
 }
 

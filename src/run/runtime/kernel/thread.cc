@@ -116,8 +116,11 @@ extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
   hide_interruption(*frame);
   enter_runtime(*frame);
   process().reminded = false;
-  heed_reminder();
+  // Or two processes could take a region from each other for ever, and neither get to touch it.
+  if (std::exchange(thread().faulted_at, 0) != (*frame)[REG_RIP] || process().is_bound_to_heed)
+    heed_reminder();
   attend();
+  settle_shared_memory();
   leave_runtime();
 }
 
@@ -210,7 +213,8 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.disarmed = flags & CLONE_VFORK && thread().disarmed;
   frame.alternate_stack = signal_stack_of(child);
   child.mask_after_handler.reset();
-  child.may_block_faults_unseen = child.call_may_store = false;
+  child.may_block_faults_unseen = child.pins_memory = false;
+  child.seems_to_block_segv = thread().seems_to_block_segv;
   note_signal_mask(child, frame.mask);
   child.clear_tid = flags & CLONE_CHILD_CLEARTID ? static_cast<int*>(child_tid) : nullptr;
   child.frozen = {.frame = &frame};

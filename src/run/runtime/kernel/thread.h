@@ -49,7 +49,7 @@ struct Frame {
 
 // Why an attempt could not go on.
 struct Need {
-  enum class Kind : uint8_t { nothing, checkpoint, cache, event, lease, progress };
+  enum class Kind : uint8_t { nothing, checkpoint, cache, event, recall, progress };
 
   Kind kind{};
   const char* reason = nullptr;
@@ -97,12 +97,18 @@ struct Thread {
   bool restarts;            // the signal that waits has SA_RESTART
   bool got_control_c;       // it is a SIGINT from the terminal
   stack_t alternate_stack;  // the program's, which the kernel never sees: kernel/handler_frame.h
+  uintptr_t outermost_handler;  // its frame: see may_be_in_handler()
   bool blocks_faults;
-  bool call_may_store;                         // to shared memory: see mm/write_protection.h
-  bool may_block_faults_unseen;                // by returning from a handler
-  bool waits_at_end;                           // this call has a Checkpoint::Kind::call
-  bool awaits_events;                          // in epoll_wait
-  bool cautious;                               // this call must not run ahead
+  // These three are explained in mm/access.h.
+  bool pins_memory;
+  bool blocks_segv;
+  bool seems_to_block_segv;
+  uint32_t recall_pauses;
+  greg_t faulted_at;             // the instruction for which it was last given a region
+  bool may_block_faults_unseen;  // by returning from a handler
+  bool waits_at_end;             // this call has a Checkpoint::Kind::call
+  bool awaits_events;            // in epoll_wait
+  bool cautious;                 // this call must not run ahead
   std::optional<uint64_t> mask_after_handler;  // as after sigsuspend
   Time used_before;  // of the processor, by the threads whose place it took in rollbacks
   Thread* spawn;     // lent to each of its vfork children in turn

@@ -17,6 +17,8 @@ namespace ahead::run {
 long take_checkpoint();
 // Whether the process can be cloned, and often, without slowing it much.
 bool checkpoint_is_cheap();
+// Whether a clone could be had, and for less than a round trip.
+bool checkpoint_beats_waiting();
 // A process that takes in far more than it has will grow. If the next batch boundary would end its
 // checkpoint, a new one is cheaper now than then.
 void checkpoint_before_growing(uint64_t bytes);
@@ -29,26 +31,26 @@ bool has_writes_to_follow();
 void follow_writes();
 // For the supervisor's reminder, to a process that makes no calls.
 void heed_reminder();
-// After the process itself has written the file by a call.
-void note_own_write(Ino ino);
 // A descriptor is being closed, which some mappings may have been made from.
 void keep_description_for_mappings(int fd);
 bool is_held_by_mapping(const Description& description);
 
-// ---- Mapping leases: mm/leases.h.
+// ---- Shared memory: mm/access.h and mm/leases.h.
 
-// Before a file is used in a way that its holder would not see. If that breaks a lease, the call
-// waits and starts over. With `unless_own`, the caller's own leases stay.
-long break_leases(Ino ino, bool unless_own) REQUIRES_JOB_LOCK;
-// Breaks the process's leases if somebody wants one of them. False if nobody does.
-bool heed_lease_breaks();
-
-// ---- Write protection: mm/write_protection.h.
-
-// Waits until the process is committed and lifts the protection, if there is any.
-void allow_stores_now();
-// True if the signal is the fault of a store to protected memory, which can now be made.
-bool handle_store_fault(int signal, const siginfo_t& info);
+// Before a file of the share is read or written by a call, so that its mappings agree with that.
+long before_reading(Ino ino);
+long before_writing(Ino ino) REQUIRES_JOB_LOCK;
+// Gives up whatever other processes have asked for.
+void heed_recalls();
+// Before a stall, during which the process could heed none.
+void give_up_regions();
+// Lifts all protection, and waits if need be. It is for a thread that is about to be unable to
+// fault.
+void open_shared_memory();
+// True if the signal is the fault of an access to protected memory, which can now be tried again.
+bool handle_memory_fault(int signal, const siginfo_t& info);
+// As the program is about to run again, after anything that may have changed what it depends on.
+void settle_shared_memory();
 
 // ---- What a process does as a signal or a refusal ends it.
 

@@ -46,6 +46,19 @@ const char* reason_for(const Miss& miss) {
   return miss.kind == Miss::Kind::content ? "fetching content" : "fetching names";
 }
 
+// The answer takes microseconds, and the process that owes it may be waiting for ours. A stall is
+// only for one that is stopped, or has stalled itself.
+long await_recall(EventCount::Ticket ticket, const char* reason) {
+  constexpr timespec kPause = to_span(100 * kMicrosecond);
+  constexpr uint32_t kPausesBeforeStall = 100;
+  if (await_verdict() < 0) return kRestart;
+  heed_recalls();
+  uint32_t& pauses = thread().recall_pauses;
+  if (++pauses % kPausesBeforeStall == 0) return stall(ticket, reason), kRestart;
+  sys(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kPause);
+  return kRestart;
+}
+
 // Of what the program can see and only a clone could bring back. Caches and hints are left out.
 uint64_t digest_private_state() {
   const Program& mine = program();
@@ -85,10 +98,9 @@ long need_event(EventCount& event_count) {
   return need(Need::Kind::event, nullptr, event_count.prepare_wait());
 }
 
-long need_lease_broken() {
-  job().journal.ask_to_close_batch(Journal::Urgency::urgent);
-  return need(Need::Kind::lease, "a file that another process has mapped",
-              job().journal.progress.prepare_wait());
+long need_recall() {
+  return need(Need::Kind::recall, "memory that another process has mapped",
+              job().regions.changes.prepare_wait());
 }
 
 long need_progress(const char* reason) {
@@ -117,11 +129,8 @@ long satisfy_need() {
       if (result != -EINTR && result != kRestart) return 0;
       return thread().restarts ? kRestart : -EINTR;
     }
-    case Need::Kind::lease: {
-      const char* reason = needed.reason;
-      if (await_verdict() == 0 && !heed_lease_breaks()) stall(ticket, reason);
-      return kRestart;
-    }
+    case Need::Kind::recall:
+      return await_recall(ticket, needed.reason);
     case Need::Kind::progress:
       return stall(ticket, needed.reason);
   }
@@ -211,7 +220,7 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken) {
   using Summons = Thread::Summons;
   AHEAD_PASS(await_verdict());
   for (long earlier = 0;;) {
-    heed_lease_breaks();
+    heed_recalls();
     attend();
     const Asleep asleep;
     if (taken) taken->si_signo = 0;
@@ -234,7 +243,7 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken) {
 
 long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_t* wanted) {
   AHEAD_PASS(await_verdict());
-  heed_lease_breaks();
+  heed_recalls();
   if (process().needs_attention && !program().borrows_memory) return attend_now(), 0;
   const uint64_t mask = wanted ? real_mask(*wanted) : program_mask();
   mask_slot = mask & ~bit_of(kWakeSignal);
@@ -246,7 +255,6 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
 }
 
 long call_outside(const SyscallArgs& call) {
-  allow_stores_now();  // the kernel may store anywhere
   program().calls_outside++;
   const long result = sleep_in(call);
   program().calls_outside--;

@@ -39,8 +39,9 @@ long need_cached(const Miss& miss, std::string_view path = {});
 long need_checkpoint();
 // Until the event count is notified or a signal comes: the program itself would block here.
 long need_event(EventCount& event_count) REQUIRES_JOB_LOCK;
-// Until a mapping lease that is being broken may have ended. Then the call starts over.
-long need_lease_broken() REQUIRES_JOB_LOCK;
+// Until other processes may have given up the shared memory that was recalled from them. Then the
+// call starts over.
+long need_recall() REQUIRES_JOB_LOCK;
 // Until the server confirms something, or held output leaves.
 long need_progress(const char* reason) REQUIRES_JOB_LOCK;
 long need_progress(const char* reason, EventCount& event_count) REQUIRES_JOB_LOCK;

@@ -94,7 +94,7 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
   mine.executable =
       target.in_share ? SharedFile{target.inode.ino, target.folder, target.mount} : SharedFile{};
   if (!target.in_share) absolute_local_path(target.base, target.path, mine.executable_path);
-  launch.signal_mask = program_mask();
+  launch.signal_mask = apparent_mask();
   job().bulk.touch_next(kKiB + sizeof(Handoff));
   {
     const JobLock lock;

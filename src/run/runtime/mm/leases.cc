@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/effects.h"
@@ -10,117 +11,140 @@
 namespace ahead::run {
 namespace {
 
-// What follow() gives if the lease had better end.
-constexpr long kNotWorthKeeping = 1;
-
-void for_each_leased(auto visit) {
-  if (!mapping_summary().has_leases) return;
-  for (Mapping& mapping : all_mappings()) {
-    if (mapping.lease) visit(mapping);
-  }
-}
+// What an attempt gives if the lease had better end.
+constexpr long kNotWorthKeeping = -1100;
+// A broken lease is slow for good, so it is given more rope than memory is.
+constexpr uint32_t kMostIdleTransfersOfLease = 8 * kMostIdleTransfers;
 
 // The kernel would give SIGBUS for a page that lies wholly beyond the file.
-bool fits_in(const Mapping& mapping, uint64_t size) {
-  return mapping.offset + mapping.length <= whole_pages(size);
+bool fits_in(uint64_t offset, size_t length, const Inode& file) {
+  return offset + length <= whole_pages(file.size);
 }
 
 bool may_lease(const Mapping& wanted, const Inode& file) {
-  // Through another mapping the process could see its stores, or tell of them, without a call.
-  const auto is_in_the_way = [&](const Mapping& other) {
-    const bool is_apart = other.offset >= wanted.offset + wanted.length ||
-                          wanted.offset >= other.offset + other.length;
-    return other.ino == wanted.ino && other.is_shared && !(other.lease && is_apart);
-  };
   // Breaking the lease takes a descriptor.
   rlimit files;
-  return !program().shares_memory && !program().unclonable && !program().borrows_memory &&
+  return !mapping_summary().has_real_share_files && !program().unclonable &&
+         !program().borrows_memory && fits_in(wanted.offset, wanted.length, file) &&
          wanted.length <= std::min(kMaxLeasedBytes, job().settings.max_undo / 8) &&
-         job().settings.user.may(R_OK | W_OK, file) &&
-         std::ranges::none_of(all_mappings(), is_in_the_way) &&
+         job().settings.user.may(wanted.may_write ? R_OK | W_OK : R_OK, file) &&
          sys(SYS_getrlimit, RLIMIT_NOFILE, &files) == 0 && files.rlim_cur >= kHiddenFdEnd;
 }
 
-long acquire(Mapping& mapping, const Inode& file) REQUIRES_JOB_LOCK {
-  if (job().overlay.is_mapped(mapping.ino) || job().leases.might_have_copy_of(mapping.ino))
-    return kUseMount;
-  const MappingLease* last = nullptr;
-  for (const MappingLease& other : job().leases.all()) {
-    if (other.file.ino != mapping.ino) continue;
-    if (other.is_breaking || (other.is_held() && other.holder != &process())) return kUseMount;
-    if (other.holder != &process()) last = &other;
+bool has_waiters(const Region& lease) REQUIRES_JOB_LOCK {
+  for (const FutexWaiter& waiter : job().regions.waiters) {
+    if (waiter.region == &lease) return true;
   }
-  // The last holder's release may yet be undone.
-  if (last && !last->description->released.observe(actor())) return need_checkpoint();
-  mapping.lease = job().leases.acquire(process(), file, mapping.offset, mapping.length);
-  return mapping.lease ? 0 : kUseMount;
+  return false;
+}
+
+// Leases may overlap, as when one process has mapped a file again after making it longer. But they
+// cannot be open at once, which one process may need them to be, and they have separate futexes.
+Region* find_or_add(const Mapping& mapping, const Inode& file) REQUIRES_JOB_LOCK {
+  Region* found = nullptr;
+  bool is_barred = job().overlay.is_mapped(mapping.ino);
+  job().regions.for_each_lease(mapping.ino, [&](Region& one) {
+    is_barred |= one.is_breaking;
+    if (one.covers(mapping.offset, mapping.length) &&
+        (!found || one.description->is_held_by(process())))
+      found = &one;
+  });
+  job().regions.for_each_lease(mapping.ino, [&](Region& one) REQUIRES_JOB_LOCK {
+    const bool overlaps = found ? one.overlaps(found->offset, found->length)
+                                : one.overlaps(mapping.offset, mapping.length);
+    is_barred |=
+        &one != found && overlaps && (one.description->is_held_by(process()) || has_waiters(one));
+  });
+  if (is_barred) return nullptr;
+  if (!found) return job().regions.add_lease(process(), file, mapping.offset, mapping.length);
+  if (!found->description->is_held_by(process())) found->description->join(process());
+  return found;
 }
 
 // Brings in the bytes of the file that differ from the shadow, and only those: other threads may be
-// storing beside them.
-long read_changes(Mapping& mapping) {
-  MappingLease& lease = *mapping.lease;
+// storing beside them. The caller owns the lease.
+long read_changes(Region& lease) {
   ValidatedVersion validated;
   std::optional<Version> first_version;
-  for (size_t done = 0; done < mapping.length;) {
-    const std::span<char> part = scratch<char>(std::min(mapping.length - done, 256 * kKiB));
-    const long got = read_share(mapping.ino, validated, part, mapping.offset + done);
+  const bool had_content = lease.has_content;
+  for (size_t done = 0; done < lease.length;) {
+    const std::span<char> part = scratch<char>(std::min(lease.length - done, 256 * kKiB));
+    const long got = read_share(lease.file.ino, validated, part, lease.offset + done);
     AHEAD_PASS(got);
     AHEAD_PASS(await_verdict());
     memset(part.data() + got, 0, part.size() - got);
     if (done == 0) first_version = validated.version;
     char *const pages = lease.pages + done, *const shadow = lease.shadow() + done;
-    if (!lease.has_content) {
+    if (!had_content) {
       memcpy(pages, part.data(), part.size());
       memcpy(shadow, part.data(), part.size());
     }
-    for (size_t page = 0; lease.has_content && page < part.size(); page += kPage) {
+    for (size_t page = 0; had_content && page < part.size(); page += kPage) {
       if (memcmp(&part[page], shadow + page, kPage) == 0) continue;
       for (size_t i = page; i < page + kPage; i++) {
-        if (part[i] == shadow[i]) continue;
-        // In this order, a SIGKILL in between has the supervisor write the new byte and not the
-        // old.
-        pages[i] = part[i];
-        std::atomic_signal_fence(std::memory_order_seq_cst);
-        shadow[i] = part[i];
+        if (part[i] != shadow[i]) pages[i] = shadow[i] = part[i];
       }
     }
     done += part.size();
   }
+  const JobLock lock;
   lease.has_content = true;
-  mapping.validated = validated.version == first_version ? validated : ValidatedVersion{};
+  lease.version = validated.version == first_version ? first_version : std::nullopt;
   return 0;
 }
 
-long follow(Mapping& mapping, bool confirm) {
-  if (job().contended.has(key_of(mapping.ino, Aspect::content))) return kNotWorthKeeping;
-  Inode inode;
-  AHEAD_PASS(confirm ? read_and_guess(mapping.ino, Aspect::content, inode)
-                     : read_unguessed(mapping.ino, inode));
-  if (mapping.validated.version == inode.content_version) return 0;
-  return fits_in(mapping, inode.size) ? read_changes(mapping) : kNotWorthKeeping;
+// Writers wait meanwhile. After a rollback to the middle of this, the grant is gone.
+long fill(Region& lease) {
+  const auto note_filling = [&](bool is_filling) {
+    const JobLock lock;
+    if (Grant* mine = lease.grant_of(actor())) mine->is_filling = is_filling;
+    program().mappings->filling = is_filling ? &lease : nullptr;
+  };
+  note_filling(true);
+  const long result = read_changes(lease);
+  note_filling(false);
+  return result;
 }
 
-// The mapping shows its own write, so if it was up to date before, it still is.
-long write_page(Mapping& mapping, size_t start) REQUIRES_JOB_LOCK {
-  AHEAD_PASS(admit_change());
-  const bool is_comparable = mapping.validated.in_overlay || !job().overlay.find(mapping.ino);
-  Inode before;
-  AHEAD_PASS(read_unguessed_locked(mapping.ino, before));
-  mapping.lease->write_page(start);
-  const Overlay::Node* node = job().overlay.find(mapping.ino);
-  if (node && is_comparable && mapping.validated.version == before.content_version)
-    mapping.validated = {node->now.content_version, true};
+// Whether others have been asked for the lease, or for one that overlaps it.
+bool recall(Region& lease, Access least) REQUIRES_JOB_LOCK {
+  bool must_wait = false;
+  job().regions.for_each_lease(lease.file.ino, [&](Region& one) REQUIRES_JOB_LOCK {
+    if (one.overlaps(lease.offset, lease.length)) must_wait |= one.recall(&actor(), least);
+  });
+  return must_wait;
+}
+
+long grant_lease(Region& lease, Access access, bool& is_stale) REQUIRES_JOB_LOCK {
+  const Ino ino = lease.file.ino;
+  if (lease.is_breaking || job().contended.has(key_of(ino, Aspect::content)))
+    return kNotWorthKeeping;
+  if (recall(lease, Access::own)) return need_recall();
+  Inode file;
+  AHEAD_PASS(read_unguessed_locked(ino, file));
+  if (!fits_in(lease.offset, lease.length, file)) return kNotWorthKeeping;
+  is_stale = !lease.has_content || lease.version != file.content_version;
+  if (is_stale) access = Access::own;
+  if (access == Access::own) {
+    const bool has_copies = job().regions.break_copies(ino, actor());
+    if (recall(lease, Access::read) || has_copies) return need_recall();
+  }
+  if (is_stale || !lease.grant_of(actor()))
+    AHEAD_PASS(read_and_guess_locked(ino, Aspect::content, file));
+  lease.grant(actor(), access);
   return 0;
 }
 
-void write_stores_of(Mapping& mapping) {
-  MappingLease& lease = *mapping.lease;
-  const Time start = mapping.length > kMiB ? read_clock() : 0;
+void write_stores_of(Region& lease) {
+  const Time start = lease.length > kMiB ? read_clock() : 0;
   for (size_t at = 0; (at = lease.next_dirty_page(at)) < lease.length; at += kPage) {
     const long result = retry_on_restart([&] {
-      return await_verdict()
-                 ?: with_job_lock([&]() REQUIRES_JOB_LOCK { return write_page(mapping, at); });
+      return await_verdict() ?: with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+        AHEAD_PASS(admit_change());
+        const Grant* const mine = lease.grant_of(actor());
+        if (mine && mine->access == Access::own) lease.write_page(actor(), at);
+        return 0;
+      });
     });
     if (result < 0) die("cannot save what was stored in a mapped file");
   }
@@ -132,131 +156,162 @@ void write_stores_of(Mapping& mapping) {
   if (lease.time_comparing > kSecond + (now - lease.acquired) / 2) lease.is_breaking = true;
 }
 
-}  // namespace
-
-long map_leased(Mapping& mapping) {
-  Inode file;
-  AHEAD_PASS(read_and_guess(mapping.ino, Aspect::access, file));
-  if (!may_lease(mapping, file)) return kUseMount;
-  expect_reminders();
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return acquire(mapping, file); }));
-  if (await_verdict() < 0) return mapping.lease = nullptr, kRestart;
-  long result = follow(mapping, true);
-  if (const long verdict = await_verdict(); verdict < 0) result = verdict;
-  if (result == 0) {
-    result = std::min(
-        0L, sys(SYS_mmap, mapping.start, mapping.length, mapping.protection, MAP_SHARED | MAP_FIXED,
-                kJobFd, as_word(mapping.lease->pages) - kJobAddress));
+// The process has no grant of the lease.
+long replace_by_file(Region& lease) {
+  AHEAD_PASS(hold_real_file(lease.file.ino));
+  AHEAD_PASS(wait_until_files_committed("breaking the lease of a mapped file"));
+  for (Mapping& mapping : all_mappings()) {
+    if (mapping.region == &lease) map_through_mount(mapping);
   }
-  if (result == 0) return mapping.state = Mapping::State::leased, 0;
-  release_lease(mapping);
-  return result < 0 ? result : kUseMount;
+  note_real_mapping();
+  release_unmapped_files();
+  return 0;
 }
 
-void release_lease(Mapping& mapping) {
-  MappingLease& lease = *std::exchange(mapping.lease, nullptr);
-  const JobLock lock;
-  lease.write_last_stores();
-  lease.description->release(actor(), process());
+}  // namespace
+
+long map_leased(Mapping& mapping, const Inode& file) {
+  if (!may_lease(mapping, file)) return kUseMount;
+  Region* const lease = [&] {
+    const JobLock lock;
+    return find_or_add(mapping, file);
+  }();
+  if (!lease) return kUseMount;
+  const char* const pages = lease->pages + (mapping.offset - lease->offset);
+  AHEAD_PASS(sys(SYS_mmap, mapping.start, mapping.length, PROT_NONE, MAP_SHARED | MAP_FIXED, kJobFd,
+                 as_word(pages) - kJobAddress));
+  mapping.state = Mapping::State::leased;
+  mapping.region = lease;
+  mapping.access = Access::none;
+  return 0;
 }
 
 bool has_lease_on(Ino ino) {
-  bool found = false;
-  for_each_leased([&](const Mapping& mapping) { found |= mapping.ino == ino; });
-  return found;
+  return mapping_summary().has_leases &&
+         std::ranges::any_of(all_mappings(), [&](const Mapping& one) {
+           return one.state == Mapping::State::leased && one.ino == ino;
+         });
 }
 
-void write_stores() { for_each_leased(write_stores_of); }
+bool is_being_filled(const Region& lease) { return program().mappings->filling == &lease; }
+
+uint32_t note_transfer(Region& region) {
+  const JobLock lock;
+  if (std::exchange(program().mappings->has_made_call, false)) return region.idle_transfers = 0;
+  const bool is_first_try = thread().recall_pauses == 0;
+  return region.idle_transfers += is_first_try;
+}
+
+long gain_lease(Region& lease, Access access) {
+  // Nobody else could want it, so the first store need not fault again.
+  if (lease.description->holders == 1) access = Access::own;
+  bool is_stale = false;
+  long result =
+      note_transfer(lease) > kMostIdleTransfersOfLease
+          ? kNotWorthKeeping
+          : with_job_lock([&]() REQUIRES_JOB_LOCK { return grant_lease(lease, access, is_stale); });
+  if (result == 0) result = await_verdict() ?: is_stale ? fill(lease) : 0;
+  if (result == kRestart || result == kNotWorthKeeping) {
+    // It keeps no more than its mappings show.
+    const auto mapping = std::ranges::find(all_mappings(), &lease, &Mapping::region);
+    if (mapping == all_mappings().end()) return kRestart;  // it has been broken meanwhile
+    if (mapping->access != Access::own) give_up(lease, is_stale ? Access::none : mapping->access);
+  }
+  if (result < 0) return result == kRestart ? result : map_lease_for_real(lease);
+  if (access == Access::read) give_up(lease, access);
+  set_access(lease, access);
+  return 0;
+}
+
+void write_stores() {
+  if (!mapping_summary().has_leases) return;
+  // A stall in the middle must not give up the lease that is being compared.
+  const bool was_writing = std::exchange(program().mappings->is_writing_stores, true);
+  const Region* last = nullptr;
+  for (Mapping& mapping : all_mappings()) {
+    const bool is_owned = mapping.state == Mapping::State::leased && mapping.access == Access::own;
+    if (is_owned && std::exchange(last, mapping.region) != mapping.region)
+      write_stores_of(*mapping.region);
+  }
+  program().mappings->is_writing_stores = was_writing;
+}
 
 long follow_leased_file(Mapping& mapping, bool confirm) {
-  const long result = follow(mapping, confirm);
-  return result == 0 || result == kRestart ? result : prepare_to_share_memory();
+  Region& lease = *mapping.region;
+  if (mapping.access == Access::none) return 0;
+  Inode file;
+  const long known = confirm ? read_and_guess(mapping.ino, Aspect::content, file)
+                             : read_unguessed(mapping.ino, file);
+  AHEAD_PASS(known == kRestart ? known : await_verdict());
+  if (const JobLock lock; known == 0 && lease.version == file.content_version) return 0;
+  // The next access brings the pages up to date, if there is one.
+  if (mapping.access == Access::none || close_region(lease)) return 0;
+  return gain_lease(lease, Access::own);
 }
 
-long break_leases(Ino ino, bool unless_own) {
-  if (unless_own && has_lease_on(ino)) return 0;
-  bool is_breaking = job().leases.break_copies(ino, actor());
-  for (MappingLease& lease : job().leases.all()) {
-    if (lease.file.ino != ino || lease.is_revoked) continue;
-    // A vfork child's parent sleeps, and looks for the child's writes afterwards.
-    if (lease.is_held() && lease.holder == &actor() && program().borrows_memory)
-      return unless_own ? 0 : -EBUSY;
-    if (lease.is_held()) {
-      is_breaking = lease.is_breaking = true;
-    } else if (lease.holder != &process() && !lease.description->released.observe(actor())) {
-      return need_checkpoint();
-    }
-  }
-  return is_breaking ? need_lease_broken() : 0;
+long before_reading(Ino ino) {
+  if (!job().regions.might_have(ino)) return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK {
+    bool must_wait = false;
+    job().regions.for_each_lease(ino, [&](Region& lease) REQUIRES_JOB_LOCK {
+      must_wait |= lease.recall(&actor(), Access::own);
+    });
+    return must_wait ? need_recall() : 0;
+  });
 }
 
-long break_leases(const Descriptor& file) {
-  if (file.ino == Ino::none) return 0;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK { return break_leases(file.ino, false); });
+// The writer's own mappings follow as its call returns.
+long before_writing(Ino ino) {
+  if (!job().regions.might_have(ino)) return 0;
+  bool must_wait = job().regions.break_copies(ino, actor());
+  job().regions.for_each_lease(ino, [&](Region& lease) REQUIRES_JOB_LOCK {
+    must_wait |= lease.recall(&actor(), Access::read);
+    lease.version.reset();
+  });
+  job().unseen_writes++;  // one that is merged with the last leaves no record
+  return must_wait ? need_recall() : 0;
 }
 
-// No thread may store between the last comparison and the exchange of the pages.
+long break_leases(Ino ino) {
+  if (!job().regions.might_have(ino)) return 0;
+  const bool has_copies = job().regions.break_copies(ino, actor());
+  // A vfork child's parent sleeps, and keeps a grant only if it is pinned.
+  bool is_parents = false;
+  job().regions.for_each_lease(ino, [&](const Region& lease) REQUIRES_JOB_LOCK {
+    is_parents |= program().borrows_memory && lease.grant_of(actor());
+  });
+  if (is_parents) return -EBUSY;
+  return job().regions.break_leases(ino, nullptr) || has_copies ? need_recall() : 0;
+}
+
+long before_kernel_uses(const Descriptor& file, bool leaves_job) {
+  if (file.kind == Descriptor::Kind::local) return expose(file.id, leaves_job);
+  if (file.ino == Ino::none || !job().regions.might_have(file.ino)) return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK { return break_leases(file.ino); });
+}
+
+long map_lease_for_real(Region& lease) {
+  AHEAD_PASS(await_verdict());
+  if (close_region(lease)) return replace_by_file(lease);
+  return break_own_leases(), 0;
+}
+
+// The threads of a pinned process cannot be left to fault, so they are frozen.
 void break_own_leases() {
   if (!mapping_summary().has_leases) return;
   block_signals();
   freeze_other_threads();
-  write_stores();
-  for_each_leased([](Mapping& mapping) {
-    const long held = [&] {
-      const JobLock lock;
-      return hold_real_file_locked(mapping.ino);
-    }();
-    if (held < 0) die("the job has too many files of the share mapped");
-    release_lease(mapping);
-  });
-  const Position end = process().last_record;
-  retry_on_restart(
-      [&] { return wait_until_committed("breaking the lease of a mapped file", end); });
   for (Mapping& mapping : all_mappings()) {
-    if (mapping.state == Mapping::State::leased) map_through_mount(mapping);
+    if (mapping.state == Mapping::State::leased) give_up(*mapping.region, Access::none);
   }
-  note_real_mapping();
+  for (size_t i = 0; i < all_mappings().size(); i++) {
+    const long result = retry_on_restart([&]() -> long {
+      const Mapping& mapping = all_mappings()[i];
+      return mapping.state == Mapping::State::leased ? replace_by_file(*mapping.region) : 0;
+    });
+    if (result < 0) die("the job has too many files of the share mapped");
+  }
   thaw_other_threads();
-}
-
-bool heed_lease_breaks() {
-  bool is_wanted = false;
-  for_each_leased([&](const Mapping& mapping) { is_wanted |= mapping.lease->is_breaking; });
-  if (is_wanted) break_own_leases();
-  return replace_breaking_copies() || is_wanted;
-}
-
-size_t LeaseSnapshot::bytes_needed() {
-  size_t bytes = 0;
-  for_each_leased([&](const Mapping& mapping) { bytes += 2 * mapping.length; });
-  return bytes;
-}
-
-// Each lease's shadow follows its pages.
-LeaseSnapshot::LeaseSnapshot() {
-  if (bytes_ == 0) return;
-  memory_ = sys(SYS_mmap, 0, bytes_, PROT_READ | PROT_WRITE,
-                MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
-  if (has_failed()) return;
-  auto* next = reinterpret_cast<char*>(memory_);
-  for_each_leased([&](const Mapping& mapping) {
-    memcpy(next, mapping.lease->pages, 2 * mapping.length);
-    next += 2 * mapping.length;
-  });
-}
-
-LeaseSnapshot::~LeaseSnapshot() {
-  if (memory_ > 0) sys(SYS_munmap, memory_, bytes_);
-}
-
-void LeaseSnapshot::restore() const {
-  const auto* next = reinterpret_cast<const char*>(memory_);
-  for_each_leased([&](const Mapping& mapping) {
-    memcpy(mapping.lease->pages, next, 2 * mapping.length);
-    next += 2 * mapping.length;
-    mapping.lease->has_content = true;
-  });
-  process().has_shared_copies = mapping_summary().has_shared_copies;
 }
 
 }  // namespace ahead::run

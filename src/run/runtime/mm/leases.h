@@ -1,10 +1,11 @@
-// A process's side of mapping leases, which run/state/mapping_leases.h explains.
+// A process's side of leases on files of the share, which run/state/regions.h explains.
 //
-// Before each call that could tell anybody anything, the process writes what it has stored. So
-// nobody can hear of a store before the file has it, and a rollback undoes it like any write. A
-// lease is broken when somebody else wants the file, when the process is about to share other
-// memory, or when the lease costs more than it saves. All of the process's leases then become real
-// mappings.
+// To get access to a lease, a process guesses the file's content, as a read does, and brings the
+// pages up to date. The owner writes what it has stored before each call that could tell anybody
+// anything, and as it gives the lease up. So nobody can hear of a store before the file has it, and
+// a rollback undoes it like any write. A lease is broken when an outsider or the kernel needs the
+// file, or when it costs more than it saves. Each holder then maps the file for real as it next
+// touches it.
 #pragma once
 
 #include "run/runtime/kernel/upcalls.h"
@@ -12,37 +13,28 @@
 
 namespace ahead::run {
 
-// For mmap: maps a lease's pages at mapping.start. kUseMount if the mapping must be real.
-long map_leased(Mapping& mapping);
-// Once its pages have been unmapped.
-void release_lease(Mapping& mapping);
-bool has_lease_on(Ino ino);
+// How long a pinned process may keep a lease that others want, before it breaks it.
+inline constexpr Time kLongestPin = 50 * kMillisecond;
 
-// Neither takes a checkpoint, and other threads may go on storing.
+// Maps a lease's pages at mapping.start, without access. kUseMount if the mapping must be real.
+// It neither guesses nor waits for the server.
+long map_leased(Mapping& mapping, const Inode& file);
+bool has_lease_on(Ino ino);
+long gain_lease(Region& lease, Access access);
+bool is_being_filled(const Region& lease);
+// As a process is about to take a region. Returns Region::idle_transfers.
+uint32_t note_transfer(Region& region);
+
+// It takes no checkpoint, and other threads may go on storing.
 void write_stores();
+// With `confirm`, the cache's word is not enough: other clients' writes must show too.
 long follow_leased_file(Mapping& mapping, bool confirm);
 
-// The same as its namesake in kernel/upcalls.h, for a file that is open.
-long break_leases(const Descriptor& file);
+// Before the kernel is given a file that is open. Its leases are broken, or its memory exposed.
+long before_kernel_uses(const Descriptor& file, bool leaves_job = false);
+long break_leases(Ino ino) REQUIRES_JOB_LOCK;
+// Replaces the process's mappings of one lease, or of all, by the kernel's.
+long map_lease_for_real(Region& lease);
 void break_own_leases();
-
-// A clone shares the leased pages with its process, so a checkpoint needs a private copy of them.
-// This is made while the other threads are frozen, and lives across the fork.
-class LeaseSnapshot {
- public:
-  static size_t bytes_needed();
-
-  LeaseSnapshot();
-  LeaseSnapshot(const LeaseSnapshot&) = delete;
-  ~LeaseSnapshot();
-
-  bool has_failed() const { return memory_ < 0; }
-  // In the clone, after a rollback.
-  void restore() const;
-
- private:
-  const size_t bytes_ = bytes_needed();
-  long memory_ = 0;
-};
 
 }  // namespace ahead::run

@@ -1,8 +1,8 @@
 #include "run/runtime/mm/mappings.h"
 
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/mm/leases.h"
-#include "run/runtime/mm/write_protection.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/path.h"
 
@@ -41,6 +41,21 @@ long open_through_mount(Ino ino, int access) {
   return sys(SYS_open, path.c_str(), access | O_CLOEXEC);
 }
 
+// The writer and the reader then take turns at the pages, and neither waits for the server.
+bool replace_by_lease(Mapping& copy) {
+  Inode file;
+  {
+    const JobLock lock;
+    const Overlay::Node* node = job().overlay.find(copy.ino);
+    if (!node && !program().cache.find_inode(copy.ino, file)) return false;
+    if (node) file = node->now;
+  }
+  if (copy.must_stay_open || is_pinned() || map_leased(copy, file) < 0) return false;
+  give_up(*copy.region, Access::none);  // it may have had the lease through another mapping
+  release_unmapped_files();
+  return true;
+}
+
 long replace_copy(Mapping& copy) {
   AHEAD_PASS(hold_real_file(copy.ino));
   AHEAD_PASS(wait_until_files_committed("a mapped file"));
@@ -65,7 +80,8 @@ long follow_file(Mapping& mapping, bool confirm) {
   if (known < 0) return known == kRestart ? known : 0;  // a file that is gone changes no more
   const bool has_changed =
       inode.content_version != mapping.validated.version || job().overlay.is_mapped(mapping.ino);
-  return has_changed ? replace_copy(mapping) : 0;
+  if (!has_changed) return 0;
+  return await_verdict() ?: replace_by_lease(mapping) ? 0 : replace_copy(mapping);
 }
 
 // Changing a mapping's state moves no entry, and the Program's lock is kept throughout.
@@ -83,24 +99,20 @@ Ino file_opened_by(const SyscallArgs& call, long result) {
 }  // namespace
 
 void mappings_before_call(const SyscallArgs& call) {
-  const MappingTable& table = *program().mappings;
-  thread().call_may_store = table.summary.shows_stores && prepare_for_stores_by(call);
-  if (!heed_lease_breaks() && table.summary.has_leases && !only_looks(call)) write_stores();
+  MappingTable& table = *program().mappings;
+  table.has_made_call |= call.number != SYS_futex;
+  heed_recalls();
+  if (table.summary.has_leases && !only_looks(call)) write_stores();
 }
 
 void mappings_after_call(const SyscallArgs& call, long result) {
-  const MappingTable& table = *program().mappings;
-  thread().call_may_store = false;
-  heed_lease_breaks();
+  heed_recalls();
   follow_writes();
   if (const Ino opened = file_opened_by(call, result);
-      opened != Ino::none && table.summary.has_shared_copies) {
+      opened != Ino::none && mapping_summary().has_shared_copies) {
     retry_on_restart([&] { return follow_files([&](auto& one) { return one.ino == opened; }); });
   }
-  // The program's next store could tell others of this call, before its held output has left.
-  if (!program().shares_memory || is_committed()) return;
-  if (!table.summary.has_real_share_files && protect_from_stores()) return;
-  retry_on_restart([] { return wait_until_committed("shared memory"); });
+  settle_shared_memory();
 }
 
 bool has_writes_to_follow() {
@@ -119,16 +131,11 @@ void follow_writes() {
 }
 
 void heed_reminder() {
-  if (!heed_lease_breaks()) write_stores();
+  // The owner of a lease that is asked for nothing has merely been silent for a while.
+  const bool has_recalls = process().has_recalls;
+  heed_recalls();
+  if (!has_recalls) write_stores();
   follow_writes();
-}
-
-void note_own_write(Ino ino) {
-  if (!mapping_summary().has_leases) return;
-  for (Mapping& mapping : all_mappings()) {
-    if (mapping.lease && mapping.ino == ino)
-      mapping.validated = {}, program().mappings->writes_followed = 0;
-  }
 }
 
 // Opening a file on the mount drops the pages that another client has changed, and fsync saves
@@ -150,7 +157,8 @@ long save_real_mappings() {
 
 // A lock often stands for other files than its own, as SQLite's does for its index.
 long refresh_mappings(Ino locked) {
-  return follow_files([&](const Mapping& one) { return one.lease || one.ino == locked; })
+  return follow_files(
+             [&](const Mapping& one) { return one.state == State::leased || one.ino == locked; })
              ?: save_real_mappings();
 }
 
@@ -160,37 +168,13 @@ bool is_mapped_for_writing(Ino ino) {
   });
 }
 
-bool mappings_allow_checkpoint() {
-  const MappingTable* table = program().mappings;
-  // A vfork child has no table of its own.
-  return !program().shares_memory ||
-         (table && table->is_write_protected && !table->summary.has_real_share_files);
-}
-
-long prepare_to_share_memory() {
-  if (!mapping_summary().has_leases) return 0;
-  AHEAD_PASS(await_verdict());
-  break_own_leases();
-  return 0;
-}
-
-// The child may write a leased file by a call, or store anywhere in our memory.
-long prepare_for_vfork() {
-  if (!program().mappings) return 0;
-  AHEAD_PASS(await_verdict());
-  for (Mapping& mapping : all_mappings()) {
-    if (mapping.lease) note_own_write(mapping.ino);
-  }
-  return allow_stores();
-}
-
 // The kernel was never given this advice, since checkpoints must have all of the memory.
 void begin_mappings_of_child() {
   MappingTable* const table = program().mappings;
   if (!table) return;
+  forget_grants();
   for (size_t i = table->all().size(); i-- > 0;) {
     const Mapping mapping = table->all()[i];
-    AHEAD_CHECK(!mapping.lease);
     if (mapping.dont_fork) {
       sys(SYS_munmap, mapping.start, mapping.length);
       forget_range(mapping.start, mapping.length);
@@ -204,13 +188,12 @@ void begin_mappings_of_child() {
 void release_mappings_at_exec() {
   using Role = Description::Role;
   process().has_shared_copies = false;
-  process().copies = Process::Copies::current;
-  job().leases.write_last_stores_of(process());
+  job().regions.leave(process());
   for (const Hold& hold : process().holds) {
     Description& held = *hold.description;
     const bool kept_by_mapping =
         held.role == Role::descriptor && held.locked != Ino::none && !is_held(held);
-    if (kept_by_mapping || held.role == Role::shared_mapping || held.lease || held.copy)
+    if (kept_by_mapping || held.role == Role::shared_mapping || held.region || held.copy)
       held.release(actor(), process());
   }
 }
@@ -251,65 +234,71 @@ long hold_real_file_locked(Ino ino) {
 }
 
 long hold_real_file(Ino ino) {
-  // The process will wait at every call from now on, so its leases are of no more use.
-  AHEAD_PASS(prepare_to_share_memory());
   return with_job_lock(
-      [&]() REQUIRES_JOB_LOCK { return break_leases(ino, false) ?: hold_real_file_locked(ino); });
+      [&]() REQUIRES_JOB_LOCK { return break_leases(ino) ?: hold_real_file_locked(ino); });
 }
 
 long hold_shared_copy(Ino ino) {
   // A vfork child has no table that could outlive it.
   if (program().borrows_memory) return kUseMount;
-  expect_reminders();
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    for (const MappingLease& lease : job().leases.all()) {
-      if (lease.file.ino == ino && lease.is_held()) return kUseMount;
-    }
-    if (job().overlay.is_mapped(ino)) return kUseMount;
+    bool is_leased = false;
+    job().regions.for_each_lease(
+        ino, [&](const Region& one) { is_leased |= one.description->holders > 0; });
+    if (is_leased || job().overlay.is_mapped(ino)) return kUseMount;
     for (const Hold& hold : process().holds) {
       if (hold.description->copy && hold.description->copy->ino == ino) return 0;
     }
-    job().leases.add_copy(process(), ino);
+    job().regions.add_copy(process(), ino);
     return 0;
   });
 }
 
-bool replace_breaking_copies() {
-  if (process().copies == Process::Copies::current) return false;
-  break_own_leases();
+void replace_breaking_copies() {
   const auto is_breaking = [](const Mapping& one) {
     if (one.state != State::copy || !one.is_shared) return false;
     const JobLock lock;
     for (const Hold& hold : process().holds) {
       const SharedCopy* copy = hold.description->copy;
-      if (!copy || copy->ino != one.ino || !copy->is_breaking) continue;
-      if (hold_real_file_locked(one.ino) < 0) die("the job has too many files of the share mapped");
-      return true;
+      if (copy && copy->ino == one.ino && copy->is_breaking) return true;
     }
     return false;
   };
-  process().copies = Process::Copies::current;
+  if (!mapping_summary().has_shared_copies) return release_unmapped_files();
   for (Mapping& mapping : all_mappings()) {
-    if (!is_breaking(mapping)) continue;
-    retry_on_restart([] { return wait_until_files_committed("a mapped file"); });
-    map_through_mount(mapping);
+    if (!is_breaking(mapping) || replace_by_lease(mapping)) continue;
+    // It must not wait for the other copies, whose holders would wait for this one.
+    const long result = retry_on_restart([&] {
+      return with_job_lock([&]() REQUIRES_JOB_LOCK {
+        return job().regions.break_leases(mapping.ino, nullptr)
+                   ? need_recall()
+                   : hold_real_file_locked(mapping.ino);
+      })
+                 ?: wait_until_files_committed("a mapped file");
+    });
+    if (result < 0) die("the job has too many files of the share mapped");
+    if (mapping.only_seems_shared()) map_through_mount(mapping);
     note_real_mapping();
   }
   release_unmapped_files();
-  return true;
 }
 
 void release_unmapped_files() {
   const JobLock lock;
   for (const Hold& hold : process().holds) {
-    const SharedCopy* copy = hold.description->copy;
-    const Ino ino = copy ? copy->ino : hold.description->mapped;
+    Description& held = *hold.description;
+    const Ino ino = held.copy ? held.copy->ino : held.mapped;
     const auto maps_it = [&](const Mapping& one) {
-      return one.is_shared && one.state == (copy ? State::copy : State::real) && one.ino == ino;
+      if (held.region) return one.region == held.region;
+      return one.is_shared && one.state == (held.copy ? State::copy : State::real) &&
+             one.ino == ino;
     };
-    if (ino == Ino::none || std::ranges::any_of(all_mappings(), maps_it)) continue;
-    if (copy && copy->is_breaking) job().journal.progress.notify();
-    hold.description->release(actor(), process());
+    if ((ino == Ino::none && !held.region) || std::ranges::any_of(all_mappings(), maps_it))
+      continue;
+    if (Grant* mine = held.region ? held.region->grant_of(process()) : nullptr)
+      held.region->lower(*mine, Access::none);
+    if (held.copy) job().regions.changes.notify();
+    held.release(actor(), process());
   }
 }
 
@@ -324,15 +313,15 @@ void map_through_mount(Mapping& mapping) {
                       });
   if (result < 0) die("cannot map a file of the share through the mount");
   mapping.state = State::real;
+  mapping.region = nullptr;
+  mapping.access = Access::write;
 }
 
-long make_real(char* start, size_t length, bool only_parts) {
+long make_real(char* start, size_t length) {
   for (Mapping& mapping : mappings_in(start, length)) {
-    if (only_parts &&
-        (!mapping.lease || (mapping.start >= start && mapping.end() <= start + length)))
-      continue;
-    if (mapping.lease) AHEAD_PASS(prepare_to_share_memory());
+    if (mapping.state == State::leased) AHEAD_PASS(map_lease_for_real(*mapping.region));
     if (mapping.only_seems_shared()) AHEAD_PASS(replace_copy(mapping));
+    if (mapping.region) AHEAD_PASS(expose(*mapping.region));
   }
   return 0;
 }
@@ -340,27 +329,27 @@ long make_real(char* start, size_t length, bool only_parts) {
 void note_real_mapping() {
   program().mappings->summarise();
   if (!program().shares_memory) return;
-  program().touches_outside = true;
+  program().touches_outside |= std::ranges::any_of(all_mappings(), [](const Mapping& one) {
+    return one.state == State::real && (one.is_of_share() || one.shows_stores()) &&
+           !(one.region && one.region->privacy == Region::Privacy::job_only);
+  });
   if (thread().tid != thread().real_tid) catch_endings(kAllEndings);  // see syscalls/mutexes.h
 }
 
-void forget_range(char* start, size_t length) {
+void forget_range(char* start, size_t length, bool releases) {
   if (mappings_in(start, length).empty()) return;
   MappingTable& table = *program().mappings;
   const std::span<Mapping> gone = table.split_out(start, length);
-  bool had_share_file = false;
+  bool had_holds = false;
   for (Mapping& mapping : gone) {
-    had_share_file |= mapping.is_shared && mapping.is_of_share();
-    if (mapping.lease) release_lease(mapping);
+    had_holds |= mapping.region || (mapping.is_shared && mapping.is_of_share());
     Description* const description = std::exchange(mapping.description, nullptr);
     if (!description || is_held(*description)) continue;
     const JobLock lock;
     description->release(actor(), process());
   }
   table.erase(gone);
-  if (had_share_file) release_unmapped_files();
+  if (had_holds && releases) release_unmapped_files();
 }
-
-void expect_reminders() {}
 
 }  // namespace ahead::run

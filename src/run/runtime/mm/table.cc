@@ -38,7 +38,6 @@ std::span<Mapping> MappingTable::overlapping(const void* start, size_t length) {
 void MappingTable::split_at(char* address) {
   const std::span<Mapping> found = overlapping(address, 1);
   if (found.empty() || found[0].start == address) return;
-  AHEAD_CHECK(!found[0].lease);
   Mapping rest = found[0];
   found[0].length = address - rest.start;
   rest.start = address;
@@ -60,7 +59,7 @@ void MappingTable::insert(const Mapping& mapping) {
   memmove(place + 1, place, (entries_ + count_++ - place) * sizeof(Mapping));
   *place = mapping;
   open_descriptors += mapping.fd >= 0;
-  if (mapping.is_shared) summarise();
+  if (mapping.is_shared) writes_followed = 0, summarise();
 }
 
 void MappingTable::erase(std::span<Mapping> entries) {
@@ -80,12 +79,15 @@ void MappingTable::summarise() {
     summary.has_shared_copies |= one.state == copy && one.is_shared;
     summary.has_real_share_files |= one.state == real && one.is_of_share();
     summary.has_real_local_files |= one.state == real && one.is_of_local_file();
-    summary.shows_stores |= one.shows_stores();
+    if (!one.is_guarded()) continue;
+    summary.is_guarded = true;
+    summary.shows_stores |= one.shows_stores() && one.access == Access::write;
+    summary.must_stay_open |= one.must_stay_open;
+    summary.has_closed |=
+        one.state == leased ? one.access != Access::own : one.access != Access::write;
   }
-  is_write_protected &= summary.shows_stores;
-  writes_followed = 0;
-  program().shares_memory = summary.shows_stores || summary.has_real_share_files;
-  process().has_shared_copies = summary.has_shared_copies;
+  program().shares_memory = summary.is_guarded || summary.has_real_share_files;
+  actor().has_shared_copies = summary.has_shared_copies;
   if (summary.has_shared_copies) job().has_shared_copies = true;
 }
 

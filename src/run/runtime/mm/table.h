@@ -34,6 +34,8 @@ struct Mapping {
   bool is_of_local_file() const { return id != FileId{}; }
   // Whether others could see a store at once.
   bool shows_stores() const { return state == State::real && protection & PROT_WRITE; }
+  // Whether the runtime decides how far it may be touched: see access.h.
+  bool is_guarded() const { return region || (shows_stores() && !is_of_share()); }
   // It was asked for as MAP_SHARED, and is not the kernel's yet.
   bool only_seems_shared() const { return is_shared && state != State::real; }
 
@@ -41,17 +43,18 @@ struct Mapping {
   size_t length = 0;  // in whole pages
   State state{};
   bool is_shared = false;
-  bool may_write = false;           // its descriptor allowed that
-  bool must_stay_writable = false;  // see write_protection.h
+  bool may_write = false;       // its descriptor allowed that
+  bool must_stay_open = false;  // see access.h
   bool dont_fork = false, wipe_on_fork = false;
-  int protection = 0;  // as the program has set it
+  int protection = 0;             // as the program has set it
+  Access access = Access::write;  // as far as the runtime allows it just now
 
   // Its file, if it has one: of the share, or local.
   Ino ino{};
   FileId id;
   uint64_t offset = 0;
-  ValidatedVersion validated;  // of the content that a copy or a lease shows
-  MappingLease* lease = nullptr;
+  ValidatedVersion validated;  // of the content that a copy shows
+  Region* region = nullptr;
   // A mapping keeps its open file description, and so a flock, after the last close. This has the
   // descriptor until it is closed, and the description afterwards.
   int fd = -1;
@@ -67,7 +70,10 @@ class MappingTable {
     bool has_shared_copies = false;
     bool has_real_share_files = false;
     bool has_real_local_files = false;
-    bool shows_stores = false;
+    bool is_guarded = false;
+    bool shows_stores = false;  // and is not protected
+    bool has_closed = false;    // that cannot be touched as the program believes
+    bool must_stay_open = false;
   };
 
   // The process's own, which is made when it is first needed. Null if there is no room for more.
@@ -75,11 +81,11 @@ class MappingTable {
 
   std::span<Mapping> all() { return {entries_, count_}; }
   std::span<Mapping> overlapping(const void* start, size_t length);
-  // The same, after splitting those that reach beyond the range. Leases cannot be split.
+  // The same, after splitting those that reach beyond the range.
   std::span<Mapping> split_out(char* start, size_t length);
   void insert(const Mapping& mapping);
   void erase(std::span<Mapping> entries);
-  // After the state or the protection of a shared mapping has changed.
+  // After the state, the protection or the access of a shared mapping has changed.
   void summarise();
 
   // Takes a free range of the arena with an inaccessible mapping. Null if there is none.
@@ -88,7 +94,9 @@ class MappingTable {
   Summary summary;
   size_t open_descriptors = 0;   // how many entries have an `fd`
   uint64_t writes_followed = 0;  // see follow_writes()
-  bool is_write_protected = false;
+  bool has_made_call = false;    // since it last took a region from another process
+  bool is_writing_stores = false;
+  const Region* filling = nullptr;  // the lease that is being brought up to date
 
  private:
   void split_at(char* address);
@@ -98,7 +106,7 @@ class MappingTable {
   Mapping entries_[kMaxMappings];
 };
 
-// Empty if the process has no table. A vfork child never has its parent's.
+// Empty if the process has no table. A vfork child uses its parent's only in access.cc.
 inline std::span<Mapping> all_mappings() {
   return program().mappings ? program().mappings->all() : std::span<Mapping>();
 }

@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/arguments.h"
 #include "run/runtime/syscalls/hand_over.h"
@@ -112,9 +113,10 @@ static long run_call(const SyscallArgs& call) {
   if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;
   if (program().mappings) mappings_before_call(call);
   begin_call();
-  const long result = follow_rule(call);
+  const long result =
+      program().shares_memory ? call_with_shared_memory(call, follow_rule) : follow_rule(call);
   thread().stall.may_yield = false;
-  if (await_verdict() < 0 || result == kRestart) return kRestart;
+  if (await_verdict() < 0 || result == kRestart) return settle_shared_memory(), kRestart;
   AHEAD_CHECK(result != kAgain && result != kUseMount);  // results that no program may see
   tend_mutex_watcher(call);
   if (actor().refusal.is_fresh) actor().refusal = {};

@@ -6,6 +6,7 @@
 #include <linux/falloc.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/locks.h"
 #include "run/runtime/syscalls/names.h"
@@ -78,14 +79,13 @@ class ShareOps final : public SeekableOps {
   long load(int fd, std::span<char> bytes, uint64_t offset) const override {
     Descriptor& file = descriptor(fd);
     if (!job().overlay.is_mapped(file.ino))
-      return read_share(file.ino, file.validated, bytes, offset);
+      return before_reading(file.ino) ?: read_share(file.ino, file.validated, bytes, offset);
     return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
                 "a mapped file");
   }
 
   long store(int fd, std::span<const char> bytes, Offset offset) const override {
     Descriptor& file = descriptor(fd);
-    note_own_write(file.ino);
     if (!job().overlay.is_mapped(file.ino))
       return write_share(file, bytes.first(std::min(bytes.size(), kLargestWrite)), offset);
     const auto write_on_mount = [&](long number, uint64_t at) {
@@ -170,12 +170,15 @@ class LocalOps final : public SeekableOps {
  public:
   long load(int fd, std::span<char> bytes, uint64_t offset) const override {
     if (descriptor(fd).proc.is_text()) AHEAD_PASS(generate_proc_text(fd, offset));
+    AHEAD_PASS(expose(descriptor(fd).id));
     return read_local(fd, descriptor(fd), bytes, offset);
   }
   long store(int fd, std::span<const char> bytes, Offset offset) const override {
+    AHEAD_PASS(expose(descriptor(fd).id));
     return write_local(fd, descriptor(fd), bytes, offset);
   }
   long resize(int fd, uint64_t size) const override {
+    AHEAD_PASS(expose(descriptor(fd).id));
     return resize_local(fd, descriptor(fd), size);
   }
   long sync(int fd) const override { return take_sync_error() ?: sync_local(fd, descriptor(fd)); }

@@ -73,7 +73,7 @@ long give_to_supervisor(int fd, Description& description, int extra_flags) {
 long hand_over_file(int fd, int extra_flags) {
   Descriptor& file = descriptor(fd);
   AHEAD_PASS(replace_stand_in(fd));
-  AHEAD_PASS(break_leases(file));
+  AHEAD_PASS(before_kernel_uses(file, true));
   // First, so that no rollback takes back the wish to hand it over while it is frozen.
   AHEAD_PASS(wait_until_files_committed(kReason));
   Position frozen_at = 0;

@@ -2,7 +2,7 @@
 
 #include "run/runtime/kernel/core_limit.h"
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/mappings.h"
+#include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/processes.h"
 #include "run/runtime/syscalls/signals.h"
 
@@ -40,7 +40,7 @@ long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before
     if (const JobLock lock; job().processes.find(pid)) return -EPERM;
   }
   if (resource == RLIMIT_NOFILE && wanted && readable(wanted) && wanted->rlim_cur < kHiddenFdEnd)
-    AHEAD_PASS(prepare_to_share_memory());
+    break_own_leases();
   const long result = sys_set_own(syscall_args(SYS_prlimit64, pid, resource, wanted, before));
   if (resource == RLIMIT_FSIZE) learn_size_limit();
   return result;

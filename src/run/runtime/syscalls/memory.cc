@@ -1,10 +1,10 @@
 #include "run/runtime/syscalls/memory.h"
 
 #include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/mm/patch.h"
-#include "run/runtime/mm/write_protection.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
@@ -75,6 +75,7 @@ long fill_copy(Mapping& mapping, int fd, int flags = 0) {
   AHEAD_PASS(sys(SYS_mmap, mapping.start, mapping.length, kReadWrite,
                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | (flags & MAP_NORESERVE), -1, 0));
   const bool is_cached = mapping.is_of_share() && (fd < 0 || !job().overlay.is_mapped(mapping.ino));
+  if (mapping.is_of_share()) AHEAD_PASS(before_reading(mapping.ino));
   AHEAD_PASS(is_cached ? map_share(mapping.ino, mapping.validated, memory, mapping.offset)
                        : read_all(fd, memory, mapping.offset));
   AHEAD_PASS(await_verdict());
@@ -83,17 +84,56 @@ long fill_copy(Mapping& mapping, int fd, int flags = 0) {
   return sys(SYS_mprotect, mapping.start, mapping.length, mapping.protection);
 }
 
+// Whether the file lives in memory, and so could be the job's alone: a memfd, or one in /dev/shm.
+bool is_in_memory(FileId file) {
+  struct stat folder;
+  return file.device == job().reserves.memory_device ||
+         (sys(SYS_stat, "/dev/shm", &folder) == 0 && folder.st_dev == file.device);
+}
+
+// A new mapping of a region starts without access.
+long finish_with_region(Mapping& mapping, int fd) {
+  AHEAD_PASS(join_memory(mapping, fd));
+  if (mapping.region) protect(mapping, Access::none);
+  return 0;
+}
+
+// Anonymous shared memory is a file in memory, and the supervisor needs that file to undo stores.
+// kUseMount if the kernel must make the call as it is.
+long map_anonymous(Mapping& mapping, int flags) {
+  constexpr int kHarmless = MAP_NORESERVE | MAP_POPULATE | MAP_STACK | kPlacing;
+  if ((flags & ~kHarmless) != (MAP_SHARED | MAP_ANONYMOUS) || exceeds_size_limit(mapping.length) ||
+      mapping.length > kMaxRegionBytes || program().borrows_memory)
+    return kUseMount;
+  const OwnedFd file(sys(SYS_memfd_create, "ahead-shared", MFD_CLOEXEC));
+  if (file.get() < 0 || sys(SYS_ftruncate, file.get(), mapping.length) < 0) return kUseMount;
+  mapping.offset = 0;
+  AHEAD_PASS(sys(SYS_mmap, mapping.start, mapping.length, mapping.protection,
+                 MAP_SHARED | MAP_FIXED | (flags & MAP_NORESERVE), file.get(), 0));
+  return finish_with_region(mapping, static_cast<int>(file.get()));
+}
+
 // Leaves the call to the kernel, at mapping.start.
 long map_real(Mapping& mapping, SyscallArgs call) {
+  const int fd = static_cast<int>(call.arguments[4]);
   call.arguments[0] = as_word(mapping.start);
   call.arguments[3] = (call.arguments[3] & ~kPlacing) | MAP_FIXED;
   mapping.state = mapping.is_shared ? State::real : State::plain;
   const bool is_anonymous = call.arguments[3] & MAP_ANONYMOUS;
-  // Memory without a file may be a coroutine's stack, on which no fault could be handled.
-  mapping.must_stay_writable = is_anonymous || call.arguments[3] & MAP_STACK;
   if (!mapping.is_shared) return pass(call, "----f", "a very large mapping");
+  if (is_anonymous) {
+    const long made = map_anonymous(mapping, static_cast<int>(call.arguments[3]));
+    if (made != kUseMount) return made;
+  }
+  if (mapping.is_of_local_file() && is_in_memory(mapping.id)) {
+    // A held write, or the supervisor's open, must come before any store.
+    AHEAD_PASS(replace_stand_in(fd));
+    if (job().sinks.might_have(mapping.id)) AHEAD_PASS(wait_until_files_committed("shared memory"));
+    AHEAD_PASS(call_now(call));
+    return finish_with_region(mapping, fd);
+  }
   if (mapping.is_of_local_file() && !mapping.may_write) return call_now(call);
-  AHEAD_PASS(mapping.is_of_share() ? hold_real_file(mapping.ino) : prepare_to_share_memory());
+  if (mapping.is_of_share()) AHEAD_PASS(hold_real_file(mapping.ino));
   const long result = pass(call, is_anonymous ? "" : "----f", "shared memory");
   if (!mapping.is_of_share()) return result;
   // Another thread may have unmapped the same file meanwhile, and so have let go of it.
@@ -115,13 +155,16 @@ long establish(Mapping& mapping, const SyscallArgs& call, int fd) {
   }
   constexpr int kHarmless = MAP_NORESERVE | MAP_POPULATE | kPlacing;
   const bool is_ordinary = mapping.is_of_share() && (flags & ~kHarmless) == MAP_SHARED;
-  if (is_ordinary && mapping.may_write) {
-    if (const long leased = map_leased(mapping); leased != kUseMount) return leased;
-  }
   if (is_ordinary && !mapping.may_write && mapping.length <= kMaxCopiedMapping &&
       !mapping_summary().has_real_share_files) {
     if (const long held = hold_shared_copy(mapping.ino); held != kUseMount)
       return held ?: fill_copy(mapping, fd, flags);
+  }
+  if (is_ordinary) {
+    Inode file;
+    AHEAD_PASS(read_and_guess(mapping.ino, Aspect::access, file));
+    AHEAD_PASS(await_verdict());
+    if (const long leased = map_leased(mapping, file); leased != kUseMount) return leased;
   }
   return map_real(mapping, call);
 }
@@ -138,10 +181,14 @@ long map_and_track(const SyscallArgs& call, Mapping mapping, int fd) {
   const bool is_tracked =
       mapping.is_shared || is_in_arena(mapping.start) || !(flags & MAP_DENYWRITE);
   if (is_tracked) AHEAD_PASS(keep_track_of(mapping.start, mapping.length));
+  mapping.must_stay_open = !is_in_arena(mapping.start) || !is_in_arena(mapping.end() - 1);
   AHEAD_PASS(establish(mapping, call, fd));
-  forget_range(mapping.start, mapping.length);
+  forget_range(mapping.start, mapping.length, false);
   if (mapping.is_of_share() && descriptor(fd).ino == mapping.ino) mapping.fd = fd;
   if (is_tracked) program().mappings->insert(mapping);
+  if (flags & MAP_FIXED) release_unmapped_files();
+  // All of a region's mappings have the same access.
+  if (mapping.region && !close_region(*mapping.region)) open_shared_memory();
   if (mapping.state == State::real) note_real_mapping();
   return place.keep();
 }
@@ -228,7 +275,6 @@ long advise_about_fork(char* start, size_t length, int advice) {
   AHEAD_PASS(checked);
   if (length == 0 || (!is_set && mappings_in(start, length).empty())) return 0;
   if (!MappingTable::with_room()) return -EAGAIN;
-  AHEAD_PASS(make_real(start, length, true));
   AHEAD_PASS(keep_track_of(start, length));
   MappingTable& table = *program().mappings;
   table.split_out(start, length);
@@ -259,7 +305,6 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
                   .offset = static_cast<uint64_t>(offset)};
   if (flags & MAP_FIXED && !mappings_in(address, mapping.length).empty()) {
     if (!MappingTable::with_room()) return -ENOMEM;
-    AHEAD_PASS(make_real(mapping.start, mapping.length, true));
   }
   if (is_anonymous) return is_shared ? map_and_track(call, mapping, -1) : map_untracked(call, {});
   if (is_hidden(fd)) return -EBADF;
@@ -276,6 +321,8 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   }
   if (file.kind == Kind::local) {
     AHEAD_PASS(note_look_through(fd));
+    // A private mapping shows others' stores too, until it has made its own.
+    if (!is_shared) AHEAD_PASS(expose(file.id));
     mapping.id = file.id;
   }
   if (file.is_ours()) mapping.may_write = file.may_write();
@@ -293,7 +340,6 @@ long sys_munmap(char* address, size_t length) {
   const Mapping& first = mappings_in(address, length)[0];
   if (first.start < address && first.end() > address + length && !MappingTable::with_room())
     return -ENOMEM;
-  AHEAD_PASS(make_real(address, length, true));
   AHEAD_PASS(sys(SYS_munmap, address, length));
   forget_range(address, length);
   return 0;
@@ -313,7 +359,6 @@ long sys_mremap(const SyscallArgs& call) {
     return -EINVAL;
   if (!MappingTable::with_room()) return -ENOMEM;
   AHEAD_PASS(make_real(start, std::max(length, kPage)));
-  if (target) AHEAD_PASS(make_real(target, wanted, true));
   if (!is_tracked) {
     AHEAD_PASS(call_now(call));
     return forget_range(target, wanted), as_word(target);
@@ -330,8 +375,10 @@ long sys_mremap(const SyscallArgs& call) {
   moved.start = reinterpret_cast<char*>(result);
   moved.length = wanted;
   if (keep_track_of(moved.start, wanted) < 0) die("cannot keep track of a mapping that has moved");
-  forget_range(moved.start, wanted);
+  moved.must_stay_open |= !is_in_arena(moved.start);
+  forget_range(moved.start, wanted, false);
   table.insert(moved);
+  if (target) release_unmapped_files();
   return result;
 }
 
@@ -341,27 +388,31 @@ long sys_mprotect(const SyscallArgs& call) {
   const int protection = static_cast<int>(call.arguments[2]) & (kReadWrite | PROT_EXEC);
   if (as_word(start) % kPage != 0 || mappings_in(start, length).empty()) return call_now(call);
   if (!MappingTable::with_room()) return -ENOMEM;
-  AHEAD_PASS(make_real(start, length, true));
   bool is_real = false;
   for (const Mapping& mapping : mappings_in(start, length)) {
     if (mapping.is_shared && !mapping.may_write && protection & PROT_WRITE) return -EACCES;
     is_real |= mapping.state == State::real;
   }
-  if (is_real && protection & PROT_WRITE) {
-    AHEAD_PASS(prepare_to_share_memory());
-    AHEAD_PASS(wait_until_committed("shared memory"));
+  // No thread may get in before the runtime's own protection is back.
+  const bool is_guarded = std::ranges::any_of(mappings_in(start, length), &Mapping::is_guarded);
+  const bool has_frozen = is_guarded || (is_real && protection & PROT_WRITE);
+  if (has_frozen) {
+    if (!std::ranges::all_of(mappings_in(start, length), &Mapping::is_guarded))
+      AHEAD_PASS(wait_until_committed("shared memory"));
+    block_signals();
+    freeze_other_threads();
   }
-  if (is_real) AHEAD_PASS(allow_stores());
   // At a hole the kernel fails, but keeps what it has changed up to there.
   const long result = call_now(call);
-  if (result < 0 && result != -ENOMEM) return result;
-  const char* next = start;
+  const char* next = result == 0 || result == -ENOMEM ? start : nullptr;
   for (Mapping& mapping : program().mappings->split_out(start, length)) {
     if (result < 0 && mapping.start != next) break;
     mapping.protection = protection;
+    if (mapping.is_guarded()) protect(mapping, mapping.access);
     next = mapping.end();
   }
-  if (is_real) note_real_mapping();
+  if (has_frozen) thaw_other_threads();
+  if (is_real || is_guarded) note_real_mapping();
   return result;
 }
 
@@ -397,7 +448,6 @@ long sys_remap_file_pages(const SyscallArgs& call) {
 }
 
 long give_up_cloning(const SyscallArgs& call) {
-  AHEAD_PASS(prepare_to_share_memory());
   const long result = pass(call, "", "giving up checkpoints");
   if (result >= 0) program().unclonable = program().touches_outside = true;
   return result;

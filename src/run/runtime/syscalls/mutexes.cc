@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/futexes.h"
 #include "run/runtime/syscalls/pass.h"
 
 namespace ahead::run {
@@ -134,7 +135,7 @@ void stop_watcher() {
 
 }  // namespace
 
-long sys_futex(const SyscallArgs& call) {
+static long futex_by_kernel(const SyscallArgs& call) {
   auto* word = reinterpret_cast<Word*>(call.arguments[0]);
   const int operation = static_cast<int>(call.arguments[1]);
   const int command = operation & FUTEX_CMD_MASK;
@@ -158,6 +159,8 @@ long sys_futex(const SyscallArgs& call) {
   if (is_private) return lock(*word, waits, by_date ? FUTEX_CLOCK_REALTIME : 0, call.arguments[3]);
   return lock_shared(call, *word, waits, by_date ? CLOCK_REALTIME : CLOCK_MONOTONIC);
 }
+
+long sys_futex(const SyscallArgs& call) { return futex_in_shared_memory(call, futex_by_kernel); }
 
 extern "C" long clone_calling(long flags, void* stack, void (*main)(const Watch*));
 

@@ -11,7 +11,7 @@
 namespace ahead::run {
 
 // These are trapped. Those of priority inheritance are made of plain waits, and inherit nothing.
-// FUTEX_WAKE_OP stores, perhaps to memory that is write-protected: see mm/write_protection.h.
+// FUTEX_WAKE_OP stores, perhaps to memory that is write-protected: see mm/access.h.
 inline constexpr int kTrappedFutexOperations[] = {
     FUTEX_LOCK_PI,         FUTEX_LOCK_PI2,       FUTEX_TRYLOCK_PI, FUTEX_UNLOCK_PI,
     FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI, FUTEX_WAKE_OP};

@@ -40,7 +40,7 @@ class StandIn {
     if (descriptor(fd).kind == Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
     if (!descriptor(fd).is_ours()) return 0;
     AHEAD_PASS(replace_stand_in(fd));
-    AHEAD_PASS(break_leases(descriptor(fd)));
+    AHEAD_PASS(before_kernel_uses(descriptor(fd)));
     real_ = ours_ = fd;
     return descriptor(fd).flags() & O_PATH ? 0 : current_offset(fd, offset_);
   }

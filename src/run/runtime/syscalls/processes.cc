@@ -19,6 +19,7 @@
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/upcalls.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
 
 namespace ahead::run {
@@ -95,7 +96,6 @@ long finish_birth(Process& child, long real_pid) {
 
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child = nullptr;
-  AHEAD_PASS(prepare_to_share_memory());
   Checkpoint* checkpoint;
   const uint64_t bytes = process().child_checkpoints_due ? footprint().bytes : kUnmeasured;
   AHEAD_PASS(add_child(false, child, [&]() REQUIRES_JOB_LOCK {
@@ -110,6 +110,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   mine.start_afresh();
   mine.timer_count = 0;
   mine.borrows_memory = mine.forked_lately = false;
+  if (mine.parents_mappings) mine.mappings = std::exchange(mine.parents_mappings, nullptr);
   forget_other_threads();
   thread().used_before = 0;
   begin_child();
@@ -146,14 +147,16 @@ Thread* lend_thread() {
   copy.timer_count = 0;
   std::copy_n(mine.interests, mine.interest_count, copy.interests);
   copy.borrows_memory = true;
-  copy.mappings = nullptr;
+  copy.parents_mappings = std::exchange(copy.mappings, nullptr);
   spawn->number = thread().number;  // we sleep while it guesses for us
   return spawn;
 }
 
 long spawn_child(void* stack) {
   Process* child = nullptr;
-  AHEAD_PASS(prepare_for_vfork());
+  // We could not give them up while we sleep.
+  AHEAD_PASS(await_verdict());
+  close_all_regions();
   if (!lend_thread()) return -ENOMEM;
   stop_lock_free_stats();
   AHEAD_PASS(add_child(true, child, [] {}));
@@ -223,16 +226,16 @@ void end_process(int status) {
   if (process().speculative()) keep_pending_signals();
   release_all_robust_mutexes();
   // A wrong guess may bring it back, and outsiders would then still know it by this pid.
-  const bool has_leases = mapping_summary().has_leases;
+  const bool may_store = !close_all_regions();
   const bool stays = process().could_be_relay() && process().has_own_dependencies &&
-                     process().speculative() && !program().borrows_memory && !has_leases;
+                     process().speculative() && !program().borrows_memory && !may_store;
   if (stays && touches_outside()) {
     sys(SYS_close_range, 0, kFirstHiddenFd - 1, 0);
     sys(SYS_close_range, kHiddenFdEnd, ~0u, 0);
   }
   // The parent can be told at once, unless it may expect the kernel to have closed something, or
-  // other threads, or the kernel for a robust mutex, may yet store to a leased mapping.
-  if (!stays && (touches_outside() || has_leases)) {
+  // other threads, or the kernel for a robust mutex, may yet store to a region.
+  if (!stays && (touches_outside() || may_store)) {
     if (WIFEXITED(status)) return static_cast<void>(sys(SYS_exit_group, WEXITSTATUS(status)));
     process().raised |= bit_of(WTERMSIG(status));
     end_by_signal(WTERMSIG(status));

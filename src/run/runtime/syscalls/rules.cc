@@ -73,7 +73,7 @@ using enum Rule::Treatment;
 constexpr Rule kRules[] = {
     // Memory. The filter lets private anonymous mmap through, and munmap, mprotect, msync and madvise nearly always.
     UNTRAPPED(brk), OWN(undoable, munmap), OWN(harmless, mprotect), OWN(harmless, mremap), Rule{SYS_mincore, "mincore", untrapped, handle<sys_mincore>, "", true},
-    BY(undoable, msync, call_now), UNTRAPPED(mlock), UNTRAPPED(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
+    BY(undoable, msync, call_now), STORES(mlock), STORES(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), STORES(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), BY(harmless, pkey_mprotect, sys_mprotect),
     OWN(undoable, mmap), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning), OWN(waits, remap_file_pages),

@@ -7,7 +7,7 @@
 #include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/upcalls.h"
-#include "run/runtime/mm/write_protection.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/groups.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/poll.h"
@@ -164,12 +164,9 @@ long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size
   if (size != 8) return -EINVAL;
   if ((set && !readable(set)) || (old && !writable(old))) return -EFAULT;
   if (set && how != SIG_BLOCK && how != SIG_UNBLOCK && how != SIG_SETMASK) return -EINVAL;
-  uint64_t& mask = program_mask();
-  const uint64_t before = mask;
+  const uint64_t before = apparent_mask();
   if (set)
-    mask = real_mask(how == SIG_BLOCK ? mask | *set : how == SIG_UNBLOCK ? mask & ~*set : *set);
-  note_signal_mask(thread(), mask);
-  if (thread().blocks_faults) allow_stores_now();
+    set_program_mask(how == SIG_BLOCK ? before | *set : how == SIG_UNBLOCK ? before & ~*set : *set);
   if (old) *old = before & ~kReservedSignals;
   return 0;
 }

@@ -138,8 +138,7 @@ long mutate(Mutation& mutation, bool insist) {
       return held->stamp.observe(actor()) ? -EAGAIN : need_checkpoint();
     AHEAD_PASS(take_refusal(mutation));
     if (mutation.changes_bytes()) AHEAD_PASS(await_long_write(mutation.ino));
-    if (mutation.changes_bytes()) AHEAD_PASS(break_leases(mutation.ino, true));
-    if (mutation.changes_bytes()) note_own_write(mutation.ino);
+    if (mutation.changes_bytes()) AHEAD_PASS(before_writing(mutation.ino));
     if (mutation.verb == Verb::create) {
       mutation.ino = job().inos.peek();
       if (mutation.ino == Ino::none) return need_progress("inode numbers");
@@ -206,7 +205,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     if (through &&
         (appends ? !(file.flags() & O_APPEND) : through->state.offset == Description::kAtEnd))
       return kRestart;
-    AHEAD_PASS(break_leases(file.ino, true));
+    AHEAD_PASS(before_writing(file.ino));
     TrustingView view;
     Plan planned;
     write.offset = through && !appends ? through->state.offset : start;

@@ -54,7 +54,9 @@ class Rollback {
     }
     job().lock.wake_everybody();
     for (const auto& [process, rewind] : rewinds_) {
-      if (rewind.kills()) process->drop_pollers();
+      if (!rewind.kills()) continue;
+      process->drop_pollers();
+      job().regions.discard_grants_of(*process);
     }
   }
 
@@ -82,6 +84,7 @@ class Rollback {
       if (!record->undone) redo(*record);
     }
     job().overlay.drop_unchanged();
+    job().regions.note_rollback();
     if (job().settings.checks_invariants) check_no_dependent_survives(cancelled_);
   }
 
@@ -101,8 +104,7 @@ class Rollback {
 
         process->asleep = process->reminded = process->call_failed = false;
         process->waiting_for = nullptr;
-        job().leases.discard_stores_of(*process);
-        process->copies = Process::Copies::current;
+        process->is_bound_to_heed = false;
         checkpoints_.resume(*rewind.checkpoint,
                             rewind.signals | std::exchange(rewind.checkpoint->signals_due, 0));
       } else {

@@ -1,0 +1,95 @@
+#include "run/supervisor/regions.h"
+
+#include <csignal>
+#include <filesystem>
+
+#include "run/state/job.h"
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+bool is_stopped(pid_t pid) {
+  const auto status = read_file("/proc/" + std::to_string(pid) + "/stat");
+  return status && status->substr(status->rfind(')') + 1).starts_with(" T");
+}
+
+// Each thread then enters the runtime before it can run another instruction of the program.
+void remind_every_thread(pid_t pid) {
+  std::error_code ignored;
+  for (const auto& task :
+       std::filesystem::directory_iterator("/proc/" + std::to_string(pid) + "/task", ignored)) {
+    siginfo_t info{.si_signo = kFreezeSignal, .si_code = SI_QUEUE};
+    sys(SYS_rt_tgsigqueueinfo, pid, std::stoi(task.path().filename()), kFreezeSignal, &info);
+  }
+}
+
+// True if the process is stopped, as by Ctrl-Z, and cannot run on without looking at its mappings.
+bool bind_to_heed(Process& process) REQUIRES_JOB_LOCK {
+  if (process.is_bound_to_heed || !is_stopped(process.real_pid)) return process.is_bound_to_heed;
+  remind_every_thread(process.real_pid);
+  // It may have been continued before the reminders were in place.
+  return process.is_bound_to_heed = is_stopped(process.real_pid);
+}
+
+// A committed holder of memory may be in a call that stores there, so it keeps what it has.
+void answer_for_stopped(Process& process) REQUIRES_JOB_LOCK {
+  for (const Hold& hold : process.holds) {
+    Region* const region = hold.description->region;
+    Grant* const grant = region ? region->grant_of(process) : nullptr;
+    if (!grant || grant->is_filling) continue;
+    if (grant->access == Access::write) {
+      grant->is_refused = true;
+    } else {
+      region->lower(*grant, Access::none);
+    }
+  }
+  job().regions.changes.notify();
+}
+
+// Others may have the file once its last stores are saved.
+void break_if_wanted(Region& lease) REQUIRES_JOB_LOCK {
+  Regions& regions = job().regions;
+  if (lease.is_revoked || !(lease.is_breaking || regions.is_wanted_outside(lease))) return;
+  regions.break_leases(lease.file.ino, nullptr);
+  if (!lease.grants.empty()) return;
+  if (lease.last_write <= job().journal.released) return regions.revoke(lease);
+  job().journal.ask_to_close_batch(Journal::Urgency::urgent);
+}
+
+}  // namespace
+
+bool regions_need_watching() {
+  return job().regions.has_leases() || job().regions.has_open_recalls;
+}
+
+void watch_regions() {
+  const JobLock lock;
+  for (Region& region : job().regions.all()) {
+    if (region.is_lease()) break_if_wanted(region);
+  }
+  if (!job().regions.has_open_recalls.exchange(false)) return;
+  job().processes.for_each([](Process& process) REQUIRES_JOB_LOCK {
+    if (process.has_recalls && process.real_pid && bind_to_heed(process))
+      answer_for_stopped(process);
+  });
+  job().regions.changes.notify();  // so that those who still wait ask again
+}
+
+void remind_busy_processes() {
+  if (!job().regions.has_leases() && !job().has_shared_copies) return;
+  const JobLock lock;
+  job().unseen_writes++;  // others may have changed the files, so each is compared again
+  for (Region& region : job().regions.all()) {
+    if (!region.is_lease() || region.was_written.exchange(false)) continue;
+    for (const Grant& grant : region.grants) {
+      if (!grant.process->asleep) remind(*grant.process);
+    }
+  }
+  if (!job().has_shared_copies) return;
+  job().processes.for_each([](Process& process) REQUIRES_JOB_LOCK {
+    if (process.has_shared_copies && !process.asleep) remind(process);
+  });
+}
+
+}  // namespace ahead::run

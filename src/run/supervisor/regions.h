@@ -1,0 +1,20 @@
+// The supervisor's part in shared memory (run/state/regions.h). A process looks after its mappings
+// at each of its calls. One that makes no call is sent a reminder: a signal on which its runtime
+// does the same. For one that is stopped, the supervisor acts itself.
+#pragma once
+
+#include "run/state/sys.h"
+
+namespace ahead::run {
+
+// How soon an outsider who waits for a leased file is noticed, and a stopped process that has a
+// region which another wants.
+inline constexpr Time kRegionWatch = 20 * kMillisecond;
+
+bool regions_need_watching();
+void watch_regions();
+// Every so often: reminds each process that has neither made a call nor slept since the last time,
+// so that its stores reach the file and other clients' changes reach its pages.
+void remind_busy_processes();
+
+}  // namespace ahead::run

@@ -1,0 +1,152 @@
+"""regions.py WHAT [ARGUMENT...]: processes that share memory."""
+import ctypes
+import mmap
+import multiprocessing
+import os
+import signal
+import sqlite3
+import subprocess
+import sys
+import time
+
+SIZE = 200 * 4096
+libc = ctypes.CDLL(None)
+
+
+def guess(number=0):
+    os.path.exists(f"absent-{number}")
+
+
+def memory_of(kind):
+    if kind == "anonymous":
+        return mmap.mmap(-1, SIZE)
+    path = "mapped" if kind == "share" else f"/dev/shm/ahead-test-{os.urandom(8).hex()}"
+    file = os.memfd_create("test") if kind == "memfd" else os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600)
+    os.ftruncate(file, SIZE)
+    if kind == "unlinked":
+        os.unlink(path)
+    return mmap.mmap(file, SIZE)
+
+
+def in_child(work):
+    return os.fork() or os._exit(work() or 0)
+
+
+def passes_a_guess(kind, how):
+    """One child hears of a guess through the memory. Another shares that memory and never looks."""
+    pages, told, (wait, go) = memory_of(kind), multiprocessing.Semaphore(0), os.pipe()
+
+    def listen():
+        if how == "semaphore":
+            told.acquire()
+        while not pages[SIZE - 1]:
+            time.sleep(0.2 if how == "sleeps" else 0)
+        pages[1] += 1
+        with open("log", "wb", 0) as log:
+            log.write(memoryview(pages)[100:111])
+        libc.prctl(15, b"heard"), print(pages[100:111].decode(), pages[0], pages[1]), os.read(wait, 1)
+
+    def stand_by():
+        guess(), os.read(os.open("calm", os.O_RDONLY), 9)
+        time.sleep(999)
+
+    bystander, listener = in_child(stand_by), in_child(listen)
+    print("ready"), os.read(0, 1)
+    pages[0] += 1
+    with open("header", "rb", 0) as header:
+        header.readinto(memoryview(pages)[100:111])
+    if how == "spawns":
+        subprocess.run("true")
+    pages[SIZE - 1] = pages[0] = pages[0] + 1
+    told.release(), os.read(0, 1), os.write(go, b"."), os.waitpid(listener, 0), os.kill(bystander, signal.SIGKILL)
+
+
+def stores_beside_an_outsider(path):
+    """The name goes, but an outsider has mapped the file before that."""
+    pages = mmap.mmap(os.open(path, os.O_RDWR), 0)
+    os.unlink(path), print("ready"), os.read(0, 1)
+    pages[:11] = open("header", "rb").read(11)
+
+
+def counts(kind, how):
+    """Workers add to one counter under a lock, with a guess between any two steps."""
+    pages, lock = memory_of(kind), multiprocessing.Lock()
+
+    def work():
+        if how == "blocked":
+            signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        for number in range(40):
+            with lock:
+                count = int.from_bytes(pages[:4], "little")
+                guess(number)
+                pages[:4] = pages[SIZE - 4:] = (count + 1).to_bytes(4, "little")
+            guess(number + 100)
+        assert (signal.SIGSEGV in signal.pthread_sigmask(signal.SIG_BLOCK, [])) == (how == "blocked")
+
+    for child in [in_child(work) for _ in range(3)]:
+        assert os.waitpid(child, 0)[1] == 0
+    print(int.from_bytes(pages[:4], "little"), pages[:4] == pages[SIZE - 4:])
+
+
+def wakes_without_a_store():
+    """Each wake-up is the only word that the waiter gets, and none may be lost."""
+    pages = mmap.mmap(-1, 4096)
+    word = ctypes.byref(ctypes.c_int.from_buffer(pages))
+
+    def wait():
+        for number in range(30):
+            guess(number)
+            assert libc.syscall(202, word, 0, 0, None) == 0
+
+    child, woken = in_child(wait), 0
+    while woken < 30:
+        guess(woken), time.sleep(0.002)
+        woken += libc.syscall(202, word, 1, 1)
+    print(os.waitpid(child, 0)[1])
+
+
+def owner_is_stopped(kind):
+    pages = memory_of(kind)
+
+    def store():
+        guess()
+        pages[0] = 1
+        print(os.getpid())
+        while not pages[1]:
+            pages[2] = 1
+        pages[3] = pages[1]
+
+    child = in_child(store)
+    os.read(0, 1), guess()
+    pages[1] = 7
+    print(pages[0]), os.waitpid(child, 0), print(pages[3])
+
+
+def read(number):
+    return int(open(str(number)).read())
+
+
+def pool():
+    with multiprocessing.Pool(3) as workers:
+        print("ready"), os.read(0, 1)
+        total = sum(sum(workers.map(read, range(start, start + 5), 1)) for start in range(1, 41, 5))
+        libc.prctl(15, b"finished"), print(total), os.read(0, 1)
+
+
+def writes_database():
+    def insert():
+        database = sqlite3.connect("db", timeout=600, isolation_level=None)
+        for _ in range(25):
+            database.execute("insert into t select 1 + max(n) from t")
+        database.close()
+
+    first = sqlite3.connect("db", isolation_level=None)
+    first.executescript("pragma journal_mode = wal; create table t(n); insert into t values (0)"), first.close()
+    print("ready"), os.read(0, 1)
+    for child in [in_child(insert) for _ in range(3)]:
+        assert os.waitpid(child, 0)[1] == 0
+    libc.prctl(15, b"finished")
+    print(*sqlite3.connect("db").execute("select count(distinct n), max(n) from t").fetchone()), os.read(0, 1)
+
+
+globals()[sys.argv[1]](*sys.argv[2:])

@@ -1,0 +1,85 @@
+"""Processes that share memory run ahead together, and go back together (run/state/regions.h)."""
+import mmap
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import PYTHON, eventually
+from harness.stale import NEW, OLD, Stale, proc_file, processes
+
+REGIONS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/regions.py"
+KINDS = ["anonymous", "memfd", "unlinked", "share"]
+
+
+def has_process_named(job, name):
+    return any(name in proc_file(pid, "comm") for pid in processes(job))
+
+
+class Busy(Stale):
+    """For a job that never comes to rest."""
+
+    def go_on(self, *_):
+        self.job.tell()
+
+
+@pytest.mark.parametrize("kind, how", [*((kind, "semaphore") for kind in KINDS), ("anonymous", "spins"), ("anonymous", "spawns"),
+                                       ("unlinked", "sleeps"), ("share", "spins")])
+def test_a_wrong_guess_that_passed_through_memory_is_undone_and_only_that(lab, kind, how):
+    stale = Busy(lab, f"exec {REGIONS} passes_a_guess {kind} {how}")
+    eventually(lambda: has_process_named(stale.job, "heard"))
+    stale.job.tell()
+    job = stale.heal()
+    assert job.output == f"{NEW} 2 1\n" and stale.centre.plain("cat log").output == NEW
+    assert job.stats["processes_rolled_back"] == (3 if how == "spawns" else 2)
+    assert stale.centre.plain(f"grep -c {OLD} mapped log || true").output.count(":1") == 0
+
+
+def test_an_outsider_that_has_mapped_a_removed_file_sees_no_guess(lab):
+    path = Path(f"/dev/shm/ahead-test-{os.urandom(8).hex()}")
+    path.write_bytes(bytes(4096))
+    with path.open("r+b") as file:
+        pages = mmap.mmap(file.fileno(), 0)
+    stale = Stale(lab, f"{REGIONS} stores_beside_an_outsider {path}")
+    assert pages[:11] == bytes(11)
+    stale.heal()
+    assert pages[:11].decode() == NEW
+
+
+@pytest.mark.parametrize("kind, how", [*((kind, "plain") for kind in KINDS), ("anonymous", "blocked")])
+def test_no_update_is_lost_or_made_twice(lab, kind, how):
+    job = lab.client("client", "4ms").run(f"{REGIONS} counts {kind} {how}", "--chaos", "30", timeout=100)
+    assert job.output == "120 True\n"
+
+
+def test_a_wake_up_is_not_lost_in_a_rollback(lab):
+    assert lab.client("client", "4ms").run(f"{REGIONS} wakes_without_a_store", "--chaos", "20", timeout=100).output == "0\n"
+
+
+@pytest.mark.parametrize("kind", ["anonymous", "share"])
+def test_a_stopped_owner_keeps_nobody_from_the_memory(lab, kind):
+    job = lab.client("client", "4ms").start(f"{REGIONS} owner_is_stopped {kind}", stdin=subprocess.PIPE)
+    owner = int(job.read_line())
+    os.kill(owner, signal.SIGSTOP), eventually(lambda: " T " in proc_file(owner, "stat")), job.tell()
+    assert job.read_line() == "1\n"
+    os.kill(owner, signal.SIGCONT)
+    assert job.finish(timeout=30).output == "7\n"
+
+
+@pytest.mark.parametrize("chaos", ["0", "20"])
+@pytest.mark.parametrize("what, answer", [("pool", "820\n"), ("writes_database", "76 75\n")])
+def test_workers_finish_while_the_link_is_cut(lab, what, answer, chaos):
+    client = lab.client("client", "4ms")
+    client.run("for n in $(seq 40); do echo $n >$n; done; ls")
+    job = client.start(f"{REGIONS} {what}", "--chaos", chaos, stdin=subprocess.PIPE)
+    job.read_line()
+    if chaos == "0":
+        client.link("--cut")
+    job.tell()
+    if chaos == "0":
+        eventually(lambda: has_process_named(job, "finished")), client.link("--heal")
+    job.tell()
+    assert job.finish(timeout=100).output == answer
+    if what == "writes_database":
+        assert lab.client("other").plain("sqlite3 db 'pragma integrity_check'").output == "ok\n"
