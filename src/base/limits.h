@@ -122,6 +122,14 @@ inline constexpr uint64_t kMaxPendingChunkBytes = 1 * kGiB;  // confirmed, and n
 // A user's first leases in an epoch have a row each, and later ones share a row among so many.
 inline constexpr uint64_t kSingleLeasesPerUser = 64, kLeasesPerExtent = 4096;
 
+// Batches that span volumes: see server/sequencer/spanning/read_locks.h. A sequencer counts on its
+// read locks in another volume for the first time after it was last heard there. They are dropped
+// after the second, if its volume gives no sign of life.
+inline constexpr int64_t kReadLockTrustNanoseconds = 300 * kMillisecond;
+inline constexpr int64_t kReadLockLapseNanoseconds = kSecond;
+// A batch that has waited this long for another volume is sent back to its client.
+inline constexpr int64_t kNeighbourPatienceNanoseconds = 2 * kSecond;
+
 // Servers.
 inline constexpr uint32_t kMaxBatchSteps = 1 << 19;
 inline constexpr size_t kMaxRequestBytes = 2 * kMiB;  // any message, less a batch's steps

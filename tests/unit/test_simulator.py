@@ -1,4 +1,5 @@
 """The deterministic simulators: see docs/simulator.md."""
+import os
 import subprocess
 
 import pytest
@@ -22,6 +23,9 @@ def totals(output):
     ("servers", 400, ["batches failed", "batches recognised as repeats", "batches from zombies", "streams fenced",
                       "messages to a deposed sequencer", "appends lost to an election", "server crashes",
                       "content jobs", "batches that waited for a reserved file"]),
+    ("volumes", 300, ["batches that follow another volume's", "batches of a later attempt", "recalls of read locks",
+                      "writers that waited for a read lock", "checks that made way for a writer", "streams fenced",
+                      "batches sent back for a silent volume", "outages of a whole group", "presentations of handles"]),
     ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused",
                   "writes merged", "signals taken", "writes to a broken pipe",
                   "writes that local disk had no room for", "writes that the servers refused",
@@ -32,7 +36,14 @@ def test_hundreds_of_seeds(name, seeds, exercised):
     assert [what for what in exercised if not counts.get(what)] == []
 
 
-@pytest.mark.parametrize("name", ["servers", "job"])
+@pytest.mark.parametrize("name", ["servers", "volumes", "job"])
 def test_a_seed_replays(name):
     assert simulate(name, 1, 20) == simulate(name, 1, 20, 3)
     assert simulate(name, 7) == simulate(name, 7) != simulate(name, 8)
+
+
+@pytest.mark.parametrize("bug, finding", [("no-predecessor", "it is in no log"), ("early-release", "a guess was wrong")])
+def test_a_planted_ordering_bug_is_caught(bug, finding):
+    done = subprocess.run([BIN.parent / "tests/simulate-volumes", "1", "30"], env={**os.environ, "SIMULATE": bug},
+                          capture_output=True, text=True)
+    assert done.returncode == 1 and finding in done.stdout

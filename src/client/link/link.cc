@@ -175,7 +175,7 @@ void Link::receive(Line& line, const std::string& bytes) {
   if (const auto* pong = std::get_if<Pong>(&*message)) return on_pong(line, *pong);
   if (const auto* welcome = std::get_if<Welcome>(&*message)) return on_welcome(line, *welcome);
   if (const auto* refusal = std::get_if<Refusal>(&*message)) return on_refusal(line, *refusal);
-  if (&line != current_) return;
+  if (&line != current_ || std::holds_alternative<ToVolume>(*message)) return;
   if (auto* changes = std::get_if<Changes>(&*message)) {
     return options_.on_changes(std::move(*changes));
   }

@@ -144,6 +144,21 @@ std::vector<SignedHandle> Router::handles_for(Ino ino) const {
   return handles;
 }
 
+BatchRouter::Volumes Router::links_for_batches() {
+  return {
+      .submit = std::bind_front(&Router::submit_to, this),
+      .end_stream = [this](VolumeId volume, StreamId stream) { link(volume).end_stream(stream); },
+      .await =
+          [this](VolumeId volume, std::function<void(Status)> done) {
+            link(volume).ask(FetchSpace{}, Lane::urgent,
+                             [this, volume, done = std::move(done)](const Reply& reply) {
+                               done(reply.error == EIO
+                                        ? Status(Error{EIO, link(volume).failure().message})
+                                        : Status());
+                             });
+          }};
+}
+
 std::shared_ptr<const Batch> Router::submit_to(VolumeId volume, Batch batch,
                                                Session::OnJudgement done,
                                                Deduplication deduplication) {

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "client/link/batch_router.h"
 #include "client/link/link.h"
 
 namespace ahead::client {
@@ -21,8 +22,10 @@ class Router {
   // one would be. A FetchPath carries on into the volumes on its way.
   void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
   std::shared_ptr<const Batch> submit(Batch batch, Session::OnJudgement done,
-                                      Deduplication deduplication = {});
-  void end_stream(StreamId stream);
+                                      Deduplication deduplication = {}) {
+    return batches_.submit(std::move(batch), std::move(done), std::move(deduplication));
+  }
+  void end_stream(StreamId stream) { batches_.end_stream(stream); }
   void keep_open(const std::vector<Ino>& inos);
   void stop(const Error& why);
 
@@ -41,21 +44,6 @@ class Router {
     Ino folder{};
   };
 
-  struct Waiting {
-    Batch batch;
-    Session::OnJudgement done;
-    Deduplication deduplication;
-  };
-  struct Stream {
-    VolumeId volume{};  // of its open batches
-    size_t open = 0;
-    std::deque<Waiting> waiting;
-    uint64_t last_passed = 0;
-    std::optional<Error> broken;
-    std::set<VolumeId> used;
-    bool ended = false;
-  };
-
   uint64_t sum(const auto& count_of) const {
     uint64_t total = 0;
     for (const auto& [volume, link] : links_) total += std::invoke(count_of, link);
@@ -69,10 +57,7 @@ class Router {
   std::shared_ptr<const Batch> submit_to(VolumeId volume, Batch batch, Session::OnJudgement done,
                                          Deduplication deduplication);
 
-  // router_batches.cc
-  std::shared_ptr<const Batch> send(VolumeId volume, Waiting waiting);
-  void send_in_parts(Waiting waiting);
-  void advance(StreamId id);
+  BatchRouter::Volumes links_for_batches();
 
   asio::io_context& io_;
   Link::Options options_;
@@ -80,7 +65,7 @@ class Router {
   std::optional<Error> stopped_;
   std::map<Ino, Junction> junctions_;              // by the volume's root
   std::map<uint64_t, uint64_t> lease_signatures_;  // by the lease's first number
-  std::map<StreamId, Stream> streams_;
+  BatchRouter batches_{links_for_batches()};
 };
 
 }  // namespace ahead::client

@@ -132,6 +132,9 @@ void Session::receive(Judgement judgement) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return;
   Stream& stream = found->second;
+  // Its batch was answered as skipped without waiting for this, and has been submitted again.
+  if (!stream.open.empty() && judgement.attempt < stream.open.front().content->batch.attempt())
+    return;
   if (stream.obsolete > 0) {
     stream.obsolete--;
     return;
@@ -154,6 +157,7 @@ void Session::receive(Judgement judgement) {
     stream.obsolete = std::exchange(stream.sent, 0) - 1;
   } else {
     if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;
+    judgement.was_sent_again = stream.open.front().sendings > 1;
     finish_first(stream, std::move(judgement));
   }
   // Streams take turns at the room that this has made.

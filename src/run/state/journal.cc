@@ -117,6 +117,10 @@ bool Journal::close_batch_that_holds(Position position) {
   return true;
 }
 
+bool Journal::close_batch_unless_it_may_change(VolumeId volume) {
+  return volume != last_changed_volume && close_batch_that_holds(last_change);
+}
+
 void Journal::raise_barrier(Position effect) {
   AHEAD_CHECK(effect <= last_boundary_);
   open_barrier_ = std::max(open_barrier_, effect);

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "fs/batch_cost.h"
+#include "fs/volume.h"
 #include "run/state/containers.h"
 #include "run/state/effects.h"
 #include "run/state/lock.h"
@@ -80,6 +81,9 @@ class Journal {
 
   // Closes the open batch if this position is in it, and then returns true.
   bool close_batch_that_holds(Position position) REQUIRES_JOB_LOCK;
+  // A batch changes one volume at most. If the open one has changed another than this, it is
+  // closed, and this returns true.
+  bool close_batch_unless_it_may_change(VolumeId volume) REQUIRES_JOB_LOCK;
   // The open batch is not to be sent until this effect, of an earlier batch, has been made.
   void raise_barrier(Position effect) REQUIRES_JOB_LOCK;
   bool has_barriers() const { return last_barrier_ > confirmed; }
@@ -111,8 +115,9 @@ class Journal {
 
   Position last_on_mount = 0;  // held write to an inherited file of the share
   Position last_change = 0;    // of the share
-  Position last_local = 0;     // of a local file
-  Position last_sent = 0;      // of a stream that the job opened itself
+  VolumeId last_changed_volume{};
+  Position last_local = 0;  // of a local file
+  Position last_sent = 0;   // of a stream that the job opened itself
   Position last_rollback = 0;
   std::atomic<Position> last_in_flight;  // on standard output or error
   Position last_effect = 0;  // on the outside, that is made before its batch is confirmed

@@ -86,7 +86,10 @@ void Writing::begin() {
 Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan,
                       Description* through) {
   Journal& journal = job().journal;
-  // A process has seen to the first already, unless this is the release of a lock as it closes.
+  // A process has closed the batch already if need be, unless this is the release of a lock as it
+  // closes.
+  journal.close_batch_unless_it_may_change(volume_of(mutation));
+  journal.last_changed_volume = volume_of(mutation);
   if (const Position effect = actor.antecedents.effect; effect > journal.confirmed) {
     journal.close_batch_that_holds(effect);
     journal.raise_barrier(effect);

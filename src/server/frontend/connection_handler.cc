@@ -49,6 +49,13 @@ bool is_a_batch(uint32_t kind) {
   return kind == ToServer(Batch{}).index() || kind == ToServer(DeduplicatedBatch{}).index();
 }
 
+// Decoded, each of its questions takes as much room as a user with all their groups.
+bool is_from_a_volume(std::string_view message) {
+  uint32_t kind = 0;
+  Decoder{message}(kind);
+  return kind == ToServer(FromVolume{}).index();
+}
+
 // Small batches are most of all messages, and take little time here. Restoring a deduplicated one
 // can take long however small it is, and so can a list of folders to watch.
 bool may_be_costly(std::string_view message) {
@@ -176,9 +183,11 @@ void ConnectionHandler::receive_costly(std::string bytes, Ticket ticket) {
 
 void ConnectionHandler::decode_and_dispatch(const std::string& bytes, Ticket ticket) {
   // Decoded, a list of tiny items is many times larger.
-  if (bytes.size() > kMaxRequestBytes && bytes_beside_steps(bytes) > kMaxRequestBytes) {
+  if (bytes.size() > kMaxRequestBytes && !caller_->is_server &&
+      bytes_beside_steps(bytes) > kMaxRequestBytes) {
     return cut_off("a message is too large");
   }
+  if (!caller_->is_server && is_from_a_volume(bytes)) return cut_off("it spoke as a volume");
   auto message = decode<ToServer>(bytes);
   // A Hello from outside the versions that we know may not decode, but each begins the same way.
   uint32_t kind = 0;
@@ -216,6 +225,8 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
     if (!caller_->handles->present(presented->handles)) {
       audit(*connection_, AuditEvent::refusal, "presented a forged file handle");
     }
+  } else if (auto* const neighbour = std::get_if<FromVolume>(&message)) {
+    return hear_volume(std::move(*neighbour));
   } else if (!welcomed_) {
     return cut_off("a message came before the welcome");
   } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
@@ -294,7 +305,7 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
   const Clock::time_point arrived = Clock::now();
   Work work{caller_, std::move(message)};
   if (work.batch()) {
-    work.wants = Wants::of(*work.batch());
+    work.wants = Wants::of(*work.batch(), services_.config.volume);
     ticket = issue_ticket(work.batch()->steps.size() + work.wants.bytes());
   }
   work.respond = [self = weak_from_this(), ticket, arrived](ToClient answer) {
@@ -312,7 +323,41 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
                         });
 }
 
+// These take no ticket. What they cost is bounded where their batches came in, and if this
+// connection were not read, the releases of read locks would wait too.
+void ConnectionHandler::hear_volume(FromVolume message) {
+  AHEAD_CHECK(caller_->is_server);
+  if (sequencer_ && !asker_) return cut_off("it spoke as a volume after a hello");
+  if (!asker_) {
+    const Standing standing = services_.standing();
+    sequencer_ = standing.sequencer;
+    if (!sequencer_) return refuse(why_not(standing.guidance));
+    asker_ = std::make_shared<Asker>(Asker{[self = weak_from_this()](ToClient answer) {
+      later(self, [answer = std::move(answer)](ConnectionHandler& handler) mutable {
+        handler.deliver(std::move(answer));
+      });
+    }});
+  }
+  std::vector<Work> checks;
+  for (auto& [id, body] : message.questions) {
+    auto* const check = std::get_if<CheckGuesses>(&body);
+    if (!check) continue;
+    Work& work = checks.emplace_back(
+        Work{Sequencer::caller_for(asker_, id, *check), std::move(check->batch)});
+    work.wants = Wants::of(*work.batch(), services_.config.volume);
+  }
+  services_.log.confirm(
+      sequencer_->epoch(), [sequencer = sequencer_, asker = asker_, message = std::move(message),
+                            checks = std::move(checks)]() mutable {
+        sequencer->run(
+            [asker, message = std::move(message)](Sequencer& own) { own.hear(asker, message); });
+        for (Work& work : checks) sequencer->submit(std::move(work));
+      });
+}
+
 void ConnectionHandler::deliver(ToClient message) {
+  if (auto* const answer = std::get_if<ToVolume>(&message))
+    add_small_contents(services_.store.latest(), answer->judgement.facts);
   if (const auto* refusal = std::get_if<Refusal>(&message)) {
     return cut_off(refusal->reason, refusal->final);
   }
@@ -371,9 +416,11 @@ void ConnectionHandler::closed() {
   end_stream();
   if (!sequencer_) return;
   // This goes the way of its messages, so as to come after them.
-  services_.log.confirm(sequencer_->epoch(), [sequencer = sequencer_, caller = caller_] {
-    sequencer->submit({caller});
-  });
+  services_.log.confirm(
+      sequencer_->epoch(), [sequencer = sequencer_, caller = caller_, asker = asker_] {
+        if (asker) return sequencer->run([asker](Sequencer& own) { own.disconnect(asker); });
+        sequencer->submit({caller});
+      });
 }
 
 ConnectionHandler::Ticket ConnectionHandler::issue_ticket(size_t bytes) {

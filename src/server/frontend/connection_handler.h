@@ -51,6 +51,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void pass_on(Batch batch, Ticket ticket);
   void keep_open(std::span<const Ino> inos, const Ticket& ticket);
   void to_sequencer(ToServer message, Ticket ticket);
+  void hear_volume(FromVolume message);
   void deliver(ToClient message);
   void refuse(const std::string& reason, bool final = false);
   // The same, for something that the client did.
@@ -79,6 +80,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   const std::shared_ptr<Connection> connection_;
   const std::shared_ptr<Caller> caller_ = std::make_shared<Caller>();
   std::shared_ptr<SequencerThread> sequencer_;  // from the Hello on
+  std::shared_ptr<Asker> asker_;  // if it is another volume's sequencer, which says no Hello
   SessionId session_{};
   std::shared_ptr<void> following_;  // the user's entry in the directory
   bool awaits_identity_ = false;     // from the directory; nothing is read until then

@@ -120,6 +120,10 @@ std::string Monitor::metrics() const {
   add("batches_failed_total", +count.batches_failed, "Batches with a conflict.");
   add("batches_skipped_total", +count.batches_skipped, "Batches behind one that failed.");
   add("batches_repeated_total", +count.batches_repeated, "Batches that had been applied before.");
+  add("foreign_checks_total", +count.foreign_checks,
+      "Parts of other volumes' batches that were checked here.");
+  add("read_lock_waits_total", +count.read_lock_waits,
+      "Times that a batch waited for another volume's to be saved.");
   add("guesses_confirmed_total", +count.guesses_confirmed, "Guesses in batches that passed.");
   add("mutations_confirmed_total", +count.mutations_confirmed, "Mutations in batches that passed.");
   add("objections_total", +count.conflicts, "Wrong guesses and refused mutations.");

@@ -14,6 +14,7 @@
 #include "server/frontend/monitor.h"
 #include "server/frontend/recent_entries.h"
 #include "server/frontend/upkeep.h"
+#include "server/frontend/volume_links.h"
 #include "server/log/stages.h"
 #include "wire/net/audit.h"
 
@@ -240,6 +241,7 @@ class RunningServer final : public Server, private LogListener {
     std::lock_guard lock(mutex_);
     auto ended = std::exchange(standing_, {.guidance = std::move(guidance)}).sequencer;
     if (!ended) return;
+    std::exchange(volume_links_, nullptr)->stop();
     for (const auto& handler : handlers_) handler->sequencer_stopped(ended.get());
     resigned_ = std::move(ended);
   }
@@ -313,17 +315,30 @@ class RunningServer final : public Server, private LogListener {
     if (epoch == Epoch::none || is_freezing_ || is_frozen() || standing().sequencer) return;
     if (!store_.latest().sound()) return;
     const Position last = store_.applied();
-    const Sequencer::Options options{.epoch = epoch,
-                                     .last = last,
-                                     .cache_bytes = config_.row_cache_bytes(),
-                                     .lock_lease = config_.lock_lease.count(),
-                                     .orphan_grace = config_.orphan_grace.count(),
-                                     .volume = config_.volume,
-                                     .cluster = random_cluster_id(),
-                                     .root = new_root(config_),
-                                     .secret = random_secret()};
+    const auto links = std::make_shared<VolumeLinks>(loops_.back().io, tls_, directory_);
+    Sequencer::Options options{.epoch = epoch,
+                               .last = last,
+                               .cache_bytes = config_.row_cache_bytes(),
+                               .lock_lease = config_.lock_lease.count(),
+                               .orphan_grace = config_.orphan_grace.count(),
+                               .volume = config_.volume,
+                               .cluster = random_cluster_id(),
+                               .root = new_root(config_),
+                               .secret = random_secret()};
+    options.send_to_volume = std::bind_front(&VolumeLinks::send, links);
     auto sequencer = std::make_shared<SequencerThread>(options, store_, log_, counters_);
+    links->start([this, epoch, weak = std::weak_ptr(sequencer)](VolumeId volume,
+                                                                std::optional<ToVolume> news) {
+      log_.confirm(epoch, [weak, volume, news = std::move(news)]() mutable {
+        const auto thread = weak.lock();
+        if (thread)
+          thread->run([volume, news = std::move(news)](Sequencer& own) mutable {
+            own.hear(volume, std::move(news));
+          });
+      });
+    });
     std::lock_guard lock(mutex_);
+    volume_links_ = links;
     standing_ = {std::move(sequencer)};
     log_info(
         config_.volume == VolumeId::root ? "ready" : concat("volume ", uint32_t(config_.volume)),
@@ -373,6 +388,7 @@ class RunningServer final : public Server, private LogListener {
   absl::flat_hash_set<std::shared_ptr<ConnectionHandler>> handlers_;
   absl::flat_hash_map<uint32_t, unsigned> connections_of_;  // by uid
   std::shared_ptr<SequencerThread> resigned_;               // until its thread has been stopped
+  std::shared_ptr<VolumeLinks> volume_links_;               // the sequencer's
   bool stopping_ = false;
 
   std::vector<Loop> loops_;

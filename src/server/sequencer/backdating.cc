@@ -36,13 +36,14 @@ Time Backdating::last(Use use, Ino ino, std::string_view name, StreamId except) 
   return uses_->last_read(fact_of(static_cast<uint8_t>(use), ino, name), except);
 }
 
-DateCheck::DateCheck(Backdating& backdating, const Batch& batch)
+DateCheck::DateCheck(Backdating& backdating, const Batch& batch, std::optional<Time> converted)
     : all_(backdating), stream_(batch.stream) {
   if (!batch.date || batch.dated_steps == 0) return;
   const bool is_ours =
       batch.date->volume == all_.now_.volume && batch.date->epoch == all_.now_.epoch;
-  if (all_.uses_ && is_ours && batch.date->time >= all_.known_since_) {
-    date_ = batch.date->time;
+  const Time date = converted.value_or(batch.date->time);
+  if (all_.uses_ && (is_ours || converted) && date >= all_.known_since_) {
+    date_ = date;
     dated_steps_ = batch.dated_steps;
   } else if (StepReader(batch.steps).next()) {
     late_.push_back({0, Conflict::kTooEarly});

@@ -56,7 +56,8 @@ class Backdating {
 // Follows one batch through its steps. Those of a batch with no date are only noted.
 class DateCheck {
  public:
-  DateCheck(Backdating& backdating, const Batch& batch);
+  // `converted` stands in for a date that is by another volume's clock.
+  DateCheck(Backdating& backdating, const Batch& batch, std::optional<Time> converted = {});
   DateCheck(const DateCheck&) = delete;
   ~DateCheck();
 

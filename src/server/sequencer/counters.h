@@ -12,6 +12,7 @@ struct Counters {
   Count batches_passed{}, batches_failed{}, batches_skipped{}, batches_repeated{};
   Count guesses_confirmed{}, mutations_confirmed{}, conflicts{};
   Count content_jobs{};
+  Count foreign_checks{}, read_lock_waits{};
   alignas(64) Count requests{}, reply_bytes{};
   Count changes_sent{}, changes_dropped{};
   Count sequencer_busy_nanoseconds{}, apply_nanoseconds{};

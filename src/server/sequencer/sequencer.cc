@@ -50,6 +50,8 @@ void Sequencer::found_share() {
 
 // Its predecessor's read leases may still be in force.
 void Sequencer::take_office(Clock::time_point now) {
+  set_clock(now);
+  read_locks_.inherit();
   state_.hold_until(now + std::chrono::nanoseconds(kReadLeaseNanoseconds));
   backdating_.distrust_until(now + std::chrono::nanoseconds(kReadLeaseNanoseconds));
 }
@@ -94,7 +96,8 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
   for (std::shared_ptr<ContentJob> job;;) {
     const Progress progress = try_handle(caller, message, respond, job);
     if (progress.kind == Progress::Kind::done) return;
-    AHEAD_CHECK(progress.kind != Progress::Kind::file_reserved);
+    AHEAD_CHECK(progress.kind != Progress::Kind::file_reserved &&
+                progress.kind != Progress::Kind::waiting);
     if (job) job->run();
   }
 }
@@ -113,12 +116,26 @@ Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
     answer(*caller, std::move(respond), greet(caller, *hello));
     return {};
   }
-  if (!caller->current) return {};
+  if (const std::shared_ptr<Asker>& asker = caller->check.asker) {
+    if (!asker->dismissed)
+      answer(*caller, asker->respond, check_guesses(*caller, std::get<Batch>(message), attempt));
+    return {};
+  }
+  if (!caller->current) {
+    coordinator_.disconnect(*caller);
+    read_locks_.disconnect(*caller);
+    return {};
+  }
   caller->heard = now_;
   if (const auto* batch = std::get_if<Batch>(&message)) {
     ToClient judgement = judge(*caller, *batch, attempt);
     if (attempt.progress.kind != Progress::Kind::done) return attempt.progress;
-    answer(*caller, std::move(respond), std::move(judgement));
+    const auto* const judged = std::get_if<Judgement>(&judgement);
+    const bool passed = judged && judged->verdict.outcome == Outcome::passed;
+    const Position position = answer(*caller, std::move(respond), std::move(judgement));
+    coordinator_.finish({batch->stream, caller.get()}, passed ? position : 0);
+    read_locks_.drop_claim({batch->stream, caller.get()});
+    tell_successors(*caller, batch->stream);
   } else if (const auto* request = std::get_if<Request>(&message)) {
     if (const auto* renew = std::get_if<RenewLeases>(&request->question)) {
       // It tells of nothing that is yet to commit, so it waits for nothing.
@@ -189,7 +206,9 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
     return refuse("that stream is not this user's");
   }
   if (caller.streams.size() > kMaxStreamsPerSession) return refuse("too many streams");
-  if (batch.guards.size() > kMaxStreamsPerSession) return refuse("too many guards");
+  if (batch.guards.size() + (batch.crossing ? batch.crossing->guards.size() : 0) >
+      kMaxStreamsPerSession)
+    return refuse("too many guards");
 
   // An upgrade may have ended since it connected.
   if (caller.version < std::min(caller.own_version, kNewestVersion))
@@ -198,7 +217,9 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
   const StreamRow* const stream = state_.find(stream_key(batch.stream));
   const uint64_t applied = stream ? stream->applied : 0;
   Caller::Latest& latest = caller.streams[batch.stream];
-  Judgement judgement{.verdict = {batch.stream, batch.id, Outcome::passed}, .busy = busy_};
+  Judgement judgement{.verdict = {batch.stream, batch.id, Outcome::passed},
+                      .busy = busy_,
+                      .attempt = batch.attempt()};
   judgement.verdict.clock = clock_for(caller);
   if (batch.id <= applied) {
     explain_repeat(state_, caller, batch, judgement);
@@ -212,12 +233,14 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
   } else if (batch.after != 0 && batch.after != std::max(applied, latest.passed)) {
     judgement.verdict.outcome = Outcome::skipped;
     add_alone(counters_.batches_skipped, 1);
-  } else if (const Status tried = try_batch(caller, batch, judgement, attempt); !tried) {
+  } else if (const Status tried = try_when_admitted(caller, batch, judgement, attempt); !tried) {
     return refuse(tried.error().message);
   } else if (attempt.progress.kind != Progress::Kind::done) {
     return {};
   }
   (judgement.verdict.outcome == Outcome::passed ? latest.passed : latest.refused) = batch.id;
+  if (judgement.verdict.outcome == Outcome::passed) latest.passed_attempt = batch.attempt();
+  latest.judged = {batch.attempt(), batch.id};
   return judgement;
 }
 
@@ -228,17 +251,55 @@ bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
   });
 }
 
+Status Sequencer::try_when_admitted(Caller& caller, const Batch& batch, Judgement& judgement,
+                                    Attempt& attempt) {
+  const Coordinator::Admission admission = coordinator_.admit(caller, batch, time_of_day_);
+  if (admission.obstacle) {
+    attempt.progress = {Progress::Kind::waiting, admission.obstacle};
+    return {};
+  }
+  if (admission.is_skipped) {
+    judgement.verdict.outcome = Outcome::skipped;
+    judgement.unreachable = admission.unreachable;
+    add_alone(counters_.batches_skipped, 1);
+    return {};
+  }
+  if (admission.floor) timestamps_.adopt_floor(batch.stream, *admission.floor);
+  if (batch.crossing && batch.crossing->floor)
+    timestamps_.adopt_floor(batch.stream, *batch.crossing->floor);
+  attempt.admission = admission;
+  return try_batch(caller, batch, judgement, attempt);
+}
+
 Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement,
                             Attempt& attempt) {
   BatchStamper stamper(timestamps_, caller, batch.stream);
-  DateCheck date_check(backdating_, batch);
+  DateCheck date_check(backdating_, batch, attempt.admission.date);
   Transaction transaction(state_, stamper, date_check, long_writes_, caller, batch, disk_full_);
-  if (!transaction.run()) return Error{EPROTO, "a batch is malformed"};
+  if (!transaction.run(territory_, attempt.admission.checked.has_value()))
+    return Error{EPROTO, "a batch is malformed"};
+  const bool is_check = caller.check.asker != nullptr;
+  if (is_check && (transaction.mutations() > 0 || transaction.foreign_guesses() > 0))
+    return Error{EPROTO, "a check is not only of this volume's guesses"};
+  if (transaction.foreign_guesses() > 0 && !attempt.admission.checked) {
+    state_.undo();
+    state_.reset_budget();
+    coordinator_.split(caller, batch, time_of_day_);
+    return try_when_admitted(caller, batch, judgement, attempt);
+  }
+  // The volume of one of its guesses was made while the others were being checked.
+  if (transaction.foreign_guesses() > attempt.admission.checked.value_or(0)) {
+    state_.undo();
+    judgement.verdict.outcome = Outcome::skipped;
+    return {};
+  }
+  const WaiterId waiter{batch.stream, &caller};
+  const bool is_wrong_elsewhere = attempt.admission.checked && !coordinator_.were_all_right(waiter);
   std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
   conflicts = std::move(transaction.conflicts());
   if (!conflicts.empty() && conflicts.back().error == LongWrites::kDeferred) {
     conflicts.pop_back();
-    if (conflicts.empty()) {
+    if (conflicts.empty() && !is_wrong_elsewhere) {
       state_.undo();
       judgement.verdict.outcome = Outcome::skipped;
       judgement.deferred = true;
@@ -247,11 +308,22 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   }
   if (conflicts.empty()) conflicts = std::move(date_check.conflicts());
 
+  const auto may_pass = [&] { return conflicts.empty() && !is_wrong_elsewhere; };
+  if (may_pass() && transaction.mutations() > 0 && read_locks_.any()) {
+    if (const void* const obstacle = read_locks_.claim(
+            waiter, transaction.facts_changed(), coordinator_.seniority_of(waiter, time_of_day_))) {
+      state_.undo();
+      coordinator_.release_locks(waiter);
+      attempt.progress = {Progress::Kind::waiting, obstacle};
+      add_alone(counters_.read_lock_waits, 1);
+      return {};
+    }
+  }
   const bool first =
-      conflicts.empty() && transaction.mutations() > 0 && !state_.find(stream_key(batch.stream));
+      may_pass() && transaction.mutations() > 0 && !state_.find(stream_key(batch.stream));
   if (first && !sessions_.may_add_stream(caller))
     conflicts = {{transaction.last_mutation(), EDQUOT}};
-  if (conflicts.empty() && !transaction.drafts().empty()) {
+  if (may_pass() && !transaction.drafts().empty()) {
     const Status finished = finish_content(transaction, attempt);
     if (!finished && finished.error().code != E2BIG) return finished;
     if (!finished) conflicts = {{transaction.last_mutation(), E2BIG}};
@@ -260,14 +332,14 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
       return {};
     }
   }
-  if (conflicts.empty() && stamper.publish_reads() && transaction.mutations() == 0 &&
-      !state_.try_keep()) {
+  if (may_pass() && stamper.publish_reads() && transaction.mutations() == 0 && !state_.try_keep()) {
     conflicts = {{transaction.guesses() - 1, E2BIG}};
   }
-  if (conflicts.empty() && transaction.mutations() > 0) {
+  if (may_pass() && transaction.mutations() > 0) {
     record(caller, batch, transaction);
     if (state_.try_keep()) {
       stamper.commit();
+      judgement.floor = timestamps_.floor_of(batch.stream);
       if (first) sessions_.add_stream(caller, batch.stream);
       Change change = transaction.describe(judgement.verdict);
       for (const Inode& inode : judgement.verdict.inodes) read_leases_.changed(inode.ino);
@@ -279,10 +351,15 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
       conflicts = {{transaction.last_mutation(), E2BIG}};
     }
   }
-  if (!conflicts.empty()) state_.undo();
+  if (!may_pass()) state_.undo();
   transaction.grant_handles(*caller.handles);
   judgement.verdict.room = transaction.room();
-  if (conflicts.empty()) {
+  if (may_pass() && is_check) {
+    judgement.deferred = !lock_facts(caller, batch, transaction);
+    if (judgement.deferred) judgement.verdict.outcome = Outcome::skipped;
+    return {};
+  }
+  if (may_pass()) {
     add_alone(counters_.batches_passed, 1);
     add_alone(counters_.guesses_confirmed, transaction.guesses());
     add_alone(counters_.mutations_confirmed, transaction.mutations());
@@ -290,8 +367,10 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   }
   judgement.verdict.outcome = Outcome::failed;
   state_.reset_budget();
-  if (conflicts.back().error != E2BIG && !conflicts.back().is_about_date())
+  if (!conflicts.empty() && conflicts.back().error != E2BIG && !conflicts.back().is_about_date())
     explain_conflicts(state_, caller, batch, judgement);
+  if (is_check) return {};
+  if (is_wrong_elsewhere) coordinator_.add_findings(waiter, judgement);
   if (const auto& lock = transaction.obstacle())
     sessions_.fence_if_shut_out(lock->first, lock->second);
   add_alone(counters_.batches_failed, 1);
@@ -427,15 +506,20 @@ Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) 
   return {.id = id};
 }
 
-void Sequencer::answer(Caller& caller, Respond respond, ToClient&& message) {
-  if (!state_.store().sound()) return;
+Position Sequencer::answer(Caller& caller, Respond respond, ToClient&& message) {
   // Only a stream's own verdicts keep their order, so a look-up need not wait for another's upload.
   const auto* judgement = std::get_if<Judgement>(&message);
   Position& waits_for =
       judgement ? caller.streams[judgement->verdict.stream].waits_for : caller.waits_for;
   waits_for = std::max({waits_for, caller.waits_for, state_.take_seen()});
-  if (waits_for <= saved_) return options_.post({std::move(respond), std::move(message)});
-  held_[waits_for].push_back({std::move(respond), std::move(message)});
+  post_after(waits_for, {std::move(respond), std::move(message)});
+  return waits_for;
+}
+
+void Sequencer::post_after(Position position, Answer answer) {
+  if (!state_.store().sound()) return;
+  if (position <= saved_) return options_.post(std::move(answer));
+  held_[position].push_back(std::move(answer));
 }
 
 void Sequencer::committed(Position position) {
@@ -448,6 +532,7 @@ void Sequencer::saved(Position position) {
   // A revocation takes effect when it is applied.
   const Position applied = state_.last_committed();
   saved_ = std::max(saved_, last_revocation_ > applied ? applied : position);
+  neighbours_.saved(saved_);
   for (auto at = held_.begin(); at != held_.end() && at->first <= saved_; at = held_.erase(at)) {
     for (Answer& answer : at->second) options_.post(std::move(answer));
   }
@@ -470,6 +555,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   orphans_.collect(now_);
   snapshots_.tick();
   long_writes_.tick(now_);
+  tick_spanning();
   read_leases_.expire(clock_);
   timestamps_.expire();
 }

@@ -8,6 +8,7 @@
 #include "server/sequencer/read_leases.h"
 #include "server/sequencer/sessions.h"
 #include "server/sequencer/snapshots.h"
+#include "server/sequencer/spanning/coordinator.h"
 #include "server/sequencer/transaction.h"
 
 namespace ahead::server {
@@ -30,10 +31,11 @@ class Sequencer {
       unfinished,     // it has done a part, and stopped to let others have a turn
       needs_content,  // run the job first
       file_reserved,  // wait until the batch of the job `obstacle` has been given again
+      waiting,        // until take_woken() names `obstacle`, which it may do too early
     };
 
     Kind kind = Kind::done;
-    const ContentJob* obstacle = nullptr;
+    const void* obstacle = nullptr;
   };
 
   struct Options {
@@ -52,6 +54,7 @@ class Sequencer {
     std::function<void(Answer&&)> post = [](Answer&& answer) {
       answer.respond(std::move(answer.message));
     };
+    Neighbours::Send send_to_volume;
   };
 
   Sequencer(const Options& options, const State& store, Log& log, Counters& counters);
@@ -80,15 +83,37 @@ class Sequencer {
   void disconnect(Caller& caller) {
     sessions_.disconnect(caller);
     read_leases_.disconnect(caller);
+    coordinator_.disconnect(caller);
+    read_locks_.disconnect(caller);
+  }
+  // After any other call: what has ceased to be in the way of batches that wait.
+  std::vector<const void*> take_woken() { return std::exchange(woken_, {}); }
+
+  // For volumes that batches span, whose driver also gives the time. The log must have confirmed
+  // the epoch after each of these messages arrived, answers included: a sequencer that has been
+  // deposed would put another volume's new state beside its own old one.
+  //
+  // hear() takes all of a message but its CheckGuesses. Each of those follows as a Batch, from a
+  // caller of its own.
+  void hear(const std::shared_ptr<Asker>& asker, const FromVolume& message);
+  static std::shared_ptr<Caller> caller_for(const std::shared_ptr<Asker>& asker, uint64_t question,
+                                            const CheckGuesses& check);
+  void disconnect(const std::shared_ptr<Asker>& asker) { read_locks_.lose(asker); }
+  // Nothing, if the connection to that volume's sequencer has been made or lost.
+  void hear(VolumeId volume, std::optional<ToVolume> answer) {
+    answer ? neighbours_.hear(volume, *std::move(answer)) : neighbours_.reset(volume);
   }
 
   // Only a driver that passes on RenewLeases needs these. It gives the time after each arrival and
   // before handle(), and again by next_due().
   void take_office(Clock::time_point now);
-  void set_clock(Clock::time_point now) { state_.set_clock(clock_ = now); }
+  void set_clock(Clock::time_point now) {
+    state_.set_clock(clock_ = now);
+    neighbours_.set_clock(std::chrono::nanoseconds(now.time_since_epoch()).count());
+  }
   // Just after set_clock(). Without it, mutations keep the times that their clients gave them.
   void set_time_of_day(Time now) {
-    timestamps_.set_clock(clock_, now);
+    timestamps_.set_clock(clock_, time_of_day_ = now);
     snapshots_.set_time_of_day(now);
     backdating_.set_clock(clock_);
   }
@@ -98,7 +123,10 @@ class Sequencer {
   void set_busy(bool busy) { busy_ = busy; }
 
   // Sends what has been handled to the log. The fewer the calls, the larger the groups.
-  void close_entry() { state_.close_entry(); }
+  void close_entry() {
+    state_.close_entry();
+    neighbours_.flush();
+  }
   Position last_closed() const { return state_.open_position() - 1; }
   // The last entry that holds anything, though it may still be open.
   Position last_written() const {
@@ -126,6 +154,14 @@ class Sequencer {
     std::shared_ptr<ContentJob> prepared;  // the job that the previous call handed out
     std::shared_ptr<ContentJob>& job;      // the one that this call hands out
     Progress progress;
+    Coordinator::Admission admission;
+  };
+  // Another volume's batch, which follows one of ours.
+  struct Successor {
+    std::shared_ptr<Asker> asker;
+    uint64_t question = 0;
+    AwaitBatch awaited;
+    Time since = 0;
   };
 
   void found_share();
@@ -133,6 +169,8 @@ class Sequencer {
   ToClient judge(Caller& caller, const Batch& batch, Attempt& attempt);
   std::optional<Date> clock_for(const Caller& caller) const;
   bool lost_a_guard(const Caller& caller, const Batch& batch);
+  Status try_when_admitted(Caller& caller, const Batch& batch, Judgement& judgement,
+                           Attempt& attempt);
   Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement, Attempt& attempt);
   // Gives the transaction its new contents, or else says in `attempt` what they wait for. E2BIG if
   // they are over the budget.
@@ -145,7 +183,18 @@ class Sequencer {
   Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
   Reply note_reads(const Caller& caller, uint64_t id, const ReportReads& report);
   Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
-  void answer(Caller& caller, Respond respond, ToClient&& message);
+  // Returns the entry that the answer waits for.
+  Position answer(Caller& caller, Respond respond, ToClient&& message);
+  void post_after(Position position, Answer answer);
+
+  // These are in spanning/questions.cc.
+  ToClient check_guesses(Caller& caller, const Batch& batch, Attempt& attempt);
+  ToVolume answer_for(const Asker& asker, uint64_t question, Judgement judgement = {}) const;
+  bool lock_facts(const Caller& caller, const Batch& batch, const Transaction& transaction);
+  // False if it is too early to tell.
+  bool tell_successor(const Successor& successor, const Caller& caller);
+  void tell_successors(const Caller& caller, StreamId stream);
+  void tick_spanning();
 
   const Options options_;
   Counters& counters_;
@@ -160,7 +209,17 @@ class Sequencer {
   Snapshots snapshots_{state_, root_of(options_.volume),
                        std::bind_front(&Sequencer::announce, this)};
   absl::flat_hash_map<Ino, const ContentJob*> reserved_;  // the files of the jobs that are out
+  std::vector<const void*> woken_;
+  const ReadLocks::Wake wake_ = [this](const void* obstacle) { woken_.push_back(obstacle); };
+  Territory territory_{state_, options_.volume};
+  Neighbours neighbours_{options_.volume, options_.send_to_volume};
+  Coordinator coordinator_{neighbours_, territory_, wake_};
+  ReadLocks read_locks_{state_, neighbours_, wake_, [this](Asker& asker) {
+                          post_after(0, {asker.respond, Refusal{.reason = "it fell silent"}});
+                        }};
+  std::multimap<StreamId, Successor> successors_;
   Clock::time_point clock_;
+  Time time_of_day_ = 0;
   Time now_ = 0;  // since this term began
   bool disk_full_ = false;
   bool busy_ = false;

@@ -40,6 +40,11 @@ void Sessions::disconnect(Caller& caller) {
   if (session->second.streams.empty()) sessions_.erase(session);
 }
 
+const Caller* Sessions::caller_of(uint32_t uid, SessionId session) const {
+  const auto found = sessions_.find({uid, session});
+  return found == sessions_.end() ? nullptr : found->second.caller.get();
+}
+
 bool Sessions::may_add_stream(const Caller& caller) const {
   const auto count = stream_counts_.find(caller.user.uid);
   return count == stream_counts_.end() || count->second < kMaxStreamsPerUser;

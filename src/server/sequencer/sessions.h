@@ -16,6 +16,8 @@ namespace ahead::server {
 
 using Respond = std::function<void(ToClient)>;
 
+struct Asker;
+
 // One connection, as the sequencer knows it. Its owner sets the first three, and touches nothing
 // else.
 struct Caller {
@@ -23,6 +25,8 @@ struct Caller {
   struct Latest {
     uint64_t passed = 0, refused = 0;
     Position waits_for = 0;  // the entry that its latest verdict depends on
+    uint32_t passed_attempt = 0;
+    std::pair<uint32_t, uint64_t> judged;  // the attempt and id of the very last
   };
 
   Identity user;
@@ -41,6 +45,12 @@ struct Caller {
   // For the Scheduler: it had better wait until this time, and until this entry is saved.
   Clock::time_point rests_until;
   Position rests_through = 0;
+  // Set if it is no connection, but stands for a user in one CheckGuesses from another volume.
+  struct {
+    std::shared_ptr<Asker> asker;
+    uint64_t question = 0;
+    Time waiting_since = 0;
+  } check;
 };
 
 // What the caller can reach, going by every change so far, even a tentative one.
@@ -60,6 +70,8 @@ class Sessions {
   // False if the session has a later connection.
   bool connect(const std::shared_ptr<Caller>& caller, Time now);
   void disconnect(Caller& caller);
+  // Null unless the session has a connection.
+  const Caller* caller_of(uint32_t uid, SessionId session) const;
 
   // Whether the stream has changed anything, and has not ended.
   bool is_live(StreamId stream) const { return live_.contains(stream); }

@@ -47,6 +47,24 @@ Time Timestamps::last_read(Ino ino, std::string_view name, StreamId except) cons
   return reads_ ? reads_->last_read(ReadTimes::fact_of(ino, name), except) : 0;
 }
 
+std::optional<TimeFloor> Timestamps::floor_of(StreamId stream) const {
+  const auto found = floors_.find(stream);
+  if (found == floors_.end()) return std::nullopt;
+  const Floor& floor = found->second;
+  return TimeFloor{
+      floor.first_proposed, floor.last_given, {floor.authors.begin(), floor.authors.end()}};
+}
+
+void Timestamps::adopt_floor(StreamId stream, const TimeFloor& floor) {
+  if (!reads_ || floor.last_given > now_ + kFutureTolerance) return;
+  Floor& own = floors_.try_emplace(stream, Floor{floor.first_proposed}).first->second;
+  own.first_proposed = std::min(own.first_proposed, floor.first_proposed);
+  own.last_given = std::max(own.last_given, floor.last_given);
+  for (const uint32_t author : floor.authors) {
+    if (own.authors.size() < kMostAuthors) own.authors.insert(author);
+  }
+}
+
 void Timestamps::expire() {
   if (steady_ < next_expiry_) return;
   next_expiry_ = steady_ + kExpireEvery;

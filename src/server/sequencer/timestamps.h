@@ -38,6 +38,7 @@
 #include "fs/rules.h"
 #include "server/sequencer/read_times.h"
 #include "server/sequencer/sessions.h"
+#include "wire/protocol/batch.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::server {
@@ -61,6 +62,9 @@ class Timestamps {
   bool is_private(const InodeRow& row) const {
     return row.private_to != StreamId{} && sessions_.is_live(row.private_to);
   }
+  // A stream's floor goes with it from volume to volume.
+  std::optional<TimeFloor> floor_of(StreamId stream) const;
+  void adopt_floor(StreamId stream, const TimeFloor& floor);
   // Drops what can no longer matter. It is called often, and seldom does any work.
   void expire();
 

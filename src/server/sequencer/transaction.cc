@@ -33,7 +33,7 @@ Transaction::Transaction(StateCache& state, BatchStamper& stamper, DateCheck& da
       disk_full_(disk_full),
       reach_(reach_of(caller, state)) {}
 
-bool Transaction::run() {
+bool Transaction::run(Territory& territory, bool foreign_are_checked) {
   StepReader reader(batch_.steps);
   uint32_t last_step = 0;
   for (uint32_t index = 0; const auto step = reader.next(); index++) {
@@ -43,6 +43,11 @@ bool Transaction::run() {
     last_step = index;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
       guesses_++;
+      if (const auto owner = territory.owner_of(*guess, user_); owner != Territory::Owner::here) {
+        foreign_guesses_ += owner == Territory::Owner::elsewhere;
+        if (foreign_guesses_ > 0 && !foreign_are_checked) return true;
+        continue;
+      }
       holds(*guess) ? date_check_.check(index, *guess) : conflicts_.push_back({index});
       continue;
     }
@@ -55,6 +60,42 @@ bool Transaction::run() {
   }
   if (state_.is_over_budget()) give_up(last_step);
   return !reader.malformed();
+}
+
+// A guess also relies on the user's right to get there.
+std::vector<FactKey> Transaction::facts_relied_on() const {
+  std::vector<FactKey> facts;
+  facts.reserve(guesses_);
+  Ino searched{};
+  for (StepReader reader(batch_.steps); const Step* const step = reader.next();) {
+    const Guess& guess = std::get<Guess>(*step);
+    facts.push_back(fact_key(guess.ino, guess.aspect, guess.name));
+    if (guess.aspect == Aspect::name && std::exchange(searched, guess.ino) != guess.ino)
+      facts.push_back(fact_key(guess.ino, Aspect::access));
+  }
+  reach_.for_each_open_folder(
+      [&](Ino folder) { facts.push_back(fact_key(folder, Aspect::access)); });
+  return facts;
+}
+
+std::vector<FactKey> Transaction::facts_changed() const {
+  std::vector<FactKey> facts;
+  for (const auto& [ino, before] : touched_) {
+    const Inode& inode = state_.find(ino)->inode;
+    facts.push_back(fact_key(ino, Aspect::attributes));
+    if (inode.content_version != before.content_version)
+      facts.push_back(fact_key(ino, Aspect::content));
+    if (inode.access_version != before.access_version)
+      facts.push_back(fact_key(ino, Aspect::access));
+  }
+  for (const auto& [place, row] : names_)
+    facts.push_back(fact_key(place.first, Aspect::name, place.second));
+  // That includes a folder that has moved, and so has another "..".
+  for (const Ino folder : changed_walls_) facts.push_back(fact_key(folder, Aspect::access));
+  for (const auto& [ino, held] : locked_) {
+    if (held) facts.push_back(fact_key_of_locks(ino));
+  }
+  return facts;
 }
 
 const InodeRow* Transaction::reach(Ino ino) {
@@ -269,7 +310,9 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
   auto& slot = state_.change(inode_key(touch.ino));
   InodeRow& row = created ? slot.emplace() : *slot;
   Inode& inode = row.inode;
-  Touched& touched = touched_.try_emplace(touch.ino, Touched{inode.content_version}).first->second;
+  Touched& touched =
+      touched_.try_emplace(touch.ino, Touched{inode.content_version, inode.access_version})
+          .first->second;
   state_.charge(row.homes.size() / kItemsScannedPerWork);
   touched.only_its_names &= touch.role == Touch::Role::folder;
   if (created ? !mutation.data.empty() : mutation.changes_bytes()) {

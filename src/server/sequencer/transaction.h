@@ -10,6 +10,8 @@
 #include "server/sequencer/long_writes.h"
 #include "server/sequencer/quotas.h"
 #include "server/sequencer/sessions.h"
+#include "server/sequencer/spanning/read_locks.h"
+#include "server/sequencer/spanning/territory.h"
 #include "server/sequencer/timestamps.h"
 
 namespace ahead::server {
@@ -22,7 +24,13 @@ class Transaction final : private View {
               LongWrites& long_writes, const Caller& caller, const Batch& batch, bool disk_full);
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
-  bool run();
+  // Guesses about other volumes are passed over if they have been checked there. If not, it stops
+  // at the first.
+  bool run(Territory& territory, bool foreign_are_checked);
+  uint32_t foreign_guesses() const { return foreign_guesses_; }
+  // For read locks, once there is no conflict.
+  std::vector<FactKey> facts_relied_on() const;
+  std::vector<FactKey> facts_changed() const;
   // Once there is no conflict: the changes to the files' contents, for a ContentJob.
   const Drafts& drafts() const { return drafts_; }
   Drafts take_drafts() { return std::move(drafts_); }
@@ -53,6 +61,7 @@ class Transaction final : private View {
  private:
   struct Touched {
     Version content_version = 0;  // before the batch
+    Version access_version = 0;
     bool only_its_names = true;
     bool content = false;
   };
@@ -91,6 +100,7 @@ class Transaction final : private View {
   const InodeRow* searched_ = nullptr;  // for the last name, if nothing has changed since
 
   std::vector<Conflict> conflicts_;
+  uint32_t foreign_guesses_ = 0;
   uint32_t guesses_ = 0;
   uint32_t mutations_ = 0;
   uint32_t last_mutation_ = 0;

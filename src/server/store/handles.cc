@@ -88,6 +88,17 @@ void Handles::add(Ino ino, Version version) {
   latest = std::max(latest, version);
 }
 
+std::vector<SignedHandle> Handles::in_volume(VolumeId volume) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<SignedHandle> handles;
+  for (const Versions* const versions : {&older_, &newer_}) {
+    for (const auto& [ino, version] : *versions) {
+      if (volume_of(ino) == volume) handles.push_back({ino, version});
+    }
+  }
+  return handles;
+}
+
 bool Handles::holds(Ino ino, Version since) const {
   const std::lock_guard lock(mutex_);
   const auto is_in = [&](const Versions& versions) {

@@ -37,6 +37,8 @@ class Handles {
 
   // Whether the user has been shown the inode at that version or a later one.
   bool holds(Ino ino, Version since) const;
+  // For that volume's sequencer, which takes our word for them.
+  std::vector<SignedHandle> in_volume(VolumeId volume) const;
 
  private:
   using Versions = absl::flat_hash_map<Ino, Version>;

@@ -55,10 +55,11 @@ struct ShareRow {
   Hash secret;  // from which the servers derive keys; no client ever sees it
   // Rises whenever a user loses a group or their account, which changes every OfficeKey.
   uint64_t key_generation = 0;
-  VolumeId volume{};  // which this store holds
+  VolumeId volume{};              // which this store holds
+  std::vector<VolumeId> readers;  // that have ever been granted a read lock here
 
   AHEAD_FIELDS(cluster, leases)
-  AHEAD_ADDED_FIELDS(raised_to, secret, key_generation, volume)
+  AHEAD_ADDED_FIELDS(raised_to, secret, key_generation, volume, readers)
 };
 
 // A folder that holds names of an inode.

@@ -33,8 +33,8 @@ std::optional<DeduplicatedBatch> deduplicate(const Batch& batch, BlockHashes& ha
 Batch restore_duplicates(const DeduplicatedBatch& deduplicated,
                          const std::function<std::optional<std::string>(const Omission&)>& read) {
   const Batch& given = deduplicated.batch;
-  const Batch skipped{given.stream, given.id, given.id};
-  Batch whole = without_steps(given);
+  Batch whole = without_steps(given), skipped = whole;
+  skipped.after = given.id;
   uint64_t copied = 0;
   for (const Omission& omission : deduplicated.omissions) {
     if (omission.position < copied || omission.position > given.steps.size()) return skipped;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fs/date.h"
+#include "fs/volume.h"
 #include "wire/protocol/codec.h"
 
 namespace ahead::inline wire {
@@ -24,7 +25,39 @@ struct SignedLease {
   AHEAD_FIELDS(first, signature)
 };
 
+// The times that a stream's mutations were given in place of their own. What follows from them must
+// be later still, in whichever volume it is: see server/sequencer/timestamps.h.
+struct TimeFloor {
+  Time first_proposed = 0;
+  Time last_given = 0;
+  std::vector<uint32_t> authors;
+
+  AHEAD_FIELDS(first_proposed, last_given, authors)
+};
+
+// A stream whose locks in another volume a batch counts on.
+struct ForeignGuard {
+  VolumeId volume{};
+  StreamId stream{};
+
+  AHEAD_FIELDS(volume, stream)
+};
+
+// What ties a batch to its stream's work in other volumes: see client/link/batch_router.h.
+struct Crossing {
+  uint32_t attempt = 0;  // rises whenever the stream's unanswered batches are all sent again
+  // The batch is skipped unless this one passed, in that volume and in the same attempt.
+  uint64_t follows = 0;
+  VolumeId follows_in{};
+  std::vector<ForeignGuard> guards;
+  std::optional<TimeFloor> floor;
+
+  AHEAD_FIELDS(attempt, follows, follows_in, guards, floor)
+};
+
 struct Batch {
+  uint32_t attempt() const { return crossing ? crossing->attempt : 0; }
+
   StreamId stream{};
   // Rises within the stream. Sent again after a reconnect, a batch keeps its id and applies once.
   uint64_t id = 0;
@@ -39,14 +72,15 @@ struct Batch {
   // which is no later than the job made them: see server/sequencer/backdating.h.
   std::optional<Date> date;
   uint32_t dated_steps = 0;
+  std::optional<Crossing> crossing;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
-  AHEAD_ADDED_FIELDS(leases, date, dated_steps)
+  AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing)
 };
 
 inline Batch without_steps(const Batch& batch) {
-  return {batch.stream, batch.id,     batch.after, {},
-          batch.guards, batch.leases, batch.date,  batch.dated_steps};
+  return {batch.stream, batch.id,          batch.after,   {}, batch.guards, batch.leases,
+          batch.date,   batch.dated_steps, batch.crossing};
 }
 
 // A step that the server would not accept.

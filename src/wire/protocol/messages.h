@@ -9,6 +9,7 @@
 #include "wire/protocol/batch.h"
 #include "wire/protocol/facts.h"
 #include "wire/protocol/requests.h"
+#include "wire/protocol/spanning.h"
 #include "wire/protocol/version.h"
 
 namespace ahead::inline wire {
@@ -102,9 +103,15 @@ struct Judgement {
   bool busy = false;
   // With Outcome::skipped: the batch could not be judged yet, and is to be sent again.
   bool deferred = false;
+  uint32_t attempt = 0;  // the batch's
+  // With Outcome::skipped: its guesses about this volume could not be checked.
+  std::optional<VolumeId> unreachable;
+  std::optional<TimeFloor> floor;  // if it passed, and its stream's times have had to be moved
+  // Set by the client's Session: the sequencer may have judged this batch before.
+  bool was_sent_again = false;
 
   AHEAD_FIELDS(verdict, facts, fenced, busy)
-  AHEAD_ADDED_FIELDS(deferred)
+  AHEAD_ADDED_FIELDS(deferred, attempt, unreachable, floor)
 };
 
 // A block of a file that the user may read.
@@ -189,9 +196,21 @@ struct Changes {
   AHEAD_FIELDS(facts, missed)
 };
 
+// Answers one VolumeQuestion.
+struct ToVolume {
+  uint64_t question = 0;
+  Time acknowledged = 0;  // the latest FromVolume::sent that has been heard on this connection
+  // For CheckGuesses, `deferred` if an older writer is to go first. For AwaitBatch, only its
+  // outcome and floor.
+  Judgement judgement;
+
+  AHEAD_FIELDS(question, acknowledged, judgement)
+};
+
 // Hello and Refusal keep their places and first fields in every version.
-using ToServer = std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch,
-                              DeduplicatedBatch, Subscribe, Unsubscribe, PresentHandles>;
-using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes>;
+using ToServer =
+    std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch, DeduplicatedBatch,
+                 Subscribe, Unsubscribe, PresentHandles, FromVolume>;
+using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes, ToVolume>;
 
 }  // namespace ahead::inline wire

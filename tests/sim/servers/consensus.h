@@ -13,9 +13,11 @@ using namespace server;
 
 class Consensus {
  public:
-  explicit Consensus(History& history) : history_(history) {}
+  explicit Consensus(LogWitness& history) : history_(history) {}
 
   Log& add_member() { return members_.emplace_back(*this); }
+  // Before any member is added.
+  void begin_with(const std::string& entry) { history_.committed(entries_.emplace_back(entry)); }
   // Makes some running member the sequencer.
   void elect();
   bool has_leader() const { return leader_ != nullptr; }
@@ -45,7 +47,7 @@ class Consensus {
     Channel appends_, news_, confirming_, confirmed_;
   };
 
-  History& history_;
+  LogWitness& history_;
   const Time latency_ = one_of({kMillisecond / 2, 4 * kMillisecond, 20 * kMillisecond});
   std::deque<Member> members_;
   std::vector<std::string> entries_;

@@ -12,16 +12,25 @@ namespace ahead::sim {
 
 inline constexpr Time kLockLease = 700 * kMillisecond, kOrphanGrace = 500 * kMillisecond;
 
-class History {
+// What a judge hears of one volume's log and sequencers.
+class LogWitness {
+ public:
+  virtual ~LogWitness() = default;
+  virtual void committed(std::string_view entry) = 0;
+  virtual void elected(Epoch) {}
+  // That epoch's sequencer has had a message from this session.
+  virtual void heard(Epoch, SessionId) {}
+};
+
+class History final : public LogWitness {
  public:
   void submitted(const Batch& batch);
-  void committed(std::string_view entry);
+  void committed(std::string_view entry) override;
   void answered(const Batch& batch, const Result<Judgement>& answer);
   void ending(StreamId stream) { streams_[stream].ending = true; }
   void leased(Ino first);
-  void elected(Epoch epoch);
-  // That epoch's sequencer has had a message from this session.
-  void heard(Epoch epoch, SessionId session);
+  void elected(Epoch epoch) override;
+  void heard(Epoch epoch, SessionId session) override;
 
   // The newest state, or one a little older.
   const Model& recent() const;

@@ -29,7 +29,7 @@ Ino Model::find(std::string_view name) const {
 
 bool Model::holds(const Guess& guess) const {
   if (guess.aspect == Aspect::name) return find(guess.name) == Ino{guess.value};
-  if (guess.ino == Ino::root) return guess.value == names_version;
+  if (is_volume_root(guess.ino)) return guess.value == names_version;
   return files.contains(guess.ino) && files.at(guess.ino).version == guess.value;
 }
 

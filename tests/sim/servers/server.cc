@@ -12,7 +12,8 @@ Clock::time_point moment(Time time) { return Clock::time_point(std::chrono::nano
 
 }  // namespace
 
-Server::Server(Log& log, History& history) : log_(log), history_(history) {
+Server::Server(Log& log, LogWitness& history, Place place)
+    : log_(log), history_(history), place_(std::move(place)) {
   log_.start(0, *this);
   keep_ticking();
 }
@@ -23,17 +24,18 @@ void Server::keep_ticking() {
   after(kTick, [this] { keep_ticking(); });
 }
 
-void Server::crash() {
+void Server::crash(Time at_least) {
   if (!std::exchange(running_, false)) return;
   count("server crashes");
   log_.stop();
   for (Guest& guest : guests_) guest.closed = true;
   follow({});
   store_ = flushed_;
-  after(up_to(kSecond), [this] {
-    running_ = true;
-    log_.start(store_.applied(), *this);
-  });
+  after(at_least + up_to(kSecond), [this] { restart(); });
+}
+
+void Server::restart() {
+  if (!std::exchange(running_, true)) log_.start(store_.applied(), *this);
 }
 
 void Server::committed(Position first, std::vector<std::string> entries) {
@@ -52,10 +54,13 @@ void Server::lead(Epoch epoch, Position last) {
                          .cache_bytes = one_of({uint64_t{0}, kMiB}),
                          .inline_content_bytes = one_of({uint64_t{0}, kInlineContentBytes}),
                          .lock_lease = kLockLease,
-                         .orphan_grace = kOrphanGrace,
+                         .orphan_grace = place_.orphan_grace,
+                         .volume = place_.volume,
                          .root = root,
-                         .secret = kShareSecret},
+                         .secret = kShareSecret,
+                         .send_to_volume = std::bind_front(place_.send_to_volume, std::ref(*this))},
       store_, log_, counters_);
+  if (place_.send_to_volume) sequencer_->take_office(moment(now()));
   scheduler_.emplace(std::bind_front(&Server::run_job, this));
 }
 
@@ -64,6 +69,7 @@ void Server::follow(const Guidance&) {
   scheduler_.reset();
   sequencer_.reset();
   inbox_.clear();
+  errands_.clear();
   loads_.clear();
   for (Guest& guest : guests_) {
     if (guest.epoch != Epoch::none) reply(guest, Refusal{.reason = "deposed"});
@@ -89,6 +95,8 @@ void Server::receive(Guest& guest, ToServer message) {
   } else if (std::holds_alternative<Ping>(message)) {
     if (now() >= paused_until_) reply(guest, Pong{});
     return enqueue(guest, std::move(message));
+  } else if (auto* neighbour = std::get_if<FromVolume>(&message)) {
+    return receive(guest, std::move(*neighbour));
   } else if (const auto* presented = std::get_if<PresentHandles>(&message)) {
     count("presentations of handles");
     return expect(guest.caller->handles->present(presented->handles), "a handle was refused");
@@ -103,10 +111,41 @@ void Server::receive(Guest& guest, ToServer message) {
   pass_on(guest, std::move(message));
 }
 
+void Server::receive(Guest& guest, FromVolume message) {
+  if (!guest.asker) {
+    if (!leads()) return reply(guest, Refusal{.reason = "not the sequencer"});
+    guest.epoch = epoch_;
+    guest.asker = std::make_shared<Asker>(
+        Asker{[this, &guest](const ToClient& answer) { reply(guest, answer); }});
+  }
+  log_.confirm(guest.epoch, [this, &guest, message = std::move(message)] {
+    if (!leads() || guest.epoch != epoch_) return;
+    errands_.emplace_back([this, &guest, message] { sequencer_->hear(guest.asker, message); });
+    for (const auto& [id, body] : message.questions) {
+      const auto* const check = std::get_if<CheckGuesses>(&body);
+      if (!check) continue;
+      Work& work =
+          inbox_.emplace_back(Work{Sequencer::caller_for(guest.asker, id, *check), check->batch});
+      work.wants = Wants::of(check->batch, place_.volume);
+    }
+    wake();
+  });
+}
+
+void Server::hear(VolumeId volume, std::optional<ToVolume> news) {
+  log_.confirm(epoch_, [this, epoch = epoch_, volume, news = std::move(news)] {
+    if (!leads() || epoch != epoch_) return;
+    errands_.emplace_back([this, volume, news] { sequencer_->hear(volume, news); });
+    wake();
+  });
+}
+
 void Server::pass_on(Guest& guest, std::optional<ToServer> message) {
   log_.confirm(guest.epoch, [this, &guest, message = std::move(message)] {
     if (!leads() || guest.epoch != epoch_) return;
-    enqueue(guest, message);
+    if (!guest.asker) return enqueue(guest, message);
+    errands_.emplace_back([this, &guest] { sequencer_->disconnect(guest.asker); });
+    wake();
   });
 }
 
@@ -146,7 +185,7 @@ void Server::land_some() {
 
 void Server::enqueue(Guest& guest, std::optional<ToServer> message) {
   Work& work = inbox_.emplace_back(Work{guest.caller, std::move(message)});
-  if (work.batch()) work.wants = Wants::of(*work.batch());
+  if (work.batch()) work.wants = Wants::of(*work.batch(), place_.volume);
   work.respond = [this, &guest](ToClient answer) {
     if (auto* judged = std::get_if<Judgement>(&answer)) add_small_contents(store_, judged->facts);
     reply(guest, answer);
@@ -155,6 +194,8 @@ void Server::enqueue(Guest& guest, std::optional<ToServer> message) {
 }
 
 void Server::work() {
+  if (place_.send_to_volume) sequencer_->set_clock(moment(now()));
+  for (const Event& errand : std::exchange(errands_, {})) errand();
   sequencer_->saved(store_.applied());
   if (percent(applying_percent_)) sequencer_->committed(store_.applied());
   if (std::exchange(tick_due_, false)) sequencer_->tick(kTick, false);
@@ -174,6 +215,7 @@ void Server::work() {
   sequencer_->set_busy(percent(busy_percent_));
   scheduler_->begin_group();
   for (Scheduler::Queue* const queue : group) visit(*queue);
+  for (const void* const obstacle : sequencer_->take_woken()) scheduler_->wake_followers(obstacle);
   sequencer_->close_entry();
   if (scheduler_->ready() > 0) wake();
 }
@@ -203,9 +245,10 @@ void Server::visit(Scheduler::Queue& queue) {
     if (earlier_job) scheduler_->release_job(queue, earlier_job.get());
 
     if (progress.kind == Kind::needs_content) return scheduler_->wait_for_own_job(queue);
+    if (progress.kind == Kind::waiting) return scheduler_->wait_for(queue, progress.obstacle);
     if (progress.kind == Kind::file_reserved) {
       count("batches that waited for a reserved file");
-      return scheduler_->wait_for_job(queue, progress.obstacle);
+      return scheduler_->wait_for(queue, progress.obstacle);
     }
     if (progress.kind == Kind::done) queue.work.pop_front();
   }

@@ -16,11 +16,25 @@ inline const Hash kShareSecret = hash_chunk("the secret of the share");
 // server/sequencer/thread/sequencer_thread.cc do, but without threads.
 class Server final : private LogListener {
  public:
-  Server(Log& log, History& history);
+  // Only for a share of several volumes.
+  struct Place {
+    VolumeId volume{};
+    Time orphan_grace = kOrphanGrace;
+    // Carries a message to that volume's sequencer, and gives back what comes of it to hear().
+    std::function<void(Server&, VolumeId, FromVolume)> send_to_volume;
+  };
+
+  Server(Log& log, LogWitness& history) : Server(log, history, Place()) {}
+  Server(Log& log, LogWitness& history, Place place);
 
   void accept(Wire& wire);
   // Loses all but its last flush, and comes back later.
-  void crash();
+  void crash(Time at_least = 0);
+  void restart();
+  bool is_running() const { return running_; }
+  void hear(VolumeId volume, std::optional<ToVolume> news);
+  Epoch epoch() const { return epoch_; }
+  VolumeId volume() const { return place_.volume; }
   void pause(Time time) { paused_until_ = now() + time; }
 
   bool leads() const { return sequencer_.has_value(); }
@@ -33,6 +47,7 @@ class Server final : private LogListener {
     std::shared_ptr<Caller> caller;
     Epoch epoch{};  // in which it said hello
     bool closed = false;
+    std::shared_ptr<Asker> asker;  // if it is another volume's sequencer
   };
   struct Load {
     std::vector<std::string> keys;
@@ -45,6 +60,7 @@ class Server final : private LogListener {
   void failed(const Error&) override {}
 
   void receive(Guest& guest, ToServer message);
+  void receive(Guest& guest, FromVolume message);
   void pass_on(Guest& guest, std::optional<ToServer> message);
   void reply(Guest& guest, const ToClient& message);
   void wake();
@@ -57,7 +73,8 @@ class Server final : private LogListener {
   void keep_ticking();
 
   Log& log_;
-  History& history_;
+  LogWitness& history_;
+  const Place place_;
   bool running_ = true;
   Time paused_until_ = 0;
   MemoryStore store_, flushed_;
@@ -68,6 +85,7 @@ class Server final : private LogListener {
   std::optional<Sequencer> sequencer_;
   std::optional<Scheduler> scheduler_;
   std::list<Work> inbox_;
+  std::vector<Event> errands_;
   std::vector<Load> loads_;
   const int busy_percent_ = one_of({0, 0, 50, 100});
   const int landing_percent_ = one_of({5, 50, 100});

@@ -90,6 +90,7 @@ std::set<std::string> layouts_of_today() {
   ADD(AppendEndsRow);
   // Sent.
   ADD(ToServer), ADD(ToClient), ADD(Request::Question);
+  ADD(VolumeQuestion::Body), ADD(Crossing);
   ADD(PeerCall), ADD(PeerReply), ADD(PeerRequest), ADD(Report), ADD(Snapshot);
 #undef ADD
   return all.lines;

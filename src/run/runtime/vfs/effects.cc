@@ -14,8 +14,9 @@ long admit_effect(Risk risk) {
   return need_checkpoint();
 }
 
-long admit_change() {
+long admit_change(VolumeId volume) {
   Journal& journal = job().journal;
+  if (journal.close_batch_unless_it_may_change(volume)) return need_nothing();
   const Position effect = actor().antecedents.effect;
   if (effect <= journal.confirmed) return 0;
   // Each barrier takes a round trip to pass. Without a bound, Ctrl-C in a loop that alternates

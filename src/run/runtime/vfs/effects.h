@@ -14,8 +14,8 @@ inline constexpr long kMustWait = kUseMount;
 long admit_effect(Risk risk) REQUIRES_JOB_LOCK;
 
 // Comes before a change to the share is journaled. If the change follows from an effect in the open
-// batch, that batch is closed and the attempt starts again.
-long admit_change() REQUIRES_JOB_LOCK;
+// batch, or that batch has changed another volume, it is closed and the attempt starts again.
+long admit_change(VolumeId volume) REQUIRES_JOB_LOCK;
 
 // Sets `risk` for a write to a private file or to the job's log: none if room has been reserved for
 // it, and otherwise testable.

@@ -4,7 +4,7 @@
 
 namespace ahead::server {
 
-Wants Wants::of(const Batch& batch) {
+Wants Wants::of(const Batch& batch, VolumeId volume) {
   constexpr size_t kUsualRows = 48, kUsualKeyBytes = 16;
   Wants wants;
   wants.rows.reserve(kUsualRows);
@@ -37,6 +37,7 @@ Wants Wants::of(const Batch& batch) {
   for (uint32_t left = kMaxBatchWork / kWorkPerStep; const auto step = reader.next();) {
     if (left-- == 0) break;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
+      if (volume_of(*guess) != volume) continue;
       if (guess->name.empty()) {
         add_inode(guess->ino, last_ino);
       } else {

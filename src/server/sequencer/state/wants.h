@@ -32,7 +32,7 @@ struct Wants {
     const char* keys = nullptr;
   };
 
-  static Wants of(const Batch& batch);
+  static Wants of(const Batch& batch, VolumeId volume = {});
 
   Part part(size_t first = 0, size_t most = SIZE_MAX) const {
     return {std::span(rows).subspan(first, std::min(most, rows.size() - first)), keys.data()};

@@ -203,7 +203,7 @@ void Scheduler::start_jobs(User& user, bool is_large) {
 
 void Scheduler::job_done(Queue& queue) { line_up(queue); }
 
-void Scheduler::wait_for_job(Queue& queue, const ContentJob* obstacle) {
+void Scheduler::wait_for(Queue& queue, const void* obstacle) {
   Queue& own = split_off_stream(queue);
   followers_[obstacle].push_back(&own);
 }

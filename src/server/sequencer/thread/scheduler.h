@@ -81,9 +81,12 @@ class Scheduler {
   void charge(Queue& queue, Clock::time_point began, Clock::time_point now, uint64_t logged_bytes,
               Position position);
 
-  // The first batch has a job to run, or needs a file that another's job has reserved.
+  // The first batch has a job to run, or waits for something else, such as a file that another's
+  // job has reserved.
   void wait_for_own_job(Queue& queue);
-  void wait_for_job(Queue& queue, const ContentJob* obstacle);
+  void wait_for(Queue& queue, const void* obstacle);
+  // Returns whether anybody was waiting for it.
+  bool wake_followers(const void* obstacle);
   void job_done(Queue& queue);
   // The job's batch has been handled again. Returns whether anybody was waiting for that.
   bool release_job(Queue& queue, const ContentJob* job);
@@ -127,7 +130,6 @@ class Scheduler {
   const Queue* stream_to_end(const Queue& queue) const;
   Queue& split_off_stream(Queue& queue);
   void start_jobs(User& user, bool is_large);
-  bool wake_followers(const void* obstacle);
 
   const RunJob run_job_;
   Clock::time_point now_;

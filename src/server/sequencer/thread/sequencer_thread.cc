@@ -72,6 +72,9 @@ class SequencerThread::Loop {
   bool can_gather() const { return scheduler_.ready() > 0 && groups_.size() < kGroupsAtOnce; }
   std::list<Group>::iterator next_to_handle();
   void tick();
+  void wake_waiters() {
+    for (const void* const obstacle : sequencer_.take_woken()) scheduler_.wake_followers(obstacle);
+  }
 
   void gather_group();
   void gather(Queue& queue, size_t most_messages, Group& group, Gathered& gathered);
@@ -127,6 +130,7 @@ void SequencerThread::Loop::run() {
     dispatcher_.dispatch();
     scheduler_.advance(start, news.saved, news.committed);
     for (Queue* const queue : news.jobs_done) scheduler_.job_done(*queue);
+    for (const Errand& errand : news.errands) errand(sequencer_);
     scheduler_.add(news.arrived, start);
     // Ticks that were missed are not made up: a server that was paused takes nobody's locks.
     if (start >= next_tick) {
@@ -134,9 +138,11 @@ void SequencerThread::Loop::run() {
       next_tick = start + kTick;
     }
 
+    wake_waiters();
     if (can_gather()) gather_group();
     land_loaded();
     if (const auto group = next_to_handle(); group != groups_.end()) handle_group(group);
+    wake_waiters();
     sequencer_.close_entry();
     dispatcher_.dispatch();
 
@@ -273,8 +279,8 @@ void SequencerThread::Loop::visit(const Group& group, const Visit& next) {
     if (earlier_job && scheduler_.release_job(queue, earlier_job.get())) index = next.end;
 
     if (progress.kind == Kind::needs_content) return scheduler_.wait_for_own_job(queue);
-    if (progress.kind == Kind::file_reserved)
-      return scheduler_.wait_for_job(queue, progress.obstacle);
+    if (progress.kind == Kind::file_reserved || progress.kind == Kind::waiting)
+      return scheduler_.wait_for(queue, progress.obstacle);
     if (progress.kind == Kind::unfinished) break;
     batches_since_tick_ += work.batch() != nullptr;
     work.job = earlier_job;  // to be freed with the rest, on another thread
@@ -309,6 +315,10 @@ void SequencerThread::submit(Work work) {
   tell([&](News& news) { news.arrived.splice(news.arrived.end(), node); });
 }
 
+void SequencerThread::run(Errand errand) {
+  tell([&](News& news) { news.errands.push_back(std::move(errand)); });
+}
+
 void SequencerThread::saved(Position position) {
   tell([&](News& news) { news.saved = position; });
 }
@@ -319,9 +329,11 @@ void SequencerThread::committed(Position position) {
 
 void SequencerThread::stop() {
   std::list<Work> dropped;
+  std::vector<Errand> errands;
   tell([&](News& news) {
     news.stopping = true;
     dropped.swap(news.arrived);
+    errands.swap(news.errands);
   });
   if (thread_.joinable()) thread_.join();
 }
@@ -332,8 +344,12 @@ SequencerThread::News SequencerThread::take_news(Clock::time_point deadline) {
     changed_.wait_until(lock, deadline, [this] { return has_news_; });
   }
   has_news_ = false;
-  return {std::exchange(news_.arrived, {}), std::exchange(news_.jobs_done, {}), news_.saved,
-          news_.committed, news_.stopping};
+  return {std::exchange(news_.arrived, {}),
+          std::exchange(news_.jobs_done, {}),
+          std::exchange(news_.errands, {}),
+          news_.saved,
+          news_.committed,
+          news_.stopping};
 }
 
 }  // namespace ahead::server

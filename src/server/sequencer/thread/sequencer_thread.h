@@ -33,6 +33,10 @@ class SequencerThread {
 
   Epoch epoch() const { return epoch_; }
   void submit(Work work);
+  // For what costs next to nothing and must not wait for a turn, such as another volume's
+  // heartbeat.
+  using Errand = std::function<void(Sequencer&)>;
+  void run(Errand errand);
   void saved(Position position);
   void committed(Position position);
   // Drops whatever is unanswered, and whatever comes later.
@@ -45,6 +49,7 @@ class SequencerThread {
   struct News {
     std::list<Work> arrived;
     std::vector<Scheduler::Queue*> jobs_done;
+    std::vector<Errand> errands;
     Position saved = 0, committed = 0;
     bool stopping = false;
   };

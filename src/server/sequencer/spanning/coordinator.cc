@@ -1,0 +1,259 @@
+#include "server/sequencer/spanning/coordinator.h"
+
+#include "wire/protocol/steps.h"
+
+namespace ahead::server {
+namespace {
+
+// A writer is usually through after one of these. If not, it is waiting for a recall.
+constexpr uint32_t kQuickRetries = 8;
+
+bool has_passed(const std::optional<Judgement>& answer) {
+  return answer && answer->verdict.outcome == Verdict::Outcome::passed;
+}
+
+void move_to_end(auto& all, auto& more) { std::ranges::move(more, std::back_inserter(all)); }
+
+}  // namespace
+
+Coordinator::Waiter& Coordinator::waiter_for(const Caller& caller, const Batch& batch,
+                                             Time time_of_day) {
+  Waiter& waiter =
+      waiters_.try_emplace({batch.stream, &caller}, Waiter{batch.id, time_of_day}).first->second;
+  AHEAD_CHECK(waiter.batch == batch.id);
+  return waiter;
+}
+
+Coordinator::Admission Coordinator::admit(const Caller& caller, const Batch& batch,
+                                          Time time_of_day) {
+  const Crossing* const crossing = batch.crossing ? &*batch.crossing : nullptr;
+  const bool follows = crossing && crossing->follows != 0;
+  const bool is_dated = batch.date && batch.dated_steps > 0;
+  const bool has_foreign_date = is_dated && territory_.is_another(batch.date->volume);
+  const bool is_known = !waiters_.empty() && waiters_.contains({batch.stream, &caller});
+  if (!is_known && crossing && !crossing->guards.empty()) {
+    split(caller, batch, time_of_day);
+  } else if (!is_known && !follows && !has_foreign_date) {
+    return {};
+  }
+
+  Waiter& waiter = waiter_for(caller, batch, time_of_day);
+  if (waiter.asked == 0) waiter.asked = neighbours_.now();
+  if (follows && !waiter.predecessor) return await_predecessor(waiter, caller, batch);
+  if (follows && !has_passed(waiter.predecessor)) return {.is_skipped = true};
+  if (has_foreign_date && !waiter.has_tried_to_convert) {
+    // A date that cannot be converted is refused, and the job takes another. So it is not held up
+    // by a volume that it has merely heard from.
+    if (neighbours_.knows_clock_of(batch.date->volume)) {
+      waiter.converted_date = neighbours_.to_own_clock(*batch.date);
+    } else if (neighbours_.now() - waiter.asked < kReadLockTrustNanoseconds) {
+      return probe(waiter, batch.date->volume);
+    }
+    neighbours_.forget(waiter.question);
+    waiter.has_tried_to_convert = true;
+  }
+  Admission admission = check_parts(
+      waiter, caller, is_dated && !has_foreign_date ? batch.date->time : waiter.converted_date);
+  if (admission.obstacle) return admission;
+  admission.date = waiter.converted_date;
+  waiter.asked = 0;
+  if (follows) admission.floor = waiter.predecessor->floor;
+  return admission;
+}
+
+Coordinator::Admission Coordinator::await_predecessor(Waiter& waiter, const Caller& caller,
+                                                      const Batch& batch) {
+  const Crossing& crossing = *batch.crossing;
+  if (!territory_.is_another(crossing.follows_in)) return {.is_skipped = true};
+  if (waiter.question == 0) {
+    waiter.question = neighbours_.ask(crossing.follows_in,
+                                      AwaitBatch{caller.user.uid, caller.session, batch.stream,
+                                                 crossing.follows, crossing.attempt},
+                                      [this, &waiter](std::optional<Judgement> answer) {
+                                        neighbours_.forget(waiter.question);
+                                        if (answer) waiter.asked = 0;
+                                        waiter.predecessor = std::move(answer);
+                                        wake_(&waiter);
+                                      });
+  }
+  // It may be in the middle of a long upload, so its volume is not to blame.
+  return {.obstacle = wait_or_give_up(waiter, crossing.follows_in).obstacle,
+          .is_skipped = neighbours_.now() - waiter.asked > kNeighbourPatienceNanoseconds};
+}
+
+void Coordinator::split(const Caller& caller, const Batch& batch, Time time_of_day) {
+  struct Gathered {
+    StepWriter writer;
+    Part part;
+  };
+  std::map<VolumeId, Gathered> by_volume;
+  StepReader reader(batch.steps);
+  for (uint32_t index = 0;
+       const Step* const step = index < kMaxBatchSteps ? reader.next() : nullptr; index++) {
+    const auto* const guess = std::get_if<Guess>(step);
+    if (!guess || territory_.owner_of(*guess, caller.user) != Territory::Owner::elsewhere) continue;
+    Gathered& gathered = by_volume[volume_of(*guess)];
+    gathered.writer.add(*guess);
+    gathered.part.steps.push_back(index);
+    gathered.part.batch.dated_steps += index < batch.dated_steps;
+  }
+  for (const auto& [volume, stream] :
+       batch.crossing ? std::span(batch.crossing->guards) : std::span<const ForeignGuard>()) {
+    if (territory_.is_another(volume)) by_volume[volume].part.batch.guards.push_back(stream);
+  }
+
+  Waiter& waiter = waiter_for(caller, batch, time_of_day);
+  AHEAD_CHECK(waiter.parts.empty());
+  for (auto& [volume, gathered] : by_volume) {
+    Part& part = waiter.parts.emplace_back(std::move(gathered.part));
+    part.volume = volume;
+    part.batch.stream = batch.stream;
+    part.batch.id = batch.id;
+    part.batch.steps = std::move(gathered.writer).finish();
+  }
+}
+
+Coordinator::Admission Coordinator::check_parts(Waiter& waiter, const Caller& caller,
+                                                std::optional<Time> date) {
+  if (waiter.parts.empty()) return {};
+  for (const Part& part : waiter.parts) {
+    // Its locks in one volume would hold up writers there for as long as another is down.
+    if (waiter.parts.size() > 1 && !neighbours_.is_responsive(part.volume)) {
+      release(waiter);
+      return probe(waiter, part.volume);
+    }
+    if (part.answer && part.answer->deferred) {
+      release(waiter);
+      waiter.refusals++;
+      waiter.asked = neighbours_.now();
+    }
+  }
+  if (waiter.refusals > kQuickRetries) return {.obstacle = &waiter};
+
+  for (Part& part : waiter.parts) {
+    if (part.question != 0) continue;
+    if (date && part.batch.dated_steps > 0) {
+      if (!neighbours_.knows_clock_of(part.volume)) return probe(waiter, part.volume);
+      part.batch.date = neighbours_.to_clock_of(part.volume, *date);
+    }
+    ask_to_check(waiter, part, caller);
+  }
+  for (const Part& part : waiter.parts) {
+    if (part.answer) continue;
+    return neighbours_.is_responsive(part.volume) ? Admission{.obstacle = &waiter}
+                                                  : wait_or_give_up(waiter, part.volume);
+  }
+  for (const Part& part : waiter.parts) {
+    if (has_passed(part.answer) && !neighbours_.keeps_our_locks(part.volume))
+      return probe(waiter, part.volume);
+  }
+  uint32_t checked = 0;
+  for (const Part& part : waiter.parts) checked += part.steps.size();
+  return {.checked = checked};
+}
+
+void Coordinator::ask_to_check(Waiter& waiter, Part& part, const Caller& caller) {
+  part.question =
+      neighbours_.ask(part.volume,
+                      CheckGuesses{caller.user, caller.session, part.batch,
+                                   caller.handles->in_volume(part.volume), waiter.since},
+                      [this, &waiter, &part](std::optional<Judgement> answer) {
+                        if (!answer) part.question = 0;
+                        part.answer = std::move(answer);
+                        const bool is_complete = std::ranges::all_of(
+                            waiter.parts, [](const Part& one) { return bool(one.answer); });
+                        if (is_complete || !has_passed(part.answer)) wake_(&waiter);
+                      });
+}
+
+Coordinator::Admission Coordinator::probe(Waiter& waiter, VolumeId volume) {
+  if (waiter.question == 0) {
+    waiter.question = neighbours_.ask(volume, Probe{}, [this, &waiter](const auto&) {
+      neighbours_.forget(waiter.question);
+      wake_(&waiter);
+    });
+  }
+  return wait_or_give_up(waiter, volume);
+}
+
+Coordinator::Admission Coordinator::wait_or_give_up(Waiter& waiter, VolumeId volume) {
+  if (neighbours_.now() - waiter.asked <= kNeighbourPatienceNanoseconds)
+    return {.obstacle = &waiter};
+  return {.is_skipped = true, .unreachable = volume};
+}
+
+void Coordinator::release(Waiter& waiter) {
+  for (Part& part : waiter.parts) {
+    neighbours_.forget(part.question);
+    part.answer.reset();
+  }
+}
+
+bool Coordinator::were_all_right(WaiterId batch) const {
+  return std::ranges::all_of(waiters_.at(batch).parts,
+                             [](const Part& part) { return has_passed(part.answer); });
+}
+
+void Coordinator::add_findings(WaiterId batch, Judgement& judgement) {
+  std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
+  for (Part& part : waiters_.at(batch).parts) {
+    Judgement& found = *part.answer;
+    judgement.fenced |= found.fenced;
+    for (Conflict conflict : found.verdict.conflicts) {
+      conflict.step = conflict.step < part.steps.size() ? part.steps[conflict.step] : 0;
+      conflicts.push_back(conflict);
+    }
+    move_to_end(judgement.facts.chunks, found.facts.chunks);
+    move_to_end(judgement.facts.inodes, found.facts.inodes);
+    move_to_end(judgement.facts.names, found.facts.names);
+    move_to_end(judgement.facts.gone, found.facts.gone);
+  }
+  if (judgement.fenced) conflicts = {{0, ENOLCK}};
+  // As in one volume, a date is objected to only if nothing else is wrong, and nothing is said of
+  // the steps after a mutation that was refused.
+  std::ranges::stable_sort(conflicts, {}, &Conflict::step);
+  if (std::ranges::all_of(conflicts, &Conflict::is_about_date)) return;
+  std::erase_if(conflicts, std::mem_fn(&Conflict::is_about_date));
+  const auto refused =
+      std::ranges::find_if(conflicts, [](const Conflict& one) { return one.error != 0; });
+  if (refused != conflicts.end()) conflicts.erase(refused + 1, conflicts.end());
+}
+
+Seniority Coordinator::seniority_of(WaiterId batch, Time time_of_day) const {
+  const auto found = waiters_.find(batch);
+  return {found == waiters_.end() ? time_of_day : found->second.since, batch.stream};
+}
+
+void Coordinator::release_locks(WaiterId batch) {
+  if (const auto found = waiters_.find(batch); found != waiters_.end()) release(found->second);
+}
+
+void Coordinator::finish(WaiterId batch, Position position) {
+  if (waiters_.empty()) return;
+  const auto found = waiters_.find(batch);
+  if (found == waiters_.end()) return;
+  neighbours_.forget(found->second.question);
+  for (Part& part : found->second.parts) neighbours_.forget_after(part.question, position);
+  waiters_.erase(found);
+}
+
+void Coordinator::disconnect(const Caller& caller) {
+  std::vector<WaiterId> own;
+  for (const auto& [batch, waiter] : waiters_) {
+    if (batch.caller != &caller) continue;
+    own.push_back(batch);
+    wake_(&waiter);
+  }
+  for (const WaiterId& batch : own) finish(batch, 0);
+}
+
+void Coordinator::tick() {
+  for (auto& [batch, waiter] : waiters_) {
+    const bool is_resting = std::exchange(waiter.refusals, 0) > kQuickRetries;
+    if (is_resting ||
+        (waiter.asked != 0 && neighbours_.now() - waiter.asked > kReadLockTrustNanoseconds))
+      wake_(&waiter);
+  }
+}
+
+}  // namespace ahead::server

@@ -1,0 +1,89 @@
+// Gathers what a batch needs from other volumes before it can be judged here: that the batch before
+// it has passed, if that went to another volume, and that its guesses about other volumes are
+// right.
+//
+// Invariants:
+//  - Guesses are checked only once the predecessor has been saved, since they may be about what it
+//    wrote.
+//  - When admit() says that a batch is ready, and its foreign guesses were all right, it holds read
+//    locks on all of them. They are released once whatever its verdict depends on has been saved.
+//  - Nothing of a batch is written before that. So a wrong guess in one volume keeps the writes
+//    that follow from it off every disk.
+//  - A batch waits for a silent volume for kNeighbourPatienceNanoseconds at most, and holds no lock
+//    meanwhile. It is then skipped, and its client sends it again once that volume answers.
+#pragma once
+
+#include "server/sequencer/spanning/read_locks.h"
+#include "server/sequencer/spanning/territory.h"
+
+namespace ahead::server {
+
+class Coordinator {
+ public:
+  struct Admission {
+    const void* obstacle = nullptr;  // if it has to wait
+    bool is_skipped = false;
+    std::optional<VolumeId> unreachable;  // why, unless its predecessor did not pass
+    std::optional<uint32_t> checked;      // how many foreign guesses have been judged
+    std::optional<Time> date;             // by our clock, if the batch's own is by another volume's
+    std::optional<TimeFloor> floor;       // of its predecessor
+  };
+
+  Coordinator(Neighbours& neighbours, Territory& territory, ReadLocks::Wake wake)
+      : neighbours_(neighbours), territory_(territory), wake_(std::move(wake)) {}
+
+  // Each time that a batch is about to be tried. It costs nothing for one that stays in this
+  // volume.
+  Admission admit(const Caller& caller, const Batch& batch, Time time_of_day);
+  // The batch has turned out to have foreign guesses. It must be admitted again.
+  void split(const Caller& caller, const Batch& batch, Time time_of_day);
+
+  // These two are for a batch that is checked.
+  bool were_all_right(WaiterId batch) const;
+  // Adds what was wrong elsewhere to a verdict that has what was wrong here.
+  void add_findings(WaiterId batch, Judgement& judgement);
+
+  Seniority seniority_of(WaiterId batch, Time time_of_day) const;
+  // For a batch that has to wait here, and will be checked afresh.
+  void release_locks(WaiterId batch);
+  // Its verdict leaves once that entry has been saved.
+  void finish(WaiterId batch, Position position);
+  void disconnect(const Caller& caller);
+  void tick();
+
+ private:
+  // A batch's guesses about one other volume.
+  struct Part {
+    VolumeId volume{};
+    Batch batch;
+    std::vector<uint32_t> steps;  // the index of each in the whole batch
+    uint64_t question = 0;
+    std::optional<Judgement> answer;
+  };
+  struct Waiter {
+    uint64_t batch = 0;
+    Time since = 0;         // by the time of day
+    Time asked = 0;         // when it began to wait for other volumes, by the steady clock
+    uint64_t question = 0;  // about its predecessor, or a probe
+    std::optional<Judgement> predecessor;
+    std::optional<Time> converted_date;
+    bool has_tried_to_convert = false;
+    std::vector<Part> parts;
+    uint32_t refusals = 0;  // for the sake of older writers, since the last tick
+  };
+
+  Waiter& waiter_for(const Caller& caller, const Batch& batch, Time time_of_day);
+  Admission await_predecessor(Waiter& waiter, const Caller& caller, const Batch& batch);
+  Admission check_parts(Waiter& waiter, const Caller& caller, std::optional<Time> date);
+  void ask_to_check(Waiter& waiter, Part& part, const Caller& caller);
+  Admission probe(Waiter& waiter, VolumeId volume);
+  Admission wait_or_give_up(Waiter& waiter, VolumeId volume);
+  void release(Waiter& waiter);
+
+  Neighbours& neighbours_;
+  Territory& territory_;
+  const ReadLocks::Wake wake_;
+  std::map<WaiterId, Waiter> waiters_;
+};
+
+}  // namespace ahead::server

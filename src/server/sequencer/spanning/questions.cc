@@ -1,0 +1,99 @@
+// The Sequencer's answers to the sequencers of other volumes.
+#include "server/sequencer/sequencer.h"
+
+namespace ahead::server {
+
+std::shared_ptr<Caller> Sequencer::caller_for(const std::shared_ptr<Asker>& asker,
+                                              uint64_t question, const CheckGuesses& check) {
+  auto caller = std::make_shared<Caller>(Caller{.user = check.user, .session = check.session});
+  caller->own_version = caller->version = kNewestVersion;
+  caller->current = true;
+  caller->check = {asker, question, check.waiting_since};
+  for (const SignedHandle& handle : check.handles) caller->handles->add(handle.ino, handle.version);
+  return caller;
+}
+
+ToVolume Sequencer::answer_for(const Asker& asker, uint64_t question, Judgement judgement) const {
+  judgement.verdict.clock = backdating_.now();
+  return {question, asker.sent, std::move(judgement)};
+}
+
+void Sequencer::hear(const std::shared_ptr<Asker>& asker, const FromVolume& message) {
+  for (const uint64_t question : message.releases) read_locks_.release(*asker, question);
+  if (asker->dismissed) return;
+  asker->volume = message.volume;
+  asker->heard = neighbours_.now();
+  asker->sent = message.sent;
+  for (const auto& [id, body] : message.questions) {
+    if (const auto* awaited = std::get_if<AwaitBatch>(&body)) {
+      const Successor successor{asker, id, *awaited, neighbours_.now()};
+      const Caller* const caller = sessions_.caller_of(awaited->uid, awaited->session);
+      if (!caller || !tell_successor(successor, *caller))
+        successors_.emplace(awaited->stream, successor);
+    } else if (std::holds_alternative<RecallLocks>(body)) {
+      neighbours_.give_up_locks(message.volume);
+      post_after(last_written(), {asker->respond, answer_for(*asker, id)});
+    } else if (std::holds_alternative<Probe>(body)) {
+      post_after(0, {asker->respond, answer_for(*asker, id)});
+    }
+  }
+}
+
+// Only the connection remembers a batch without mutations. That is enough: until the client has
+// heard a batch's verdict it sends the batch again, and once it has, the successor need not ask.
+bool Sequencer::tell_successor(const Successor& successor, const Caller& caller) {
+  const AwaitBatch& awaited = successor.awaited;
+  const auto found = caller.streams.find(awaited.stream);
+  if (caller.user.uid != awaited.uid || caller.session != awaited.session ||
+      found == caller.streams.end())
+    return false;
+  const Caller::Latest& latest = found->second;
+  const bool has_passed = latest.passed == awaited.id && latest.passed_attempt == awaited.attempt;
+  if (!has_passed && latest.judged < std::pair(awaited.attempt, awaited.id)) return false;
+  ToVolume answer = answer_for(*successor.asker, successor.question);
+  answer.judgement.verdict.outcome =
+      has_passed ? Verdict::Outcome::passed : Verdict::Outcome::skipped;
+  if (has_passed) answer.judgement.floor = timestamps_.floor_of(awaited.stream);
+  post_after(has_passed ? latest.waits_for : 0, {successor.asker->respond, std::move(answer)});
+  return true;
+}
+
+void Sequencer::tell_successors(const Caller& caller, StreamId stream) {
+  for (auto [at, end] = successors_.equal_range(stream); at != end;)
+    at = tell_successor(at->second, caller) ? successors_.erase(at) : std::next(at);
+}
+
+ToClient Sequencer::check_guesses(Caller& caller, const Batch& batch, Attempt& attempt) {
+  Judgement judgement{.verdict = {batch.stream, batch.id, Verdict::Outcome::passed}};
+  if (lost_a_guard(caller, batch)) {
+    judgement.fenced = true;
+    judgement.verdict.outcome = Verdict::Outcome::failed;
+  } else if (const Status tried = try_batch(caller, batch, judgement, attempt); !tried) {
+    state_.undo();
+    return Refusal{.reason = tried.error().message};
+  }
+  add_alone(counters_.foreign_checks, 1);
+  return answer_for(*caller.check.asker, caller.check.question, std::move(judgement));
+}
+
+// A guard may be fenced meanwhile, but nobody else gets one of its locks before the batch is saved.
+bool Sequencer::lock_facts(const Caller& caller, const Batch& batch,
+                           const Transaction& transaction) {
+  std::vector<FactKey> facts = transaction.facts_relied_on();
+  for (const StreamId guard : batch.guards)
+    std::ranges::transform(state_.find(stream_key(guard))->locked, std::back_inserter(facts),
+                           fact_key_of_locks);
+  return read_locks_.grant(caller.check.asker, caller.check.question, std::move(facts),
+                           {caller.check.waiting_since, batch.stream});
+}
+
+void Sequencer::tick_spanning() {
+  neighbours_.tick();
+  read_locks_.tick();
+  coordinator_.tick();
+  std::erase_if(successors_, [this](const auto& item) {
+    return neighbours_.now() - item.second.since > 2 * kNeighbourPatienceNanoseconds;
+  });
+}
+
+}  // namespace ahead::server

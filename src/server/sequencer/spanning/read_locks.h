@@ -1,0 +1,111 @@
+// The read locks that this volume has granted to the sequencers of other volumes.
+//
+// A batch that is judged elsewhere has had its guesses about this volume checked here. They must
+// stay true until it has been saved there, or two clients that each write one volume and then read
+// the other could both miss. So a batch of ours that would change a locked fact waits, usually for
+// the few milliseconds of the other volume's commit.
+//
+// Nobody waits for a lock while holding one, so there is no deadlock: a writer that has to wait
+// gives up its own locks elsewhere. It *claims* the facts instead, and a check by a younger batch
+// that meets a claim is refused and tried again. The oldest batch therefore always gets through,
+// however many keep reading the header that it writes.
+//
+// Locks are in memory, and cost no log entry. If their holder's connection is lost, or this volume
+// gets a new sequencer, the locks are *recalled*: the other volume's sequencer, whoever that now
+// is, is asked to say when no batch counts on them. Only if that volume gives no sign of life for
+// kReadLockLapseNanoseconds are they dropped unasked, so that a group that is down stops nobody
+// else. A holder judges no batch unless it has been heard here far more lately than that.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/hash/hash.h>
+
+#include "server/sequencer/sessions.h"
+#include "server/sequencer/spanning/neighbours.h"
+
+namespace ahead::server {
+
+// Stands for what one guess is about. A collision costs a wait, and never an answer.
+enum class FactKey : uint64_t {};
+
+inline FactKey fact_key(Ino ino, Aspect aspect, std::string_view name = {}) {
+  return FactKey{absl::HashOf(ino, aspect, name)};
+}
+// Who holds the flock and fcntl locks on a file.
+inline FactKey fact_key_of_locks(Ino ino) { return FactKey{absl::HashOf(ino)}; }
+
+// A connection from another volume's sequencer. Its owner sets `respond`, and touches nothing else.
+struct Asker {
+  Respond respond;
+  VolumeId volume{};
+  Time heard = 0;
+  Time sent = 0;           // the latest message that has been heard, by its own clock
+  bool dismissed = false;  // it gets no more locks or answers
+  uint64_t recall = 0;     // our question
+  bool inherited = false;  // it stands for whatever an earlier sequencer granted to that volume
+  absl::flat_hash_map<uint64_t, std::vector<FactKey>> locks;  // by question
+};
+
+// Which of two batches that are in each other's way goes first: the lower.
+using Seniority = std::pair<Time, StreamId>;
+// A stream's next batch on one connection.
+struct WaiterId {
+  auto operator<=>(const WaiterId&) const = default;
+
+  StreamId stream{};
+  const Caller* caller = nullptr;
+};
+
+class ReadLocks {
+ public:
+  using Wake = std::function<void(const void* obstacle)>;
+  using Dismiss = std::function<void(Asker&)>;
+
+  ReadLocks(StateCache& state, Neighbours& neighbours, Wake wake, Dismiss dismiss)
+      : state_(state),
+        neighbours_(neighbours),
+        wake_(std::move(wake)),
+        dismiss_(std::move(dismiss)) {}
+
+  // For a new sequencer: until they have been recalled, its predecessors' locks cover everything.
+  void inherit();
+
+  // False if an older batch is waiting to change one of the facts. It may keep a change of state.
+  bool grant(const std::shared_ptr<Asker>& asker, uint64_t question, std::vector<FactKey> facts,
+             Seniority seniority);
+  void release(Asker& asker, uint64_t question);
+  // Its connection has closed.
+  void lose(const std::shared_ptr<Asker>& asker);
+
+  bool any() const { return !locked_.empty() || inherited_ > 0; }
+  // Null if the batch may change these facts. Otherwise it has a claim on them, and is to wait for
+  // the obstacle that this returns.
+  const void* claim(WaiterId writer, std::vector<FactKey> facts, Seniority seniority);
+  void drop_claim(WaiterId writer);
+  void disconnect(const Caller& caller);
+  void tick();
+
+ private:
+  struct Claim {
+    std::vector<FactKey> facts;
+    Seniority seniority;
+    std::optional<FactKey> awaited;  // until it has been woken
+  };
+
+  void recall(const std::shared_ptr<Asker>& asker);
+  void drop(const std::shared_ptr<Asker>& asker);
+  void unlock(const std::vector<FactKey>& facts);
+  void wake_writers();
+
+  StateCache& state_;
+  Neighbours& neighbours_;
+  const Wake wake_;
+  const Dismiss dismiss_;
+  std::vector<std::shared_ptr<Asker>> askers_;  // that have been granted a lock, until dropped
+  size_t inherited_ = 0;                        // how many of them
+  absl::flat_hash_map<FactKey, uint32_t> locked_;
+  std::map<WaiterId, Claim> claims_;
+  absl::flat_hash_map<FactKey, absl::InlinedVector<Seniority, 1>> claimed_;
+};
+
+}  // namespace ahead::server

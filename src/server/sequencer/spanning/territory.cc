@@ -1,0 +1,44 @@
+#include "server/sequencer/spanning/territory.h"
+
+#include "server/store/access.h"
+
+namespace ahead::server {
+
+bool Territory::is_another(VolumeId volume) {
+  if (volume_ != VolumeId::root) return volume != volume_ && uint32_t(volume) < kMaxVolumes;
+  const VolumeTable* const table = state_.find(volume_table_key());
+  return volume != volume_ && table && table->find(volume);
+}
+
+// A guess about a volume that does not exist is simply wrong.
+Territory::Owner Territory::owner_of_foreign(const Guess& guess, const Identity& user) {
+  if (!is_another(volume_of(guess))) return Owner::here;
+  return volume_ != VolumeId::root && is_right_about_the_way(guess, user) ? Owner::confirmed
+                                                                          : Owner::elsewhere;
+}
+
+// In any doubt the folder's own volume is asked, which also knows how to correct a wrong guess.
+bool Territory::is_right_about_the_way(const Guess& guess, const Identity& user) {
+  if (above_.empty()) {
+    const InodeRow* row = state_.find(root_of(volume_));
+    while (row && row->inode.ino != Ino::root && (row = state_.find(row->inode.parent)))
+      above_.insert(above_.begin(), row->inode.ino);
+  }
+  if (std::ranges::find(above_, guess.ino) == above_.end()) return false;
+  for (const Ino ino : above_) {
+    const Inode& folder = state_.find(ino)->inode;
+    if (ino != guess.ino) {
+      if (passage_through(user, folder) != Passage::listable) return false;
+      continue;
+    }
+    if (guess.aspect == Aspect::access) return guess.value == folder.access_version;
+    if (guess.aspect != Aspect::name || guess.name.size() > kMaxName || !user.may(X_OK, folder))
+      return false;
+    if (guess.name == "..") return Ino{guess.value} == folder.parent;
+    const NameRow* const name = state_.find(name_key(ino, guess.name));
+    return name && name->ino == Ino{guess.value};
+  }
+  return false;
+}
+
+}  // namespace ahead::server
