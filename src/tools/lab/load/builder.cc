@@ -25,17 +25,19 @@ std::string name_of(Ino ino) { return std::to_string(static_cast<uint64_t>(ino))
 }  // namespace
 
 void Builder::prepare() {
-  folder_ = context_.sources.outputs();
-  if (context_.plan.one_folder) {
-    context_.statistics.ready++;
-    return;
-  }
-  const Ino own = new_ino();
+  folder_ = home_.outputs();
+  // It is ready only once it has connected to both volumes.
+  const auto reach_other = [this] {
+    link_.ask(TestLock{other_.header()}, Lane::urgent,
+              [this](const Reply&) { context_.statistics.ready++; });
+  };
+  if (context_.plan.one_folder) return reach_other();
+  const Ino own = new_ino(home_);
   StepWriter steps;
   steps.add(create(std::exchange(folder_, own), name_of(own), own, S_IFDIR | 0755));
-  submit(std::move(steps), [this](const Judgement& judgement) {
+  submit(std::move(steps), [this, reach_other](const Judgement& judgement) {
     expect(judgement.verdict.outcome == Outcome::passed, "a folder could not be made");
-    context_.statistics.ready++;
+    reach_other();
   });
 }
 
@@ -49,17 +51,18 @@ void Builder::start_due() {
   const LoadPlan& plan = context_.plan;
   for (; !due_.empty() && open_ < kMostOpen; due_.pop_front()) {
     const auto work = std::make_shared<Work>(Work{due_.front()});
+    work->writes_other = spans() && context_.random() % 20 == 0;
     for (uint64_t i = 0; i < plan.batch_operations * 4 / 5; i++) {
       // Of eight guesses, six are look-ups, of which three fail; two are about content.
       const uint64_t draw = context_.random();
       const Look::Kind kind =
           draw / 8 % 100 < plan.stale_percent ? Look::Kind::stale : Look::Kind(draw % 8 / 3);
-      Look& look = work->looks.emplace_back(Look{context_.sources.pick(context_.random), kind});
+      Look& look = work->looks.emplace_back(Look{either().pick(context_.random), kind});
       if (kind == Look::Kind::absent) look.file.name += 'h';
     }
     for (uint64_t i = 0; i < plan.batch_operations / 20; i++) {
-      work->outputs.push_back(
-          {new_ino(), make_text(context_.random, kWritesPerFile * plan.write_bytes)});
+      work->outputs.push_back({new_ino(work->writes_other ? other_ : home_),
+                               make_text(context_.random, kWritesPerFile * plan.write_bytes)});
     }
     open_++;
     send(work);
@@ -79,7 +82,8 @@ void Builder::send(const std::shared_ptr<Work>& work) {
   }
   const size_t size = context_.plan.write_bytes;
   for (const Output& output : work->outputs) {
-    steps.add(create(folder_, name_of(output.ino), output.ino, S_IFREG | 0644));
+    steps.add(create(work->writes_other ? other_.outputs() : folder_, name_of(output.ino),
+                     output.ino, S_IFREG | 0644));
     for (size_t at = 0; at < output.bytes.size(); at += size) {
       steps.add(append(output.ino, std::string_view(output.bytes).substr(at, size)));
     }
@@ -117,11 +121,13 @@ void Builder::check_pass(Work& work, const Judgement& judgement) {
     expect(told != judgement.verdict.inodes.end() && told->size == output.bytes.size() &&
                told->content == hash_chunk(output.bytes),
            "a file was not saved as it was written");
+    if (work.writes_other) continue;
     if (context_.random() % ++files_ == 0) sample_ = output;
     latest_ = std::move(output);
   }
   context_.statistics.files_made += work.outputs.size();
   context_.statistics.confirm(context_.plan.batch_operations, work.due, work.retried);
+  if (!spans()) context_.statistics.note_wait(home_.volume(), Clock::now() - work.due);
   confirmed_++;
   open_--;
   start_due();
@@ -129,17 +135,17 @@ void Builder::check_pass(Work& work, const Judgement& judgement) {
 
 void Builder::fetch(Clock::time_point due) {
   const uint64_t draw = context_.random() % 10;
-  if (const Version saved = context_.statistics.header_version; draw == 0 && saved > 0) {
-    return fetch_file(
-        context_.sources.includes(), "common.h", due,
-        [saved](const Inode& inode, auto&) { return inode.content_version >= saved; });
+  if (const Version saved = home_.header_version(); draw == 0 && saved > 0) {
+    return fetch_file(home_.includes(), "common.h", due, [saved](const Inode& inode, auto&) {
+      return inode.content_version >= saved;
+    });
   }
   if (draw == 1 && files_ > 0) {
     return fetch_file(
         folder_, name_of(latest_.ino), due,
         [written = latest_.bytes](auto&, auto& content) { return content == written; });
   }
-  const Sources::File file = context_.sources.pick(context_.random);
+  const Sources::File file = either().pick(context_.random);
   fetch_file(file.folder, file.name, due,
              [file](auto&, auto& content) { return content == Sources::content(file); });
 }
@@ -174,22 +180,22 @@ void Builder::verify() {
 }
 
 void HeaderWriter::rewrite() {
-  const Ino header = context_.sources.header();
+  const Ino header = home_.header();
   StepWriter steps;
   steps.add(Mutation{.verb = Verb::resize, .ino = header});
   steps.add(append(header, make_text(context_.random, 2 * kKiB)));
   submit(std::move(steps), [this, start = Clock::now()](const Judgement& judgement) {
     expect(judgement.verdict.outcome == Outcome::passed, "the header could not be rewritten");
     for (const Inode& saved : judgement.verdict.inodes)
-      context_.statistics.header_version = saved.content_version;
+      home_.header_version() = saved.content_version;
     context_.statistics.note_header(Clock::now() - start);
   });
 }
 
 void Streamer::prepare() {
-  file_ = new_ino();
+  file_ = new_ino(home_);
   StepWriter steps;
-  steps.add(create(context_.sources.outputs(), "stream", file_, S_IFREG | 0644));
+  steps.add(create(home_.outputs(), "stream", file_, S_IFREG | 0644));
   submit(std::move(steps), [this](const Judgement&) { context_.statistics.ready++; });
 }
 

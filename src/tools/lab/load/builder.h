@@ -9,7 +9,11 @@ namespace ahead::tools::lab {
 // A client whose batches are shaped like a build's, and which checks every verdict.
 class Builder final : public SimulatedClient {
  public:
-  using SimulatedClient::SimulatedClient;
+  // Half its guesses are about `other`, as if its tools were there, and one batch in twenty writes
+  // there, as to a shared cache. That may be its home too.
+  Builder(WorkerContext& context, std::vector<std::string> servers, const Sources& home,
+          const Sources& other)
+      : SimulatedClient(context, std::move(servers), home), other_(other) {}
 
   // One more batch is due. Like a job at its cap, it waits while too many are unconfirmed.
   void offer(Clock::time_point due);
@@ -32,17 +36,21 @@ class Builder final : public SimulatedClient {
     Clock::time_point due;
     std::vector<Look> looks;
     std::vector<Output> outputs;
+    bool writes_other = false;
     bool retried = false;
   };
 
   void prepare() override;
   void fetch_file(Ino folder, std::string name, Clock::time_point due,
                   std::function<bool(const Inode&, const std::string& content)> is_right);
+  bool spans() const { return &other_ != &home_; }
+  const Sources& either() { return context_.random() % 2 ? home_ : other_; }
   void start_due();
   void send(const std::shared_ptr<Work>& work);
   void check_failure(Work& work, const Judgement& judgement);
   void check_pass(Work& work, const Judgement& judgement);
 
+  const Sources& other_;
   Ino folder_{};
   std::deque<Clock::time_point> due_;
   size_t open_ = 0;

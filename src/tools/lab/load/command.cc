@@ -48,6 +48,14 @@ Status load(const Arguments& arguments) {
   AHEAD_TRY(assign(plan.time, arguments.duration("--time")));
   AHEAD_TRY(assign(plan.round_trip, arguments.duration("--rtt")));
   AHEAD_TRY(assign(plan.report_every, arguments.duration("--every")));
+  AHEAD_TRY(assign(plan.spanning_percent, arguments.number("--spanning", 0, 100)));
+  const Result<uint64_t> begin = arguments.number("--begin", 0, UINT32_MAX);
+  AHEAD_TRY(begin);
+  plan.begin += std::chrono::seconds(*begin);
+  plan.volumes = arguments.list("--volume");
+  if (plan.volumes.empty()) plan.volumes = {""};
+  if (plan.one_folder && plan.volumes.size() > 1)
+    return Error{EINVAL, "--one-folder takes one volume"};
   if (plan.batch_operations % 20 != 0) return Error{EINVAL, "--batch must be a multiple of 20"};
   if (plan.report_every < std::chrono::milliseconds(10)) {
     return Error{EINVAL, "--every must be at least 10ms"};
@@ -61,25 +69,30 @@ Status load(const Arguments& arguments) {
 }  // namespace
 
 Command load_command() {
-  return {"load",
-          "Run simulated clients against the servers, check every answer, and print figures",
-          {{"DIR", "The lab's folder; with --server, any folder that holds `authority`"},
-           {"--server HOST:PORT", "A server elsewhere, in place of the lab's; may be repeated"},
-           {"--clients N", "Each has its own connections and emulated link", "2400"},
-           {"--offices N", "The clients of each share 1 Gbit/s", "9"},
-           {"--rtt TIME", "The round trip to emulate; 0 connects directly", "60ms"},
-           {"--rate N", "Operations offered a second, by all clients together", "200000"},
-           {"--time TIME", "For how long", "30s"},
-           {"--batch N", "Operations in a batch: a multiple of 20", "20"},
-           {"--fetch-every N", "Operations for each fetch, which comes on top; 0 for none", "50"},
-           {"--write BYTES", "Of each write", "512"},
-           {"--stale PERCENT", "Of guesses that are wrong", "1"},
-           {"--files N", "Source files to create first, and then look at", "60000"},
-           {"--one-folder", "Keep all sources and outputs in one folder"},
-           {"--stream SIZE", "Have one more client write a file this long", "0"},
-           {"--threads N", "To run the clients on", "4"},
-           {"--every TIME", "How often to print figures", "5s"}},
-          load};
+  return {
+      "load",
+      "Run simulated clients against the servers, check every answer, and print figures",
+      {{"DIR", "The lab's folder; with --server, any folder that holds `authority`"},
+       {"--server HOST:PORT", "A server elsewhere, in place of the lab's; may be repeated"},
+       {"--volume PATH", "A volume to work in, in place of the root one; may be repeated"},
+       {"--spanning PERCENT", "Of the clients, which also read and write a second volume", "33"},
+       {"--begin SECONDS", "Since 1970: begin no sooner, so that several machines start together",
+        "0"},
+       {"--clients N", "Each has its own connections and emulated link", "2400"},
+       {"--offices N", "The clients of each share 1 Gbit/s", "9"},
+       {"--rtt TIME", "The round trip to emulate; 0 connects directly", "60ms"},
+       {"--rate N", "Operations offered a second, by all clients together", "200000"},
+       {"--time TIME", "For how long", "30s"},
+       {"--batch N", "Operations in a batch: a multiple of 20", "20"},
+       {"--fetch-every N", "Operations for each fetch, which comes on top; 0 for none", "50"},
+       {"--write BYTES", "Of each write", "512"},
+       {"--stale PERCENT", "Of guesses that are wrong", "1"},
+       {"--files N", "Source files to create first, and then look at", "60000"},
+       {"--one-folder", "Keep all sources and outputs in one folder"},
+       {"--stream SIZE", "Have one more client write a file this long", "0"},
+       {"--threads N", "To run the clients on", "4"},
+       {"--every TIME", "How often to print figures", "5s"}},
+      load};
 }
 
 }  // namespace ahead::tools::lab

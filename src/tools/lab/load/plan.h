@@ -15,6 +15,8 @@ struct LoadPlan {
   std::shared_ptr<Tls> owner;  // of the sources
   // Of the clients: not the owner, so permissions are checked in full.
   std::vector<std::shared_ptr<Tls>> users;
+  std::vector<std::string> volumes;  // the paths of their roots; "" is the share's
+  uint64_t spanning_percent = 0;     // of the clients, which use two volumes
   uint64_t clients = 0;
   uint64_t offices = 0;
   uint64_t threads = 0;
@@ -26,6 +28,7 @@ struct LoadPlan {
   uint64_t stale_percent = 0;
   uint64_t stream_bytes = 0;
   bool one_folder = false;
+  std::chrono::system_clock::time_point begin;  // at the earliest
   std::chrono::nanoseconds time{};
   std::chrono::nanoseconds round_trip{};  // to emulate; 0 connects directly
   std::chrono::nanoseconds report_every{};

@@ -1,5 +1,6 @@
 #include "tools/lab/load/run.h"
 
+#include <future>
 #include <iostream>
 #include <nlohmann/json.hpp>
 
@@ -28,20 +29,22 @@ Json describe(const LoadStatistics::Period& period, Clock::duration length) {
 
 class Run {
  public:
-  Run(const LoadPlan& plan, const Sources& sources) : plan_(plan) {
+  Run(const LoadPlan& plan, std::span<const Sources> volumes) : plan_(plan), volumes_(volumes) {
     std::vector<std::shared_ptr<Line>> offices;
     for (uint64_t i = 0; i < plan.offices; i++) {
       offices.emplace_back(std::make_shared<Line>())->set_mbit(kOfficeMbit);
     }
     for (uint64_t i = 0; i < plan.threads; i++) {
-      workers_.emplace_back(plan, sources, statistics_, i, offices);
+      workers_.emplace_back(plan, volumes, statistics_, i, offices);
     }
   }
 
   Result<Json> measure() {
     const Clock::time_point dialled = Clock::now();
-    const uint64_t clients = plan_.clients + 1 + (plan_.stream_bytes > 0);
+    const uint64_t clients = plan_.clients + volumes_.size() + (plan_.stream_bytes > 0);
     AHEAD_TRY(wait_until([&] { return statistics_.ready == clients; }));
+    const Clock::duration connecting = Clock::now() - dialled;
+    std::this_thread::sleep_until(plan_.begin);
     const Clock::time_point start = Clock::now();
     for (WorkerThread& worker : workers_) worker.start(start);
     start_ = period_start_ = start;
@@ -72,8 +75,11 @@ class Run {
                   {"streamed_bytes", streamed},
                   {"least_batches_of_a_client", std::ranges::min(progress)},
                   {"most_batches_of_a_client", std::ranges::max(progress)},
-                  {"connect_s", seconds(start - dialled)},
+                  {"connect_s", seconds(connecting)},
                   {"drain_s", seconds(drained)}});
+    for (const Sources& volume : volumes_)
+      whole["longest_wait_by_volume_s"].push_back(
+          seconds(statistics_.longest_waits[uint32_t(volume.volume())]));
     return whole;
   }
 
@@ -99,11 +105,31 @@ class Run {
   }
 
   const LoadPlan& plan_;
+  const std::span<const Sources> volumes_;
   LoadStatistics statistics_;
   std::deque<WorkerThread> workers_;
   std::optional<Clock::time_point> start_;  // while there is something to report
   Clock::time_point period_start_;
 };
+
+// Each volume's on a thread and a connection of its own.
+Result<std::vector<Sources>> create_sources(const LoadPlan& plan) {
+  std::vector<std::future<Result<Sources>>> making;
+  for (const std::string& volume : plan.volumes) {
+    making.push_back(std::async(std::launch::async, [&]() -> Result<Sources> {
+      const auto link = client::DirectLink::connect(plan.owner, plan.servers, 5min);
+      AHEAD_TRY(link);
+      return Sources::create(**link, plan, volume);
+    }));
+  }
+  std::vector<Sources> volumes;
+  for (auto& future : making) {
+    Result<Sources> sources = future.get();
+    AHEAD_TRY(sources);
+    volumes.push_back(std::move(*sources));
+  }
+  return volumes;
+}
 
 }  // namespace
 
@@ -111,14 +137,14 @@ Status run_load(const LoadPlan& plan) {
   auto link = client::DirectLink::connect(plan.owner, plan.servers, 1min);
   AHEAD_TRY(link);
   const Clock::time_point start = Clock::now();
-  const auto sources = Sources::create(**link, plan);
+  const auto sources = create_sources(plan);
   AHEAD_TRY(sources);
   const double setup = seconds(Clock::now() - start);
 
   auto whole = Run(plan, *sources).measure();
   AHEAD_TRY(whole);
   if (plan.one_folder) {
-    const auto reply = (*link)->ask(FetchInodes{{sources->outputs()}});
+    const auto reply = (*link)->ask(FetchInodes{{sources->front().outputs()}});
     AHEAD_TRY(reply);
     const uint64_t made = whole->at("files_made");
     if (reply->facts.inodes.at(0).size != plan.files + made + (plan.stream_bytes > 0)) {

@@ -4,18 +4,21 @@
 
 namespace ahead::tools::lab {
 
-SimulatedClient::SimulatedClient(WorkerContext& context, std::vector<std::string> servers)
+SimulatedClient::SimulatedClient(WorkerContext& context, std::vector<std::string> servers,
+                                 const Sources& home)
     : context_(context),
+      home_(home),
       link_(context.io, {.tls = context.plan.users[context.random() % context.plan.users.size()],
                          .servers = std::move(servers),
                          .patience = std::chrono::minutes(1),
-                         .on_welcome = [this](const Welcome&) { return welcomed(); },
+                         .on_welcome = [this](const Welcome& welcome) { return welcomed(welcome); },
                          .on_changes =
                              [this](const Changes& changes) {
                                context_.statistics.header_changes_heard += std::ranges::count(
-                                   changes.facts.inodes, context_.sources.header(), &Inode::ino);
+                                   changes.facts.inodes, home_.header(), &Inode::ino);
                              },
-                         .discover_servers = false}) {
+                         .discover_servers = context.plan.round_trip.count() == 0,
+                         .volume = home.volume()}) {
   link_.ask(LeaseInos{}, Lane::urgent, [this](const Reply& reply) {
     if (!reply.lease) return context_.statistics.note_mistake(link_.failure().message);
     last_ino_ = static_cast<uint64_t>(*reply.lease);
@@ -24,8 +27,9 @@ SimulatedClient::SimulatedClient(WorkerContext& context, std::vector<std::string
   });
 }
 
-Status SimulatedClient::welcomed() {
-  link_.watch({context_.sources.includes()});
+Status SimulatedClient::welcomed(const Welcome& welcome) {
+  if (volume_of(welcome.root.ino) == home_.volume())
+    link_.link(home_.volume()).watch({home_.includes()});
   return {};
 }
 

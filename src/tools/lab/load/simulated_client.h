@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/link/link.h"
+#include "client/link/router.h"
 #include "tools/lab/load/sources.h"
 #include "tools/lab/load/statistics.h"
 
@@ -9,16 +9,17 @@ namespace ahead::tools::lab {
 // What the simulated clients of one thread share.
 struct WorkerContext {
   const LoadPlan& plan;
-  const Sources& sources;
+  std::span<const Sources> volumes;
   LoadStatistics& statistics;
   asio::io_context& io;
   std::mt19937_64 random{std::random_device{}()};
 };
 
-// A simulated client: the real link and session, with one stream. Its work is up to a subclass.
+// A simulated client: the real router, links and sessions, with one stream. Its work is up to a
+// subclass.
 class SimulatedClient {
  public:
-  SimulatedClient(WorkerContext& context, std::vector<std::string> servers);
+  SimulatedClient(WorkerContext& context, std::vector<std::string> servers, const Sources& home);
   virtual ~SimulatedClient() = default;
 
   void stop() { link_.stop({ECANCELED, "finished"}); }
@@ -29,16 +30,17 @@ class SimulatedClient {
   // Called once it has a lease. It must count itself ready.
   virtual void prepare() = 0;
 
-  Ino new_ino() { return Ino{++last_ino_}; }
+  Ino new_ino(const Sources& place) { return in_volume(place.volume(), ++last_ino_); }
   // Follows the batch before, unless that has failed.
   void submit(StepWriter steps, Judged judged);
   void expect(bool holds, const char* otherwise);
 
   WorkerContext& context_;
-  client::Link link_;
+  const Sources& home_;
+  client::Router link_;
 
  private:
-  Status welcomed();
+  Status welcomed(const Welcome& welcome);
 
   StreamId stream_{};
   uint64_t last_ino_ = 0;

@@ -1,14 +1,36 @@
 #include "tools/lab/load/sources.h"
 
 #include <cmath>
+#include <filesystem>
 
 namespace ahead::tools::lab {
+namespace {
 
-Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan) {
+Result<VolumeId> find_volume(client::DirectLink& link, const std::string& path) {
+  Ino found = Ino::root;
+  for (const std::filesystem::path& name : std::filesystem::path(path).relative_path()) {
+    if (name.empty() || found == Ino::none) break;
+    const Ino folder = std::exchange(found, Ino::none);
+    AHEAD_TRY(link.ask(FetchPath{folder, {name}}, [&](const Reply& reply, bool) {
+      for (const Names& names : reply.facts.names) found = names.names.at(0).ino;
+      return Status();
+    }));
+  }
+  if (!is_volume_root(found)) return Error{EINVAL, path + " is not the root of a volume"};
+  return volume_of(found);
+}
+
+}  // namespace
+
+Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan,
+                                const std::string& volume) {
   Sources made;
-  made.files_ = plan.files;
+  const Result<VolumeId> id = find_volume(link, volume);
+  AHEAD_TRY(id);
+  made.volume_ = *id;
+  made.files_ = std::max<uint64_t>(plan.files / plan.volumes.size(), 1);
   made.one_folder_ = plan.one_folder;
-  while (made.leases_.size() * kLeaseInos < 4 + 2 * made.folders() + plan.files) {
+  while (made.leases_.size() * kLeaseInos < 4 + 2 * made.folders() + made.files_) {
     const auto lease = link.lease();
     AHEAD_TRY(lease);
     made.leases_.push_back(*lease);
@@ -18,8 +40,8 @@ Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan) 
         {.verb = Verb::create, .ino = ino, .folder = folder, .name = name, .mode = mode});
   };
   const Ino top = made.ino(0);
-  const std::string run = "load-" + std::to_string(static_cast<uint64_t>(top) / kLeaseInos);
-  AHEAD_TRY(create(Ino::root, run, top, S_IFDIR | 0755));
+  const std::string run = "load-" + std::to_string(number_within_volume(top) / kLeaseInos);
+  AHEAD_TRY(create(root_of(made.volume_), run, top, S_IFDIR | 0755));
   AHEAD_TRY(create(top, "outputs", made.outputs(), S_IFDIR | 0777));
   AHEAD_TRY(create(top, "includes", made.includes(), S_IFDIR | 0755));
   AHEAD_TRY(create(made.includes(), "common.h", made.header(), S_IFREG | 0666));
@@ -28,7 +50,7 @@ Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan) 
     if (i % kFanOut == 0) AHEAD_TRY(create(top, std::to_string(i), group, S_IFDIR | 0755));
     AHEAD_TRY(create(group, "block" + std::to_string(i), made.folder(i), S_IFDIR | 0755));
   }
-  for (uint64_t i = 0; i < plan.files; i++) {
+  for (uint64_t i = 0; i < made.files_; i++) {
     const File file = made.file(i);
     AHEAD_TRY(create(file.folder, file.name, file.ino, S_IFREG | 0644));
     AHEAD_TRY(link.make({.verb = Verb::write, .ino = file.ino, .data = content(file)}));
@@ -38,7 +60,8 @@ Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan) 
 }
 
 Ino Sources::ino(uint64_t number) const {
-  return Ino{static_cast<uint64_t>(leases_[number / kLeaseInos]) + number % kLeaseInos};
+  return in_volume(volume_,
+                   static_cast<uint64_t>(leases_[number / kLeaseInos]) + number % kLeaseInos);
 }
 
 Sources::File Sources::file(uint64_t number) const {

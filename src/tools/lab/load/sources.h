@@ -7,8 +7,8 @@
 
 namespace ahead::tools::lab {
 
-// The files that simulated builds look at, new for each run. Everything about one follows from its
-// number, so a client knows the right answers without holding them.
+// The files of one volume that simulated builds look at, new for each run. Everything about one
+// follows from its number, so a client knows the right answers without holding them.
 class Sources {
  public:
   static constexpr Version kContentVersion = 1;
@@ -19,7 +19,8 @@ class Sources {
     Ino ino{};
   };
 
-  static Result<Sources> create(client::DirectLink& link, const LoadPlan& plan);
+  static Result<Sources> create(client::DirectLink& link, const LoadPlan& plan,
+                                const std::string& volume);
 
   static std::string content(const File& file);
   // By Zipf's law.
@@ -27,6 +28,9 @@ class Sources {
   Ino outputs() const { return ino(1); }  // anyone may write here
   Ino includes() const { return ino(2); }
   Ino header() const { return ino(3); }  // in includes()
+  VolumeId volume() const { return volume_; }
+  // The latest that is saved.
+  std::atomic<Version>& header_version() const { return *header_version_; }
 
  private:
   static constexpr uint64_t kFanOut = 100;  // files in a folder, and folders in a group
@@ -37,6 +41,8 @@ class Sources {
   Ino folder(uint64_t number) const { return ino(4 + folders() + number); }
   File file(uint64_t number) const;
 
+  VolumeId volume_{};
+  std::unique_ptr<std::atomic<Version>> header_version_ = std::make_unique<std::atomic<Version>>();
   uint64_t files_ = 0;
   bool one_folder_ = false;
   std::vector<Ino> leases_;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 
+#include "fs/volume.h"
 #include "tools/lab/link.h"
 
 namespace ahead::tools::lab {
@@ -34,6 +35,10 @@ class LoadStatistics {
   };
 
   void confirm(uint64_t operations, Clock::time_point due, bool retried);
+  // Of a client that uses no other volume.
+  void note_wait(VolumeId volume, Clock::duration time) {
+    if (time > longest_waits[uint32_t(volume)].load()) longest_waits[uint32_t(volume)] = time;
+  }
   void note_header(Clock::duration time);
   void note_fetch(Clock::duration time);
   void note_mistake(const std::string& what);
@@ -44,7 +49,7 @@ class LoadStatistics {
 
   std::atomic<uint64_t> ready = 0, offered = 0, confirmed = 0, files_made = 0;
   std::atomic<uint64_t> fetches_asked = 0, fetches_answered = 0;
-  std::atomic<uint64_t> header_version = 0;  // the latest that is saved
+  std::array<std::atomic<Clock::duration>, kMaxVolumes> longest_waits{};
   std::atomic<uint64_t> workers_done = 0, finished = 0;
   std::atomic<uint64_t> wrong_guesses = 0, header_changes_heard = 0, streamed_bytes = 0;
 

@@ -8,23 +8,31 @@ namespace ahead::tools::lab {
 using asio::ip::tcp;
 using namespace std::chrono_literals;
 
-WorkerThread::WorkerThread(const LoadPlan& plan, const Sources& sources, LoadStatistics& statistics,
-                           uint64_t number, const std::vector<std::shared_ptr<Line>>& offices)
-    : context_{plan, sources, statistics, io_} {
+WorkerThread::WorkerThread(const LoadPlan& plan, std::span<const Sources> volumes,
+                           LoadStatistics& statistics, uint64_t number,
+                           const std::vector<std::shared_ptr<Line>>& offices)
+    : context_{plan, volumes, statistics, io_} {
   std::vector<std::vector<std::string>> addresses;
   for (const auto& office : offices) addresses.push_back(addresses_over(office));
   for (uint64_t client = number; client < plan.clients; client += plan.threads) {
-    builders_.emplace_back(context_, addresses[client % offices.size()]);
+    const size_t home = client % volumes.size();
+    const bool spans = volumes.size() > 1 && context_.random() % 100 < plan.spanning_percent;
+    const size_t other =
+        spans ? (home + 1 + context_.random() % (volumes.size() - 1)) % volumes.size() : home;
+    builders_.emplace_back(context_, addresses[client % offices.size()], volumes[home],
+                           volumes[other]);
   }
-  if (number == 0) header_writer_.emplace(context_, addresses.front());
-  if (number == 0 && plan.stream_bytes > 0) streamer_.emplace(context_, addresses.back());
+  for (const Sources& volume : volumes.first(number == 0 ? volumes.size() : 0))
+    header_writers_.emplace_back(context_, addresses.front(), volume);
+  if (number == 0 && plan.stream_bytes > 0)
+    streamer_.emplace(context_, addresses.back(), volumes.front());
   thread_ = std::thread([this] { io_.run(); });
 }
 
 WorkerThread::~WorkerThread() {
   asio::post(io_, [this] {
     for (Builder& builder : builders_) builder.stop();
-    if (header_writer_) header_writer_->stop();
+    for (HeaderWriter& writer : header_writers_) writer.stop();
     if (streamer_) streamer_->stop();
     asio::post(io_, [this] { io_.stop(); });
   });
@@ -77,7 +85,8 @@ void WorkerThread::offer_due() {
        next_fetch_ += gap(plan.operations_per_fetch)) {
     builders_[context_.random() % builders_.size()].fetch(next_fetch_);
   }
-  for (; header_writer_ && next_header_ < now; next_header_ += 1s) header_writer_->rewrite();
+  for (; next_header_ < now; next_header_ += 1s)
+    std::ranges::for_each(header_writers_, &HeaderWriter::rewrite);
   if (now == end_) {
     context_.statistics.workers_done++;
     return;

@@ -11,8 +11,8 @@ namespace ahead::tools::lab {
 // One thread's share of the simulated clients, with their emulated links.
 class WorkerThread {
  public:
-  // The first worker also has the header's writer, and the streamer if there is one.
-  WorkerThread(const LoadPlan& plan, const Sources& sources, LoadStatistics& statistics,
+  // The first worker also has the headers' writers, and the streamer if there is one.
+  WorkerThread(const LoadPlan& plan, std::span<const Sources> volumes, LoadStatistics& statistics,
                uint64_t number, const std::vector<std::shared_ptr<Line>>& offices);
   ~WorkerThread();
 
@@ -39,7 +39,7 @@ class WorkerThread {
   std::list<Link> links_;
   std::list<Door> doors_;
   std::deque<Builder> builders_;
-  std::optional<HeaderWriter> header_writer_;
+  std::deque<HeaderWriter> header_writers_;
   std::optional<Streamer> streamer_;
   asio::steady_timer timer_{io_};
   Clock::time_point next_batch_, next_fetch_, next_header_, end_;
