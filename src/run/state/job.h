@@ -186,6 +186,8 @@ struct Job {
   List<Checkpoint> checkpoints;
   bool has_idle_zygotes;
   std::atomic<bool> has_spare_cores;  // so a checkpoint that is taken early holds nobody up
+  std::atomic<bool> has_metered_checkpoints;
+  std::atomic<Time> round_trip;  // as the daemon last reported it
   uint64_t checkpoint_bytes;
   uint64_t open_checkpoint_bytes;
   uint64_t dearest_checkpoint;  // of those that the last batch boundary has made necessary

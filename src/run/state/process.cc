@@ -5,6 +5,7 @@
 
 #include "run/state/handoff.h"
 #include "run/state/job.h"
+#include "run/state/large_checkpoints.h"
 
 namespace ahead::run {
 
@@ -23,6 +24,21 @@ void Checkpoint::set_cost(uint64_t bytes) {
   const uint64_t change = bytes - std::exchange(cost, bytes);
   job().checkpoint_bytes += change;
   if (at > job().journal.last_boundary()) job().open_checkpoint_bytes += change;
+}
+
+// A fault may also be of a new page, so this errs on the safe side.
+void Checkpoint::meter(uint64_t faults_now, uint64_t bytes_now) {
+  const uint64_t copied = (faults_now - std::min(faults_now, real_faults)) * kPage;
+  const uint64_t freed = metered_bytes - std::min(metered_bytes, bytes_now);
+  const uint64_t own = std::min(metered_bytes, copied + freed);
+  set_cost(std::max(cost, own + page_table_bytes(metered_bytes) + kProcessCost));
+}
+
+bool Process::has_metered_checkpoint() const {
+  for (const Checkpoint* one = checkpoint; one; one = one->earlier) {
+    if (one->metered_bytes) return true;
+  }
+  return false;
 }
 
 bool Process::speculative() const { return horizon > job().journal.confirmed; }
@@ -224,7 +240,8 @@ void Process::remove_checkpoint(Checkpoint& removed) {
   if (Checkpoint* earlier = removed.earlier) {
     earlier->signals_due |= removed.signals_due;
     // It may have been charged less for the pages that the two shared.
-    if (earlier->faults) earlier->set_cost(std::max(earlier->cost, removed.cost));
+    if (earlier->faults || earlier->metered_bytes)
+      earlier->set_cost(std::max(earlier->cost, removed.cost));
   }
   removed.leave_zygote();
   job().checkpoints.remove(removed);

@@ -30,6 +30,8 @@ struct Checkpoint {
   bool awaits_fork() const { return kind == Kind::clone && !zygote && pid == 0; }
   void leave_zygote() REQUIRES_JOB_LOCK;
   void set_cost(uint64_t bytes);
+  // Charges it for what its process has copied or freed, going by what that has now.
+  void meter(uint64_t faults_now, uint64_t bytes_now);
 
   Link<Checkpoint> link;  // in the job
   Checkpoint* earlier = nullptr;
@@ -45,8 +47,10 @@ struct Checkpoint {
   Anchor anchor;                 // its process's, when it was taken
   Time noticed = 0;              // by the supervisor
   uint64_t cost = 0;
-  uint64_t faults = 0;           // that its process had taken
-  uint64_t signals_due = 0;      // from outside: they ended the process, or came after it had ended
+  uint64_t faults = 0;         // that its process had taken
+  uint64_t metered_bytes = 0;  // that its process had, if it is metered: state/large_checkpoints.h
+  uint64_t real_faults = 0;    // as the kernel counts them for the present real process
+  uint64_t signals_due = 0;    // from outside: they ended the process, or came after it had ended
   bool follows_guesses = false;  // its process was speculative when it was taken
   bool made_by_parent = false;   // its process's parent makes it
   bool of_threads = false;       // each page that is copied for it then interrupts them all
@@ -82,6 +86,7 @@ struct Process {
   Position last_undated(bool counts_writes = true) const;
   // What it has done since this position is sent, and undone, exactly when a new effect would be.
   Position merges_after() const;
+  bool has_metered_checkpoint() const REQUIRES_JOB_LOCK;
   // True if it can be rolled back only when `other` is.
   bool shares_fate_of(const Process& other) const;
   // Its effects so far may have been seen by anybody; those up to `effect`, by `seer`.

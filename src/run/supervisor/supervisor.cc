@@ -58,13 +58,15 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
                 *launched.first_boundary),
       round_trip_(client_.welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
+  job().round_trip = round_trip_;
   start_reaper(checkpoints_);
 }
 
 void Supervisor::run() {
   for (;;) {
-    const Time deadline =
-        regions_need_watching() ? std::min(next_deadline(), next_reminder_) : next_deadline();
+    const Time deadline = regions_need_watching() || job().has_metered_checkpoints
+                              ? std::min(next_deadline(), next_reminder_)
+                              : next_deadline();
     const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
     const timespec timeout = to_span(std::max<Time>(soonest - read_clock(), 0));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
@@ -87,8 +89,9 @@ void Supervisor::run() {
     outside_.reserves().grow_as_wanted();
     interrupts_.advance(now);
     pipeline_.advance();
-    if (regions_need_watching() && now >= next_reminder_) {
+    if ((regions_need_watching() || job().has_metered_checkpoints) && now >= next_reminder_) {
       watch_regions();
+      if (const JobLock lock; job().has_metered_checkpoints) checkpoints_.read_meters(now);
       next_reminder_ = now + kRegionWatch;
     }
     if (now >= next_housekeeping_) keep_house(now);
@@ -254,7 +257,7 @@ void Supervisor::hear_daemon() {
     job().journal.progress.notify();
     asked_for_inos_ = false;
   } else if (const auto* link = std::get_if<LinkReport>(&*message)) {
-    round_trip_ = link->round_trip;
+    job().round_trip = round_trip_ = link->round_trip;
     job().settings.clock_offset = link->clock_offset;
     if (link->user != job().settings.user) job().settings.user.regroup(link->user);
     told_of_trouble_ &= link->trouble == trouble_;

@@ -78,8 +78,46 @@ bool clone_into(Checkpoint& checkpoint) {
   return pid >= 0;
 }
 
+uint64_t count_guesses() {
+  uint64_t count = 0;
+  for (const Thread& one : program().threads) count += one.guesses;
+  for (const Thread& one : program().ended_threads) count += one.guesses;
+  return count;
+}
+
+// Whether the process's size allows a clone, and one is better than a wait.
+bool is_worth_cloning(const Footprint& memory) {
+  constexpr Time kLull = 2 * kSecond;
+  const uint64_t cap = job().settings.max_undo;
+  if (!is_metered(memory.bytes, cap)) return memory.bytes + kProcessCost <= cap / 2;
+  ForkHistory& history = program().fork_history;
+  const Time now = read_clock();
+  const uint64_t guesses = count_guesses();
+  if (now - std::exchange(history.last_asked, now) > kLull + job().round_trip ||
+      guesses < history.guesses)
+    history.guesses = guesses;
+  return page_table_bytes(memory.bytes) <= cap / 4 &&
+         history.fork_pays(memory.bytes, memory.faults, guesses, job().round_trip);
+}
+
+Checkpoint* reserve_metered_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
+  Checkpoint* added = reserve_checkpoint(actor(), page_table_bytes(memory.bytes) + kProcessCost);
+  if (!added) return nullptr;
+  const rusage& before = program().used_before;
+  added->metered_bytes = memory.bytes;
+  added->real_faults = memory.faults - before.ru_minflt - before.ru_majflt;
+  if (Checkpoint* last = added->earlier; last && last->metered_bytes)
+    last->meter(added->real_faults, memory.bytes);
+  job().dearest_checkpoint = std::max(job().dearest_checkpoint, memory.bytes);
+  job().has_metered_checkpoints = job().wakeups.supervisor = true;
+  program().fork_history.faults = memory.faults;
+  program().fork_history.guesses = count_guesses();
+  return added;
+}
+
 // A clone shares with the next one every page that was neither written nor freed in between.
 Checkpoint* reserve_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
+  if (is_metered(memory.bytes, job().settings.max_undo)) return reserve_metered_clone(memory);
   const uint64_t cost = memory.bytes + kProcessCost;
   Checkpoint* added = reserve_checkpoint(actor(), cost);
   if (!added) return nullptr;
@@ -93,7 +131,13 @@ Checkpoint* reserve_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
 }
 
 bool complete(Checkpoint& checkpoint) {
-  if (clone_into(checkpoint)) return true;
+  const Time start = checkpoint.metered_bytes ? read_clock() : 0;
+  const pid_t before = program().real_pid;
+  if (clone_into(checkpoint)) {
+    if (start && program().real_pid == before)
+      program().fork_history.fork_time = read_clock() - start;
+    return true;
+  }
   const JobLock lock;
   actor().remove_checkpoint(checkpoint);
   return false;
@@ -149,7 +193,7 @@ long take_checkpoint() {
   if (close_for_checkpoint() && can_be_cloned()) {
     const Footprint memory = footprint();
     Checkpoint* checkpoint = nullptr;
-    if (memory.bytes + kProcessCost <= job().settings.max_undo / 2) {
+    if (is_worth_cloning(memory)) {
       AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
         checkpoint = reserve_clone(memory);
         return checkpoint ? 0 : need_progress("the cap on unconfirmed state");
@@ -166,14 +210,23 @@ long take_checkpoint() {
   return 0;
 }
 
+void keep_to_the_cap() {
+  const auto is_over = [] {
+    const JobLock lock;
+    return job().undo_bytes() > job().settings.max_undo && process().has_metered_checkpoint();
+  };
+  if (!job().has_metered_checkpoints || !is_over()) return;
+  freeze_other_threads();
+  retry_on_restart([] { return wait_until_committed("the cap on unconfirmed state"); });
+  thaw_other_threads();
+}
+
 bool checkpoint_is_cheap() {
   const uint64_t weight = program().is_threaded() ? kCostOfThreads : 1;
   return can_be_cloned() && footprint().bytes * weight <= kCheapCheckpointBytes;
 }
 
-bool checkpoint_beats_waiting() {
-  return can_be_cloned() && footprint().bytes <= std::min(kGiB, job().settings.max_undo / 4);
-}
+bool checkpoint_beats_waiting() { return can_be_cloned() && is_worth_cloning(footprint()); }
 
 void checkpoint_while_idle() {
   program().forked_lately = false;
@@ -199,7 +252,7 @@ void checkpoint_before_growing(uint64_t bytes) {
 void checkpoint_in_advance(bool before_loading) {
   if (!can_be_cloned() || !close_for_checkpoint()) return;
   const Footprint memory = before_loading ? Footprint{kProcessCost} : footprint();
-  if (memory.bytes + kProcessCost > job().settings.max_undo / 2) return;
+  if (!is_worth_cloning(memory)) return;
   Checkpoint* checkpoint;
   stop_lock_free_stats();
   {

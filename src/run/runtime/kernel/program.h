@@ -3,6 +3,7 @@
 
 #include "run/runtime/kernel/descriptor.h"
 #include "run/runtime/kernel/thread.h"
+#include "run/state/large_checkpoints.h"
 #include "wire/local/cache_view.h"
 
 namespace ahead::run {
@@ -146,6 +147,7 @@ struct Program : SpawnInheritedState {
   std::atomic<int> ending_signal;       // one that has come, and that is to end the process
   std::atomic<bool> forbids_lock_free_stats;  // until the lock is released
   uint32_t threads_made;
+  ForkHistory fork_history;
   struct {
     bool is_wanted;  // it has mapped memory that others may share
     pid_t watched;   // the real process for which the watcher was last seen to

@@ -119,6 +119,7 @@ extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
   // Or two processes could take a region from each other for ever, and neither get to touch it.
   if (std::exchange(thread().faulted_at, 0) != (*frame)[REG_RIP] || process().is_bound_to_heed)
     heed_reminder();
+  keep_to_the_cap();
   attend();
   settle_shared_memory();
   leave_runtime();

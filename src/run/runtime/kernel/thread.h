@@ -126,7 +126,8 @@ struct Thread {
   uint64_t private_state;  // its digest, as `waits_at_end` was set: see await_verdict()
   Stall stall;
 
-  uint32_t number;  // picks its GuessBuffer
+  uint64_t guesses;  // a count
+  uint32_t number;   // picks its GuessBuffer
   std::atomic<bool> in_lock_free_stat;
   // See vfs/memo.h.
   GuessBuffer::Place recent_guesses[128];

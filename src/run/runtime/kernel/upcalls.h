@@ -15,6 +15,8 @@ namespace ahead::run {
 
 // Makes may_guess() true. After a rollback this returns a second time, in the clone, with kRestart.
 long take_checkpoint();
+// At a reminder: a large process copies no more pages while the job is over its cap.
+void keep_to_the_cap();
 // Whether the process can be cloned, and often, without slowing it much.
 bool checkpoint_is_cheap();
 // Whether a clone could be had, and for less than a round trip.

@@ -54,6 +54,7 @@ bool overlay_might_have(Ino folder, std::string_view name, Key key) {
 // A process that sees an effect of ours at this very moment finds us speculative already, so the
 // worst that can come of that is its being rolled back with us.
 bool guess_quickly(const Guess& guess, Key key, Position after) {
+  thread().guesses++;
   GuessMemo memo(key);
   if (memo.has(guess)) return true;
   GuessBuffer* guesses = own_guesses();
@@ -65,6 +66,8 @@ long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   const Key key = key_of(guess);
   if (!overlay_stamp && GuessMemo(key).has(guess)) return 0;
   if (!me.may_guess()) return need_checkpoint();
+  thread().guesses +=
+      overlay_stamp != nullptr;  // any other has been counted as it was tried quickly
   me.guess(thread().number, guess, overlay_stamp != nullptr);
   if (overlay_stamp) {
     overlay_stamp->expire_makers_checkpoint(me);

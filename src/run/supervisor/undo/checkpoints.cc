@@ -12,7 +12,42 @@ namespace {
 // Going back further than this would redo too much, and the clone's pages diverge meanwhile.
 constexpr Time kLongestService = 2 * kSecond, kServiceWhenShortOfRoom = 20 * kMillisecond;
 
+struct Usage {
+  uint64_t faults = 0, bytes = 0;
+};
+
+// Of a process that has ended, all has been freed.
+Usage usage_of(pid_t pid) {
+  const std::string folder = "/proc/" + std::to_string(pid);
+  const auto status = read_file(folder + "/stat"), memory = read_file(folder + "/statm");
+  uint64_t minor = 0, major = 0, resident = 0, shared = 0;
+  if (!status || !memory) return {};
+  std::sscanf(status->c_str() + status->rfind(')'), ") %*c %*d %*d %*d %*d %*d %*u %lu %*u %lu",
+              &minor, &major);
+  std::sscanf(memory->c_str(), "%*u %lu %lu", &resident, &shared);
+  return {minor + major, (resident - shared) * kPage};
+}
+
 }  // namespace
+
+// An older checkpoint shares with the next all that it still shared then, and so costs no more.
+void Checkpoints::read_meters(Time now) {
+  job().has_metered_checkpoints = false;
+  for (Checkpoint& checkpoint : job().checkpoints) {
+    if (!checkpoint.metered_bytes) continue;
+    job().has_metered_checkpoints = true;
+    Process& process = *checkpoint.process;
+    const Checkpoint* newest = process.checkpoint;
+    while (newest->kind != Checkpoint::Kind::clone) newest = newest->earlier;
+    if (newest != &checkpoint || checkpoint.is_being_made()) continue;
+    const Usage usage = usage_of(process.real_pid);
+    checkpoint.meter(usage.faults, usage.bytes);
+    if (job().undo_bytes() <= job().settings.max_undo / 2) continue;
+    job().journal.ask_to_close_batch(Journal::Urgency::urgent);
+    if (job().undo_bytes() > job().settings.max_undo) remind(process);
+  }
+  collect(now);
+}
 
 void Checkpoints::collect(Time now) {
   const bool short_of_room = job().undo_bytes() > job().settings.max_undo / 2;

@@ -13,6 +13,8 @@ namespace ahead::run {
 class Checkpoints {
  public:
   // Ends those that nothing can go back to any more.
+  // Often, while there are any: see run/state/large_checkpoints.h.
+  void read_meters(Time now) REQUIRES_JOB_LOCK;
   void collect(Time now) REQUIRES_JOB_LOCK;
   void discard(Checkpoint& checkpoint) REQUIRES_JOB_LOCK;
   // Makes it the process again, whose other real process is dead and whose effects are undone.

@@ -1,0 +1,38 @@
+"""A process that is larger than the cap on unconfirmed state runs ahead all the same (run/state/large_checkpoints.h)."""
+import re
+
+from harness import PYTHON, eventually
+from harness.stale import NEW, Stale, proc_file, processes
+
+LARGE = f"""exec {PYTHON} -uc 'import ctypes, mmap, os
+heap = mmap.mmap(-1, 600 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
+name = lambda text: ctypes.CDLL(None).prctl(15, text)
+print("ready"), input()
+value = open("header").read().strip()
+%s'"""
+
+
+class Slow(Stale):
+    def __init__(self, lab, script):
+        lab.client = lambda name, client=lab.client: client(name, "200ms" if name == "office" else "0ms")
+        super().__init__(lab, script, "--max-undo", "256MiB")
+
+
+def named(job, name):
+    return [pid for pid in processes(job) if name in proc_file(pid, "comm")]
+
+
+def test_it_runs_ahead_and_goes_back(lab):
+    stale = Slow(lab, LARGE % 'for n in range(20): heap[0] += 1; open(f"out{n}", "w").write(value); os.stat("calm")\n'
+                              'name(b"finished"), print(value, heap[0]), input()')
+    eventually(lambda: named(stale.job, "finished")), stale.job.tell()
+    assert stale.heal().output == f"{NEW} 20\n" and stale.centre.plain("cat out19").output == NEW
+
+
+def test_it_is_stopped_at_the_cap_though_it_makes_no_call(lab):
+    stale = Slow(lab, LARGE % 'name(b"copying")\nfor at in range(0, len(heap), 4096): heap[at] += 1; sum(range(300))\n'
+                              'print(value, heap[0], heap[-4096])')
+    [pid] = eventually(lambda: named(stale.job, "copying"))
+    copied = int(re.search(r"Private_Dirty: *(\d+)", proc_file(pid, "smaps_rollup"))[1]) >> 10
+    assert 200 < copied < 450
+    assert stale.heal().output == f"{NEW} 1 1\n"
