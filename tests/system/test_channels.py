@@ -1,8 +1,117 @@
 """Pipes, FIFOs and sockets: between a job's own processes, and where they meet the outside."""
+import errno
+import os
 import socket
+import subprocess
+from pathlib import Path
 
 import pytest
-from harness import PYTHON, eventually
+from harness import PYTHON, eventually, local
+from harness.stale import NEW, OLD, PAUSE, Stale
+
+CHANNELS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/channels.py"
+
+
+@pytest.mark.parametrize("chaos", ["0", "20"])
+@pytest.mark.parametrize("mode", ["own", "real"])
+def test_they_act_as_the_kernels_do(lab, mode, chaos):
+    (lab.scratch / "tmp").mkdir()
+    expected = local(f"TMPDIR=$PWD/tmp {CHANNELS} {mode}", lab.scratch, timeout=50).output
+    never_waits = (mode, chaos) == ("own", "0")
+    job = lab.client("client", "100ms" if never_waits else "2ms").run(f"{CHANNELS} {mode}", "--chaos", chaos, timeout=50)
+    assert job.output == expected
+    if never_waits:
+        assert not {"a pipe that the kernel must know", "opening a FIFO or device", "splice"} & set(job.stats["waits"])
+
+
+# Each gives `send` and `receive`, for two processes.
+TALK = """
+def send(data): near.connect(listener.getsockname()); near.send(data); near.shutdown(socket.SHUT_WR)
+def receive(): return listener.accept()[0].makefile("rb").read()"""
+KINDS = {
+    "fifo": """os.mkfifo(path := os.environ["TMPDIR"] + "/fifo")
+def send(data): os.write(os.open(path, os.O_WRONLY), data)
+def receive(): return open(path, "rb").read()""",
+    "unix": """listener = socket.socket(socket.AF_UNIX); listener.bind(os.environ["TMPDIR"] + "/socket"); listener.listen()"""
+            + TALK.replace("near.connect", "near = socket.socket(socket.AF_UNIX); near.connect"),
+    "tcp": """listener = socket.create_server(("127.0.0.1", 0))""" + TALK.replace("near.connect", "near = socket.socket(); near.connect"),
+    "messages": """near, far = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+send, receive = near.send, lambda: far.recv(99)""",
+    "splice": """out, into = os.pipe(); second = os.pipe()
+def send(data): os.splice(os.open("header", 0), into, 99)
+def receive(): return os.read(second[0], os.splice(out, second[1], 99))""",
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_wrong_guess_goes_no_further_through_a_channel(lab, kind):
+    """The receiver has guessed nothing, and passes on what it hears to a witness on local disk."""
+    witness = lab.scratch / "witness"
+    witness.touch()
+    stale = Stale(lab, f"""{PYTHON} -uc 'import os, socket
+{KINDS[kind]}
+witness = os.open("{witness}", os.O_WRONLY | os.O_APPEND); print("ready"); input()
+if os.fork() == 0: send(open("header", "rb").read()); os._exit(0)
+os.write(witness, receive()); open("heard", "w").close(); os.wait()'""")
+    assert witness.read_text() == ""
+    assert not {"a pipe that the kernel must know", "opening a FIFO or device", "splice"} & set(stale.heal().stats["waits"])
+    assert witness.read_text() == f"{NEW}\n" and stale.job.stats["processes_rolled_back"] >= 2
+
+
+def test_a_connection_that_came_of_a_wrong_guess_is_never_accepted(lab):
+    stale = Stale(lab, f"""{PYTHON} -uc 'import os, socket
+listener = socket.create_server(("127.0.0.1", 0)); print("ready"); input()
+if os.fork() == 0:
+    for word in [b"wrong"] * ("{OLD}" in open("header").read()) + [b"right"]:
+        socket.create_connection(listener.getsockname()).send(word)
+    os._exit(0)
+print(listener.accept()[0].recv(9)); os.wait(); listener.setblocking(False)
+try: listener.accept()
+except BlockingIOError: print("no more")'""")
+    assert stale.heal().output == "b'right'\nno more\n"
+
+
+def test_an_outsider_cannot_tell_that_a_wrong_guess_opened_a_fifo(lab):
+    stale = Stale(lab, f"""mkfifo $TMPDIR/fifo; echo $TMPDIR/fifo >{lab.scratch}/path; {PAUSE}
+        if [ $(<header) = {OLD} ]; then exec 3<>$TMPDIR/fifo; echo wrong >&3; fi; read || :""")
+    with pytest.raises(OSError) as refusal:
+        os.open((lab.scratch / "path").read_text().strip(), os.O_WRONLY | os.O_NONBLOCK)
+    assert refusal.value.errno == errno.ENXIO
+    stale.heal()
+
+
+MEETINGS = {
+    "the job reads": ("cat $fifo", "echo word >$fifo"),
+    "the job writes": ("echo word >$fifo", "cat $fifo"),
+    "the job reads both ends": ("read line <&3; echo $line", "echo word >$fifo"),
+    "the job has written to both ends": ("read", "head -n 1 $fifo"),
+}
+
+
+@pytest.mark.parametrize("folder", ["$TMPDIR", "$PWD"])
+@pytest.mark.parametrize("meeting", MEETINGS)
+def test_an_outsider_reaches_a_fifo_of_the_jobs(lab, meeting, folder):
+    inside, outside = MEETINGS[meeting]
+    before = ("exec 3<>$fifo;" if "both" in meeting else "") + ("echo word >&3;" if "written" in meeting else "")
+    job = lab.client("client", "40ms").start(f"fifo={folder}/fifo; mkfifo $fifo; {before} echo $fifo; {inside}",
+                                             stdin=subprocess.PIPE)
+    outsider = local(outside, env={"fifo": job.read_line().strip()}, timeout=30)
+    job.tell() if inside == "read" else None
+    assert job.finish(timeout=30).output + outsider.output == "word\n"
+
+
+def test_outsiders_and_the_jobs_own_processes_share_a_listener(lab):
+    job = lab.client("client", "40ms").start(f"""{PYTHON} -uc 'import os, socket
+listener = socket.create_server(("127.0.0.1", 0)); address = listener.getsockname()
+for turn in range(3):
+    open("guess", "w").close()
+    if turn == 1: print(address[1])
+    else: socket.create_connection(address).send(b"own")
+    print(listener.accept()[0].recv(9))'""")
+    assert job.read_line() == "b'own'\n"
+    with socket.create_connection(("127.0.0.1", int(job.read_line()))) as outsider:
+        outsider.send(b"outsider")
+    assert job.finish().output == "b'outsider'\nb'own'\n"
 
 
 @pytest.mark.parametrize("ending", ["peer.close()", "os._exit(0)"])

@@ -1,1 +1,1 @@
-ahead_part(state ahead_protocol)
+ahead_part(state ahead_protocol ahead_local)

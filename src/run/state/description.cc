@@ -16,27 +16,55 @@ R& record_use(Description& description, Process& actor) REQUIRES_JOB_LOCK {
   return record;
 }
 
+void announce_close(Pipe& pipe) REQUIRES_JOB_LOCK {
+  pipe.announce();
+  if (pipe.partner) pipe.partner->announce();
+  // If an accept has been undone, the connection is in its queue again.
+  if (pipe.socket && pipe.socket->listener) pipe.socket->listener->announce();
+  if (pipe.kind != Pipe::Kind::listener) return;
+  for (Description* end = pipe.more_ends(); end; end = end->next_end) {
+    end->pipe->announce();
+    end->pipe->partner->announce();
+  }
+}
+
+bool is_needed(const Description& description) {
+  if (description.last_use > job().journal.released) return true;
+  const bool is_queued = description.pipe && description.state.offset & Pipe::kQueued;
+  const Pipe* listener = is_queued ? description.pipe->socket->listener : nullptr;
+  return listener && (listener->reader()->holders > 0 || is_needed(*listener->reader()));
+}
+
 }  // namespace
 
 Description& Description::open(Process& actor, Process& holder, State state) {
   Description& description = job().heap.make<Description>();
   description.state = state;
-  record_use<Holding>(description, actor).holder = &holder;
-  description.opened_at = description.last_use;
-  description.add_holder(holder);
+  description.opened_at = description.hold(actor, holder).at;
   return description;
 }
 
-void Description::join(Process& holder) {
-  record_use<Holding>(*this, holder).holder = &holder;
-  add_holder(holder);
-}
+void Description::join(Process& holder) { hold(holder, holder); }
 
 bool Description::is_held_by(const Process& process) const {
   for (const Hold& hold : process.holds) {
     if (hold.description == this) return true;
   }
   return false;
+}
+
+Record& Description::hold(Process& actor, Process& holder) {
+  Holding& record = record_use<Holding>(*this, actor);
+  record.holder = &holder;
+  add_holder(holder);
+  return record;
+}
+
+void Description::edit(Process& actor, uint64_t& setting, uint64_t value) {
+  Edit& record = record_use<Edit>(*this, actor);
+  record.setting = &setting;
+  record.before = std::exchange(setting, value);
+  moved.supersede(record);
 }
 
 void Description::release(Process& actor, Process& holder) {
@@ -104,18 +132,19 @@ void Description::remove_holder(Process& holder) {
   holder.holds.remove(*hold);
   job().heap.destroy(*hold);
   if (--holders > 0) return;
-  if (pipe) pipe->announce();
-  if (pipe && pipe->partner) pipe->partner->announce();
+  if (pipe) announce_close(*pipe);
   if (!listed) job().unheld.push(*this);
   listed = true;
 }
 
 void sweep_descriptions() {
   for (Description& description : job().unheld) {
-    if (description.holders == 0 && description.last_use > job().journal.released) continue;
+    if (description.holders == 0 && is_needed(description)) continue;
     job().unheld.remove(description);
     description.listed = false;
     if (description.holders > 0) continue;
+    if (description.pipe && description.kernel_fd >= 0)
+      sys(SYS_close, description.kernel_fd.load());
     if (description.pipe && description.pipe->partner)
       description.pipe->partner->forget(description);
     if (description.pipe) description.pipe->forget(description);

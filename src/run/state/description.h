@@ -32,8 +32,13 @@ struct Description {
   void join(Process& holder) REQUIRES_JOB_LOCK;
   bool is_held_by(const Process& process) const;
   void release(Process& actor, Process& holder) REQUIRES_JOB_LOCK;
+  // One more holder, as when a connection is accepted.
+  Record& hold(Process& actor, Process& holder) REQUIRES_JOB_LOCK;
   // A read, a seek or a change of flags, by a process that has observed `moved` and `written`.
   void move(Process& actor, State to) REQUIRES_JOB_LOCK;
+  // Changes a setting that lives as long as the description, such as an option of its socket. The
+  // process must have observed `moved`.
+  void edit(Process& actor, uint64_t& setting, uint64_t value) REQUIRES_JOB_LOCK;
 
   // These leave no record.
   void add_holder(Process& holder) REQUIRES_JOB_LOCK;
@@ -74,6 +79,7 @@ struct Description {
   SharedCopy* copy = nullptr;
   Region* region = nullptr;
   Pipe* pipe = nullptr;
+  Description* next_end = nullptr;  // of its FIFO or its listener
   Ino mapped{};
   Ino locked{};  // its locks on this file end with its last holder
   // For fcntl locks, and for flocks.

@@ -222,6 +222,7 @@ void Processes::exit(Process& process, int status) {
   process.status = status;
   process.is_stopped = false;
   process.came_to_rest.notify();
+  if (process.is_watched) wake_pollers(Pipe::kProcessBit);
   clear_job_status(process);
   Process* parent = process.parent;
   enter_state(process, parent && parent->reaps_automatically ? State::reaped : State::exited);

@@ -193,6 +193,8 @@ struct Job {
   uint64_t dearest_checkpoint;  // of those that the last batch boundary has made necessary
   List<Description> unheld;
   List<Poller> pollers;
+  List<Pipe> channels;  // FIFOs, listeners, and whatever the supervisor has been asked to turn real
+  FifoHistory fifos;
   InoSupply inos;
   std::atomic<uint64_t> questions;
   std::atomic<uint64_t> untracked_state_tags;  // see ExecPersistentState

@@ -37,6 +37,7 @@ struct Record {
     reap,
     signal_send,
     signal_take,
+    edit,
   };
 
   Record* next = nullptr;

@@ -1,5 +1,6 @@
 #include "run/state/pipe.h"
 
+#include <fcntl.h>
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -12,37 +13,113 @@ constexpr size_t kLargest = 32 * kKiB - sizeof(Piece);
 constexpr Time kTimeToCheckpoint = 3 * kMillisecond, kTimeToTakeBack = 200 * kMicrosecond;
 constexpr uint32_t kKeptInARow = 64;
 
+namespace {
+
+bool has(const Description* end, uint64_t bits) { return end && end->state.offset & bits; }
+
+bool is_on_side(const Description& end, bool writes) {
+  return (end.state.flags & O_ACCMODE) != (writes ? O_RDONLY : O_WRONLY);
+}
+
+// Until a connection is accepted, its listener holds it open.
+Description* listener_of(const Description* end) {
+  const Pipe* listener = has(end, Pipe::kQueued) ? end->pipe->socket->listener : nullptr;
+  return listener ? listener->reader() : nullptr;
+}
+
+}  // namespace
+
 void Pipe::touch_room(size_t bytes) {
   job().bulk.touch_next(sizeof(Piece) + std::min(bytes, kLargest));
 }
 
-Pipe& Pipe::between(Description& reader, Description& writer) {
+Pipe& Pipe::make(Kind kind) {
   Pipe& pipe = job().heap.make<Pipe>();
-  reader.pipe = writer.pipe = &pipe;
-  pipe.reader_ = &reader;
-  pipe.writer_ = &writer;
+  pipe.kind = kind;
   pipe.cursor_.piece = pipe.oldest_ = pipe.newest_ = &job().bulk.make<Piece>();
   return pipe;
 }
 
-void Pipe::join(Description& one, Description& other) {
-  Pipe &there = between(other, one), &back = between(one, other);
-  there.partner = one.pipe = &back;
-  back.partner = other.pipe = &there;
+Pipe& Pipe::between(Description& reader, Description& writer, Kind kind) {
+  Pipe& pipe = make(kind);
+  reader.pipe = writer.pipe = &pipe;
+  pipe.reader_ = &reader;
+  pipe.writer_ = &writer;
+  return pipe;
 }
 
-void Pipe::close_feed() {
-  if (feed) std::exchange(feed, nullptr)->last_use = job().journal.tail();
+void Pipe::join(Description& one, const Socket& ones, Description& other, const Socket& others) {
+  const Kind kind = ones.type == SOCK_STREAM ? Kind::stream : Kind::messages;
+  Pipe &there = between(other, one, kind), &back = between(one, other, kind);
+  there.partner = one.pipe = &back;
+  back.partner = other.pipe = &there;
+  back.socket = &(job().heap.make<Socket>() = ones);
+  there.socket = &(job().heap.make<Socket>() = others);
+  there.capacity = back.capacity = kind == Kind::stream ? kSocketPairBytes : kPipeBytes;
+}
+
+void Pipe::add_end(Description& end) {
+  Description** place = &more_ends_;
+  while (*place) place = &(*place)->next_end;
+  *place = &end;
+}
+
+void Pipe::remove_end(const Description& end) {
+  Description** place = &more_ends_;
+  while (*place != &end) place = &(*place)->next_end;
+  *place = end.next_end;
+}
+
+void Pipe::publish() {
+  if (!std::exchange(is_published, true)) job().channels.push(*this);
+}
+
+Description* Pipe::next_queued() const {
+  Description* end = more_ends_;
+  while (end && !has(end, kQueued)) end = end->next_end;
+  return end;
+}
+
+uint32_t Pipe::count_queued() const {
+  uint32_t count = 0;
+  for (const Description* end = more_ends_; end; end = end->next_end) count += has(end, kQueued);
+  return count;
+}
+
+// Of a FIFO's, the oldest, whose opening is the likeliest to have been confirmed.
+Description* Pipe::open_end(bool writes) const {
+  if (kind != Kind::fifo) {
+    Description* end = writes ? writer_ : reader_;
+    const Description* listener = listener_of(end);
+    return end && (listener ? listener : end)->holders > 0 ? end : nullptr;
+  }
+  Description* end = more_ends_;
+  while (end && !(end->holders > 0 && is_on_side(*end, writes))) end = end->next_end;
+  return end;
+}
+
+bool Pipe::has_ended() const {
+  if (socket && socket->type == SOCK_DGRAM) return false;
+  return !has_writers() || has(writer_, kShutWrite) || has(reader_, kShutRead);
+}
+
+bool Pipe::is_broken() const {
+  return !has_readers() || has(writer_, kShutWrite) ||
+         (has(reader_, kShutRead) && !socket->is_tcp());
+}
+
+bool Pipe::is_reset() const {
+  if (!partner || has_writers() || socket->type == SOCK_DGRAM) return false;
+  return partner->unread() > 0 || socket->was_refused || has(writer_, kQueued);
 }
 
 uint64_t Pipe::room() const {
   // Bytes that are confirmed and unread count towards no cap. So, as Linux does for a user who has
   // very many, a job whose pipes have taken half of its memory gets small ones.
-  const uint64_t capacity = job().bulk.is_half_full() ? kAtomicWrite
-                            : partner                 ? kSocketPairBytes
-                            : stretched_              ? kStretchedPipeBytes
-                                                      : kPipeBytes;
-  return capacity - std::min(capacity, unread_);
+  const uint64_t most = job().bulk.is_half_full() ? kAtomicWrite
+                        : stretched_              ? std::max(capacity, kStretchedPipeBytes)
+                                                  : capacity;
+  return most - std::min(most, unread_);
 }
 
 const WriterStamp* Pipe::next_write() const {
@@ -59,7 +136,7 @@ bool Pipe::observe_contents(Process& observer, uint64_t bytes) {
 }
 
 bool Pipe::observe_writes(Process& observer, uint64_t bytes) {
-  if (unread_ == 0) return has_writers() || observe_writers_gone(observer);
+  if (unread_ == 0) return observe_writers(observer);
   // Of a run of writes by one process, the last stands for all.
   Piece* pending = nullptr;
   uint32_t skipped = cursor_.offset;
@@ -73,34 +150,49 @@ bool Pipe::observe_writes(Process& observer, uint64_t bytes) {
   return !pending || pending->stamp.observe(observer);
 }
 
-bool Pipe::observe_writers_gone(Process& observer) {
-  return !writer_ || writer_->released.observe(observer);
+bool Pipe::observe_side(Process& observer, bool writes) {
+  Description* open = open_end(writes);
+  if (kind == Kind::fifo) {
+    if (open) return open->moved.observe(observer);  // which stands for its opening
+    for (Description* end = more_ends_; end; end = end->next_end) {
+      if (is_on_side(*end, writes) && !end->released.observe(observer)) return false;
+    }
+    return true;
+  }
+  if (has(reader_, kShutRead) && !reader_->moved.observe(observer)) return false;
+  if (has(writer_, kShutWrite) && !writer_->moved.observe(observer)) return false;
+  Description* end = writes ? writer_ : reader_;
+  if (open || !end) return true;
+  Description* listener = listener_of(end);
+  // Whether its close was a reset depends on what it had read.
+  if (partner && !(writes ? partner : this)->reads_.observe(observer)) return false;
+  return (listener ? listener : end)->released.observe(observer);
 }
 
-bool Pipe::observe_readers_gone(Process& observer) {
-  return !reader_ || reader_->released.observe(observer);
-}
+bool Pipe::observe_writers(Process& observer) { return observe_side(observer, true); }
+
+bool Pipe::observe_readers(Process& observer) { return observe_side(observer, false); }
 
 bool Pipe::may_add_to_newest(const Process& actor) const {
   return newest_->size > 0 && newest_->stamp.maker() == &actor &&
          newest_->stamp.at() > actor.merges_after();
 }
 
-void Pipe::add_piece(Process& actor, size_t capacity) {
-  Piece& piece = job().bulk.make<Piece>(capacity);
-  piece.capacity = capacity;
+void Pipe::add_piece(Process& actor, Description& through, size_t size) {
+  Piece& piece = job().bulk.make<Piece>(size);
+  piece.capacity = size;
   newest_ = newest_->next = &piece;
   PipeWrite& record = job().journal.append<PipeWrite>(&actor);
   record.pipe = this;
   record.piece = &piece;
-  job().journal.charge(record, capacity);
+  job().journal.charge(record, size);
   actor.note_effect(record);
-  writer_->last_use = record.at;
+  through.last_use = record.at;
   piece.stamp.affect(record);
 }
 
-void Pipe::write(Process& actor, std::span<const char> bytes) {
-  AHEAD_CHECK(nature == Nature::ours && writer_);
+void Pipe::write(Process& actor, Description& through, std::span<const char> bytes) {
+  AHEAD_CHECK(nature == Nature::ours);
   const bool was_empty = unread_ == 0;
   changes++;
   written_ += bytes.size();
@@ -109,7 +201,8 @@ void Pipe::write(Process& actor, std::span<const char> bytes) {
     const bool goes_on = unread_ > 0 && may_add_to_newest(actor);
     if (!goes_on || newest_->size == newest_->capacity) {
       const size_t wanted = std::max<size_t>(bytes.size(), goes_on ? 2 * newest_->capacity : 0);
-      add_piece(actor, std::min(std::bit_ceil(sizeof(Piece) + wanted) - sizeof(Piece), kLargest));
+      add_piece(actor, through,
+                std::min(std::bit_ceil(sizeof(Piece) + wanted) - sizeof(Piece), kLargest));
     }
     const size_t size = std::min<size_t>(bytes.size(), newest_->capacity - newest_->size);
     memcpy(newest_->data() + newest_->size, bytes.data(), size);
@@ -122,30 +215,46 @@ void Pipe::write(Process& actor, std::span<const char> bytes) {
   if (was_empty || polled) announce();
 }
 
-void Pipe::drain(std::span<char> bytes) {
-  AHEAD_CHECK(bytes.size() <= unread_);
-  unread_ -= bytes.size();
-  while (!bytes.empty()) {
-    while (cursor_.offset == cursor_.piece->size) cursor_ = {cursor_.piece->next, 0};
-    const size_t size = std::min<size_t>(bytes.size(), cursor_.piece->size - cursor_.offset);
-    memcpy(bytes.data(), cursor_.piece->data() + cursor_.offset, size);
-    cursor_.offset += size;
+void Pipe::peek(std::span<char> bytes, uint64_t skipped) const {
+  AHEAD_CHECK(skipped + bytes.size() <= unread_);
+  skipped += cursor_.offset;
+  for (Piece* piece = cursor_.piece; !bytes.empty(); piece = piece->next) {
+    const uint64_t start = std::min<uint64_t>(skipped, piece->size);
+    const size_t size = std::min<size_t>(bytes.size(), piece->size - start);
+    memcpy(bytes.data(), piece->data() + start, size);
     bytes = bytes.subspan(size);
+    skipped -= start;
   }
 }
 
-void Pipe::read(Process& actor, std::span<char> bytes) {
-  AHEAD_CHECK(nature == Nature::ours && reader_);
+void Pipe::advance(uint64_t bytes) {
+  AHEAD_CHECK(bytes <= unread_);
+  unread_ -= bytes;
+  while (bytes > 0) {
+    while (cursor_.offset == cursor_.piece->size) cursor_ = {cursor_.piece->next, 0};
+    const uint64_t size = std::min<uint64_t>(bytes, cursor_.piece->size - cursor_.offset);
+    cursor_.offset += size;
+    bytes -= size;
+  }
+}
+
+void Pipe::drain(std::span<char> bytes) {
+  peek(bytes);
+  advance(bytes.size());
+}
+
+void Pipe::consume(Process& actor, Description& through, uint64_t bytes) {
+  AHEAD_CHECK(nature == Nature::ours);
   const bool was_full = room() < kAtomicWrite;
   PipeRead& record = job().journal.append<PipeRead>(&actor);
   record.pipe = this;
   record.from = cursor_;
-  record.bytes = bytes.size();
+  record.bytes = bytes;
   changes++;
-  drain(bytes);
+  advance(bytes);
   record.reached = cursor_.piece;
   actor.note_effect(record);
-  reader_->last_use = record.at;
+  through.last_use = record.at;
   reads_.supersede(record);
   actor.last_pipe_read = this;
   const bool was_kept = std::exchange(first_in_line_, nullptr);
@@ -190,10 +299,12 @@ void Pipe::check_invariants() const {
 void Pipe::announce() {
   changes++;
   event_count.notify();
-  if (!polled) return;
-  polled = false;
+  if (std::exchange(polled, false)) wake_pollers(bit());
+}
+
+void wake_pollers(uint64_t bits) {
   for (Poller& poller : job().pollers) {
-    if (!(poller.pipes & bit())) continue;
+    if (!(poller.pipes & bits)) continue;
     job().wakeups.wake_thread(poller.thread);
     poller.pipes = 0;
   }
@@ -212,23 +323,69 @@ Time Pipe::kept_from(const Process& reader) const {
 }
 
 void Pipe::stretch() {
+  if (kind != Kind::pipe && kind != Kind::fifo) return;
   if (!std::exchange(stretched_, true)) announce();
 }
 
 void Pipe::begin_turning_real() {
-  nature = Nature::turning_real;
-  frozen_at_ = job().journal.tail();
+  AHEAD_CHECK(nature == Nature::ours);
+  for (Pipe* each : {this, &outgoing()}) {
+    each->nature = Nature::turning_real;
+    each->frozen_at_ = job().journal.tail();
+  }
+  if (!is_replaced()) return;
+  if (kind == Kind::fifo) job().fifos.has_been_real(fifo.id) = true;
+  // The supervisor will have a copy of each end until it is closed.
+  for (Description* end = more_ends_; end; end = end->next_end) end->has_outside_peer = true;
+  for (Description* end : {reader_, writer_}) {
+    if (end) end->has_outside_peer = kind != Kind::process;
+  }
+  publish();
+  job().journal.ask_to_close_batch(Journal::Urgency::urgent);
+}
+
+void Pipe::finish_turning_real() {
+  for (Pipe* each : {this, &outgoing()}) {
+    each->nature = Nature::real;
+    each->announce();
+  }
+  job().real_pipes++;
+  job().journal.progress.notify();
 }
 
 bool Pipe::may_turn_real() const { return frozen_at_ <= job().journal.released; }
 
 void Pipe::forget(const Description& end) {
+  if (kind == Kind::fifo) remove_end(end);
+  if (reader_ == &end && socket && socket->listener) socket->listener->remove_end(end);
+  if (reader_ == &end && writer_ && has(&end, kQueued)) partner->socket->was_refused = true;
   if (reader_ == &end) reader_ = nullptr;
   if (writer_ == &end) writer_ = nullptr;
-  if (reader_ || writer_) return;
-  close_feed();
+  if (!reader_ && !writer_ && !(kind == Kind::fifo && more_ends_)) discard();
+}
+
+void Pipe::discard() {
+  for (Description* other = more_ends_; other; other = other->next_end)
+    other->pipe->socket->listener = nullptr;
+  if (is_published) job().channels.remove(*this);
+  if (path_fd >= 0) sys(SYS_close, path_fd);
+  if (socket) job().heap.destroy(*socket);
   retire_read(nullptr);
   job().heap.destroy(*this);
+}
+
+Process* find_watched(const Pipe& pidfd) {
+  Process* process = job().processes.find(pidfd.watched);
+  return process && process->born_at == pidfd.watched_birth ? process : nullptr;
+}
+
+bool is_being_spliced(const Pipe& pipe) {
+  return pipe.splicer.process && job().processes.find_real(pipe.splicer.process);
+}
+
+bool FifoHistory::was_created_after(FileId id, Position position) const {
+  return std::ranges::any_of(created_,
+                             [&](const auto& one) { return one.id == id && one.at > position; });
 }
 
 }  // namespace ahead::run

@@ -1,11 +1,21 @@
 // A pipe between processes of the job. Its bytes stay here until their reading is confirmed, so
-// that they can be read again. The descriptors are the ends of a real pipe, which stays empty
-// unless a program does something that needs the kernel; the pipe then turns real for good.
+// that they can be read again. Every other channel is made of these: a FIFO is one with any number
+// of ends, and a connected socket is two. What an end has beside bytes, such as being shut down, is
+// in its Description's `state.offset`, and is undone as a file's offset is.
+//
+// If a program does something that needs the kernel, or an outsider reaches the channel, it turns
+// real for good. It is frozen until all that was done to it has been released. Then:
+//
+//   in place   The descriptors of a pipe, an eventfd or a socket that is not connected have been
+//              the kernel's own all along. The process moves what is unread into them.
+//   replaced   Those of the other kinds are placeholders. The supervisor makes the real thing, and
+//              each holder fetches its end at its next call: see supervisor/output/channels.h.
 #pragma once
 
 #include <span>
 
 #include "run/state/description.h"
+#include "run/state/socket.h"
 
 namespace ahead::run {
 
@@ -19,8 +29,6 @@ struct Piece {
   char* data() { return reinterpret_cast<char*>(this + 1); }
 };
 
-struct Sink;
-
 // A thread in poll or select.
 struct Poller {
   Link<Poller> link;
@@ -31,36 +39,84 @@ struct Poller {
 
 class Pipe {
  public:
+  enum class Kind : uint8_t {
+    pipe,
+    counter,      // an eventfd: each write is a number, and a read sums them
+    unconnected,  // a socket
+    listener,     // its ends, besides its own, are the connections that have been made to it
+    // These are replaced as they turn real.
+    fifo,
+    stream,    // one direction of a connected socket
+    messages,  // the same, with a MessageHeader before each write
+    process,   // a pidfd. Nothing is ever written to it.
+  };
   enum class Nature : uint8_t { ours, turning_real, real };
+  // In the `state.offset` of an end.
+  static constexpr uint64_t kShutRead = 1, kShutWrite = 2;
+  static constexpr uint64_t kQueued = 4;          // it has yet to be accepted
+  static constexpr uint64_t kConnecting = 8;      // connect() has said EINPROGRESS
+  static constexpr uint64_t kAwaitsPartner = 16;  // nobody has opened the FIFO's other side yet
+  // It is about as large as what the kernel spends on a message, so a pipeful fits in a socket.
+  struct MessageHeader {
+    uint64_t size;
+    char unused[504];
+  };
+  // The bit() of every pidfd.
+  static constexpr uint64_t kProcessBit = 1;
+
   struct Cursor {
     Piece* piece;
     uint32_t offset;
   };
 
-  static Pipe& between(Description& reader, Description& writer) REQUIRES_JOB_LOCK;
+  static Pipe& between(Description& reader, Description& writer,
+                       Kind kind = Kind::pipe) REQUIRES_JOB_LOCK;
+  static Pipe& make(Kind kind) REQUIRES_JOB_LOCK;
+  // The two ends of a connection. Each end's `pipe` is the one that it reads.
+  static void join(Description& one, const Socket& ones, Description& other,
+                   const Socket& others) REQUIRES_JOB_LOCK;
+  // To a FIFO or a listener.
+  void add_end(Description& end);
+  // Puts it among Job::channels, for others to find and for the supervisor to look after.
+  void publish() REQUIRES_JOB_LOCK;
 
-  // The two ends of a socket pair. Each end's `pipe` is the one that it reads.
-  static void join(Description& one, Description& other) REQUIRES_JOB_LOCK;
   // For the end that reads this one: the pipe that it writes.
   Pipe& outgoing() { return partner ? *partner : *this; }
+  bool is_replaced() const { return kind >= Kind::fifo; }
+  // Null once it has been forgotten. A FIFO has more_ends() instead.
+  Description* reader() const { return reader_; }
+  Description* writer() const { return writer_; }
+  Description* more_ends() const { return more_ends_; }
+  // A listener's oldest connection that has yet to be accepted, and how many there are.
+  Description* next_queued() const;
+  uint32_t count_queued() const;
 
-  bool has_readers() const { return reader_ && reader_->holders > 0; }
-  bool has_writers() const { return writer_ && writer_->holders > 0; }
+  bool has_readers() const { return open_end(false); }
+  bool has_writers() const { return open_end(true); }
+  // A reader that finds it empty is at its end.
+  bool has_ended() const;
+  // A writer gets EPIPE, or whatever the kernel has for that.
+  bool is_broken() const;
+  // The other end of a socket has closed with bytes unread, or without having been accepted.
+  bool is_reset() const;
   uint64_t unread() const { return unread_; }
   // Unlike `changes`, it rises only with news for a reader, and a rollback sets it back.
-  uint64_t arrivals() const { return 1 + written_ + !has_writers(); }
+  uint64_t arrivals() const { return 1 + written_ + has_ended(); }
   uint64_t room() const;
   // Who wrote the next unread byte, if that is not confirmed yet.
   const WriterStamp* next_write() const;
 
   // Each is false if `observer` must first take a checkpoint.
   [[nodiscard]] bool observe_contents(Process& observer, uint64_t bytes) REQUIRES_JOB_LOCK;
-  [[nodiscard]] bool observe_writers_gone(Process& observer) REQUIRES_JOB_LOCK;
-  [[nodiscard]] bool observe_readers_gone(Process& observer) REQUIRES_JOB_LOCK;
+  // What has_ended() rests on, and what is_broken() does.
+  [[nodiscard]] bool observe_writers(Process& observer) REQUIRES_JOB_LOCK;
+  [[nodiscard]] bool observe_readers(Process& observer) REQUIRES_JOB_LOCK;
 
-  void write(Process& actor, std::span<const char> bytes) REQUIRES_JOB_LOCK;
+  void write(Process& actor, Description& through, std::span<const char> bytes) REQUIRES_JOB_LOCK;
+  // Copies unread bytes, from `skipped` on. There must be that many.
+  void peek(std::span<char> bytes, uint64_t skipped = 0) const;
   // Needs observe_contents() for as many bytes, and that many unread.
-  void read(Process& actor, std::span<char> bytes) REQUIRES_JOB_LOCK;
+  void consume(Process& actor, Description& through, uint64_t bytes) REQUIRES_JOB_LOCK;
 
   // These need no lock.
   void touch_unread() const { touch(__atomic_load_n(&newest_, __ATOMIC_RELAXED)); }
@@ -74,10 +130,12 @@ class Pipe {
   // Its reader hangs back, so let the writer get further ahead.
   void stretch() REQUIRES_JOB_LOCK;
 
-  // Nobody reads or writes from the first until drain(), which needs the second to be true.
-  void begin_turning_real();
+  // Nobody reads or writes from the first until drain(), which needs the second to be true. The
+  // first and the last see to the partner too.
+  void begin_turning_real() REQUIRES_JOB_LOCK;
   bool may_turn_real() const;
   void drain(std::span<char> bytes);
+  void finish_turning_real() REQUIRES_JOB_LOCK;
 
   void undo_write(Piece& piece) REQUIRES_JOB_LOCK;
   void undo_read(Cursor from, uint32_t bytes) REQUIRES_JOB_LOCK;
@@ -87,30 +145,52 @@ class Pipe {
 
   // Wakes all who wait for it.
   void announce() REQUIRES_JOB_LOCK;
-  uint64_t bit() const { return uint64_t{1} << mix(reinterpret_cast<uint64_t>(this), 0) % 64; }
-  void close_feed();
-  // Frees the pipe with its second end.
-  void forget(const Description& end) REQUIRES_JOB_LOCK;
+  uint64_t bit() const {
+    return kind == Kind::process ? kProcessBit
+                                 : uint64_t{1} << mix(reinterpret_cast<uint64_t>(this), 0) % 64;
+  }
 
+  // Frees the pipe with its last end.
+  void forget(const Description& end) REQUIRES_JOB_LOCK;
+  // Frees one that has no ends.
+  void discard() REQUIRES_JOB_LOCK;
+
+  Link<Pipe> link;     // in Job::channels
   uint64_t inode = 0;  // of the real pipe
+  Kind kind{};
   Nature nature{};
   bool polled = false;
-  bool counts = false;  // it stands for an eventfd: each write is a number, and a read sums them
+  bool is_published = false;
   uint64_t changes = 1;
-  Pipe* partner = nullptr;  // the other direction of a socket pair
-  // The supervisor's copy of the socket that writes here, through which the kernel gets what is
-  // unread if the pair turns real.
-  Sink* feed = nullptr;
+  uint64_t capacity = kPipeBytes;  // changed by Description::edit()
+  Pipe* partner = nullptr;         // the other direction of a connection
+  Socket* socket = nullptr;        // of the end that reads this one
+  // The supervisor's O_PATH descriptor for a local FIFO, or for the file of a listener.
+  int path_fd = -1;
+  pid_t watched = 0;           // by a pidfd
+  Position watched_birth = 0;  // which tells that process from a later one with its pid
+  // The real thread that has peeked at bytes for splice, and will consume them once it has written
+  // them. Other readers wait meanwhile, as they would for the kernel's lock on the pipe.
+  Wakeups::Thread splicer{};
+  struct {
+    FileId id;
+    bool has_outside_partner = false;  // for the ends that were waiting for one as it turned real
+  } fifo;
   EventCount event_count;
 
  private:
   bool may_add_to_newest(const Process& actor) const;
-  void add_piece(Process& actor, size_t capacity) REQUIRES_JOB_LOCK;
+  Description* open_end(bool writes) const;
+  bool observe_side(Process& observer, bool writes) REQUIRES_JOB_LOCK;
+  void remove_end(const Description& end);
+  void advance(uint64_t bytes);
+  void add_piece(Process& actor, Description& through, size_t size) REQUIRES_JOB_LOCK;
   bool observe_writes(Process& observer, uint64_t bytes) REQUIRES_JOB_LOCK;
   void keep_for(const Process& reader, Time time);
 
   Description* reader_ = nullptr;
   Description* writer_ = nullptr;
+  Description* more_ends_ = nullptr;  // linked by Description::next_end, oldest first
   Piece* oldest_ = nullptr;
   Piece* newest_ = nullptr;
   Cursor cursor_{};
@@ -122,6 +202,33 @@ class Pipe {
   const Process* first_in_line_ = nullptr;  // only compared
   Time kept_until_ = 0;
   uint32_t times_kept_ = 0;
+};
+
+// Wakes the threads that poll any of the pipes with these bits.
+void wake_pollers(uint64_t bits) REQUIRES_JOB_LOCK;
+// The process that a pidfd names, or null if it has been forgotten.
+Process* find_watched(const Pipe& pidfd) REQUIRES_JOB_LOCK;
+// Whether some thread that is still alive is the pipe's `splicer`.
+bool is_being_spliced(const Pipe& pipe) REQUIRES_JOB_LOCK;
+
+// Which FIFOs the job may treat as its own, besides those in its own folders. Nobody else can have
+// opened one whose creation is unconfirmed.
+class FifoHistory {
+ public:
+  void note_creation(FileId id, Position at) {
+    created_[count_++ % std::size(created_)] = {id, at};
+  }
+  bool was_created_after(FileId id, Position position) const;
+  // FIFOs share slots, so this may be true without cause.
+  bool& has_been_real(FileId id) { return real_[id.key() % std::size(real_)]; }
+
+ private:
+  struct {
+    FileId id;
+    Position at;
+  } created_[32];
+  uint32_t count_;
+  bool real_[509];
 };
 
 }  // namespace ahead::run

@@ -143,6 +143,7 @@ struct Process {
   int job_status = 0;  // a stop or continue that wait() has not reported
   int unreported_children = 0;
   bool was_waited_for = false;
+  bool is_watched = false;  // somebody has opened a pidfd for it
   bool reaps_automatically = false;
   uint64_t raised = 0;  // the signals that it or its timers have sent it
   std::atomic<int> signals_logged = 0;

@@ -150,6 +150,12 @@ struct Move : RecordOf<Record::Kind::move> {
   Description::State before, after;
 };
 
+struct Edit : RecordOf<Record::Kind::edit> {
+  Description* description;
+  uint64_t* setting;
+  uint64_t before;
+};
+
 struct Holding : RecordOf<Record::Kind::hold> {
   Description* description;
   Process* holder;
@@ -230,6 +236,8 @@ decltype(auto) visit(Record& record, auto visitor)
       return visitor(static_cast<SignalSend&>(record));
     case Record::Kind::signal_take:
       return visitor(static_cast<SignalTake&>(record));
+    case Record::Kind::edit:
+      return visitor(static_cast<Edit&>(record));
   }
   check_failed("a record has no known kind", __FILE__, __LINE__);
 }

@@ -124,6 +124,13 @@ struct Rules<Move> {
   static constexpr Nothing add_history{}, cancel{}, confirm{}, retire{};
 };
 
+// Whoever has edited the setting since depends on this, and has been cancelled first.
+template <>
+struct Rules<Edit> {
+  static void cancel(Edit& edit) { *edit.setting = edit.before; }
+  static constexpr Nothing add_history{}, undo{}, redo{}, confirm{}, retire{};
+};
+
 // A description that nobody holds is freed by sweep_descriptions(), not by its records.
 template <>
 struct Rules<Holding> {

@@ -73,12 +73,14 @@ void Supervisor::run() {
                         {front_.get(), POLLIN},
                         {wake_.get(), POLLIN},
                         {questions_.fd(), POLLIN},
-                        {outside_.readers().fd(), POLLIN}};
+                        {outside_.readers().fd(), POLLIN},
+                        {releaser_.channel_events(), POLLIN}};
     ::ppoll(sources, std::size(sources), &timeout, nullptr);
     if (sources[0].revents) hear_daemon();
     if (sources[1].revents) hear_front();
     if (sources[3].revents) questions_.hear();
     if (sources[4].revents) outside_.readers().hear();
+    if (sources[5].revents) releaser_.tend_channels();
     eventfd_t count;
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
     if (loss_.position()) end_for_lost_output();

@@ -41,7 +41,8 @@ class RollbackTest : public MappedJob {
   std::string read(Process& process, size_t size) {
     std::string bytes(size, '\0');
     EXPECT_TRUE(pipe_->observe_contents(process, size));
-    pipe_->read(process, bytes);
+    pipe_->peek(bytes);
+    pipe_->consume(process, *pipe_->reader(), std::size(bytes));
     return bytes;
   }
   size_t fail(JournalStep wrong) {
@@ -59,9 +60,9 @@ class RollbackTest : public MappedJob {
 TEST_F(RollbackTest, AWrongGuessTakesItsReaderWithItAndNobodyElse) {
   const JournalStep wrong = guess(*writer_);
   guess(*bystander_);
-  pipe_->write(*writer_, std::string_view("wrong"));
+  pipe_->write(*writer_, *pipe_->writer(), std::string_view("wrong"));
   EXPECT_EQ(read(*reader_, 5), "wrong");
-  pipe_->write(*bystander_, std::string_view("right"));
+  pipe_->write(*bystander_, *pipe_->writer(), std::string_view("right"));
 
   EXPECT_EQ(fail(wrong), 2);
   EXPECT_TRUE(writer_->call_failed && reader_->call_failed && !bystander_->call_failed);
@@ -71,7 +72,7 @@ TEST_F(RollbackTest, AWrongGuessTakesItsReaderWithItAndNobodyElse) {
 }
 
 TEST_F(RollbackTest, WhatAWrongReaderTookIsThereToReadAgain) {
-  pipe_->write(*writer_, std::string_view("token"));
+  pipe_->write(*writer_, *pipe_->writer(), std::string_view("token"));
   const JournalStep wrong = guess(*reader_);
   read(*reader_, 5);
 
@@ -92,7 +93,7 @@ TEST_F(RollbackTest, ASurvivorsSeekStandsAndALaterWrongOneDoesNot) {
 }
 
 TEST_F(RollbackTest, TheInvariantsNoticeDamage) {
-  pipe_->write(*writer_, std::string_view("bytes"));
+  pipe_->write(*writer_, *pipe_->writer(), std::string_view("bytes"));
   check_invariants();
   const auto damaged = [](auto damage) { return damage(), check_invariants(); };
   EXPECT_DEATH(damaged([&] { file_->holders--; }), "holders");
@@ -105,7 +106,7 @@ TEST_F(RollbackTest, TheInvariantsNoticeDamage) {
 
 TEST_F(RollbackTest, ADependentThatWasLeftStandingIsNoticed) {
   guess(*writer_);
-  pipe_->write(*writer_, std::string_view("wrong"));
+  pipe_->write(*writer_, *pipe_->writer(), std::string_view("wrong"));
   Record* const write = confirmed_->next;
   ASSERT_TRUE(pipe_->observe_contents(*reader_, 5));
   cancel(*write);

@@ -44,11 +44,21 @@ void notice_real_pipes() {
     Descriptor& end = mine.descriptors[fd];
     if (end.kind != Descriptor::Kind::pipe || end.shared->pipe->nature != Pipe::Nature::real)
       continue;
-    const JobLock lock;
-    // Whoever noticed first may have changed the kernel's flags since.
-    if (!std::exchange(end.shared->handed_over, true)) sys(SYS_fcntl, fd, F_SETFL, end.flags());
-    end.shared->has_outside_peer = !end.shared->pipe->counts;
-    end.kind = Descriptor::Kind::outside;
+    if (end.shared->pipe->is_replaced()) {
+      // A FIFO's writer that was still waiting for a reader has been given none.
+      if (end.shared->kernel_fd < 0) continue;
+      const OwnedFd real(retry_on_restart([&] { return fetch_description(*end.shared); }));
+      if (real.get() < 0 || sys(SYS_dup3, real.get(), fd, end.cloexec ? O_CLOEXEC : 0) < 0) {
+        mine.real_pipes_noticed = kCouldNotAdopt;
+        continue;
+      }
+    } else {
+      const JobLock lock;
+      // Whoever noticed first may have changed the kernel's flags since.
+      if (!std::exchange(end.shared->handed_over, true)) sys(SYS_fcntl, fd, F_SETFL, end.flags());
+      end.shared->has_outside_peer |= end.shared->pipe->kind == Pipe::Kind::pipe;
+    }
+    end = {.cloexec = end.cloexec, .in_epoll = end.in_epoll, .shared = end.shared};
     mine.touches_outside = true;
   }
 }

@@ -28,7 +28,7 @@ struct Descriptor {
     harmless,   // /dev/null and its like
     local,      // a file or folder on local disk; the offset is ours, not the kernel's
     share,      // a file or folder of the share; the real descriptor is a placeholder
-    pipe,
+    pipe,       // an end of any of the job's own channels: see run/state/pipe.h
   };
 
   bool operator==(const Descriptor&) const = default;
@@ -94,6 +94,11 @@ void notice_real_pipes();
 inline bool is_file(int fd) {
   const Descriptor::Kind kind = descriptor(fd).kind;
   return kind == Descriptor::Kind::local || kind == Descriptor::Kind::share;
+}
+// Null unless the descriptor is an end of one of the job's own channels.
+inline Pipe* own_pipe(int fd) {
+  const Descriptor& end = descriptor(fd);
+  return end.kind == Descriptor::Kind::pipe ? end.shared->pipe : nullptr;
 }
 inline bool owns_locks(const Descriptor& file) {
   return file.shared && file.shared->locked != Ino::none;

@@ -149,6 +149,7 @@ constexpr Signature kSignatures[] = {
     {SYS_pwritev2, {{at_least, 3, -1}, {seekable_unless_current, 0}, {io_vector, 0, W_OK}}},
     {SYS_sendfile, {{open_file, 1}, {open_for, 0, W_OK}}},
     {SYS_copy_file_range, {{open_file, 0}, {open_file, 2}}},
+    {SYS_pidfd_open, {{int_at_least, 0, 1}, {only_flags, 1, O_NONBLOCK}}},
 
     {SYS_fallocate, {{open_file, 0}, {at_least, 2, 0}, {at_least, 3, 1}, {open_for, 0, W_OK}, {file_range, 2, EFBIG}}},
     {SYS_fadvise64, {{open_file, 0}, {not_pipe, 0, ESPIPE}, {at_least, 2, 0}, {int_at_least, 3, 0},

@@ -118,11 +118,11 @@ long sys_fcntl(int fd, int command, long argument) {
     case F_DUPFD:
     case F_DUPFD_CLOEXEC:
       return duplicate(fd, command == F_DUPFD_CLOEXEC, [&] { return call_now(call); });
-    case F_GETPIPE_SZ: {
-      // Our own pipes hold the usual amount even where the kernel has given the user a small one.
-      const long size = call_now(call);
-      return size > 0 && descriptor(fd).is_ours() ? static_cast<long>(kPipeBytes) : size;
-    }
+    case F_GETPIPE_SZ:
+      return own_pipe(fd) ? get_pipe_size(fd) : call_now(call);
+    case F_SETPIPE_SZ:
+      return own_pipe(fd) ? set_pipe_size(fd, static_cast<unsigned>(argument))
+                          : pass(call, "f", "fcntl");
     case F_GETFD:
     case F_GET_SEALS:
       return call_now(call);

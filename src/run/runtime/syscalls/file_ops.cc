@@ -43,21 +43,27 @@ class HarmlessOps final : public FileOps {
   }
 };
 
-// The kernel's descriptor is a real pipe, eventfd or socket, and gives the right errors.
+// But for a FIFO's, the kernel's descriptor is of the right kind, and gives the right errors.
 class PipeOps final : public OwnOps {
  public:
   long read_piece(int fd, std::span<char> bytes, Offset offset) const override {
-    return offset ? -ESPIPE : read_pipe(fd, bytes);
+    // read() of nothing takes no message, and the rest of one that is too long is lost.
+    if (offset || bytes.empty())
+      return offset ? -ESPIPE : own_pipe(fd)->kind == Pipe::Kind::counter ? -EINVAL : 0;
+    return std::min(read_pipe(fd, bytes), std::ssize(bytes));
   }
   long write_piece(int fd, std::span<const char> bytes, Offset offset) const override {
     return offset ? -ESPIPE : write_pipe(fd, bytes);
   }
   long seek(int fd, int64_t offset, int whence) const override {
-    return sys(SYS_lseek, fd, offset, whence);
+    return is_fifo(fd) ? -ESPIPE : sys(SYS_lseek, fd, offset, whence);
   }
-  long truncate(int fd, int64_t size) const override { return sys(SYS_ftruncate, fd, size); }
+  long truncate(int fd, int64_t size) const override {
+    return is_fifo(fd) ? -EINVAL : sys(SYS_ftruncate, fd, size);
+  }
   long allocate(int, int, uint64_t, uint64_t) const override { return -ESPIPE; }
-  long sync(int fd) const override { return sys(SYS_fsync, fd); }
+  long sync(int fd) const override { return is_fifo(fd) ? -EINVAL : sys(SYS_fsync, fd); }
+  long list(int, std::span<char>) const override { return -ENOTDIR; }
 
   long set_flags(int fd, int flags) const override {
     // Only the kernel sends SIGIO.
@@ -67,10 +73,22 @@ class PipeOps final : public OwnOps {
   }
 
   long control(int fd, unsigned request, long argument) const override {
-    if (request != FIONREAD) return -ENOTTY;
-    const long unread = unread_in_pipe(fd);
-    return unread < 0 ? unread : give(reinterpret_cast<int*>(argument), static_cast<int>(unread));
+    const Pipe& pipe = *own_pipe(fd);
+    const bool is_for_terminals =
+        (request >> 8 & 0xff) == 'T' && request != FIONREAD && request != TIOCOUTQ;
+    const bool holds_bytes =
+        pipe.kind == Pipe::Kind::pipe || is_fifo(fd) || pipe.kind == Pipe::Kind::stream;
+    if (request == FIONREAD && holds_bytes) {
+      const long unread = unread_in_pipe(fd);
+      return unread < 0 ? unread : give(reinterpret_cast<int*>(argument), static_cast<int>(unread));
+    }
+    if (request == FIOASYNC || (pipe.socket && !is_for_terminals))
+      return make_pipe_real(fd) ?: kRestart;
+    return -ENOTTY;
   }
+
+ private:
+  static bool is_fifo(int fd) { return own_pipe(fd)->kind == Pipe::Kind::fifo; }
 };
 
 // A file that some process has mapped through the mount is read and written through it by all.

@@ -9,8 +9,11 @@
 #include "run/runtime/syscalls/limits.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/signals.h"
+#include "run/runtime/syscalls/splice.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
@@ -148,28 +151,6 @@ bool is_too_long_to_join(std::span<const iovec> parts) {
   return parts.size() > 1 && size > Thread::kScratchBytes;
 }
 
-// In the scratch room, unless there is only one part. Cut short if it is too large for that, or at
-// a bad pointer.
-long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
-  if (parts.size() == 1) {
-    bytes = {static_cast<char*>(parts[0].iov_base), parts[0].iov_len};
-    return 0;
-  }
-  const std::span<char> room = scratch<char>(Thread::kScratchBytes);
-  size_t size = 0;
-  for (const iovec& part : parts) {
-    const size_t wanted = std::min(part.iov_len, room.size() - size);
-    const size_t taken =
-        copy ? readable_bytes(part.iov_base, wanted) : writable_bytes(part.iov_base, wanted);
-    if (copy) memcpy(room.data() + size, part.iov_base, taken);
-    size += taken;
-    if (taken < wanted && size == 0) return -EFAULT;
-    if (taken < wanted) break;
-  }
-  bytes = room.first(size);
-  return 0;
-}
-
 long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   const FileId id = stream.id;
   // Its parent must not hear of its exit before the mount has saved this.
@@ -209,7 +190,8 @@ long write_stream(const SyscallArgs& call, std::span<const char> bytes) {
   return static_cast<long>(done);
 }
 
-long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count) {
+long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
+          int pipe_flags = 0) {
   const Descriptor& source = descriptor(from);
   if (!source.may_read()) return -EBADF;
   if ((from_offset && !writable(from_offset)) || (to_offset && !writable(to_offset)))
@@ -220,8 +202,12 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
   const std::span<char> buffer = scratch<char>(std::min(count, kLargestWrite / 4));
   const long got = read_at(from, buffer, offset);
   if (got <= 0) return got;
-  const long written = sys_write(syscall_args(to_offset ? SYS_pwrite64 : SYS_write, to,
-                                              buffer.data(), got, to_offset ? *to_offset : 0));
+  // A pipe takes as much as it has room for, and the call then returns.
+  const bool is_to_pipe = own_pipe(to) && !own_pipe(to)->socket;
+  const long written =
+      is_to_pipe ? write_pipe(to, buffer.first(got), pipe_flags | kWriteSome)
+                 : sys_write(syscall_args(to_offset ? SYS_pwrite64 : SYS_write, to, buffer.data(),
+                                          got, to_offset ? *to_offset : 0));
   AHEAD_PASS(written);
   AHEAD_PASS(await_verdict());
   if (to_offset) *to_offset += written;
@@ -232,6 +218,35 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
 }
 
 }  // namespace
+
+long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
+  if (parts.size() == 1) {
+    bytes = {static_cast<char*>(parts[0].iov_base), parts[0].iov_len};
+    return 0;
+  }
+  const std::span<char> room = scratch<char>(Thread::kScratchBytes);
+  size_t size = 0;
+  for (const iovec& part : parts) {
+    const size_t wanted = std::min(part.iov_len, room.size() - size);
+    const size_t taken =
+        copy ? readable_bytes(part.iov_base, wanted) : writable_bytes(part.iov_base, wanted);
+    if (copy) memcpy(room.data() + size, part.iov_base, taken);
+    size += taken;
+    if (taken < wanted && size == 0) return -EFAULT;
+    if (taken < wanted) break;
+  }
+  bytes = room.first(size);
+  return 0;
+}
+
+void scatter(std::span<const char> bytes, std::span<const iovec> parts) {
+  if (parts.size() == 1) return;
+  for (const iovec& part : parts) {
+    const size_t size = std::min(part.iov_len, bytes.size());
+    memcpy(part.iov_base, bytes.data(), size);
+    bytes = bytes.subspan(size);
+  }
+}
 
 long FileOps::read(const SyscallArgs& call) const {
   const bool takes_signals =
@@ -274,13 +289,7 @@ long OwnOps::read(const SyscallArgs& call) const {
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, false, bytes));
   const long got = read_piece(fd, bytes, transfer.offset);
-  if (got <= 0 || transfer.parts.size() == 1) return got;
-  bytes = bytes.first(got);
-  for (const iovec& part : transfer.parts) {
-    const size_t size = std::min(part.iov_len, bytes.size());
-    memcpy(part.iov_base, bytes.data(), size);
-    bytes = bytes.subspan(size);
-  }
+  if (got > 0) scatter(bytes.first(got), transfer.parts);
   return got;
 }
 
@@ -291,6 +300,7 @@ long OwnOps::write(const SyscallArgs& call) const {
   if (is_too_long_to_join(transfer.parts)) return write_ours(fd, transfer.parts, transfer);
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, true, bytes));
+  if (bytes.empty() && call.number == SYS_write && own_socket(fd)) return write_pipe(fd, bytes);
   const iovec whole{bytes.data(), bytes.size()};
   return write_ours(fd, {&whole, 1}, transfer);
 }
@@ -326,12 +336,19 @@ long write_bytes(int fd, std::span<const char> bytes) {
 }
 
 long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
+  if (own_pipe(from) && own_pipe(to) && own_pipe(from)->socket && !offset)
+    return sys_splice(from, nullptr, to, nullptr, count, 0);
   if (!is_file(from))
     return pass(syscall_args(SYS_sendfile, to, from, offset, count), "ff", "sendfile");
   const Descriptor &source = descriptor(from), &target = descriptor(to);
   if (!source.may_read() || (target.is_ours() && !target.may_write())) return -EBADF;
   if (source.is_folder || (is_file(to) && target.flags() & O_APPEND)) return -EINVAL;
   return copy(from, offset, to, nullptr, count);
+}
+
+long splice_from_file(int from, int64_t* offset, int pipe, size_t count, int pipe_flags) {
+  return descriptor(from).is_folder ? -EINVAL
+                                    : copy(from, offset, pipe, nullptr, count, pipe_flags);
 }
 
 long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,

@@ -1,16 +1,26 @@
 // Reading and writing. Those that take the raw arguments may hand it to the kernel as it is.
 #pragma once
 
+#include <sys/uio.h>
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 
 // read, pread64, readv, preadv and preadv2; likewise for writing.
+// Gives one buffer for all the parts, with a `copy` of their bytes if that is wanted. It is in the
+// scratch room, unless there is only one part. It is cut short if it is too large for that, or at a
+// bad pointer.
+long join(std::span<iovec> parts, bool copy, std::span<char>& bytes);
+// After reading into such a buffer.
+void scatter(std::span<const char> bytes, std::span<const iovec> parts);
+
 long sys_read(const SyscallArgs& call);
 long sys_write(const SyscallArgs& call);
 long sys_getdents64(int fd, char* buffer, unsigned size);
 long sys_sendfile(int to, int from, int64_t* offset, size_t count);
+// `pipe_flags` are for write_pipe().
+long splice_from_file(int from, int64_t* offset, int pipe, size_t count, int pipe_flags);
 long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
                          unsigned flags);
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/fifos.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/vfs/local.h"
@@ -55,6 +56,9 @@ bool is_control_file(const Target& target) {
 
 // A FIFO, a device, or a control file: even opening it can be seen.
 long open_outside(Target& target, int flags, mode_t mode) {
+  const bool is_fifo = S_ISFIFO(target.in_share ? target.inode.mode : target.status.st_mode);
+  if (const long own = is_fifo ? open_own_fifo(target, flags) : kUseMount; own != kUseMount)
+    return own;
   target.use_mount();
   AHEAD_PASS(wait_until_files_committed("opening a FIFO or device"));
   program().touches_outside = true;
@@ -63,7 +67,6 @@ long open_outside(Target& target, int flags, mode_t mode) {
   if (opened.get() >= 0 && target.kernel_follows && S_ISFIFO(target.status.st_mode)) {
     AHEAD_PASS(make_reopened_pipe_real(static_cast<int>(opened.get()), target.status.st_ino));
   }
-  const bool is_fifo = S_ISFIFO(target.in_share ? target.inode.mode : target.status.st_mode);
   return is_fifo ? count_holders(opened.keep(), flags & O_CLOEXEC, true) : install(opened, {});
 }
 
@@ -119,6 +122,7 @@ bool is_as_good_as_new(const Target& target, int flags) {
   const Descriptor& open = descriptor(target.fd);
   if (open.kind != Kind::pipe && open.kind != Kind::inherited) return false;
   if ((flags ^ open.flags()) & O_NONBLOCK) return false;
+  if (open.kind == Kind::pipe && open.shared->pipe->kind == Pipe::Kind::fifo) return false;
   // A file gets a new offset, which matters unless both append, and `>/dev/stderr` truncates it.
   const bool only_appends =
       (flags & (O_ACCMODE | O_TRUNC)) == O_WRONLY && flags & open.flags() & O_APPEND;

@@ -8,6 +8,7 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <bit>
 #include <numeric>
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/pointers.h"
@@ -18,8 +19,10 @@
 namespace ahead::run {
 namespace {
 
+using Kind = Pipe::Kind;
+
 constexpr int kReadable = POLLIN | POLLRDNORM, kWritable = POLLOUT | POLLWRNORM;
-constexpr long kTurningReal = -1010, kWriterIsBusy = -1011, kNotOurTurn = -1012;
+constexpr long kWriterIsBusy = -1011, kNotOurTurn = -1012;
 
 // Seeing a write costs its writer a new checkpoint at its next guess. One that guesses and writes
 // by turns, as `cat *` does, would spend its time forking; so its reader hangs back until it rests,
@@ -43,27 +46,19 @@ Process* busy_writer(const Pipe& pipe) {
 // a writer looks before each write, and a reader whenever it finds nothing.
 bool outsider_has_written(int fd) {
   int unread = 0;
-  sys(SYS_ioctl, fd, FIONREAD, &unread);
+  if (own_pipe(fd)->kind == Kind::pipe) sys(SYS_ioctl, fd, FIONREAD, &unread);
   return unread > 0;
 }
 
-// The other end of a socket pair has closed with bytes unread. The kernel is left to report that.
-bool is_reset(const Pipe& pipe) {
-  return pipe.partner && !pipe.has_writers() && pipe.partner->unread() > 0;
+bool is_nonblocking(const Description& end, int flags) {
+  return end.state.flags & O_NONBLOCK || flags & MSG_DONTWAIT;
 }
 
-// Runs an attempt on the pipe under the job's lock, unless it is being handed to the kernel.
-long with_pipe(int fd, auto attempt) {
-  const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    const Descriptor& end = descriptor(fd);
-    if (end.kind != Descriptor::Kind::pipe) return kRestart;  // another thread has closed it
-    Pipe& pipe = *end.shared->pipe;
-    return pipe.nature == Pipe::Nature::ours ? attempt(pipe, end.flags() & O_NONBLOCK)
-                                             : kTurningReal;
-  });
-  if (result != kTurningReal) return result;
-  AHEAD_PASS(make_pipe_real(fd));
-  return kRestart;
+bool is_tcp(const Pipe& pipe) { return pipe.socket && pipe.socket->is_tcp(); }
+
+// The kernel is left to give the error for the others.
+bool carries_bytes(const Pipe& pipe) {
+  return pipe.kind != Kind::unconnected && pipe.kind != Kind::listener;
 }
 
 uint64_t sum_of(std::span<const uint64_t> counts) {
@@ -77,12 +72,13 @@ std::span<char> bytes_of(std::span<uint64_t> counts) {
 long read_count(int fd, std::span<char> bytes) {
   if (bytes.size() < sizeof(uint64_t)) return -EINVAL;
   if (!writable(bytes.data(), sizeof(uint64_t))) return -EFAULT;
-  return with_pipe(fd, [&](Pipe& pipe, bool nonblocking) REQUIRES_JOB_LOCK -> long {
-    if (pipe.unread() == 0 && !nonblocking) return need_event(pipe.event_count);
+  return with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
+    if (pipe.unread() == 0 && !is_nonblocking(end, 0)) return need_event(pipe.event_count);
     if (!pipe.observe_contents(actor(), pipe.unread())) return need_checkpoint();
     if (pipe.unread() == 0) return -EAGAIN;
     const std::span<uint64_t> unread = scratch<uint64_t>(pipe.unread() / sizeof(uint64_t));
-    pipe.read(actor(), bytes_of(unread));
+    pipe.peek(bytes_of(unread));
+    pipe.consume(actor(), end, unread.size_bytes());
     const uint64_t sum = sum_of(unread);
     return memcpy(bytes.data(), &sum, sizeof sum), sizeof sum;
   });
@@ -92,16 +88,17 @@ long write_count(int fd, std::span<const char> bytes) {
   uint64_t count;
   if (bytes.size() != sizeof count) return -EINVAL;
   memcpy(&count, bytes.data(), sizeof count);
-  return with_pipe(fd, [&](Pipe& pipe, bool) REQUIRES_JOB_LOCK -> long {
+  return with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     if (count > UINT32_MAX || pipe.room() == 0) return kTurningReal;
-    if (count > 0) pipe.write(actor(), bytes);
+    if (count > 0) pipe.write(actor(), end, bytes);
     return sizeof count;
   });
 }
 
 long move_into_kernel(int fd, Pipe& pipe) {
+  if (pipe.capacity != kPipeBytes) sys(SYS_fcntl, fd, F_SETPIPE_SZ, pipe.capacity);
   if (pipe.unread() == 0) return 0;
-  if (pipe.counts) {
+  if (pipe.kind == Kind::counter) {
     const std::span<uint64_t> counts = scratch<uint64_t>(pipe.unread() / sizeof(uint64_t));
     pipe.drain(bytes_of(counts));
     const uint64_t sum = sum_of(counts);
@@ -127,8 +124,7 @@ void note_real_ends(const Pipe& pipe) REQUIRES_JOB_LOCK {
   for (Checkpoint& checkpoint : job().checkpoints) checkpoint.holds_outside = true;
   job().processes.for_each([&](Process& holder) {
     for (const Hold& hold : holder.holds) {
-      const Pipe* held = hold.description->pipe;
-      if (held && (held == &pipe || held == pipe.partner)) holder.has_real_pipes = true;
+      holder.has_real_pipes |= hold.description->pipe == &pipe;
     }
   });
 }
@@ -141,39 +137,170 @@ void outlast_checkpoints(const Pipe& pipe) REQUIRES_JOB_LOCK {
   job().journal.append<Remark>(&actor()).awaits_clones = true;
 }
 
-void move_through_feed(Pipe* pipe) REQUIRES_JOB_LOCK {
-  const std::span<char> bytes = scratch<char>(pipe->unread());
-  pipe->drain(bytes);
-  hold_write(*pipe->feed, bytes, Risk::none);
-  job().journal.append<Remark>(&actor());  // so that there is a release, which closes it
-  pipe->close_feed();
-  pipe->begin_turning_real();
+// An outsider will accept them, so they must be in the kernel's queue. True once they are.
+bool reconnect_queued(const Pipe& listener) REQUIRES_JOB_LOCK {
+  bool is_done = true;
+  for (Description* end = listener.more_ends(); end; end = end->next_end) {
+    if (!(end->state.offset & Pipe::kQueued)) continue;
+    if (end->pipe->nature == Pipe::Nature::ours) {
+      end->pipe->socket->reconnects = true;
+      end->pipe->begin_turning_real();
+    }
+    is_done &= end->pipe->nature == Pipe::Nature::real;
+  }
+  return is_done;
+}
+
+long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
+  constexpr char kReason[] = "a pipe that the kernel must know";
+  if (pipe.nature == Pipe::Nature::real) return 0;
+  // Nearly every connection to the outside comes this way, and need not wait for other processes.
+  if (pipe.kind == Kind::unconnected) {
+    AHEAD_PASS(require_settled(*pipe.reader()));
+    pipe.socket->apply_options(fd);
+    return pipe.finish_turning_real(), 0;
+  }
+  if (pipe.nature == Pipe::Nature::ours) {
+    for (Pipe* each : {&pipe, &pipe.outgoing()}) {
+      if (is_being_spliced(*each) && each->splicer.thread != thread().real_tid)
+        return need_event(each->event_count);
+    }
+    if (!pipe.is_replaced()) outlast_checkpoints(pipe);
+    pipe.begin_turning_real();
+  }
+  if (pipe.is_replaced()) return need_progress(kReason);
+  note_real_ends(pipe);
+  if (!pipe.may_turn_real() || !reconnect_queued(pipe)) return need_progress(kReason);
+  AHEAD_PASS(move_into_kernel(fd, pipe));
+  return pipe.finish_turning_real(), 0;
 }
 
 long turn_real(int fd, auto find_pipe) {
   AHEAD_PASS(wait_until_committed("a pipe that the kernel must know"));
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Pipe* pipe = find_pipe();
-    if (!pipe || pipe->nature == Pipe::Nature::real) return 0;
-    if (pipe->nature == Pipe::Nature::ours) outlast_checkpoints(*pipe);
-    Pipe* const directions[] = {pipe, &pipe->outgoing()};
-    for (Pipe* each : directions) {
-      if (each->nature == Pipe::Nature::ours) each->begin_turning_real();
-    }
-    note_real_ends(*pipe);
-    if (pipe->feed && pipe->may_turn_real()) std::ranges::for_each(directions, move_through_feed);
-    if (!pipe->may_turn_real() || !directions[1]->may_turn_real())
-      return need_progress("a pipe that the kernel must know");
-    AHEAD_PASS(move_into_kernel(fd, *pipe));
-    for (Pipe* each : directions) each->nature = Pipe::Nature::real, each->announce();
-    job().real_pipes++;
-    return 0;
+    return pipe ? try_to_turn_real(fd, *pipe) : 0;
   }));
   notice_real_pipes();
+  return own_pipe(fd) ? -EMFILE : 0;
+}
+
+// Takes the next message or, from any other pipe, as many bytes as there are and as fit.
+long take_unread(Pipe& pipe, Description& end, std::span<char> bytes, UserBuffer& room,
+                 int flags) REQUIRES_JOB_LOCK {
+  uint64_t header = 0, size = std::min<uint64_t>(bytes.size(), pipe.unread());
+  if (pipe.kind == Kind::messages && pipe.unread() > 0) {
+    header = sizeof(Pipe::MessageHeader);
+    pipe.peek({reinterpret_cast<char*>(&size), sizeof size});
+  }
+  if (!pipe.observe_contents(actor(), header + size)) return need_checkpoint();
+  if (header + size == 0) return pipe.has_ended() ? 0 : -EAGAIN;
+  bytes = bytes.first(std::min<uint64_t>(bytes.size(), size));
+  if (room.fit(bytes.size()) != std::ssize(bytes)) return -EFAULT;
+  pipe.peek(bytes, header);
+  if (flags & kClaim) pipe.splicer = {program().real_pid, thread().real_tid};
+  if (!(flags & MSG_PEEK)) pipe.consume(actor(), end, header + size);
+  return static_cast<long>(size);
+}
+
+long write_message(Pipe& pipe, Description& end, std::span<const char> bytes) REQUIRES_JOB_LOCK {
+  const Pipe::MessageHeader header{bytes.size()};
+  // When the kernel would block depends on how it rounds each message up.
+  if (sizeof header + bytes.size() > pipe.room()) return kTurningReal;
+  pipe.write(actor(), end, {reinterpret_cast<const char*>(&header), sizeof header});
+  pipe.write(actor(), end, bytes);
+  return std::ssize(bytes);
+}
+
+// For a pipe that is_broken(). Over TCP the first such write still succeeds, and a datagram gets
+// another error and disconnects its socket. Those are left to the kernel.
+long refuse_write(const Pipe& pipe, const Description& end) {
+  const bool has_shut_down = end.state.offset & Pipe::kShutWrite;
+  const bool is_datagram = pipe.socket && pipe.socket->type == SOCK_DGRAM;
+  const bool reports_reset = pipe.kind != Kind::stream || is_tcp(pipe);
+  if ((is_tcp(pipe) && !has_shut_down) || is_datagram || (reports_reset && end.pipe->is_reset()))
+    return kTurningReal;
+  return -EPIPE;
+}
+
+// Of a write during which the pipe has turned real.
+long write_rest(int fd, std::span<const char> bytes, int flags) {
+  const SyscallArgs call =
+      flags ? syscall_args(SYS_sendto, fd, bytes.data(), bytes.size(), flags, 0, 0)
+            : syscall_args(SYS_write, fd, bytes.data(), bytes.size());
+  retry_on_restart([] { return wait_until_committed("writing outside"); });
+  return call_outside(call);
+}
+
+long connection_events(Pipe& pipe, const Description& end) REQUIRES_JOB_LOCK {
+  Pipe& outgoing = *pipe.partner;
+  if (!pipe.observe_writers(actor()) || !outgoing.observe_readers(actor()))
+    return need_checkpoint();
+  if (pipe.unread() > 0 && !pipe.observe_contents(actor(), 1)) return need_checkpoint();
+  long events = pipe.unread() > 0 ? kReadable : 0;
+  if (outgoing.room() >= kAtomicWrite || !outgoing.has_readers() || pipe.kind == Kind::messages)
+    events |= kWritable | (is_tcp(pipe) ? 0 : POLLWRBAND);
+  if (pipe.has_ended()) events |= kReadable | POLLRDHUP;
+  // Over TCP, a peer that has closed cannot be told from one that has only stopped writing.
+  const bool is_mute = is_tcp(pipe) ? end.state.offset & Pipe::kShutWrite : outgoing.is_broken();
+  if (pipe.has_ended() && is_mute) events |= POLLHUP;
+  return pipe.is_reset() ? events | POLLHUP | POLLERR : events;
+}
+
+long plain_pipe_events(int fd, Pipe& pipe, const Descriptor& end) REQUIRES_JOB_LOCK {
+  long events = 0;
+  if (end.may_write()) {
+    if (!pipe.observe_readers(actor())) return need_checkpoint();
+    events = (pipe.room() >= kAtomicWrite ? kWritable : 0) | (pipe.has_readers() ? 0 : POLLERR);
+  }
+  if (!end.may_read()) return events;
+  if (pipe.unread() == 0 && outsider_has_written(fd)) return kReadable;
+  if (!pipe.observe_writers(actor())) return need_checkpoint();
+  if (pipe.kind == Kind::fifo && !end.shared->moved.observe(actor())) return need_checkpoint();
+  const bool is_hung_up = !pipe.has_writers() && !(end.shared->state.offset & Pipe::kAwaitsPartner);
+  if ((pipe.unread() > 0 || is_hung_up) && !pipe.observe_contents(actor(), 1))
+    return need_checkpoint();
+  return events | (pipe.unread() > 0 ? kReadable : 0) | (is_hung_up ? POLLHUP : 0);
+}
+
+long all_events(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
+  const Descriptor& end = descriptor(fd);
+  switch (pipe.kind) {
+    case Kind::pipe:
+    case Kind::fifo:
+      return plain_pipe_events(fd, pipe, end);
+    case Kind::counter:
+      if (pipe.unread() > 0 && !pipe.observe_contents(actor(), 1)) return need_checkpoint();
+      return POLLOUT | (pipe.unread() > 0 ? POLLIN : 0);
+    case Kind::unconnected:
+      return kWritable | POLLHUP;
+    case Kind::listener: {
+      Description* next = pipe.next_queued();
+      if (!end.shared->written.observe(actor()) || (next && !next->moved.observe(actor())))
+        return need_checkpoint();
+      return next ? kReadable : 0;
+    }
+    case Kind::stream:
+    case Kind::messages:
+      return connection_events(pipe, *end.shared);
+    case Kind::process: {
+      Process* watched = find_watched(pipe);
+      if (watched && watched->state == Process::State::running) return 0;
+      return !watched || watched->life.observe(actor()) ? kReadable : need_checkpoint();
+    }
+  }
   return 0;
 }
 
 }  // namespace
+
+long require_settled(Description& end) {
+  if (end.last_use <= job().journal.released) return 0;
+  // What a committed process has done stands, even before the server has answered its batch.
+  const bool is_own = end.holders == 1 && !end.released.maker() &&
+                      (!end.moved.maker() || end.moved.maker() == &actor());
+  return is_own && is_committed() ? 0 : need_progress("a socket");
+}
 
 long sys_pipe2(int* ends, int flags) {
   if (!writable(ends, 2)) return -EFAULT;
@@ -208,24 +335,30 @@ long sys_eventfd2(unsigned count, int flags) {
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
     counter.shared =
         &Description::open(actor(), process(), {.flags = O_RDWR | (flags & EFD_NONBLOCK)});
-    Pipe::between(*counter.shared, *counter.shared).counts = true;
+    Pipe::between(*counter.shared, *counter.shared, Kind::counter);
     return 0;
   }));
   return install(real, counter);
 }
 
 long read_pipe(int fd, std::span<char> bytes, int flags) {
-  if (descriptor(fd).shared->pipe->counts) return read_count(fd, bytes);
-  if (bytes.empty()) return 0;
+  const Kind kind = own_pipe(fd)->kind;
+  if (kind == Kind::counter) return read_count(fd, bytes);
+  if (kind == Kind::process) return -EINVAL;
+  if (bytes.empty() && kind != Kind::messages) return 0;
   if (program().forked_lately) checkpoint_while_idle();
   EventCount::Ticket hang_back;
   int hang_backs = 0;
   Position writer_was_at = 0;
   UserBuffer room(bytes);
-  const auto attempt = [&](Pipe& pipe, bool nonblocking) REQUIRES_JOB_LOCK -> long {
-    nonblocking |= flags & MSG_DONTWAIT;
-    if (pipe.unread() == 0 && (outsider_has_written(fd) || is_reset(pipe))) return kTurningReal;
-    if (pipe.unread() == 0 && pipe.has_writers() && !nonblocking)
+  const auto attempt = [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
+    const bool nonblocking = is_nonblocking(end, flags);
+    if (!carries_bytes(pipe) || (pipe.unread() == 0 && outsider_has_written(fd)))
+      return kTurningReal;
+    // The kernel is left to report a reset. One that takes messages does so before their bytes.
+    if (pipe.is_reset() && (pipe.unread() == 0 || kind == Kind::messages))
+      return pipe.observe_writers(actor()) ? kTurningReal : need_checkpoint();
+    if ((pipe.unread() == 0 && !pipe.has_ended() && !nonblocking) || is_being_spliced(pipe))
       return need_event(pipe.event_count);
     if (!nonblocking && pipe.kept_from(actor()) > 0) return kNotOurTurn;
     Process* writer = nonblocking ? nullptr : busy_writer(pipe);
@@ -235,13 +368,9 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
       hang_back = writer->came_to_rest.prepare_wait();
       return kWriterIsBusy;
     }
-    const size_t size = std::min<uint64_t>(bytes.size(), pipe.unread());
-    if (!pipe.observe_contents(actor(), size)) return need_checkpoint();
-    if (room.fit(size) != static_cast<long>(size)) return -EFAULT;
-    if (size == 0) return pipe.has_writers() ? -EAGAIN : 0;
-    pipe.read(actor(), bytes.first(size));
-    return size;
+    return take_unread(pipe, end, bytes, room, flags);
   };
+
   room.fit(std::max<uint64_t>(descriptor(fd).shared->pipe->unread(), kAtomicWrite));
   descriptor(fd).shared->pipe->touch_unread();
   for (;;) {
@@ -257,26 +386,37 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
 }
 
 long write_pipe(int fd, std::span<const char> bytes, int flags) {
-  if (descriptor(fd).shared->pipe->counts) return write_count(fd, bytes);
+  const Kind kind = own_pipe(fd)->kind;
+  if (kind == Kind::counter) return write_count(fd, bytes);
+  if (kind == Kind::process) return -EINVAL;
   Pipe::touch_room(bytes.size());
   if (outsider_has_written(fd)) return make_pipe_real(fd) ?: kRestart;
-  const size_t least = bytes.size() <= kAtomicWrite ? bytes.size() : 1;
+  const size_t least = bytes.size() <= kAtomicWrite && !(flags & kWriteSome) ? bytes.size() : 1;
   size_t done = 0;
-  long result = 0;
-  while (done < bytes.size() && result >= 0) {
-    result = with_pipe(fd, [&](Pipe& incoming, bool nonblocking) REQUIRES_JOB_LOCK -> long {
+  long result;
+  do {
+    result = with_pipe(fd, [&](Pipe& incoming, Description& end) REQUIRES_JOB_LOCK -> long {
       Pipe& pipe = incoming.outgoing();
-      nonblocking |= flags & MSG_DONTWAIT;
-      if (!pipe.has_readers())
-        return pipe.observe_readers_gone(actor()) ? -EPIPE : need_checkpoint();
-      if (pipe.room() < least) return nonblocking ? -EAGAIN : need_event(pipe.event_count);
+      if (!carries_bytes(pipe)) return kTurningReal;
+      if (!pipe.observe_readers(actor())) return need_checkpoint();
+      if (pipe.is_broken()) return refuse_write(pipe, end);
+      if (kind == Kind::messages) return write_message(pipe, end, bytes);
+      if (pipe.room() < least)
+        return is_nonblocking(end, flags) ? -EAGAIN : need_event(pipe.event_count);
       const size_t size = std::min<uint64_t>(bytes.size() - done, pipe.room());
-      pipe.write(actor(), bytes.subspan(done, size));
+      pipe.write(actor(), end, bytes.subspan(done, size));
       return size;
     });
+    if (await_verdict() < 0) result = kRestart;
     if (result > 0) done += result;
-  }
-  if (result == -EPIPE && !(flags & MSG_NOSIGNAL)) {
+    // A part has been written, so the call cannot start over, and only a signal may end it early.
+    if (done > 0 && result == kRestart && !thread().interrupted) {
+      if (!own_pipe(fd))
+        return static_cast<long>(done) + std::max(write_rest(fd, bytes.subspan(done), flags), 0L);
+      result = 0;
+    }
+  } while (done < bytes.size() && result >= 0 && !(flags & kWriteSome));
+  if (result == -EPIPE && !(flags & MSG_NOSIGNAL) && kind != Kind::messages) {
     AHEAD_PASS(await_verdict());
     process().raised |= bit_of(SIGPIPE);
     sys(SYS_tgkill, program().real_pid, thread().real_tid, SIGPIPE);
@@ -285,47 +425,49 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
 }
 
 long unread_in_pipe(int fd) {
-  return with_pipe(fd, [](Pipe& pipe, bool) REQUIRES_JOB_LOCK -> long {
+  return with_pipe(fd, [](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
     return pipe.observe_contents(actor(), pipe.unread()) ? static_cast<long>(pipe.unread())
                                                          : need_checkpoint();
   });
 }
 
+long get_pipe_size(int fd) {
+  return with_pipe(fd, [](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
+    if (pipe.kind != Kind::pipe && pipe.kind != Kind::fifo) return -EBADF;
+    for (Description* end : {pipe.reader(), pipe.writer()}) {
+      if (end && !end->moved.observe(actor())) return need_checkpoint();
+    }
+    return static_cast<long>(pipe.capacity);
+  });
+}
+
+// Go and Rust enlarge the pipes that they splice through.
+long set_pipe_size(int fd, unsigned size) {
+  constexpr uint64_t kMostWithoutPrivilege = kMiB;
+  return with_pipe(fd, [&](Pipe& pipe, Description& through) REQUIRES_JOB_LOCK -> long {
+    if (pipe.kind != Kind::pipe && pipe.kind != Kind::fifo) return -EBADF;
+    const uint64_t capacity = std::bit_ceil(std::max<uint64_t>(size, kPage));
+    const bool may_be_refused =
+        capacity > kMostWithoutPrivilege || (capacity < pipe.capacity && pipe.unread() > 0);
+    if (pipe.kind == Kind::fifo || may_be_refused) return kTurningReal;
+    for (Description* end : {pipe.reader(), pipe.writer()}) {
+      if (end && !end->moved.observe(actor())) return need_checkpoint();
+    }
+    through.edit(actor(), pipe.capacity, capacity);
+    pipe.announce();
+    return static_cast<long>(capacity);
+  });
+}
+
 long pipe_events(int fd, short wanted) {
-  const Descriptor& end = descriptor(fd);
-  Pipe& pipe = *end.shared->pipe;
+  Pipe& pipe = *own_pipe(fd);
   if (pipe.nature != Pipe::Nature::ours) return wanted;  // the call that follows finds out
-  if (pipe.counts) {
-    if (pipe.unread() > 0 && !pipe.observe_contents(actor(), 1)) return need_checkpoint();
-    return wanted & (POLLOUT | (pipe.unread() > 0 ? POLLIN : 0));
-  }
-  if (pipe.partner) {
-    if (pipe.unread() > 0 && !pipe.observe_contents(actor(), 1)) return need_checkpoint();
-    if (!pipe.has_writers() && !pipe.partner->observe_readers_gone(actor()))
-      return need_checkpoint();
-    if (!pipe.has_writers())
-      return (wanted & (kReadable | kWritable | POLLRDHUP)) | POLLHUP |
-             (is_reset(pipe) ? POLLERR : 0);
-    return wanted & ((pipe.unread() > 0 ? kReadable : 0) |
-                     (pipe.partner->room() >= kAtomicWrite ? kWritable : 0));
-  }
-  if (end.may_write()) {
-    const long room = pipe.room() >= kAtomicWrite ? wanted & kWritable : 0;
-    if (pipe.has_readers()) return room;
-    return pipe.observe_readers_gone(actor()) ? room | POLLERR : need_checkpoint();
-  }
-  if (pipe.unread() == 0 && outsider_has_written(fd)) return wanted;
-  const long data = pipe.unread() > 0 ? wanted & kReadable : 0;
-  if (!pipe.has_writers() && !pipe.observe_writers_gone(actor())) return need_checkpoint();
-  const long events = data | (pipe.has_writers() ? 0 : POLLHUP);
-  return events == 0 || pipe.observe_contents(actor(), 1) ? events : need_checkpoint();
+  const long events = all_events(fd, pipe);
+  return events < 0 ? events : events & (wanted | POLLHUP | POLLERR);
 }
 
 long make_pipe_real(int fd) {
-  return turn_real(fd, [&]() -> Pipe* {
-    const Descriptor& end = descriptor(fd);
-    return end.kind == Descriptor::Kind::pipe ? end.shared->pipe : nullptr;
-  });
+  return turn_real(fd, [&] { return own_pipe(fd); });
 }
 
 long make_reopened_pipe_real(int fd, uint64_t inode) {

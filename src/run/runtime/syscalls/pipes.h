@@ -6,16 +6,38 @@ namespace ahead::run {
 
 long sys_pipe2(int* ends, int flags);
 long sys_eventfd2(unsigned count, int flags);
-// `flags` may have MSG_DONTWAIT and MSG_NOSIGNAL.
+// `flags` are those of recv and send, of which these know MSG_DONTWAIT, MSG_NOSIGNAL, MSG_PEEK and
+// the two below. For a message, read_pipe() gives its whole size, even if `bytes` is smaller.
+inline constexpr int kWriteSome = 1 << 24;  // returns once anything has been written
+inline constexpr int kClaim = 1 << 25;      // with MSG_PEEK: becomes the Pipe::splicer
 long read_pipe(int fd, std::span<char> bytes, int flags = 0);
 long write_pipe(int fd, std::span<const char> bytes, int flags = 0);
+long get_pipe_size(int fd);
+long set_pipe_size(int fd, unsigned size);
 long unread_in_pipe(int fd);
 
 // Which of POLLIN, POLLOUT, POLLHUP and POLLERR hold.
 long pipe_events(int fd, short wanted) REQUIRES_JOB_LOCK;
+// What an attempt of with_pipe() gives if it needs the kernel.
+inline constexpr long kTurningReal = -1010;
+
+// After wait_until_committed(): 0 once nothing that was done to this end can be undone.
+long require_settled(Description& end) REQUIRES_JOB_LOCK;
 // Hands the pipe to the kernel, for a call that only the kernel can make on it.
 long make_pipe_real(int fd);
 // The same for one that `fd` has been opened on through /proc, if it is the job's.
 long make_reopened_pipe_real(int fd, uint64_t inode);
+
+// Runs `attempt(pipe, end)` under the job's lock. If the pipe is to be the kernel's, it sees to
+// that, and the call starts over.
+long with_pipe(int fd, auto attempt) {
+  const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Pipe* pipe = own_pipe(fd);
+    if (!pipe) return kRestart;  // another thread has closed it
+    return pipe->nature == Pipe::Nature::ours ? attempt(*pipe, *descriptor(fd).shared)
+                                              : kTurningReal;
+  });
+  return result == kTurningReal ? make_pipe_real(fd) ?: kRestart : result;
+}
 
 }  // namespace ahead::run

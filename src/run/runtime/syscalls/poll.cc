@@ -37,9 +37,11 @@ long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep, Time& 
       Pipe &incoming = *end.shared->pipe, &outgoing = incoming.outgoing();
       PipeEdge* edge = edges ? &edges[&polled - fds.data()] : nullptr;
       if (edge && !edge->matters) edge = nullptr;
-      const bool only_reads = edge && end.may_read() && !(polled.events & (POLLOUT | POLLWRNORM));
-      const uint64_t changes =
-          only_reads ? incoming.arrivals() : incoming.changes + outgoing.changes;
+      const bool only_reads = edge && end.may_read() && incoming.kind != Pipe::Kind::listener &&
+                              !(polled.events & (POLLOUT | POLLWRNORM));
+      const uint64_t changes = incoming.kind == Pipe::Kind::process ? 1
+                               : only_reads                         ? incoming.arrivals()
+                                            : incoming.changes + outgoing.changes;
       if (will_sleep && fds.size() == 1 && polled.events == POLLIN)
         kept = incoming.kept_from(actor());
       const bool is_quiet = kept > 0 || (edge && edge->reported == changes);
@@ -86,7 +88,7 @@ long sleep_on(std::span<pollfd> fds, timespec* timeout, Time longest, const uint
 long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, PipeEdge* edges) {
   const std::span<pollfd> theirs = scratch<pollfd>(fds.size());
   long ready = 0;
-  bool any_pipe = false, any_theirs = false;
+  bool any_pipe = false, any_theirs = false, any_stream = false;
   for (size_t i = 0; i < fds.size(); i++) {
     const Kind kind = descriptor(fds[i].fd).kind;
     if (kind == Kind::pipe && descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
@@ -95,15 +97,19 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     }
     const bool is_ready = kind == Kind::share || descriptor(fds[i].fd).is_stand_in;
     const bool ours = kind == Kind::pipe || is_ready;
-    theirs[i] = {.fd = ours ? -1 : fds[i].fd, .events = fds[i].events};
+    // Outsiders connect to a listener of the job's too, and the kernel queues them.
+    const bool is_listener =
+        kind == Kind::pipe && own_pipe(fds[i].fd)->kind == Pipe::Kind::listener;
+    theirs[i] = {.fd = ours && !is_listener ? -1 : fds[i].fd, .events = fds[i].events};
     fds[i].revents = is_ready ? fds[i].events & (POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM) : 0;
     ready += fds[i].revents != 0;
     any_pipe |= kind == Kind::pipe;
     any_theirs |= theirs[i].fd >= 0;
+    any_stream |= theirs[i].fd >= 0 && !is_listener;
     if (kind == Kind::inherited && fds[i].events & (POLLOUT | POLLWRNORM))
       AHEAD_PASS(await_true_room(fds[i].fd, descriptor(fds[i].fd)));
   }
-  if (any_theirs) AHEAD_PASS(await_held_streams());
+  if (any_stream) AHEAD_PASS(await_held_streams());
   const bool may_sleep = ready == 0 && !has_passed(timeout);
   Time kept = 0;
   const long pipes = any_pipe ? check_pipes(fds, edges, may_sleep, kept) : 0;
@@ -122,7 +128,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
   }
   AHEAD_PASS(result);
   for (size_t i = 0; i < fds.size() && result > 0; i++) fds[i].revents |= theirs[i].revents;
-  return ready + result;
+  return std::ranges::count_if(fds, [](const pollfd& one) { return one.revents != 0; });
 }
 
 long sys_ppoll(pollfd* fds, size_t count, timespec* timeout, const uint64_t* mask) {

@@ -6,6 +6,7 @@
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/groups.h"
+#include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pass.h"
 
 namespace ahead::run {
@@ -81,6 +82,7 @@ long sys_getsid(pid_t pid) {
 }
 
 long sys_getsockopt(const SyscallArgs& call) {
+  if (const long own = get_own_option(call); own != kUseMount) return own;
   AHEAD_PASS(call_now(call));
   const long* a = call.arguments;
   const bool names_peer =

@@ -24,7 +24,10 @@
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/syscalls/table.h"
 
+#include "run/runtime/syscalls/own_sockets.h"
+#include "run/runtime/syscalls/pidfds.h"
 #include "run/runtime/syscalls/process_ids.h"
+#include "run/runtime/syscalls/splice.h"
 
 namespace ahead::run {
 namespace {
@@ -89,7 +92,7 @@ constexpr Rule kRules[] = {
     OWN(undoable, fallocate), OWN(undoable, fsync), BY(undoable, fdatasync, sys_fsync),
     BY(harmless, fadvise64, take_advice), BY(harmless, readahead, take_advice),
     BY(harmless, sync_file_range, take_advice),
-    WAITS(splice, "f-f"), WAITS(tee, "ff"), WAITS(vmsplice, "f"), WAITS(syncfs, "f"),
+    OWN(undoable, splice), OWN(undoable, tee), OWN(undoable, vmsplice), WAITS(syncfs, "f"),
     WAITS(getdents, "f"), REFUSED(io_setup), REFUSED(io_uring_setup),
 
     // Descriptors.
@@ -129,12 +132,12 @@ constexpr Rule kRules[] = {
     REFUSED(setxattrat), REFUSED(removexattrat), REFUSED(file_setattr),
 
     // Sockets.
-    OWN(undoable, socket), OWN(undoable, socketpair), OWN(waits, setsockopt),
-    BY(waits, shutdown, sys_use_socket), BY(waits, sendmmsg, sys_use_socket),
-    STORES(getsockname), STORES(getpeername), OWN(harmless, getsockopt),
-    OWN(waits, listen), BY(waits, bind, sys_use_address), BY(waits, connect, sys_use_address), OWN(undoable, sendto),
-    OWN(waits, sendmsg), BY(waits, accept, sys_receive), BY(waits, accept4, sys_receive),
-    BY(undoable, recvfrom, sys_receive), BY(waits, recvmsg, sys_receive), BY(waits, recvmmsg, sys_receive),
+    OWN(undoable, socket), OWN(undoable, socketpair), OWN(undoable, setsockopt),
+    OWN(undoable, shutdown), BY(waits, sendmmsg, sys_use_socket),
+    BY(harmless, getsockname, sys_get_address), BY(harmless, getpeername, sys_get_address), OWN(harmless, getsockopt),
+    OWN(waits, listen), OWN(waits, bind), OWN(undoable, connect), OWN(undoable, sendto),
+    OWN(undoable, sendmsg), BY(undoable, accept, sys_receive), BY(undoable, accept4, sys_receive),
+    BY(undoable, recvfrom, sys_receive), BY(undoable, recvmsg, sys_receive), BY(waits, recvmmsg, sys_receive),
 
     // Processes and threads. clone3 keeps its flags in memory; libc falls back to clone.
     OWN(undoable, fork), OWN(undoable, vfork), OWN(undoable, clone), REFUSED(clone3),
@@ -154,7 +157,7 @@ constexpr Rule kRules[] = {
     HARMLESS(sched_getattr, "i"), BY(harmless, sched_setaffinity, sys_set_own),
     BY(harmless, sched_setparam, sys_set_own), BY(harmless, sched_setscheduler, sys_set_own),
     WAITS(process_vm_readv, "i"), WAITS(process_vm_writev, "i"), OWN(refused, ptrace),
-    REFUSED(rseq), REFUSED(pidfd_open), REFUSED(seccomp), REFUSED(unshare), REFUSED(setns),
+    REFUSED(rseq), OWN(undoable, pidfd_open), OWN(undoable, pidfd_send_signal), REFUSED(seccomp), REFUSED(unshare), REFUSED(setns),
     REFUSED(chroot), REFUSED(pivot_root), REFUSED(landlock_create_ruleset), REFUSED(futex_waitv),
 
     // Users, and the machine.

@@ -10,6 +10,7 @@
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/vfs/cwd.h"
@@ -94,13 +95,9 @@ long for_each_passed(std::span<char> control, auto visit) {
   return 0;
 }
 
-bool is_paired(int fd) {
-  return descriptor(fd).kind == Descriptor::Kind::pipe && descriptor(fd).shared->pipe->partner;
-}
-
 // For a call that only the kernel can make.
 long require_socket(int fd) {
-  if (is_paired(fd)) AHEAD_PASS(make_pipe_real(fd));
+  if (own_socket(fd)) AHEAD_PASS(make_pipe_real(fd));
   if (is_hidden(fd) || descriptor(fd).flags() & O_PATH) return -EBADF;
   return descriptor(fd).is_ours() ? -ENOTSOCK : 0;
 }
@@ -122,56 +119,39 @@ void count_received(msghdr& message, bool cloexec) {
   });
 }
 
-// Null if the supervisor can take no more descriptors just now.
-Sink* open_feed(int fd) REQUIRES_JOB_LOCK {
-  struct stat status;
-  sys(SYS_fstat, fd, &status);
-  const int room = kSocketPairBytes;  // the supervisor must never block on it
-  sys(SYS_setsockopt, fd, SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
-  return job().sinks.open_stream(fd, FileId::of(status));
+long bind_now(const SyscallArgs& call) {
+  const auto length = static_cast<socklen_t>(call.arguments[2]);
+  if (SocketPath path; read_socket_path(call.arguments[1], length, path))
+    return bind_to_path(call, path);
+  note_peer(static_cast<int>(call.arguments[0]));
+  return pass(call, "", "a socket");
 }
 
 }  // namespace
 
 long sys_socket(int domain, int type, int protocol) {
-  return count_holders(sys(SYS_socket, domain, type, protocol), type & SOCK_CLOEXEC, false);
+  OwnedFd made(sys(SYS_socket, domain, type, protocol));
+  AHEAD_PASS(made.get());
+  if (can_be_own(domain, type, protocol)) return open_own_socket(made, domain, type);
+  return count_holders(made.keep(), type & SOCK_CLOEXEC, false);
 }
 
 long sys_socketpair(int domain, int type, int protocol, int* ends) {
   AHEAD_PASS(sys(SYS_socketpair, domain, type, protocol, ends));
   OwnedFd one(ends[0]), other(ends[1]);
-  Descriptor first, second;
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
-    if ((type & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) != SOCK_STREAM || job().sinks.is_half_full())
-      return 0;
-    Sink* const feeds[] = {open_feed(ends[0]), open_feed(ends[1])};
-    if (!feeds[0] || !feeds[1]) return 0;
-    for (Descriptor* end : {&first, &second}) {
-      *end = {.kind = Descriptor::Kind::pipe,
-              .cloexec = (type & SOCK_CLOEXEC) != 0,
-              .shared = &Description::open(actor(), process(),
-                                           {.flags = O_RDWR | (type & SOCK_NONBLOCK)})};
-    }
-    Pipe::join(*first.shared, *second.shared);
-    second.shared->pipe->feed = feeds[0], first.shared->pipe->feed = feeds[1];
-    for (Sink* feed : feeds) feed->last_use = UINT64_MAX;
-    return 0;
-  }));
-  if (!first.is_ours()) {
-    for (OwnedFd* end : {&one, &other}) count_holders(end->keep(), type & SOCK_CLOEXEC, true);
-    return 0;
-  }
-  AHEAD_PASS(install(one, first));
-  return std::min(0L, install(other, second));
+  if (domain == AF_UNIX) return open_own_pair(one, other, type);
+  for (OwnedFd* end : {&one, &other}) count_holders(end->keep(), type & SOCK_CLOEXEC, true);
+  return 0;
 }
 
-// The size of a buffer is a hint, which a pair of the job's own does not need.
 long sys_setsockopt(const SyscallArgs& call) {
-  const auto [fd, level, name] =
-      std::array{static_cast<int>(call.arguments[0]), static_cast<int>(call.arguments[1]),
-                 static_cast<int>(call.arguments[2])};
-  if (is_paired(fd) && level == SOL_SOCKET && (name == SO_SNDBUF || name == SO_RCVBUF)) return 0;
-  return sys_use_socket(call);
+  const long own = set_own_option(call);
+  return own == kUseMount ? sys_use_socket(call) : own;
+}
+
+long sys_shutdown(int fd, int how) {
+  const long own = shut_down_own(fd, how);
+  return own == kUseMount ? sys_use_socket(syscall_args(SYS_shutdown, fd, how)) : own;
 }
 
 long sys_use_socket(const SyscallArgs& call) {
@@ -192,19 +172,26 @@ long sys_memfd_create(const char* name, unsigned flags) {
                         .id = FileId::of(status)});
 }
 
-long sys_use_address(const SyscallArgs& call) {
-  AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
-  const auto length = static_cast<socklen_t>(call.arguments[2]);
-  if (SocketPath path; call.number == SYS_bind && read_socket_path(call.arguments[1], length, path))
-    return bind_to_path(call, path);
-  AHEAD_PASS(prepare_address(call.arguments[1], length));
-  note_peer(static_cast<int>(call.arguments[0]));
-  return pass(call, "", "a socket");
+long sys_bind(const SyscallArgs& call) {
+  const int fd = static_cast<int>(call.arguments[0]);
+  const long own = bind_own(fd, bind_now, call);
+  return own == kUseMount ? require_socket(fd) ?: bind_now(call) : own;
 }
 
-long sys_listen(const SyscallArgs& call) {
+long sys_connect(int fd, const sockaddr* address, socklen_t length) {
+  if (const long own = connect_own(fd, address, length); own != kUseMount) return own;
+  AHEAD_PASS(require_socket(fd));
+  AHEAD_PASS(prepare_address(as_word(address), length));
+  note_peer(fd);
+  return pass(syscall_args(SYS_connect, fd, address, length), "", "a socket");
+}
+
+long sys_listen(int fd, int backlog) {
   show_cwd_if_server();
-  return pass(call, "", "a socket");
+  if (const long own = listen_own(fd, backlog); own != kUseMount) return own;
+  AHEAD_PASS(require_socket(fd));
+  note_peer(fd);
+  return pass(syscall_args(SYS_listen, fd, backlog), "", "a socket");
 }
 
 long sys_sendto(const SyscallArgs& call) {
@@ -213,9 +200,9 @@ long sys_sendto(const SyscallArgs& call) {
   const bool as_write =
       !a[4] && a[2] > 0 && !(static_cast<int>(a[3]) & ~(MSG_NOSIGNAL | MSG_DONTWAIT));
   const std::span bytes(reinterpret_cast<const char*>(a[1]), static_cast<size_t>(a[2]));
-  if (as_write && is_paired(fd))
-    return readable(bytes.data(), bytes.size()) ? write_pipe(fd, bytes, static_cast<int>(a[3]))
-                                                : -EFAULT;
+  if (const long own = a[4] ? kUseMount : send_own(fd, bytes, static_cast<int>(a[3]));
+      own != kUseMount)
+    return own;
   AHEAD_PASS(require_socket(fd));
   AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5])));
   // One of this size is held whole or not at all.
@@ -228,6 +215,7 @@ long sys_sendto(const SyscallArgs& call) {
 }
 
 long sys_sendmsg(int fd, const msghdr* message, int flags) {
+  if (const long own = send_own_message(fd, message, flags); own != kUseMount) return own;
   AHEAD_PASS(require_socket(fd));
   if (!readable(message)) return -EFAULT;
   AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen));
@@ -243,10 +231,7 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
 long sys_receive(const SyscallArgs& call) {
   const long* a = call.arguments;
   const int fd = static_cast<int>(a[0]);
-  if (call.number == SYS_recvfrom && !a[4] && !(static_cast<int>(a[3]) & ~MSG_DONTWAIT) &&
-      is_paired(fd))
-    return read_pipe(fd, {reinterpret_cast<char*>(a[1]), static_cast<size_t>(a[2])},
-                     static_cast<int>(a[3]));
+  if (const long own = receive_own(call); own != kUseMount) return own;
   AHEAD_PASS(require_socket(fd));
   const bool accepts = call.number == SYS_accept || call.number == SYS_accept4;
   const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];

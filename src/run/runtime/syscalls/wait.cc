@@ -4,6 +4,7 @@
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/syscalls/pidfds.h"
 #include "run/runtime/syscalls/processes.h"
 
 namespace ahead::run {
@@ -106,6 +107,15 @@ long sys_wait4(pid_t pid, int* status, int options, rusage* usage) {
 }
 
 long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage) {
+  if (type == P_PIDFD) {
+    const long pid = pid_of_pidfd(id);
+    AHEAD_PASS(pid == -ESRCH ? -ECHILD : pid);
+    const bool only_looks = descriptor(id).flags() & O_NONBLOCK && !(options & WNOHANG);
+    siginfo_t got{};
+    AHEAD_PASS(sys_waitid(P_PID, static_cast<pid_t>(pid), &got,
+                          options | (only_looks ? WNOHANG : 0), usage));
+    return only_looks && got.si_pid == 0 ? -EAGAIN : give_if_wanted(info, got);
+  }
   if (type != P_ALL && type != P_PID && type != P_PGID) return -EINVAL;
   if (!(options & (WEXITED | WSTOPPED | WCONTINUED))) return -EINVAL;
   Report report;

@@ -181,7 +181,7 @@ long find_staging(int base, const char* path, const StagingFolder*& staging) {
   return kMustWait;
 }
 
-// A new folder or symbolic link in a staging folder. It is removed unless it is kept.
+// A new folder, symbolic link or FIFO in a staging folder. It is removed unless it is kept.
 class Staged {
  public:
   Staged() = default;
@@ -193,15 +193,18 @@ class Staged {
   long make(const Target& target, const Mutation& creation, LocalView& view, File*& file) {
     is_folder_ = S_ISDIR(creation.mode);
     // Moving a folder takes the right to write it.
-    if (!S_ISLNK(creation.mode) && (!is_folder_ || ~creation.mode & S_IRWXU)) return kMustWait;
+    if (!S_ISLNK(creation.mode) && !S_ISFIFO(creation.mode) &&
+        (!is_folder_ || ~creation.mode & S_IRWXU))
+      return kMustWait;
     folder_path_of(target, path_);
     const StagingFolder* staging;
     AHEAD_PASS(find_staging(target.base, path_.c_str(), staging));
     const uint64_t number = ++job().local.last_staged;
     path_.assign(staging->path), path_.append("/"), path_.append(Decimal(number));
     // The link's text is the program's, and so ends in a zero byte.
-    if ((is_folder_ ? sys(SYS_mkdir, path_.c_str(), creation.mode & 07777)
-                    : sys(SYS_symlink, creation.data.data(), path_.c_str())) < 0)
+    if ((is_folder_                ? sys(SYS_mkdir, path_.c_str(), creation.mode & 07777)
+         : S_ISFIFO(creation.mode) ? sys(SYS_mknod, path_.c_str(), creation.mode, 0)
+                                   : sys(SYS_symlink, creation.data.data(), path_.c_str())) < 0)
       return kMustWait;
     place_ = {staging, number};
     opened_.reset(sys(SYS_open, path_.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
@@ -442,6 +445,8 @@ long hold_name_change(Mutation mutation, std::span<Target* const> targets) {
     AHEAD_PASS(view.prepare(&mutation, user, risk));
     LocalChange& change = view.record(Action::change_local, mutation, subject, risk);
     if (mutation.verb == Verb::create) change.sink->staged = staged.keep();
+    if (mutation.verb == Verb::create && S_ISFIFO(mutation.mode))
+      job().fifos.note_creation(subject->id, change.at);
     if (replaced) change.replaced = replaced->id;
     job().overlay.apply(change);
     if (crosses_zones(targets)) expose(targets, mutation.verb == Verb::link);

@@ -162,6 +162,9 @@ long mutate(Mutation& mutation, bool insist) {
     Change& change = record_change(actor(), mutation, planned);
     change.is_guess = true;
     if (group) give_to_group(mutation, *group);
+    if (mutation.verb == Verb::create && S_ISFIFO(mutation.mode))
+      job().fifos.note_creation({job().settings.device, static_cast<uint64_t>(mutation.ino)},
+                                change.at);
     actor().depend_through(job().journal.tail());
     return 0;
   });

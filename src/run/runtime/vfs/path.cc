@@ -168,7 +168,8 @@ long find_descriptor(int fd, Target& target) {
   target.present = true;
   target.name = {};
   target.fd = fd;
-  target.in_share = found.kind == Descriptor::Kind::share;
+  target.in_share =
+      found.kind == Descriptor::Kind::share || (own_pipe(fd) && found.ino != Ino::none);
   if (target.in_share) {
     target.folder = found.folder;
     target.mount = found.mount;

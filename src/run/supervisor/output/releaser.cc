@@ -32,11 +32,23 @@ void Releaser::release(BatchRange range, std::vector<pid_t> lingering, bool clos
     AHEAD_CHECK(!outcome.failed);
     if (closes) outside_.save_to_share();
     retire(range);
+    channels_.tend(job().journal.released);
     if (closes) events_.progressed();
   });
 }
 
+void Releaser::tend_channels() {
+  is_tending_ = true;
+  worker_.post([this] {
+    channels_.tend(job().journal.released);
+    is_tending_ = false;
+    events_.progressed();
+  });
+}
+
 Releaser::Outcome Releaser::make_effects(const BatchRange& range) {
+  // Whoever hears that the job has opened a FIFO must find it open.
+  channels_.tend(range.boundary->at);
   std::vector<Output*> outputs;
   std::unordered_map<Position, std::vector<Output*>> groups;
   for_each_record(*range.after, *range.boundary, [&](Record& record) {

@@ -11,6 +11,7 @@
 
 #include "base/fd.h"
 #include "run/supervisor/batches/draft.h"
+#include "run/supervisor/output/channels.h"
 #include "run/supervisor/output/outside.h"
 #include "run/supervisor/output/worker.h"
 
@@ -43,6 +44,10 @@ class Releaser {
   // that others can see, later ones are waiting for this.
   void release(BatchRange range, std::vector<pid_t> lingering, bool closes);
 
+  // What to poll for news of the job's FIFOs, or -1; and what to call when there is some.
+  int channel_events() const { return is_tending_ ? -1 : channels_.events(); }
+  void tend_channels();
+
  private:
   Outcome make_effects(const BatchRange& range);
   void retire(const BatchRange& range);
@@ -52,6 +57,8 @@ class Releaser {
   std::mutex mutex_;
   std::optional<Outcome> outcome_;
   std::vector<Process*> ended_;
+  Channels channels_;
+  std::atomic<bool> is_tending_ = false;
   Worker worker_;
 };
 

@@ -1,0 +1,63 @@
+#include "run/runtime/syscalls/pidfds.h"
+
+#include <sys/eventfd.h>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/signals.h"
+#include "run/runtime/vfs/proc_view.h"
+
+namespace ahead::run {
+namespace {
+
+// Also once it has turned real.
+const Pipe* own_pidfd(int fd) {
+  const Description* end = descriptor(fd).shared;
+  return end && end->pipe && end->pipe->kind == Pipe::Kind::process ? end->pipe : nullptr;
+}
+
+}  // namespace
+
+long sys_pidfd_open(pid_t pid, unsigned flags) {
+  if (pid != process().pid && find_thread(pid)) return -EINVAL;
+  OwnedFd placeholder(sys(SYS_pidfd_open, program().real_pid, 0));
+  AHEAD_PASS(placeholder.get());
+  Descriptor pidfd{.kind = Descriptor::Kind::pipe, .cloexec = true};
+  const long found = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Process* watched = job().processes.find(pid);
+    if (!watched) return kUseMount;
+    if (!watched->life.observe(actor())) return need_checkpoint();
+    if (watched->state == Process::State::reaped) return -ESRCH;
+    watched->is_watched = true;
+    pidfd.shared =
+        &Description::open(actor(), process(), {.flags = O_RDWR | static_cast<int>(flags)});
+    Pipe& pipe = Pipe::between(*pidfd.shared, *pidfd.shared, Pipe::Kind::process);
+    pipe.watched = pid;
+    pipe.watched_birth = watched->born_at;
+    return 0;
+  });
+  if (found != kUseMount) return found < 0 ? found : install(placeholder, pidfd);
+  placeholder.reset(-1);
+  return is_hidden_process(pid) ? -ESRCH : sys(SYS_pidfd_open, pid, flags);
+}
+
+long pid_of_pidfd(int fd) {
+  const Pipe* pidfd = own_pidfd(fd);
+  if (!pidfd) return sys(SYS_pidfd_send_signal, fd, 0, 0, 0) == -EBADF ? -EBADF : -ESRCH;
+  const JobLock lock;
+  return find_watched(*pidfd) ? pidfd->watched : -ESRCH;
+}
+
+long sys_pidfd_send_signal(int fd, int signal, siginfo_t* info, unsigned flags) {
+  if (!own_pidfd(fd))
+    return pass(syscall_args(SYS_pidfd_send_signal, fd, signal, info, flags), "", "a signal");
+  if (flags != 0) return -EINVAL;
+  const long pid = pid_of_pidfd(fd);
+  AHEAD_PASS(pid);
+  if (!info) return sys_kill(static_cast<pid_t>(pid), signal);
+  if (!readable(info)) return -EFAULT;
+  if (info->si_signo != signal) return -EINVAL;
+  return pass(syscall_args(SYS_rt_sigqueueinfo, pid, signal, info), "i", "a signal");
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,134 @@
+#include "run/runtime/syscalls/splice.h"
+
+#include <climits>
+
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/pipes.h"
+
+namespace ahead::run {
+namespace {
+
+constexpr unsigned kKnownFlags = SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT;
+
+bool is_own_pipe(int fd) {
+  const Pipe* pipe = own_pipe(fd);
+  return pipe && (pipe->kind == Pipe::Kind::pipe || pipe->kind == Pipe::Kind::fifo);
+}
+
+bool is_own_stream(int fd) { return own_pipe(fd) && own_pipe(fd)->kind == Pipe::Kind::stream; }
+
+// As in Linux, one pipe that does not block is enough for neither to.
+int flags_for_pipes(int from, int to, unsigned flags) {
+  const auto never_blocks = [](int fd) {
+    return is_own_pipe(fd) && descriptor(fd).flags() & O_NONBLOCK;
+  };
+  return flags & SPLICE_F_NONBLOCK || never_blocks(from) || never_blocks(to) ? MSG_DONTWAIT : 0;
+}
+
+// 0 once a write to the pipe would not block. Waiting for that with the source claimed would stop
+// its other readers, which the kernel does not.
+long await_room(int fd, int flags) {
+  return with_pipe(fd, [&](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
+    return pipe.room() > 0 || pipe.is_broken() || flags & MSG_DONTWAIT
+               ? 0
+               : need_event(pipe.event_count);
+  });
+}
+
+// Ends the claim that read_pipe() has made. A rollback may have ended it already.
+void finish_splice(int from, Description& end, long written) {
+  const JobLock lock;
+  if (descriptor(from).shared != &end) return;  // another thread has closed it
+  Pipe& pipe = *end.pipe;
+  if (pipe.splicer.thread == thread().real_tid) pipe.splicer = {};
+  const uint64_t taken = std::min<uint64_t>(std::max(written, 0L), pipe.unread());
+  if (taken > 0 && pipe.nature == Pipe::Nature::ours) pipe.consume(actor(), end, taken);
+  pipe.announce();
+}
+
+// The bytes stay in the pipe until it is known how many of them have been written.
+long splice_from_pipe(int from, int to, int64_t* to_offset, size_t count, int flags) {
+  if (is_own_pipe(to)) AHEAD_PASS(await_room(to, flags));
+  const std::span<char> buffer = scratch<char>(std::min(count, kMiB));
+  const long got = read_pipe(from, buffer, MSG_PEEK | kClaim | (is_own_pipe(from) ? flags : 0));
+  if (got <= 0) return got;
+  Description& end = *descriptor(from).shared;
+  long written = await_verdict();
+  if (written == 0 && is_own_pipe(to)) {
+    written = write_pipe(to, buffer.first(got), flags | kWriteSome);
+  } else if (written == 0) {
+    written = sys_write(syscall_args(to_offset ? SYS_pwrite64 : SYS_write, to, buffer.data(), got,
+                                     to_offset ? *to_offset : 0));
+  }
+  if (await_verdict() < 0) written = kRestart;
+  finish_splice(from, end, written);
+  if (written > 0 && to_offset) *to_offset += written;
+  return written;
+}
+
+}  // namespace
+
+long sys_splice(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
+                unsigned flags) {
+  const Descriptor &source = descriptor(from), &target = descriptor(to);
+  // Of what is outside, only the job's own output is known to take a splice as it takes a write.
+  const bool takes_it = is_own_pipe(to) || is_own_stream(to) || is_file(to) ||
+                        (target.holds_output && !S_ISCHR(target.stream_type) && !to_offset &&
+                         !(flags & SPLICE_F_NONBLOCK) && !from_offset);
+  const bool gives_it = is_own_pipe(from) || is_own_stream(from) || is_file(from);
+  if (!(is_own_pipe(from) && takes_it) && !(is_own_pipe(to) && gives_it))
+    return pass(syscall_args(SYS_splice, from, from_offset, to, to_offset, count, flags), "f-f",
+                "splice");
+
+  if (count == 0) return 0;
+  if (flags & ~kKnownFlags) return -EINVAL;
+  if ((from_offset && is_own_pipe(from)) || (to_offset && is_own_pipe(to))) return -ESPIPE;
+  if ((from_offset && !writable(from_offset)) || (to_offset && !writable(to_offset)))
+    return -EFAULT;
+  if (!source.may_read() || !target.may_write()) return -EBADF;
+  if ((from_offset && !is_file(from)) || (to_offset && (!is_file(to) || *to_offset < 0)))
+    return -EINVAL;
+  if (own_pipe(from) == own_pipe(to)) return -EINVAL;
+  if ((is_file(to) || S_ISREG(target.stream_type)) && target.flags() & O_APPEND) return -EINVAL;
+  const int pipe_flags = flags_for_pipes(from, to, flags);
+  if (is_file(from)) return splice_from_file(from, from_offset, to, count, pipe_flags);
+  return splice_from_pipe(from, to, to_offset, count, pipe_flags);
+}
+
+long sys_tee(int from, int to, size_t count, unsigned flags) {
+  if (!is_own_pipe(from) || !is_own_pipe(to))
+    return pass(syscall_args(SYS_tee, from, to, count, flags), "ff", "tee");
+  if (flags & ~kKnownFlags) return -EINVAL;
+  if (count == 0) return 0;
+  if (!descriptor(from).may_read() || !descriptor(to).may_write()) return -EBADF;
+  if (own_pipe(from) == own_pipe(to)) return -EINVAL;
+  const int pipe_flags = flags_for_pipes(from, to, flags);
+  const std::span<char> buffer = scratch<char>(std::min(count, kMiB));
+  const long got = read_pipe(from, buffer, MSG_PEEK | pipe_flags);
+  return got <= 0 ? got : write_pipe(to, buffer.first(got), pipe_flags | kWriteSome);
+}
+
+// The kernel lends the pipe the caller's pages. A program must not change them until they have been
+// read, so a copy will do.
+long sys_vmsplice(int fd, iovec* parts, size_t count, unsigned flags) {
+  if (!is_own_pipe(fd))
+    return pass(syscall_args(SYS_vmsplice, fd, parts, count, flags), "f", "vmsplice");
+  if (flags & ~kKnownFlags || count > IOV_MAX) return -EINVAL;
+  if (!readable(parts, count)) return -EFAULT;
+  const bool writes = descriptor(fd).may_write();
+  const int pipe_flags = flags & SPLICE_F_NONBLOCK ? MSG_DONTWAIT : 0;
+  std::span<char> bytes;
+  AHEAD_PASS(join({parts, count}, writes, bytes));
+  if (bytes.empty()) return 0;
+  if (writes) {
+    const size_t good = readable_bytes(bytes.data(), std::min(bytes.size(), kMiB));
+    return good > 0 ? write_pipe(fd, bytes.first(good), pipe_flags | kWriteSome) : -EFAULT;
+  }
+  const long got = read_pipe(fd, bytes, pipe_flags);
+  if (got > 0) scatter(bytes.first(got), {parts, count});
+  return got;
+}
+
+}  // namespace ahead::run

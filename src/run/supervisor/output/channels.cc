@@ -1,0 +1,374 @@
+#include "run/supervisor/output/channels.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/inotify.h>
+#include <sys/ioctl.h>
+#include <sys/timerfd.h>
+
+#include <string>
+#include <vector>
+
+#include "run/supervisor/start/region.h"
+#include "wire/protocol/by_inode.h"
+
+namespace ahead::run {
+namespace {
+
+// Nothing tells of an outsider who is blocked in opening a FIFO to read.
+constexpr Time kLookForReaders = 10 * kMillisecond;
+
+std::string link_to(int fd) { return "/proc/self/fd/" + std::to_string(fd); }
+std::string link_to(const Fd& fd) { return link_to(fd.get()); }
+
+Fd reopen(const Fd& path, int access) {
+  return Fd(::open(link_to(path).c_str(), access | O_NONBLOCK | O_CLOEXEC));
+}
+
+Fd required(Fd fd) {
+  if (!fd)
+    abandon_job(
+        system_error("cannot give one of the job's pipes or sockets to the kernel").message);
+  return fd;
+}
+
+// Whether a FIFO has a writer, or has had one since `reader` was opened. It takes no bytes.
+bool has_met_writer(const Fd& reader) {
+  pollfd state{.fd = reader.get(), .events = POLLIN};
+  if (::poll(&state, 1, 0) > 0) return true;
+  int spare[2];
+  if (::pipe2(spare, O_CLOEXEC) < 0) return true;
+  const Fd spare_reader(spare[0]), spare_writer(spare[1]);
+  return ::tee(reader.get(), spare[1], 1, SPLICE_F_NONBLOCK) != 0;
+}
+
+std::string drain(Pipe& pipe) REQUIRES_JOB_LOCK {
+  std::string bytes(pipe.unread(), '\0');
+  pipe.drain(bytes);
+  return bytes;
+}
+
+void give_to(Description& end, Fd real) {
+  ::fcntl(real.get(), F_SETFL, end.state.flags);
+  end.kernel_fd = real.release();
+}
+
+// ---- Connections.
+
+Fd new_socket(int domain, int type) {
+  return required(Fd(::socket(domain, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)));
+}
+
+const sockaddr* as_sockaddr(const SocketAddress& address) {
+  return reinterpret_cast<const sockaddr*>(&address);
+}
+
+// The listener's port is in use, so this goes by way of another, which is open only for a moment.
+std::pair<Fd, Fd> make_tcp_pair(const Socket& one, const Socket& other) {
+  const Fd listener = new_socket(one.domain, SOCK_STREAM);
+  SocketAddress place = one.name, near{.length = sizeof(sockaddr_in6)}, far = near;
+  place.ipv4.sin_port = 0;
+  auto* const found = reinterpret_cast<sockaddr*>(&place);
+  if (::bind(listener.get(), found, place.length) < 0 || ::listen(listener.get(), SOMAXCONN) < 0)
+    required({});
+  ::getsockname(listener.get(), found, &place.length);
+  SocketAddress target = other.name;
+  target.ipv4.sin_port = place.ipv4.sin_port;
+  Fd connecting(::socket(other.domain, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (::connect(connecting.get(), as_sockaddr(target), target.length) < 0) required({});
+  ::getsockname(connecting.get(), reinterpret_cast<sockaddr*>(&near), &near.length);
+  for (;;) {
+    pollfd queue{.fd = listener.get(), .events = POLLIN};
+    ::poll(&queue, 1, 1000);
+    Fd accepted = required(Fd(
+        ::accept4(listener.get(), reinterpret_cast<sockaddr*>(&far), &far.length, SOCK_CLOEXEC)));
+    if (far.ipv4.sin_port == near.ipv4.sin_port)
+      return {std::move(accepted), std::move(connecting)};
+  }
+}
+
+std::pair<Fd, Fd> make_pair(const Socket& one, const Socket& other) {
+  if (one.is_tcp()) return make_tcp_pair(one, other);
+  int ends[2];
+  if (::socketpair(AF_UNIX, one.type | SOCK_CLOEXEC, 0, ends) < 0) required({});
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
+// Writes what is unread in `pipe` through the real socket that now writes there.
+void refill(const Fd& writer, Pipe& pipe) REQUIRES_JOB_LOCK {
+  const std::string bytes = drain(pipe);
+  if (bytes.size() > kAtomicWrite) {
+    const int room = kSocketPairBytes;
+    ::setsockopt(writer.get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
+  }
+  for (std::string_view rest = bytes; !rest.empty();) {
+    uint64_t size = rest.size();
+    if (pipe.kind == Pipe::Kind::messages) {
+      std::memcpy(&size, rest.data(), sizeof size);
+      rest.remove_prefix(sizeof(Pipe::MessageHeader));
+    }
+    const ssize_t sent = ::send(writer.get(), rest.data(), size, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (sent < 0) required({});
+    rest.remove_prefix(sent);
+  }
+}
+
+// `pipe` is the one that this end reads.
+void finish_end(Fd real, const Pipe& pipe) REQUIRES_JOB_LOCK {
+  Description* end = pipe.reader();
+  if (!end) return;
+  if (end->state.offset & Pipe::kShutWrite) ::shutdown(real.get(), SHUT_WR);
+  if (end->state.offset & Pipe::kShutRead) ::shutdown(real.get(), SHUT_RD);
+  give_to(*end, std::move(real));
+}
+
+// For a connection that has not been accepted. False if its listener cannot be reached any more.
+bool reconnect(Pipe& to_server) REQUIRES_JOB_LOCK {
+  Pipe& to_client = *to_server.partner;
+  const Socket& client = *to_client.socket;
+  Fd real = new_socket(client.domain, client.type);
+  client.apply_options(real.get());
+  SocketAddress address = client.peer;
+  // A path may have been relative, or have been removed since.
+  if (const Pipe* listener = to_server.socket->listener; listener && listener->path_fd >= 0) {
+    address = {.local = {AF_UNIX}, .length = sizeof(sockaddr_un)};
+    link_to(listener->path_fd).copy(address.local.sun_path, sizeof address.local.sun_path);
+  }
+  if (::connect(real.get(), as_sockaddr(address), address.length) < 0 && errno != EINPROGRESS)
+    return false;
+  pollfd state{.fd = real.get(), .events = POLLOUT};
+  if (::poll(&state, 1, 100) != 1 || state.revents != POLLOUT) return false;
+  refill(real, to_server);
+  finish_end(std::move(real), to_client);
+  return true;
+}
+
+void replace_connection(Pipe& one) REQUIRES_JOB_LOCK {
+  Pipe& other = *one.partner;
+  if (one.socket->reconnects && reconnect(one)) return;
+  auto [ones, others] = make_pair(*one.socket, *other.socket);
+  one.socket->apply_options(ones.get());
+  other.socket->apply_options(others.get());
+  // A socket that is closed with bytes unread resets its peer.
+  if (one.socket->was_refused) ::send(ones.get(), "", 1, MSG_DONTWAIT);
+  if (other.socket->was_refused) ::send(others.get(), "", 1, MSG_DONTWAIT);
+  refill(others, one);
+  refill(ones, other);
+  finish_end(std::move(ones), one);
+  finish_end(std::move(others), other);
+}
+
+// ---- Pidfds. The kernel's own would be readable as soon as a rollback replaced the process.
+
+void tend_pidfd(Pipe& pidfd) REQUIRES_JOB_LOCK {
+  Description& end = *pidfd.reader();
+  if (end.kernel_fd < 0) give_to(end, required(Fd(::eventfd(0, EFD_CLOEXEC))));
+  const Process* watched = find_watched(pidfd);
+  const bool has_ended = !watched || (watched->state != Process::State::running &&
+                                      watched->life.at() <= job().journal.released);
+  pollfd state{.fd = end.kernel_fd, .events = POLLIN};
+  if (has_ended && ::poll(&state, 1, 0) == 0) ::eventfd_write(end.kernel_fd, 1);
+}
+
+bool is_ready_to_turn(const Pipe& pipe) {
+  return pipe.nature == Pipe::Nature::turning_real && pipe.may_turn_real();
+}
+
+}  // namespace
+
+// Looking up a FIFO of the share takes a round trip, so this is done without the job's lock.
+Channels::Mirror& Channels::mirror_of(const Pipe& fifo) {
+  const auto [found, is_new] = mirrors_.try_emplace(&fifo);
+  Mirror& mirror = found->second;
+  mirror.is_wanted = true;
+  if (!is_new) return mirror;
+  const std::string by_inode = std::string(job().settings.mount.text()) + "/" +
+                               std::string(kByInodeFolder) + "/" +
+                               std::to_string(fifo.fifo.id.inode);
+  mirror.path =
+      Fd(fifo.fifo.id.device == job().settings.device ? ::open(by_inode.c_str(), O_PATH | O_CLOEXEC)
+                                                      : ::fcntl(fifo.path_fd, F_DUPFD_CLOEXEC, 0));
+  mirror.is_unreachable = !mirror.path || ::access(link_to(mirror.path).c_str(), R_OK | W_OK) < 0;
+  return mirror;
+}
+
+bool Channels::start_watching(Mirror& mirror) {
+  if (!inotify_) {
+    inotify_ = Fd(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+    timer_ = Fd(::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC));
+    if (!epoll_) epoll_ = Fd(::epoll_create1(EPOLL_CLOEXEC));
+    epoll_event readable{.events = EPOLLIN};
+    for (const Fd* source : {&inotify_, &timer_})
+      ::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, source->get(), &readable);
+    events_ = epoll_.get();
+  }
+  if (mirror.watch < 0)
+    mirror.watch =
+        ::inotify_add_watch(inotify_.get(), link_to(mirror.path).c_str(), IN_OPEN | IN_MODIFY);
+  return mirror.watch >= 0;
+}
+
+// The events of the supervisor's own opens look like anybody's, so those are `ignored`.
+void Channels::read_news(const Mirror* ignored) {
+  alignas(inotify_event) char bytes[4096];
+  for (ssize_t got; inotify_ && (got = ::read(inotify_.get(), bytes, sizeof bytes)) > 0;) {
+    for (ssize_t at = 0; at < got;) {
+      const auto& event = reinterpret_cast<const inotify_event&>(bytes[at]);
+      at += static_cast<ssize_t>(sizeof event + event.len);
+      for (auto& [fifo, mirror] : mirrors_) {
+        const bool counts = event.mask & (&mirror == ignored ? IN_MODIFY : IN_MODIFY | IN_OPEN);
+        mirror.has_news |= event.mask & IN_Q_OVERFLOW || (event.wd == mirror.watch && counts);
+      }
+    }
+  }
+}
+
+// An outsider who has come before our own opens is found by what they meet: opening to write works
+// only if there is a reader.
+bool Channels::follow(Mirror& mirror, Sides sides) {
+  if (!start_watching(mirror)) return true;
+  if (mirror.has_news && mirror.writer) return true;
+  mirror.has_news = false;
+  if (mirror.reader && !mirror.writer && has_met_writer(mirror.reader)) return true;
+  if (!sides.writes) mirror.writer = {};
+
+  if (sides.writes && !mirror.writer) {
+    mirror.reader = {};
+    if ((mirror.writer = reopen(mirror.path, O_WRONLY))) return true;
+    must_look_again_ |= sides.writer_waits;
+    if (sides.writer_waits) return false;
+  }
+  if (!mirror.reader && (sides.reads || (sides.writes && !mirror.writer))) {
+    mirror.reader = reopen(mirror.path, O_RDONLY);
+    if (!mirror.writer && has_met_writer(mirror.reader)) return true;
+    if (sides.writes && !mirror.writer) mirror.writer = reopen(mirror.path, O_WRONLY);
+    read_news(&mirror);
+    mirror.has_news |= !mirror.writer && has_met_writer(mirror.reader);
+  }
+  if (!sides.reads) mirror.reader = {};
+  return mirror.has_news;
+}
+
+void Channels::tend_fifo(Pipe& fifo, Position through) {
+  Sides sides;
+  bool is_held = false;
+  {
+    const JobLock lock;
+    for (const Description* end = fifo.more_ends(); end; end = end->next_end) {
+      if (end->opened_at > through || (end->holders == 0 && end->released.at() <= through))
+        continue;
+      const int access = end->state.flags & O_ACCMODE;
+      is_held |= end->holders > 0;
+      sides.reads |= access != O_WRONLY;
+      sides.writes |= access != O_RDONLY;
+      sides.writer_waits |= access == O_WRONLY && end->state.offset & Pipe::kAwaitsPartner;
+    }
+  }
+  if (!is_held && !(mirrors_.contains(&fifo) && (sides.reads || sides.writes))) return;
+  Mirror& mirror = mirror_of(fifo);
+  if (mirror.is_unreachable || fifo.nature != Pipe::Nature::ours) return;
+  // Once it has been found, it stays found.
+  if (!fifo.fifo.has_outside_partner && !follow(mirror, sides)) return;
+
+  const JobLock lock;
+  fifo.fifo.has_outside_partner = mirror.watch >= 0;
+  if (fifo.nature != Pipe::Nature::ours) return;
+  must_look_again_ |= is_being_spliced(fifo);
+  if (!is_being_spliced(fifo)) fifo.begin_turning_real();
+}
+
+void Channels::replace_fifo(Pipe& fifo) {
+  Mirror& mirror = mirror_of(fifo);
+  if (mirror.is_unreachable) {
+    // Its name has gone, so any pipe will do.
+    int ends[2];
+    if (::pipe2(ends, O_CLOEXEC | O_NONBLOCK) < 0) required({});
+    mirror.reader = Fd(ends[0]), mirror.writer = Fd(ends[1]);
+    mirror.path = required(Fd(::open(link_to(mirror.reader).c_str(), O_PATH | O_CLOEXEC)));
+  }
+
+  const JobLock lock;
+  const auto waits = [&](const Description& end) {
+    return end.state.offset & Pipe::kAwaitsPartner && !fifo.fifo.has_outside_partner;
+  };
+  const auto open_ends = [&](int access, bool waiting) {
+    for (Description* end = fifo.more_ends(); end; end = end->next_end) {
+      if ((end->state.flags & O_ACCMODE) != access || waits(*end) != waiting) continue;
+      // The mirror's reader has seen the outsider's open, and so will report its close.
+      const bool takes_mirror = access == O_RDONLY && !waiting && mirror.reader;
+      give_to(*end,
+              takes_mirror ? std::move(mirror.reader) : required(reopen(mirror.path, access)));
+    }
+  };
+  // A reader that is opened before a writer hears of it when that closes.
+  open_ends(O_RDONLY, false);
+  bool has_had_writer = fifo.unread() > 0;
+  for (const Description* end = fifo.more_ends(); end; end = end->next_end)
+    has_had_writer |= !(end->state.offset & Pipe::kAwaitsPartner) ||
+                      (!waits(*end) && (end->state.flags & O_ACCMODE) == O_WRONLY);
+  if (has_had_writer) {
+    const Fd both = required(reopen(mirror.path, O_RDWR));
+    std::string bytes = drain(fifo);
+    if (!bytes.empty()) {
+      // What an outsider has written meanwhile goes behind.
+      int theirs = 0;
+      ::ioctl(both.get(), FIONREAD, &theirs);
+      const size_t ours = bytes.size();
+      bytes.resize(ours + theirs);
+      bytes.resize(ours + std::max<ssize_t>(::read(both.get(), &bytes[ours], theirs), 0));
+      if (bytes.size() > kPipeBytes / 2)
+        ::fcntl(both.get(), F_SETPIPE_SZ, std::max(bytes.size(), kPipeBytes));
+      if (::write(both.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) required({});
+    }
+    open_ends(O_RDWR, false);
+    open_ends(O_WRONLY, false);
+  }
+  open_ends(O_RDONLY, true);
+  mirror.is_wanted = false;
+  mirror.reader = {}, mirror.writer = {};
+  fifo.finish_turning_real();
+}
+
+void Channels::tend(Position through) {
+  through_ = through = std::max(through, through_);
+  if (job().channels.empty() && mirrors_.empty()) return;
+  std::vector<Pipe*> fifos;
+  {
+    const JobLock lock;
+    for (Pipe& pipe : job().channels) {
+      if (pipe.kind == Pipe::Kind::fifo && pipe.nature != Pipe::Nature::real)
+        fifos.push_back(&pipe);
+      const bool turns = is_ready_to_turn(pipe) && pipe.kind > Pipe::Kind::fifo;
+      if (pipe.kind == Pipe::Kind::process && (turns || pipe.nature == Pipe::Nature::real))
+        tend_pidfd(pipe);
+      if (turns && pipe.partner) replace_connection(pipe);
+      if (turns) pipe.finish_turning_real();
+    }
+  }
+
+  read_news(nullptr);
+  must_look_again_ = false;
+  for (auto& [fifo, mirror] : mirrors_) mirror.is_wanted = false;
+  for (Pipe* fifo : fifos) {
+    tend_fifo(*fifo, through);
+    if (is_ready_to_turn(*fifo)) replace_fifo(*fifo);
+  }
+  std::erase_if(mirrors_, [&](const auto& entry) {
+    const Mirror& mirror = entry.second;
+    // The next Pipe of the same FIFO has the same watch.
+    const auto shares_watch = [&](const auto& other) {
+      return other.second.is_wanted && other.second.watch == mirror.watch;
+    };
+    if (mirror.watch >= 0 && std::ranges::none_of(mirrors_, shares_watch))
+      ::inotify_rm_watch(inotify_.get(), mirror.watch);
+    return !mirror.is_wanted;
+  });
+  for (const auto& [fifo, mirror] : mirrors_)
+    must_look_again_ |= mirror.has_news && fifo->nature == Pipe::Nature::ours;
+  const itimerspec next{.it_value = to_span(must_look_again_ ? kLookForReaders : 0)};
+  if (timer_) ::timerfd_settime(timer_.get(), 0, &next, nullptr);
+}
+
+}  // namespace ahead::run

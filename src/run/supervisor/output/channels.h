@@ -1,0 +1,62 @@
+// The supervisor's part in the job's own channels (run/state/pipe.h).
+//
+// Turning real. A FIFO, a connection or a pidfd that has been frozen gets a real counterpart here,
+// with the bytes that were unread. Each end's Description keeps its descriptor as `kernel_fd`, for
+// its holders to fetch, until it is closed.
+//
+// Outsiders at a FIFO. The job's opens of its own FIFO never reach the kernel, so an outsider who
+// opened the other side would wait for ever. Therefore, once such an open is confirmed, the
+// supervisor opens the real FIFO in the same way, and has inotify watch it. If anybody else opens
+// it, the FIFO turns real. A FIFO that is closed again within a round trip, as most are, costs
+// nothing.
+//
+// Everything but events() runs on the Releaser's thread. That is also the one that frees a Pipe, so
+// one stays valid here without the job's lock.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "base/fd.h"
+#include "run/state/job.h"
+
+namespace ahead::run {
+
+class Channels {
+ public:
+  // Readable when tend() should be called. -1 until a FIFO has been watched.
+  int events() const { return events_; }
+  // Brings the real side up to date with what the job did up to this position.
+  void tend(Position through);
+
+ private:
+  // What the supervisor holds of the real FIFO.
+  struct Mirror {
+    Fd path, reader, writer;
+    int watch = -1;
+    bool is_unreachable = false;
+    bool has_news = false;  // from inotify
+    bool is_wanted = false;
+  };
+  // Which ends the job has.
+  struct Sides {
+    bool reads = false, writes = false;
+    bool writer_waits = false;  // in open(), for a reader
+  };
+
+  Mirror& mirror_of(const Pipe& fifo);
+  bool start_watching(Mirror& mirror);
+  void read_news(const Mirror* ignored);
+  // True if an outsider has turned up.
+  bool follow(Mirror& mirror, Sides sides);
+  void tend_fifo(Pipe& fifo, Position through);
+  void replace_fifo(Pipe& fifo);
+
+  std::map<const Pipe*, Mirror> mirrors_;
+  Fd inotify_, timer_, epoll_;
+  std::atomic<int> events_ = -1;
+  Position through_ = 0;
+  bool must_look_again_ = false;
+};
+
+}  // namespace ahead::run
