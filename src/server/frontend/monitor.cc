@@ -33,6 +33,13 @@ std::string describe_volumes(const std::vector<VolumeStatus>& volumes) {
   add("sequencer", &VolumeStatus::is_sequencer, "Whether this server is the volume's sequencer.");
   add("inodes", &VolumeStatus::inodes, "An estimate of the number of its files and folders.");
   add("chunk_bytes", &VolumeStatus::content_bytes, "Its content on disk, garbage included.");
+  add("used_bytes", &VolumeStatus::used_bytes, "The size of its files, as quotas count it.");
+  add("quota_bytes", &VolumeStatus::quota_bytes, "Its quota, or 0 if it has none.");
+  add("users_near_quota", &VolumeStatus::users_near_quota,
+      "Those who have used over 90% of theirs.");
+  add("snapshots", &VolumeStatus::snapshots, "How many it has.");
+  add("snapshot_overdue_seconds", &VolumeStatus::snapshot_overdue_seconds,
+      "How far behind its schedules are.");
   add("log_position", &VolumeStatus::applied, "The last entry in its store.");
   add("connections", &VolumeStatus::connections, "Open connections to it from clients.");
   add("guesses_confirmed_total", &VolumeStatus::guesses, "Guesses in its batches that passed.");

@@ -16,6 +16,8 @@
 #include "server/frontend/upkeep.h"
 #include "server/frontend/volume_links.h"
 #include "server/log/stages.h"
+#include "server/store/history.h"
+#include "server/store/usage.h"
 #include "wire/net/audit.h"
 
 namespace ahead::server {
@@ -133,20 +135,24 @@ class RunningServer final : public Server, private LogListener {
   VolumeStatus status() override {
     const Standing now = standing();
     const bool is_served = now.sequencer || !now.guidance.sequencer.empty();
-    return {.id = config_.volume,
-            .generation = config_.generation,
-            .is_sequencer = now.sequencer != nullptr,
-            .applied = store_.applied(),
-            .inodes = store_.space().inodes,
-            .content_bytes = store_.chunk_bytes(),
-            .connections = static_cast<uint64_t>(counters_.connections),
-            .guesses = counters_.guesses_confirmed,
-            .mutations = counters_.mutations_confirmed,
-            .fetches = counters_.requests,
-            .busy_nanoseconds = static_cast<uint64_t>(counters_.sequencer_busy_nanoseconds),
-            .trouble = now.is_frozen ? kVolumeIsMoving
-                       : is_served   ? ""
-                                     : now.guidance.trouble};
+    VolumeStatus status{
+        .id = config_.volume,
+        .generation = config_.generation,
+        .is_sequencer = now.sequencer != nullptr,
+        .applied = store_.applied(),
+        .inodes = store_.space().inodes,
+        .content_bytes = store_.chunk_bytes(),
+        .connections = static_cast<uint64_t>(counters_.connections),
+        .guesses = counters_.guesses_confirmed,
+        .mutations = counters_.mutations_confirmed,
+        .fetches = counters_.requests,
+        .busy_nanoseconds = static_cast<uint64_t>(counters_.sequencer_busy_nanoseconds),
+        .trouble = now.is_frozen ? kVolumeIsMoving
+                   : is_served   ? ""
+                                 : now.guidance.trouble};
+    describe_usage(store_.latest(), status);
+    describe_snapshots(store_.latest(), wall_time().count(), status);
+    return status;
   }
 
   Epoch office() override {

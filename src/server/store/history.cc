@@ -184,6 +184,21 @@ SnapshotReport list_snapshots(const State& state) {
   return report;
 }
 
+void describe_snapshots(const State& state, Time now, VolumeStatus& status) {
+  const SnapshotReport report = list_snapshots(state);
+  status.snapshots = report.snapshots.size();
+  for (const SnapshotSchedule& schedule : report.schedules) {
+    // If it has none, it should have had one when it last tried.
+    Time due = schedule.last_due == 0 ? now : schedule.last_due;
+    for (const VolumeSnapshot& one : report.snapshots) {
+      if (one.schedule == schedule.name)
+        due = one.taken - one.taken % schedule.every + schedule.every;
+    }
+    const uint64_t overdue = std::max<Time>(now - due, 0) / kSecond;
+    status.snapshot_overdue_seconds = std::max(status.snapshot_overdue_seconds, overdue);
+  }
+}
+
 LiveSnapshots::LiveSnapshots(const State& state) {
   for (const VolumeSnapshot& one : list_snapshots(state).snapshots) ids_.push_back(one.id);
 }

@@ -44,6 +44,8 @@ void scan_frozen(const State& state, std::string_view prefix, std::string_view f
                  const State::Visitor& visit);
 
 SnapshotReport list_snapshots(const State& state);
+// Fills in the members that are about snapshots.
+void describe_snapshots(const State& state, Time now, VolumeStatus& status);
 
 // Tells which rows of a frozen state are still of use to some snapshot.
 class LiveSnapshots {

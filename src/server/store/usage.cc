@@ -65,6 +65,20 @@ QuotaReport list_quotas(const State& state, const Identity& user) {
   return report;
 }
 
+void describe_usage(const State& state, VolumeStatus& status) {
+  const auto each_user = state.get(usage_key(QuotaId::each_user));
+  for_each_usage_row(state, [&](QuotaId id, const UsageRow& row) {
+    if (id == QuotaId::volume) {
+      status.used_bytes = row.counts > 0 ? std::max<int64_t>(row.bytes, 0) : 0;
+      status.quota_bytes = row.limit.value_or(0);
+    } else if (id < QuotaId::volume) {
+      const auto own =
+          allowance_of(static_cast<uint32_t>(id), &row, pointer_to(each_user), nullptr);
+      status.users_near_quota += own && own->room < own->limit / 10;
+    }
+  });
+}
+
 void UsageTally::add(const Inode& inode) {
   int64_t bytes = charge_for(inode);
   if (bytes == 0) return;

@@ -27,6 +27,9 @@ std::optional<Allowance> allowance_of(uint32_t uid, const UsageRow* own, const U
 Space space_for(const State& state, uint32_t uid, Space disk);
 QuotaReport list_quotas(const State& state, const Identity& user);
 
+// Fills in the members that are about quotas.
+void describe_usage(const State& state, VolumeStatus& status);
+
 // Adds up the inodes of one frozen state.
 class UsageTally {
  public:

@@ -165,9 +165,15 @@ struct VolumeStatus {
   uint64_t fetches = 0;
   uint64_t busy_nanoseconds = 0;  // of the sequencer's thread
   std::string trouble;            // why it is not served, or has not arrived yet
+  uint64_t used_bytes = 0;        // as quotas count them
+  uint64_t quota_bytes = 0;       // 0 if it has none
+  uint64_t users_near_quota = 0;
+  uint64_t snapshots = 0;
+  uint64_t snapshot_overdue_seconds = 0;  // for the schedule that is furthest behind
 
   AHEAD_FIELDS(id, generation, is_arriving, is_sequencer, applied, durable, inodes, content_bytes,
                connections, guesses, mutations, fetches, busy_nanoseconds, trouble)
+  AHEAD_ADDED_FIELDS(used_bytes, quota_bytes, users_near_quota, snapshots, snapshot_overdue_seconds)
 };
 
 }  // namespace ahead::inline wire
