@@ -108,3 +108,25 @@ def test_they_are_of_one_moment_and_outlast_failovers_catching_up_and_sweeps(lab
     cold = lab.client("cold")
     assert {name: cold.run(show, cwd=f".snapshot/{name}").output for name in "ac"} == {name: seen[name] for name in "ac"}
     ahead(f"fsck {lab.folder}")
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_volume_has_its_own_snapshots_and_quota_and_takes_them_along_when_it_moves(lab):
+    root, user = lab.client("root", user="0:0"), lab.client("user", user="7001:7001")
+    root.plain("chmod 777 .; mkdir projects")
+    lab.volume("create", "projects/chip", 2)
+    ahead(f"quota set {lab.folder} projects/chip 1MiB")
+    user.plain("mkdir projects/chip/rtl; echo old >projects/chip/rtl/file")
+    for path in "/", "projects/chip":
+        ahead(f"snapshot create {lab.folder} {path} then")
+    user.run("echo new >rtl/file", cwd="projects/chip")
+    assert user.plain("ls -A .snapshot/then/projects").output == ""
+    for group in 1, 2:
+        lab.volume("move", "projects/chip", group)
+        for run in user.plain, user.run:
+            assert run("cat .snapshot/then/rtl/file rtl/file; df -B1M --output=size . | tail -n 1", cwd="projects/chip").output.split() == ["old", "new", "1"]
+            assert "quota exceeded" in run("head -c 2M /dev/zero >big || rm big", cwd="projects/chip").errors
+    user.plain(f"head -c 2M /dev/zero >outside; cd projects/chip; {BIN}/ahead clone .snapshot/then/rtl back; grep old back/file")
+    assert "different volumes" in user.plain(f"{BIN}/ahead clone projects/chip/rtl copy", status=1).errors
+    assert json.loads(ahead("quota --json", user.mount / "projects/chip").output)["volume"]["files"] == 4
+    ahead(f"fsck {lab.folder}")
