@@ -103,5 +103,37 @@ TEST(Quotas, CannotBeRaisedOrGotRound) {
   EXPECT_EQ(shell("ahead fsck " + lab.folder()).status, 0);
 }
 
+TEST(BackupCredentials, ChangeNothing) {
+  Lab lab;
+  const auto ann = lab.session("ann", "1001:1001");
+  ann->create(kRoot, "diary", S_IFREG | 0600, "dear diary");
+  ASSERT_EQ(shell(concat("ahead user add ", lab.folder(), " tape --backup --out ", lab.scratch(),
+                         "/tape"))
+                .status,
+            0);
+  const Batch removal =
+      ann->next_batch({Mutation{.verb = Verb::remove, .folder = kRoot, .name = "diary"}});
+  const std::vector<ToServer> changes = {removal,
+                                         DeduplicatedBatch{removal},
+                                         EndStream{removal.stream},
+                                         KeepOpen{{kRoot}},
+                                         Request{1, LeaseInos{}},
+                                         Request{1, Revoke{.name = "ann", .generation = 1}},
+                                         Request{1, CreateSnapshot{kRoot, "mine", 1}},
+                                         Request{1, SetQuota{kRoot, QuotaId::volume, 0}},
+                                         Request{1, ManageVolumes{WriteVolumeTable{}}}};
+  for (const ToServer& change : changes) {
+    RawClient tape(lab.scratch() + "/tape/credentials", lab.address(1));
+    tape.send(Hello{.session = SessionId{uint64_t(ann->new_ino())}});
+    ASSERT_TRUE(std::holds_alternative<Welcome>(tape.receive().value()));
+    tape.ask(FetchBackup{});
+    EXPECT_TRUE(tape.has_heard("dear diary"));
+    tape.send(change);
+    EXPECT_TRUE(tape.is_dropped());
+    EXPECT_TRUE(tape.has_heard("may only read"));
+  }
+  EXPECT_NE(ann->look_up("diary").ino, Ino::none);
+}
+
 }  // namespace
 }  // namespace ahead::hostile

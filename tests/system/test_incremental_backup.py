@@ -50,8 +50,8 @@ def test_one_path_is_restored_into_a_share_in_use(lab):
     before = client.run(PICTURE, cwd="chip/rtl").output.replace(" 2 1048576", " 1 1048576")
     ahead(f"backup {lab.folder} {file}")
     client.run("rm -r chip/rtl; echo newer >chip/image; ln -s other door")
-    for words, complaint in [("--path chip/image", "exists"), ("--path chip/typo", "does not hold"), ("--path ../x", "lead down"),
-                             ("--path chip/rtl --to door/rtl", "no folder"), ("--to x", "--path")]:
+    for words, complaint in [("--path chip/image", "exists"), ("--path chip/typo", "does not hold"), ("--path ../x", "may not be part"),
+                             ("--path chip/rtl --to door/rtl", "no folder /door"), ("--to x", "--path")]:
         assert complaint in ahead(f"restore {lab.folder} {file} {words}", status=1).errors
 
     # The first try stops part of the way, and shows nothing.
@@ -73,7 +73,7 @@ def test_a_backup_goes_on_through_a_failover_at_any_step(lab):
     client.run("mkdir chip; cd chip; for i in {1..4}; do head -c 1M /dev/urandom >$i; done")
     ahead(f"backup {lab.folder} full", lab.scratch)
     # The backup is held at one of its writes to its file, while the sequencer dies and the share changes.
-    for write in 2, 4:
+    for write in 3, 5:
         client.run("for i in {1..4}; do head -c 300K /dev/urandom >>$i; echo $RANDOM >small$i; done", cwd="chip")
         picture = client.run(PICTURE, cwd="chip").output
         partial = lab.scratch / f"{write}.partial"
@@ -90,3 +90,49 @@ def test_a_backup_goes_on_through_a_failover_at_any_step(lab):
         assert (backup.communicate()[1], backup.returncode)[1] == 0
         ahead(f"restore {lab.folder} {write} --path chip --to back{write}", lab.scratch)
         assert client.run(PICTURE, cwd=f"back{write}").output == picture
+
+
+def test_credentials_for_backups_read_everything_and_change_nothing(lab):
+    client = lab.client("client", user="0:0")
+    client.run("chmod 777 .; mkdir -m 700 private; echo first >private/file; chown -R 7001 private")
+    ahead(f"user add {lab.folder} tape --backup", lab.scratch)
+    ahead(f"user add {lab.folder} ann --ids 7001:7001", lab.scratch)
+    assert "has no snapshot" in ahead("backup tape full", lab.scratch, status=1).errors
+    for words in "snapshot create tape / mine", "quota set tape / 1MiB":
+        assert "may only read" in ahead(words, lab.scratch, status=1).errors
+    for day, since in ("full", ""), ("more", "--since full"):
+        ahead(f"snapshot create {lab.folder} / {day}")
+        client.run(f"echo after {day} >>private/file")
+        assert f"the snapshot {day}" in ahead(f"backup tape {day} {since}", lab.scratch).output
+    ahead(f"restore {lab.folder} more --path private/file --to file", lab.scratch)
+    assert client.plain("cat file").output == "first\nafter full\n"
+    assert "a user's credentials" in ahead("backup ann stolen", lab.scratch, status=1).errors
+    ahead(f"user revoke {lab.folder} tape")
+    ahead("backup tape late --patience 2s", lab.scratch, status=1)
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_volumes_are_saved_together_and_made_again_by_a_restore_that_is_interrupted(lab):
+    client = lab.client("client")
+    client.plain("mkdir -m 750 projects; echo top >notes")
+    for path, group in ("projects/chip", 2), ("projects/chip/runs", 1), ("tools", 2):
+        lab.volume("create", path, group)
+        client.plain(f"cd {path}; mkdir sub; head -c 200K /dev/urandom >sub/file; setfattr -n user.k -v {path} .; chmod 2775 .")
+    ahead(f"backup {lab.folder} full", lab.scratch)
+    client.plain("cp projects/chip/sub/file tools/copy; echo new >projects/chip/runs/new")
+    ahead(f"backup {lab.folder} more --since full", lab.scratch)
+    assert (lab.scratch / "more").stat().st_size < 20_000
+    ahead(f"restore {lab.folder} more --path projects/chip/runs/new --to tools/sub/back", lab.scratch)
+    assert client.plain("cat tools/sub/back").output == "new\n"
+    ahead(f"backup {lab.folder} last --since more", lab.scratch)
+
+    with Lab(servers=2, groups=2) as new:
+        new.server(2, "kill")
+        assert "/projects/chip" in ahead(f"restore {new.folder} last --patience 1s", lab.scratch, status=1).errors
+        new.server(2, "start")
+        ahead(f"restore {new.folder} last", lab.scratch)
+        assert new.client("client").plain(PICTURE).output == client.plain(PICTURE).output
+        assert {path: one["group"] for path, one in new.volumes().items() if "abandoned" not in path} == \
+            {path: one["group"] for path, one in lab.volumes().items()}
+        ahead(f"fsck {new.folder}")
+        assert "not empty" in ahead(f"restore {new.folder} last --volume tools", lab.scratch, status=1).errors

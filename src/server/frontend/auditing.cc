@@ -18,7 +18,8 @@ void audit_missing(const Connection& connection, const Facts& facts) {
 void audit_request(const Connection& connection, const Request::Question& question) {
   // An ordinary user who sends these must not use up the administrators' allowance.
   const Principal& peer = connection.peer();
-  const AuditEvent event = peer.user.is_root() ? AuditEvent::administration : AuditEvent::refusal;
+  const AuditEvent event =
+      peer.user.is_root() || peer.backs_up ? AuditEvent::administration : AuditEvent::refusal;
   if (const auto* const order = std::get_if<Revoke>(&question)) {
     if (order->name.empty()) {
       audit(connection, event, "asks to revoke certificate ", std::hex, order->serial);

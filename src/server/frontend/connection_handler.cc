@@ -45,6 +45,18 @@ bool stays_in_its_volumes(const Principal& peer, const Batch& batch) {
   return true;
 }
 
+// What a backup's credentials may send. Whatever a later release adds is refused until it is
+// listed.
+bool only_reads(const ToServer& message) {
+  if (const auto* request = std::get_if<Request>(&message)) {
+    const auto* manage = std::get_if<ManageVolumes>(&request->question);
+    return manage ? std::holds_alternative<ReadVolumeTable>(manage->order)
+                  : !Sequencer::answers(*request);
+  }
+  return std::holds_alternative<Hello>(message) || std::holds_alternative<Ping>(message) ||
+         std::holds_alternative<PresentHandles>(message) || std::holds_alternative<Watch>(message);
+}
+
 bool is_a_batch(uint32_t kind) {
   return kind == ToServer(Batch{}).index() || kind == ToServer(DeduplicatedBatch{}).index();
 }
@@ -81,6 +93,7 @@ ConnectionHandler::ConnectionHandler(Services& services, std::shared_ptr<Connect
     : services_(services), connection_(std::move(connection)) {
   caller_->user = connection_->peer().user;
   caller_->is_server = connection_->peer().is_server();
+  caller_->backs_up = connection_->peer().backs_up;
   services_.counters.connections++;
   audit(*connection_, caller_->is_server ? AuditEvent::administration : AuditEvent::connection,
         "connected with certificate ", std::hex, static_cast<uint64_t>(peer().serial));
@@ -206,6 +219,8 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   if (const auto* request = std::get_if<Request>(&message)) {
     audit_request(*connection_, request->question);
   }
+  if (peer().backs_up && !only_reads(message))
+    return cut_off("these credentials may only read", true);
   if (const auto* ping = std::get_if<Ping>(&message)) {
     pong(*ping);
     duplicates_.expire(Clock::now());

@@ -44,7 +44,8 @@ void ConnectionHandler::run_fetches() {
 void ConnectionHandler::read_reply(JobRef job) {
   const Request& request = job->request;
   if (!job->answer) {
-    job->answer = begin_answer(services_.store, caller_->user, *caller_->handles, request);
+    job->answer = begin_answer(services_.store, caller_->backs_up ? Identity{} : caller_->user,
+                               *caller_->handles, request);
   }
   Reply reply = job->answer();
   if (!services_.store.latest().sound()) return close();

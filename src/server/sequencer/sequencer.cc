@@ -432,7 +432,10 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   if (is_roots_order(question))
     return {.id = id, .error = caller.user.is_root() ? carry_out(question) : EACCES};
   if (const auto* order = std::get_if<ManageVolumes>(&question)) {
-    Reply reply = caller.is_server ? manage_volumes(state_, *order) : Reply{.error = EACCES};
+    const bool only_reads = std::holds_alternative<ReadVolumeTable>(order->order);
+    Reply reply = caller.is_server || (caller.backs_up && only_reads)
+                      ? manage_volumes(state_, *order)
+                      : Reply{.error = EACCES};
     reply.id = id;
     return reply;
   }

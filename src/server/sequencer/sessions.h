@@ -31,6 +31,7 @@ struct Caller {
 
   Identity user;
   bool is_server = false;
+  bool backs_up = false;  // see Principal
   std::shared_ptr<Handles> handles = std::make_shared<Handles>();
   SessionId session{};
   uint64_t connection = 0;

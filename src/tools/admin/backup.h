@@ -1,18 +1,57 @@
-// Copies a volume into a backup file. See docs/backups.md.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "client/link/direct_link.h"
+#include "fs/blocks.h"
 #include "tools/admin/backup_chain.h"
+#include "tools/transfer/progress.h"
 
 namespace ahead::tools {
 
-// `top` is a snapshot's root. For a full backup it may also be the live one, which is then read as
-// it is at one moment. `head` has the members that belong in the first piece.
-//
-// With a `base`, the backup has every name and inode, but only the chunks that the base's chain
-// lacks. Those are all that is fetched, so it need not matter whether the base's snapshot is still
-// there, or what has been renamed since.
-Status write_backup(client::DirectLink& servers, Ino top, const BackupPiece& head,
-                    const BackupChain* base, BackupWriter& writer);
+// Copies volumes into a backup file. See docs/backups.md.
+class BackupMaker {
+ public:
+  explicit BackupMaker(BackupWriter& writer) : writer_(writer) {}
+
+  // The backup then has every name and inode, but only the chunks that the chain lacks. Only those
+  // are fetched, so it does not matter whether the chain's snapshots are still there, or what has
+  // been renamed since.
+  Status build_on(const BackupChain& base);
+  // `top` is a snapshot's root. For a full backup it may also be the live one, which is then read
+  // as it is at one moment.
+  Status add_volume(client::DirectLink& servers, Ino top);
+
+ private:
+  // A user can make a file whose block is another's index chunk, so a root's hash alone does not
+  // show that the chunks below it are held.
+  using Tree = std::pair<decltype(Hash::bytes), int>;
+  static Tree tree_of(const Inode& file) { return {file.content.bytes, height_for(file.size)}; }
+
+  struct Wanted {
+    Ino ino{};
+    Hash root;
+    uint64_t size = 0;
+  };
+
+  Status add_all_pieces();
+  Status add_names(Reply reply);
+  void want(const Inode& file);
+  void add_chunk(BackupPiece& piece, const Hash& hash, const Chunk& chunk);
+  Status fetch_chunks(Request::Question question,
+                      std::unordered_map<Hash, std::string>* kept = nullptr);
+  Status add_small_files(std::span<const Wanted> files);
+  Status add_window(const Wanted& file, uint64_t& offset);
+
+  BackupWriter& writer_;
+  Progress progress_;
+  bool is_incremental_ = false;
+  absl::flat_hash_set<Hash, std::hash<Hash>> held_;
+  absl::flat_hash_set<Tree> whole_trees_;
+  // Of the volume in hand.
+  client::DirectLink* servers_ = nullptr;
+  Ino top_{};
+  std::vector<Wanted> small_, large_;
+};
 
 }  // namespace ahead::tools

@@ -27,6 +27,8 @@ Result<BackupChain> BackupChain::open(const std::string& path) {
     AHEAD_TRY(file);
     const auto head = file->first_piece();
     AHEAD_TRY(head);
+    if (chain.files_.empty()) chain.volumes_ = head->volumes;
+    if (chain.volumes_.empty()) chain.volumes_.emplace_back();
     chain.files_.push_back(std::move(*file));
     if (head->base.empty()) return chain;
     expected = head->base;
@@ -60,7 +62,8 @@ Status BackupChain::verify() {
   progress.end();
   AHEAD_TRY(verified);
 
-  std::unordered_set<Ino> unlisted = {Ino::root}, listed;
+  std::unordered_set<Ino> unlisted, listed;
+  for (const BackupVolume& volume : volumes_) unlisted.insert(volume.root);
   AHEAD_TRY(newest().each_piece(
       [&](const BackupPiece& piece) -> Status {
         std::unordered_map<Ino, const Inode*> inodes;

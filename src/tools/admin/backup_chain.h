@@ -16,6 +16,8 @@ class BackupChain {
 
   // The one that was named. It has every name, inode and extended attribute.
   const BackupReader& newest() const { return files_.front(); }
+  // Each comes after the one above it.
+  const std::vector<BackupVolume>& volumes() const { return volumes_; }
   const std::vector<BackupReader>& files() const { return files_; }
 
   // Every piece of every file, unchecked, and so without reading the chunks from disk.
@@ -33,6 +35,7 @@ class BackupChain {
   Status verify_content(const Inode& inode) const;
 
   std::vector<BackupReader> files_;
+  std::vector<BackupVolume> volumes_;
   std::unordered_map<Hash, std::string_view> chunks_;
   uint64_t names_ = 0, content_bytes_ = 0;
 };

@@ -12,9 +12,9 @@ namespace ahead::tools {
 namespace {
 
 constexpr std::string_view kHeading = "AheadFS backup, format 1\n";
-// So that an older release, which would find chunks missing half way, refuses it at once.
-constexpr std::string_view kIncrementalHeading = "AheadFS backup, format 2\n";
-static_assert(kHeading.size() == kIncrementalHeading.size());
+// An older release would find an incremental backup's chunks missing half way through a restore.
+constexpr std::string_view kSecondHeading = "AheadFS backup, format 2\n";
+static_assert(kHeading.size() == kSecondHeading.size());
 
 struct Record {
   std::string_view piece;
@@ -43,18 +43,17 @@ Result<Fd> create_private_file(const std::string& path) {
 
 }  // namespace
 
-Result<BackupWriter> BackupWriter::create(const std::string& path, bool is_incremental) {
+Result<BackupWriter> BackupWriter::create(const std::string& path, int format) {
   // The last step would replace a device or a link, and not write to it.
   if (struct stat status; ::lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
     return Error{EINVAL, path + " is not a regular file"};
   }
   BackupWriter writer;
   writer.path_ = path;
-  writer.heading_ = is_incremental ? kIncrementalHeading : kHeading;
   auto file = create_private_file(writer.partial_path());
   AHEAD_TRY(file);
   writer.file_ = std::move(*file);
-  AHEAD_TRY(writer.restart());
+  AHEAD_TRY(write_all(writer.file_.get(), format == 1 ? kHeading : kSecondHeading));
   return writer;
 }
 
@@ -62,10 +61,10 @@ BackupWriter::~BackupWriter() {
   if (file_ && is_at(file_, partial_path())) ::unlink(partial_path().c_str());
 }
 
-Status BackupWriter::restart() {
-  bytes_ = 0;
-  if (::ftruncate(file_.get(), 0) != 0) return system_error(partial_path());
-  return write_all(file_.get(), heading_);
+Status BackupWriter::rewind(uint64_t bytes) {
+  bytes_ = bytes;
+  const auto length = static_cast<off_t>(kHeading.size() + bytes);
+  return ::ftruncate(file_.get(), length) == 0 ? Status() : system_error(partial_path());
 }
 
 Status BackupWriter::add(const BackupPiece& piece) {
@@ -98,7 +97,7 @@ Result<BackupReader> BackupReader::open(const std::string& path) {
   reader.path_ = path;
   reader.mapping_.reset(start, [size](void* mapped) { ::munmap(mapped, size); });
   reader.pieces_ = {static_cast<const char*>(start), size};
-  if (!reader.pieces_.starts_with(kHeading) && !reader.pieces_.starts_with(kIncrementalHeading))
+  if (!reader.pieces_.starts_with(kHeading) && !reader.pieces_.starts_with(kSecondHeading))
     return foreign;
   reader.pieces_.remove_prefix(kHeading.size());
   return reader;

@@ -10,6 +10,15 @@
 
 namespace ahead::tools {
 
+// Its tree is apart from the others': the volume above has no name for it.
+struct BackupVolume {
+  Ino root = Ino::root;
+  std::string path;  // as in VolumeEntry
+  GroupId group = 0;
+
+  AHEAD_FIELDS(root, path, group)
+};
+
 // A listing's page comes after its folder's own name, and with the inodes that it names.
 struct BackupPiece {
   std::vector<std::string_view> chunks;
@@ -25,23 +34,24 @@ struct BackupPiece {
   // this one's folder.
   Hash base;
   std::string base_path;
+  std::vector<BackupVolume> volumes;  // empty if there is only the root volume
   // Of this piece's chunks, so that the next backup need not read them. 0.1 wrote none.
   std::vector<Hash> hashes;
 
   AHEAD_FIELDS(chunks, inodes, pages, xattrs, last)
-  AHEAD_ADDED_FIELDS(cluster, revocations, moment, base, base_path, hashes)
+  AHEAD_ADDED_FIELDS(cluster, revocations, moment, base, base_path, hashes, volumes)
 };
 
 // Writes to "`path`.partial", so nothing is at `path` until the whole backup is durable.
 class BackupWriter {
  public:
-  static Result<BackupWriter> create(const std::string& path, bool is_incremental);
+  static Result<BackupWriter> create(const std::string& path, int format);
   BackupWriter(BackupWriter&&) = default;
   BackupWriter& operator=(BackupWriter&&) = default;
   ~BackupWriter();
 
-  // Throws away all that has been added.
-  Status restart();
+  // Throws away all that has been added since bytes() was this.
+  Status rewind(uint64_t bytes);
   Status add(const BackupPiece& piece);
   uint64_t bytes() const { return bytes_; }
   // Puts it at `path`. What was there is renamed to `keep_old_as`, unless that is empty.
@@ -53,7 +63,6 @@ class BackupWriter {
   std::string partial_path() const { return path_ + ".partial"; }
 
   std::string path_;
-  std::string_view heading_;
   Fd file_;  // locked, against a second backup to the same path
   uint64_t bytes_ = 0;
 };

@@ -7,13 +7,34 @@
 
 #include "base/durable.h"
 #include "base/fd.h"
+#include "client/daemon/config.h"
 #include "tools/admin/volumes.h"
 #include "wire/trust/authority.h"
 
 namespace ahead::tools {
+namespace {
+
+Result<client::ClientConfig> backup_config(const Arguments& arguments) {
+  return client::ClientConfig::load(arguments.text("DIR") + "/client.toml");
+}
+
+Result<std::shared_ptr<Tls>> backup_tls(const Arguments& arguments) {
+  const auto config = backup_config(arguments);
+  AHEAD_TRY(config);
+  const auto credentials = Credentials::load(config->credentials);
+  AHEAD_TRY(credentials);
+  const auto holder = credentials->holder();
+  AHEAD_TRY(holder);
+  if (holder->backs_up) return Tls::create(*credentials);
+  return Error{EACCES, arguments.text("DIR") +
+                           " holds a user's credentials, and not the cluster's or a backup's"};
+}
+
+}  // namespace
 
 bool is_cluster_folder(const Arguments& arguments) {
-  return ::access((arguments.text("DIR") + "/client.toml").c_str(), F_OK) != 0;
+  return ::access(authority_of(arguments).c_str(), F_OK) == 0 ||
+         ::access((arguments.text("DIR") + "/client.toml").c_str(), F_OK) != 0;
 }
 
 std::string authority_of(const Arguments& arguments) {
@@ -21,6 +42,11 @@ std::string authority_of(const Arguments& arguments) {
 }
 
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments) {
+  if (!is_cluster_folder(arguments)) {
+    const auto config = backup_config(arguments);
+    AHEAD_TRY(config);
+    return config->servers;
+  }
   const std::string folder = arguments.text("DIR") + "/addresses/";
   auto servers = list_folder(folder);
   AHEAD_TRY(servers);
@@ -47,7 +73,8 @@ Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Argumen
   AHEAD_TRY(servers);
   const auto patience = arguments.duration("--patience");
   AHEAD_TRY(patience);
-  const auto tls = administrator_tls(authority_of(arguments));
+  const auto tls = is_cluster_folder(arguments) ? administrator_tls(authority_of(arguments))
+                                                : backup_tls(arguments);
   AHEAD_TRY(tls);
   return client::DirectLink::connect(*tls, *servers, *patience, volume);
 }

@@ -12,7 +12,8 @@ std::string authority_of(const Arguments& arguments);
 Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_folder);
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments);
 
-// With a server's credentials, and so as root. The command must have --patience.
+// With a server's credentials, and so as root, or else with a backup's. The command must have
+// --patience.
 Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(
     const Arguments& arguments, VolumeId volume = VolumeId::root);
 // The same, for the volume whose root is PATH. It fails unless the cluster is at version 7.

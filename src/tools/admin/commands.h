@@ -5,6 +5,7 @@
 
 namespace ahead::tools {
 
+std::vector<Command> backup_commands();
 std::vector<Command> client_commands();
 std::vector<Command> cluster_commands();
 std::vector<Command> delegated_commands();

@@ -41,6 +41,7 @@ int main(int argc, char** argv) {
   program.add(volume_commands());
   program.add(user_commands());
   program.add(share_commands());
+  program.add(backup_commands());
   program.add(quota_commands());
   program.add(snapshot_commands());
   program.add(manual_commands(program));

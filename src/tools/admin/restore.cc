@@ -8,6 +8,10 @@
 //
 // Each batch ends by renaming saved-COUNT. A batch passes whole or not at all, so the count is
 // exact, and a batch fails if another restore, or a late batch of an earlier one, has moved it.
+//
+// Volumes are restored one after another, each in that way. If there are several, the root volume's
+// last batch leaves a file /.ahead-restore-HASH until they are all done. It tells a later run that
+// a volume which is not empty is this restore's own work.
 #include "tools/admin/restore.h"
 
 #include <deque>
@@ -15,6 +19,7 @@
 
 #include "base/log.h"
 #include "tools/admin/restorer.h"
+#include "tools/admin/volumes.h"
 
 namespace ahead::tools {
 namespace {
@@ -23,13 +28,10 @@ constexpr char kProgressFolder[] = ".ahead-restore";
 
 // Ino::none if there is none.
 Result<Ino> find_progress_folder(client::DirectLink& link) {
-  const auto reply = link.ask(FetchPath{link.welcome().root.ino, {kProgressFolder}});
-  AHEAD_TRY(reply);
-  const Ino found = reply->facts.names.at(0).names.at(0).ino;
+  const auto found = look_up(link, link.welcome().root.ino, kProgressFolder);
+  AHEAD_TRY(found);
   // Where users may write to the root, one of them could plant such a name.
-  const auto inode = std::ranges::find(reply->facts.inodes, found, &Inode::ino);
-  const bool ours = inode != reply->facts.inodes.end() && inode->is_folder() && inode->uid == 0;
-  return ours ? found : Ino::none;
+  return found->is_folder() && found->uid == 0 ? found->ino : Ino::none;
 }
 
 // Sends a restore's mutations, less those that an earlier run saved, and records how far it is.
@@ -89,7 +91,12 @@ class ResumableStream final : public MutationSink {
   }
 
   // Removing the records changes the root's times, so `last` sets those in the same batch.
-  Status finish(const Mutation& last) {
+  Status finish(const Mutation& last, const std::string& marker) {
+    if (!marker.empty()) {
+      Mutation creation = creation_of(marker);
+      creation.folder = root_;
+      link_.add(creation);
+    }
     record_count();
     records_.push_back(count_name(recorded_));
     for (const std::string& name : records_) {
@@ -122,7 +129,7 @@ class ResumableStream final : public MutationSink {
       if (record.name.starts_with("lease-")) leases_.push_back(number);
     }
     if (!std::ranges::count(records_, backup_name)) {
-      return Error{ENOTEMPTY,
+      return Error{EBUSY,
                    "the share is half restored from another backup: finish that one, "
                    "or restore into a new cluster"};
     }
@@ -162,30 +169,152 @@ class ResumableStream final : public MutationSink {
   uint64_t made_ = 0, recorded_ = 0;
 };
 
+class ShareRestore {
+ public:
+  ShareRestore(const Arguments& arguments, const BackupChain& backup, std::vector<Revoke> revoked)
+      : arguments_(arguments), backup_(backup), revoked_(std::move(revoked)) {}
+
+  Result<uint64_t> run(const std::vector<BackupVolume>& volumes) {
+    if (volumes.size() > 1) {
+      marker_ = concat(kProgressFolder, "-", to_hex(fingerprint_));
+      const auto link = reach_as_administrator(arguments_);
+      AHEAD_TRY(link);
+      const auto marker = look_up(**link, Ino::root, marker_);
+      AHEAD_TRY(marker);
+      is_resuming_ = marker->is_file() && marker->uid == 0;
+    }
+    for (const BackupVolume& volume : volumes) {
+      const auto id = find_or_create(volume);
+      const Status filled = id ? fill(*id, volume) : id.error();
+      if (filled) continue;
+      if (volume.path.empty()) return filled.error();
+      return Error{filled.error().code, "/" + volume.path + ": " + filled.error().message};
+    }
+    if (marker_.empty()) return names_;
+    AHEAD_TRY(keeping_times_of({}, [&](client::DirectLink& link) {
+      return link.make({.verb = Verb::remove, .folder = Ino::root, .name = marker_});
+    }));
+    return names_;
+  }
+
+ private:
+  // For a change to the folder's names that is no part of what was backed up.
+  Status keeping_times_of(std::span<const std::string> path,
+                          const std::function<Status(client::DirectLink&)>& change) {
+    const auto root = reach_as_administrator(arguments_);
+    AHEAD_TRY(root);
+    const auto folder = look_up_folder(**root, path);
+    AHEAD_TRY(folder);
+    const auto link = reach_as_administrator(arguments_, volume_of(folder->ino));
+    AHEAD_TRY(link);
+    AHEAD_TRY(change(**link));
+    AHEAD_TRY((*link)->make({.verb = Verb::set_attributes,
+                             .flags = Mutation::kSetMtime,
+                             .ino = folder->ino,
+                             .mtime = folder->mtime}));
+    return (*link)->save();
+  }
+
+  Result<VolumeTable> table() const {
+    const auto link = reach_as_administrator(arguments_);
+    AHEAD_TRY(link);
+    return read_volume_table(arguments_, **link);
+  }
+
+  // A new one goes on the group of the same number, if this cluster has one. It is closed to users.
+  Result<VolumeId> find_or_create(const BackupVolume& volume) {
+    const auto before = table();
+    AHEAD_TRY(before);
+    if (const auto found = volume_at(*before, volume.path)) return found->id;
+    Arguments::Values order = {{"DIR", {arguments_.text("DIR")}},
+                               {"--patience", {arguments_.text("--patience")}},
+                               {"PATH", {volume.path}},
+                               {"--owner", {"0:0"}},
+                               {"--mode", {"700"}},
+                               {"--group", {}}};
+    if (before->find_group(volume.group)) order["--group"] = {std::to_string(volume.group)};
+    auto above = names_on(volume.path);
+    AHEAD_TRY(above);
+    above->pop_back();
+    AHEAD_TRY(keeping_times_of(
+        *above, [&](client::DirectLink&) { return create_volume(Arguments(order)); }));
+    const auto after = table();
+    AHEAD_TRY(after);
+    const auto made = volume_at(*after, volume.path);
+    AHEAD_TRY(made);
+    return made->id;
+  }
+
+  Status fill(VolumeId id, const BackupVolume& volume) {
+    const auto opened = reach_as_administrator(arguments_, id);
+    AHEAD_TRY(opened);
+    client::DirectLink& link = **opened;
+    const auto snapshots = look_up(link, root_of(id), std::string(kSnapshotsFolder));
+    AHEAD_TRY(snapshots);
+    const bool has_snapshots = is_snapshots_folder(snapshots->ino);
+    std::vector<std::string> taken = {kProgressFolder};
+    if (has_snapshots) taken.emplace_back(kSnapshotsFolder);
+
+    ResumableStream stream(link);
+    const Status begun = stream.begin(fingerprint_, has_snapshots);
+    if (!begun) return is_resuming_ && begun.error().code == ENOTEMPTY ? Status() : begun;
+    for (const Revoke& order : revoked_) AHEAD_TRY(link.ask(order));
+    Restorer restorer(backup_, stream);
+    const auto last = restorer.fill_root(root_of(id), volume.root, taken);
+    AHEAD_TRY(last);
+    AHEAD_TRY(stream.finish(*last, id == VolumeId::root ? marker_ : ""));
+    names_ += restorer.names();
+    return {};
+  }
+
+  const Arguments& arguments_;
+  const BackupChain& backup_;
+  const Hash fingerprint_ = backup_.newest().fingerprint();
+  const std::vector<Revoke> revoked_;
+  std::string marker_;
+  bool is_resuming_ = false;
+  uint64_t names_ = 0;
+};
+
 }  // namespace
 
-Result<uint64_t> restore(BackupChain& backup, const std::vector<Revoke>& also_revoked,
-                         client::DirectLink& link) {
-  AHEAD_TRY(backup.verify());
-  const Ino root = link.welcome().root.ino;
-  std::vector<std::string> taken = {kProgressFolder};
-  const auto snapshots = link.ask(FetchPath{root, {std::string(kSnapshotsFolder)}});
-  AHEAD_TRY(snapshots);
-  const bool has_snapshots = is_snapshots_folder(snapshots->facts.names.at(0).names.at(0).ino);
-  if (has_snapshots) taken.emplace_back(kSnapshotsFolder);
-
-  ResumableStream stream(link);
-  AHEAD_TRY(stream.begin(backup.newest().fingerprint(), has_snapshots));
-  const auto first = backup.newest().first_piece();
-  AHEAD_TRY(first);
-  for (const std::vector<Revoke>* orders : {&first->revocations, &also_revoked}) {
-    for (const Revoke& order : *orders) AHEAD_TRY(link.ask(order));
+Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
+                         const std::vector<Revoke>& also_revoked) {
+  std::vector<BackupVolume> volumes = backup.volumes();
+  if (arguments.has("--volume")) {
+    const auto names = names_on(arguments.text("--volume"));
+    AHEAD_TRY(names);
+    std::erase_if(volumes, [&](const BackupVolume& one) { return one.path != joined(*names); });
+    if (volumes.empty()) return Error{ENOENT, "the backup holds no volume /" + joined(*names)};
   }
-  Restorer restorer(backup, stream);
-  const auto last = restorer.fill_root(root, taken);
-  AHEAD_TRY(last);
-  AHEAD_TRY(stream.finish(*last));
-  return restorer.names();
+  AHEAD_TRY(backup.verify());
+  auto first = backup.newest().first_piece();
+  AHEAD_TRY(first);
+  std::ranges::copy(also_revoked, std::back_inserter(first->revocations));
+  return ShareRestore(arguments, backup, std::move(first->revocations)).run(volumes);
+}
+
+Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& name) {
+  Inode found;
+  AHEAD_TRY(link.ask(FetchPath{folder, {name}}, [&](const Reply& reply, bool) {
+    for (const Names& step : reply.facts.names) found.ino = step.names.at(0).ino;
+    const auto inode = std::ranges::find(reply.facts.inodes, found.ino, &Inode::ino);
+    if (inode != reply.facts.inodes.end()) found = *inode;
+    return Status();
+  }));
+  return found;
+}
+
+Result<Inode> look_up_folder(client::DirectLink& link, std::span<const std::string> names) {
+  Inode folder = link.welcome().root;
+  for (size_t depth = 0; depth < names.size(); depth++) {
+    const auto found = look_up(link, folder.ino, names[depth]);
+    AHEAD_TRY(found);
+    if (!found->is_folder())
+      return Error{ENOTDIR, "the share has no folder /" + joined(names.first(depth + 1))};
+    folder = *found;
+  }
+  return folder;
 }
 
 Result<bool> has_unfinished_restore(client::DirectLink& link) {

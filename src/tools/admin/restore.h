@@ -1,22 +1,27 @@
+// The two forms of `ahead restore`. Both first read the whole backup, so a damaged one changes
+// nothing, and both return how many names they have made.
 #pragma once
 
-#include "client/link/direct_link.h"
 #include "tools/admin/backup_chain.h"
+#include "tools/admin/cluster_folder.h"
 
 namespace ahead::tools {
 
-// Makes the backup's tree in an empty volume by ordinary mutations, or carries on where an earlier
-// restore of it stopped. It first reads the whole file, so a damaged one changes nothing. Before
-// any file is back it revokes what the backup lists and `also_revoked`, since a cluster that keeps
-// the old authority must not let those users in again. Returns how many names the tree has.
-Result<uint64_t> restore(BackupChain& backup, const std::vector<Revoke>& also_revoked,
-                         client::DirectLink& link);
+// Makes the backup's volumes in an empty share by ordinary mutations, or carries on where an
+// earlier restore of it stopped. Before any file is back it revokes what the backup lists and
+// `also_revoked`, since a cluster that keeps the old authority must not let those users in again.
+Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
+                         const std::vector<Revoke>& also_revoked);
 
-// Makes what the backup has at `path` in a volume that may be in use, at `to`, which must not
-// exist. Both are relative to the volume's root. It appears whole or not at all.
-Result<uint64_t> restore_path(BackupChain& backup, const std::string& path, const std::string& to,
-                              client::DirectLink& link);
+// Makes what the backup has at --path in a share that may be in use. It appears whole or not at
+// all.
+Result<uint64_t> restore_path(const Arguments& arguments, BackupChain& backup);
 
 Result<bool> has_unfinished_restore(client::DirectLink& link);
+
+// An Inode without a number if the name is absent. It follows no symlink.
+Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& name);
+// The folder to which `names` lead from the share's root.
+Result<Inode> look_up_folder(client::DirectLink& link, std::span<const std::string> names);
 
 }  // namespace ahead::tools

@@ -2,11 +2,11 @@
 // folder that only root can enter, and moved into place by the last batch.
 #include "tools/admin/restore.h"
 
-#include <ranges>
+#include <iostream>
 
 #include "base/log.h"
-#include "fs/rules.h"
 #include "tools/admin/restorer.h"
+#include "tools/admin/volumes.h"
 #include "tools/transfer/fetched_tree.h"
 
 namespace ahead::tools {
@@ -14,23 +14,20 @@ namespace {
 
 constexpr std::string_view kItem = "item";
 
-Result<std::vector<std::string>> names_on(const std::string& path) {
-  std::vector<std::string> names;
-  for (const auto piece : std::views::split(path, '/')) {
-    const std::string name(piece.begin(), piece.end());
-    if (name.empty() || name == ".") continue;
-    if (check_name(name) != 0)
-      return Error{EINVAL, path + " must lead down from the volume's root"};
-    names.push_back(name);
-  }
-  return names;
+bool is_at_or_below(const std::string& path, const std::string& above) {
+  return above.empty() || path == above || path.starts_with(above + "/");
 }
 
 // A folder's pages come after its own name, so one pass finds it.
-Result<Inode> find_in_backup(const BackupReader& backup, const std::string& path) {
-  const auto names = names_on(path);
+Result<Inode> find_in_backup(const BackupChain& backup, const std::string& path) {
+  const BackupVolume* volume = nullptr;
+  for (const BackupVolume& one : backup.volumes()) {
+    if (is_at_or_below(path, one.path)) volume = &one;
+  }
+  if (!volume) return Error{ENOENT, "the backup does not hold " + path};
+  const auto names = names_on(path.substr(volume->path.size()));
   AHEAD_TRY(names);
-  Inode found{.ino = Ino::root};
+  Inode found{.ino = volume->root};
   auto next = names->begin();
   const auto take = [&](const BackupPiece& piece) {
     for (const Names& page : piece.pages) {
@@ -42,19 +39,9 @@ Result<Inode> find_in_backup(const BackupReader& backup, const std::string& path
     if (inode != piece.inodes.end()) found = *inode;
     return Status();
   };
-  AHEAD_TRY(backup.each_piece(take, BackupReader::Check::nothing));
+  AHEAD_TRY(backup.newest().each_piece(take, BackupReader::Check::nothing));
   if (next != names->end()) return Error{ENOENT, "the backup does not hold " + path};
   return found;
-}
-
-// An Inode without a number if it is absent. It follows no symlink, which a user could have put
-// there.
-Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& name) {
-  const auto reply = link.ask(FetchPath{folder, {name}});
-  AHEAD_TRY(reply);
-  const Ino found = reply->facts.names.at(0).names.at(0).ino;
-  const auto inode = std::ranges::find(reply->facts.inodes, found, &Inode::ino);
-  return inode == reply->facts.inodes.end() ? Inode{.ino = found} : *inode;
 }
 
 class PathRestore final : private MutationSink {
@@ -141,37 +128,40 @@ class PathRestore final : private MutationSink {
 
 }  // namespace
 
-Result<uint64_t> restore_path(BackupChain& backup, const std::string& path, const std::string& to,
-                              client::DirectLink& link) {
-  const auto names = names_on(to);
-  AHEAD_TRY(names);
-  if (names->empty())
-    return Error{EINVAL, "the volume's root exists already: give --to a new name"};
-  Inode folder = link.welcome().root;
-  for (const std::string& name : *names) {
-    const auto found = look_up(link, folder.ino, name);
-    AHEAD_TRY(found);
-    if (&name == &names->back()) {
-      if (found->ino != Ino::none)
-        return Error{EEXIST, to + " exists, and was left as it is: give --to another name"};
-    } else if (is_volume_root(found->ino)) {
-      return Error{EXDEV, name + ", on the way to " + to + ", is another volume: see --volume"};
-    } else if (!found->is_folder()) {
-      return Error{ENOTDIR, "the share has no folder " + name + " on the way to " + to};
-    } else {
-      folder = *found;
-    }
-  }
+Result<uint64_t> restore_path(const Arguments& arguments, BackupChain& backup) {
+  const auto from = names_on(arguments.text("--path"));
+  AHEAD_TRY(from);
+  const auto to = arguments.has("--to") ? names_on(arguments.text("--to")) : from;
+  AHEAD_TRY(to);
+  const std::string path = joined(*from), place = "/" + joined(*to);
+  const Error exists{EEXIST, place + " exists, and was left as it is: give --to another name"};
+  if (to->empty()) return exists;
   // A mistyped path should not take as long to refuse as the backup takes to read.
-  AHEAD_TRY(find_in_backup(backup.newest(), path));
+  AHEAD_TRY(find_in_backup(backup, path));
+  auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto folder = look_up_folder(**link, std::span(*to).first(to->size() - 1));
+  AHEAD_TRY(folder);
+  const auto occupant = look_up(**link, folder->ino, to->back());
+  AHEAD_TRY(occupant);
+  if (occupant->ino != Ino::none) return exists;
+
   AHEAD_TRY(backup.verify());
-  const auto top = find_in_backup(backup.newest(), path);
+  const auto top = find_in_backup(backup, path);
   AHEAD_TRY(top);
-  auto restored = PathRestore(link, folder.ino, names->back()).run(backup, *top);
-  if (restored) return restored;
-  return Error{restored.error().code, restored.error().message + "; run it again, or remove " +
-                                          unfinished_name(names->back(), "restoring") + " beside " +
-                                          to};
+  link = reach_as_administrator(arguments, volume_of(folder->ino));
+  AHEAD_TRY(link);
+  auto restored = PathRestore(**link, folder->ino, to->back()).run(backup, *top);
+  if (!restored) {
+    return Error{restored.error().code, restored.error().message + "; run it again, or remove " +
+                                            unfinished_name(to->back(), "restoring") + " beside " +
+                                            place};
+  }
+  for (const BackupVolume& volume : backup.volumes()) {
+    if (volume.path != path && is_at_or_below(volume.path, path))
+      std::cerr << "Left out /" << volume.path << ", which is another volume." << std::endl;
+  }
+  return restored;
 }
 
 }  // namespace ahead::tools

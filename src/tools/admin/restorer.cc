@@ -29,9 +29,11 @@ Status Restorer::make_tree(Ino folder, std::string_view name, const Inode& top) 
   return top.is_folder() ? make_all_below() : Status();
 }
 
-Result<Mutation> Restorer::fill_root(Ino root, const std::vector<std::string>& taken) {
+Result<Mutation> Restorer::fill_root(Ino root, Ino old_root,
+                                     const std::vector<std::string>& taken) {
   taken_ = taken;
-  made_.emplace(Ino::root, root);
+  root_.ino = old_root;
+  made_.emplace(old_root, root);
   AHEAD_TRY(read_xattrs());
   AHEAD_TRY(make_all_below());
   AHEAD_TRY(set_xattrs(root, root_));
@@ -60,7 +62,7 @@ Status Restorer::make_all_below() {
 Status Restorer::make_names(const BackupPiece& piece) {
   std::unordered_map<Ino, const Inode*> inodes;
   for (const Inode& inode : piece.inodes) inodes.emplace(inode.ino, &inode);
-  if (inodes.contains(Ino::root)) root_ = *inodes.at(Ino::root);
+  if (inodes.contains(root_.ino)) root_ = *inodes.at(root_.ino);
   for (const Names& page : piece.pages) {
     if (!made_.contains(page.folder)) continue;  // it is outside the tree that is wanted
     for (const Name& name : page.names) {
@@ -69,7 +71,7 @@ Status Restorer::make_names(const BackupPiece& piece) {
         progress_.warn("Left out the symlink '" + name.name + "', whose target is only a NUL.");
         continue;
       }
-      const bool in_the_way = page.folder == Ino::root && std::ranges::count(taken_, name.name) > 0;
+      const bool in_the_way = page.folder == root_.ino && std::ranges::count(taken_, name.name) > 0;
       AHEAD_TRY(make_name(made_.at(page.folder), name.name + (in_the_way ? ".old" : ""), inode));
     }
   }

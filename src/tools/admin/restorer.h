@@ -23,9 +23,10 @@ class Restorer {
 
   // Makes `top`, which is from the backup, and all below it, as `name` in `folder`.
   Status make_tree(Ino folder, std::string_view name, const Inode& top);
-  // Makes all that the backup holds in `root`. A name there that is one of `taken` gets ".old"
-  // added. It returns the mutation that gives the root its own attributes, for the caller to make.
-  Result<Mutation> fill_root(Ino root, const std::vector<std::string>& taken);
+  // Makes in `root` all that the backup's volume `old_root` holds. A name there that is one of
+  // `taken` gets ".old" added. It returns the mutation that gives the root its own attributes, for
+  // the caller to make.
+  Result<Mutation> fill_root(Ino root, Ino old_root, const std::vector<std::string>& taken);
   uint64_t names() const { return names_; }
 
  private:

@@ -96,6 +96,11 @@ Status issue(const Arguments& arguments, const Grant& grant) {
     AHEAD_TRY(credentials->save(folder + "/credentials"));
     return replace_file(folder + "/client.toml", client_config(*servers, grant.host.has_value()));
   }));
+  if (grant.backs_up) {
+    std::cout << "The folder " << out << " lets its holder read every file, with `ahead backup "
+              << out << " FILE`, and change nothing.\n";
+    return {};
+  }
   std::cout << "The folder " << out << " lets its holder act as " << name << " (" << grant.format()
             << "). Give it to "
             << (grant.host ? "root on that machine alone, as /etc/aheadfs/host.\n"
@@ -107,6 +112,10 @@ Status issue(const Arguments& arguments, const Grant& grant) {
 Status add_user(const Arguments& arguments) {
   AHEAD_TRY(check_user_name(arguments.text("NAME")));
   const bool is_fixed = arguments.has("--ids");
+  if (arguments.has("--backup")) {
+    if (is_fixed) return Error{EINVAL, "give --ids or --backup, not both"};
+    return issue(arguments, {.user = kNobody, .backs_up = true});
+  }
   const auto user =
       is_fixed ? parse_identity(arguments.text("--ids")) : look_up_identity(arguments.text("NAME"));
   if (!user) return Error{EINVAL, user.error().message + "; give --ids UID:GID:GROUP:..."};
@@ -203,6 +212,8 @@ std::vector<Command> user_commands() {
         {"--ids IDS",
          "Fix them as UID:GID:GROUP:...; by default the uid is NAME's on this machine, and "
          "the servers look up the groups"},
+        {"--backup",
+         "For `ahead backup`, and no user: they can read everything, and change nothing"},
         {"--days N", "How long they are valid", "730"},
         {"--out FOLDER", "Where to write them; by default, ./NAME"},
         briefly},

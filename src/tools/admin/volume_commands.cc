@@ -298,6 +298,8 @@ Status list(const Arguments& arguments) {
 
 }  // namespace
 
+Status create_volume(const Arguments& arguments) { return create(arguments); }
+
 std::vector<Command> volume_commands() {
   const Parameter folder = {"DIR", "The folder that `ahead cluster init` made"};
   const Parameter path = {"PATH", "The volume's root, relative to the share's"};

@@ -23,6 +23,9 @@ Result<VolumeEntry> volume_at(const Arguments& arguments, client::DirectLink& ro
                               const std::string& path);
 Result<VolumeEntry> volume_at(const VolumeTable& table, const std::string& path);
 
+// As `ahead volume create`, whose parameters `arguments` must have.
+Status create_volume(const Arguments& arguments);
+
 // The names on a path of the share. EINVAL if it has "..", or a name that no folder may hold.
 Result<std::vector<std::string>> names_on(const std::string& path);
 // As VolumeEntry::path has it.

@@ -157,6 +157,7 @@ constexpr std::string_view kDirectorySuffix = "+directory";
 
 Result<Grant> Grant::parse(std::string_view text) {
   if (const auto policy = HostPolicy::parse(text)) return Grant{.host = *policy};
+  if (text == kBackupDescription) return Grant{.user = kNobody, .backs_up = true};
   Grant grant{.is_in_directory = text.ends_with(kDirectorySuffix)};
   if (grant.is_in_directory) text.remove_suffix(kDirectorySuffix.size());
   AHEAD_TRY(assign(grant.user, parse_identity(text)));
@@ -165,6 +166,7 @@ Result<Grant> Grant::parse(std::string_view text) {
 
 std::string Grant::format() const {
   if (host) return host->format();
+  if (backs_up) return kBackupDescription;
   return concat(format_identity(user), is_in_directory ? kDirectorySuffix : "");
 }
 
@@ -216,13 +218,14 @@ Result<Credentials> Authority::issue_administrator() const {
 
 Result<Credentials> Authority::issue_user(const std::string& name, const Grant& grant,
                                           days lifetime, Generation generation) const {
-  return issue({servers_.certificate, users_.certificate}, users_,
-               {.name = name,
-                .description = grant.host ? grant.host->format() : format_identity(grant.user),
-                .lifetime = lifetime,
-                .extensions = {{NID_ext_key_usage, "clientAuth"}},
-                .generation = generation,
-                .is_in_directory = grant.is_in_directory});
+  return issue(
+      {servers_.certificate, users_.certificate}, users_,
+      {.name = name,
+       .description = grant.host || grant.backs_up ? grant.format() : format_identity(grant.user),
+       .lifetime = lifetime,
+       .extensions = {{NID_ext_key_usage, "clientAuth"}},
+       .generation = generation,
+       .is_in_directory = grant.is_in_directory});
 }
 
 Result<Credentials> issue_proxy(const Credentials& host, const Identity& user) {

@@ -11,13 +11,14 @@ namespace ahead::inline wire {
 
 // What a certificate from the users' authority says: see Principal.
 struct Grant {
-  // As in "1001:100:20", "1001:100+directory" or "host;users=1000-1999".
+  // As in "1001:100:20", "1001:100+directory", "backup" or "host;users=1000-1999".
   static Result<Grant> parse(std::string_view text);
   std::string format() const;
 
   Identity user;
   bool is_in_directory = false;
   std::optional<HostPolicy> host;
+  bool backs_up = false;
 };
 
 class Authority {

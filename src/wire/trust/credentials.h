@@ -35,6 +35,7 @@ struct Principal {
   bool is_in_directory = false;
   // Set if a shared host vouches for the user. The name, serial and generation are then the host's.
   std::optional<HostPolicy> host;
+  bool backs_up = false;  // it may read whatever root may, and change nothing; `user` is nobody
 
   bool is_server() const { return role == Role::server; }
 };

@@ -1,0 +1,285 @@
+// `ahead backup`, `verify-backup` and `restore`. See docs/backups.md.
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <iostream>
+#include <list>
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "base/units.h"
+#include "tools/admin/backup.h"
+#include "tools/admin/cluster_folder.h"
+#include "tools/admin/commands.h"
+#include "tools/admin/restore.h"
+#include "tools/admin/snapshots.h"
+#include "tools/admin/volumes.h"
+#include "wire/trust/register.h"
+
+namespace ahead::tools {
+namespace {
+
+// `backup` and `restore` take the same arguments, and after a disaster it is easy to type the first
+// for the second. So only a backup of this same cluster is replaced. Returns its size, or 0.
+Result<uint64_t> check_what_would_be_replaced(const std::string& path, ClusterId cluster) {
+  struct stat status;
+  if (::stat(path.c_str(), &status) != 0 || status.st_size == 0) return uint64_t{0};
+  const auto old = BackupReader::open(path);
+  const auto first = old ? old->first_piece() : old.error();
+  if (first && first->cluster == cluster) return old->bytes();
+  const std::string what = !first ? first.error().message
+                           : first->cluster == ClusterId{}
+                               ? path + " is a backup from 0.1, perhaps of another cluster"
+                               : path + " is a backup of another cluster";
+  return Error{EEXIST, what +
+                           ", and was left as it is. Did you mean `ahead restore`? If not, "
+                           "choose another name, or remove that file first"};
+}
+
+std::string unused_name_beside(const std::string& path) {
+  for (int number = 1;; number++) {
+    const std::string name = concat(path, ".older-", number);
+    if (struct stat status; ::lstat(name.c_str(), &status) != 0) return name;
+  }
+}
+
+// Opens the backup that a new one at `path` is to build on, and notes it in `head`.
+Result<BackupChain> open_base(const std::string& base_path, const std::string& path,
+                              BackupPiece& head) {
+  auto base = BackupChain::open(base_path);
+  AHEAD_TRY(base);
+  std::error_code ignored;
+  for (const BackupReader& needed : base->files()) {
+    if (std::filesystem::equivalent(needed.path(), path, ignored))
+      return Error{EINVAL, "the new backup needs " + path +
+                               ", so it cannot replace it: choose another name"};
+  }
+  head.base = base->newest().fingerprint();
+  head.base_path = std::filesystem::proximate(
+      base_path, std::filesystem::absolute(path, ignored).parent_path(), ignored);
+  return base;
+}
+
+// The snapshot from which one volume is backed up. A link that lay idle while another volume was
+// being copied would have lapsed, so each step makes its own.
+class BackupSource {
+ public:
+  BackupSource(const Arguments& arguments, VolumeEntry volume)
+      : arguments_(arguments), volume_(std::move(volume)) {}
+  BackupSource(const BackupSource&) = delete;
+  ~BackupSource() {
+    if (!is_own_) return;
+    if (const auto servers = reach_as_administrator(arguments_, volume_.id))
+      std::ignore = (*servers)->ask(DeleteSnapshot{root_of(volume_.id), snapshot_.id});
+  }
+
+  Status choose() {
+    // If the backup is killed, its snapshot must not hold on to the room for ever.
+    constexpr Time kLifetime = 7 * 86'400 * kSecond;
+    const auto link = reach_as_administrator(arguments_, volume_.id);
+    AHEAD_TRY(link);
+    client::DirectLink& servers = **link;
+    const auto half_restored = has_unfinished_restore(servers);
+    AHEAD_TRY(half_restored);
+    if (*half_restored)
+      return Error{EBUSY, "the share is half restored: run `ahead restore` again"};
+
+    const bool takes_own = is_cluster_folder(arguments_) && !arguments_.has("--snapshot");
+    const bool needs_one = !takes_own || arguments_.has("--since");
+    if (servers.welcome().version < 7) {
+      return needs_one ? Error{EPROTO, "that needs every server to be upgraded"} : Status();
+    }
+    const auto found =
+        takes_own ? take_snapshot(servers, concat("backup.", wall_time().count()), kLifetime)
+        : arguments_.has("--snapshot") ? find_snapshot(servers, arguments_.text("--snapshot"))
+                                       : newest_snapshot(servers);
+    if (!found && needs_one)
+      return Error{found.error().code, "/" + volume_.path + ": " + found.error().message};
+    if (!found) {
+      std::cerr << "/" << volume_.path << " is read without a snapshot: " << found.error().message
+                << std::endl;
+      return {};
+    }
+    snapshot_ = *found;
+    is_own_ = takes_own;
+    if (!takes_own) {
+      std::cout << "/" << volume_.path << " is read from the snapshot " << snapshot_.name << ", of "
+                << format_moment(moment()) << "." << std::endl;
+    }
+    return {};
+  }
+
+  Status add_to(BackupMaker& maker) const {
+    const auto servers = reach_as_administrator(arguments_, volume_.id);
+    AHEAD_TRY(servers);
+    return maker.add_volume(**servers, in_slot(snapshot_.slot, root_of(volume_.id)));
+  }
+  Time moment() const { return snapshot_.taken; }
+
+ private:
+  static Result<VolumeSnapshot> newest_snapshot(client::DirectLink& servers) {
+    const auto report = list_snapshots(servers);
+    AHEAD_TRY(report);
+    if (!report->snapshots.empty()) return report->snapshots.back();
+    return Error{
+        ENOENT,
+        "it has no snapshot, and these credentials cannot take one: see `ahead snapshot schedule`"};
+  }
+
+  const Arguments& arguments_;
+  const VolumeEntry volume_;
+  VolumeSnapshot snapshot_{.taken = wall_time().count()};  // without a slot, the live volume
+  bool is_own_ = false;
+};
+
+// Fills in what the root volume knows, and returns the volumes to save, each after the one above
+// it.
+Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, BackupPiece& head) {
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  head.cluster = (*link)->welcome().cluster;
+  const auto revoked = (*link)->ask(ListRevocations{});
+  AHEAD_TRY(revoked);
+  head.revocations = revoked->revocations;
+  auto volumes = all_volumes(arguments, **link);
+  AHEAD_TRY(volumes);
+  if (arguments.has("--volume")) {
+    const auto chosen = volume_at(arguments, **link, arguments.text("--volume"));
+    AHEAD_TRY(chosen);
+    *volumes = {*chosen};
+  }
+  std::ranges::sort(*volumes, {}, &VolumeEntry::path);
+  if (volumes->back().id == VolumeId::root) return volumes;
+  for (const VolumeEntry& volume : *volumes)
+    head.volumes.push_back({root_of(volume.id), volume.path, volume.group});
+  return volumes;
+}
+
+Status backup(const Arguments& arguments) {
+  const std::string path = arguments.text("FILE");
+  BackupPiece head;
+  const auto volumes = survey_share(arguments, head);
+  AHEAD_TRY(volumes);
+  std::optional<BackupChain> base;
+  if (arguments.has("--since")) {
+    auto opened = open_base(arguments.text("--since"), path, head);
+    AHEAD_TRY(opened);
+    base = std::move(*opened);
+  }
+  auto writer = BackupWriter::create(path, base || !head.volumes.empty() ? 2 : 1);
+  AHEAD_TRY(writer);
+  const auto old_bytes = check_what_would_be_replaced(path, head.cluster);
+  AHEAD_TRY(old_bytes);
+  BackupMaker maker(*writer);
+  if (base) AHEAD_TRY(maker.build_on(*base));
+
+  // All the snapshots come first, so that their moments are close together.
+  std::list<BackupSource> sources;
+  for (const VolumeEntry& volume : *volumes)
+    AHEAD_TRY(sources.emplace_back(arguments, volume).choose());
+  head.moment = std::ranges::min_element(sources, {}, &BackupSource::moment)->moment();
+  AHEAD_TRY(writer->add(head));
+  for (; !sources.empty(); sources.pop_front()) AHEAD_TRY(sources.front().add_to(maker));
+  AHEAD_TRY(writer->add({.last = true}));
+  // The nightly backup after a mistaken `rm -rf` must not destroy the one that is now needed.
+  const std::string keep_old_as = writer->bytes() < *old_bytes / 2 ? unused_name_beside(path) : "";
+  AHEAD_TRY(writer->finish(keep_old_as));
+  std::cout << "Wrote " << format_size(writer->bytes()) << " to " << path << ".\n";
+  if (!keep_old_as.empty()) {
+    std::cerr << "That is less than half of the backup before it, which has been kept as "
+              << keep_old_as << ".\n";
+  }
+  return {};
+}
+
+// The backup has what was revoked before it was made. The folder may know of later revocations.
+Result<std::vector<Revoke>> revocations_in_folder(const std::string& authority) {
+  const auto issued = read_register(authority);
+  AHEAD_TRY(issued);
+  std::vector<Revoke> orders;
+  for (const Issued& one : *issued) {
+    const auto generation = read_generation(authority, one.name);
+    AHEAD_TRY(generation);
+    if (one.revoked) orders.push_back({.serial = static_cast<uint64_t>(one.serial)});
+    if (*generation > 0) orders.push_back({.name = one.name, .generation = *generation});
+  }
+  return orders;
+}
+
+Status restore_backup(const Arguments& arguments) {
+  if (arguments.has("--to") && !arguments.has("--path")) return Error{EINVAL, "--to needs --path"};
+  if (arguments.has("--volume") && arguments.has("--path"))
+    return Error{EINVAL, "give --volume or --path, not both"};
+  auto backup = BackupChain::open(arguments.text("FILE"));
+  AHEAD_TRY(backup);
+  const auto revocations = revocations_in_folder(authority_of(arguments));
+  AHEAD_TRY(revocations);
+  const auto names = arguments.has("--path") ? restore_path(arguments, *backup)
+                                             : restore(arguments, *backup, *revocations);
+  AHEAD_TRY(names);
+  std::cout << "Restored " << *names << " files and folders.\n";
+  return {};
+}
+
+Status verify_backup(const Arguments& arguments) {
+  auto backup = BackupChain::open(arguments.text("FILE"));
+  AHEAD_TRY(backup);
+  AHEAD_TRY(backup->verify());
+  const auto head = backup->newest().first_piece();
+  AHEAD_TRY(head);
+  std::vector<std::string> files;
+  for (const BackupReader& file : backup->files()) files.push_back(file.path());
+  std::vector<std::string> volumes;
+  for (const BackupVolume& volume : backup->volumes()) volumes.push_back("/" + volume.path);
+  if (arguments.has("--json")) {
+    using nlohmann::json;
+    const json report = {{"entries", backup->names()},
+                         {"bytes", backup->content_bytes()},
+                         {"moment", head->moment ? json(format_moment(head->moment)) : json()},
+                         {"volumes", volumes},
+                         {"files", files}};
+    std::cout << report.dump(2, ' ', false, json::error_handler_t::replace) << std::endl;
+    return {};
+  }
+  std::cout << "It is whole: " << backup->names() << " files and folders, "
+            << format_size(backup->content_bytes())
+            << (head->moment ? ", as of " + format_moment(head->moment) : "") << "." << std::endl;
+  for (const std::string& file : std::span(files).subspan(1))
+    std::cout << "It needs " << file << "." << std::endl;
+  return {};
+}
+
+}  // namespace
+
+std::vector<Command> backup_commands() {
+  const Parameter folder = {"DIR", "The folder that `ahead cluster init` made"};
+  const Parameter file = {"FILE", "The backup"};
+  const Parameter patience = {"--patience TIME", "How long to wait for an answer", "10m"};
+  return {
+      {"backup",
+       "Save a snapshot of the share in a file",
+       {{"DIR", "The folder that `ahead cluster init` made, or one from `ahead user add --backup`"},
+        file,
+        {"--since EARLIER", "Leave out the content that this backup has; keep the two together"},
+        {"--snapshot NAME",
+         "Which; by default a new one or, with a backup's credentials, the newest"},
+        {"--volume PATH", "Save only the volume whose root this is"},
+        patience},
+       backup},
+      {"verify-backup",
+       "Check that a backup is whole and can be restored, without any server",
+       {file, {"--json", "Print JSON"}},
+       verify_backup},
+      {"restore",
+       "Fill an empty share from a backup, or bring back one path; run it again to resume",
+       {folder,
+        file,
+        {"--path PATH", "Restore only this file or folder, into a share that may be in use"},
+        {"--to PATH", "Where to put it, if not where it was; it never replaces anything"},
+        {"--volume PATH", "Restore only this volume, which must be empty or absent"},
+        patience},
+       restore_backup},
+  };
+}
+
+}  // namespace ahead::tools
