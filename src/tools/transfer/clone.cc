@@ -176,9 +176,8 @@ class Cloner {
           {.verb = Verb::link, .ino = twin->second, .folder = folder.made, .name = entry.name},
           entry.path);
     }
-    Result<Ino> ino = conveyor.new_ino();
+    const Result<Ino> ino = conveyor.new_ino(folder.made);
     AHEAD_TRY(ino);
-    *ino = in_volume(volume_of(folder.made), static_cast<uint64_t>(*ino));
     entry.made = *ino;
     if (!source.is_folder() && source.links > 1) linked_.emplace(source.ino, *ino);
     if (source.is_file()) unsaved_.emplace(*ino, &entry);

@@ -89,11 +89,11 @@ Status Conveyor::ask_servers(Request::Question question, std::function<void(Repl
   return error == 0 ? Status() : Error{error, strerror(error)};
 }
 
-Result<Ino> Conveyor::new_ino() {
+Result<Ino> Conveyor::new_ino(Ino folder) {
   if (inos_.count == 0) send(MoreInos{});
   AHEAD_TRY(receive_until([&] { return inos_.count > 0; }));
   inos_.count--;
-  return Ino{inos_.first++};
+  return in_volume(volume_of(folder), inos_.first++);
 }
 
 Status Conveyor::add(Mutation mutation, const std::string& path) {

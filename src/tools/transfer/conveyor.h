@@ -40,7 +40,7 @@ class Conveyor {
   // Gives `take` each Reply. See AskServers for what can be asked.
   Status ask_servers(Request::Question question, std::function<void(Reply)> take);
 
-  Result<Ino> new_ino();
+  Result<Ino> new_ino(Ino folder);
   // Waits only if much is unsaved. A refusal, which names `path`, shows in some later call.
   Status add(Mutation mutation, const std::string& path);
   Status save();

@@ -162,7 +162,7 @@ std::string ShareTree::reach(const TreeEntry& entry) const {
 
 Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view name, uint32_t mode,
                                     std::string_view target) {
-  const Result<Ino> ino = conveyor_->new_ino();
+  const Result<Ino> ino = conveyor_->new_ino(folder.inode.ino);
   AHEAD_TRY(ino);
   const TreeEntry entry = {folder.path_of(name),
                            {.ino = *ino, .mode = mode, .uid = user().uid, .gid = user().gid}};
