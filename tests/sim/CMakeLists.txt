@@ -21,6 +21,10 @@ ahead_simulator(volumes servers/consensus.cc servers/model.cc servers/server.cc)
 target_link_libraries(simulate-volumes ahead_client ahead_server)
 target_link_options(simulate-volumes PRIVATE LINKER:--as-needed)
 
+ahead_simulator(snapshots servers/consensus.cc servers/model.cc servers/server.cc)
+target_link_libraries(simulate-snapshots ahead_client ahead_server)
+target_link_options(simulate-snapshots PRIVATE LINKER:--as-needed)
+
 # All of src/run is compiled again, over the simulated kernel. job/seams.cc stands in for the
 # runtime's own libc and assertions, and for the view of the cache.
 set(src ${CMAKE_SOURCE_DIR}/src)

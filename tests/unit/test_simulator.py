@@ -26,6 +26,8 @@ def totals(output):
     ("volumes", 300, ["batches that follow another volume's", "batches of a later attempt", "recalls of read locks",
                       "writers that waited for a read lock", "checks that made way for a writer", "streams fenced",
                       "batches sent back for a silent volume", "outages of a whole group", "presentations of handles"]),
+    ("snapshots", 200, ["snapshots deleted", "guesses about snapshots passed", "guesses about snapshots failed",
+                        "copies from snapshots", "changes over a quota", "server crashes"]),
     ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused",
                   "writes merged", "signals taken", "writes to a broken pipe",
                   "writes that local disk had no room for", "writes that the servers refused",
@@ -36,7 +38,7 @@ def test_hundreds_of_seeds(name, seeds, exercised):
     assert [what for what in exercised if not counts.get(what)] == []
 
 
-@pytest.mark.parametrize("name", ["servers", "volumes", "job"])
+@pytest.mark.parametrize("name", ["servers", "volumes", "snapshots", "job"])
 def test_a_seed_replays(name):
     assert simulate(name, 1, 20) == simulate(name, 1, 20, 3)
     assert simulate(name, 7) == simulate(name, 7) != simulate(name, 8)

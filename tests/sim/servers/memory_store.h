@@ -3,6 +3,7 @@
 #include <map>
 
 #include "server/store/entry.h"
+#include "server/store/history.h"
 #include "server/store/patch.h"
 #include "server/store/state.h"
 #include "sim/world.h"
@@ -40,10 +41,12 @@ class MemoryStore final : public State {
   }
 
   std::optional<std::string> read(std::string_view key) const override {
+    if (is_frozen_key(key)) return read_frozen(*this, key);
     const auto found = rows_.find(key);
     return found == rows_.end() ? std::nullopt : std::optional(found->second);
   }
   void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const override {
+    if (is_frozen_key(prefix)) return scan_frozen(*this, prefix, from, visit);
     auto row = rows_.lower_bound(std::max(prefix, from));
     while (row != rows_.end() && row->first.starts_with(prefix) && visit(row->first, row->second)) {
       ++row;
