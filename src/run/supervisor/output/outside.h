@@ -1,5 +1,23 @@
 // The supervisor's door to everything outside the job but the share: streams and local disks. The
 // rule for using it is in run/state/effects.h, and the releaser applies it.
+//
+// Follow `echo done >/var/log/x` through this folder. The shell's write became a record in the
+// journal, and its descriptor was sent to the supervisor as a Sink. When the servers have passed
+// the batch, the Releaser's thread walks its records in order. For the first effect of each group
+// it calls test(), which asks for the disk blocks or the room in the pipe, and then make() for each
+// effect. Streams writes to pipes, terminals and inherited files, and LocalEffects does the rest.
+//
+// What happens when that fails depends on what the process was promised:
+//
+//   A guess (the first of a group)  Nothing has been made. The pipeline rolls the process back, and
+//                                   it gets the error from the kernel when it repeats the call.
+//   Room had been reserved          Reserves gives the room up, and the write is tried again.
+//   It fails all the same           The job ends, and first puts back what it destroyed: loss.h.
+//   The supervisor is killed        The Spool has a copy of output that removals have overtaken.
+//
+// Threads. Only the releaser's makes effects, so a slow disk never delays a verdict or a rollback.
+// A stream whose reader is slow gets a thread of its own. Each class that two threads use has one
+// mutex, which is taken before the job's lock and never while that is held.
 #pragma once
 
 #include <functional>
