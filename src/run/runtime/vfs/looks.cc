@@ -107,6 +107,13 @@ bool has_just_changed(const struct stat& status) {
   return job().looks.recent_time < safe_from && read_clock(CLOCK_REALTIME) < safe_from;
 }
 
+bool is_own_output(FileId id) {
+  if (!job().sinks.might_have(id)) return false;
+  const JobLock lock;
+  const Sink* sink = job().sinks.find(id);
+  return sink && sink->kind == Sink::Kind::stream;
+}
+
 // What can be compared of a file's bytes or a folder's names. `target.status` has held changes.
 uint8_t parts_of_content(const Target& target) {
   const struct stat& status = target.status;
@@ -115,7 +122,7 @@ uint8_t parts_of_content(const Target& target) {
   if (target.held || might_have_held_changes(id))
     return S_ISREG(status.st_mode) ? Look::kContent : 0;
   // The job's own output moves a log's size and times, unseen by the overlay.
-  if (job().sinks.might_have(id)) return Look::kAccess;
+  if (is_own_output(id)) return Look::kAccess;
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode) && !S_ISLNK(status.st_mode))
     return Look::kAccess;
   return has_just_changed(status) ? Look::kUnrepeatable
@@ -130,6 +137,19 @@ bool is_covered(const Descriptor& file) {
   const Position anchor = actor().anchor.at;
   return anchor <= job().journal.confirmed || file.logged_at == anchor ||
          file.logged_at > job().journal.last_boundary();
+}
+
+// Held writes are laid over the file until their batch is released, a moment after they have been
+// made. An outsider may have written there since, and once that batch is confirmed no check is left
+// to notice it.
+long await_made_writes(FileId id) {
+  const Journal& journal = job().journal;
+  const Position effect = actor().antecedents.undated;
+  if (effect <= journal.released || effect > journal.confirmed || !might_have_held_changes(id))
+    return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK {
+    return effect > journal.released ? need_progress("held output", job().journal.progress) : 0;
+  });
 }
 
 bool needs_entry(const Descriptor& file) {
@@ -169,7 +189,10 @@ long note_look_at_content(Target& target) {
   return target.kernel_follows ? log_by_descriptor(look, target) : log_by_path(look, target);
 }
 
-long note_look_through(int fd) { return needs_entry(descriptor(fd)) ? log_open_file(fd) : 0; }
+long note_look_through(int fd) {
+  if (needs_entry(descriptor(fd))) AHEAD_PASS(log_open_file(fd));
+  return await_made_writes(descriptor(fd).id);
+}
 
 long note_listing(int fd) {
   const Descriptor& folder = descriptor(fd);
