@@ -79,7 +79,6 @@ Record& Journal::close_batch() {
   record.mid_spawn = job().processes.spawning > 0;
   record.date = std::exchange(job().looks.open_date, {});
   record.barrier = std::exchange(open_barrier_, 0);
-  if (record.barrier) barriers_[barrier_count_++ % kMaxBarriers] = record.barrier;
   record.last_effect = last_effect;
   for (size_t i = 0; i < kMaxDiskReserves; i++) record.room_taken[i] = job().reserves.each[i].taken;
   last_boundary_ = record.at;
@@ -125,10 +124,14 @@ void Journal::raise_barrier(Position effect) {
   AHEAD_CHECK(effect <= last_boundary_);
   open_barrier_ = std::max(open_barrier_, effect);
   last_barrier_ = std::max(last_barrier_, effect);
+  if (!would_begin_turn(effect)) return;
+  turn_began_ = last_boundary_;
+  barriers_[turn_count_++ % kMaxBarriers] = effect;
+  progress.notify();  // those who wait for a new turn can join this one
 }
 
-bool Journal::has_too_many_barriers() const {
-  return barriers_[barrier_count_ % kMaxBarriers] > confirmed;
+size_t Journal::waiting_turns() const {
+  return std::ranges::count_if(barriers_, [this](Position effect) { return effect > confirmed; });
 }
 
 void Journal::ask_to_close_batch(Urgency urgency) {

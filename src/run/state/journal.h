@@ -88,7 +88,11 @@ class Journal {
   // The open batch is not to be sent until this effect, of an earlier batch, has been made.
   void raise_barrier(Position effect) REQUIRES_JOB_LOCK;
   bool has_barriers() const { return last_barrier_ > confirmed; }
-  bool has_too_many_barriers() const;
+  // A turn is a run of batches that can all be on their way at once. A barrier for an effect of the
+  // present turn begins the next, which is sent a round trip later.
+  bool would_begin_turn(Position effect) const { return effect > turn_began_; }
+  size_t waiting_turns() const;
+  uint64_t turns() const { return turn_count_; }
 
   // Asks the supervisor for a batch boundary: in its own time, or now because somebody waits.
   void ask_to_close_batch(Urgency urgency) REQUIRES_JOB_LOCK;
@@ -149,8 +153,9 @@ class Journal {
   uint64_t rewritten_bytes_;  // since the last batch boundary, over bytes that were not saved yet
   Position open_barrier_;
   Position last_barrier_;
-  Position barriers_[kMaxBarriers];  // those of the latest closed batches that have one
-  uint64_t barrier_count_;
+  Position turn_began_;
+  Position barriers_[kMaxBarriers];  // those that began the latest turns
+  uint64_t turn_count_;
   Record* oldest_;  // the last batch boundary to be released
   Record* newest_;
   Segment* first_segment_;

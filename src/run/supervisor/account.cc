@@ -39,6 +39,7 @@ Json stats(const Account& account) {
           {"processes_rolled_back", account.processes_rolled_back},
           {"rollbacks", account.rollback_count},
           {"batches", account.batches},
+          {"barriers", account.barriers},
           {"late_batches", account.late_batches},
           {"peak_undo_bytes", account.peak_undo_bytes},
           {"bytes_sent", account.bytes_sent},

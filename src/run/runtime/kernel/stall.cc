@@ -125,7 +125,7 @@ void finish_wait(const Need need) {
 
 }  // namespace
 
-long stall(EventCount::Ticket ticket, const char* reason) {
+long stall(EventCount::Ticket ticket, const char* reason, bool is_brief) {
   Program& mine = program();
   Stall& state = thread().stall;
   const AccountedWait accounted(reason);
@@ -146,6 +146,7 @@ long stall(EventCount::Ticket ticket, const char* reason) {
     if (handled && left_for_signals > 0) longest = left_for_signals;
     if (yields && mine.is_threaded() && left_for_threads > 0)
       longest = std::min(longest, left_for_threads);
+    if (is_brief) longest = std::min(longest, 4 * kMillisecond);
     const uint64_t wanted = (left_for_signals > 0 ? 0 : handled) | endings_that_need_no_care();
     gives_way = !mine.ending_signal && sleep_until(ticket, longest, wanted) && yields;
   }

@@ -23,7 +23,7 @@
 namespace ahead::run {
 
 // Sleeps until the ticket's event count changes, or for a while. 0, or kRestart if it has yielded.
-long stall(EventCount::Ticket ticket, const char* reason);
+long stall(EventCount::Ticket ticket, const char* reason, bool is_brief = false);
 
 // A call may yield from here until Stall::may_yield is cleared.
 inline void begin_call() {

@@ -55,6 +55,7 @@ struct Need {
   const char* reason = nullptr;
   EventCount::Ticket ticket{};
   Position until = 0;  // if it is known: what must have been released
+  bool is_brief;
   Miss miss;
 };
 

@@ -21,6 +21,7 @@ long need(Need::Kind kind, const char* reason = nullptr, EventCount::Ticket tick
   needed.reason = reason;
   needed.ticket = ticket;
   needed.until = 0;
+  needed.is_brief = false;
   return kAgain;
 }
 
@@ -112,6 +113,12 @@ long need_progress(const char* reason, EventCount& event_count) {
   return need(Need::Kind::progress, reason, event_count.prepare_wait());
 }
 
+long need_progress_or_pause(const char* reason) {
+  need_progress(reason, job().journal.progress);
+  thread().need.is_brief = true;
+  return kAgain;
+}
+
 long satisfy_need() {
   const Need& needed = thread().need;
   const EventCount::Ticket ticket = needed.ticket;
@@ -132,7 +139,7 @@ long satisfy_need() {
     case Need::Kind::recall:
       return await_recall(ticket, needed.reason);
     case Need::Kind::progress:
-      return stall(ticket, needed.reason);
+      return stall(ticket, needed.reason, needed.is_brief);
   }
   return 0;
 }

@@ -45,6 +45,8 @@ long need_recall() REQUIRES_JOB_LOCK;
 // Until the server confirms something, or held output leaves.
 long need_progress(const char* reason) REQUIRES_JOB_LOCK;
 long need_progress(const char* reason, EventCount& event_count) REQUIRES_JOB_LOCK;
+// The same, but only for a moment, since what it waits for may end without notice.
+long need_progress_or_pause(const char* reason) REQUIRES_JOB_LOCK;
 
 long satisfy_need();
 // 0, or what an attempt returns when the job is at its cap or this call has been gone back on.

@@ -1,6 +1,18 @@
 #include "run/runtime/vfs/effects.h"
 
 namespace ahead::run {
+namespace {
+
+bool is_another_process_running() REQUIRES_JOB_LOCK {
+  bool found = false;
+  job().processes.for_each([&](const Process& other) {
+    found |= other.state == Process::State::running && !other.asleep && !other.waiting_for &&
+             !other.is_outside && !other.is_stopped && &other != &process() && &other != &actor();
+  });
+  return found;
+}
+
+}  // namespace
 
 long admit_effect(Risk risk) {
   if (risk == Risk::none || risk == Risk::unguarded) return 0;
@@ -14,15 +26,29 @@ long admit_effect(Risk risk) {
   return need_checkpoint();
 }
 
+// Each turn takes a round trip to pass. Without a bound, Ctrl-C in a loop that alternates local and
+// shared writes would take minutes to be confirmed. And the journal is one queue: if each of eight
+// compilers began a turn for itself, all would wait for all. So while the link has work enough, a
+// process lets the others that are running catch up, and then one turn serves them all.
+long admit_barrier() {
+  constexpr size_t kTurnsThatKeepTheLinkBusy = 2;
+  const size_t turns = job().journal.waiting_turns();
+  constexpr const char* kReason = "local effects before a change";
+  if (turns == kMaxBarriers) return need_progress(kReason, job().journal.progress);
+  const bool lets_others_catch_up =
+      turns >= kTurnsThatKeepTheLinkBusy && is_another_process_running();
+  return lets_others_catch_up ? need_progress_or_pause(kReason) : 0;
+}
+
 long admit_change(VolumeId volume) {
   Journal& journal = job().journal;
   if (journal.close_batch_unless_it_may_change(volume)) return need_nothing();
   const Position effect = actor().antecedents.effect;
-  if (effect <= journal.confirmed) return 0;
-  // Each barrier takes a round trip to pass. Without a bound, Ctrl-C in a loop that alternates
-  // local and shared writes would take minutes to be confirmed.
-  if (journal.has_too_many_barriers()) return need_progress("local effects before a change");
-  return journal.close_batch_that_holds(effect) ? need_nothing() : 0;
+  if (effect <= journal.confirmed || !journal.would_begin_turn(effect)) return 0;
+  AHEAD_PASS(admit_barrier());
+  const bool has_closed = journal.close_batch_that_holds(std::max(effect, journal.last_effect));
+  journal.raise_barrier(effect);
+  return has_closed ? need_nothing() : 0;
 }
 
 long reserve_room(FileId file, uint64_t bytes, Risk& risk) {

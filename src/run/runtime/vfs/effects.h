@@ -17,6 +17,10 @@ long admit_effect(Risk risk) REQUIRES_JOB_LOCK;
 // batch, or that batch has changed another volume, it is closed and the attempt starts again.
 long admit_change(VolumeId volume) REQUIRES_JOB_LOCK;
 
+// Comes before anything that raises a barrier behind all of the open batch, and so adds a round
+// trip to the queue of batches.
+long admit_barrier() REQUIRES_JOB_LOCK;
+
 // Sets `risk` for a write to a private file or to the job's log: none if room has been reserved for
 // it, and otherwise testable.
 long reserve_room(FileId file, uint64_t bytes, Risk& risk) REQUIRES_JOB_LOCK;
