@@ -288,6 +288,22 @@ def test_a_lock_on_the_share_is_not_released_before_the_local_write_that_it_prot
     assert waiter.finish().output == "1\n"
 
 
+@pytest.mark.parametrize("take, free", [("mkdir $LOCAL/lock", "rmdir $LOCAL/lock"), ("ln -s x $LOCAL/lock", "rm $LOCAL/lock"),
+                                        ("exec 9>>$LOCAL/script; flock 9", "exec 9>&-")], ids=["folder", "link", "flock"])
+def test_a_file_of_the_share_is_read_under_the_local_lock_that_protects_it(lab, take, free):
+    """Another holder comes and goes after the servers have answered, and before the supervisor has heard."""
+    office, job, _ = run_ahead_of_cut_link(lab, f"{take}; n=$(<dir/small); echo $n second >dir/small; {free}")
+    centre, supervisor, sent = lab.client("centre"), supervisor_of(job), office.wire_bytes()[0]
+    os.kill(supervisor, signal.SIGSTOP)
+    office.link("--heal")
+    eventually(lambda: office.wire_bytes()[0] > sent)
+    office.plain(": >behind")
+    centre.plain(f"{take}; echo first >dir/small; {free}", env={"LOCAL": str(lab.scratch)})
+    os.kill(supervisor, signal.SIGCONT)
+    job.finish()
+    assert centre.plain("cat dir/small").output == "first second\n"
+
+
 def test_a_change_does_not_wait_for_effects_that_it_has_not_heard_of(lab):
     office, job, _ = run_ahead_of_cut_link(lab, """(echo x >$LOCAL/data; sleep 100) &
         sleep 0.1; : >independent; exec -a reached-the-end sleep 100""")

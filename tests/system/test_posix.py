@@ -79,10 +79,10 @@ def test_wild_pointers_give_efault(lab, linking):
 
 
 @pytest.mark.parametrize("freed, still_locked", [(10, False), (9, True)])
-def test_a_process_runs_ahead_again_once_it_has_freed_its_local_locks(lab, freed, still_locked):
-    """`make --output-sync` locks and frees one byte."""
+def test_a_process_runs_ahead_again_once_it_has_freed_its_locks_on_an_inherited_file(lab, freed, still_locked):
+    """`make --output-sync` locks and frees one byte of its output, which the harness keeps in a file."""
     job = lab.client("client", rtt="60ms").run(f"""{PYTHON} -c 'import fcntl, os
-file = open("{lab.scratch}/lock", "w")
+file = 2
 fcntl.lockf(file, fcntl.LOCK_EX, 10)
 fcntl.lockf(file, fcntl.LOCK_UN, {freed})
 for name in "abcdefghij": os.mkdir(name)'""")

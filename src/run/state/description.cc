@@ -70,15 +70,23 @@ void Description::edit(Process& actor, uint64_t& setting, uint64_t value) {
 void Description::release(Process& actor, Process& holder) {
   Release& record = record_use<Release>(*this, actor);
   record.holder = &holder;
+  was_held_jointly |= released.maker() != nullptr;
   released.affect(record);
   remove_holder(holder);
   if (holders > 0) return;
   // The kernel keeps it open for as long as any checkpoint of any earlier holder has it.
   if (has_kernel_lock || has_outside_peer) record_visible_close(actor);
-  if (is_deferred || is_kernel_file) {
-    closing = &append_local_change(actor, Output::Action::close_local, {}, Risk::none);
+  const bool owns_local_locks = locked != Ino::none && LocalInos::is_local(locked);
+  if (is_deferred || is_kernel_file || is_lent || owns_local_locks) {
+    const Mutation unlock{.verb = Verb::lock, .ino = locked, .mode = F_UNLCK, .owner = opened_at};
+    // Who sees a later change to the share must find the lock free.
+    const bool is_seen = has_public_lock && job().local_locks.holds_any(locked, opened_at);
+    closing = &append_local_change(actor, Output::Action::close_local,
+                                   owns_local_locks ? unlock : Mutation{},
+                                   is_seen ? Risk::unguarded : Risk::none);
     closing->opened = this;
     last_use = closing->at;
+    if (owns_local_locks) job().local_locks.add(*closing);
   }
   for (const bool is_flock : {false, true}) {
     if (!locks[is_flock].taken) continue;
@@ -151,6 +159,9 @@ void sweep_descriptions() {
     if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
     if (description.copy) job().regions.end(*description.copy);
     if (description.region) job().regions.end(*description.region);
+    // It was lent for a lock that has been undone.
+    if (description.is_lent && description.kernel_fd >= 0)
+      sys(SYS_close, description.kernel_fd.load());
     job().heap.destroy(description);
   }
 }

@@ -92,7 +92,11 @@ struct Description {
   bool is_deferred = false;
   std::atomic<int> kernel_fd = -1;  // the supervisor's, from the open to the close
   LocalChange* closing = nullptr;
-  bool has_kernel_lock = false;  // some holder has locked the local file through it
+  bool is_lent = false;           // a holder has sent the supervisor `kernel_fd`, to lock it with
+  bool has_public_lock = false;   // outsiders could meet the local locks that it owns
+  bool was_held_jointly = false;  // its last holder was not the only one with a close to undo
+  // Its local locks may outlast our closing it, in a mapping or in a process outside the job.
+  bool has_kernel_lock = false;
   // Of a socket, pipe or FIFO that the kernel keeps: its peer can tell when the last holder closes.
   bool has_outside_peer = false;
   // Of a file that a process outside the job shares: see run/runtime/syscalls/hand_over.h.

@@ -12,6 +12,7 @@
 #include "run/state/family.h"
 #include "run/state/heap.h"
 #include "run/state/id_map.h"
+#include "run/state/local_locks.h"
 #include "run/state/looks.h"
 #include "run/state/overlay.h"
 #include "run/state/own_locks.h"
@@ -225,6 +226,7 @@ struct Job {
   Regions regions;
   std::atomic<bool> has_shared_copies;  // some process has had one: see Process
   OwnLocks locks;
+  LocalLocks local_locks;
   Overlay overlay;
   Sinks sinks;
   LocalDisk local;

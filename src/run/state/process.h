@@ -2,6 +2,7 @@
 // All real processes are children of the supervisor, so the tree, and with it wait(), is ours.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include "run/state/guess_buffer.h"
@@ -55,6 +56,12 @@ struct Checkpoint {
   bool made_by_parent = false;   // its process's parent makes it
   bool of_threads = false;       // each page that is copied for it then interrupts them all
   bool holds_outside = false;    // others can tell when its descriptors close
+};
+
+// What the kernel has said to a lock on local disk.
+struct LockAnswer {
+  int error = 0;
+  struct flock conflict {};  // for a test
 };
 
 struct Hold {
@@ -239,6 +246,12 @@ struct Process {
 
   // From the supervisor.
   Answers answers;
+  LockAnswer lock_answer;
+  // The local fcntl lock that it waits for, which counts only if no rollback has come since.
+  struct {
+    LockRange range;
+    Position since = 0;
+  } awaited_lock;
   struct {
     Key key = 0;
     int error = 0;

@@ -103,6 +103,7 @@ struct Output : Writing {
     open_local,    // only opens the file; a creation or truncation may open it too
     close_local,
     sync_local,
+    lock_local,   // takes, frees or tests a lock: see run/state/local_locks.h
     check_local,  // repeats the looks that are anchored at it
   };
 
@@ -130,6 +131,9 @@ struct LocalChange : Output {
   Description* opened;
   bool opens;
   int open_flags;
+  // Of a lock, whose owner is `opened`, and whose mutation's author is the pid that F_GETLK gives.
+  Description* locked_through;
+  bool awaits_answer;  // it is no guess: its process waits for its Process::lock_answer
 
   // Whether it gives its file the present time as that of its last modification.
   bool stamps_file() const {

@@ -112,6 +112,9 @@ struct Rules<Output> {
   static void retire(Output& output, Retirement&) REQUIRES_JOB_LOCK {
     LocalChange* change = as_local_change(output);
     change ? job().overlay.retire(*change) : job().sinks.retire(output);
+    if (change && change->mutation.verb == Verb::lock &&
+        !change->mutation.has(Mutation::kOnlyTests))
+      job().local_locks.retire(*change);
     publish_append_end(output);
   }
   static constexpr Nothing confirm{};

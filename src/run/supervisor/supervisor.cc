@@ -53,8 +53,8 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
                  .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); },
                  .progressed = [this] { ::eventfd_write(wake_.get(), 1); }}),
       pipeline_({client_.welcome.stream, options.chaos, launched.cache, checkpoints_, releaser_,
-                 outside_.spool(), account_, [this](Batch batch) { send(std::move(batch)); },
-                 [this] { receive_sinks(); }},
+                 outside_.spool(), outside_.names(), account_,
+                 [this](Batch batch) { send(std::move(batch)); }, [this] { receive_sinks(); }},
                 *launched.first_boundary),
       round_trip_(client_.welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
@@ -365,6 +365,7 @@ void Supervisor::finish_command(const LinkReport& link) {
   if (!account_.command_end) account_.command_end = account_.end;
   account_.bytes_sent = link.bytes_sent;
   account_.bytes_received = link.bytes_received;
+  account_.barriers = job().journal.turns();
   account_.checkpoints = job().statistics.checkpoints;
   account_.checkpoint_forks = account_.checkpoints - job().statistics.forks_spared;
   account_.peak_undo_bytes = job().statistics.peak_undo_bytes;

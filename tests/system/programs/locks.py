@@ -6,7 +6,8 @@ import signal
 import struct
 import subprocess
 import sys
-from fcntl import F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_SETLK, F_UNLCK, F_WRLCK, LOCK_EX, LOCK_NB, LOCK_SH, LOCK_UN, fcntl, flock
+from fcntl import (F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK, LOCK_EX, LOCK_NB, LOCK_SH, LOCK_UN,
+                   fcntl, flock)
 from mmap import MAP_PRIVATE, MAP_SHARED, PROT_READ, PROT_WRITE
 
 LIBC = ctypes.CDLL(None)
@@ -111,6 +112,25 @@ def names_its_holder():
     for kind, start, length in (F_WRLCK, 50, 5), (F_WRLCK, 10, 9), (F_UNLCK, 12, 1):
         lock(file, F_SETLK, kind, start, length)
         os.waitpid(in_child(lambda: (show(F_GETLK), show(F_OFD_GETLK))), 0)
+
+
+def any_close_ends_it():
+    lock(opened(), F_SETLK, F_WRLCK, 0, 4), show_lock_at(0)
+    os.close(opened(os.O_RDONLY)), show_lock_at(0)
+    print(lock(opened(os.O_RDONLY), F_SETLK, F_WRLCK))
+
+
+def a_deadlock_is_refused():
+    file, (has_locked, locks) = opened(), os.pipe()
+
+    def wait_for(offset):
+        refused = lock(file, F_SETLKW, F_WRLCK, offset, 1) == "EDEADLOCK"
+        lock(file, F_SETLK, F_UNLCK)
+        return refused
+    lock(file, F_SETLK, F_WRLCK, 0, 1)
+    child = in_child(lambda: (lock(file, F_SETLK, F_WRLCK, 1, 1), os.write(locks, b"x"), os._exit(wait_for(0))))
+    os.read(has_locked, 1)
+    print(wait_for(1) + os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
 
 
 globals()[sys.argv[1]]()

@@ -114,13 +114,24 @@ Description* find_process_locks(Ino ino) {
   return nullptr;
 }
 
+Description& process_locks_on(Ino ino) {
+  Description* locks = find_process_locks(ino);
+  if (!locks) locks = &Description::open(actor(), process(), {});
+  locks->role = Description::Role::process_locks;
+  locks->locked = ino;
+  return *locks;
+}
+
 void forget(int fd, Descriptor becomes) {
   if (program().mappings) keep_description_for_mappings(fd);
   Descriptor unknown;
   Descriptor& closed = fd < program().descriptor_end ? program().descriptors[fd] : unknown;
   // Closing any descriptor of a file ends the process's fcntl locks on it.
-  Description* locks =
-      closed.kind == Descriptor::Kind::share ? find_process_locks(closed.ino) : nullptr;
+  const bool is_local = closed.id != FileId{} && becomes.id != closed.id;
+  const Ino ino = closed.kind == Descriptor::Kind::share ? closed.ino
+                  : is_local                             ? job().local.inos.find(closed.id)
+                                                         : Ino::none;
+  Description* locks = ino == Ino::none ? nullptr : find_process_locks(ino);
   if (locks && closed.flags() & O_PATH) locks = nullptr;
   const bool last = closed.shared && !is_held(*closed.shared, fd);
   // A checkpoint keeps it open, so that must go before anything that follows reaches the world.

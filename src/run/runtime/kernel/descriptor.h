@@ -52,6 +52,7 @@ struct Descriptor {
   bool in_epoll = false;      // its Interests still stand
   uint32_t epoll_set = 0;     // it is one that may have Interests
   uint32_t locked_below = 0;  // its fcntl locks on local disk end by here; the largest is endless
+  bool was_mapped = false;    // of a local file, whose flock a mapping keeps
   bool met_end = false;       // the last read was at the end of the file
   Description* shared = nullptr;  // once it has been inherited, locked or appended to
   Description::State own;         // until then; using this takes no lock and is no effect
@@ -116,8 +117,10 @@ long count_holders(long fd, bool cloexec, bool has_peer);
 void set_own_offset(Descriptor& what, uint64_t offset);
 // By any of the program's descriptors but that one, or by a mapping.
 bool is_held(const Description& description, int except = -1);
-// The owner of the process's fcntl locks on a file of the share, if it has any.
+// The owner of the process's fcntl locks on a file, if it has any.
 Description* find_process_locks(Ino ino);
+// The same, made if need be.
+Description& process_locks_on(Ino ino) REQUIRES_JOB_LOCK;
 // The real descriptor is being closed.
 void forget(int fd, Descriptor becomes = {});
 

@@ -45,6 +45,7 @@ struct Mapping {
   bool is_shared = false;
   bool may_write = false;       // its descriptor allowed that
   bool must_stay_open = false;  // see access.h
+  bool made_its_file = false;   // its descriptor came from the open() that created the file
   bool dont_fork = false, wipe_on_fork = false;
   int protection = 0;             // as the program has set it
   Access access = Access::write;  // as far as the runtime allows it just now

@@ -149,7 +149,9 @@ long sys_truncate(const char* path, int64_t size) {
         {.verb = Verb::resize, .ino = target.inode.ino, .offset = static_cast<uint64_t>(size)});
   }
   // Holding it takes a descriptor, and closing that would end the process's locks on the file.
-  if (program().took_local_locks) return pass(call, "p", "a lock on local disk");
+  const Ino ino = local_ino(FileId::of(target.status));
+  if (program().took_local_locks || (ino != Ino::none && find_process_locks(ino)))
+    return pass(call, "p", "a lock on local disk");
   const long fd = sys_openat(AT_FDCWD, path, O_WRONLY | O_CLOEXEC, 0);
   AHEAD_PASS(fd);
   const long result = sys_ftruncate(static_cast<int>(fd), size);

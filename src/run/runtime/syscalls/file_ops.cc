@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/locks.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
@@ -174,11 +175,9 @@ class ShareOps final : public SeekableOps {
     return 0;
   }
 
-  long lock_whole(int fd, int operation) const override {
-    return lock_whole_on_share(fd, operation);
-  }
+  long lock_whole(int fd, int operation) const override { return lock_whole_file(fd, operation); }
   long lock_range(int fd, int command, struct flock* range) const override {
-    return lock_range_on_share(fd, command, range);
+    return lock_range_of_file(fd, command, range);
   }
   // As with inotify, the kernel would hear nothing of what the job does on the share.
   long watch(const SyscallArgs&) const override { return -EINVAL; }
@@ -231,6 +230,14 @@ class LocalOps final : public SeekableOps {
 
   long size_after_append(const Descriptor& file, Offset& size) const REQUIRES_JOB_LOCK override {
     return size_after_local_append(file, size);
+  }
+
+  long lock_whole(int fd, int operation) const override {
+    return can_hold_locks(fd) ? lock_whole_file(fd, operation) : FileOps::lock_whole(fd, operation);
+  }
+  long lock_range(int fd, int command, struct flock* range) const override {
+    return can_hold_locks(fd) ? lock_range_of_file(fd, command, range)
+                              : FileOps::lock_range(fd, command, range);
   }
 
   // Every program asks whether its files are terminals, and must not wait to hear that they are

@@ -2,6 +2,7 @@
 
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/epoll.h"
+#include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/vfs/local.h"
@@ -73,6 +74,7 @@ long give_to_supervisor(int fd, Description& description, int extra_flags) {
 long hand_over_file(int fd, int extra_flags) {
   Descriptor& file = descriptor(fd);
   AHEAD_PASS(replace_stand_in(fd));
+  AHEAD_PASS(leave_unlocking_to_kernel(fd));
   AHEAD_PASS(before_kernel_uses(file, true));
   // First, so that no rollback takes back the wish to hand it over while it is frozen.
   AHEAD_PASS(wait_until_files_committed(kReason));

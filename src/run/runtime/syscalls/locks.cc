@@ -6,6 +6,7 @@
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
@@ -16,15 +17,9 @@
 namespace ahead::run {
 namespace {
 
-Description& process_locks_on(Ino ino) REQUIRES_JOB_LOCK {
-  Description* locks = find_process_locks(ino);
-  if (!locks) locks = &Description::open(actor(), process(), {});
-  locks->role = Description::Role::process_locks;
-  return *locks;
-}
-
 long take(int fd, Mutation lock, bool by_process, bool waits) {
   Descriptor& file = descriptor(fd);
+  if (file.kind != Descriptor::Kind::share) return lock_local(fd, lock, by_process, waits);
   lock.ino = file.ino;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
     if (!by_process) share_description(file);
@@ -116,7 +111,17 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
   return describe(process().answers.last.conflict, by_process, range);
 }
 
-// A process can be checkpointed again once it has freed all that it locked.
+long test_local(int fd, Mutation lock, bool by_process, struct flock& range) {
+  lock.flags = Mutation::kOnlyTests;
+  struct flock conflict;
+  const long result = lock_local(fd, lock, by_process, false, &conflict);
+  if (result != -EAGAIN) AHEAD_PASS(result);
+  AHEAD_PASS(await_verdict());
+  return result == 0 ? (range.l_type = F_UNLCK, 0) : (range = conflict, 0);
+}
+
+// What follows is for the locks that are left to the kernel: those on inherited descriptors, FIFOs
+// and devices. A process can be checkpointed again once it has freed all that it locked.
 void note_local_lock(Descriptor& file, const struct flock& range) {
   constexpr uint64_t kEndless = UINT32_MAX;
   const bool from_start = range.l_whence == SEEK_SET;
@@ -150,6 +155,10 @@ long FileOps::lock_whole(int fd, int operation) const {
 
 long FileOps::lock_range(int fd, int command, struct flock* range) const {
   const bool is_lock_of_process = command == F_SETLK || command == F_SETLKW;
+  // It has locked the file under another descriptor, or before this one became the kernel's.
+  if (const Ino ino = local_ino(descriptor(fd).id);
+      (is_lock_of_process || command == F_GETLK) && ino != Ino::none && find_process_locks(ino))
+    return lock_range_of_file(fd, command, range);
   const long result = lock_on_disk(syscall_args(SYS_fcntl, fd, command, range));
   if (result < 0 || !is_lock_of_process) return result;
   if (fd < program().descriptor_end)
@@ -162,7 +171,7 @@ long FileOps::lock_range(int fd, int command, struct flock* range) const {
 
 long sys_flock(int fd, int operation) { return ops_of(fd).lock_whole(fd, operation); }
 
-long lock_whole_on_share(int fd, int operation) {
+long lock_whole_file(int fd, int operation) {
   if (descriptor(fd).flags() & O_PATH) return -EBADF;
   const int kind = operation & ~LOCK_NB;
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return -EINVAL;
@@ -180,10 +189,11 @@ long lock_whole_on_share(int fd, int operation) {
   return set(mode, !(operation & LOCK_NB));
 }
 
-long lock_range_on_share(int fd, int command, struct flock* range) {
+long lock_range_of_file(int fd, int command, struct flock* range) {
   const bool by_process = command == F_SETLK || command == F_SETLKW || command == F_GETLK;
   const bool tests = command == F_GETLK || command == F_OFD_GETLK;
   const Descriptor& file = descriptor(fd);
+  if (file.flags() & O_PATH) return -EBADF;
   if (!(tests ? writable(range) : readable(range))) return -EFAULT;
   const short type = range->l_type;
   if (type != F_RDLCK && type != F_WRLCK && type != F_UNLCK) return -EINVAL;
@@ -191,7 +201,11 @@ long lock_range_on_share(int fd, int command, struct flock* range) {
   if (!tests && ((type == F_RDLCK && !file.may_read()) || (type == F_WRLCK && !file.may_write())))
     return -EBADF;
   uint64_t from = 0;
-  if (range->l_whence == SEEK_CUR) AHEAD_PASS(current_offset(fd, from));
+  if (range->l_whence == SEEK_CUR) {
+    const long offset = ops_of(fd).seek(fd, 0, SEEK_CUR);
+    AHEAD_PASS(offset);
+    from = offset;
+  }
   if (range->l_whence == SEEK_END) {
     struct stat status;
     AHEAD_PASS(sys_fstat(fd, &status));
@@ -204,14 +218,19 @@ long lock_range_on_share(int fd, int command, struct flock* range) {
   if (range->l_len > 0 && range->l_len - 1 > INT64_MAX - start) return -EOVERFLOW;
   start += std::min(range->l_len, off_t{0});
   const int64_t length = range->l_len < 0 ? -range->l_len : range->l_len;
-  const bool mapped = is_mapped_for_writing(file.ino) && (start != 0 || range->l_len != 0);
+  if (!by_process && range->l_pid != 0) return -EINVAL;
+  const bool on_share = file.kind == Descriptor::Kind::share;
+  const bool mapped =
+      on_share && is_mapped_for_writing(file.ino) && (start != 0 || range->l_len != 0);
   const Mutation lock{
       .verb = Verb::lock,
       .flags = mapped ? Mutation::kMapped : 0u,
       .mode = static_cast<uint32_t>(type),
       .offset = static_cast<uint64_t>(start),
       .length = static_cast<uint64_t>(length - 1 == INT64_MAX - start ? 0 : length)};
-  if (tests) return test(file, lock, by_process, *range);
+  if (tests)
+    return on_share ? test(file, lock, by_process, *range)
+                    : test_local(fd, lock, by_process, *range);
   return take(fd, lock, by_process, command == F_SETLKW || command == F_OFD_SETLKW);
 }
 

@@ -6,6 +6,7 @@
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/mm/patch.h"
 #include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/content.h"
@@ -185,6 +186,8 @@ long map_and_track(const SyscallArgs& call, Mapping mapping, int fd) {
   AHEAD_PASS(establish(mapping, call, fd));
   forget_range(mapping.start, mapping.length, false);
   if (mapping.is_of_share() && descriptor(fd).ino == mapping.ino) mapping.fd = fd;
+  if (mapping.state == State::copy && mapping.is_of_local_file() && owns_locks(descriptor(fd)))
+    mapping.fd = fd;
   if (is_tracked) program().mappings->insert(mapping);
   if (flags & MAP_FIXED) release_unmapped_files();
   // All of a region's mappings have the same access.
@@ -323,7 +326,9 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
     AHEAD_PASS(note_look_through(fd));
     // A private mapping shows others' stores too, until it has made its own.
     if (!is_shared) AHEAD_PASS(expose(file.id));
-    mapping.id = file.id;
+    AHEAD_PASS(leave_unlocking_to_kernel(fd));
+    descriptor(fd).was_mapped = true;
+    mapping.id = file.id, mapping.made_its_file = file.was_created;
   }
   if (file.is_ours()) mapping.may_write = file.may_write();
   const bool has_held_writes =

@@ -73,7 +73,7 @@ long bind_to_path(const SyscallArgs& call, const char* path) {
 // Sender and receiver go on to share one offset, which must therefore be the kernel's.
 long make_passable(int fd) {
   if (is_hidden(fd)) return -EBADF;
-  if (descriptor(fd).is_ours() && owns_locks(descriptor(fd))) {
+  if (descriptor(fd).kind == Descriptor::Kind::share && owns_locks(descriptor(fd))) {
     complain("a locked file of the share cannot be sent over a socket; use `ahead run --wait`");
     return -EOPNOTSUPP;
   }

@@ -151,6 +151,10 @@ const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<JournalStep>& a
 }
 
 void Pipeline::send(Pending& batch) {
+  if (end_of(batch.range).last_effect > batch.range.after->at) {
+    parts_.receive_sinks();
+    parts_.names.watch(batch.range);
+  }
   std::vector<JournalStep> all_steps = steps_in(batch.range);
   if (batch.guesses == 0) parts_.account.guesses += all_steps.size();
   batch.guesses = all_steps.size();
@@ -303,6 +307,9 @@ void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
                           outcome.error == ESTALE
                               ? "was changed"
                               : std::string("was refused: ") + std::strerror(outcome.error)}}};
+  if (failed.action == Output::Action::lock_local)
+    contention_.note_failure(key_of_locks(as_local_change(failed)->mutation.ino), start,
+                             round_trip_);
   const JobLock lock;
   failed.process->effects_to_wait_for = std::min(outcome.group_size, kMostEffectsToWaitFor);
   if (failed.is_sync) failed.process->sync_error = outcome.error;

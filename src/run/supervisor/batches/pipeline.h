@@ -37,6 +37,7 @@ class Pipeline {
     Checkpoints& checkpoints;
     Releaser& releaser;
     Spool& spool;
+    NameWatch& names;
     Account& account;
     std::function<void(Batch)> send;
     // Takes in the descriptors that processes have sent for their held output.

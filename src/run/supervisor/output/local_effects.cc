@@ -187,7 +187,12 @@ int LocalEffects::test(std::span<Output* const> group) {
 int LocalEffects::make(Output& output) {
   LocalChange& change = *as_local_change(output);
   if (change.action == Action::check_local) return flush(), 0;  // see Releaser
-  if (change.action == Action::close_local) return flush(), close_description(*change.opened), 0;
+  if (change.action == Action::lock_local) return flush(), lock(change);
+  if (change.action == Action::close_local) {
+    flush();
+    if (change.mutation.verb == Verb::lock) locks_.unlock_all(*change.opened);
+    return close_description(*change.opened), 0;
+  }
   if (change.action == Action::sync_local) {
     return flush(), sync(change);
   }
@@ -195,12 +200,20 @@ int LocalEffects::make(Output& output) {
     const int error = open_description(change);
     return change.risk == Risk::none ? 0 : error;
   }
-  const int error = mutate(change);
+  const int error = names_.was_freed_by_outsider(change) ? ESTALE : mutate(change);
+  if (error != 0) names_.note_failed(change);
   if (error != 0 && change.opens) close_description(*change.opened);
   const bool is_late = change.at <= change.sink->readers.late_through;
   if (error == 0 && is_late && (change.stamps_file() || change.mutation.verb == Verb::rename))
     times_[change.sink] = std::nullopt;
   return error;
+}
+
+int LocalEffects::lock(const LocalChange& change) {
+  const LockAnswer answer = locks_.lock(change);
+  if (change.awaits_answer) change.process->lock_answer = answer;
+  // A lock on a private file is made only for the sake of a program that may leave the job later.
+  return change.group ? answer.error : 0;
 }
 
 int LocalEffects::mutate(LocalChange& change) {

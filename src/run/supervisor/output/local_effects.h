@@ -8,6 +8,8 @@
 #include <map>
 #include <span>
 
+#include "run/supervisor/output/lock_keeper.h"
+#include "run/supervisor/output/name_watch.h"
 #include "run/supervisor/output/outside_readers.h"
 
 namespace ahead::run {
@@ -18,11 +20,15 @@ class LocalEffects {
   int make(Output& output);
   void flush();
   OutsideReaders& readers() { return readers_; }
+  NameWatch& names() { return names_; }
 
  private:
   int mutate(LocalChange& change);
+  int lock(const LocalChange& change);
 
   OutsideReaders readers_;
+  NameWatch names_;
+  LockKeeper locks_;
   // The time that each changed file is to have: what the job has seen, or else the present one.
   std::map<const Sink*, std::optional<Time>> times_;
 };

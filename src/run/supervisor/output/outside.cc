@@ -11,11 +11,12 @@ bool is_for_stream(const Output* output) {
 
 std::string describe_target(Output& output) {
   const LocalChange* change = as_local_change(output);
-  if (!output.sink) return "a local file";
+  if (!output.sink && !change->locked_through) return "a local file";
   const bool by_name = change && change->folder;
   char path[kMaxPath];
-  const std::string link =
-      "/proc/self/fd/" + std::to_string((by_name ? change->folder : output.sink)->fd);
+  const int fd = output.sink ? (by_name ? change->folder : output.sink)->fd
+                             : change->locked_through->kernel_fd.load();
+  const std::string link = "/proc/self/fd/" + std::to_string(fd);
   const std::string text(path, std::max(0L, ::readlink(link.c_str(), path, sizeof path)));
   return by_name ? text + "/" + std::string(change->mutation.name) : text;
 }

@@ -85,6 +85,7 @@ class Rollback {
     }
     job().overlay.drop_unchanged();
     job().regions.note_rollback();
+    job().local_locks.rebuild();
     if (job().settings.checks_invariants) check_no_dependent_survives(cancelled_);
   }
 

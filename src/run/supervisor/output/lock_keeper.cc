@@ -1,0 +1,91 @@
+#include "run/supervisor/output/lock_keeper.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/socket.h>
+
+#include <future>
+
+namespace ahead::run {
+namespace {
+
+auto run_on(Worker& thread, auto task) {
+  const auto work = std::make_shared<std::packaged_task<decltype(task())()>>(std::move(task));
+  auto result = work->get_future();
+  thread.post([work] { (*work)(); });
+  return result.get();
+}
+
+LockAnswer lock_range(int fd, const Mutation& lock, int set_command, int test_command) {
+  const bool tests = lock.has(Mutation::kOnlyTests);
+  struct flock range {
+    .l_type = static_cast<short>(lock.mode), .l_start = static_cast<off_t>(lock.offset),
+    .l_len = static_cast<off_t>(lock.length)
+  };
+  if (::fcntl(fd, tests ? test_command : set_command, &range) < 0) return {errno};
+  return {tests && range.l_type != F_UNLCK ? EAGAIN : 0, range};
+}
+
+}  // namespace
+
+LockAnswer LockKeeper::lock(const LocalChange& change) {
+  const Mutation& lock = change.mutation;
+  const int fd = change.locked_through->kernel_fd;
+  if (change.opened->role == Description::Role::process_locks) return lock_as_process(change);
+  if (!lock.has(Mutation::kFlock)) return lock_range(fd, lock, F_OFD_SETLK, F_OFD_GETLK);
+  const int operation = lock.mode == F_WRLCK ? LOCK_EX : lock.mode == F_RDLCK ? LOCK_SH : LOCK_UN;
+  return {::flock(fd, operation | LOCK_NB) < 0 ? errno : 0};
+}
+
+LockKeeper::Holder* LockKeeper::holder_for(const Description& owner) {
+  if (const auto known = by_owner_.find(&owner); known != by_owner_.end()) return known->second;
+  if (int ends[2]; !sender_) {
+    if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0) return nullptr;
+    sender_ = Fd(ends[0]), receiver_ = Fd(ends[1]);
+  }
+  if (idle_.empty()) {
+    Holder& added = holders_.emplace_back();
+    added.error = run_on(added.thread, [kept = receiver_.get()] {
+      if (::close_range(kept + 1, ~0u, CLOSE_RANGE_UNSHARE) < 0) return errno;
+      return ::close_range(0, kept - 1, 0), 0;
+    });
+    if (added.error) return nullptr;
+    idle_.push_back(&added);
+  }
+  Holder* const holder = by_owner_[&owner] = idle_.back();
+  idle_.pop_back();
+  return holder;
+}
+
+LockAnswer LockKeeper::lock_as_process(const LocalChange& change) {
+  const Description& through = *change.locked_through;
+  Holder* const holder = holder_for(*change.opened);
+  if (!holder) return {ENOLCK};
+  const bool is_new = !holder->open.contains(through.opened_at);
+  if (is_new && send_descriptor(sender_.get(), "", 1, through.kernel_fd, 0) < 0) return {ENOLCK};
+  return run_on(holder->thread, [&]() -> LockAnswer {
+    if (char byte; is_new) {
+      const long fd = receive_descriptor(receiver_.get(), &byte, sizeof byte);
+      if (fd < 0) return {ENOLCK};
+      holder->open[through.opened_at] = static_cast<int>(fd);
+    }
+    return lock_range(holder->open[through.opened_at], change.mutation, F_SETLK, F_GETLK);
+  });
+}
+
+void LockKeeper::unlock_all(const Description& owner) {
+  if (const auto known = by_owner_.extract(&owner)) {
+    Holder* const holder = known.mapped();
+    run_on(holder->thread, [holder] {
+      for (const auto& [opened_at, fd] : std::exchange(holder->open, {})) ::close(fd);
+    });
+    idle_.push_back(holder);
+  }
+  // Closing would not do, since checkpoints may have it open still. But if it has been given to a
+  // process outside the job, its locks last until that has closed it too.
+  if (owner.kernel_fd < 0 || owner.has_kernel_lock) return;
+  ::flock(owner.kernel_fd, LOCK_UN);
+  lock_range(owner.kernel_fd, {.mode = F_UNLCK}, F_OFD_SETLK, F_OFD_GETLK);
+}
+
+}  // namespace ahead::run

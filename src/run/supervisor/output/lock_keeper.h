@@ -1,0 +1,45 @@
+// Holds the job's real locks on local files: see run/state/local_locks.h.
+//
+// A flock or an OFD lock belongs to an open file description, and the supervisor has a descriptor
+// of the very one that the job uses. An ordinary fcntl lock belongs to a table of descriptors, and
+// ends when any descriptor of its file in that table is closed. So each process's locks on one file
+// get a thread with a table of its own. OFD locks could have stood in for them, but an outsider's
+// F_GETLK would then give the pid -1, and a program that signals the holder would signal everybody.
+//
+// It never blocks for a lock, and is used only on the releaser's thread.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "base/fd.h"
+#include "run/state/job.h"
+#include "run/supervisor/output/worker.h"
+
+namespace ahead::run {
+
+class LockKeeper {
+ public:
+  // Takes, frees or tests a lock. Its answer's error is EAGAIN if another lock is in the way.
+  LockAnswer lock(const LocalChange& change);
+  // The description's last holder has closed it.
+  void unlock_all(const Description& owner);
+
+ private:
+  // A thread with its own table of descriptors. It is used again when its locks have ended.
+  struct Holder {
+    Worker thread;
+    int error = 0;                 // if it could not get that table
+    std::map<Position, int> open;  // by Description::opened_at
+  };
+
+  Holder* holder_for(const Description& owner);
+  LockAnswer lock_as_process(const LocalChange& change);
+
+  Fd sender_, receiver_;  // a pair of sockets that take descriptors to the holders
+  std::list<Holder> holders_;
+  std::vector<Holder*> idle_;
+  std::map<const Description*, Holder*> by_owner_;
+};
+
+}  // namespace ahead::run
