@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "fs/cached_xattrs.h"
 #include "fs/content/draft.h"
 #include "wire/protocol/steps.h"
 
@@ -111,6 +112,7 @@ void CacheFiller::take(const Batch& batch, BlockHashes& hashes, Judgement& judge
   const Verdict& verdict = judgement.verdict;
   for_each_wrong_guess(batch, verdict, [this](const Guess& wrong) { forget(wrong); });
   if (!verdict.inodes.empty()) keep_written(batch, hashes);
+  if (std::ranges::any_of(verdict.inodes, &Inode::has_xattrs)) keep_written_xattrs(batch);
   judgement.facts.inodes.insert(judgement.facts.inodes.end(), verdict.inodes.begin(),
                                 verdict.inodes.end());
   std::ignore = take(judgement.facts);  // whoever wants what had no room will hear of it
@@ -154,6 +156,34 @@ void CacheFiller::keep_written(const Batch& batch, BlockHashes& hashes) {
                      &hashes);
   }
   std::ignore = cache_.segments().store(chunks);
+}
+
+void CacheFiller::take_xattrs(Ino ino, Version access_version, std::string_view bytes) {
+  const ChunkBytes chunk{name_of_xattrs(ino, access_version), bytes};
+  std::ignore =
+      cache_.segments().store({&chunk, 1});  // whoever wants them asks the servers instead
+}
+
+// Whoever sets them guesses the version before, and the batch has passed. They still hold after the
+// changes of mode and owner that `cp -a` goes on to make, each of which is guessed in the same way.
+void CacheFiller::keep_written_xattrs(const Batch& batch) {
+  constexpr uint32_t kRights = Mutation::kSetMode | Mutation::kSetUid | Mutation::kSetGid;
+  std::map<Ino, Version> guessed;
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    if (const auto* guess = std::get_if<Guess>(step)) {
+      if (guess->aspect == Aspect::access) guessed[guess->ino] = guess->value;
+      continue;
+    }
+    const auto& mutation = std::get<Mutation>(*step);
+    const bool sets_rights = mutation.verb == Verb::set_attributes && mutation.flags & kRights;
+    if (mutation.verb != Verb::set_xattrs && !sets_rights) continue;
+    const auto before = guessed.extract(mutation.ino);
+    if (!before) continue;
+    const auto bytes = sets_rights
+                           ? cache_.read_chunk(name_of_xattrs(mutation.ino, before.mapped()))
+                           : std::string(mutation.data);
+    if (bytes && !bytes->empty()) take_xattrs(mutation.ino, before.mapped() + 1, *bytes);
+  }
 }
 
 // The corrections that come with the verdict then fill these in again.

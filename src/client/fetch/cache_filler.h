@@ -25,6 +25,7 @@ class CacheFiller {
   // An error means that the cache had no room for some of it.
   Status take(Facts& facts, Pages& pages);
   Status take(Facts& facts);
+  void take_xattrs(Ino ino, Version access_version, std::string_view bytes);
   // For what the change stream tells.
   void take_hint(Facts& facts);
 
@@ -40,6 +41,7 @@ class CacheFiller {
   Status take_names(Names& names, Pages& pages);
   void take_changes(const Names& changes);
   void catch_up(Names& listing) const;
+  void keep_written_xattrs(const Batch& batch);
   void keep_written(const Batch& batch, BlockHashes& hashes);
   void note_homes_of_unnamed(const Batch& batch);
   void forget(const Guess& wrong);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "fs/blocks.h"
+#include "fs/cached_xattrs.h"
 
 namespace ahead::client {
 namespace {
@@ -60,6 +61,11 @@ bool DemandFetcher::has_metadata(const Want& want) const {
     const auto version = cache_.index().listed_version(want.ino);
     return version && *version >= want.version;
   }
+  if (want.kind == Want::Kind::xattrs) {
+    if (!cache_.view().find_inode(want.ino, inode)) return false;
+    const auto place = cache_.view().find_chunk(name_of_xattrs(want.ino, inode.access_version));
+    return !inode.has_xattrs || (place && cache_.segments().check(place->segment));
+  }
   if (want.kind != Want::Kind::name) return cache_.view().find_inode(want.ino, inode);
   const auto found = cache_.view().find_name(want.ino, want.name);
   return found && (*found == Ino::none || cache_.view().find_inode(*found, inode));
@@ -67,6 +73,7 @@ bool DemandFetcher::has_metadata(const Want& want) const {
 
 Request::Question DemandFetcher::question_for(const Want& want) const {
   if (want.kind == Want::Kind::listing) return FetchListing{want.ino};
+  if (want.kind == Want::Kind::xattrs) return FetchXattrs{want.ino};
   if (want.kind != Want::Kind::name) return FetchInodes{{want.ino}};
   return FetchPath{want.ino, names_on_path(want), want.fresh ? 0 : kSmallContentBytes};
 }

@@ -23,6 +23,10 @@ void Fetcher::fetch(Order order, Done done) {
   route_.ask(std::move(order), [this, progress, bulk](Reply reply) {
     Outcome& outcome = progress->outcome;
     const uint64_t before = cache_filler_.content_bytes();
+    if (!reply.xattrs.empty() && reply.facts.inodes.size() == 1) {
+      const Inode& inode = reply.facts.inodes.front();
+      cache_filler_.take_xattrs(inode.ino, inode.access_version, reply.xattrs);
+    }
     const Status taken = cache_filler_.take(reply.facts, progress->pages);
     if (!taken) {
       // Its own errno would seem to be about the program's file.

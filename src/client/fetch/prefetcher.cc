@@ -92,7 +92,7 @@ void Prefetcher::survey(std::string_view path) {
 }
 
 void Prefetcher::missed(const Want& want, size_t waiting) {
-  if (replay_.busy() || want.kind == Want::Kind::inode) return;
+  if (replay_.busy() || want.kind == Want::Kind::inode || want.kind == Want::Kind::xattrs) return;
   if (want.size > kPrefetchedFileBytes) return missed_large(want);
   const bool content = want.kind == Want::Kind::content;
   const auto folder = index_.last_known(content ? index_.home_of(want.ino) : want.ino);

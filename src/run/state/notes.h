@@ -14,7 +14,7 @@ struct Sink;
 
 // Something that the cache lacks. See Want in wire/protocol/local.h.
 struct Miss {
-  enum class Kind : uint8_t { inode, name, listing, content };
+  enum class Kind : uint8_t { inode, name, listing, content, xattrs };
 
   Kind kind{};
   bool fresh = false;

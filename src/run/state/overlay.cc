@@ -41,6 +41,7 @@ void Overlay::reset(Node& node) {
   node.root = node.saved.content;
   node.root_size = node.saved.size;
   node.body.clear();
+  node.xattrs = nullptr;
   node.stamp = {};
   node.last_change = node.mode_changed_at = 0;
 }
@@ -91,6 +92,7 @@ void Overlay::edit_nodes(Writing& change, const Mutation& mutation, const Plan& 
       if (sets_rights) last_change_of_rights_ = change.at;
     }
     edit(node->now, touch, mutation);
+    if (mutation.verb == Verb::set_xattrs) node->xattrs = &mutation;
     // The kernel's count of a folder's links need not be 2 when it is empty: on btrfs it is 1.
     if (node->now.is_folder() && touch.role == Touch::Role::named && touch.links < 0)
       node->now.links = 0;
@@ -152,6 +154,7 @@ void Overlay::forget(Writing& change, const Mutation& mutation, const Plan& plan
     Node& node = *find(touch.ino);
     if (touch.ino == mutation.ino && change.has_patch()) node.body.remove(change.patch);
     edit(node.saved, touch, mutation);
+    if (node.xattrs == &mutation) node.xattrs = nullptr;
     if (node.last_change == change.at) drop(node);
   }
 }

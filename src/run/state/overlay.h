@@ -41,6 +41,7 @@ class Overlay {
     uint64_t root_size = 0;
     bool root_is_newer = false;  // it may show changes that `saved` does not
     Body body;
+    const Mutation* xattrs = nullptr;  // the last unconfirmed one to set them
     List<Name> names;
     WriterStamp stamp;
     Position created_at = 0;  // if the job made it

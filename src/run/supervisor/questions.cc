@@ -75,7 +75,7 @@ Want to_want(const Note& note) {
   const Miss& miss = note.miss;
   const std::string_view path(miss.path, miss.path_length);
   const size_t slash = std::min(path.find('/'), path.size());
-  static_assert(static_cast<int>(Miss::Kind::content) == static_cast<int>(Want::Kind::content));
+  static_assert(static_cast<int>(Miss::Kind::xattrs) == static_cast<int>(Want::Kind::xattrs));
   return {note.question,
           static_cast<Want::Kind>(miss.kind),
           miss.fresh,

@@ -68,6 +68,7 @@ struct Want {
     listing,  // every name in the folder `ino`, at `version` or later
     content,  // the chunks on the way to these bytes of the file whose root is `root`; if the file
               // has changed and those are gone, its new inode instead
+    xattrs,   // the inode and its extended attributes: see fs/cached_xattrs.h
   };
 
   uint64_t id = 0;

@@ -125,9 +125,9 @@ constexpr Rule kRules[] = {
     OWN(undoable, fchmodat), OWN(undoable, fchmodat2), OWN(undoable, chown), OWN(undoable, lchown),
     OWN(undoable, fchown), OWN(undoable, fchownat), OWN(undoable, utime), OWN(undoable, utimes),
     OWN(undoable, futimesat), OWN(undoable, utimensat), OWN(harmless, umask),
-    BY(waits, setxattr, sys_change_xattr), BY(waits, lsetxattr, sys_change_xattr),
-    BY(waits, fsetxattr, sys_change_xattr), BY(waits, removexattr, sys_change_xattr),
-    BY(waits, lremovexattr, sys_change_xattr), BY(waits, fremovexattr, sys_change_xattr),
+    BY(undoable, setxattr, sys_change_xattr), BY(undoable, lsetxattr, sys_change_xattr),
+    BY(undoable, fsetxattr, sys_change_xattr), BY(undoable, removexattr, sys_change_xattr),
+    BY(undoable, lremovexattr, sys_change_xattr), BY(undoable, fremovexattr, sys_change_xattr),
    
     REFUSED(setxattrat), REFUSED(removexattrat), REFUSED(file_setattr),
 

@@ -14,6 +14,7 @@
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/xattrs.h"
 
 namespace ahead::run {
 namespace {
@@ -246,14 +247,19 @@ long sys_read_xattrs(const SyscallArgs& call) {
   const long n = call.number;
   const bool by_descriptor = n == SYS_fgetxattr || n == SYS_flistxattr;
   const bool follows = n == SYS_getxattr || n == SYS_listxattr;
-  const long none = n == SYS_getxattr || n == SYS_lgetxattr || n == SYS_fgetxattr ? -ENODATA : 0;
+  const bool lists = n != SYS_getxattr && n != SYS_lgetxattr && n != SYS_fgetxattr;
   Target target;
   AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
   const char* roles = by_descriptor ? "f" : follows ? "p" : "l";
   if (!target.in_share)
-    return note_look_at_content(target) ?: read_local_xattrs(call, target, none == 0);
-  AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
-  return target.inode.has_xattrs ? pass(call, roles, "extended attributes") : none;
+    return note_look_at_content(target) ?: read_local_xattrs(call, target, lists);
+  if (by_descriptor && descriptor(target.fd).flags() & O_PATH) return -EBADF;
+  const long* room = call.arguments + (lists ? 1 : 2);
+  const std::span bytes(reinterpret_cast<char*>(room[0]), static_cast<size_t>(room[1]));
+  const long result =
+      lists ? list_share_xattrs(target, bytes)
+            : get_share_xattr(target, reinterpret_cast<char*>(call.arguments[1]), bytes);
+  return result == kUseMount ? pass(call, roles, "extended attributes") : result;
 }
 
 long sys_change_xattr(const SyscallArgs& call) {
@@ -267,7 +273,15 @@ long sys_change_xattr(const SyscallArgs& call) {
   // Tools that copy a file's mode try an access list first, which the share does not keep.
   if (target.in_share && readable_text(name).value_or("").starts_with("system."))
     return -EOPNOTSUPP;
-  if (n == SYS_fsetxattr && !target.in_share) {
+  if (target.in_share) {
+    if (by_descriptor && descriptor(target.fd).flags() & O_PATH) return -EBADF;
+    const long* a = call.arguments;
+    const std::span value(reinterpret_cast<const char*>(a[2]), static_cast<size_t>(a[3]));
+    const bool sets = n == SYS_setxattr || n == SYS_lsetxattr || n == SYS_fsetxattr;
+    const long result = sets ? change_share_xattr(target, name, value, static_cast<int>(a[4]))
+                             : change_share_xattr(target, name, std::nullopt, 0);
+    if (result != kUseMount) return result;
+  } else if (n == SYS_fsetxattr) {
     if (const long held = hold_access_list(call, target); held != kUseMount) return held;
   }
   return pass(call, by_descriptor ? "f" : follows ? "p" : "l", "extended attributes");

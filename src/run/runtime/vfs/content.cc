@@ -256,6 +256,12 @@ long read_share(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uin
   return with_content(ino, validated, bytes, offset, read);
 }
 
+long read_cached_chunk(const Hash& name, std::span<char> room) {
+  const std::optional<ChunkPlace> place = program().cache.find_chunk(name);
+  if (!place || place->length > room.size()) return -ENOENT;
+  return read_chunk(*place, 0, room.first(place->length)) ?: place->length;
+}
+
 long read_symlink(const Inode& link, Path& target) {
   // A link's target never changes, so the guess that led here covers it.
   ValidatedVersion validated{link.content_version, true};

@@ -126,7 +126,7 @@ long await_long_write(Ino file) REQUIRES_JOB_LOCK {
 
 Time share_time() { return read_clock(CLOCK_REALTIME) + job().settings.clock_offset; }
 
-long mutate(Mutation& mutation, bool insist) {
+long mutate(Mutation& mutation, bool insist, std::optional<Version> access_version) {
   // Writes that are still on their way through the mount would undo a time that is set here.
   if (!insist && mutation.has(Mutation::kSetMtime) && job().overlay.is_mapped(mutation.ino))
     return kUseMount;
@@ -143,6 +143,10 @@ long mutate(Mutation& mutation, bool insist) {
       mutation.ino = job().inos.peek();
       if (mutation.ino == Ino::none) return need_progress("inode numbers");
       mutation.ino = in_volume(volume_of(mutation.folder), static_cast<uint64_t>(mutation.ino));
+    }
+    if (Inode inode; access_version) {
+      AHEAD_PASS(read_unguessed_locked(mutation.ino, inode));
+      if (inode.access_version != access_version) return kRestart;
     }
     GuessingView view(insist);
     Plan planned;

@@ -9,8 +9,9 @@ namespace ahead::run {
 Time share_time();
 
 // Fills in the time, and a creation's inode number. kUseMount if it relies on a fact that keeps
-// changing, unless it must `insist`.
-long mutate(Mutation& mutation, bool insist = false);
+// changing, unless it must `insist`. One that was worked out from its inode's `access_version`
+// starts over if that has moved on.
+long mutate(Mutation& mutation, bool insist = false, std::optional<Version> access_version = {});
 
 // Keeps other writers out from between the pieces of one write, while it lives: the job's own here,
 // and other clients' on the server (server/sequencer/long_writes.h).

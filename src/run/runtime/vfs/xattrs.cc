@@ -1,0 +1,169 @@
+#include "run/runtime/vfs/xattrs.h"
+
+#include <linux/limits.h>
+#include <linux/xattr.h>
+#include <unistd.h>
+
+#include "fs/cached_xattrs.h"
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/mutate.h"
+
+namespace ahead::run {
+namespace {
+
+// The share keeps no others.
+constexpr std::string_view kPrefix = XATTR_USER_PREFIX;
+
+// The encoding is that of wire/protocol/xattrs.h: a count, and then each name and value after its
+// length. Numbers have seven bits to a byte.
+class Reader {
+ public:
+  explicit Reader(std::string_view bytes) : rest_(bytes) { number(); }
+
+  bool next() {
+    if (rest_.empty()) return false;
+    name = text(), value = text();
+    return true;
+  }
+
+  std::string_view name, value;
+
+ private:
+  uint64_t number() {
+    uint64_t bits = 0;
+    for (int shift = 0; !rest_.empty() && shift < 64; shift += 7) {
+      const auto byte = static_cast<uint8_t>(rest_.front());
+      rest_.remove_prefix(1);
+      bits |= uint64_t{byte & 0x7fu} << shift;
+      if (byte < 0x80) break;
+    }
+    return bits;
+  }
+  std::string_view text() {
+    const uint64_t length = number();
+    const std::string_view taken(rest_.data(), std::min<uint64_t>(length, rest_.size()));
+    rest_.remove_prefix(taken.size());
+    return taken;
+  }
+
+  std::string_view rest_;
+};
+
+struct Writer {
+  void put(uint64_t number) {
+    for (; number >= 0x80; number >>= 7) *end++ = static_cast<char>(number | 0x80);
+    *end++ = static_cast<char>(number);
+  }
+  void put(std::string_view text) {
+    put(text.size());
+    end += text.copy(end, text.size());
+  }
+
+  char* end;
+};
+
+// Room for the attributes as they are, and then as they will be with the largest value added.
+std::span<char> buffer() { return scratch<char>(4 * kMaxXattrBytes); }
+
+// Guesses them, and brings `target.inode` up to date.
+long load(Target& target, std::string_view& bytes) {
+  const Ino ino = target.inode.ino;
+  if (job().contended.has(key_of(ino, Aspect::access))) return kUseMount;
+  bool has_asked = false;
+  const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Inode inode;
+    AHEAD_PASS(read_unguessed_locked(ino, inode));
+    const Overlay::Node* node = job().overlay.find(ino);
+    long size = 0;
+    if (node && node->xattrs) {
+      size = static_cast<long>(node->xattrs->data.copy(buffer().data(), kMaxXattrBytes));
+    } else if (inode.has_xattrs) {
+      const Version version = (node ? node->saved : inode).access_version;
+      size = read_cached_chunk(name_of_xattrs(ino, version), buffer().first(kMaxXattrBytes));
+      // The servers may have gone on from a version that the overlay is laid over.
+      if (size < 0 && std::exchange(has_asked, true)) return kUseMount;
+      if (size < 0) return need_cached({.kind = Miss::Kind::xattrs, .ino = ino});
+    }
+    bytes = {buffer().data(), static_cast<size_t>(size)};
+    AHEAD_PASS(read_and_guess_locked(ino, Aspect::access, target.inode));
+    return target.inode.access_version == inode.access_version ? 0 : need_nothing();
+  });
+  return result == -EACCES ? kUseMount : result;
+}
+
+long read_name(const char* given, std::string_view& name) {
+  const std::optional<std::string_view> text = readable_text(given);
+  if (!text) return -EFAULT;
+  name = *text;
+  return name.empty() || name.size() > XATTR_NAME_MAX ? -ERANGE : 0;
+}
+
+// With no room at all, the program asks only for the size.
+long give_bytes(std::span<char> room, std::string_view bytes) {
+  if (!room.empty() && room.size() < bytes.size()) return -ERANGE;
+  if (!room.empty() && !bytes.empty()) {
+    AHEAD_PASS(await_verdict());
+    if (!writable(room.data(), bytes.size())) return -EFAULT;
+    bytes.copy(room.data(), bytes.size());
+  }
+  return static_cast<long>(bytes.size());
+}
+
+}  // namespace
+
+long get_share_xattr(Target& target, const char* given, std::span<char> room) {
+  std::string_view name, all;
+  AHEAD_PASS(read_name(given, name));
+  if (!name.starts_with(kPrefix)) return -ENODATA;
+  AHEAD_PASS(require(R_OK, target));
+  if (name == kPrefix) return -EINVAL;
+  AHEAD_PASS(load(target, all));
+  for (Reader one(all); one.next();) {
+    if (one.name == name) return give_bytes(room, one.value);
+  }
+  return -ENODATA;
+}
+
+long list_share_xattrs(Target& target, std::span<char> room) {
+  std::string_view all;
+  AHEAD_PASS(load(target, all));
+  char* const names = buffer().data() + kMaxXattrBytes;
+  size_t size = 0;
+  for (Reader one(all); one.next(); names[size++] = '\0')
+    size += one.name.copy(names + size, one.name.size());
+  return give_bytes(room, {names, size});
+}
+
+long change_share_xattr(Target& target, const char* given,
+                        std::optional<std::span<const char>> value, int flags) {
+  std::string_view name, all;
+  if (flags & ~(XATTR_CREATE | XATTR_REPLACE)) return -EINVAL;
+  AHEAD_PASS(read_name(given, name));
+  if (value && value->size() > XATTR_SIZE_MAX) return -E2BIG;
+  if (value && !value->empty() && !readable(value->data(), value->size())) return -EFAULT;
+  if (!name.starts_with(kPrefix)) return kUseMount;
+  if (!target.inode.is_file() && !target.inode.is_folder()) return -EPERM;
+  AHEAD_PASS(require(W_OK, target));
+  if (name == kPrefix) return -EINVAL;
+  AHEAD_PASS(load(target, all));
+
+  uint64_t others = 0;
+  bool exists = false;
+  for (Reader one(all); one.next();) one.name == name ? exists = true : others++;
+  if (exists && flags & XATTR_CREATE) return -EEXIST;
+  if (!exists && (!value || flags & XATTR_REPLACE)) return -ENODATA;
+  char* const start = buffer().data() + kMaxXattrBytes;
+  Writer changed{start};
+  if (others > 0 || value) changed.put(others + value.has_value());
+  for (Reader one(all); one.next();) {
+    if (one.name != name) changed.put(one.name), changed.put(one.value);
+  }
+  if (value) changed.put(name), changed.put({value->data(), value->size()});
+  Mutation mutation{.verb = Verb::set_xattrs,
+                    .ino = target.inode.ino,
+                    .data = {start, static_cast<size_t>(changed.end - start)}};
+  return mutate(mutation, false, target.inode.access_version);
+}
+
+}  // namespace ahead::run
