@@ -23,6 +23,11 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
   file->read_size("max_undo", config.max_undo);
   file->read("discover_servers", config.discover_servers);
   file->read("patience", config.patience);
+  file->read("private_folders", config.private_folders);
+  for (const std::string& path : config.private_folders) {
+    if (!path.starts_with('/') && !path.starts_with("~/"))
+      file->reject("private_folders", "must each begin with / or ~/");
+  }
   file->read("plain_programs", config.plain_programs);
   size_t listed_bytes = 0;
   for (const std::string& name : config.plain_programs) {

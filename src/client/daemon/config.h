@@ -25,6 +25,8 @@ struct ClientConfig {
   bool discover_servers = true;  // off where `servers` are tunnels, which must not be bypassed
   // Names of programs that a job starts on the plain mount, besides those that it knows.
   std::vector<std::string> plain_programs;
+  // Local folders that only jobs use: see run/supervisor/output/declared_folders.h.
+  std::vector<std::string> private_folders;
   std::string mount;              // where the share appears
   uint64_t user_cache_bytes = 0;  // on a shared host, what each user has besides `cache_bytes`
 

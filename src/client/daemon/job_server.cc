@@ -121,6 +121,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                          .clock_offset = clock_offset_for_jobs(link),
                          .round_trip = link.timing().round_trip(),
                          .space = space_,
+                         .private_folders = private_folders_,
                          .plain_programs = plain_programs_,
                          .user_namespace = own_user_namespace(),
                          .clock = engine_.sequencer_clock()});

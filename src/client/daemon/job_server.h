@@ -15,6 +15,7 @@ class JobServer {
   JobServer(asio::io_context& io, Engine& engine, const ClientConfig& config)
       : engine_(engine),
         max_undo_(config.max_undo),
+        private_folders_(config.private_folders),
         plain_programs_(config.plain_programs),
         history_(config.folder + "/history"),
         acceptor_(io),
@@ -63,7 +64,7 @@ class JobServer {
 
   Engine& engine_;
   const uint64_t max_undo_;
-  const std::vector<std::string> plain_programs_;
+  const std::vector<std::string> private_folders_, plain_programs_;
   AccessHistory history_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;

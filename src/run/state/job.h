@@ -104,9 +104,9 @@ struct Settings {
   dev_t device;          // of the mount
   Path temp_folder;      // private to the job, with a final slash
   FileId temp_folder_id;
-  // The folders below which only the job makes names, its temporary one among them. Each path is
-  // free of links and dots, and ends in a zero byte.
-  Path private_folders;
+  // The folders below which only the job makes names: its temporary one, and those that the user
+  // has declared private. Each path is free of links and dots, and ends in a zero byte.
+  Path own_folders, declared_folders;
   Path mount;
   Path segments;
   // The exception: a mount that is made later is added, under the job's lock, when a path enters

@@ -33,6 +33,18 @@ enum class Zone : uint8_t {
   kernel,
   // Only the job, as in its $TMPDIR. Nothing needs confirming.
   own,
+  // The user has declared it private. It counts as the job's own while no other job is using it.
+  declared,
+};
+
+inline bool is_own_or_declared(Zone zone) { return zone >= Zone::own; }
+
+// See run/supervisor/output/declared_folders.h.
+struct DeclaredClaim {
+  enum class State : uint8_t { idle, wanted, shared, exclusive };
+
+  std::atomic<State> state;
+  std::atomic<bool> was_used;  // since the supervisor last looked
 };
 
 // Gives local files inode numbers of the same type as the share's, so that one overlay and one set
@@ -171,6 +183,7 @@ struct LocalDisk {
   }
 
   LocalInos inos;
+  DeclaredClaim declared;
   // Rises whenever the job adds, moves or removes a local folder or symbolic link.
   alignas(64) std::atomic<uint64_t> folders_changed;
   alignas(64) std::atomic<uint64_t> last_staged;  // names what is put in a staging folder

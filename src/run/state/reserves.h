@@ -11,8 +11,8 @@
 
 namespace ahead::run {
 
-// For the temporary folder, standard output and standard error.
-inline constexpr size_t kMaxDiskReserves = 3;
+// For the temporary folder, standard output and standard error, and two disks with private folders.
+inline constexpr size_t kMaxDiskReserves = 5;
 
 struct DiskReserve {
   uint64_t in_use() const { return taken - returned; }

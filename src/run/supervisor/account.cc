@@ -79,6 +79,51 @@ Json trace(const Account& account) {
   return {{"traceEvents", events}};
 }
 
+// The folder that a user might declare private instead of this one, or nothing. A tool keeps its
+// cache just below a folder that many programs use, and those are never suggested.
+std::string tool_folder_of(const std::string& folder) {
+  const char* const variable = std::getenv("HOME");
+  const std::string home = variable && *variable == '/' ? variable : "/home";
+  for (const std::string& common :
+       {home + "/.cache", home + "/.config", home + "/.local/share", home + "/.local/state", home,
+        std::string("/var/tmp"), std::string("/var/cache"), std::string("/dev/shm")}) {
+    if (folder == common) return {};
+    if (folder.starts_with(common + "/"))
+      return folder.substr(0, folder.find('/', common.size() + 1));
+  }
+  return folder.find('/', 1) == folder.npos ? "" : folder;
+}
+
+// Each turn between local effects and the share takes a round trip, which a private folder saves.
+std::string advice(const Account& account) {
+  constexpr size_t kLeastTurns = 4, kMostFolders = 3;
+  const Time lost = static_cast<Time>(account.barriers) * account.round_trip;
+  if (account.barriers < kLeastTurns || lost < (account.end - account.start) / 10) return {};
+  std::string text =
+      concat("ahead: the share waited ", account.barriers,
+             " times for local effects, a round trip each, ", spelled(lost), " in all\n");
+  std::map<std::string, uint64_t> tools;
+  for (const auto& [folder, count] : account.changed_folders) {
+    const std::string tool = tool_folder_of(folder);
+    const auto above = std::ranges::find_if(
+        tools, [&](const auto& known) { return tool.starts_with(known.first + "/"); });
+    if (!tool.empty()) (above == tools.end() ? tools[tool] : above->second) += count;
+  }
+  std::multimap<uint64_t, std::string, std::greater<>> busiest;
+  for (const auto& [folder, count] : tools) busiest.emplace(count, folder);
+  std::string list;
+  for (size_t listed = 0; const auto& [count, folder] : busiest) {
+    if (listed++ == kMostFolders || count < kLeastTurns) break;
+    list += concat(list.empty() ? "" : ", ",
+                   Json(folder).dump(-1, ' ', false, Json::error_handler_t::replace));
+  }
+  if (list.empty()) return text;
+  return concat(text,
+                "ahead: if only jobs use these folders, pass --private, or add this line to the "
+                "client's configuration:\n",
+                "ahead:   private_folders = [", list, "]\n");
+}
+
 std::string explanation(const Account& account) {
   std::string text =
       concat("ahead: ", spelled(account.end - account.start), " in all, of which the last ",
@@ -97,7 +142,7 @@ std::string explanation(const Account& account) {
     for (const Account::Cause& cause : rollback.causes)
       text += concat("ahead:   ", cause.file, " ", what_befell(cause), "\n");
   }
-  return text;
+  return text + advice(account);
 }
 
 Status save(const std::string& path, const Json& json) {

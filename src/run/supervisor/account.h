@@ -52,6 +52,8 @@ struct Account {
   uint64_t peak_undo_bytes = 0;
   uint64_t bytes_sent = 0, bytes_received = 0;
   std::map<std::string, Time> waits;  // summed over processes
+  Time round_trip = 0;
+  std::map<std::string, uint64_t> changed_folders;  // local ones, and how often; only for --explain
   std::vector<Rollback> rollbacks;
   std::vector<Flight> flights;
 };

@@ -59,6 +59,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
       round_trip_(client_.welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
   job().round_trip = round_trip_;
+  if (options.explain) outside_.count_changed_folders();
   start_reaper(checkpoints_);
 }
 
@@ -68,7 +69,8 @@ void Supervisor::run() {
                               ? std::min(next_deadline(), next_reminder_)
                               : next_deadline();
     const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
-    const timespec timeout = to_span(std::max<Time>(soonest - read_clock(), 0));
+    const Time longest = declared_.is_changing() ? kLingerStep : kHousekeeping;
+    const timespec timeout = to_span(std::clamp<Time>(soonest - read_clock(), 0, longest));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
                         {front_.get(), POLLIN},
                         {wake_.get(), POLLIN},
@@ -89,6 +91,7 @@ void Supervisor::run() {
     send_full_batches();
     receive_sinks();
     outside_.reserves().grow_as_wanted();
+    declared_.advance(now);
     interrupts_.advance(now);
     pipeline_.advance();
     if ((regions_need_watching() || job().has_metered_checkpoints) && now >= next_reminder_) {
@@ -199,6 +202,7 @@ void Supervisor::keep_house(Time now) {
   pipeline_.cool(now);
   remind_busy_processes();
   outside_.reserves().drop_idle();
+  declared_.review();
   interrupts_.cancel_killed(now);
   pipeline_.advance();
   if (trouble_since_ && (pipeline_.is_waiting_since(now) || questions_.open() > 0)) {
@@ -365,6 +369,8 @@ void Supervisor::finish_command(const LinkReport& link) {
   if (!account_.command_end) account_.command_end = account_.end;
   account_.bytes_sent = link.bytes_sent;
   account_.bytes_received = link.bytes_received;
+  account_.round_trip = link.round_trip;
+  account_.changed_folders = outside_.changed_folders();
   account_.barriers = job().journal.turns();
   account_.checkpoints = job().statistics.checkpoints;
   account_.checkpoint_forks = account_.checkpoints - job().statistics.forks_spared;

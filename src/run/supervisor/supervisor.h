@@ -7,6 +7,7 @@
 
 #include "run/supervisor/batches/pipeline.h"
 #include "run/supervisor/interrupts.h"
+#include "run/supervisor/output/declared_folders.h"
 #include "run/supervisor/output/outside.h"
 #include "run/supervisor/questions.h"
 #include "run/supervisor/start/client.h"
@@ -59,6 +60,7 @@ class Supervisor {
   Worker sender_;
   Worker killer_;
   HugePages huge_pages_{Fd(kIndexFd)};
+  DeclaredFolders declared_{options_.private_folders};
   OutputLoss loss_;
   Outside outside_;
   Releaser releaser_;

@@ -9,6 +9,7 @@ std::vector<Command> delegated_commands() {
   const std::vector<Parameter> job = {
       {"--wait", "Turn speculation off: every call waits for the server"},
       {"--max-undo SIZE", "Cap the job's unconfirmed state", format_size(kDefaultMaxUndo)},
+      {"--private FOLDER", "Declare that only jobs use this local folder, such as a tool's cache"},
       {"--stats FILE", "Write the job's figures as JSON when it ends"},
       {"--explain", "End by saying where the time went, and what caused each rollback"},
       {"--trace FILE", "Write a timeline that Perfetto opens"},

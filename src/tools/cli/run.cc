@@ -16,6 +16,8 @@ Status set_option(std::string_view name, std::string_view value, JobOptions& opt
     std::error_code ignored;
     (name == "--stats" ? options.stats_file : options.trace_file) =
         std::filesystem::absolute(value, ignored);
+  } else if (name == "--private") {
+    options.private_folders.emplace_back(value);
   } else if (name == "--max-undo") {
     const auto size = parse_size(value);
     if (!size) return Error{EINVAL, "--max-undo: " + size.error().message};
@@ -42,7 +44,8 @@ Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
       (word == "--wait" ? options.wait : options.explain) = true;
       continue;
     }
-    if (name != "--stats" && name != "--trace" && name != "--max-undo" && name != "--chaos") {
+    if (name != "--stats" && name != "--trace" && name != "--max-undo" && name != "--chaos" &&
+        name != "--private") {
       return Error{EINVAL, "unknown option " + std::string(word)};
     }
     const bool joined = name != word;

@@ -51,13 +51,14 @@ struct JobWelcome {
   std::string segments_folder;  // holds each ChunkPlace's segment, named by its decimal number
   Time clock_offset = 0;        // add to this machine's clock; 0 unless the skew is certain
   Time round_trip = 0;
-  std::optional<Space> space;               // as of an earlier job
-  std::vector<std::string> plain_programs;  // from the client's configuration
-  uint64_t user_namespace = 0;              // the daemon's, whose numbers the share's owners have
-  std::optional<Date> clock;                // the sequencer's shows at least this
+  std::optional<Space> space;                // as of an earlier job
+  std::vector<std::string> private_folders;  // from the client's configuration
+  std::vector<std::string> plain_programs;   // from the client's configuration
+  uint64_t user_namespace = 0;               // the daemon's, whose numbers the share's owners have
+  std::optional<Date> clock;                 // the sequencer's shows at least this
 
-  AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, plain_programs,
-               user_namespace, clock)
+  AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
+               plain_programs, user_namespace, clock)
 };
 
 // A process found nothing in the cache, and waits until Supplied says that it is there.

@@ -196,6 +196,7 @@ long leave_unlocking_to_kernel(int fd) {
 
 long lock_local(int fd, Mutation lock, bool by_process, bool waits, struct flock* conflict) {
   AHEAD_PASS(await_verdict());
+  AHEAD_PASS(claim_if_declared(descriptor(fd).zone));
   lock.ino = job().local.inos.assign(descriptor(fd).id);
   AHEAD_CHECK(lock.ino != Ino::none);
   if (!by_process && descriptor(fd).was_mapped) {

@@ -65,7 +65,7 @@ long bind_to_path(const SyscallArgs& call, const char* path) {
   AHEAD_PASS(resolve_name(AT_FDCWD, path, target));
   AHEAD_PASS(prepare_path(path));
   note_peer(static_cast<int>(call.arguments[0]));
-  return !target.in_share && target.zone == Zone::own
+  return !target.in_share && is_own_or_declared(target.zone)
              ? change_names_now(std::array{&target}, call, "a socket")
              : pass(call, "", "a socket");
 }

@@ -44,7 +44,15 @@ inline bool might_have_held_changes(FileId id) {
 }
 // Whether nobody but the job looks at a file in this zone. A program that has left the filter, such
 // as gdb, is an outsider that knows the job's $TMPDIR.
-inline bool is_private(Zone zone) { return zone == Zone::own && job().processes.outside == 0; }
+inline bool is_private(Zone zone) {
+  const bool is_ours =
+      zone == Zone::own ||
+      (zone == Zone::declared && job().local.declared.state == DeclaredClaim::State::exclusive);
+  return is_ours && job().processes.outside == 0;
+}
+// Comes before a use of a folder in this zone. kRestart if the job had first to agree with others
+// on who has it.
+long claim_if_declared(Zone zone);
 // The same for a file's bytes and attributes, which go with it if it is moved or linked outside.
 inline bool is_private(const Descriptor& file) {
   return is_private(file.zone) && !job().local.exposures.is_exposed(file.id, file.found_at);

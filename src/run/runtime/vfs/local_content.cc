@@ -367,6 +367,7 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
 long write_local(int fd, Descriptor& file, std::span<const char> bytes,
                  std::optional<uint64_t> offset) {
   AHEAD_PASS(await_verdict());
+  AHEAD_PASS(claim_if_declared(file.zone));
   if (must_hold(file)) {
     if (const long held = hold_write(fd, file, bytes, offset); held != kMustWait) return held;
     AHEAD_PASS(wait_until_files_committed("writing a local file"));

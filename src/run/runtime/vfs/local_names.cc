@@ -50,7 +50,8 @@ long install_file(OwnedFd& fd, const Target& target, int flags, Description* def
 
 // Whether a link or a rename has one name in the job's own folders and the other outside them.
 bool crosses_zones(std::span<Target* const> targets) {
-  return (targets.front()->zone == Zone::own) != (targets.back()->zone == Zone::own);
+  const Zone from = targets.front()->zone, to = targets.back()->zone;
+  return from != to && (is_own_or_declared(from) || is_own_or_declared(to));
 }
 
 // For such a call. What it brings into the job's own folders counts too, if a name stays outside.
@@ -121,7 +122,7 @@ class NameChanger {
 long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) {
   NameChanger changer;
   const auto is_folder = [](const Target* one) { return one->present && one->is_folder(); };
-  if (std::ranges::any_of(targets, [](const Target* one) { return one->zone == Zone::own; }))
+  if (std::ranges::any_of(targets, [](const Target* one) { return is_own_or_declared(one->zone); }))
     AHEAD_PASS(changer.begin(
         targets, call.number == SYS_mkdirat || std::ranges::any_of(targets, is_folder)));
   const long* a = call.arguments;

@@ -107,6 +107,20 @@ long restore_name(FileId id, Path& text) {
 
 }  // namespace
 
+long claim_if_declared(Zone zone) {
+  using enum DeclaredClaim::State;
+  if (zone != Zone::declared) return 0;
+  DeclaredClaim& claim = job().local.declared;
+  if (!claim.was_used) claim.was_used = true;
+  if (claim.state >= shared) return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    if (claim.state >= shared) return kRestart;
+    claim.state = wanted;
+    job().wakeups.supervisor = true;
+    return need_progress("another job in a private folder", job().journal.progress);
+  });
+}
+
 long find_held_name(FileId folder_id, std::string_view text, HeldName& held, struct stat& status) {
   const Ino folder = local_ino(folder_id);
   if (folder == Ino::none || !job().overlay.might_have_name(key_of(folder, text))) return 0;

@@ -18,13 +18,19 @@ bool is_about_path(long error) {
   return error == -ENOENT || error == -ENOTDIR || error == -EACCES || error == -ELOOP;
 }
 
-// `folder` is absolute, and has neither links nor dots.
-Zone zone_of(std::string_view folder) {
-  for (std::string_view list = job().settings.private_folders.text(); !list.empty();) {
+bool is_below_any(std::string_view folder, const Path& roots) {
+  for (std::string_view list = roots.text(); !list.empty();) {
     const std::string_view root = list.substr(0, list.find('\0'));
-    if (is_below(folder, root)) return Zone::own;
+    if (is_below(folder, root)) return true;
     list.remove_prefix(root.size() + 1);
   }
+  return false;
+}
+
+// `folder` is absolute, and has neither links nor dots.
+Zone zone_of(std::string_view folder) {
+  if (is_below_any(folder, job().settings.own_folders)) return Zone::own;
+  if (is_below_any(folder, job().settings.declared_folders)) return Zone::declared;
   if (is_below(folder, "/dev/shm")) return Zone::outside;
   if (is_below(folder, "/proc") || is_below(folder, "/sys")) return Zone::kernel;
   for (const char* system : {"/usr", "/etc", "/dev", "/lib", "/lib64", "/bin", "/sbin"}) {
@@ -225,6 +231,7 @@ long Walk::examine() {
 }
 
 long Walk::finish_on_disk(long result) {
+  AHEAD_PASS(claim_if_declared(target_.zone));
   if (result == 0 && FileId::of(target_.status) == job().settings.temp_folder_id)
     target_.zone = Zone::own;
   if (result == 0 || is_about_path(result)) AHEAD_PASS(note_look_at_name(target_, result));

@@ -32,8 +32,26 @@ int Outside::make(Output& output) {
   // Nobody can tell whether a line of the log or a compiler's temporary file came first.
   if (output.risk != Risk::none) streams_.flush();
   const int error = local_.make(output);
+  if (counts_folders_ && output.group == output.at && output.risk != Risk::check)
+    count_folder_of(output);
   const bool had_room = output.risk == Risk::none && (error == ENOSPC || error == EDQUOT);
   return had_room && reserves_.give_up() ? local_.make(output) : error;
+}
+
+void Outside::count_folder_of(Output& output) {
+  constexpr size_t kMostFolders = 10'000;
+  std::string path = describe_target(output);
+  // A file that the job has created still goes by the name of the place where it waited.
+  if (!path.starts_with('/') || path.ends_with(" (deleted)")) return;
+  path.resize(path.rfind('/'));
+  const std::lock_guard lock(mutex_);
+  if (changed_folders_.size() < kMostFolders || changed_folders_.contains(path))
+    changed_folders_[path]++;
+}
+
+std::map<std::string, uint64_t> Outside::changed_folders() {
+  const std::lock_guard lock(mutex_);
+  return changed_folders_;
 }
 
 void Outside::lose(Output& output, int error) {

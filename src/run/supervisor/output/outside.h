@@ -55,6 +55,11 @@ class Outside {
   // Waits until what was written to streams on the share has been saved.
   void save_to_share() { streams_.save_to_share(); }
 
+  // For --explain: how often the job has changed each local folder that outsiders can see. The
+  // first comes before any effect is made.
+  void count_changed_folders() { counts_folders_ = true; }
+  std::map<std::string, uint64_t> changed_folders();
+
   // These are for the main thread.
   Reserves& reserves() { return reserves_; }
   OutsideReaders& readers() { return local_.readers(); }
@@ -62,6 +67,11 @@ class Outside {
   Spool& spool() { return spool_; }
 
  private:
+  void count_folder_of(Output& output);
+
+  bool counts_folders_ = false;
+  std::mutex mutex_;  // for the next
+  std::map<std::string, uint64_t> changed_folders_;
   OutputLoss& loss_;
   Reserves reserves_;
   Streams streams_;

@@ -22,11 +22,14 @@ bool allocate(int fd, uint64_t bytes) {
 
 }  // namespace
 
-std::vector<ReservePlace> find_reserve_places(int job_memory) {
+std::vector<ReservePlace> find_reserve_places(int job_memory,
+                                              const std::vector<std::string>& private_folders) {
   std::vector<ReservePlace> places;
   DiskReserves& reserves = job().reserves;
   const auto add = [&](uint64_t device, std::string folder) {
-    if (device == job().settings.device || reserves.find(device)) return;
+    if (device == job().settings.device || reserves.find(device) ||
+        places.size() == kMaxDiskReserves)
+      return;
     DiskReserve& reserve = reserves.each[places.size()];
     reserve.device = device;
     places.push_back({&reserve, std::move(folder)});
@@ -43,6 +46,9 @@ std::vector<ReservePlace> find_reserve_places(int job_memory) {
     add(makedev(log.stx_dev_major, log.stx_dev_minor),
         std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd), ignored)
             .parent_path());
+  }
+  for (const std::string& folder : private_folders) {
+    if (struct stat status; ::stat(folder.c_str(), &status) == 0) add(status.st_dev, folder);
   }
   return places;
 }

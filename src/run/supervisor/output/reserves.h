@@ -21,9 +21,10 @@ struct ReservePlace {
   std::string folder;
 };
 
-// Gives the job a reserve for each disk that its temporary folder, standard output and standard
-// error are on. Comes before the first process starts.
-std::vector<ReservePlace> find_reserve_places(int job_memory);
+// Gives the job a reserve for each disk that its temporary folder, standard output, standard error
+// and private folders are on. Comes before the first process starts.
+std::vector<ReservePlace> find_reserve_places(int job_memory,
+                                              const std::vector<std::string>& private_folders);
 
 class Reserves {
  public:

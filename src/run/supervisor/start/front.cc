@@ -181,8 +181,10 @@ void fill_standard_descriptors() {
     null.release();
 }
 
-Result<int> run_ahead(const JobOptions& options, JobClient client, const Signals& signals,
-                      Time start) {
+Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signals, Time start) {
+  auto declared = find_declared_folders(options, client);
+  AHEAD_TRY(declared);
+  options.private_folders = std::move(*declared);
   const TempFolder temp(client.mount);
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)

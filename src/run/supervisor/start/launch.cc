@@ -104,10 +104,12 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   if (struct stat folder; ::stat(temp_folder.c_str(), &folder) == 0)
     settings.temp_folder_id = FileId::of(folder);
   if (char real[PATH_MAX]; ::realpath(temp_folder.c_str(), real)) {
-    settings.private_folders.assign({real, std::strlen(real) + 1});
+    settings.own_folders.assign({real, std::strlen(real) + 1});
     name_staging_folders(temp_folder);
   }
   Dates::start(client.welcome.clock);
+  for (const std::string& folder : options.private_folders)
+    settings.declared_folders.append({folder.c_str(), folder.size() + 1});
   settings.mount.assign(client.mount.point);
   for (const std::string& name : client.welcome.plain_programs)
     settings.plain_programs.append(name + "/");
@@ -190,7 +192,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   auto cache = map_cache();
   AHEAD_TRY(cache);
   fill_settings(options, client, temp_folder, mask);
-  std::vector<ReservePlace> reserve_places = find_reserve_places(kJobFd);
+  std::vector<ReservePlace> reserve_places = find_reserve_places(kJobFd, options.private_folders);
 
   // The new process needs the lock first thing, and so finds itself named.
   const JobLock lock;

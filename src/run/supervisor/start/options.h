@@ -14,6 +14,7 @@ struct JobOptions {
   bool explain = false;
   uint64_t max_undo = kDefaultMaxUndo;
   double chaos = 0;  // the chance that a process's guesses in one batch include a wrong one
+  std::vector<std::string> private_folders;
   std::string stats_file;
   std::string trace_file;
 };
