@@ -126,6 +126,32 @@ def test_two_jobs_never_both_win_a_race(lab, folder, race):
     assert outputs.count("won\n") == 1 or ("$other" in race and "won\n" not in outputs)
 
 
+def test_a_listing_with_held_names_is_a_guess_that_an_outsider_can_fail(lab, folder):
+    stale = Stale(lab, f"""{PAUSE}; cat calm; : >{folder}/ours; names=$(ls {folder}); (exec -a listed sleep 100) >&- &
+        echo $names; read; kill $!""", change=":")
+    eventually(lambda: any("listed\0" in proc_file(pid, "cmdline") for pid in processes(stale.job)), seconds=20)
+    (folder / "theirs").touch()
+    stale.job.tell()
+    assert stale.heal().output == "calm\nours theirs\n"
+
+
+def test_the_end_of_a_held_append_is_a_guess_that_an_outsider_can_fail(lab, folder):
+    (folder / "log").write_text("1")
+    stale = Stale(lab, f"""{PYTHON} -uc "import os; log = os.open('{folder}/log', os.O_WRONLY | os.O_APPEND); print('ready'); input()
+open('calm').read(); os.write(log, b'2'); print(os.lseek(log, 0, os.SEEK_CUR)); os.execvp('cat', ['told'])" """, change=":")
+    eventually(lambda: any("told\0" in proc_file(pid, "cmdline") for pid in processes(stale.job)), seconds=20)
+    local("printf theirs >>log", folder)
+    assert stale.heal().output == "8\n"
+
+
+def test_a_folder_keeps_its_times_for_one_who_has_it_open_while_its_held_names_are_made(lab, folder):
+    """tar says "file changed as we read it" otherwise."""
+    assert lab.client("client", "20ms").run(f"""{PYTHON} -c "import os, time; os.mkdir('guess'); os.mkdir('{folder}/new')
+folder = os.open('{folder}', 0)
+times = lambda: (os.fstat(folder).st_mtime_ns, os.fstat(folder).st_ctime_ns)
+before = times(); time.sleep(0.3); print(times() == before); os.rmdir('{folder}/new'); print(times() == before)" """).output == "True\nFalse\n"
+
+
 def test_a_lock_on_a_new_file_has_one_holder(lab, folder):
     script = f"flock {folder}/lock sh -c 'mkdir {folder}/held && sleep 0.2 && rmdir {folder}/held && echo alone'"
     assert behind_a_cut_link(lab, script, script) == ["alone\n"] * 2

@@ -202,14 +202,16 @@ class LocalOps final : public SeekableOps {
 
   long read_names(int fd, std::span<char> buffer, uint64_t& offset) const override {
     if (descriptor(fd).proc.lists_ids()) return list_proc_folder(fd, buffer, offset);
-    const Descriptor& folder = descriptor(fd);
-    if (folder.zone == Zone::own && job().local.inos.assign(folder.id) != Ino::none) {
+    Descriptor& folder = descriptor(fd);
+    // The kernel does not know the held names. Where there are none, it can do the listing.
+    folder.is_listed_by_us |= offset == 0 && might_have_held_changes(folder.id);
+    if (folder.is_listed_by_us ||
+        (is_own_or_declared(folder.zone) && job().local.inos.assign(folder.id) != Ino::none)) {
       if (offset == kLastCookie) return 0;
       std::span<const FolderEntry> entries;
       AHEAD_PASS(list_local_folder(fd, offset == 0, entries));
       return copy_entries(entries, buffer, offset);
     }
-    // Where others make names too, the kernel lists them all, once ours are there.
     if (offset == 0) AHEAD_PASS(await_held_names(folder.id) ?: note_listing(fd));
     AHEAD_PASS(sys(SYS_lseek, fd, offset, SEEK_SET));
     const long used = sys(SYS_getdents64, fd, buffer.data(), buffer.size());

@@ -4,6 +4,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/facts.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
@@ -38,6 +39,8 @@ long current_offset(int fd, uint64_t& offset) {
   const Descriptor& file = descriptor(fd);
   offset = file.own.offset;
   if (!file.shared) return 0;
+  if (file.kind == Kind::local && file.shared->state.offset == Description::kAtEnd)
+    AHEAD_PASS(note_look_through(fd));
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Description& description = *file.shared;
     AHEAD_PASS(observe_state(description));

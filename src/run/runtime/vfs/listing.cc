@@ -123,7 +123,30 @@ long try_to_list(Ino folder, Ino parent, bool confirmed) {
   return builder.merge(bytes, folder, node, parent);
 }
 
+// Where outsiders make names too, a listing with held names in it is a guess, which the supervisor
+// checks once it has made them.
+long check_listing(FileId folder) REQUIRES_JOB_LOCK {
+  const std::span<char> names = scratch<char>(kMaxRecordData);
+  size_t size = 0;
+  for (const FolderEntry& entry : Builder::entries()) {
+    if (entry.cookie <= 2) continue;
+    const std::string_view name = entry.listed->name();
+    if (size + name.size() >= names.size()) return kMustWait;
+    size += name.copy(&names[size], name.size());
+    names[size++] = '\0';
+  }
+  AHEAD_PASS(admit_effect(Risk::check));
+  LocalChange& check = append_local_change(actor(), Output::Action::check_names,
+                                           {.data = {names.data(), size}}, Risk::check);
+  check.sink = job().sinks.find(folder);
+  check.sink->last_use = check.at;
+  return 0;
+}
+
 long try_to_list_local(int fd, Ino folder) {
+  const bool is_public = !is_private(descriptor(fd));
+  const bool is_noted = is_public && !might_have_held_changes(descriptor(fd).id);
+  if (is_noted) AHEAD_PASS(note_listing(fd));
   Builder builder;
   AHEAD_PASS(builder.reserve(0));
   program().listing.folder = Ino::none;
@@ -155,7 +178,9 @@ long try_to_list_local(int fd, Ino folder) {
   Overlay::Node* node = job().overlay.find(folder);
   if (node) AHEAD_PASS(observe_names(*node));
   if (node && node->now.links == 0) return -ENOENT;
-  return builder.merge(bytes, folder, node, node && node->home ? node->home->folder : parent);
+  AHEAD_PASS(builder.merge(bytes, folder, node, node && node->home ? node->home->folder : parent));
+  if (!is_public) return 0;
+  return node ? check_listing(descriptor(fd).id) : is_noted || is_committed() ? 0 : kMustWait;
 }
 
 long finish_listing(Ino folder) {
@@ -211,7 +236,12 @@ long list_local_folder(int fd, bool afresh, std::span<const FolderEntry>& entrie
   const Ino folder = job().local.inos.assign(descriptor(fd).id);
   AHEAD_CHECK(folder != Ino::none);
   if (afresh || program().listing.folder != folder) {
-    AHEAD_PASS(retry_until_ready([&] { return try_to_list_local(fd, folder); }));
+    const long listed = retry_until_ready([&] { return try_to_list_local(fd, folder); });
+    if (listed == kMustWait) {
+      return wait_until_committed("listing a local folder with held names")
+                 ?: await_held_names(descriptor(fd).id) ?: kRestart;
+    }
+    AHEAD_PASS(listed);
     AHEAD_PASS(finish_listing(folder));
   }
   entries = Builder::entries();

@@ -226,6 +226,35 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes,
                          [&](uint64_t at) { return write_at(fd, file, bytes, at); });
 }
 
+// A folder that others use gets the kernel's times when a held name is made. So the supervisor
+// notes what they then are, and for as long as they stay so, the descriptor shows the ones that it
+// did.
+long steady_folder_times(Descriptor& folder, Target& target) {
+  struct stat& status = target.status;
+  if (!target.has_held_changes && !folder.times_seen.changed) return 0;
+  AHEAD_PASS(await_verdict());
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    const Overlay::Node* node = job().overlay.find(local_ino(folder.id));
+    if (target.has_held_changes != (node != nullptr)) return kRestart;
+    share_description(folder);
+    auto& times = folder.shared->folder_times;
+    if (node && (times.change != node->last_change || times.note <= job().journal.last_rollback)) {
+      LocalChange& note = append_local_change(actor(), Output::Action::note_times, {}, Risk::none);
+      note.opened = folder.shared, note.sink = job().sinks.find(folder.id);
+      times.note = note.sink->last_use = folder.shared->last_use = note.at;
+      const bool is_new = std::exchange(times.change, node->last_change) != node->last_change;
+      if (is_new || !folder.times_seen.changed)
+        folder.times_seen = {to_time(status.st_mtim), to_time(status.st_ctim)};
+    }
+    if (!node && times.note > job().journal.released) return need_progress("held output");
+    if (folder.times_seen.changed && (node || times.real == to_time(status.st_ctim))) {
+      status.st_mtim = to_span(folder.times_seen.modified);
+      status.st_ctim = to_span(folder.times_seen.changed);
+    }
+    return 0;
+  });
+}
+
 // Where the kernel makes a check of rights for us, it goes by the mode that it has.
 bool can_hold_mode(const struct stat& status, mode_t mode) {
   const bool walks_alike = status.st_uid == 0 || !((mode ^ status.st_mode) & (S_IRUSR | S_IXUSR));
@@ -268,10 +297,7 @@ long add_held_changes(Target& target) {
 // is made. It does the same around the listing of a folder, whose time of change moves too.
 long steady_change_time(Descriptor& file, Target& target) {
   struct stat& status = target.status;
-  if (file.is_folder && !is_private(file) && job().sinks.might_have(file.id)) {
-    AHEAD_PASS(await_held_names(file.id));
-    return sys(SYS_fstat, target.fd, &status);
-  }
+  if (file.is_folder && !is_private(file)) return steady_folder_times(file, target);
   const Time modified = to_time(status.st_mtim);
   if (file.times_seen.changed && file.times_seen.modified == modified) {
     status.st_ctim = to_span(file.times_seen.changed);
@@ -419,8 +445,11 @@ long sync_local(int fd, const Descriptor& file) {
 long size_after_local_append(const Descriptor& file, std::optional<uint64_t>& size) {
   Overlay::Node* node = job().overlay.find(local_ino(file.id));
   const Position append = file.shared->written.at();
-  // Nothing could confirm that no outsider appends first, except where only the job makes files.
-  if (!is_private(file) || !node || node->last_change != append ||
+  // Where an outsider could append first, a check of the file's size must come after the append.
+  const Position check = actor().last_check;
+  const bool is_checked =
+      file.logged_at == check && check > std::max(append, job().journal.last_boundary());
+  if (!(is_private(file) || is_checked) || !node || node->last_change != append ||
       append <= job().journal.last_rollback)
     return 0;
   AHEAD_PASS(observe_file(*node));

@@ -5,6 +5,7 @@
 
 #include <cstdio>
 
+#include "base/durable.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -134,6 +135,22 @@ int sync(const LocalChange& change) {
   return opened ? error_of(::fsync(opened.get())) : errno;
 }
 
+int check_names(const LocalChange& check) {
+  auto names = list_folder(link_to(check.sink->fd));
+  if (!names) return names.error().code;
+  std::vector<std::string> seen;
+  for (std::string_view rest = check.mutation.data; !rest.empty();
+       rest.remove_prefix(seen.back().size() + 1))
+    seen.emplace_back(rest.substr(0, rest.find('\0')));
+  std::ranges::sort(*names), std::ranges::sort(seen);
+  return *names == seen ? 0 : ESTALE;
+}
+
+void note_times(const LocalChange& note) {
+  if (struct stat status; ::fstat(note.sink->fd, &status) == 0)
+    note.opened->folder_times.real = to_time(status.st_ctim);
+}
+
 void close_description(Description& description) {
   const Fd closing(description.kernel_fd.exchange(-1));
 }
@@ -187,6 +204,8 @@ int LocalEffects::test(std::span<Output* const> group) {
 int LocalEffects::make(Output& output) {
   LocalChange& change = *as_local_change(output);
   if (change.action == Action::check_local) return flush(), 0;  // see Releaser
+  if (change.action == Action::check_names) return check_names(change);
+  if (change.action == Action::note_times) return flush(), note_times(change), 0;
   if (change.action == Action::lock_local) return flush(), lock(change);
   if (change.action == Action::close_local) {
     flush();
