@@ -7,18 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kFewestBlocks = 16;  // less is not worth a second connection
 constexpr auto kRestAfterFailure = 5s;
 constexpr auto kIdlePing = 2s;
 // A crowd spreads its dials out, since a handshake costs a server a millisecond or two.
 constexpr auto kTimePerDial = 4ms;
 constexpr size_t kFoldersPerWatch = 64 * 1024;
-
-bool is_large(const Request::Question& question) {
-  const auto* content = std::get_if<FetchContent>(&question);
-  return content && content->parts == FetchContent::Parts::leaves &&
-         content->ranges.size() >= kFewestBlocks;
-}
 
 }  // namespace
 
@@ -40,16 +33,15 @@ void Replica::end() {
   hang_up();
 }
 
-bool Replica::takes(const Request::Question& question) {
-  if (sequencer_.empty() || !any_server_answers(question)) return false;
+bool Replica::takes(const Request& request) {
+  if (sequencer_.empty() || !any_server_answers(request.question)) return false;
   if (stream_) return streaming_;
-  if (!is_large(question)) return false;
+  if (!request.bulk) return false;
   // Not sooner, since some servers may then have yet to say that they are of another group.
   if (chosen_.empty()) {
     const std::vector<std::string> all = options_.servers();
     chosen_ = all.empty() ? sequencer_ : all[random_() % all.size()];
   }
-  if (chosen_ == sequencer_) return false;
   if (!connection_ && Clock::now() >= next_dial_) dial_one();
   return open_;
 }
@@ -96,10 +88,12 @@ uint64_t Replica::bytes_received() const {
 }
 
 void Replica::dial_one() {
-  std::vector<std::string> others = options_.servers();
-  std::erase(others, sequencer_);
-  if (others.empty()) return;
-  if (stream_) chosen_ = others[random_() % others.size()];
+  if (stream_) {
+    std::vector<std::string> others = options_.servers();
+    std::erase(others, sequencer_);
+    if (others.empty()) return;
+    chosen_ = others[random_() % others.size()];
+  }
   connection_ = dial(io_, options_.tls, chosen_,
                      {.on_open = [this] { opened(); },
                       .on_message = [this](std::string bytes) { receive(bytes); },
@@ -133,7 +127,11 @@ void Replica::receive(const std::string& bytes) {
 void Replica::on_reply(Reply reply) {
   const auto found = requests_.find(reply.id);
   if (found == requests_.end()) return;
-  note_watched(folders_told(reply));
+  if (std::vector<Ino> folders = folders_told(reply); stream_) {
+    note_watched(folders);
+  } else if (!folders.empty()) {
+    options_.tell_sequencer(Watch{std::move(folders)});
+  }
   if (reply.more) return found->second.on_reply(std::move(reply));
   const Open open = std::move(requests_.extract(found).mapped());
   if (requests_.empty()) awaited_since_.reset();

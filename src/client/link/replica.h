@@ -1,6 +1,8 @@
-// Reads from a server that is not the sequencer, so that reading spreads over all of them. It takes
-// the blocks of large files; and if the sequencer is crowded, every fetch and the change stream.
-// Whatever that server refuses, or is slow with, goes back to the sequencer.
+// A second connection, for what is fetched in bulk. TCP delivers in order, so on the first a verdict
+// would wait for every lost packet of a download to be sent again. It goes to any server, so that
+// reading spreads over all of them. If the sequencer is crowded it goes to a follower, and takes
+// every fetch and the change stream. Whatever that server refuses, or is slow with, goes back to the
+// first connection.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -37,7 +39,7 @@ class Replica {
   void end();
 
   // Whether to ask() this now. If only a connection is lacking, one is begun for next time.
-  bool takes(const Request::Question& question);
+  bool takes(const Request& request);
   void ask(Request request, Session::OnReply on_reply);
   // Sends a message that has no answer, if there is a connection.
   void tell(const ToServer& message) {
