@@ -57,7 +57,8 @@ void Link::route(const std::shared_ptr<Asking>& asking) {
   Request request{.question = asking->question,
                   .bulk = asking->lane == Lane::bulk,
                   .wants_office_keys = options_.wants_office_keys};
-  if (options_.spreads && replica_.takes(request)) return replica_.ask(std::move(request), std::move(take));
+  if (options_.spreads && replica_.takes(request))
+    return replica_.ask(std::move(request), std::move(take));
   ask_sequencer(std::move(request), std::move(take));
 }
 

@@ -1,8 +1,8 @@
-// A second connection, for what is fetched in bulk. TCP delivers in order, so on the first a verdict
-// would wait for every lost packet of a download to be sent again. It goes to any server, so that
-// reading spreads over all of them. If the sequencer is crowded it goes to a follower, and takes
-// every fetch and the change stream. Whatever that server refuses, or is slow with, goes back to the
-// first connection.
+// A second connection, for what is fetched in bulk. TCP delivers in order, so on the first a
+// verdict would wait for every lost packet of a download to be sent again. It goes to any server,
+// so that reading spreads over all of them. If the sequencer is crowded it goes to a follower, and
+// takes every fetch and the change stream. Whatever that server refuses, or is slow with, goes back
+// to the first connection.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

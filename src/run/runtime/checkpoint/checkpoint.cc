@@ -8,6 +8,7 @@
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 #include "run/runtime/mm/access.h"
 
@@ -49,6 +50,7 @@ class Uninherited {
     timers_.restore();
     plan_redelivery();
     program().used_before = used_;
+    trap_processor_clocks();
     process().raised = raised_;
     process().reaps_automatically = reaps_automatically_;
   }

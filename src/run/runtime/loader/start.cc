@@ -5,6 +5,7 @@
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/loader/first.h"
 #include "run/runtime/loader/load.h"
 #include "run/runtime/loader/plain_program.h"
@@ -55,6 +56,7 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
   const std::optional<Launch::Again> again = launch.again;
   if (again) {
     mine.used_before = again->used;
+    trap_processor_clocks();
     process().raised = again->raised;
     process().reaps_automatically = again->reaps_automatically;
   }

@@ -220,9 +220,10 @@ long install_filter() {
   filter.when(MAP_ANONYMOUS, 1);
   filter.give(SECCOMP_RET_ALLOW);
 
-  // Only the clocks of processor time need us.
-  constexpr clockid_t kPlainClocks[] = {CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW,
-                                        CLOCK_BOOTTIME};
+  // Only a clock that names a process needs us, until a rollback: see trap_processor_clocks().
+  constexpr clockid_t kPlainClocks[] = {CLOCK_REALTIME,           CLOCK_MONOTONIC,
+                                        CLOCK_MONOTONIC_RAW,      CLOCK_BOOTTIME,
+                                        CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID};
   filter.when(SYS_clock_gettime, 1 + 2 * std::size(kPlainClocks));
   filter.load(offsetof(seccomp_data, args[0]));
   for (const clockid_t clock : kPlainClocks) {
@@ -251,6 +252,25 @@ long trap_all_memory_calls() {
   program().traps_all_memory_calls = true;
   program().note_untracked_state();
   return 0;
+}
+
+void trap_processor_clocks() {
+  // A filter outlives fork and execve, and only so many fit. So it tells that it is there.
+  constexpr clockid_t kProbe = 0x7ffffffe;
+  if (timespec unused; sys(SYS_clock_gettime, kProbe, &unused) == -EEXIST) return;
+  Filter filter;
+  filter.load(offsetof(seccomp_data, arch));
+  filter.when(AUDIT_ARCH_X86_64, 7);
+  filter.load(offsetof(seccomp_data, nr));
+  filter.when(SYS_clock_gettime, 5);
+  filter.load(offsetof(seccomp_data, args[0]));
+  filter.when(kProbe, 1);
+  filter.give(SECCOMP_RET_ERRNO | EEXIST);
+  filter.unless(CLOCK_PROCESS_CPUTIME_ID, 2);
+  filter.unless(CLOCK_THREAD_CPUTIME_ID, 1);
+  filter.give(SECCOMP_RET_ALLOW);
+  filter.trap_unless_from_runtime();
+  AHEAD_CHECK(filter.install() == 0);
 }
 
 void print_table() {
