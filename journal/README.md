@@ -97,4 +97,5 @@ three entries below are the place to start.
 | [chance-failures](chance-failures.md) | Which tests fail one run in fifty, and was the test or the system wrong? |
 | [read-through](read-through.md) | What was still wrong after all those tests, and which questions found it? |
 | [shared-hosts](shared-hosts.md) | How can one mount and one cache serve users who do not trust each other? |
+| [lossy-links](lossy-links.md) | What does packet loss cost a build, and a verdict? |
 | [deployment](deployment.md) | What went wrong when we installed it from the guide? |

@@ -31,7 +31,8 @@ queue too. A ping's round trip at 60 ms, while a bulk sender fills the link:
 | 100 Mbit/s, with `TCP_NOTSENT_LOWAT` at 64 KiB | 79 | 83 |
 | 1 Gbit/s, the same | 68 | 70 |
 
-The price: on a real link, a lost packet of a download also delays verdicts. We have not measured that.
+The price: on a real link, a lost packet of a download also delays verdicts. Downloads have since
+[got a connection of their own](lossy-links.md).
 
 ## Each message is compressed alone
 
