@@ -144,3 +144,15 @@ def test_credentials_from_host_add_mount_as_from_fstab(lab, centre):
     config.write_text(config.read_text().replace("/var/cache/aheadfs-host", str(lab.scratch / "cache")))
     local(f"AHEAD={BIN}/ahead {ROOT}/packaging/mount.aheadfs {config} {host.mount} >/dev/null 2>&1")
     assert Login(host, ALICE).run("touch file; stat -c %u file").output == f"{ALICE}\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_the_certificate_limits_which_volumes_the_host_uses(lab, centre):
+    lab.volume("create", "open", group=2), lab.volume("create", "secret", group=2)
+    centre.plain("echo yes >open/file; echo no >secret/file")
+    alice = Login(lab.shared_host("farm", policy="host;volumes=1;local-users"), ALICE)
+    for how in (alice.plain, alice.run):
+        assert how("cat open/file | tee copy").output == "yes\n"
+        refused = how("cat secret/file", status=None)
+        assert refused.status != 0 and refused.output == ""
+    assert alice.run("cat open/file").output == "yes\n"
