@@ -63,6 +63,11 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
 
     auto swept = sweep(store, stopping_);
     while (!swept && swept.error().code == EAGAIN && rest(10ms)) swept = sweep(store, stopping_);
+    if (!swept && swept.error().code == ENOSPC) {
+      log_warning("cannot sweep: ", swept.error().message);
+      rest(every);
+      continue;
+    }
     if (!swept) return;
     log_info("swept ", format_size(swept->dead_bytes), " of dead chunks, and checked ",
              format_size(swept->live_bytes));

@@ -163,6 +163,8 @@ void Store::drop_snapshot() {
 
 bool Store::has_stuck_read() { return database_->reads.finds_one_stuck(); }
 
+const std::string& Store::folder() const { return database_->db().GetName(); }
+
 Space Store::space() const {
   struct statvfs disk {};
   ::statvfs(database_->db().GetName().c_str(), &disk);

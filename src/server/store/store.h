@@ -46,6 +46,7 @@ class Store {
   // See ReadWatch::finds_one_stuck().
   bool has_stuck_read();
 
+  const std::string& folder() const;
   Space space() const;
   uint64_t chunk_bytes() const;                      // on disk, garbage included
   uint64_t bytes_applied() const { return bytes_; }  // since it was opened

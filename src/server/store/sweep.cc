@@ -4,12 +4,10 @@
 
 #include "fs/content/walk.h"
 #include "server/store/history.h"
+#include "server/store/marks.h"
 
 namespace ahead::server {
 namespace {
-
-// The start of each live chunk's hash, sorted. A collision only keeps a dead chunk.
-using Marks = std::vector<size_t>;
 
 // Gives `visit` each inode that is live or that some snapshot shows, and erases the rest of the
 // history. A failure to erase leaves the state unsound.
@@ -43,50 +41,45 @@ Marks mark(Store& store, const State& state, const std::atomic<bool>& stop) {
   // A hundred snapshots of a disk image share nearly all of its tree, which is walked only once.
   constexpr size_t kMostEntered = 1 << 20;
   absl::flat_hash_set<std::pair<decltype(Hash::bytes), int>> entered;
-  Marks marks;
+  Marks marks(store.folder());
   for_each_needed_inode(store, state, stop, [&](const Inode& inode) {
     if (entered.size() > kMostEntered) entered.clear();
     TreeWalk walk(inode.content, inode.size);
     while (const auto node = walk.next()) {
-      marks.push_back(std::hash<Hash>{}(node->hash));
+      marks.add(node->hash);
       if (node->height == 0 || !entered.emplace(node->hash.bytes, node->height).second) continue;
       if (const auto index = state.chunk(node->hash)) walk.enter(*node, *index);
     }
   });
-  std::ranges::sort(marks);
   return marks;
 }
 
-bool is_marked(const Marks& marks, const Hash& hash) {
-  return std::ranges::binary_search(marks, std::hash<Hash>{}(hash));
-}
-
 // Also checks the live chunks that are kept as patches.
-Marks mark_bases(Store& store, const State& state, const Marks& live,
-                 const std::atomic<bool>& stop) {
-  Marks marks;
+Marks mark_bases(Store& store, const State& state, Marks& live, const std::atomic<bool>& stop) {
+  Marks marks(store.folder());
+  live.rewind();
   state.scan(prefix_of(Table::patches), {}, [&](std::string_view key, std::string_view) {
-    if (!is_marked(live, hash_of(key))) return !stop;
+    if (!live.has(hash_of(key))) return !stop;
+    if (!live.status()) return false;
     const auto chunk = store.sound_chunk(hash_of(key));
     if (!chunk) store.mend(hash_of(key));
-    if (chunk) std::ranges::transform(chunk->bases, std::back_inserter(marks), std::hash<Hash>{});
+    if (chunk) std::ranges::for_each(chunk->bases, std::bind_front(&Marks::add, &marks));
     return !stop && state.sound();
   });
-  std::ranges::sort(marks);
   return marks;
 }
 
 Result<Swept> erase_unmarked(Store& store, const State& state, const std::atomic<bool>& stop) {
   constexpr size_t kErasedAtOnce = 1024;
-  const Marks live = mark(store, state, stop), bases = mark_bases(store, state, live, stop);
+  Marks live = mark(store, state, stop), bases = mark_bases(store, state, live, stop);
   Swept swept;
   std::vector<Hash> dead;
   const auto visit = [&](std::string_view key, std::string_view bytes) {
     if (stop || !state.sound()) return false;  // the marks may be incomplete
     const Hash hash = hash_of(key);
-    const bool is_live = is_marked(live, hash);
+    const bool is_live = live.has(hash);
     if (is_live && table_of(key) == Table::chunks && hash_chunk(bytes) != hash) store.mend(hash);
-    if (is_live || is_marked(bases, hash)) {
+    if (is_live || bases.has(hash)) {
       swept.live_bytes += bytes.size();
       return true;
     }
@@ -94,9 +87,16 @@ Result<Swept> erase_unmarked(Store& store, const State& state, const std::atomic
     dead.push_back(hash);
     return dead.size() < kErasedAtOnce || store.erase_chunks(std::exchange(dead, {}));
   };
-  for (const Table table : {Table::patches, Table::chunks}) state.scan(prefix_of(table), {}, visit);
+  for (const Table table : {Table::patches, Table::chunks}) {
+    live.rewind();
+    bases.rewind();
+    if (live.status() && bases.status()) state.scan(prefix_of(table), {}, visit);
+  }
   if (!state.sound()) return Error{EIO, "the store is damaged"};
   if (stop) return Error{ECANCELED, "stopped"};
+  for (const Marks* marks : {&live, &bases}) {
+    if (!marks->status()) return Error{ENOSPC, marks->status().error().message};
+  }
   AHEAD_TRY(store.erase_chunks(dead));
   return swept;
 }

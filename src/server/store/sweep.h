@@ -14,7 +14,8 @@ struct Swept {
 // Erases the chunks that no inode or snapshot leads to, and checks every other against its hash,
 // while entries go on being applied. An entry carries each chunk that it newly refers to, even one
 // that the store has, so whatever was dead at the snapshot and has not been written since is still
-// dead. EAGAIN if this is a bad moment, ECANCELED once `stop` is set.
+// dead. EAGAIN if this is a bad moment, ECANCELED once `stop` is set, ENOSPC if it cannot keep
+// its marks on the disk.
 Result<Swept> sweep(Store& store, std::atomic<bool>& stop);
 
 }  // namespace ahead::server
