@@ -32,6 +32,7 @@ void Warmer::advance(int error) {
   if (std::exchange(advancing_, true)) return;  // a want was answered at once
   if (progress_.stage == Stage::names) fetch_names();
   if (progress_.stage == Stage::names && in_flight_ == 0) survey();
+  if (progress_.stage == Stage::names) fetch_names();
   if (progress_.stage == Stage::content) fetch_content();
   if (progress_.stage == Stage::content && in_flight_ == 0) progress_.stage = Stage::done;
   advancing_ = false;
@@ -60,6 +61,11 @@ void Warmer::survey() {
   progress_ = {.stage = Stage::content};
   std::unordered_set<Ino> seen;
   for (std::deque<Ino> left{top_}; !left.empty() && progress_.bytes <= capacity; left.pop_front()) {
+    // A tree that is fetched stops at other volumes, which need a round of their own.
+    if (is_volume_root(left.front()) && left.front() != top_ &&
+        entered_.insert(left.front()).second) {
+      folders_.push_back(left.front());
+    }
     const auto inode = index.last_known(left.front());
     if (!inode || !seen.insert(inode->ino).second) continue;
     index.for_each_name(inode->ino, [&](const NameFact& name) { left.push_back(name.ino); });
@@ -81,7 +87,11 @@ void Warmer::survey() {
     }
     progress_.missing_bytes += inode->size;
   }
-  if (progress_.bytes > capacity) {
+  if (!folders_.empty()) {
+    progress_ = {.stage = Stage::names, .files = seen.size()};
+    small_.clear();
+    large_.clear();
+  } else if (progress_.bytes > capacity) {
     fail("it holds more than the cache's " + format_size(capacity) + ": raise cache_size");
   }
 }

@@ -30,6 +30,7 @@ class Warmer : public std::enable_shared_from_this<Warmer> {
   WarmProgress progress_;
   Ino top_{};
   std::deque<Ino> folders_;
+  std::unordered_set<Ino> entered_;  // the roots of volumes below `top_`
   std::deque<Ino> small_;
   std::deque<Want> large_;  // in pieces
   size_t in_flight_ = 0;

@@ -98,6 +98,9 @@ Result<Ino> Conveyor::new_ino(Ino folder) {
 
 Status Conveyor::add(Mutation mutation, const std::string& path) {
   mutation.time = wall_time().count() + welcome_.clock_offset;
+  // A batch changes one volume.
+  if (std::exchange(volume_, volume_of(mutation)) != volume_of(mutation) && steps_.count() > 0)
+    send_batch();
   steps_.add(mutation);
   paths_.push_back(path);
   cost_.add(mutation);

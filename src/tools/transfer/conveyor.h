@@ -76,6 +76,7 @@ class Conveyor {
   std::function<void(Reply)> take_reply_;
 
   StepWriter steps_;
+  VolumeId volume_{};  // of those
   BatchCost cost_;
   std::vector<std::string> paths_;
   uint64_t last_batch_ = 0;

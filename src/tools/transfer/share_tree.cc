@@ -204,8 +204,15 @@ Status ShareTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
 }
 
 Status ShareTree::set_attributes(const TreeEntry& entry, const Inode& like) {
+  // A folder with volumes below it can get another mode or owner only through the mount.
+  const Inode& now = entry.inode;
+  const bool keeps_wall =
+      now.is_folder() &&
+      std::tie(now.mode, now.uid, now.gid) == std::tie(like.mode, like.uid, like.gid) &&
+      now.links > 0;
   return conveyor_->add({.verb = Verb::set_attributes,
-                         .flags = Mutation::kSetAll,
+                         .flags = keeps_wall ? Mutation::kSetAtime | Mutation::kSetMtime
+                                             : uint32_t{Mutation::kSetAll},
                          .ino = entry.inode.ino,
                          .mode = like.mode,
                          .uid = like.uid,
