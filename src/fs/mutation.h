@@ -36,7 +36,8 @@ struct Mutation {
     kTimesAreNow = 1 << 9,  // a touch, which needs only the right to write
     kFlock = 1 << 10,       // flock locks and fcntl locks do not conflict with each other
     kMapped = 1 << 11,      // a lock on part of a file that its owner has mapped for writing
-    kOnlyTests = 1 << 12,   // a lock that is refused as any other, but not taken
+    kOnlyTests =
+        1 << 12,  // a lock that is refused as any other, but not taken; also see WallChange
     kMtimeIsNow = 1 << 13,  // as in `touch -m`, which only the owner may do
     kHasAuthor = 1 << 14,  // without it, a mutation follows from all that came before in its stream
     kUndated = 1 << 15,    // it need not be taken to have happened at its batch's date

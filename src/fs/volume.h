@@ -2,6 +2,8 @@
 // number names its volume, so anybody can tell where a step belongs without looking anything up.
 #pragma once
 
+#include <cerrno>
+
 #include "fs/guess.h"
 #include "fs/mutation.h"
 
@@ -32,6 +34,9 @@ constexpr Ino root_of(VolumeId volume) {
   return in_volume(volume, static_cast<uint64_t>(Ino::root));
 }
 constexpr bool is_volume_root(Ino ino) { return ino == root_of(volume_of(ino)); }
+
+// A refusal that no program sees: see WallChange in wire/protocol/volumes.h.
+inline constexpr int kWallIsChanging = EL2NSYNC;
 
 // The one volume whose sequencer plays a step. The name of a volume's root belongs to the volume
 // above, and the root's inode and its ".." to its own.

@@ -3,7 +3,7 @@ import json
 import urllib.request
 
 import pytest
-from harness import PYTHON, ahead, eventually
+from harness import PYTHON, ahead, eventually, local
 from harness.writer import Writer
 
 TWO_SINGLE_SERVERS = pytest.mark.lab(servers=2, groups=2)
@@ -92,6 +92,40 @@ def test_the_folders_above_a_volume_are_its_walls_too(lab):
     lab.server(2, "kill")
     lab.server(2, "start")
     eventually(lambda: "refused alice" in lab.logs()["server-2"])
+
+
+@TWO_SINGLE_SERVERS
+@pytest.mark.parametrize("run", ["plain", "run"])
+def test_a_wall_above_a_volume_has_changed_everywhere_when_the_call_returns(lab, run):
+    root = lab.client("root", user="0:0")
+    root.plain("chmod 755 .; mkdir project; chown 1001:500 project")
+    lab.volume("create", "project/rtl", group=2)
+    lab.volume("create", "project/rtl/deep", group=1)
+    alice, bob = lab.client("alice", user=ALICE), lab.client("bob", user=BOB)
+    numbers = alice.plain("cd project/rtl; echo secret | tee f >deep/f; stat -c .ahead-inodes/%i f deep/f").output.split()
+    for mode in "755", "750", "755", "700":
+        getattr(alice, run)(f"chmod {mode} project")
+        for path in *numbers, "project/rtl/f", "project/rtl/deep/f":
+            assert bob.plain(f"cat {path}", status=None).output == "secret\n" * (mode == "755"), (mode, path)
+    assert "not permitted" in getattr(bob, run)("chmod 755 project", status=1).errors
+    getattr(root, run)(f"chown 1002 project; {PYTHON} -c 'import os; os.setxattr(\"project\", \"user.a\", b\"b\")'")
+    assert bob.run(f"cat project/rtl/f {numbers[1]}").output == "secret\n" * 2
+    alice.plain(f"cat {numbers[0]}", status=1)
+
+
+@TWO_SINGLE_SERVERS
+def test_trees_are_imported_warmed_and_exported_across_volumes(lab):
+    ann = lab.client("ann")
+    ann.plain("mkdir top")
+    lab.volume("create", "top/v", group=2)
+    local("mkdir -p in/v/sub; seq 50000 >in/v/sub/f; echo a >in/a; echo z >in/z", lab.scratch)
+    ahead(f"import {lab.scratch}/in {ann.mount}/top")
+    bob = lab.client("bob")
+    ahead(f"warm {bob.mount}/top")
+    received = bob.wire_bytes()[1]
+    ahead(f"export {bob.mount}/top {lab.scratch}/out")
+    assert bob.wire_bytes()[1] - received < 20_000
+    local("diff -r in out", lab.scratch)
 
 
 @pytest.mark.lab(servers=6, groups=2)

@@ -1,5 +1,9 @@
 #include "client/fuse/share.h"
 
+#include <thread>
+
+#include "base/clock.h"
+
 namespace ahead::client::mount {
 
 Result<Inode> Share::inode(Ino ino, bool fresh) {
@@ -60,6 +64,38 @@ std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards) {
     promise->set_value(std::move(verdict));
   });
   return future;
+}
+
+Status Share::change_access(const Mutation& mutation, const std::function<Status()>& attempt) {
+  using namespace std::chrono_literals;
+  const auto is_pending = [](const Status& made) {
+    return !made && made.error().code == kWallIsChanging;
+  };
+  Status made = attempt();
+  if (!is_pending(made)) return made;
+
+  const auto test = [this](Mutation tested) -> Status {
+    tested.flags |= Mutation::kOnlyTests;
+    StepWriter steps;
+    steps.add(tested);
+    const Result<Verdict> verdict = submit(std::move(steps)).get();
+    AHEAD_TRY(verdict);
+    return passed(*verdict) ? Status() : Error{first_error(*verdict) ?: EIO};
+  };
+  // Beyond this, the group of some volume below is taken to be down.
+  const auto patience = 15s + 8 * std::chrono::nanoseconds(client_.round_trip());
+  for (const auto end = Clock::now() + patience; is_pending(made); made = attempt()) {
+    if (Clock::now() > end) return Error{EBUSY};
+    AHEAD_TRY(test(mutation));
+    std::this_thread::sleep_for(20ms);
+  }
+  AHEAD_TRY(made);
+  const Mutation nothing{.verb = Verb::set_attributes, .ino = mutation.ino};
+  for (const auto end = Clock::now() + patience; is_pending(made = test(nothing));) {
+    if (Clock::now() > end) return Error{EIO};
+    std::this_thread::sleep_for(20ms);
+  }
+  return made;
 }
 
 Result<Stream> Share::take_stream() {

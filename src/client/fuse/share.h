@@ -59,6 +59,10 @@ class Share {
   // It must hold no lock, await no verdict and have met no error.
   void give_back(Stream stream);
 
+  // For a mutation of an inode's mode, owner or xattrs, which `attempt` sends. If that is a folder
+  // with volumes below it, this takes the steps of a WallChange, and so may call it many times.
+  Status change_access(const Mutation& mutation, const std::function<Status()>& attempt);
+
  private:
   Client& client_;
   const CacheView cache_;

@@ -63,13 +63,17 @@ Status put(Request& request, Ino ino, const char* name, std::optional<std::strin
     if (value) all->push_back({name, std::string(*value)});
 
     const std::string bytes = encode_xattrs(*all);
-    StepWriter steps;
-    steps.add(guess_about(*inode, Aspect::access));
-    steps.add({.verb = Verb::set_xattrs, .time = share.client().now(), .ino = ino, .data = bytes});
-    const Result<Verdict> verdict = share.submit(std::move(steps)).get();
-    AHEAD_TRY(verdict);
-    if (passed(*verdict)) return {};
-    if (const int error = first_error(*verdict)) return Error{error};
+    const Mutation change{
+        .verb = Verb::set_xattrs, .time = share.client().now(), .ino = ino, .data = bytes};
+    Status made = share.change_access(change, [&]() -> Status {
+      StepWriter steps;
+      steps.add(guess_about(*inode, Aspect::access));
+      steps.add(change);
+      const Result<Verdict> verdict = share.submit(std::move(steps)).get();
+      AHEAD_TRY(verdict);
+      return passed(*verdict) ? Status() : Error{first_error(*verdict) ?: ERESTART};
+    });
+    if (made || made.error().code != ERESTART) return made;
   }
 }
 

@@ -436,6 +436,9 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
     Reply reply = caller.is_server || (caller.backs_up && only_reads)
                       ? manage_volumes(state_, *order)
                       : Reply{.error = EACCES};
+    if (const auto* update = std::get_if<UpdateGhost>(&order->order); update && !reply.error) {
+      read_leases_.wall_changed(update->folder.inode.ino);
+    }
     reply.id = id;
     return reply;
   }

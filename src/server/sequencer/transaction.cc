@@ -8,6 +8,7 @@
 #include "fs/blocks.h"
 #include "server/sequencer/locks.h"
 #include "server/sequencer/number_leases.h"
+#include "server/sequencer/volume_orders.h"
 #include "wire/protocol/steps.h"
 #include "wire/protocol/xattrs.h"
 
@@ -176,7 +177,7 @@ int Transaction::make(const Mutation& proposed) {
       return error;
   }
 
-  if (changes_pinned_folder(planned, proposed)) return EBUSY;
+  if (const auto outcome = guard_pinned_folders(state_, planned, proposed)) return *outcome;
 
   date_check_.check(last_mutation_, proposed, planned);
   const Mutation mutation = stamper_.stamp(proposed, planned);
@@ -230,17 +231,6 @@ int Transaction::check_new_ino(Ino ino) {
   if (is_volume_root(ino)) return is_server_ && ino != Ino::root && !state_.find(ino) ? 0 : EINVAL;
   const bool is_ours = is_leased_to(state_, number_within_volume(ino), user_.uid);
   return is_ours && !state_.find(ino) ? 0 : EINVAL;
-}
-
-// The volumes below such a folder have copies of its place, mode and owner, which must stay true.
-bool Transaction::changes_pinned_folder(const Plan& plan, const Mutation& mutation) {
-  if (mutation.verb != Verb::rename && mutation.verb != Verb::set_attributes &&
-      mutation.verb != Verb::set_xattrs)
-    return false;
-  return std::any_of(plan.touches, plan.touches + plan.touch_count, [&](const Touch& touch) {
-    return (touch.role == Touch::Role::named || touch.changes_access) &&
-           state_.find(touch.ino)->newest_below != VolumeId::root;
-  });
 }
 
 int Transaction::check_original(const Mutation& mutation) {

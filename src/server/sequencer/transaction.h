@@ -77,7 +77,6 @@ class Transaction final : private View {
   int make(const Mutation& proposed);
   bool takes_room(const Mutation& mutation);
   int check_new_ino(Ino ino);
-  bool changes_pinned_folder(const Plan& plan, const Mutation& mutation);
   int check_original(const Mutation& mutation);
   void copy(const InodeRow& original, Ino ino);
   int lock(const Mutation& mutation);

@@ -2,10 +2,34 @@
 
 #include <dirent.h>
 
-#include "fs/rules.h"
-
 namespace ahead::server {
 namespace {
+
+using Stage = WallChange::Stage;
+
+WallChange wall_change_in(StateCache& state) {
+  const WallChange* const row = state.find(wall_change_key());
+  return row ? *row : WallChange{};
+}
+
+int guard_wall(StateCache& state, const Touch& touch, const Mutation& mutation) {
+  const WallChange present = wall_change_in(state);
+  const bool is_its = present.stage != Stage::over && present.folder == touch.ino;
+  if (!touch.changes_access) return is_its ? kWallIsChanging : 0;
+  Inode after = state.find(touch.ino)->inode;
+  edit(after, touch, mutation);
+  const Wall wall{after.mode, after.uid, after.gid};
+  if (mutation.has(Mutation::kOnlyTests)) {
+    if (present.stage == Stage::over) {
+      state.change(wall_change_key()) =
+          WallChange{present.number + 1, Stage::proposed, touch.ino, wall};
+    }
+    return 0;
+  }
+  if (!is_its || present.stage != Stage::allowed || present.wall != wall) return kWallIsChanging;
+  state.change(wall_change_key())->stage = Stage::settling;
+  return 0;
+}
 
 Reply obey(StateCache& state, const ReadVolumeTable&) {
   const VolumeTable* const table = state.find(volume_table_key());
@@ -38,6 +62,10 @@ Reply obey(StateCache& state, const PinFolders& order) {
       return {.error = ENOENT};
     }
     if (inheritance.above.size() == kMaxVolumeDepth) return {.error = ENAMETOOLONG};
+    if (const WallChange change = wall_change_in(state);
+        change.stage != Stage::over && change.folder == at) {
+      return {.error = EAGAIN};
+    }
     inheritance.above.push_back({row->inode, row->named_at});
     if (is_volume_root(at)) break;
   }
@@ -68,15 +96,58 @@ Reply obey(StateCache& state, const AnchorVolume& order) {
   for (const Ancestor& folder : inheritance.above) {
     state.change(name_key(folder.inode.ino, folder.name_below)) =
         NameRow{std::exchange(below, folder.inode.ino), DT_DIR};
-    state.change(inode_key(folder.inode.ino)) =
-        InodeRow{.inode = folder.inode, .named_at = folder.named_at, .is_ghost = true};
+    // A WallChange may have come since the folder was pinned.
+    std::optional<InodeRow>& ghost = state.change(inode_key(folder.inode.ino));
+    if (ghost && ghost->inode.access_version >= folder.inode.access_version) continue;
+    ghost = InodeRow{.inode = folder.inode, .named_at = folder.named_at, .is_ghost = true};
   }
   state.change(inode_key(root.ino)) = InodeRow{.inode = root, .homes = {{root.parent, 1}}};
   state.keep();
   return {};
 }
 
+Reply obey(StateCache& state, const AdvanceWallChange& order) {
+  const WallChange present = wall_change_in(state);
+  if (present.number != order.number || present.stage != order.from) return {};
+  state.change(wall_change_key())->stage = order.to;
+  state.keep();
+  return {};
+}
+
+Reply obey(StateCache& state, const UpdateGhost& order) {
+  const Ino ino = order.folder.inode.ino;
+  if (volume_of(ino) == state.find(share_key())->volume) return {.error = EINVAL};
+  const InodeRow* const old = state.find(ino);
+  const bool is_late = old && (old->wall_change > order.number ||
+                               (old->wall_change == order.number && !old->loosened));
+  if (is_late) return {};
+  std::optional<InodeRow>& ghost = state.change(inode_key(ino));
+  if (!ghost) ghost = InodeRow{.is_ghost = true};
+  ghost->inode = order.folder.inode;
+  ghost->named_at = order.folder.named_at;
+  ghost->wall_change = order.number;
+  ghost->loosened = order.loosened;
+  state.keep();
+  return {};
+}
+
 }  // namespace
+
+std::optional<int> guard_pinned_folders(StateCache& state, const Plan& plan,
+                                        const Mutation& mutation) {
+  const Verb verb = mutation.verb;
+  if (verb != Verb::rename && verb != Verb::set_attributes && verb != Verb::set_xattrs)
+    return std::nullopt;
+  for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
+    if (touch.role == Touch::Role::folder || state.find(touch.ino)->newest_below == VolumeId::root)
+      continue;
+    if (verb == Verb::rename) return EBUSY;
+    if (mutation.has(Mutation::kOnlyTests)) return guard_wall(state, touch, mutation);
+    if (const int refusal = touch.changes_access ? guard_wall(state, touch, mutation) : 0)
+      return refusal;
+  }
+  return std::nullopt;
+}
 
 Reply manage_volumes(StateCache& state, const ManageVolumes& request) {
   if (!state.find(share_key())) return {.error = EIO};

@@ -11,6 +11,14 @@ namespace {
 // A typical batch touches about this many folders, counting those above them.
 constexpr size_t kUsualFolders = 28;
 
+// See WallChange.
+Passage widest_passage(const Identity& user, const InodeRow& folder) {
+  const Passage present = passage_through(user, folder.inode);
+  if (!folder.loosened) return present;
+  const auto [mode, uid, gid] = *folder.loosened;
+  return std::max(present, passage_through(user, {.mode = mode, .uid = uid, .gid = gid}));
+}
+
 }  // namespace
 
 Passage passage_through(const Identity& user, const Inode& folder) {
@@ -74,7 +82,7 @@ Passage Reach::passage_to_children_of(Ino folder) {
       above = Passage::closed;
       break;
     }
-    levels.push_back({at, row->named_at, passage_through(user_, row->inode)});
+    levels.push_back({at, row->named_at, widest_passage(user_, *row)});
     const Ino parent = row->inode.parent;
     if (is_walled_off(row->inode)) levels.back().passage = Passage::closed;
     if (at == Ino::root || levels.back().passage == Passage::closed) break;

@@ -41,6 +41,7 @@ enum class Table : char {
   leases = 'r',
   streams = 's',
   volumes = 'V',
+  wall_change = 'W',
   usage = 'u',
   revoked = 'v',
   xattrs = 'x',
@@ -106,10 +107,13 @@ struct InodeRow {
   Time saved_late_at = 0;
   SnapshotId since = 0;      // see history.h
   bool has_history = false;  // some snapshot has shown an earlier value
+  // Of a ghost: the last WallChange that it has heard of, and its new wall while that is under way.
+  uint64_t wall_change = 0;
+  std::optional<Wall> loosened;
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)
   AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost, writer, private_to, saved_late_at, since,
-                     has_history)
+                     has_history, wall_change, loosened)
 };
 
 struct NameRow {
@@ -254,6 +258,7 @@ inline uint64_t number_of(std::string_view key) {
 inline KeyBytes change_key() { return {Table::changes, 0}; }
 inline Key<ShareRow> share_key() { return {Table::share, 0}; }
 inline Key<VolumeTable> volume_table_key() { return {Table::volumes, 0}; }
+inline Key<WallChange> wall_change_key() { return {Table::wall_change, 0}; }
 inline Key<FreezeRow> freeze_key() { return {Table::freeze, 0}; }
 inline Key<ProgressRow> progress_key() { return {Table::progress, 0}; }
 inline Key<InodeRow> inode_key(Ino ino) { return {Table::inodes, uint64_t(ino)}; }

@@ -10,6 +10,7 @@
 #include "server/cluster/checksum.h"
 #include "server/volumes/mover.h"
 #include "server/volumes/reception.h"
+#include "server/volumes/wall_keeper.h"
 
 namespace ahead::server::volumes {
 namespace {
@@ -29,6 +30,13 @@ Result<std::string> encoded(const Result<T>& answer) {
 Result<std::string> serve(Resident& volume, const cluster::FreezeVolume& order) {
   return encoded(
       volume.with_server([&](Server& server, Store&) { return server.freeze(order.number); }));
+}
+Result<std::string> serve(Resident& volume, const cluster::ManageVolume& manage) {
+  const auto reply =
+      volume.with_server([&](Server& server, Store&) { return server.manage(manage.order); });
+  AHEAD_TRY(reply);
+  if (reply->error) return Error{reply->error, std::strerror(reply->error)};
+  return encode(cluster::Nothing{});
 }
 Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {
   return encoded(
@@ -76,9 +84,11 @@ Status Host::run(std::stop_token stop) {
       if (moves) mover->turn();
     }
   });
+  std::jthread walls(std::bind_front(&Host::keep_walls, this));
   const Status kept = keep_residents(stop);
 
   errands.request_stop();
+  walls.request_stop();
   Residents all = residents();
   all[""] = base;
   for (const auto& [name, resident] : all) resident->stop();
@@ -194,6 +204,15 @@ void Host::remove_obsolete(const VolumeTable& table) {
     log_info("removing ", name, ", since volume /", entry->path, " is on group ", entry->group);
     if (const Status removed = remove_tree(folder_ + "/" + name); !removed)
       log_warning(removed.error().message);
+  }
+}
+
+void Host::keep_walls(std::stop_token stop) {
+  pthread_setname_np(pthread_self(), "walls");
+  WallKeeper keeper(premises_);
+  for (bool is_busy = false; rest(stop, is_busy ? 10ms : table()->version > 0 ? 100ms : 1s);) {
+    is_busy = table()->version > 0 && keeper.turn(*base_);
+    for (const auto& [name, resident] : residents()) is_busy |= keeper.turn(*resident);
   }
 }
 

@@ -38,6 +38,7 @@ class Host final : private Directory {
   Status keep_residents(std::stop_token stop);
   void match(const VolumeTable& table);
   void remove_obsolete(const VolumeTable& table);
+  void keep_walls(std::stop_token stop);
   void keep_asking_for_table(std::stop_token stop);
   void adopt(const VolumeTable& table);
   void fail(Error why);

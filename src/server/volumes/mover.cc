@@ -14,32 +14,6 @@ constexpr auto kFrozenFor = 700ms;
 
 size_t majority_of(const GroupEntry& group) { return group.servers.size() / 2 + 1; }
 
-std::vector<std::string> control_addresses(std::vector<std::string> servers,
-                                           const std::string& suffix = "") {
-  for (std::string& server : servers) server = control_address_of(server) + suffix;
-  return servers;
-}
-
-// Waits for the answers in whatever order they come, until `is_enough` says so of one.
-template <class R>
-void take_answers(cluster::Caller& caller, const std::vector<std::string>& addresses,
-                  const R& request, Clock::duration patience, const auto& is_enough) {
-  std::map<std::string, cluster::Pending<R>> open;
-  for (const std::string& address : addresses) open.emplace(address, caller.ask(address, request));
-  for (const auto end = Clock::now() + patience; !open.empty() && Clock::now() < end;) {
-    for (auto one = open.begin(); one != open.end();) {
-      if (!one->second.ready_within(1ms)) {
-        ++one;
-      } else if (const auto answer = one->second.wait({}); answer && is_enough(*answer)) {
-        return;
-      } else {
-        one = open.erase(one);
-      }
-    }
-  }
-  for (const auto& [address, pending] : open) caller.link_to(address)->hang_up();
-}
-
 const VolumeStatus* arrival_in(const std::vector<VolumeStatus>& all, const VolumeEntry& entry) {
   const auto found = std::ranges::find_if(all, [&](const VolumeStatus& one) {
     return one.is_arriving && one.id == entry.id && one.generation == entry.next_generation;
@@ -77,6 +51,7 @@ void Mover::advance(const VolumeTable& table, const VolumeEntry& entry) {
   if (copies.size() < majority_of(*group) || !std::ranges::all_of(copies, is_ready)) return;
 
   progress.unused_freeze = 0;
+  log_info("freezing volume /", entry.path, ", to move it");
   const Clock::time_point began = Clock::now();
   const Result<Position> last = freeze(table, entry);
   if (!last || !await_copies(*group, entry, *last)) {
@@ -109,8 +84,8 @@ std::vector<VolumeStatus> Mover::arrivals(const GroupEntry& group, const VolumeE
 Result<Position> Mover::freeze(const VolumeTable& table, const VolumeEntry& entry) {
   Result<Position> last = Error{EAGAIN, "its sequencer did not freeze it"};
   const auto servers =
-      control_addresses(table.servers_of(entry.id), "/" + name_of(entry.id, entry.generation));
-  take_answers(caller_, servers, cluster::FreezeVolume{entry.freeze}, 1100ms, [&](Position answer) {
+      control_addresses(table.servers_of(entry.id), name_of(entry.id, entry.generation));
+  caller_.ask_until(servers, cluster::FreezeVolume{entry.freeze}, 1100ms, [&](Position answer) {
     last = answer;
     return true;
   });
@@ -121,12 +96,12 @@ bool Mover::await_copies(const GroupEntry& group, const VolumeEntry& entry, Posi
   const auto end = Clock::now() + kFrozenFor * (1 + progress_[entry.id].failures / 2);
   for (; Clock::now() < end; std::this_thread::sleep_for(5ms)) {
     size_t copies = 0;
-    take_answers(caller_, control_addresses(group.servers), cluster::AskVolumes{}, kAnswerWithin,
-                 [&](const std::vector<VolumeStatus>& all) {
-                   const VolumeStatus* const copy = arrival_in(all, entry);
-                   copies += copy && copy->durable == last;
-                   return copies == majority_of(group);
-                 });
+    caller_.ask_until(control_addresses(group.servers), cluster::AskVolumes{}, kAnswerWithin,
+                      [&](const std::vector<VolumeStatus>& all) {
+                        const VolumeStatus* const copy = arrival_in(all, entry);
+                        copies += copy && copy->durable == last;
+                        return copies == majority_of(group);
+                      });
     if (copies == majority_of(group)) return true;
   }
   return false;

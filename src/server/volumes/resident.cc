@@ -205,11 +205,8 @@ Status Resident::follow(cluster::Caller& caller, const std::string& source, Stor
 }
 
 std::vector<std::string> Resident::sources() const {
-  std::vector<std::string> servers = premises_.directory.table()->servers_of(entry_.id);
-  for (std::string& server : servers) {
-    server = control_address_of(server) + "/" + name_of(entry_.id, entry_.generation);
-  }
-  return servers;
+  return control_addresses(premises_.directory.table()->servers_of(entry_.id),
+                           name_of(entry_.id, entry_.generation));
 }
 
 void Resident::say(const std::string& trouble) {

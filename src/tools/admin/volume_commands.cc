@@ -89,7 +89,7 @@ Result<Site> look_at_site(DirectLink& link, const std::vector<std::string>& name
   return Error{EEXIST, "/" + joined(names) + " exists, and is not an empty folder"};
 }
 
-// From here on those folders stay as they are, so the copies that the new volume gets stay true.
+// From here on those folders change only together with the copies that the new volume gets.
 Result<Inheritance> pin(const Arguments& arguments, const Site& site,
                         const std::vector<std::string>& names, VolumeId below) {
   Inheritance whole;
@@ -98,6 +98,8 @@ Result<Inheritance> pin(const Arguments& arguments, const Site& site,
     const auto link = reach_as_administrator(arguments, volume_of(folder));
     AHEAD_TRY(link);
     auto reply = (*link)->ask(ManageVolumes{PinFolders{folder, below}});
+    if (!reply && reply.error().code == EAGAIN)
+      return Error{EAGAIN, "a folder above it is being changed: try again"};
     AHEAD_TRY(reply);
     if (!reply->inheritance) return Error{EPROTO, "a malformed answer"};
     reply->inheritance->above.insert(reply->inheritance->above.begin(), whole.above.begin(),
@@ -161,16 +163,17 @@ Status create(const Arguments& arguments) {
   const auto site = look_at_site(**link, *names);
   AHEAD_TRY(site);
 
-  Inheritance inheritance;
   VolumeEntry made;
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
     const auto group =
         arguments.has("--group") ? group_in(table, arguments, "--group") : emptiest_group(table);
     AHEAD_TRY(group);
-    // An earlier try may have got this far, with a group that is down. It then gives up its path.
+    // An earlier try may have got this far, with a group that is down or folders that have since
+    // been renamed. It then gives up its path.
     for (VolumeEntry& other : table.volumes) {
       const bool has_name = site->occupant == root_of(other.id);
-      if (other.path == path && other.group != *group && !has_name) other.path += "/(abandoned)";
+      if (other.path == path && !has_name && (other.group != *group || other.above != site->above))
+        other.path += "/(abandoned)";
     }
     const auto begun = std::ranges::find(table.volumes, path, &VolumeEntry::path);
     made = {.id = VolumeId(table.volumes.size()),
@@ -185,14 +188,14 @@ Status create(const Arguments& arguments) {
     } else {
       table.volumes.push_back(made);
     }
-    auto pinned = pin(arguments, *site, *names, made.id);
-    AHEAD_TRY(pinned);
-    inheritance = std::move(*pinned);
     return {};
   }));
+  // Only now, so that whoever changes one of those folders finds this volume in the table.
+  const auto inheritance = pin(arguments, *site, *names, made.id);
+  AHEAD_TRY(inheritance);
   root->ino = root_of(made.id);
   root->parent = site->above.front();
-  AHEAD_TRY(anchor(arguments, **link, {inheritance, *root}));
+  AHEAD_TRY(anchor(arguments, **link, {*inheritance, *root}));
   AHEAD_TRY(attach(**link, *site, names->back(), root->ino));
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) {
     table.volumes[static_cast<size_t>(made.id)].is_attached = true;

@@ -23,11 +23,6 @@ void fill_in_if_empty(VolumeTable& table, const std::vector<std::string>& server
     table = {.groups = {{kFirstGroup, servers}}, .volumes = {{.is_attached = true}}};
 }
 
-std::vector<std::string> control_addresses(std::vector<std::string> servers) {
-  for (std::string& server : servers) server = control_address_of(server);
-  return servers;
-}
-
 const VolumeStatus* find_status(const Result<std::vector<VolumeStatus>>& all, VolumeId id,
                                 uint32_t generation) {
   if (!all) return nullptr;

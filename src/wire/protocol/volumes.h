@@ -93,6 +93,12 @@ inline std::string address_of(VolumeId volume, const std::string& server) {
 
 // Likewise for the requests of server/cluster/peers/messages.h that are about volumes.
 inline std::string control_address_of(const std::string& server) { return server + "/control"; }
+inline std::vector<std::string> control_addresses(std::vector<std::string> servers,
+                                                  const std::string& name = "") {
+  for (std::string& server : servers)
+    server = control_address_of(server) + (name.empty() ? "" : "/" + name);
+  return servers;
+}
 
 // A folder above a volume's root, as the volume keeps a copy of it.
 struct Ancestor {
@@ -111,6 +117,40 @@ struct Inheritance {
   std::vector<Ancestor> above;  // from the root's parent upwards
 
   AHEAD_FIELDS(cluster, secret, key_generation, above)
+};
+
+// What decides who gets past a folder.
+struct Wall {
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+
+  bool operator==(const Wall&) const = default;
+  AHEAD_FIELDS(mode, uid, gid)
+};
+
+// A chmod, chown or change of xattrs of a folder that has volumes below it, which have copies of
+// its row. Such a mutation is refused with kWallIsChanging until they are ready for it:
+//
+//  1. The mount proposes it, by sending it with the flag kOnlyTests.
+//  2. The servers loosen the copies, which then let pass whoever either the old wall or the new one
+//     would, and no longer stand in for the folder when a guess is checked. So whoever walks the
+//     path meets the folder itself, and sees it change at one moment.
+//  3. The mutation is sent again, and passes.
+//  4. The servers bring the copies up to date. Until then a set_attributes with no flag but
+//     kOnlyTests fails with kWallIsChanging, so the call can return only once the wall holds
+//     everywhere.
+//
+// Each volume keeps one such row. The servers finish or drop a change whose client has gone.
+struct WallChange {
+  enum class Stage : uint8_t { over, proposed, allowed, settling };
+
+  uint64_t number = 0;  // rises with each
+  Stage stage{};
+  Ino folder{};
+  Wall wall;
+
+  AHEAD_FIELDS(number, stage, folder, wall)
 };
 
 // These two are for the root volume, and are answered with the table.
@@ -141,9 +181,28 @@ struct AnchorVolume {
   AHEAD_FIELDS(inheritance, root)
 };
 
+// Does nothing unless the volume's WallChange has that number, and is at stage `from`.
+struct AdvanceWallChange {
+  uint64_t number = 0;
+  WallChange::Stage from{}, to{};
+
+  AHEAD_FIELDS(number, from, to)
+};
+
+// Steps 2 and 4 of WallChange `number`, for a volume below. One that comes late does nothing.
+struct UpdateGhost {
+  uint64_t number = 0;
+  Ancestor folder;
+  std::optional<Wall> loosened;
+
+  AHEAD_FIELDS(number, folder, loosened)
+};
+
 // Only with a server's credentials, or else EACCES. Each is safe to repeat.
 struct ManageVolumes {
-  std::variant<ReadVolumeTable, WriteVolumeTable, PinFolders, AnchorVolume> order;
+  std::variant<ReadVolumeTable, WriteVolumeTable, PinFolders, AnchorVolume, AdvanceWallChange,
+               UpdateGhost>
+      order;
 
   AHEAD_FIELDS(order)
 };

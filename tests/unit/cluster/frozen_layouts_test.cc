@@ -86,7 +86,7 @@ std::set<std::string> layouts_of_today() {
   ADD(ShareRow), ADD(InodeRow), ADD(NameRow), ADD(XattrsRow), ADD(LocksRow), ADD(OrphanRow);
   ADD(LeaseRow), ADD(RevokedRow), ADD(StreamRow), ADD(ProgressRow), ADD(Row), ADD(Change);
   ADD(UsageRow), ADD(SnapshotRow), ADD(SnapshotPlanRow);
-  ADD(VolumeTable), ADD(FreezeRow), ADD(Head), ADD(LogRecord), ADD(Membership);
+  ADD(VolumeTable), ADD(FreezeRow), ADD(WallChange), ADD(Head), ADD(LogRecord), ADD(Membership);
   ADD(AppendEndsRow);
   // Sent.
   ADD(ToServer), ADD(ToClient), ADD(Request::Question);

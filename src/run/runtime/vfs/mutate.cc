@@ -61,6 +61,8 @@ long adopt_inodes(const Plan& plan) REQUIRES_JOB_LOCK {
 long take_refusal(const Mutation& mutation) REQUIRES_JOB_LOCK {
   auto& refusal = actor().refusal;
   if (refusal.error == 0 || refusal.key != refusal_key(mutation)) return 0;
+  // The mount knows how to change a folder that has volumes below it: see WallChange.
+  if (refusal.error == kWallIsChanging) return refusal = {}, kUseMount;
   if (refusal.is_fresh) return -std::exchange(refusal, {}).error;
   if (actor().speculative()) return need_progress("a change that was refused");
   refusal = {};

@@ -35,6 +35,27 @@ class Caller {
     }
     return answers;
   }
+  // Takes the answers in whatever order they come, until `is_enough` says so of one. Returns
+  // whether it has.
+  template <class R>
+  bool ask_until(const std::vector<std::string>& addresses, const R& request,
+                 Clock::duration patience, const auto& is_enough) {
+    std::map<std::string, Pending<R>> open;
+    for (const std::string& address : addresses) open.emplace(address, ask(address, request));
+    for (const auto end = Clock::now() + patience; !open.empty() && Clock::now() < end;) {
+      for (auto one = open.begin(); one != open.end();) {
+        if (!one->second.ready_within(std::chrono::milliseconds(1))) {
+          ++one;
+        } else if (const auto answer = one->second.wait({}); answer && is_enough(*answer)) {
+          return true;
+        } else {
+          one = open.erase(one);
+        }
+      }
+    }
+    for (const auto& [address, pending] : open) link_to(address)->hang_up();
+    return false;
+  }
   std::vector<Result<Report>> reports(const std::vector<std::string>& addresses,
                                       std::chrono::milliseconds timeout) {
     return ask_all(addresses, AskReport{}, timeout);

@@ -202,7 +202,7 @@ struct AskVolumes {
   AHEAD_FIELDS()
 };
 
-// These two, and those that lend a snapshot, are about one generation of one volume, whose name
+// These three, and those that lend a snapshot, are about one generation of one volume, whose name
 // follows the control address.
 
 // Only its sequencer answers, with the position of its last entry: see volumes/mover.h.
@@ -211,6 +211,14 @@ struct FreezeVolume {
   uint32_t number = 0;
 
   AHEAD_FIELDS(number)
+};
+
+// Only its sequencer answers, once the order is carried out.
+struct ManageVolume {
+  using Answer = Nothing;
+  ManageVolumes order;
+
+  AHEAD_FIELDS(order)
 };
 
 // Some of the entries that follow `after`, or none if the server has no more. ESTALE if it no
@@ -224,7 +232,7 @@ struct GetEntries {
 
 using PeerRequest = std::variant<AskReport, PutBlob, GetBlob, GetChunk, LendSnapshot, ReadSnapshot,
                                  ReturnSnapshot, AddServer, RemoveServer, AskHead, ExchangeTables,
-                                 AskVolumes, FreezeVolume, GetEntries>;
+                                 AskVolumes, FreezeVolume, GetEntries, ManageVolume>;
 
 struct PeerCall {
   FormatVersion version = kNewestVersion;  // the caller's

@@ -145,8 +145,9 @@ class StateCache {
 
   std::tuple<RowCache<InodeRow>, RowCache<NameRow>, RowCache<XattrsRow>, RowCache<LocksRow>,
              RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>,
-             RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<AppendEndsRow>,
-             RowCache<UsageRow>, RowCache<SnapshotRow>, RowCache<SnapshotPlanRow>>
+             RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<WallChange>,
+             RowCache<AppendEndsRow>, RowCache<UsageRow>, RowCache<SnapshotRow>,
+             RowCache<SnapshotPlanRow>>
       caches_;
   std::vector<NewChunk> tentative_chunks_;
   bool shares_content_ = false;

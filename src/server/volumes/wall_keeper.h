@@ -1,0 +1,32 @@
+// Takes the servers' steps of each WallChange (wire/protocol/volumes.h), for the volumes whose
+// sequencer this server is. Every step can be repeated, so a successor just carries on.
+#pragma once
+
+#include <map>
+
+#include "server/volumes/resident.h"
+
+namespace ahead::server::volumes {
+
+class WallKeeper {
+ public:
+  explicit WallKeeper(const Premises& premises) : premises_(premises) {}
+
+  // Returns whether the volume has a change under way.
+  bool turn(const Resident& volume);
+
+ private:
+  // Returns whether every volume below the folder has taken it.
+  bool tell_volumes_below(const InodeRow& folder, const UpdateGhost& update);
+
+  struct Seen {
+    WallChange change;
+    Clock::time_point since;
+  };
+
+  const Premises& premises_;
+  std::optional<cluster::Caller> caller_;
+  std::map<VolumeId, Seen> seen_;
+};
+
+}  // namespace ahead::server::volumes
