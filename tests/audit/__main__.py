@@ -22,6 +22,7 @@ def parse():
     add("--record", type=Path, help="the record's folder (default: a new one)")
     add("--seconds", type=float, default=600)
     add("--servers", type=int, default=3, choices=[1, 3], help="a lone server also loses power")
+    add("--groups", type=int, default=1, help="of three servers; with more than one, the work is in volumes that keep moving")
     add("--crowded", action="store_true", help="as with many clients, followers answer the fetches")
     add("--clients", type=int, default=6)
     add("--cases", type=int, default=3, help="how many groups of jobs race at once")
@@ -54,7 +55,7 @@ def main():
                 site = RemoteSite(record, Path(scratch), given.cluster, given.user, given.clients, given.first_case)
                 audit(site, given.seconds, **options)
         else:
-            audit_in_lab(record, given.seconds, given.servers, given.clients, given.crowded, **options)
+            audit_in_lab(record, given.seconds, given.servers, given.clients, given.crowded, given.groups, **options)
     return report(*check_record(record))
 
 

@@ -4,6 +4,8 @@ import shutil
 import time
 from pathlib import Path
 
+from harness import BIN, Job, local
+
 LOCK_LEASE = 4  # seconds: short, so that holders get fenced
 
 
@@ -159,14 +161,21 @@ class LoneServerFaults(ServerFaults):
 
 
 class ClusterFaults(ServerFaults):
+    def _leader(self):
+        return self.site.lab.leader(self.random.choice([None, *self.site.volumes]) if self.site.volumes else None)
+
     def _server(self):
-        return self.site.lab.leader() if self.random.random() < 0.6 else self.random.randint(1, 3)
+        return self._leader() if self.random.random() < 0.6 else self.random.randint(1, self.site.lab.servers)
+
+    def _some_of_a_group(self, count):
+        first = 1 + 3 * (self.random.randrange(self.site.lab.groups) if self.site.volumes else 0)
+        return ",".join(map(str, self.random.sample(range(first, first + 3), count)))
 
     def kill_server(self):
         return self._stop(self._server(), "kill", "start")
 
     def kill_two_servers(self):
-        return self._stop(",".join(map(str, self.random.sample([1, 2, 3], 2))), "kill", "start")
+        return self._stop(self._some_of_a_group(2), "kill", "start")
 
     def pause_server(self):
         return self._stop(self._server(), "pause", "resume")
@@ -205,7 +214,7 @@ class ClusterFaults(ServerFaults):
     def depose_unawares(self):
         """A sequencer wakes, cut off from its successor, to questions from clients that have not heard the news."""
         lab, clients = self.site.lab, list(self.site.clients.values())
-        unaware, leader = self.random.sample(clients, len(clients) // 2), lab.leader()
+        unaware, leader = self.random.sample(clients, len(clients) // 2), self._leader()
         self.note["silences"] = "all"
         for client in unaware:
             client.link("--cut-down")
@@ -219,3 +228,28 @@ class ClusterFaults(ServerFaults):
         yield 1
         lab.partition("all")
         self.site.await_all()
+
+
+class MoveFaults(Faults):
+    """They run beside the servers' faults, which so strike at every step of a move."""
+    target = "servers"
+
+    def _begin(self):
+        lab, path = self.site.lab, self.random.choice(list(self.site.volumes))
+        group = self.random.choice([group for group in range(1, lab.groups + 1) if group != self.site.volumes[path]])
+        return path, group, f"exec {BIN}/ahead volume move {lab.folder} {path} --patience 10m --group"
+
+    def move_volume(self):
+        path, group, command = self._begin()
+        local(f"{command} {group}", timeout=600)
+        self.site.volumes[path] = group
+        yield 0
+
+    def give_up_move(self):
+        """Its command is killed, and the volume is sent back, however far it has got."""
+        path, group, command = self._begin()
+        job = Job(f"{command} {group}", ".")
+        yield self.random.uniform(0.1, 0.6)
+        job.kill()
+        job.finish(None)
+        local(f"{command} {self.site.volumes[path]}", timeout=600)

@@ -145,7 +145,7 @@ class LargeFileWorkloads:
     def __init__(self, site, recorder):
         self.site, self.recorder, self._numbers = site, recorder, itertools.count()
         self.bell = site.steady_mount / f"workloads-{site.first_case}/bell"
-        self.bell.parent.mkdir()
+        site.make_folder(self.bell.parent.name)
         self.bell.touch()
 
     def ring(self, until):

@@ -55,7 +55,7 @@ class Recorder:
     def __init__(self, site, record, seed):
         self.site, self.record, self.seed = site, record, seed
         self.running = {}  # Job: what is known of it
-        (site.steady_mount / site.wing).mkdir()
+        site.make_folder(site.wing)
         self._numbers = itertools.count(site.first_case)
         self._template = site.scratch / "case"
         plan.furnish(self._template)

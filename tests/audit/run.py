@@ -51,6 +51,7 @@ def audit(site, seconds, cases=3, workloads=0, gap=2.0, only=None, seed=0):
         site.close()
 
 
-def audit_in_lab(record, seconds, servers=3, clients=6, crowded=False, **options):
-    with Lab(servers, "1ms" if servers > 1 else None, HURRIED + [SHORT_LOG] * (servers > 1) + [CROWDED] * crowded) as lab:
+def audit_in_lab(record, seconds, servers=3, clients=6, crowded=False, groups=1, **options):
+    settings = HURRIED + [SHORT_LOG] * (servers > 1) + [CROWDED] * crowded
+    with Lab(servers * groups, "1ms" if servers > 1 else None, settings, groups) as lab:
         audit(LabSite(record, lab, clients), seconds, **options)

@@ -61,6 +61,10 @@ class Site:
         self.clients = {f"c{n}": self._client(f"c{n}", SKEWS[n % len(SKEWS)], settings[n % len(settings)])
                         for n in range(clients)}
 
+    def make_folder(self, name):
+        """For one kind of work, at the top of the share."""
+        (self.steady_mount / name).mkdir()
+
     def fresh_mount(self):
         return self._client("fresh", 0, []).mount
 
@@ -86,12 +90,22 @@ class LabSite(Site):
         self.round_trips = {f"c{n}": ["60ms", "20ms", "2ms", "120ms"][n % 4] for n in range(clients)}
         self.faults = [faults.ClientFaults, faults.LinkFaults,
                        faults.ClusterFaults if lab.servers > 1 else faults.LoneServerFaults]
+        self.volumes = {}  # besides the root volume: the group that each was last seen on, by path
+        if lab.groups > 1:
+            self.faults.append(faults.MoveFaults)
         if lab.servers == 1:
             self._watch_syncs()
         super().__init__(record, lab.scratch, lab.folder, clients)
 
     def _client(self, name, skew, settings):
         return self.lab.client(name, self.round_trips.get(name, "0ms"), skew=f"{skew}s", settings=settings)
+
+    def make_folder(self, name):
+        if self.lab.groups == 1:
+            return super().make_folder(name)
+        group = self.lab.groups - len(self.volumes) % self.lab.groups
+        self.lab.volume("create", name, group)
+        self.volumes[name] = group
 
     def _logs(self):
         return self.lab.logs()
@@ -105,7 +119,7 @@ class LabSite(Site):
 
     def await_all(self):
         if self.lab.servers > 1:
-            eventually(lambda: "1 more may fail" in _ahead("cluster", "status", self.cluster).stdout, 120)
+            eventually(lambda: _ahead("cluster", "status", self.cluster).stdout.count("1 more may fail") == self.lab.groups, 120)
 
     def watch_servers(self, until):
         while not until.wait(10):

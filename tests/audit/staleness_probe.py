@@ -32,6 +32,7 @@ class StalenessProbe:
     def __init__(self, site, reader):
         self.site, self.record, self.reader = site, site.record, reader
         self.written, self.read = (mount / f"staleness_probe-{site.first_case}" for mount in (site.steady_mount, reader.mount))
+        site.make_folder(self.written.name)
 
     def keep(self, until):
         states, looks = [], 0
@@ -39,7 +40,7 @@ class StalenessProbe:
             lap, number = divmod(turn, FOLDERS)
             folder = self.written / str(number)
             if lap == 0:
-                os.makedirs(folder)
+                os.mkdir(folder)
                 os.mknod(folder / "file", 0o644)
                 states.append((0, 0, False))
                 continue

@@ -69,7 +69,7 @@ class Lab:
     """A cluster, for a `with` block. `scratch` is an empty local folder that goes with it."""
 
     def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None):
-        self.servers, self._jobs = servers, []
+        self.servers, self.groups, self._jobs = servers, groups or 1, []
         self.launcher = []  # words before each ahead-lab command, as to start servers in a namespace
         self._up = _options(servers=servers, groups=groups, peer_rtt=peer_rtt, set=settings, owner=os.getpid())
 

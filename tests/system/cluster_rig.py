@@ -85,3 +85,22 @@ def members(lab, server):
     """The process ids of a server's children."""
     found = subprocess.run(["ps", "-o", "pid=", "--ppid", str(lab.pid(f"server-{server}"))], capture_output=True)
     return [int(pid) for pid in found.stdout.split()]
+
+
+@contextlib.contextmanager
+def running(*command):
+    process = subprocess.Popen(list(map(str, command)))
+    try:
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+
+
+def server(folder, number):
+    return running(BIN / "ahead", "server", "--config", folder / f"server-{number}/server.toml")
+
+
+def spare_host(lab, number):
+    """A loopback address that is the lab's alone."""
+    return lab.server_config(1)["listen"].rsplit(".", 1)[0] + f".{50 + number}"

@@ -1,34 +1,13 @@
 """Founding a cluster, and changing it while clients write."""
-import contextlib
 import shutil
-import subprocess
 
 import pytest
-from cluster_rig import ahead, await_spare, data, fresh_client, load, make_leader, state
-from harness import BIN, eventually, local
-
-
-@contextlib.contextmanager
-def running(*command):
-    process = subprocess.Popen(list(map(str, command)))
-    try:
-        yield process
-    finally:
-        process.kill()
-        process.wait()
-
-
-def server(folder, number):
-    return running(BIN / "ahead", "server", "--config", folder / f"server-{number}/server.toml")
+from cluster_rig import ahead, await_spare, data, fresh_client, load, make_leader, running, server, spare_host, state
+from harness import eventually, local
 
 
 def bytes_in(folder):
     return int(local(f"du -sb {folder}", status=None).output.split()[0])
-
-
-def spare_host(lab, number):
-    """A loopback address that is the lab's alone."""
-    return lab.server_config(1)["listen"].rsplit(".", 1)[0] + f".{50 + number}"
 
 
 def test_init_makes_a_cluster_that_is_never_founded_twice(lab):
