@@ -26,7 +26,9 @@ bool Territory::is_right_about_the_way(const Guess& guess, const Identity& user)
   }
   if (std::ranges::find(above_, guess.ino) == above_.end()) return false;
   for (const Ino ino : above_) {
-    const Inode& folder = state_.find(ino)->inode;
+    const InodeRow& ghost = *state_.find(ino);
+    if (ghost.loosened) return false;  // the folder may have changed already: see WallChange
+    const Inode& folder = ghost.inode;
     if (ino != guess.ino) {
       if (passage_through(user, folder) != Passage::listable) return false;
       continue;
