@@ -1,0 +1,168 @@
+"""Volumes move between groups while clients write. bench/moves.py times the pause."""
+
+import os
+import signal
+import time
+
+import pytest
+from cluster_rig import await_spare, server, spare_host
+from harness import BIN, Job, ahead, eventually
+from harness.writer import Writer
+
+
+def writers_in(lab, path):
+    writers = [Writer(lab.client(f"writer-{index}", rtt="2ms"), ahead=index == 0, cwd=path) for index in range(2)]
+    go_on(writers)
+    return writers
+
+
+def go_on(writers):
+    for writer in writers:
+        writer.goes_on()
+
+
+def check(lab, writers):
+    reader = lab.client("reader")
+    for writer in writers:
+        writer.finish()
+        writer.check(reader)
+    ahead(f"fsck {lab.folder}")
+
+
+def copies_on(lab, *servers):
+    return [path.name for server in servers for path in lab.folder.glob(f"server-{server}/data/volumes/volume-*")]
+
+
+def start_move(lab, path, group):
+    return lab.adopt(Job(f"{BIN}/ahead volume move {lab.folder} {path} --group {group}", lab.folder))
+
+
+@pytest.mark.lab(servers=6, groups=2)
+def test_a_volume_moves_there_and_back_under_load(lab):
+    lab.volume("create", "work", group=1)
+    writers = writers_in(lab, "work")
+    holder = lab.client("holder").start_plain("flock lock sh -c 'echo held; sleep 1000'", cwd="work")
+    assert holder.read_line() == "held\n"
+    for group in 2, 1, 2:
+        lab.volume("move", "work", group=group)
+        assert (lab.leader("work") + 2) // 3 == group
+        go_on(writers)
+    lab.client("rival").plain("flock -n lock true", cwd="work", status=1)
+    eventually(lambda: copies_on(lab, 1, 2, 3) == [])
+    check(lab, writers)
+
+
+# What some server logs as each step of a move begins.
+STEPS = ["it is copying the store", "freezing volume", "has moved to group"]
+
+
+def await_step(lab, step, move):
+    """Returns within a millisecond or so, since a volume is frozen for only a few tens."""
+    logs = [open(path) for path in lab.folder.glob("server-*/log")]
+    for log in logs:
+        log.seek(0, os.SEEK_END)
+    job = move()
+    while not any(step in log.read() for log in logs):
+        assert job.process.poll() is None, job.errors
+        time.sleep(0.0005)
+    for log in logs:
+        log.close()
+    return job
+
+
+@pytest.mark.lab(servers=3, groups=3)
+def test_a_move_survives_a_kill_at_each_step(lab):
+    """Each group is one server, so a kill takes all of the mover, the old place or the new. The command dies too."""
+    lab.volume("create", "work", group=2)
+    writers = writers_in(lab, "work")
+    source, target = 2, 3
+    for step in STEPS:
+        for role in range(3):
+            victim = (1, source, target)[role]
+            pid = lab.pid(f"server-{victim}")
+            command = await_step(lab, step, lambda: start_move(lab, "work", target))
+            os.kill(pid, signal.SIGKILL)
+            command.kill()
+            lab.server(victim, "kill")
+            lab.server(victim, "start")
+            eventually(lambda: copies_on(lab, source) == [])
+            go_on(writers)
+            source, target = target, source
+    check(lab, writers)
+
+
+@pytest.mark.lab(servers=3, groups=3)
+def test_a_volume_thaws_where_it_is_if_its_new_group_stops(lab):
+    lab.volume("create", "work", group=2)
+    writers = writers_in(lab, "work")
+    lab.server(3, "kill")
+    command = start_move(lab, "work", 3)
+    eventually(lambda: "no server has begun" in command.errors)
+    go_on(writers)
+    lab.volume("move", "work", group=2)
+    assert "somebody else" in command.finish(1).errors
+
+    lab.server(3, "start")
+    # Each server in turn is held still, so that the new group stops between being ready and taking the last entry.
+    lab.server(2, "pause")
+    command = await_step(lab, "it is copying the store", lambda: start_move(lab, "work", 3))
+    lab.server(1, "pause")
+    lab.server(2, "resume")
+    eventually(lambda: lab.volumes()["/work"]["state"] == "served; moving to group 3")
+    lab.server(2, "pause")
+    await_step(lab, "freezing volume", lambda: lab.server(1, "resume") or command)
+    lab.server(3, "pause")
+    lab.server(2, "resume")
+    eventually(lambda: "stays where it is" in lab.logs()["server-1"])
+    go_on(writers)
+    lab.server(3, "resume")
+    command.finish()
+    go_on(writers)
+    check(lab, writers)
+
+
+@pytest.mark.lab(servers=6, groups=2, peer_rtt="0ms")
+def test_a_sequencer_that_slept_through_a_move_confirms_nothing(lab):
+    lab.volume("create", "work", group=2)
+    ann, bob = lab.client("ann"), lab.client("bob")
+    assert ann.plain("echo old | tee f", cwd="work").output == "old\n"
+    sleeper = lab.leader("work")
+    ann.link("--cut")
+    lab.server(sleeper, "pause")
+    lab.partition(sleeper)
+    lab.volume("move", "work", group=1)
+    bob.plain("echo new >f", cwd="work")
+    lab.server(sleeper, "resume")
+    ann.link("--heal")
+    assert ann.plain("cat f", cwd="work").output == "new\n"
+    lab.partition("all")
+    eventually(lambda: copies_on(lab, 4, 5, 6) == [])
+
+
+def test_a_group_is_added_grown_drained_and_removed(lab):
+    ann = lab.client("ann", settings=["discover_servers = true"])
+    lab.volume("create", "old")
+    writer = Writer(ann, ahead=False, cwd="old")
+    hosts = [spare_host(lab, number) for number in range(4)]
+    assert "They are group 2" in ahead(f"group add {lab.folder} {' '.join(hosts[:3])}").output
+    assert "already" in ahead(f"group add {lab.folder} {hosts[0]}", status=1).errors
+    with server(lab.folder, 2), server(lab.folder, 3), server(lab.folder, 4) as fourth:
+        assert "on group 2" in lab.volume("create", "new").output
+        ann.plain("echo kept >new/f")
+        ahead(f"group drain {lab.folder} 1")
+        writer.goes_on()
+        assert "root volume stays" in lab.volume("move", "/", group=2, status=1).errors
+        assert "still has" in ahead(f"group remove {lab.folder} 2", status=1).errors
+
+        ahead(f"cluster add {lab.folder} {hosts[3]} --group 2")
+        with server(lab.folder, 5):
+            eventually(lambda: [one["copies"] for one in lab.volumes().values()] == [1, 4, 4])
+            await_spare(lab.folder, 1)
+            ahead(f"cluster remove {lab.folder} 4")
+            assert fourth.wait(30) == 1
+            writer.goes_on()
+            ahead(f"group drain {lab.folder} 2")
+            ahead(f"group remove {lab.folder} 2")
+    writer.goes_on()
+    check(lab, [writer])
+    assert ann.plain("cat new/f").output == "kept\n"
