@@ -1,13 +1,15 @@
 """Processes that share memory run ahead together, and go back together (run/state/regions.h)."""
+import ctypes
 import mmap
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from harness import PYTHON, eventually
-from harness.stale import NEW, OLD, Stale, proc_file, processes
+from harness.stale import NEW, OLD, Stale, await_rest, proc_file, processes
 
 REGIONS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/regions.py"
 KINDS = ["anonymous", "memfd", "unlinked", "share"]
@@ -45,6 +47,19 @@ def test_an_outsider_that_has_mapped_a_removed_file_sees_no_guess(lab):
     assert pages[:11] == bytes(11)
     stale.heal()
     assert pages[:11].decode() == NEW
+
+
+def test_a_store_to_system_v_memory_does_not_overtake_a_write(lab):
+    libc, client = ctypes.CDLL(None), lab.client("client")
+    libc.shmat.restype = ctypes.POINTER(ctypes.c_char)
+    memory = libc.shmget(0, 1, 0o600)
+    flag = libc.shmat(memory, None, 0)
+    libc.shmctl(memory, 0, None)
+    job = client.start(f"{REGIONS} writes_and_tells {memory}", stdin=subprocess.PIPE)
+    job.read_line(), time.sleep(0.7), client.link("--cut"), job.tell(), await_rest(job)  # it has heard of free space
+    assert flag[0] == b"\0"
+    client.link("--heal"), job.finish()
+    assert flag[0] == b"!"
 
 
 @pytest.mark.parametrize("kind, how", [*((kind, "plain") for kind in KINDS), ("anonymous", "blocked")])

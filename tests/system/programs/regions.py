@@ -68,6 +68,13 @@ def stores_beside_an_outsider(path):
     pages[:11] = open("header", "rb").read(11)
 
 
+def writes_and_tells(memory):
+    libc.shmat.restype = ctypes.POINTER(ctypes.c_char)
+    flag, file = libc.shmat(int(memory), None, 0), os.open("data", os.O_WRONLY | os.O_CREAT)
+    print("ready"), os.read(0, 1), os.write(file, b"data")
+    flag[0] = b"!"
+
+
 def counts(kind, how):
     """Workers add to one counter under a lock, with a guess between any two steps."""
     pages, lock = memory_of(kind), multiprocessing.Lock()

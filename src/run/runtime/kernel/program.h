@@ -95,6 +95,7 @@ struct SpawnInheritedState : ExecPersistentState {
   int calls_outside;               // of other threads, whose results a rollback would lose
   bool borrows_memory;             // a vfork child
   bool unclonable;                 // it has something that a clone would not get right
+  bool has_system_v_memory;        // which is in no table, and is never protected
   bool leaves_at_exec;             // see kInsideJobCall
   MappingTable* mappings;          // null until it has one: see mm/table.h
   MappingTable* parents_mappings;  // in a vfork child

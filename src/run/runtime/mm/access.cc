@@ -290,6 +290,8 @@ void open_shared_memory() {
 
 // The program's next store could tell others of its last call, before that call's output has left.
 void settle_shared_memory() {
+  if (program().has_system_v_memory && !is_committed())
+    retry_on_restart([] { return wait_until_committed("shared memory"); });
   if (!program().mappings || !program().shares_memory) return;
   if (mapping_summary().has_closed && (cannot_fault() || holds_robust_mutex(thread())))
     open_shared_memory();

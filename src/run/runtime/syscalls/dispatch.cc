@@ -120,7 +120,7 @@ static long run_call(const SyscallArgs& call) {
   AHEAD_CHECK(result != kAgain && result != kUseMount);  // results that no program may see
   tend_mutex_watcher(call);
   if (actor().refusal.is_fresh) actor().refusal = {};
-  if (program().mappings) mappings_after_call(call, result);
+  program().mappings ? mappings_after_call(call, result) : settle_shared_memory();
   return result;
 }
 

@@ -454,7 +454,8 @@ long sys_remap_file_pages(const SyscallArgs& call) {
 
 long give_up_cloning(const SyscallArgs& call) {
   const long result = pass(call, "", "giving up checkpoints");
-  if (result >= 0) program().unclonable = program().touches_outside = true;
+  if (result >= 0)
+    program().unclonable = program().touches_outside = program().has_system_v_memory = true;
   return result;
 }
 
